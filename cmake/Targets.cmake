@@ -1,0 +1,32 @@
+# Adds every directory that matches one of the glob patterns and has a CMakeLists.txt.
+function(firmdb_add_subdirectories)
+  foreach(pattern ${ARGN})
+    file(GLOB list_files CONFIGURE_DEPENDS ${pattern}/CMakeLists.txt)
+    foreach(list_file ${list_files})
+      get_filename_component(directory ${list_file} DIRECTORY)
+      add_subdirectory(${directory})
+    endforeach()
+  endforeach()
+endfunction()
+
+# Builds the current directory's sources, except main.cpp, as the static library firmdb_<name>.
+# The remaining arguments are its dependencies.
+function(firmdb_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  add_library(firmdb_${name} STATIC ${sources})
+  set_target_properties(firmdb_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(firmdb_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include
+                             ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+  target_link_libraries(firmdb_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds the current directory's sources as the GoogleTest program <name>_test.
+# The remaining arguments are its dependencies.
+function(firmdb_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST)
+endfunction()

@@ -1,0 +1,111 @@
+// The boundary between protocol code and its runtime (the server, the client thread or the
+// simulator). One thread calls all methods of an Actor and of its Network.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "base/bytes.h"
+#include "firmdb/types.h"
+
+namespace firmdb {
+
+using MonotonicTime = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+/// One reading of a machine's two clocks. `wall` may step in either direction.
+struct Instant {
+  MonotonicTime monotonic;
+  WallTime wall;
+};
+
+using ReplicaIndex = std::uint8_t;
+inline constexpr ReplicaIndex kMaxReplicaCount = 5;
+
+/// A replica slot. The cluster file maps it to an address, which may change.
+struct NodeId {
+  SiteId site = 0;
+  ReplicaIndex replica = 0;
+
+  auto operator<=>(const NodeId&) const = default;
+};
+
+/// A node, or one client connection. A runtime numbers its client connections from
+/// kFirstClientPeer and never reuses a number.
+enum class PeerId : std::uint64_t {};
+inline constexpr std::uint64_t kFirstClientPeer = std::uint64_t{1} << 32U;
+
+constexpr PeerId to_peer_id(NodeId node) {
+  return PeerId{(std::uint64_t{node.site} << 8U) | node.replica};
+}
+constexpr bool is_node(PeerId peer) { return static_cast<std::uint64_t>(peer) < kFirstClientPeer; }
+/// Requires is_node(peer).
+constexpr NodeId to_node_id(PeerId peer) {
+  const auto number = static_cast<std::uint64_t>(peer);
+  return {static_cast<SiteId>(number >> 8U), static_cast<ReplicaIndex>(number)};
+}
+
+/// First byte of every message.
+enum class Channel : std::uint8_t { kReplication, kSite, kClient };
+
+inline constexpr std::size_t kMaxMessageBytes = std::size_t{4} << 20U;
+
+/// Egress order, highest first: 0 to kMaxCriticality for new work, then the two reserved levels.
+using Priority = std::uint8_t;
+/// Messages that finish or release a transaction, log replication and reading ingest.
+inline constexpr Priority kCompletionPriority = kMaxCriticality + 1;
+/// Heartbeats and elections.
+inline constexpr Priority kControlPriority = kMaxCriticality + 2;
+
+struct SendOptions {
+  Priority priority = 0;
+  /// The message is retransmitted until acknowledged or this old. 0: transmitted once.
+  Duration lifetime{};
+  /// Transmit at the end of this event loop iteration instead of waiting to fill a datagram.
+  bool is_urgent = false;
+  /// Between sites, also transmit a copy in a later datagram, so one loss costs no round trip.
+  bool is_redundant = false;
+};
+
+/// Authenticated message delivery. Protocols must stay safe if messages are lost, delayed,
+/// reordered or duplicated. A session with a node is opened by the first send to it.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  /// Copies `message` (at most kMaxMessageBytes). Never blocks or calls back into the Actor.
+  /// A full queue drops its lowest-priority messages.
+  virtual void send_message(PeerId peer, ByteView message, const SendOptions& options) = 0;
+  /// Typical round trip, robust to a pause of either end; nullopt before the first measurement.
+  [[nodiscard]] virtual std::optional<Duration> get_round_trip(PeerId peer) const = 0;
+  /// Bytes queued for `peer` or sent and unacknowledged.
+  [[nodiscard]] virtual std::size_t get_backlog_bytes(PeerId peer) const = 0;
+};
+
+/// Runs slow work, such as SQL compilation, outside the Actor's thread.
+class BackgroundExecutor {
+ public:
+  virtual ~BackgroundExecutor() = default;
+
+  /// Runs `work` on another thread, then `completion` on the Actor's thread, followed by poll().
+  virtual void submit_work(std::function<void()> work, std::function<void()> completion) = 0;
+};
+
+/// A deterministic state machine that performs no I/O.
+class Actor {
+ public:
+  virtual ~Actor() = default;
+
+  /// A session was established. `identity` is the common name in the peer's certificate.
+  virtual void on_connect(PeerId peer, std::string_view identity, Instant now) = 0;
+  virtual void on_disconnect(PeerId peer, Instant now) = 0;
+  /// `message` is untrusted and valid only during the call.
+  virtual void on_message(PeerId peer, ByteView message, Instant now) = 0;
+  /// Runs due timers and a bounded amount of queued work. The runtime calls it after each batch of
+  /// events, having delivered every message that has arrived, and no later than the returned time.
+  /// A returned time that is not after `now` means that more work is ready.
+  virtual MonotonicTime poll(Instant now) = 0;
+};
+
+}  // namespace firmdb

@@ -1,0 +1,160 @@
+// Positional binary encoding of aggregates, used by every wire and disk format.
+// docs/formats/encoding.md specifies the bytes. An enumeration with a kMaxValue enumerator is
+// range-checked. A decoded ByteView field points into the input.
+#pragma once
+
+#include <boost/mp11/algorithm.hpp>
+#include <boost/pfr/core.hpp>
+
+#include <limits>
+#include <optional>
+#include <type_traits>
+#include <utility>
+#include <variant>
+
+#include "base/bytes.h"
+#include "firmdb/types.h"
+
+namespace firmdb {
+namespace codec_detail {
+
+template <typename T, template <typename...> class Template>
+inline constexpr bool kIsInstance = false;
+template <template <typename...> class Template, typename... Arguments>
+inline constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
+
+template <typename T>
+concept Fixed64 = std::is_same_v<T, double> || std::is_same_v<T, Timestamp> ||
+                  kIsInstance<T, std::chrono::time_point>;
+template <typename T>
+concept Text = std::is_same_v<T, Bytes> || std::is_same_v<T, ByteView>;
+template <typename T>
+concept Sequence = requires(T sequence) { sequence.emplace_back(); };
+
+/// Bounds the allocation that a forged element count can cause.
+inline constexpr std::uint64_t kMaxReservedElements = 256;
+
+template <typename T, typename Wide>
+void assign_checked(ByteReader& reader, T& value, Wide wide) {
+  value = static_cast<T>(wide);
+  if (static_cast<Wide>(value) != wide) {
+    reader.set_failed();
+  }
+}
+
+}  // namespace codec_detail
+
+template <typename T>
+void encode_to(ByteWriter& writer, const T& value) {
+  using codec_detail::kIsInstance;
+  if constexpr (codec_detail::Fixed64<T>) {
+    writer.write_fixed64(std::bit_cast<std::uint64_t>(value));
+  } else if constexpr (std::is_enum_v<T> || std::is_unsigned_v<T>) {
+    writer.write_varint(static_cast<std::uint64_t>(value));
+  } else if constexpr (std::is_integral_v<T>) {
+    const auto doubled = static_cast<std::uint64_t>(value) << 1U;
+    writer.write_varint(value < 0 ? ~doubled : doubled);
+  } else if constexpr (kIsInstance<T, std::chrono::duration>) {
+    encode_to(writer, value.count());
+  } else if constexpr (codec_detail::Text<T>) {
+    writer.write_varint(value.size());
+    writer.write_raw(value);
+  } else if constexpr (codec_detail::Sequence<T>) {
+    writer.write_varint(value.size());
+    for (const auto& element : value) {
+      encode_to(writer, element);
+    }
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    encode_to(writer, value.has_value());
+    if (value) {
+      encode_to(writer, *value);
+    }
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    writer.write_varint(value.index());
+    std::visit([&](const auto& alternative) { encode_to(writer, alternative); }, value);
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value, [&](const auto& field) { encode_to(writer, field); });
+  }
+}
+
+/// Decodes one value. Malformed input sets reader.has_failed() and leaves `value` unspecified.
+template <typename T>
+void decode_from(ByteReader& reader, T& value) {
+  using codec_detail::kIsInstance;
+  if constexpr (codec_detail::Fixed64<T>) {
+    value = std::bit_cast<T>(reader.read_fixed64());
+  } else if constexpr (std::is_enum_v<T>) {
+    std::underlying_type_t<T> number{};
+    decode_from(reader, number);
+    value = static_cast<T>(number);
+    if constexpr (requires { T::kMaxValue; }) {
+      if (value > T::kMaxValue) {
+        reader.set_failed();
+      }
+    }
+  } else if constexpr (std::is_unsigned_v<T>) {
+    codec_detail::assign_checked(reader, value, reader.read_varint());
+  } else if constexpr (std::is_integral_v<T>) {
+    const std::uint64_t zigzag = reader.read_varint();
+    const std::uint64_t bits = (zigzag & 1U) != 0 ? ~(zigzag >> 1U) : zigzag >> 1U;
+    codec_detail::assign_checked(reader, value, static_cast<std::int64_t>(bits));
+  } else if constexpr (kIsInstance<T, std::chrono::duration>) {
+    typename T::rep count{};
+    decode_from(reader, count);
+    value = T(count);
+  } else if constexpr (codec_detail::Text<T>) {
+    value = reader.read_raw(reader.read_varint());
+  } else if constexpr (codec_detail::Sequence<T>) {
+    const std::uint64_t count = reader.read_varint();
+    value.clear();
+    value.reserve(std::min(count, codec_detail::kMaxReservedElements));
+    for (std::uint64_t index = 0; index < count && !reader.has_failed(); ++index) {
+      decode_from(reader, value.emplace_back());
+    }
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    value.reset();
+    if (reader.read_byte() != 0) {
+      decode_from(reader, value.emplace());
+    }
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    const std::uint64_t index = reader.read_varint();
+    if (index >= std::variant_size_v<T>) {
+      reader.set_failed();
+      return;
+    }
+    boost::mp11::mp_with_index<std::variant_size_v<T>>(
+        index, [&](auto constant) { decode_from(reader, value.template emplace<constant>()); });
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value, [&](auto& field) { decode_from(reader, field); });
+  }
+}
+
+/// Encodes `value` as the matching alternative of `Variant` without constructing the variant.
+template <typename Variant, typename T>
+void encode_alternative(ByteWriter& writer, const T& value) {
+  constexpr std::size_t kIndex = boost::mp11::mp_find<Variant, T>::value;
+  static_assert(kIndex < std::variant_size_v<Variant>);
+  writer.write_varint(kIndex);
+  encode_to(writer, value);
+}
+
+template <typename T>
+Bytes encode_bytes(const T& value) {
+  ByteWriter writer;
+  encode_to(writer, value);
+  return Bytes(writer.get_view());
+}
+
+/// Returns nullopt unless `bytes` is exactly one encoded T.
+template <typename T>
+std::optional<T> decode_bytes(ByteView bytes) {
+  ByteReader reader(bytes);
+  std::optional<T> value(std::in_place);
+  decode_from(reader, *value);
+  if (reader.has_failed() || !reader.is_at_end()) {
+    value.reset();
+  }
+  return value;
+}
+
+}  // namespace firmdb

@@ -1,0 +1,38 @@
+// What a shard knows about the cluster, and its tunable policies.
+#pragma once
+
+#include <vector>
+
+#include "base/actor.h"
+
+namespace firmdb {
+
+struct SiteTopology {
+  /// The site at which each replica of this site's shard is located: 1, 3 or 5 entries.
+  std::vector<SiteId> replica_locations;
+  /// Sites to keep sessions with before any transaction needs them, nearest first. The witnesses
+  /// are chosen among these and the sites in use, so it has at least two entries if possible.
+  std::vector<SiteId> neighbors;
+};
+
+/// Indexed by SiteId.
+using Topology = std::vector<SiteTopology>;
+
+enum class SchedulingPolicy : std::uint8_t { kCriticality, kEarliestDeadline, kFifo };
+
+/// The [engine] table of the cluster file.
+struct EngineOptions {
+  /// Bound on the error of a majority of each shard's wall clocks.
+  Duration max_clock_error = std::chrono::milliseconds(2);
+  /// Memory for each site's most recent outcomes and changes.
+  std::size_t outcome_retention_bytes = std::size_t{24} << 20U;
+  std::size_t change_retention_bytes = std::size_t{8} << 20U;
+  /// False runs every update as a locking read and a write (plain 2PL-HP). It gains nothing on
+  /// busy rows and exists for comparison: journal/intents.md.
+  bool use_intents = true;
+  /// The other policies ignore criticality, so they break promise P5. They exist for comparison:
+  /// journal/overload-control.md.
+  SchedulingPolicy scheduling_policy = SchedulingPolicy::kCriticality;
+};
+
+}  // namespace firmdb

@@ -1,0 +1,109 @@
+// One compiled, immutable version of the tables, procedures, rules and roles. Thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "firmdb/value.h"
+#include "program/catalog_source.h"
+#include "program/operations.h"
+
+namespace firmdb::program {
+
+struct Code;
+struct RuleCode;
+
+/// A compiled procedure or SQL statement.
+struct Program {
+  std::string name;
+  std::vector<Type> parameter_types;
+  std::vector<ResultColumn> result_columns;
+  /// No execution writes a row or triggers a transaction.
+  bool is_read_only = false;
+  std::shared_ptr<const Code> code;
+};
+
+enum class RuleEvent : std::uint8_t { kReading, kExpiry, kTimer, kInsert, kUpdate, kDelete };
+enum class RepeatPolicy : std::uint8_t { kUntilCommitted, kOnce, kInterval };
+
+using RuleId = std::uint32_t;
+
+struct Rule {
+  RuleId id = 0;
+  std::string name;
+  TableId table = 0;
+  RuleEvent event = RuleEvent::kReading;
+  bool is_enabled = true;
+  RepeatPolicy repeat = RepeatPolicy::kUntilCommitted;
+  /// For RepeatPolicy::kInterval; also the period of a timer rule.
+  Duration repeat_interval{};
+  /// Name of the triggered procedure.
+  std::string procedure;
+  /// The `deadline` argument, if it is a constant.
+  std::optional<Duration> constant_deadline;
+  std::shared_ptr<const RuleCode> code;
+};
+
+enum class TableKind : std::uint8_t { kDurable, kReading, kSystem };
+
+/// Read-only tables whose rows a site's leader generates. sql/system_tables.cpp has their columns.
+inline constexpr TableId kTimerTable = 1;
+inline constexpr TableId kRulesTable = 2;
+inline constexpr TableId kLocksTable = 3;
+inline constexpr TableId kTransactionsTable = 4;
+
+struct Column {
+  std::string name;
+  Type type = Type::kText;
+  bool is_not_null = false;
+};
+
+struct Table {
+  TableId id = 0;
+  std::string name;
+  TableKind kind = TableKind::kDurable;
+  std::vector<Column> columns;
+  std::vector<ColumnIndex> primary_key;
+  ColumnIndex site_column = 0;
+  /// Reading tables only.
+  ColumnIndex time_column = 0;
+  Duration valid_for{};
+  /// The enabled rules on this table, owned by the Catalog.
+  std::vector<const Rule*> rules;
+};
+
+inline constexpr std::string_view kAdministratorRole = "admin";
+
+struct Role {
+  std::string name;
+  bool is_administrator = false;
+  Criticality max_criticality = 0;
+  /// In PostgreSQL's SCRAM-SHA-256 format; empty if the role has no password.
+  std::string password_verifier;
+  /// Ids of the tables with SELECT granted.
+  absl::flat_hash_set<TableId> readable_tables;
+  /// Ids of the tables with INSERT granted. INSERT on a reading table permits publishing.
+  absl::flat_hash_set<TableId> insertable_tables;
+};
+
+struct Catalog {
+  CatalogSource source;
+  /// In id order. They include the system tables and the role kAdministratorRole.
+  std::vector<std::unique_ptr<Table>> tables;
+  std::vector<std::unique_ptr<Program>> procedures;
+  std::vector<std::unique_ptr<Rule>> rules;
+  std::vector<std::unique_ptr<Role>> roles;
+
+  /// Constant-time lookups that return nullptr if there is no such object.
+  [[nodiscard]] const Table* find_table(std::string_view name) const;
+  [[nodiscard]] const Table* find_table(TableId id) const;
+  [[nodiscard]] const Program* find_procedure(std::string_view name) const;
+  [[nodiscard]] const Role* find_role(std::string_view name) const;
+};
+
+}  // namespace firmdb::program

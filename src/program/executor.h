@@ -1,0 +1,132 @@
+// Runs compiled programs. Execution is a pure function of its inputs: it never blocks, and a run
+// that lacks rows is repeated from the start once they have arrived.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "firmdb/outcome.h"
+#include "program/catalog.h"
+#include "program/operations.h"
+
+namespace firmdb::program {
+
+/// Supplies committed rows; the executor overlays the transaction's own writes.
+class ReadSource {
+ public:
+  virtual ~ReadSource() = default;
+
+  /// Returns the rows in key order, valid until the run ends, expired readings included. Returns
+  /// nullptr if they must be fetched; all such requests of one run are fetched in parallel.
+  virtual const std::vector<StoredRow>* read_rows(const ReadRequest& request) = 0;
+};
+
+struct Invocation {
+  std::string procedure;
+  Row arguments;
+};
+
+/// A parallel or sequential child. Immediate and deferred children run inside execute_program().
+struct Trigger {
+  Invocation invocation;
+  /// nullopt (omitted or NULL): the parent's. Other values are clamped to 0..kMaxCriticality.
+  std::optional<Criticality> criticality;
+  /// Counted from the root event's time. All durations here are within 0..kMaxTimeout.
+  std::optional<Duration> deadline;
+  Duration extension{};
+  Coupling coupling = Coupling::kParallel;
+  /// The child's home, less than site_count. nullopt: the parent's.
+  std::optional<SiteId> site;
+  /// Runs only if `invocation` does not commit.
+  std::optional<Invocation> contingency;
+  /// Time before the deadline that is kept for `contingency`. nullopt: half of the time left.
+  std::optional<Duration> contingency_reserve;
+  /// Name of the rule that fired; empty for a call from a procedure.
+  std::string rule;
+};
+
+struct GuardedError {
+  Guard guard;
+  /// The transaction's error if `guard` does not hold.
+  Reason reason = Reason::kConstraintViolation;
+  /// Owned by the Catalog or the Program.
+  std::string_view message;
+};
+
+/// What a transaction has done so far. An interactive transaction accumulates it over statements.
+struct Effects {
+  /// At most one for each row.
+  std::vector<Write> writes;
+  /// In program order.
+  std::vector<GuardedError> guards;
+  std::vector<Trigger> triggers;
+  std::vector<ReadingUse> readings;
+  /// Deferred children that have not run yet.
+  std::vector<Invocation> deferred;
+};
+
+struct ExecutionContext {
+  const Catalog* catalog = nullptr;
+  /// The caller's privileges; nullptr for a triggered transaction, which is unrestricted.
+  const Role* role = nullptr;
+  const TransactionInfo* transaction = nullptr;
+  SiteId site_count = 0;
+  /// The value of now().
+  WallTime started_at;
+  /// A reading is fresh if it expires after this time.
+  WallTime fresh_after;
+  /// If true, updates and conditions become assignments and guards where possible, assuming that
+  /// guarded rows exist, guarded columns are not NULL and additions do not overflow. When a site
+  /// cannot confirm that, the transaction is run again with false, which reads every row that it
+  /// depends on and emits no guard and no assignment other than kSet.
+  bool use_intents = true;
+  /// False for a statement of an interactive transaction: deferred children stay in Effects.
+  bool is_final = true;
+};
+
+enum class ExecutionStatus : std::uint8_t { kCompleted, kNeedsRows, kFailed };
+
+/// The reading whose next sample may let a run that failed with kStaleReading succeed.
+struct AwaitedReading {
+  SiteId site = 0;
+  Key key;
+  WallTime sampled_at;
+  Duration valid_for{};
+};
+
+struct ExecutionResult {
+  ExecutionStatus status = ExecutionStatus::kCompleted;
+  Error error;
+  /// Set for an expired reading or the oldest of too wide a spread, not for a missing one.
+  std::optional<AwaitedReading> awaited_reading;
+  ResultSet result;
+};
+
+/// Checks privileges, coerces `arguments` (untrusted) and runs `program`, adding to `effects`.
+/// `effects` is unspecified unless the status is kCompleted.
+ExecutionResult execute_program(const Program& program, const Row& arguments,
+                                const ExecutionContext& context, ReadSource& source,
+                                Effects& effects);
+
+/// Runs `effects.deferred` at the commit of an interactive transaction.
+ExecutionResult execute_deferred(const ExecutionContext& context, ReadSource& source,
+                                 Effects& effects);
+
+/// Appends the enabled rules of `table` for `event` (kReading, kExpiry or kTimer) whose condition
+/// holds for `row`, or cannot be evaluated. Rules that fix key columns are found through an index.
+void find_matching_rules(const Table& table, RuleEvent event, const Row& row,
+                         std::vector<const Rule*>& rules);
+
+/// Evaluates the action of a rule that find_matching_rules() returned for `row`.
+std::optional<Error> evaluate_rule_action(const Rule& rule, const Row& row, SiteId site_count,
+                                          Trigger& trigger);
+
+/// Coerces an untrusted `row` to the column types of `table` and checks its constraints and size.
+/// For a reading table, also rejects NaN, infinity and a NULL or out-of-range sample time.
+std::optional<Error> validate_row(const Table& table, Row& row);
+
+/// Requires a row that passed validate_row().
+Key make_row_key(const Table& table, const Row& row);
+
+}  // namespace firmdb::program

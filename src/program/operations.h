@@ -1,0 +1,114 @@
+// Reads, writes and guards: what a program asks of a site. A site evaluates them without the
+// catalog. The field order of these structs is part of the wire and disk formats.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "firmdb/value.h"
+
+namespace firmdb::program {
+
+/// Never reused, even after DROP TABLE.
+using TableId = std::uint32_t;
+using ColumnIndex = std::uint16_t;
+
+/// The TableId as a varint, then the primary key columns other than the site column in an
+/// order-preserving encoding. Unique within a site.
+using Key = Bytes;
+/// All columns of a Row, encoded by base/codec.h.
+using EncodedRow = Bytes;
+
+inline TableId get_table_id(ByteView key) {
+  return static_cast<TableId>(ByteReader(key).read_varint());
+}
+
+/// The keys in [begin, end) of one table, or the single key `begin` if `end` is empty.
+struct KeyRange {
+  Key begin;
+  Key end;
+
+  [[nodiscard]] bool is_point() const { return end.empty(); }
+  [[nodiscard]] bool contains(ByteView key) const {
+    return is_point() ? key == begin : key >= begin && key < end;
+  }
+  bool operator==(const KeyRange&) const = default;
+};
+
+/// A read of more rows or bytes than these from one site aborts with Reason::kLimitExceeded.
+inline constexpr std::uint32_t kMaxReadRows = 20'000;
+inline constexpr std::size_t kMaxReadBytes = std::size_t{2} << 20U;
+
+struct ReadRequest {
+  SiteId site = 0;
+  KeyRange range;
+  /// Return only the first `row_limit` rows in key order. 0: all rows.
+  std::uint32_t row_limit = 0;
+  /// The transaction intends to write these rows.
+  bool is_for_update = false;
+
+  bool operator==(const ReadRequest&) const = default;
+};
+
+struct StoredRow {
+  EncodedRow row;
+  Timestamp version{};
+};
+
+enum class AssignmentKind : std::uint8_t {
+  kSet,
+  /// Integer addition that must stay within smallint, integer or bigint. NULL stays NULL.
+  kAdd16,
+  kAdd32,
+  kAdd64,
+  /// least() and greatest() of integers. NULL becomes the operand.
+  kMin,
+  kMax,
+  kMaxValue = kMax,
+};
+
+struct Assignment {
+  ColumnIndex column = 0;
+  AssignmentKind kind = AssignmentKind::kSet;
+  /// An int64_t unless `kind` is kSet.
+  Value operand;
+};
+
+enum class WriteKind : std::uint8_t {
+  /// Applies `assignments` if the row exists.
+  kUpdate,
+  /// Stores `row`, whether or not one exists.
+  kPut,
+  kDelete,
+  kMaxValue = kDelete,
+};
+
+/// A transaction's whole effect on one row, applied in commit timestamp order.
+struct Write {
+  SiteId site = 0;
+  Key key;
+  WriteKind kind = WriteKind::kUpdate;
+  /// Sorted by column, at most one for each.
+  std::vector<Assignment> assignments;
+  EncodedRow row;
+};
+
+/// `coefficient` times an integer column's value just before the transaction's own writes.
+/// A coefficient of 0 requires only that the row exists, and `column` is then ignored.
+struct GuardTerm {
+  SiteId site = 0;
+  Key key;
+  ColumnIndex column = 0;
+  std::int32_t coefficient = 1;
+};
+
+/// The condition sum(terms) + constant >= 0, at the commit timestamp. `terms` is not empty.
+struct Guard {
+  absl::InlinedVector<GuardTerm, 1> terms;
+  std::int64_t constant = 0;
+};
+
+}  // namespace firmdb::program

@@ -1,0 +1,280 @@
+// Messages between a client and the replicas of a site. On the wire each is the byte
+// Channel::kClient, a term, and a Request or Reply, encoded by base/codec.h.
+//
+// A request's term names the leader that the client addresses. Except for Hello and GetStatus, a
+// node that does not lead that term drops the request and replies with LeaderInfo. A reply's term
+// is the sender's. Every request is idempotent, and is sent again when the leader changes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/actor.h"
+#include "base/codec.h"
+#include "firmdb/outcome.h"
+#include "program/catalog_source.h"
+#include "program/operations.h"
+#include "replication/state_machine.h"
+
+namespace firmdb::protocol {
+
+using replication::Term;
+using RequestId = std::uint64_t;
+
+/// The site that orders catalog changes. Every other site keeps a full copy.
+inline constexpr SiteId kCatalogSite = 0;
+inline constexpr std::size_t kMaxPublishRows = 512;
+inline constexpr std::size_t kMaxRequestBytes = std::size_t{1} << 20U;
+
+/// Sent to every replica of the site on connection, and periodically. Answered by LeaderInfo.
+/// A node drops other requests until it has accepted a Hello on the connection.
+struct Hello {
+  /// Empty: the certificate's identity. Only an administrator may name another role.
+  std::string role;
+  MonotonicTime sent_at;
+};
+
+/// Also pushed to every connected client by a replica that becomes the leader.
+struct LeaderInfo {
+  /// The sender leads the reply's term and accepts requests.
+  bool is_leader = false;
+  /// Hello::sent_at if this answers a Hello.
+  std::optional<MonotonicTime> hello_sent_at;
+  /// The clock that deadlines refer to; reliable only if `is_leader`.
+  WallTime site_time;
+  program::CatalogVersion catalog_version = 0;
+  /// Set if the Hello was rejected.
+  std::optional<Error> error;
+};
+
+/// At most kMaxPublishRows rows, all of the addressed site. Answered by PublishReply.
+struct Publish {
+  RequestId request_id = 0;
+  program::CatalogVersion min_catalog_version = 0;
+  std::string table;
+  std::vector<Row> rows;
+};
+
+struct PublishReply {
+  RequestId request_id = 0;
+  std::uint32_t accepted_count = 0;
+  /// Duplicate, reordered or already expired rows.
+  std::uint32_t ignored_count = 0;
+  /// Invalid or future-stamped rows; `error` describes the first. Other rows are unaffected.
+  std::uint32_t rejected_count = 0;
+  std::optional<Error> error;
+};
+
+enum class ExecuteMode : std::uint8_t {
+  /// A whole transaction; `text` is a procedure name. Answered by Answer.
+  kCall,
+  /// A whole transaction; `text` is one SQL statement. Answered by Answer.
+  kAutocommit,
+  /// One SQL statement of an interactive transaction. Answered by StatementReply, or by Answer if
+  /// the transaction aborted. An Answer may also arrive between statements.
+  kStatement,
+  kCommit,
+  kRollback,
+  kMaxValue = kRollback,
+};
+
+struct Execute {
+  /// From TransactionId::make_for_client, so it holds the deadline.
+  TransactionId id;
+  ExecuteMode mode = ExecuteMode::kCall;
+  /// Index of this request in its transaction. One request is outstanding at a time.
+  std::uint32_t step = 0;
+  Criticality criticality = 0;
+  /// The largest values that this client has seen, so that it reads its own writes and DDL.
+  Timestamp min_timestamp{};
+  program::CatalogVersion min_catalog_version = 0;
+  std::string text;
+  Row arguments;
+};
+
+struct StatementReply {
+  TransactionId id;
+  std::uint32_t step = 0;
+  ResultSet result;
+};
+
+/// Invariant: an abort or refusal binds only the reply's term. A client that has sent the
+/// transaction to a later term must ignore it, and must not send the transaction after accepting
+/// it.
+struct Answer {
+  TransactionId id;
+  Decision decision;
+};
+
+/// Applies a DDL script atomically. Sent to kCatalogSite; answered by DefineReply.
+struct Define {
+  RequestId request_id = 0;
+  /// Random, and the same in every retransmission.
+  std::uint64_t change_id = 0;
+  std::string script;
+};
+
+struct DefineReply {
+  RequestId request_id = 0;
+  program::CatalogVersion catalog_version = 0;
+  std::vector<std::string> warnings;
+  std::optional<Error> error;
+};
+
+struct GetCatalog {
+  RequestId request_id = 0;
+  program::CatalogVersion min_catalog_version = 0;
+};
+
+/// Role definitions are sent only to administrators.
+struct CatalogReply {
+  RequestId request_id = 0;
+  program::CatalogSource source;
+};
+
+/// Sent to id.get_home().
+struct GetOutcome {
+  RequestId request_id = 0;
+  TransactionId id;
+};
+
+/// Status::kOutcomeUnknown comes with kInProgress, kNotRetained or kPermissionDenied.
+struct OutcomeReply {
+  RequestId request_id = 0;
+  Outcome outcome;
+};
+
+/// A site numbers the records of each stream from 0, identically on all of its replicas.
+enum class StreamKind : std::uint8_t {
+  /// Outcome records: every triggered transaction homed at the site, and every committed client
+  /// transaction that wrote or fired.
+  kOutcomes,
+  /// ChangeRecord records: every write to the site's durable rows.
+  kChanges,
+  kMaxValue = kChanges,
+};
+
+struct ChangeRecord {
+  program::TableId table = 0;
+  TransactionId transaction;
+  Timestamp timestamp{};
+  WallTime deadline;
+  bool is_delete = false;
+  /// A program::EncodedRow.
+  ByteView row;
+};
+
+/// Starts a subscription, or repositions the one with the same `request_id`. It ends with the term.
+struct Subscribe {
+  RequestId request_id = 0;
+  StreamKind kind = StreamKind::kOutcomes;
+  /// nullopt: the end of the stream.
+  std::optional<std::uint64_t> start_sequence;
+};
+
+struct Unsubscribe {
+  RequestId request_id = 0;
+};
+
+inline constexpr Duration kStreamHeartbeatInterval = std::chrono::milliseconds(50);
+
+/// Records [first_sequence, first_sequence + records.size()). With none, it is a heartbeat.
+struct StreamBatch {
+  RequestId request_id = 0;
+  std::uint64_t first_sequence = 0;
+  /// Number of records just before `first_sequence` that were requested but are not retained.
+  std::uint64_t missed_count = 0;
+  /// Encoded records. One that the role may not read is empty.
+  std::vector<ByteView> records;
+};
+
+/// Reads one page of a table's rows at the addressed site, for backups and exports. Each request
+/// makes the leader retain the versions at `timestamp` for kScanRetention.
+struct Scan {
+  RequestId request_id = 0;
+  std::string table;
+  /// Timestamp{}: the site's current timestamp.
+  Timestamp timestamp{};
+  /// Empty, or ScanReply::next_key.
+  program::Key start_key;
+};
+
+inline constexpr Duration kScanRetention = std::chrono::seconds(10);
+
+struct ScanReply {
+  RequestId request_id = 0;
+  Timestamp timestamp{};
+  std::vector<program::EncodedRow> rows;
+  /// Empty after the last page.
+  program::Key next_key;
+  std::optional<Error> error;
+};
+
+/// Answered by any replica.
+struct GetStatus {
+  RequestId request_id = 0;
+};
+
+/// A Prometheus sample. Counters end in _total and histograms in _bucket, _sum and _count.
+struct Metric {
+  struct Label {
+    std::string name;
+    std::string value;
+  };
+  std::string name;
+  std::vector<Label> labels;
+  double value = 0;
+};
+
+struct StatusReply {
+  RequestId request_id = 0;
+  /// "leader", "follower", "candidate" or "recovering".
+  std::string role;
+  std::uint64_t applied_index = 0;
+  program::CatalogVersion catalog_version = 0;
+  /// Conditions that need an operator, such as a clock that disagrees with its peers.
+  std::vector<std::string> warnings;
+  /// Leaders only: the sites that this one exchanges heartbeats with but cannot reach.
+  std::vector<SiteId> unreachable_sites;
+  std::vector<Metric> metrics;
+};
+
+/// Administrators only. Acknowledged when the handover starts.
+struct TransferLeadership {
+  RequestId request_id = 0;
+  /// nullopt: the most up-to-date follower.
+  std::optional<ReplicaIndex> target;
+};
+
+/// Answers TransferLeadership, and a Subscribe that is rejected.
+struct Acknowledgement {
+  RequestId request_id = 0;
+  std::optional<Error> error;
+};
+
+using Request = std::variant<Hello, Publish, Execute, Define, GetCatalog, GetOutcome, Subscribe,
+                             Unsubscribe, Scan, GetStatus, TransferLeadership>;
+using Reply =
+    std::variant<LeaderInfo, PublishReply, StatementReply, Answer, DefineReply, CatalogReply,
+                 OutcomeReply, StreamBatch, ScanReply, StatusReply, Acknowledgement>;
+
+/// A whole message; `Body` is Request or Reply.
+template <typename Body>
+struct Envelope {
+  Channel channel = Channel::kClient;
+  Term term{};
+  Body body;
+};
+
+/// Replaces the contents of `writer` with the Envelope<Body> that holds `message`.
+template <typename Body, typename Message>
+void encode_envelope(ByteWriter& writer, Term term, const Message& message) {
+  writer.clear();
+  encode_to(writer, Channel::kClient);
+  encode_to(writer, term);
+  encode_alternative<Body>(writer, message);
+}
+
+}  // namespace firmdb::protocol

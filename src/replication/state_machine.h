@@ -1,0 +1,59 @@
+// The interfaces between log replication and the state that it replicates.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace firmdb::replication {
+
+/// At most one replica ever leads a term, even across restarts from old or empty disks. From 1.
+enum class Term : std::uint32_t {};
+enum class LogIndex : std::uint64_t {};
+
+/// Called only from Replica::on_message and Replica::poll.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  /// Applies a proposed entry that is durable on a majority. Entries arrive in log order.
+  virtual void apply_entry(ByteView entry) = 0;
+
+  /// This replica leads `term`, has committed an entry in it and has applied all earlier entries.
+  /// Until on_leadership_lost(), apply_entry() receives exactly its own proposals, in order.
+  virtual void on_leadership_gained(Term term) = 0;
+  /// Unapplied proposals may or may not commit later.
+  virtual void on_leadership_lost() = 0;
+
+  /// Starts a snapshot of the state after the last applied entry. One snapshot is open at a time,
+  /// and apply_entry() may be called while it is.
+  virtual void begin_snapshot() = 0;
+  /// Appends the next chunk (about 64 KiB, under 3 MiB). Returns true, and closes the snapshot, if
+  /// it was the last.
+  virtual bool write_snapshot_chunk(ByteWriter& chunk) = 0;
+  virtual void cancel_snapshot() = 0;
+
+  /// Discards all state. Never called on a leader or while a snapshot is open.
+  virtual void begin_restore() = 0;
+  /// Loads the chunks of one snapshot in order. Returns false if `chunk` is malformed.
+  [[nodiscard]] virtual bool restore_chunk(ByteView chunk) = 0;
+  virtual void finish_restore() = 0;
+};
+
+inline constexpr std::size_t kMaxEntryBytes = std::size_t{3} << 20U;
+
+/// The leader's operations, valid between on_leadership_gained() and on_leadership_lost().
+/// They never call the StateMachine; the next Replica::poll sends and writes what they queued.
+class ReplicatedLog {
+ public:
+  virtual ~ReplicatedLog() = default;
+
+  /// Appends a non-empty `entry` of at most kMaxEntryBytes.
+  virtual void propose_entry(ByteView entry) = 0;
+  /// Returns a round number. get_confirmed_round() reaches it once a majority has acknowledged this
+  /// leader after the call. A confirmation waits for no disk.
+  virtual std::uint64_t request_confirmation() = 0;
+  [[nodiscard]] virtual std::uint64_t get_confirmed_round() const = 0;
+};
+
+}  // namespace firmdb::replication

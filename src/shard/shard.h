@@ -1,0 +1,52 @@
+// One replica of a site's shard: replication, transactions, rules and client sessions as one Actor.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/actor.h"
+#include "base/engine_options.h"
+#include "protocol/client_messages.h"
+#include "replication/log_store.h"
+#include "replication/replica_options.h"
+
+namespace firmdb::shard {
+
+struct ShardOptions {
+  NodeId node;
+  Topology topology;
+  EngineOptions engine;
+  replication::ReplicaOptions replication;
+  /// Must differ between starts of the same node.
+  std::uint64_t random_seed = 0;
+};
+
+/// A lock or an undecided intent.
+struct HeldLock {
+  TransactionId transaction;
+  WallTime deadline;
+  /// The deciding sites other than the transaction's home: none or two.
+  std::vector<SiteId> witnesses;
+};
+
+class Shard : public Actor {
+ public:
+  /// Adopts a topology that has the same sites or additional ones.
+  virtual void update_topology(Topology topology) = 0;
+  /// Starts a handover if this replica leads. nullopt selects the most up-to-date follower.
+  virtual void transfer_leadership(std::optional<ReplicaIndex> target) = 0;
+
+  [[nodiscard]] virtual bool is_leader() const = 0;
+  [[nodiscard]] virtual protocol::StatusReply get_status() const = 0;
+  [[nodiscard]] virtual std::vector<HeldLock> list_locks() const = 0;
+  /// Total of executed tasks, handled messages and applied records, each about 1 us of CPU time.
+  [[nodiscard]] virtual std::uint64_t get_work_count() const = 0;
+};
+
+/// The three references must outlive the shard. Completions of `background` must not run after
+/// the shard is destroyed.
+std::unique_ptr<Shard> create_shard(ShardOptions options, Network& network,
+                                    replication::LogStore& log_store,
+                                    BackgroundExecutor& background);
+
+}  // namespace firmdb::shard
