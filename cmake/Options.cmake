@@ -1,4 +1,5 @@
 option(FIRMDB_BUILD_TESTS "Build the tests" ON)
+option(FIRMDB_FUZZ "Build the libFuzzer targets in tests/fuzz (requires Clang)" OFF)
 set(FIRMDB_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
 
 if(NOT CMAKE_BUILD_TYPE)
@@ -18,4 +19,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-fram
 if(FIRMDB_SANITIZERS)
   add_compile_options(-fsanitize=${FIRMDB_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${FIRMDB_SANITIZERS})
+endif()
+if(FIRMDB_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+  add_link_options(-fsanitize=fuzzer-no-link)
 endif()

@@ -19,6 +19,7 @@ function(firmdb_add_library name)
   target_include_directories(firmdb_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include
                              ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(firmdb_${name} PUBLIC ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY FIRMDB_LIBRARIES firmdb_${name})
 endfunction()
 
 # Builds the current directory's sources as the GoogleTest program <name>_test.
