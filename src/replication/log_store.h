@@ -1,0 +1,106 @@
+// A replica's stable storage: its term, its log and its latest checkpoint.
+//
+// One thread calls all methods, and none of them blocks. When an operation completes, the runtime
+// polls the replica, which calls poll_progress() before it reads.
+//
+// What a crash may lose:
+// - Log writes (write_term, append_entry, clear_log) form one sequence. A crash keeps a prefix of
+//   it that includes every write up to the last reported durable_sequence.
+// - A checkpoint is atomic and not ordered with log writes. A crash keeps the last reported
+//   checkpoint, or a later one for which finish_checkpoint() was called.
+// - Any part of a compaction may be undone, as long as the log stays contiguous.
+// A minority of a shard's stores may lose more: any log suffix, the checkpoint, or everything.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/actor.h"
+#include "replication/state_machine.h"
+
+namespace firmdb::replication {
+
+/// Identifies an entry; indexes start at 1. The greater position is the more up-to-date one.
+struct LogPosition {
+  Term term{};
+  LogIndex index{};
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+/// Counts the log writes since the store was opened: the first write returns 1.
+using WriteSequence = std::uint64_t;
+
+/// What survived the last shutdown or crash. It need not be consistent with the checkpoint.
+struct RecoveredLog {
+  /// The whole hard state. No vote is stored: a restarted replica never votes in this term.
+  Term term{};
+  /// Index of the entry that entry_terms[0] describes. Ignored if the log is empty.
+  LogIndex first_index{};
+  std::vector<Term> entry_terms;
+};
+
+struct CheckpointInfo {
+  /// The last entry that the checkpoint includes. Index 0: there is no checkpoint.
+  LogPosition position;
+  std::uint64_t chunk_count = 0;
+  /// Total size of the chunks.
+  std::uint64_t byte_count = 0;
+
+  bool operator==(const CheckpointInfo&) const = default;
+};
+
+struct StoreProgress {
+  WriteSequence durable_sequence = 0;
+  /// The latest durable checkpoint, including one found at startup.
+  CheckpointInfo checkpoint;
+  /// False while the queue of checkpoint chunks is full.
+  bool can_write_chunk = true;
+  /// An I/O operation failed. This is permanent, and nothing more becomes durable.
+  bool has_failed = false;
+};
+
+class LogStore {
+ public:
+  virtual ~LogStore() = default;
+
+  /// Called once, before any other method.
+  virtual RecoveredLog take_recovered_log() = 0;
+  virtual StoreProgress poll_progress() = 0;
+  /// The cause of StoreProgress::has_failed.
+  [[nodiscard]] virtual std::string get_failure() const = 0;
+
+  virtual WriteSequence write_term(Term term) = 0;
+  /// Atomically removes the entries at and after position.index and appends a copy of `payload`,
+  /// which may be empty. Unless the log is empty, position.index is at most the last index + 1.
+  virtual WriteSequence append_entry(LogPosition position, ByteView payload) = 0;
+  /// Removes all entries and keeps the term.
+  virtual WriteSequence clear_log() = 0;
+  /// Starts making all earlier log writes durable. Without it they may never become durable.
+  virtual void flush_writes() = 0;
+  /// Permits removal of the entries up to `last_index`, which a reported checkpoint includes.
+  /// `last_index` may be beyond the durable end of the log.
+  virtual void compact_log(LogIndex last_index) = 0;
+
+  /// Starts a checkpoint above the current one and discards any unfinished one. Not called between
+  /// finish_checkpoint() and the report of that checkpoint.
+  virtual void begin_checkpoint(LogPosition position) = 0;
+  /// Copies `chunk`, which may be empty. Called at most once per report of can_write_chunk.
+  virtual void write_checkpoint_chunk(ByteView chunk) = 0;
+  /// Starts making the checkpoint, which has at least one chunk, durable.
+  virtual void finish_checkpoint() = 0;
+
+  // A read returns nullopt while the data is being loaded; the caller repeats it in a later poll,
+  // or abandons it. `reader` (below kMaxReplicaCount) names an independent, mostly sequential
+  // cursor. The result is valid until the next call of any method.
+
+  /// Reads an entry that is durable and above every index passed to compact_log().
+  virtual std::optional<ByteView> read_entry(ReplicaIndex reader, LogPosition position) = 0;
+  /// Reads from the checkpoint that poll_progress() last reported.
+  virtual std::optional<ByteView> read_checkpoint_chunk(ReplicaIndex reader,
+                                                        std::uint64_t chunk_index) = 0;
+};
+
+}  // namespace firmdb::replication

@@ -1,0 +1,64 @@
+// One replica of a replicated log: a Raft variant that performs no I/O (docs/replication.md).
+// One thread calls all methods. After a storage failure the replica stops participating and
+// get_status() reports the cause.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/actor.h"
+#include "replication/log_store.h"
+#include "replication/replica_options.h"
+#include "replication/state_machine.h"
+
+namespace firmdb::replication {
+
+struct ReplicaStatus {
+  /// "recovering", "follower", "candidate", "leader" or "failed".
+  std::string_view role;
+  LogIndex applied_index{};
+  std::vector<std::string> warnings;
+  std::vector<std::pair<std::string_view, std::uint64_t>> counters;
+};
+
+class ReplicaCore;
+
+class Replica : public ReplicatedLog {
+ public:
+  /// `replica_count` is 1, 3 or 5. `random_seed` must differ between starts of the same node. The
+  /// three references must outlive the replica. Does not call `state_machine`.
+  Replica(NodeId node, ReplicaIndex replica_count, const ReplicaOptions& options,
+          std::uint64_t random_seed, Network& network, LogStore& store,
+          StateMachine& state_machine);
+  ~Replica() override;
+
+  /// `message` starts with Channel::kReplication. A malformed one is counted and dropped.
+  void on_message(ReplicaIndex from, ByteView message, Instant now);
+  /// Has the contract of Actor::poll. Call it also when the store completes an operation.
+  MonotonicTime poll(Instant now);
+
+  void propose_entry(ByteView entry) override;
+  std::uint64_t request_confirmation() override;
+  [[nodiscard]] std::uint64_t get_confirmed_round() const override;
+
+  /// Starts a handover if this replica leads. nullopt selects the most up-to-date follower. The
+  /// request expires if no such follower is ready to lead within a second.
+  void transfer_leadership(std::optional<ReplicaIndex> target);
+
+  /// The median of the replicas' wall clocks. It is not monotonic: it may move within the range of
+  /// the correct clocks.
+  [[nodiscard]] WallTime get_site_time(Instant now) const;
+  [[nodiscard]] Term get_term() const;
+  /// The leader of the current term, if known. It may not be serving yet.
+  [[nodiscard]] std::optional<ReplicaIndex> get_leader() const;
+  [[nodiscard]] ReplicaStatus get_status() const;
+
+ private:
+  std::unique_ptr<ReplicaCore> core_;
+};
+
+}  // namespace firmdb::replication

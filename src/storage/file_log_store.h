@@ -1,0 +1,56 @@
+// A LogStore in a data directory (docs/formats/log.md, docs/formats/checkpoint.md).
+//
+// The store owns two threads: one for log writes, and one for checkpoints, reads and preallocation.
+// Unsynced log writes are held in process memory and never in the page cache, so SIGKILL loses
+// what a power loss would, except that it does not tear the write in progress.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <variant>
+
+#include "replication/log_store.h"
+
+namespace firmdb::storage {
+
+struct FileLogStoreOptions {
+  /// Created if it is missing, and locked while the store is open.
+  std::string directory;
+  /// `cluster_name` and `node` are recorded in a new directory and must match an existing one.
+  std::string cluster_name;
+  NodeId node;
+  /// With 1, a corrupt directory is an error, because no peer has another copy. Otherwise the
+  /// corrupt part is discarded and get_recovery_warning() describes it.
+  ReplicaIndex replica_count = 1;
+  /// Called on the store's threads when an operation completes. It must make the event loop poll
+  /// the replica, and stay callable until the store is destroyed.
+  std::function<void()> wake_event_loop;
+  /// Size of a preallocated log segment: a multiple of 4096.
+  std::size_t segment_bytes = std::size_t{4} << 20U;
+  /// Least time between the starts of two log syncs. See journal/log-storage.md.
+  Duration min_sync_interval{};
+};
+
+/// The destructor waits for the I/O in progress and drops queued writes.
+class FileLogStore : public replication::LogStore {
+ public:
+  /// The corruption that was found and discarded at startup, or an empty string.
+  [[nodiscard]] virtual std::string get_recovery_warning() const = 0;
+  /// Totals of syncs, bytes and sync time, by name.
+  [[nodiscard]] virtual std::vector<std::pair<std::string_view, std::uint64_t>> get_counters()
+      const = 0;
+
+  /// Fault injection: each durable write takes at least `duration`. The added delay precedes the
+  /// write, so SIGKILL during it loses the data. Thread-safe.
+  virtual void set_min_write_duration(Duration duration) = 0;
+  /// Fault injection: the next log write fails with the errno value `error_number`. Thread-safe.
+  virtual void inject_write_error(int error_number) = 0;
+};
+
+/// Returns the store, or a message that names the directory and the cause. Blocks while it verifies
+/// the log and the checkpoint.
+std::variant<std::unique_ptr<FileLogStore>, std::string> open_file_log_store(
+    FileLogStoreOptions options);
+
+}  // namespace firmdb::storage
