@@ -92,6 +92,8 @@ struct Execute {
   program::CatalogVersion min_catalog_version = 0;
   std::string text;
   Row arguments;
+  /// The transaction must abort if it writes or triggers; the client relies on that at a timeout.
+  bool is_read_only = false;
 };
 
 struct StatementReply {

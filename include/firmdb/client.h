@@ -1,0 +1,121 @@
+// The asynchronous FirmDB client. docs/cpp-client.md is its manual, and firmdb/blocking.h adds
+// blocking calls.
+//
+// Threading: every method is thread-safe. Callbacks run on the I/O thread, never inside the call
+// that registered them. They may start operations, and must not block or throw.
+// Failure: nothing here throws; every operation ends with exactly one callback.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "firmdb/client_types.h"
+
+namespace firmdb {
+
+/// A thread that runs the sockets, timers and callbacks of any number of clients. The last
+/// reference must not be released on that thread.
+class IoThread {
+ public:
+  static std::shared_ptr<IoThread> create();
+  virtual ~IoThread() = default;
+
+  /// Runs `task` on the thread at `time`, or as soon as possible if that has passed. Operations
+  /// that a task or callback starts need no wake-up.
+  virtual void schedule_task(std::chrono::steady_clock::time_point time,
+                             std::function<void()> task) = 0;
+};
+
+struct ClientOptions {
+  std::filesystem::path cluster_file;
+  /// The role whose certificate is loaded from the cluster's credentials directory.
+  std::string role = "admin";
+  /// The site that coordinates this client's transactions.
+  SiteId home_site = 0;
+  /// The site at which link emulation places this client. nullopt: `home_site`.
+  std::optional<SiteId> location;
+  /// If not empty, act with this role's privileges. `role` must be an administrator.
+  std::string acting_role;
+  /// nullptr: the client starts its own thread.
+  std::shared_ptr<IoThread> io_thread;
+  /// How long connect() waits for the home site's leader. With 0 it does not wait, and transactions
+  /// are refused until a leader has answered.
+  Duration connect_timeout = std::chrono::seconds(10);
+  /// Timeout of the operations that are not transactions.
+  Duration request_timeout = std::chrono::seconds(10);
+  /// Operations beyond this many unfinished ones fail at once with Reason::kOverload.
+  std::size_t max_outstanding_requests = 100'000;
+};
+
+class Client {
+ public:
+  /// Blocks, so it must not be called on the I/O thread.
+  static Result<std::unique_ptr<Client>> connect(const ClientOptions& options);
+  /// Ends every unfinished operation as if it had timed out, and waits for those callbacks. Must
+  /// not be called on the I/O thread.
+  virtual ~Client() = default;
+
+  /// Publishes whole rows of a reading table, each to the site in its site column.
+  virtual void publish_readings(std::string table, std::vector<Row> rows,
+                                Callback<PublishResult> callback) = 0;
+
+  /// These three start a transaction. `callback` runs by its deadline + kAnswerGrace.
+  virtual TransactionId call_procedure(std::string procedure, Row arguments,
+                                       const TransactionOptions& options,
+                                       Callback<TransactionResult> callback) = 0;
+  /// `statement` is one SELECT, INSERT, UPDATE, DELETE, CALL or DO, with parameters $1, $2, ...
+  virtual TransactionId execute_sql(std::string statement, Row parameters,
+                                    const TransactionOptions& options,
+                                    Callback<TransactionResult> callback) = 0;
+  /// Starts an interactive transaction. `callback` also reports an abort between statements.
+  virtual TransactionId begin_transaction(const TransactionOptions& options,
+                                          Callback<TransactionResult> callback) = 0;
+
+  /// One statement may be outstanding at a time. An error means that the transaction has aborted.
+  virtual void execute_statement(TransactionId id, std::string statement, Row parameters,
+                                 Callback<Result<ResultSet>> callback) = 0;
+  /// The result goes to the callback of begin_transaction(). A commit waits for the outstanding
+  /// statement. Both do nothing if the transaction has ended or is ending.
+  virtual void commit_transaction(TransactionId id) = 0;
+  virtual void rollback_transaction(TransactionId id) = 0;
+
+  /// Asks the home site of `id`. This resolves Status::kOutcomeUnknown.
+  virtual void get_outcome(TransactionId id, Callback<Result<Outcome>> callback) = 0;
+
+  /// Applies a DDL script atomically, then waits until every reachable site has the new version. A
+  /// warning names the sites that do not.
+  virtual void apply_definitions(std::string script,
+                                 Callback<Result<DefinitionResult>> callback) = 0;
+  virtual void fetch_catalog(Callback<Result<CatalogSnapshot>> callback) = 0;
+  /// Reads one page of one site's rows.
+  virtual void scan_table(ScanRequest request, Callback<Result<ScanPage>> callback) = 0;
+
+  /// Every triggered transaction homed at the site, and every committed client transaction that
+  /// wrote or triggered.
+  virtual StreamId follow_outcomes(const StreamOptions& options,
+                                   StreamHandler<Outcome> handler) = 0;
+  /// Every committed write to the site's durable rows.
+  virtual StreamId follow_changes(const StreamOptions& options, StreamHandler<Change> handler) = 0;
+  /// Asynchronous: the handler may still be called until the I/O thread destroys it.
+  virtual void cancel_stream(StreamId stream) = 0;
+
+  virtual void get_node_status(SiteId site, std::uint8_t replica,
+                               Callback<Result<NodeStatus>> callback) = 0;
+  /// Succeeds when the handover starts. `target` nullopt: the most up-to-date follower.
+  virtual void transfer_leadership(SiteId site, std::optional<std::uint8_t> target,
+                                   Callback<std::optional<Error>> callback) = 0;
+
+  [[nodiscard]] virtual SiteId get_site_count() const = 0;
+  [[nodiscard]] virtual SiteId get_home_site() const = 0;
+  /// An estimate of the home site's clock, which deadlines and freshness refer to.
+  [[nodiscard]] virtual WallTime get_site_time() const = 0;
+  /// The highest catalog version that this client has seen.
+  [[nodiscard]] virtual std::uint64_t get_catalog_version() const = 0;
+};
+
+}  // namespace firmdb

@@ -1,0 +1,141 @@
+// Arguments and results of the operations in firmdb/client.h.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "firmdb/outcome.h"
+
+namespace firmdb {
+
+template <typename T>
+using Result = std::variant<T, Error>;
+
+/// Called exactly once, unless it is empty.
+template <typename T>
+using Callback = std::function<void(T&&)>;
+
+struct TransactionOptions {
+  /// Time from `start_time` to the deadline: positive and at most kMaxTimeout.
+  Duration timeout = std::chrono::seconds(2);
+  Criticality criticality = 0;
+  /// The server aborts the transaction if it writes or triggers, so a missing answer is reported as
+  /// Status::kAborted instead of Status::kOutcomeUnknown.
+  bool is_read_only = false;
+  /// nullopt: the time of the call. An open-loop generator passes the scheduled time.
+  std::optional<std::chrono::steady_clock::time_point> start_time;
+};
+
+struct TransactionResult {
+  TransactionId id;
+  Decision decision;
+};
+
+/// The four counts add up to the number of rows published.
+struct PublishResult {
+  std::uint64_t accepted_count = 0;
+  /// Duplicate, reordered or already expired rows.
+  std::uint64_t ignored_count = 0;
+  /// Invalid or future-stamped rows, and rows that were refused.
+  std::uint64_t rejected_count = 0;
+  /// Rows that expired or timed out without a reply. The site may have accepted them.
+  std::uint64_t unacknowledged_count = 0;
+  /// The cause for the first rejected or unacknowledged row.
+  std::optional<Error> error;
+};
+
+struct DefinitionResult {
+  std::uint64_t catalog_version = 0;
+  std::vector<std::string> warnings;
+};
+
+struct CatalogDefinition {
+  enum class Kind : std::uint8_t { kTable, kProcedure, kRule, kRole };
+
+  Kind kind = Kind::kTable;
+  std::uint32_t id = 0;
+  std::string name;
+  /// Statements that recreate the object.
+  std::string sql;
+  bool is_enabled = true;
+};
+
+/// Only administrators receive the roles.
+struct CatalogSnapshot {
+  std::uint64_t version = 0;
+  std::uint32_t next_id = 0;
+  std::vector<CatalogDefinition> definitions;
+};
+
+struct ScanRequest {
+  SiteId site = 0;
+  std::string table;
+  /// Timestamp{}: the site's current timestamp. Pass ScanPage::timestamp for later pages, and to
+  /// other sites for one consistent snapshot.
+  Timestamp timestamp{};
+  /// Empty, or ScanPage::next_key.
+  std::string start_key;
+};
+
+struct ScanPage {
+  Timestamp timestamp{};
+  std::vector<Row> rows;
+  /// Empty after the last page.
+  std::string next_key;
+};
+
+struct NodeStatus {
+  /// A Prometheus sample.
+  struct Metric {
+    struct Label {
+      std::string name;
+      std::string value;
+    };
+    std::string name;
+    std::vector<Label> labels;
+    double value = 0;
+  };
+
+  /// "leader", "follower", "candidate" or "recovering".
+  std::string role;
+  std::uint32_t term = 0;
+  std::uint64_t applied_index = 0;
+  std::uint64_t catalog_version = 0;
+  std::vector<std::string> warnings;
+  std::vector<SiteId> unreachable_sites;
+  std::vector<Metric> metrics;
+};
+
+enum class StreamId : std::uint64_t {};
+
+struct StreamOptions {
+  /// nullopt: the home site.
+  std::optional<SiteId> site;
+  /// To resume, pass the last processed sequence number plus 1. nullopt: the end of the stream at
+  /// the first on_live().
+  std::optional<std::uint64_t> start_sequence;
+};
+
+/// Receives each record of one site's stream once and in order, across leader changes. Any of the
+/// functions may be empty.
+template <typename Record>
+struct StreamHandler {
+  std::function<void(std::uint64_t sequence, Record&& record)> on_record;
+  /// The site no longer retains `missed_count` records from `first_sequence`.
+  std::function<void(std::uint64_t first_sequence, std::uint64_t missed_count)> on_gap;
+  /// The stream has started, or has resumed after on_silence().
+  std::function<void(std::uint64_t next_sequence)> on_live;
+  /// No record or heartbeat has arrived for kStreamSilenceTimeout. The client keeps resubscribing.
+  std::function<void()> on_silence;
+  /// The subscription was rejected or the client was closed. No call follows.
+  std::function<void(const Error& error)> on_error;
+};
+
+inline constexpr Duration kStreamSilenceTimeout = std::chrono::milliseconds(200);
+
+}  // namespace firmdb
