@@ -1,0 +1,102 @@
+// The cluster file (docs/configuration.md). These functions throw ConfigError and share no state.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/engine_options.h"
+#include "config/config_error.h"
+#include "config/network_config.h"
+#include "replication/replica_options.h"
+
+namespace firmdb::config {
+
+inline constexpr std::string_view kLoopbackHost = "127.0.0.1";
+
+struct Address {
+  /// A host name, or an IP address without brackets.
+  std::string host{kLoopbackHost};
+  std::uint16_t port = 0;
+
+  auto operator<=>(const Address&) const = default;
+};
+
+struct ReplicaConfig {
+  Address address;
+  /// The site at which the process runs.
+  SiteId location = 0;
+};
+
+struct SiteConfig {
+  /// 1, 3 or 5, indexed by ReplicaIndex.
+  std::vector<ReplicaConfig> replicas;
+  /// Nearest first. Empty: derived from the round trips.
+  std::vector<SiteId> neighbors;
+  /// Expected round trip to each site. Empty: from [network], or else by distance in index.
+  std::vector<double> rtt_ms;
+};
+
+struct ClusterConfig {
+  std::string name = "firmdb";
+  /// Loading resolves both against the directory of the cluster file.
+  std::filesystem::path credentials_directory = "credentials";
+  std::filesystem::path data_directory = "data";
+  /// Indexed by SiteId.
+  std::vector<SiteConfig> sites;
+  EngineOptions engine;
+  /// Loading copies engine.max_clock_error into it.
+  replication::ReplicaOptions replication;
+  /// If set, nodes and clients emulate this network through get_emulation_file().
+  std::optional<NetworkConfig> network;
+
+  /// Ordered by site, then replica.
+  [[nodiscard]] std::vector<NodeId> list_nodes() const;
+  [[nodiscard]] bool has_node(NodeId node) const;
+  /// Requires has_node(node).
+  [[nodiscard]] const ReplicaConfig& get_replica(NodeId node) const;
+  [[nodiscard]] std::filesystem::path get_node_directory(NodeId node) const;
+  /// The emulation control file, which the launcher creates. Empty unless `network` is set.
+  [[nodiscard]] std::filesystem::path get_emulation_file() const;
+};
+
+enum class Placement : std::uint8_t { kSameSite, kNearestSites };
+
+/// The [local] table: generated sites on loopback.
+struct LocalLayout {
+  SiteId site_count = 12;
+  ReplicaIndex replica_count = 3;
+  /// kNearestSites requires site_count >= replica_count.
+  Placement placement = Placement::kSameSite;
+  /// Nodes use consecutive ports. 0 makes every port 0, which the launcher replaces by a free one.
+  std::uint16_t first_port = 7400;
+};
+
+/// `network`, if set, has layout.site_count sites.
+ClusterConfig make_local_config(const LocalLayout& layout,
+                                std::optional<NetworkConfig> network = std::nullopt);
+
+ClusterConfig load_cluster_config(const std::filesystem::path& path);
+/// `path` is used for errors and relative directories only.
+ClusterConfig parse_cluster_config(std::string_view text, const std::filesystem::path& path);
+
+/// Lists every site, and omits the tunables that have their default value.
+std::string format_cluster_config(const ClusterConfig& config);
+/// Replaces the file atomically, so a running node never reads part of it.
+void write_cluster_config(const ClusterConfig& config, const std::filesystem::path& path);
+
+/// Returns every other site, nearest first.
+std::vector<SiteId> list_nearest_sites(const ClusterConfig& config, SiteId origin);
+/// Unless a site lists its neighbors, they are all other sites in a cluster of up to 16 sites, and
+/// otherwise the nearest 12.
+Topology derive_topology(const ClusterConfig& config);
+
+/// "host:port", with brackets around an IPv6 address.
+std::string format_address(const Address& address);
+/// "SITE.REPLICA", such as "3.1".
+std::string format_node(NodeId node);
+std::optional<NodeId> parse_node(std::string_view text);
+
+}  // namespace firmdb::config

@@ -1,0 +1,85 @@
+// The `firmdb node` child processes of one cluster file.
+//
+// Threading: thread-safe. Failure: methods throw std::runtime_error. The kernel kills the nodes if
+// this process dies.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/actor.h"
+#include "launcher/resource_usage.h"
+
+namespace firmdb::launcher {
+
+class ChildProcess;
+
+struct NodeProcessOptions {
+  std::filesystem::path cluster_file;
+  /// The `firmdb` program. Empty: the one in the directory of the running program.
+  std::filesystem::path executable;
+  /// Each node appends to its own file there. Empty: nodes inherit standard error.
+  std::filesystem::path log_directory;
+  /// Empty: the CPUs of the constructing thread.
+  std::vector<int> cpus;
+};
+
+struct NodeExit {
+  NodeId node;
+  /// The exit code or signal, and the end of the node's log.
+  std::string description;
+};
+
+class NodeProcesses {
+ public:
+  explicit NodeProcesses(NodeProcessOptions options);
+  /// Kills the nodes and waits for them.
+  ~NodeProcesses();
+
+  /// Starts or restarts `node` on its existing data, unless it is running. Does not wait for it.
+  void start_node(NodeId node);
+  /// SIGSTOP, SIGCONT and SIGKILL. They do nothing if `node` is not running. kill_node() waits for
+  /// the exit.
+  void pause_node(NodeId node);
+  void resume_node(NodeId node);
+  void kill_node(NodeId node);
+  /// Sends every SIGKILL before it waits, so that the nodes fail together.
+  void kill_nodes(const std::vector<NodeId>& nodes);
+  /// Sends SIGTERM, then SIGKILL after 10 s. Returns true if every node exited with code 0.
+  bool stop_nodes(const std::vector<NodeId>& nodes);
+  /// Sends SIGHUP to every running node.
+  void reload_nodes();
+
+  /// Returns, once each, the nodes that exited without kill_nodes() or stop_nodes().
+  std::vector<NodeExit> collect_exits();
+  /// The nodes that are running and not paused.
+  [[nodiscard]] std::vector<NodeId> list_active_nodes() const;
+  /// nullopt: `node` is not running.
+  [[nodiscard]] std::optional<pid_t> get_pid(NodeId node) const;
+  /// The cumulative fields include the node's earlier processes that were killed or stopped.
+  [[nodiscard]] ResourceUsage get_usage(NodeId node) const;
+  [[nodiscard]] std::filesystem::path get_log_file(NodeId node) const;
+
+ private:
+  struct Slot {
+    std::unique_ptr<ChildProcess> process;
+    bool is_paused = false;
+    ResourceUsage earlier_usage;
+  };
+
+  void set_paused(NodeId node, bool is_paused);
+  bool terminate_nodes(const std::vector<NodeId>& nodes, int signal_number);
+
+  NodeProcessOptions options_;
+  mutable std::mutex mutex_;
+  std::map<NodeId, Slot> slots_;
+};
+
+}  // namespace firmdb::launcher
