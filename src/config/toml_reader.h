@@ -77,6 +77,8 @@ class TomlTable {
   std::vector<std::string> known_keys_;
 };
 
+/// Returns the contents of a regular file of at most 16 MiB.
+std::string read_config_text(const std::filesystem::path& path);
 void read_toml_file(const std::filesystem::path& path, const TableReader& reader);
 /// `source_name` replaces the file name in errors.
 void read_toml_text(std::string_view text, const std::string& source_name,

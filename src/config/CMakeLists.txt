@@ -1,0 +1,2 @@
+find_package(tomlplusplus REQUIRED GLOBAL)
+firmdb_add_library(config firmdb_base tomlplusplus::tomlplusplus)

@@ -1,0 +1,238 @@
+// Parses and validates the cluster file.
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "config/cluster_config.h"
+#include "config/toml_reader.h"
+#include "config/tunables.h"
+
+namespace firmdb::config {
+namespace {
+
+constexpr int kMaxPort = 65'535;
+constexpr std::size_t kMaxNameLength = 48;
+
+bool is_identifier(std::string_view text, std::string_view allowed_punctuation) {
+  return !text.empty() && std::ranges::all_of(text, [&](char character) {
+    return absl::ascii_isalnum(character) ||
+           allowed_punctuation.find(character) != std::string_view::npos;
+  });
+}
+
+std::string read_name(const TomlValue& value) {
+  std::string name = value.get_string();
+  if (name.size() > kMaxNameLength || !is_identifier(name, "-_.")) {
+    value.throw_error(
+        fmt::format("must be 1 to {} letters, digits, '-', '_' or '.'", kMaxNameLength));
+  }
+  return name;
+}
+
+Address read_address(const TomlValue& value) {
+  const std::string text = absl::AsciiStrToLower(absl::StripAsciiWhitespace(value.get_string()));
+  const std::size_t separator = text.rfind(':');
+  int port = 0;
+  if (separator == std::string::npos || !absl::SimpleAtoi(text.substr(separator + 1), &port) ||
+      port < 1 || port > kMaxPort) {
+    value.throw_error(
+        fmt::format(R"(must be "host:port" with a port from 1 to {}, not "{}")", kMaxPort, text));
+  }
+  std::string host = separator == 0 ? std::string(kLoopbackHost) : text.substr(0, separator);
+  const bool has_brackets = host.starts_with('[') && host.ends_with(']');
+  if (has_brackets) {
+    host = host.substr(1, host.size() - 2);
+  }
+  if (!is_identifier(host, has_brackets ? ":." : "-_.") || host == "0.0.0.0" || host == "::") {
+    value.throw_error(fmt::format(
+        R"(has host "{}"; expected a host name, IPv4 address or [IPv6 address] that peers can reach)",
+        host));
+  }
+  return {host, static_cast<std::uint16_t>(port)};
+}
+
+void check_replica_count(const TomlValue& value, std::size_t replica_count) {
+  if (replica_count % 2 == 0 || replica_count > kMaxReplicaCount) {
+    value.throw_error(fmt::format("must specify 1, 3 or 5 replicas, not {}", replica_count));
+  }
+}
+
+/// Reads the [[sites]] tables.
+class SiteReader {
+ public:
+  explicit SiteReader(std::size_t site_count) : site_count_(site_count) {}
+
+  SiteConfig read_site(TomlTable& table, SiteId site) {
+    if (const auto id = table.find_value("id"); id && read_site_id(*id) != site) {
+      id->throw_error(fmt::format("must be {}: sites are numbered from 0 in file order", site));
+    }
+    SiteConfig config;
+    const TomlValue replicas = table.get_value("replicas");
+    for (const TomlValue& replica : replicas.get_array()) {
+      config.replicas.push_back(read_replica(replica, site));
+    }
+    check_replica_count(replicas, config.replicas.size());
+    if (const auto neighbors = table.find_value("neighbors")) {
+      config.neighbors = read_neighbors(*neighbors, site);
+    }
+    if (const auto round_trips = table.find_value("rtt_ms")) {
+      for (const TomlValue& round_trip : round_trips->get_array()) {
+        config.rtt_ms.push_back(round_trip.get_number(0, kMaxRoundTripMs));
+      }
+      if (config.rtt_ms.size() > site_count_) {
+        round_trips->throw_error(fmt::format("has more elements than the {} sites", site_count_));
+      }
+    }
+    return config;
+  }
+
+ private:
+  [[nodiscard]] SiteId read_site_id(const TomlValue& value) const {
+    return value.get_integer<SiteId>(0, static_cast<std::int64_t>(site_count_) - 1);
+  }
+
+  Address read_unique_address(const TomlValue& value) {
+    Address address = read_address(value);
+    if (!used_addresses_.insert(address).second) {
+      value.throw_error(fmt::format("repeats the address {}", format_address(address)));
+    }
+    return address;
+  }
+
+  ReplicaConfig read_replica(const TomlValue& value, SiteId home) {
+    ReplicaConfig replica{.location = home};
+    if (!value.is_table()) {
+      replica.address = read_unique_address(value);
+      return replica;
+    }
+    value.read_table([&](TomlTable& table) {
+      replica.address = read_unique_address(table.get_value("address"));
+      if (const auto location = table.find_value("location")) {
+        replica.location = read_site_id(*location);
+      }
+    });
+    return replica;
+  }
+
+  [[nodiscard]] std::vector<SiteId> read_neighbors(const TomlValue& value, SiteId home) const {
+    std::vector<SiteId> neighbors;
+    for (const TomlValue& element : value.get_array()) {
+      const SiteId neighbor = read_site_id(element);
+      if (neighbor == home || std::ranges::count(neighbors, neighbor) > 0) {
+        element.throw_error(fmt::format("is {}: the site itself or a repeated neighbor", neighbor));
+      }
+      neighbors.push_back(neighbor);
+    }
+    if (neighbors.size() < std::min<std::size_t>(2, site_count_ - 1)) {
+      value.throw_error("must list at least two sites, because a commit needs two witnesses");
+    }
+    return neighbors;
+  }
+
+  std::size_t site_count_;
+  std::set<Address> used_addresses_;
+};
+
+std::vector<SiteConfig> read_sites(const TomlValue& value) {
+  const std::vector<TomlValue> tables = value.get_array();
+  if (tables.empty() || tables.size() > kMaxSiteCount) {
+    value.throw_error(fmt::format("must have 1 to {} sites, not {}", kMaxSiteCount, tables.size()));
+  }
+  SiteReader reader(tables.size());
+  std::vector<SiteConfig> sites;
+  for (const TomlValue& site : tables) {
+    site.read_table([&](TomlTable& table) {
+      sites.push_back(reader.read_site(table, static_cast<SiteId>(sites.size())));
+    });
+  }
+  return sites;
+}
+
+LocalLayout read_local_layout(TomlTable& table) {
+  LocalLayout layout;
+  layout.site_count = table.get_value("sites").get_integer<SiteId>(1, kMaxSiteCount);
+  if (const auto replicas = table.find_value("replicas")) {
+    layout.replica_count = replicas->get_integer<ReplicaIndex>(1, kMaxReplicaCount);
+    check_replica_count(*replicas, layout.replica_count);
+  }
+  if (const auto placement = table.find_value("placement")) {
+    layout.placement = placement->get_enumerator<Placement>({"same_site", "nearest_sites"});
+    if (layout.placement == Placement::kNearestSites && layout.site_count < layout.replica_count) {
+      placement->throw_error(fmt::format("\"nearest_sites\" requires at least {} sites, not {}",
+                                         layout.replica_count, layout.site_count));
+    }
+  }
+  if (const auto port = table.find_value("first_port")) {
+    const int node_count = layout.site_count * layout.replica_count;
+    layout.first_port = port->get_integer<std::uint16_t>(1, kMaxPort + 1 - node_count);
+  }
+  return layout;
+}
+
+/// Reads [[sites]] or [local], and [network]. They must be the last keys read from `root`.
+void read_layout(TomlTable& root, ClusterConfig& config) {
+  const auto sites = root.find_value("sites");
+  const auto local = root.find_value("local");
+  const auto network = root.find_value("network");
+  root.reject_unknown_keys();
+  if (sites && local) {
+    local->throw_error("cannot be combined with [[sites]]");
+  }
+  LocalLayout layout;
+  if (local) {
+    local->read_table([&](TomlTable& table) { layout = read_local_layout(table); });
+  } else {
+    config.sites = read_sites(root.get_value("sites"));
+  }
+  if (network) {
+    const std::size_t site_count = local ? layout.site_count : config.sites.size();
+    network->read_table(
+        [&](TomlTable& table) { config.network = read_network_config(table, site_count); });
+  }
+  if (local) {
+    config.sites = make_local_config(layout, config.network).sites;
+  }
+}
+
+void read_directory(TomlTable& root, std::string_view key, const std::filesystem::path& file,
+                    std::filesystem::path& directory) {
+  if (const auto value = root.find_value(key)) {
+    directory = value->get_string();
+    if (directory.empty() || directory.string().starts_with('~')) {
+      value->throw_error("must be an absolute path or one relative to this file, without '~'");
+    }
+  }
+  directory = (std::filesystem::absolute(file).parent_path() / directory).lexically_normal();
+}
+
+}  // namespace
+
+ClusterConfig parse_cluster_config(std::string_view text, const std::filesystem::path& path) {
+  ClusterConfig config;
+  read_toml_text(text, path.string(), [&](TomlTable& root) {
+    if (const auto name = root.find_value("name")) {
+      config.name = read_name(*name);
+    }
+    read_directory(root, "credentials_directory", path, config.credentials_directory);
+    read_directory(root, "data_directory", path, config.data_directory);
+    if (const auto engine = root.find_value("engine")) {
+      engine->read_table([&](TomlTable& table) { config.engine = read_engine_options(table); });
+    }
+    if (const auto replication = root.find_value("replication")) {
+      replication->read_table(
+          [&](TomlTable& table) { config.replication = read_replica_options(table); });
+    }
+    config.replication.max_clock_error = config.engine.max_clock_error;
+    read_layout(root, config);
+  });
+  return config;
+}
+
+ClusterConfig load_cluster_config(const std::filesystem::path& path) {
+  return parse_cluster_config(read_config_text(path), path);
+}
+
+}  // namespace firmdb::config

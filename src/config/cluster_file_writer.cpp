@@ -1,0 +1,72 @@
+// Formats and writes the cluster file.
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <cerrno>
+#include <fstream>
+#include <sstream>
+#include <system_error>
+
+#include "config/cluster_config.h"
+#include "config/tunables.h"
+
+namespace firmdb::config {
+namespace {
+
+std::string quote_string(const std::string& text) {
+  std::ostringstream stream;
+  stream << toml::toml_formatter(toml::value<std::string>(text),
+                                 toml::format_flags::allow_unicode_strings);
+  return stream.str();
+}
+
+std::string format_site(const SiteConfig& site, std::size_t site_index) {
+  std::string text = fmt::format("\n[[sites]]\nid = {}\nreplicas = [\n", site_index);
+  for (const ReplicaConfig& replica : site.replicas) {
+    const std::string address = quote_string(format_address(replica.address));
+    text += replica.location == site_index
+                ? fmt::format("  {},\n", address)
+                : fmt::format("  {{ address = {}, location = {} }},\n", address, replica.location);
+  }
+  text += "]\n";
+  if (!site.neighbors.empty()) {
+    text += fmt::format("neighbors = [{}]\n", fmt::join(site.neighbors, ", "));
+  }
+  if (!site.rtt_ms.empty()) {
+    text += fmt::format("rtt_ms = [{}]\n", fmt::join(site.rtt_ms, ", "));
+  }
+  return text;
+}
+
+std::string format_table(std::string_view name, const std::string& keys) {
+  return keys.empty() ? "" : fmt::format("\n[{}]\n{}", name, keys);
+}
+
+}  // namespace
+
+std::string format_cluster_config(const ClusterConfig& config) {
+  std::string text =
+      fmt::format("name = {}\ncredentials_directory = {}\ndata_directory = {}\n",
+                  quote_string(config.name), quote_string(config.credentials_directory.string()),
+                  quote_string(config.data_directory.string()));
+  text += format_table("engine", format_engine_options(config.engine));
+  text += format_table("replication", format_replica_options(config.replication));
+  text += format_table("network", config.network ? format_network_config(*config.network) : "");
+  for (std::size_t site = 0; site < config.sites.size(); ++site) {
+    text += format_site(config.sites[site], site);
+  }
+  return text;
+}
+
+void write_cluster_config(const ClusterConfig& config, const std::filesystem::path& path) {
+  const std::string temporary_path = path.string() + ".new";
+  std::ofstream file(temporary_path);
+  file << format_cluster_config(config);
+  file.close();
+  if (!file || std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    throw ConfigError(
+        fmt::format("cannot write {}: {}", path.string(), std::generic_category().message(errno)));
+  }
+}
+
+}  // namespace firmdb::config

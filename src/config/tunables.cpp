@@ -1,0 +1,127 @@
+#include "config/tunables.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <span>
+#include <variant>
+
+#include "config/toml_reader.h"
+
+namespace firmdb::config {
+namespace {
+
+using replication::ReplicaOptions;
+
+template <typename Options>
+struct Tunable {
+  std::string_view key;
+  std::variant<Duration Options::*, std::size_t Options::*, bool Options::*,
+               SchedulingPolicy Options::*>
+      member;
+};
+
+constexpr auto kEngineTunables = std::to_array<Tunable<EngineOptions>>({
+    {"max_clock_error_ms", &EngineOptions::max_clock_error},
+    {"outcome_retention_bytes", &EngineOptions::outcome_retention_bytes},
+    {"change_retention_bytes", &EngineOptions::change_retention_bytes},
+    {"use_intents", &EngineOptions::use_intents},
+    {"scheduling_policy", &EngineOptions::scheduling_policy},
+});
+
+constexpr auto kReplicaTunables = std::to_array<Tunable<ReplicaOptions>>({
+    {"heartbeat_interval_ms", &ReplicaOptions::heartbeat_interval},
+    {"min_election_timeout_ms", &ReplicaOptions::min_election_timeout},
+    {"max_election_timeout_ms", &ReplicaOptions::max_election_timeout},
+    {"disk_stall_timeout_ms", &ReplicaOptions::disk_stall_timeout},
+    {"catch_up_bytes_per_second", &ReplicaOptions::catch_up_bytes_per_second},
+    {"max_cached_log_bytes", &ReplicaOptions::max_cached_log_bytes},
+    {"checkpoint_log_bytes", &ReplicaOptions::checkpoint_log_bytes},
+    {"checkpoint_chunk_interval_ms", &ReplicaOptions::checkpoint_chunk_interval},
+});
+
+constexpr std::initializer_list<std::string_view> kPolicyNames = {"criticality",
+                                                                  "earliest_deadline", "fifo"};
+
+void read_field(const TomlValue& value, Duration& field) {
+  field = value.get_milliseconds(0.01, 60'000);
+}
+void read_field(const TomlValue& value, std::size_t& field) {
+  field = value.get_integer<std::size_t>(std::int64_t{1} << 12U, std::int64_t{1} << 36U);
+}
+void read_field(const TomlValue& value, bool& field) { field = value.get_boolean(); }
+void read_field(const TomlValue& value, SchedulingPolicy& field) {
+  field = value.get_enumerator<SchedulingPolicy>(kPolicyNames);
+}
+
+std::string format_field(Duration field) {
+  return fmt::to_string(std::chrono::duration<double, std::milli>(field).count());
+}
+std::string format_field(std::integral auto field) { return fmt::format("{}", field); }
+std::string format_field(SchedulingPolicy field) {
+  return fmt::format("\"{}\"", std::data(kPolicyNames)[static_cast<std::size_t>(field)]);
+}
+
+template <typename Options>
+Options read_tunables(TomlTable& table, std::span<const Tunable<Options>> tunables) {
+  Options options;
+  for (const Tunable<Options>& tunable : tunables) {
+    if (const auto value = table.find_value(tunable.key)) {
+      std::visit([&](auto member) { read_field(*value, options.*member); }, tunable.member);
+    }
+  }
+  return options;
+}
+
+template <typename Options>
+std::string format_tunables(const Options& options, std::span<const Tunable<Options>> tunables) {
+  const Options defaults;
+  std::string text;
+  for (const Tunable<Options>& tunable : tunables) {
+    std::visit(
+        [&](auto member) {
+          if (options.*member != defaults.*member) {
+            text += fmt::format("{} = {}\n", tunable.key, format_field(options.*member));
+          }
+        },
+        tunable.member);
+  }
+  return text;
+}
+
+/// The defaults are ordered, so the table has at least one of the two keys.
+[[noreturn]] void throw_order_error(TomlTable& table, std::string_view lower_key,
+                                    std::string_view upper_key) {
+  if (const auto lower = table.find_value(lower_key)) {
+    lower->throw_error(fmt::format("must be less than {}", upper_key));
+  }
+  table.get_value(upper_key).throw_error(fmt::format("must be greater than {}", lower_key));
+}
+
+}  // namespace
+
+EngineOptions read_engine_options(TomlTable& table) {
+  return read_tunables<EngineOptions>(table, kEngineTunables);
+}
+
+ReplicaOptions read_replica_options(TomlTable& table) {
+  const auto options = read_tunables<ReplicaOptions>(table, kReplicaTunables);
+  table.reject_unknown_keys();
+  if (options.heartbeat_interval >= options.min_election_timeout) {
+    throw_order_error(table, "heartbeat_interval_ms", "min_election_timeout_ms");
+  }
+  if (options.min_election_timeout >= options.max_election_timeout) {
+    throw_order_error(table, "min_election_timeout_ms", "max_election_timeout_ms");
+  }
+  return options;
+}
+
+std::string format_engine_options(const EngineOptions& options) {
+  return format_tunables<EngineOptions>(options, kEngineTunables);
+}
+
+std::string format_replica_options(const ReplicaOptions& options) {
+  return format_tunables<ReplicaOptions>(options, kReplicaTunables);
+}
+
+}  // namespace firmdb::config

@@ -1,0 +1,21 @@
+// The [engine] and [replication] tables of the cluster file.
+#pragma once
+
+#include <string>
+
+#include "base/engine_options.h"
+#include "replication/replica_options.h"
+
+namespace firmdb::config {
+
+class TomlTable;
+
+/// These throw ConfigError.
+EngineOptions read_engine_options(TomlTable& table);
+replication::ReplicaOptions read_replica_options(TomlTable& table);
+
+/// These return the keys whose value is not the default, as TOML text.
+std::string format_engine_options(const EngineOptions& options);
+std::string format_replica_options(const replication::ReplicaOptions& options);
+
+}  // namespace firmdb::config
