@@ -34,6 +34,8 @@ struct TransactionTicket {
   bool is_read_only = false;
   /// False if no leader had reported the site's time; the transaction is then refused.
   bool has_site_time = false;
+  /// The deadline is more than kMaxTimeout away; the transaction is then refused.
+  bool is_timeout_too_long = false;
 };
 
 class ClientCore : public Actor {

@@ -1,0 +1,1 @@
+firmdb_add_library(client firmdb_base firmdb_config firmdb_net firmdb_sql)

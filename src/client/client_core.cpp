@@ -1,0 +1,320 @@
+#include "client/client_core.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "client/definitions.h"
+#include "client/publisher.h"
+#include "client/site_clock.h"
+#include "client/stream_table.h"
+#include "client/transaction_table.h"
+
+namespace firmdb::client {
+namespace {
+
+using protocol::ExecuteMode;
+
+Result<ScanPage> to_scan_page(protocol::ScanReply& reply) {
+  if (reply.error) {
+    return std::move(*reply.error);
+  }
+  ScanPage page{.timestamp = reply.timestamp, .next_key = std::move(reply.next_key)};
+  page.rows.reserve(reply.rows.size());
+  for (const program::EncodedRow& encoded : reply.rows) {
+    std::optional<Row> row = decode_bytes<Row>(encoded);
+    if (!row) {
+      return Error{Reason::kDataError, "the scan reply has a malformed row"};
+    }
+    page.rows.push_back(std::move(*row));
+  }
+  return page;
+}
+
+NodeStatus to_node_status(protocol::StatusReply& reply, protocol::Term term) {
+  // The two metric types have the same fields, and therefore the same encoding.
+  return {std::move(reply.role),
+          static_cast<std::uint32_t>(term),
+          reply.applied_index,
+          reply.catalog_version,
+          std::move(reply.warnings),
+          std::move(reply.unreachable_sites),
+          decode_bytes<std::vector<NodeStatus::Metric>>(encode_bytes(reply.metrics)).value()};
+}
+
+class Core final : public ClientCore {
+ public:
+  Core(CoreOptions options, Network& network)
+      : home_(options.home_site),
+        random_(options.random_seed),
+        next_nonce_(random_()),
+        context_(std::move(options), network) {}
+
+  TransactionTicket create_ticket(const TransactionOptions& options, MonotonicTime now) override {
+    const MonotonicTime start =
+        options.start_time ? std::chrono::time_point_cast<Duration>(*options.start_time) : now;
+    const MonotonicTime deadline = start + std::clamp(options.timeout, Duration{}, 2 * kMaxTimeout);
+    const std::optional<WallTime> site_deadline = clock_.get_site_time(deadline);
+    const std::uint64_t nonce = next_nonce_.fetch_add(1, std::memory_order_relaxed);
+    return {.id = TransactionId::make_for_client(home_, nonce, site_deadline.value_or(WallTime{})),
+            .deadline = deadline,
+            .criticality = options.criticality,
+            .is_read_only = options.is_read_only,
+            .has_site_time = site_deadline.has_value(),
+            .is_timeout_too_long = deadline > now + kMaxTimeout};
+  }
+
+  void call_procedure(const TransactionTicket& ticket, std::string procedure, Row arguments,
+                      Callback<TransactionResult> callback, Instant now) override {
+    context_.set_time(now.monotonic);
+    transactions_.submit_transaction(ticket, ExecuteMode::kCall, std::move(procedure),
+                                     std::move(arguments), std::move(callback));
+  }
+
+  void execute_sql(const TransactionTicket& ticket, std::string statement, Row parameters,
+                   Callback<TransactionResult> callback, Instant now) override {
+    context_.set_time(now.monotonic);
+    transactions_.submit_transaction(ticket, ExecuteMode::kAutocommit, std::move(statement),
+                                     std::move(parameters), std::move(callback));
+  }
+
+  void begin_transaction(const TransactionTicket& ticket, Callback<TransactionResult> callback,
+                         Instant now) override {
+    context_.set_time(now.monotonic);
+    transactions_.begin_transaction(ticket, std::move(callback));
+  }
+
+  void execute_statement(TransactionId id, std::string statement, Row parameters,
+                         Callback<Result<ResultSet>> callback, Instant now) override {
+    context_.set_time(now.monotonic);
+    transactions_.execute_statement(id, std::move(statement), std::move(parameters),
+                                    std::move(callback));
+  }
+
+  void commit_transaction(TransactionId id, Instant now) override {
+    context_.set_time(now.monotonic);
+    transactions_.end_transaction(id, ExecuteMode::kCommit);
+  }
+
+  void rollback_transaction(TransactionId id, Instant now) override {
+    context_.set_time(now.monotonic);
+    transactions_.end_transaction(id, ExecuteMode::kRollback);
+  }
+
+  void publish_readings(std::string table, std::vector<Row> rows, Callback<PublishResult> callback,
+                        Instant now) override {
+    context_.set_time(now.monotonic);
+    publisher_.publish_readings(std::move(table), std::move(rows), std::move(callback));
+  }
+
+  void get_outcome(TransactionId id, Callback<Result<Outcome>> callback, Instant now) override {
+    context_.set_time(now.monotonic);
+    requests_.submit_request<protocol::OutcomeReply>(
+        {.site = id.get_home()}, protocol::GetOutcome{.id = id},
+        adapt_callback(std::move(callback), [](auto& reply) { return std::move(reply.outcome); }));
+  }
+
+  void apply_definitions(std::string script, Callback<Result<DefinitionResult>> callback,
+                         Instant now) override {
+    context_.set_time(now.monotonic);
+    submit_definitions(context_, requests_, tables_,
+                       {.change_id = random_(), .script = std::move(script)}, std::move(callback));
+  }
+
+  void fetch_catalog(Callback<Result<CatalogSnapshot>> callback, Instant now) override {
+    context_.set_time(now.monotonic);
+    requests_.submit_request<protocol::CatalogReply>(
+        {.site = home_}, protocol::GetCatalog{.min_catalog_version = get_catalog_version()},
+        adapt_callback(std::move(callback), [this](protocol::CatalogReply& reply) {
+          context_.observe_catalog_version(reply.source.version);
+          tables_.update_tables(reply.source);
+          return to_catalog_snapshot(std::move(reply.source));
+        }));
+  }
+
+  void scan_table(ScanRequest request, Callback<Result<ScanPage>> callback, Instant now) override {
+    context_.set_time(now.monotonic);
+    requests_.submit_request<protocol::ScanReply>(
+        {.site = request.site},
+        protocol::Scan{.table = std::move(request.table),
+                       .timestamp = request.timestamp,
+                       .start_key = std::move(request.start_key)},
+        adapt_callback(std::move(callback), to_scan_page));
+  }
+
+  void get_node_status(NodeId node, Callback<Result<NodeStatus>> callback, Instant now) override {
+    context_.set_time(now.monotonic);
+    requests_.submit_request<protocol::StatusReply>(
+        {.site = node.site, .replica = node.replica}, protocol::GetStatus{},
+        adapt_callback(std::move(callback), [this, node](protocol::StatusReply& reply) {
+          return to_node_status(reply,
+                                context_.use_session(node.site).get_replica_term(node.replica));
+        }));
+  }
+
+  void transfer_leadership(SiteId site, std::optional<ReplicaIndex> target,
+                           Callback<std::optional<Error>> callback, Instant now) override {
+    context_.set_time(now.monotonic);
+    requests_.submit_request<protocol::Acknowledgement>(
+        {.site = site, .priority = kControlPriority},
+        protocol::TransferLeadership{.target = target},
+        adapt_callback(std::move(callback), [](auto& reply) { return std::move(reply.error); }));
+  }
+
+  StreamId create_stream_id() override { return StreamId{requests_.create_request_id()}; }
+
+  void follow_outcomes(StreamId stream, const StreamOptions& options,
+                       StreamHandler<Outcome> handler, Instant now) override {
+    context_.set_time(now.monotonic);
+    streams_.follow_outcomes(stream, options, std::move(handler));
+  }
+
+  void follow_changes(StreamId stream, const StreamOptions& options, StreamHandler<Change> handler,
+                      Instant now) override {
+    context_.set_time(now.monotonic);
+    streams_.follow_changes(stream, options, std::move(handler));
+  }
+
+  void cancel_stream(StreamId stream, Instant now) override {
+    context_.set_time(now.monotonic);
+    streams_.cancel_stream(stream);
+  }
+
+  void close(Instant now) override {
+    context_.set_time(now.monotonic);
+    context_.set_closed();
+    transactions_.close();
+    requests_.close();
+    streams_.close();
+    context_.defer_callback(std::exchange(connect_callback_, nullptr), make_closed_error());
+    // The second round delivers what the first defers; a callback that always retries cannot loop.
+    context_.run_deferred_callbacks();
+    context_.run_deferred_callbacks();
+  }
+
+  void wait_until_connected(Duration timeout, Callback<std::optional<Error>> callback,
+                            Instant now) override {
+    connect_callback_ = std::move(callback);
+    connect_expiry_ = now.monotonic + timeout;
+  }
+
+  [[nodiscard]] std::optional<WallTime> get_site_time(MonotonicTime now) const override {
+    return clock_.get_site_time(now);
+  }
+
+  [[nodiscard]] std::uint64_t get_catalog_version() const override {
+    return context_.get_catalog_version();
+  }
+
+  void on_connect(PeerId peer, std::string_view /*identity*/, Instant now) override {
+    if (SiteSession* session = context_.find_session(peer)) {
+      session->send_hello(to_node_id(peer).replica, now.monotonic);
+    }
+  }
+
+  void on_disconnect(PeerId peer, Instant /*now*/) override {
+    if (SiteSession* session = context_.find_session(peer)) {
+      session->handle_disconnect(to_node_id(peer).replica);
+    }
+  }
+
+  void on_message(PeerId peer, ByteView message, Instant now) override {
+    context_.set_time(now.monotonic);
+    SiteSession* session = context_.find_session(peer);
+    auto envelope = decode_bytes<protocol::Envelope<protocol::Reply>>(message);
+    if (session != nullptr && envelope && envelope->channel == Channel::kClient) {
+      session->record_reply(to_node_id(peer).replica, envelope->term);
+      dispatch_reply(*session, to_node_id(peer), envelope->term, envelope->body);
+    }
+  }
+
+  MonotonicTime poll(Instant now) override {
+    context_.set_time(now.monotonic);
+    transactions_.run_timers();
+    requests_.run_timers();
+    streams_.run_timers();
+    report_connection();
+    context_.run_deferred_callbacks();
+    const MonotonicTime next_time =
+        std::min({context_.poll_sessions(), transactions_.get_next_time(),
+                  requests_.get_next_time(), streams_.get_next_time()});
+    return context_.has_deferred_callbacks() ? now.monotonic : next_time;
+  }
+
+ private:
+  void dispatch_reply(SiteSession& session, NodeId node, protocol::Term term,
+                      protocol::Reply& reply) {
+    const auto dispatch = [&]<typename Message>(Message& message) {
+      if constexpr (std::is_same_v<Message, protocol::Answer>) {
+        transactions_.handle_answer(term, message);
+      } else if constexpr (std::is_same_v<Message, protocol::StatementReply>) {
+        transactions_.handle_statement_reply(term, message);
+      } else if constexpr (std::is_same_v<Message, protocol::StreamBatch>) {
+        streams_.handle_batch(session, message);
+      } else if constexpr (std::is_same_v<Message, protocol::LeaderInfo>) {
+        handle_leader_info(session, node, term, message);
+      } else {
+        requests_.handle_reply(node.site, message.request_id, reply);
+      }
+    };
+    if (const auto* message = std::get_if<protocol::Acknowledgement>(&reply);
+        message != nullptr && message->error) {
+      streams_.handle_rejection(StreamId{message->request_id}, *message->error);
+    }
+    std::visit(dispatch, reply);
+  }
+
+  void handle_leader_info(SiteSession& session, NodeId node, protocol::Term term,
+                          const protocol::LeaderInfo& info) {
+    const bool can_send = session.handle_leader_info(node.replica, term, info);
+    if (node.site == home_ && info.is_leader && !info.error && term == session.get_leader_term()) {
+      context_.observe_catalog_version(info.catalog_version);
+      if (info.hello_sent_at) {
+        clock_.add_sample(*info.hello_sent_at, info.site_time, context_.get_time());
+      }
+    }
+    if (can_send) {
+      streams_.resubscribe_at(node.site);
+      requests_.resend_requests(node.site);
+      if (node.site == home_) {
+        transactions_.resend_requests();
+      }
+    }
+  }
+
+  void report_connection() {
+    if (!connect_callback_) {
+      return;
+    }
+    std::optional<Error> error = context_.use_session(home_).get_rejection();
+    if (!error && !get_site_time(context_.get_time())) {
+      if (context_.get_time() < connect_expiry_) {
+        return;
+      }
+      error = Error{Reason::kSiteUnreachable,
+                    fmt::format("no leader of site {} answered within connect_timeout", home_)};
+    }
+    context_.defer_callback(std::exchange(connect_callback_, nullptr), std::move(error));
+  }
+
+  const SiteId home_;
+  std::mt19937_64 random_;
+  std::atomic<std::uint64_t> next_nonce_;
+  Context context_;
+  SiteClock clock_;
+  TransactionTable transactions_{context_};
+  RequestTable requests_{context_};
+  TableCache tables_{context_, requests_};
+  Publisher publisher_{context_, requests_, tables_};
+  StreamTable streams_{context_, tables_};
+  Callback<std::optional<Error>> connect_callback_;
+  MonotonicTime connect_expiry_;
+};
+
+}  // namespace
+
+std::unique_ptr<ClientCore> create_client_core(CoreOptions options, Network& network) {
+  return std::make_unique<Core>(std::move(options), network);
+}
+
+}  // namespace firmdb::client

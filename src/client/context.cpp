@@ -1,0 +1,109 @@
+#include "client/context.h"
+
+#include <fmt/format.h>
+
+#include "base/assert.h"
+
+namespace firmdb::client {
+namespace {
+
+/// Longer than any resend interval, so a session with outstanding requests stays active.
+constexpr Duration kSessionIdleTimeout = std::chrono::seconds(2);
+/// The channel byte and the term.
+constexpr std::size_t kMaxEnvelopeBytes = 6;
+
+}  // namespace
+
+Context::Context(CoreOptions options, Network& network)
+    : options_(std::move(options)), network_(network) {
+  FIRMDB_ASSERT(!check_site(options_.home_site));
+  use_session(options_.home_site);
+}
+
+SiteSession& Context::use_session(SiteId site) {
+  SessionEntry*& entry = active_sessions_[site];
+  if (entry == nullptr) {
+    SiteSession session(site, options_.topology[site].replica_locations.size(),
+                        options_.acting_role, network_);
+    entry = &sessions_.try_emplace(site, SessionEntry{std::move(session)}).first->second;
+  }
+  entry->used_at = now_;
+  return entry->session;
+}
+
+SiteSession* Context::find_session(PeerId peer) {
+  if (!is_node(peer)) {
+    return nullptr;
+  }
+  const NodeId node = to_node_id(peer);
+  const auto found = sessions_.find(node.site);
+  if (found == sessions_.end() || node.replica >= found->second.session.get_replica_count()) {
+    return nullptr;
+  }
+  return &found->second.session;
+}
+
+MonotonicTime Context::poll_sessions() {
+  std::erase_if(active_sessions_, [&](const auto& item) {
+    return item.first != options_.home_site && now_ - item.second->used_at > kSessionIdleTimeout;
+  });
+  MonotonicTime next_time = MonotonicTime::max();
+  for (const auto& [site, entry] : active_sessions_) {
+    next_time = std::min(next_time, entry->session.poll(now_));
+  }
+  return next_time;
+}
+
+std::optional<Error> Context::check_site(std::int64_t site) const {
+  if (site >= 0 && site < std::ssize(options_.topology)) {
+    return std::nullopt;
+  }
+  return Error{Reason::kInvalidRequest,
+               fmt::format("site {} does not exist: the cluster has sites 0 to {}", site,
+                           std::ssize(options_.topology) - 1)};
+}
+
+std::optional<Error> Context::admit_operation(SiteId site) {
+  if (is_closed_) {
+    return make_closed_error();
+  }
+  if (auto error = check_site(site)) {
+    return error;
+  }
+  if (const auto& rejection = use_session(site).get_rejection()) {
+    return rejection;
+  }
+  if (outstanding_count_ >= options_.max_outstanding_requests) {
+    return Error{Reason::kOverload,
+                 fmt::format("the client has reached max_outstanding_requests ({})",
+                             options_.max_outstanding_requests)};
+  }
+  ++outstanding_count_;
+  return std::nullopt;
+}
+
+std::optional<Error> Context::copy_request(Bytes& request) const {
+  if (writer_.size() + kMaxEnvelopeBytes > protocol::kMaxRequestBytes) {
+    return Error{Reason::kLimitExceeded,
+                 fmt::format("the request has {} bytes; the limit is {}",
+                             writer_.size() + kMaxEnvelopeBytes, protocol::kMaxRequestBytes)};
+  }
+  request = writer_.get_view();
+  return std::nullopt;
+}
+
+void Context::run_deferred_callbacks() {
+  for (const auto& callback : std::exchange(deferred_, {})) {
+    callback();
+  }
+}
+
+void Context::observe_catalog_version(program::CatalogVersion version) {
+  if (version > catalog_version_) {
+    catalog_version_ = version;
+  }
+}
+
+Error make_closed_error() { return {Reason::kSiteUnreachable, "the client is closed"}; }
+
+}  // namespace firmdb::client

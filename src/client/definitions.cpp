@@ -1,0 +1,100 @@
+#include "client/definitions.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+namespace firmdb::client {
+namespace {
+
+/// A site that lacks the new version after this time counts as unreachable.
+constexpr Duration kPropagationTimeout = std::chrono::seconds(5);
+
+struct Propagation {
+  DefinitionResult result;
+  Callback<Result<DefinitionResult>> callback;
+  std::size_t outstanding_site_count = 0;
+  std::set<SiteId> unconfirmed_sites;
+
+  void finish_site(SiteId site, bool is_confirmed) {
+    if (!is_confirmed) {
+      unconfirmed_sites.insert(site);
+    }
+    if (--outstanding_site_count > 0) {
+      return;
+    }
+    if (!unconfirmed_sites.empty()) {
+      result.warnings.push_back(
+          fmt::format("catalog version {} is committed, but these sites have not confirmed it and "
+                      "use an earlier version until they receive it: {}",
+                      result.catalog_version, fmt::join(unconfirmed_sites, ", ")));
+    }
+    invoke_if_set(callback, std::move(result));
+  }
+};
+
+void wait_for_sites(const CoreOptions& options, RequestTable& requests, DefinitionResult result,
+                    Callback<Result<DefinitionResult>> callback) {
+  const protocol::GetCatalog request{.min_catalog_version = result.catalog_version};
+  const auto site_count = static_cast<SiteId>(options.topology.size());
+  const auto propagation = std::make_shared<Propagation>(
+      Propagation{std::move(result), std::move(callback), site_count});
+  for (SiteId site = 0; site < site_count; ++site) {
+    requests.submit_request<protocol::CatalogReply>(
+        {.site = site, .timeout = std::min(kPropagationTimeout, options.request_timeout)}, request,
+        [propagation, site](const Result<protocol::CatalogReply>& reply) {
+          propagation->finish_site(site, !std::holds_alternative<Error>(reply));
+        });
+  }
+}
+
+/// The two forms have the same fields.
+template <typename To, typename From>
+To convert_catalog(From from) {
+  To to{from.version, from.next_id};
+  for (auto& definition : from.definitions) {
+    using Kind = decltype(to.definitions.front().kind);
+    to.definitions.push_back({static_cast<Kind>(definition.kind), definition.id,
+                              std::move(definition.name), std::move(definition.sql),
+                              definition.is_enabled});
+  }
+  return to;
+}
+
+}  // namespace
+
+void submit_definitions(Context& context, RequestTable& requests, TableCache& tables,
+                        protocol::Define request, Callback<Result<DefinitionResult>> callback) {
+  requests.submit_request<protocol::DefineReply>(
+      {.site = protocol::kCatalogSite}, std::move(request),
+      [&context, &requests, &tables,
+       callback = std::move(callback)](Result<protocol::DefineReply> response) {
+        if (auto* error = std::get_if<Error>(&response)) {
+          if (error->reason == Reason::kDeadlineMissed) {
+            error->reason = Reason::kInProgress;
+            error->message += "; the definitions may have been applied";
+          }
+          invoke_if_set(callback, std::move(*error));
+          return;
+        }
+        auto& reply = std::get<protocol::DefineReply>(response);
+        if (reply.error) {
+          invoke_if_set(callback, std::move(*reply.error));
+          return;
+        }
+        context.observe_catalog_version(reply.catalog_version);
+        tables.invalidate_tables(reply.catalog_version);
+        wait_for_sites(context.get_options(), requests,
+                       {reply.catalog_version, std::move(reply.warnings)}, callback);
+      });
+}
+
+CatalogSnapshot to_catalog_snapshot(program::CatalogSource source) {
+  return convert_catalog<CatalogSnapshot>(std::move(source));
+}
+
+program::CatalogSource to_catalog_source(CatalogSnapshot snapshot) {
+  return convert_catalog<program::CatalogSource>(std::move(snapshot));
+}
+
+}  // namespace firmdb::client

@@ -1,0 +1,16 @@
+// Applies DDL, and converts between the public and the internal form of the catalog.
+#pragma once
+
+#include "client/table_cache.h"
+
+namespace firmdb::client {
+
+/// Sends `request` to the catalog site, then waits until each site has the new version or times
+/// out.
+void submit_definitions(Context& context, RequestTable& requests, TableCache& tables,
+                        protocol::Define request, Callback<Result<DefinitionResult>> callback);
+
+CatalogSnapshot to_catalog_snapshot(program::CatalogSource source);
+program::CatalogSource to_catalog_source(CatalogSnapshot snapshot);
+
+}  // namespace firmdb::client

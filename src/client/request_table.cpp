@@ -1,0 +1,89 @@
+#include "client/request_table.h"
+
+#include <fmt/format.h>
+
+namespace firmdb::client {
+
+void RequestTable::add_entry(protocol::RequestId id, Entry entry, std::optional<Error> error) {
+  const RequestOptions& options = entry.options;
+  if (options.replica && !context_.check_site(options.site) &&
+      *options.replica >= context_.use_session(options.site).get_replica_count()) {
+    error = Error{Reason::kInvalidRequest,
+                  fmt::format("site {} has no replica {}", options.site, *options.replica)};
+  }
+  if (!error) {
+    error = context_.admit_operation(options.site);
+  }
+  if (error) {
+    context_.defer_callback(std::move(entry.callback), std::move(*error));
+    return;
+  }
+  entry.expiry =
+      context_.get_time() + options.timeout.value_or(context_.get_options().request_timeout);
+  send_request(id, entries_.emplace_hint(entries_.end(), id, std::move(entry))->second);
+}
+
+void RequestTable::send_request(protocol::RequestId id, Entry& entry) {
+  const MonotonicTime now = context_.get_time();
+  SiteSession& session = context_.use_session(entry.options.site);
+  const SendOptions options{
+      .priority = entry.options.priority, .lifetime = entry.expiry - now, .is_urgent = true};
+  if (now < entry.expiry && session.send_request(entry.request, options, entry.options.replica)) {
+    entry.sent_epoch = session.get_epoch();
+  }
+  const MonotonicTime resend_time = now + entry.resend_interval + 2 * session.get_round_trip();
+  timers_.set_timer(id, entry, std::min(resend_time, entry.expiry));
+}
+
+void RequestTable::handle_reply(SiteId site, protocol::RequestId id, protocol::Reply& reply) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end() || found->second.options.site != site ||
+      found->second.reply_index != reply.index()) {
+    return;
+  }
+  const auto callback = std::move(found->second.callback);
+  entries_.erase(found);
+  context_.release_operation();
+  callback(&reply);
+}
+
+void RequestTable::resend_requests(SiteId site) {
+  for (auto& [id, entry] : entries_) {
+    if (entry.options.site == site && entry.sent_epoch != context_.use_session(site).get_epoch()) {
+      entry.resend_interval = kFirstResendInterval;
+      send_request(id, entry);
+    }
+  }
+}
+
+void RequestTable::run_timers() {
+  while (const auto id = timers_.pop_due_key(context_.get_time())) {
+    Entry& entry = entries_.at(*id);
+    if (context_.get_time() >= entry.expiry) {
+      expire_entry(*id);
+    } else {
+      entry.resend_interval = std::min(2 * entry.resend_interval, kMaxResendInterval);
+      send_request(*id, entry);
+    }
+  }
+}
+
+void RequestTable::expire_entry(protocol::RequestId id) {
+  auto node = entries_.extract(id);
+  Entry& entry = node.mapped();
+  const SiteId site = entry.options.site;
+  context_.release_operation();
+  context_.defer_callback(
+      std::move(entry.callback),
+      entry.sent_epoch == 0 ? context_.use_session(site).make_unreachable_error()
+                            : Error{Reason::kDeadlineMissed,
+                                    fmt::format("site {} did not reply before the timeout", site)});
+}
+
+void RequestTable::close() {
+  while (!entries_.empty()) {
+    expire_entry(entries_.begin()->first);
+  }
+}
+
+}  // namespace firmdb::client

@@ -1,0 +1,89 @@
+// The client's unanswered requests other than transactions and subscriptions.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "client/context.h"
+#include "client/timer_heap.h"
+
+namespace firmdb::client {
+
+struct RequestOptions {
+  SiteId site = 0;
+  /// nullopt: the leader.
+  std::optional<ReplicaIndex> replica;
+  Priority priority = 0;
+  /// nullopt: CoreOptions::request_timeout.
+  std::optional<Duration> timeout;
+};
+
+class RequestTable {
+ public:
+  explicit RequestTable(Context& context) : context_(context) {}
+
+  /// Thread-safe. Subscriptions share the id space.
+  protocol::RequestId create_request_id() {
+    return next_request_id_.fetch_add(1, std::memory_order_relaxed);
+  }
+
+  /// Sets the request id and sends `message` until a `Response` arrives. The error has
+  /// Reason::kDeadlineMissed if and only if the request was sent, and so may have taken effect.
+  template <typename Response, typename Message, typename Function>
+  void submit_request(const RequestOptions& options, Message message, Function callback) {
+    message.request_id = create_request_id();
+    Entry entry{.options = options,
+                .reply_index = boost::mp11::mp_find<protocol::Reply, Response>::value};
+    entry.callback = [callback = std::move(callback)](Result<protocol::Reply*>&& result) {
+      if (auto* error = std::get_if<Error>(&result)) {
+        callback(Result<Response>(std::move(*error)));
+      } else {
+        callback(Result<Response>(std::get<Response>(std::move(*std::get<0>(result)))));
+      }
+    };
+    std::optional<Error> error = context_.encode_request(message, entry.request);
+    add_entry(message.request_id, std::move(entry), std::move(error));
+  }
+
+  void handle_reply(SiteId site, protocol::RequestId id, protocol::Reply& reply);
+  /// Sends, oldest first, what the current leader of `site` has not been sent.
+  void resend_requests(SiteId site);
+  void run_timers();
+  MonotonicTime get_next_time() { return timers_.get_next_time(); }
+  void close();
+
+ private:
+  struct Entry {
+    RequestOptions options;
+    std::size_t reply_index = 0;
+    Bytes request;
+    Callback<Result<protocol::Reply*>> callback;
+    Epoch sent_epoch = 0;
+    Duration resend_interval = kFirstResendInterval;
+    MonotonicTime expiry;
+    MonotonicTime wake_time;
+  };
+  using Map = absl::btree_map<protocol::RequestId, Entry>;
+
+  void add_entry(protocol::RequestId id, Entry entry, std::optional<Error> error);
+  void send_request(protocol::RequestId id, Entry& entry);
+  void expire_entry(protocol::RequestId id);
+
+  Context& context_;
+  Map entries_;
+  TimerHeap<Map> timers_{entries_};
+  std::atomic<protocol::RequestId> next_request_id_ = 1;
+};
+
+/// Returns a function that passes an Error on to `callback`, and a reply through `convert`.
+template <typename T, typename Convert>
+auto adapt_callback(Callback<T> callback, Convert convert) {
+  return [callback = std::move(callback), convert = std::move(convert)](auto result) {
+    if (auto* error = std::get_if<Error>(&result)) {
+      invoke_if_set(callback, T(std::move(*error)));
+    } else {
+      invoke_if_set(callback, T(convert(std::get<0>(result))));
+    }
+  };
+}
+
+}  // namespace firmdb::client

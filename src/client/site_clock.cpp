@@ -1,0 +1,44 @@
+#include "client/site_clock.h"
+
+#include <algorithm>
+
+namespace firmdb::client {
+namespace {
+
+/// An estimate loses 1 us of accuracy in this many us, so newer samples eventually replace it.
+constexpr int kAgingDivisor = 1000;
+/// Keeps all arithmetic on site times far from overflow.
+constexpr WallTime kMaxSiteTime{Duration::max() / 4};
+
+}  // namespace
+
+void SiteClock::add_sample(MonotonicTime sent_at, WallTime site_time, MonotonicTime received_at) {
+  if (sent_at > received_at || sent_at < received_at - kMaxTimeout || site_time > kMaxSiteTime ||
+      site_time < WallTime{-kMaxSiteTime.time_since_epoch()}) {
+    return;
+  }
+  const Duration round_trip = received_at - sent_at;
+  const Duration min_offset = site_time.time_since_epoch() - received_at.time_since_epoch();
+  const Duration previous = offset_.load(std::memory_order_relaxed);
+  // A slow sample moves the estimate only as far as it proves necessary, as after a clock step.
+  Duration offset = std::clamp(previous, min_offset, min_offset + round_trip);
+  if (previous == kUnknownOffset ||
+      round_trip <= round_trip_ + (received_at - sampled_at_) / kAgingDivisor) {
+    offset = min_offset + round_trip / 2;
+  } else if (offset == previous) {
+    return;
+  }
+  offset_.store(offset, std::memory_order_relaxed);
+  round_trip_ = round_trip;
+  sampled_at_ = received_at;
+}
+
+std::optional<WallTime> SiteClock::get_site_time(MonotonicTime time) const {
+  const Duration offset = offset_.load(std::memory_order_relaxed);
+  if (offset == kUnknownOffset) {
+    return std::nullopt;
+  }
+  return WallTime(time.time_since_epoch() + offset);
+}
+
+}  // namespace firmdb::client

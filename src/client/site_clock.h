@@ -1,0 +1,28 @@
+// Estimates a site's clock against the local monotonic clock, so the local wall clock is not used.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "base/actor.h"
+
+namespace firmdb::client {
+
+/// One thread adds samples; any thread may read.
+class SiteClock {
+ public:
+  /// The site's clock showed `site_time` at some point between `sent_at` and `received_at`.
+  void add_sample(MonotonicTime sent_at, WallTime site_time, MonotonicTime received_at);
+  /// nullopt before the first sample.
+  [[nodiscard]] std::optional<WallTime> get_site_time(MonotonicTime time) const;
+
+ private:
+  static constexpr Duration kUnknownOffset = Duration::min();
+
+  std::atomic<Duration> offset_{kUnknownOffset};
+  /// Round trip and arrival time of the sample behind `offset_`.
+  Duration round_trip_{};
+  MonotonicTime sampled_at_;
+};
+
+}  // namespace firmdb::client

@@ -1,0 +1,139 @@
+#include "client/site_session.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace firmdb::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHelloInterval = 50ms;
+/// Without a leader the interval starts here and grows by half up to kHelloInterval.
+constexpr Duration kFirstSearchInterval = 4ms;
+
+}  // namespace
+
+SiteSession::SiteSession(SiteId site, std::size_t replica_count, std::string acting_role,
+                         Network& network)
+    : site_(site),
+      acting_role_(std::move(acting_role)),
+      network_(network),
+      replicas_(replica_count),
+      search_interval_(kFirstSearchInterval) {}
+
+void SiteSession::record_reply(ReplicaIndex replica, protocol::Term term) {
+  replicas_[replica].term = term;
+  if (replica == leader_) {
+    unanswered_since_.reset();
+  }
+}
+
+bool SiteSession::handle_leader_info(ReplicaIndex replica, protocol::Term term,
+                                     const protocol::LeaderInfo& info) {
+  Replica& sender = replicas_[replica];
+  const bool is_newly_accepted = !info.error && !sender.has_accepted_hello;
+  sender.has_accepted_hello = !info.error;
+  sender.has_rejected_hello = info.error.has_value();
+  update_rejection(info);
+
+  const bool is_new_term = term > highest_term_;
+  highest_term_ = std::max(highest_term_, term);
+  if (!info.is_leader || info.error) {
+    if (replica == leader_ || (leader_ && is_new_term)) {
+      forget_leader();
+    }
+    return is_newly_accepted;
+  }
+  if (term < leader_term_ || (term == leader_term_ && leader_)) {
+    return is_newly_accepted;
+  }
+  if (term > leader_term_) {
+    ++epoch_;
+    // The new leader's clock is sampled at once.
+    next_hello_time_ = MonotonicTime::min();
+  }
+  leader_ = replica;
+  leader_term_ = term;
+  unanswered_since_.reset();
+  return true;
+}
+
+void SiteSession::update_rejection(const protocol::LeaderInfo& info) {
+  const auto rejection_count = std::ranges::count_if(replicas_, &Replica::has_rejected_hello);
+  const bool has_majority = 2 * rejection_count > std::ssize(replicas_);
+  if (info.is_leader || (info.error && has_majority && !leader_) || rejection_count == 0) {
+    rejection_ = info.error;
+  }
+}
+
+void SiteSession::handle_disconnect(ReplicaIndex replica) {
+  replicas_[replica].has_accepted_hello = false;
+  if (replica == leader_) {
+    forget_leader();
+  } else if (!leader_) {
+    ++epoch_;
+  }
+}
+
+void SiteSession::forget_leader() {
+  ++epoch_;
+  restart_search();
+}
+
+void SiteSession::restart_search() {
+  leader_.reset();
+  search_interval_ = kFirstSearchInterval;
+  next_hello_time_ = MonotonicTime::min();
+}
+
+void SiteSession::send_hello(ReplicaIndex replica, MonotonicTime now) {
+  protocol::encode_envelope<protocol::Request>(writer_, leader_term_,
+                                               protocol::Hello{acting_role_, now});
+  network_.send_message(
+      to_peer_id({site_, replica}), writer_.get_view(),
+      {.priority = kControlPriority, .lifetime = kHelloInterval, .is_urgent = true});
+}
+
+MonotonicTime SiteSession::poll(MonotonicTime now) {
+  if (now < next_hello_time_) {
+    return next_hello_time_;
+  }
+  if (leader_) {
+    round_trip_ = network_.get_round_trip(to_peer_id({site_, *leader_})).value_or(Duration{});
+    unanswered_since_ = unanswered_since_.value_or(now);
+    // Holding new transactions back from a silent leader lets them end as refused, not unknown.
+    if (now - *unanswered_since_ >= kHelloInterval / 2 + 2 * round_trip_) {
+      restart_search();
+    }
+  }
+  for (std::size_t replica = 0; replica < replicas_.size(); ++replica) {
+    send_hello(static_cast<ReplicaIndex>(replica), now);
+  }
+  next_hello_time_ = now + (leader_ ? kHelloInterval : search_interval_);
+  search_interval_ = std::min(search_interval_ * 3 / 2, kHelloInterval);
+  return next_hello_time_;
+}
+
+bool SiteSession::send_request(ByteView request, const SendOptions& options,
+                               std::optional<ReplicaIndex> replica) {
+  const std::optional<ReplicaIndex> target = replica ? replica : leader_;
+  if (!target || !replicas_[*target].has_accepted_hello) {
+    return false;
+  }
+  writer_.clear();
+  encode_to(writer_, Channel::kClient);
+  encode_to(writer_, leader_term_);
+  writer_.write_raw(request);
+  network_.send_message(to_peer_id({site_, *target}), writer_.get_view(), options);
+  return true;
+}
+
+Error SiteSession::make_unreachable_error() const {
+  return rejection_.value_or(
+      Error{Reason::kSiteUnreachable,
+            fmt::format("the request was not sent: no reply from its node at site {}", site_)});
+}
+
+}  // namespace firmdb::client

@@ -1,0 +1,77 @@
+// Tracks the leader of one site by exchanging Hello and LeaderInfo with all of its replicas.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/client_messages.h"
+
+namespace firmdb::client {
+
+/// Changes whenever requests that were sent earlier may have been lost with a leader or a
+/// connection. 0 is never current.
+using Epoch = std::uint32_t;
+
+class SiteSession {
+ public:
+  SiteSession(SiteId site, std::size_t replica_count, std::string acting_role, Network& network);
+
+  /// Records any reply. Call it before handle_leader_info().
+  void record_reply(ReplicaIndex replica, protocol::Term term);
+  /// Returns true if requests that could not be sent, or must be sent again, can be sent now.
+  bool handle_leader_info(ReplicaIndex replica, protocol::Term term,
+                          const protocol::LeaderInfo& info);
+  void handle_disconnect(ReplicaIndex replica);
+  void send_hello(ReplicaIndex replica, MonotonicTime now);
+  /// Sends the Hellos that are due and returns the time of the next ones.
+  MonotonicTime poll(MonotonicTime now);
+
+  /// Sends an encoded protocol::Request to `replica`, or else to the leader. Returns false if that
+  /// node is unknown or has not accepted a Hello.
+  bool send_request(ByteView request, const SendOptions& options,
+                    std::optional<ReplicaIndex> replica = std::nullopt);
+
+  /// The term of the latest known leader.
+  [[nodiscard]] protocol::Term get_leader_term() const { return leader_term_; }
+  [[nodiscard]] protocol::Term get_replica_term(ReplicaIndex replica) const {
+    return replicas_[replica].term;
+  }
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  [[nodiscard]] std::size_t get_replica_count() const { return replicas_.size(); }
+  /// To the latest known leader; 0 if unknown.
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  /// Set while the leader or a majority of the replicas rejects this client's Hello.
+  [[nodiscard]] const std::optional<Error>& get_rejection() const { return rejection_; }
+  /// The error for a request that could not be sent.
+  [[nodiscard]] Error make_unreachable_error() const;
+
+ private:
+  struct Replica {
+    protocol::Term term{};
+    bool has_accepted_hello = false;
+    bool has_rejected_hello = false;
+  };
+
+  void forget_leader();
+  void restart_search();
+  void update_rejection(const protocol::LeaderInfo& info);
+
+  SiteId site_;
+  std::string acting_role_;
+  Network& network_;
+  ByteWriter writer_;
+  std::vector<Replica> replicas_;
+  std::optional<ReplicaIndex> leader_;
+  protocol::Term leader_term_{};
+  protocol::Term highest_term_{};
+  Epoch epoch_ = 1;
+  /// When the oldest Hello after the leader's last reply was sent.
+  std::optional<MonotonicTime> unanswered_since_;
+  MonotonicTime next_hello_time_ = MonotonicTime::min();
+  Duration search_interval_;
+  Duration round_trip_{};
+  std::optional<Error> rejection_;
+};
+
+}  // namespace firmdb::client

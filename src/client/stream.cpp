@@ -1,0 +1,135 @@
+#include "client/stream.h"
+
+#include <fmt/format.h>
+
+namespace firmdb::client {
+namespace {
+
+/// How long, plus two round trips, reordering may explain a hole.
+constexpr Duration kHoleTimeout = std::chrono::milliseconds(5);
+constexpr Duration kResubscribeInterval = 2 * protocol::kStreamHeartbeatInterval;
+constexpr std::size_t kMaxBufferedBytes = std::size_t{4} << 20U;
+
+}  // namespace
+
+Stream::Stream(Context& context, SiteId site, protocol::Subscribe subscription, StreamSink sink)
+    : context_(context),
+      site_(site),
+      subscription_(subscription),
+      sink_(std::move(sink)),
+      silence_time_(context.get_time() + kStreamSilenceTimeout) {
+  send_subscription();
+}
+
+template <typename Message>
+bool Stream::send_message(const Message& message) {
+  return context_.use_session(site_).send_request(
+      encode_bytes(protocol::Request(message)),
+      {.priority = kCompletionPriority, .lifetime = kResubscribeInterval, .is_urgent = true});
+}
+
+void Stream::send_subscription() {
+  if (send_message(subscription_)) {
+    subscribed_epoch_ = context_.use_session(site_).get_epoch();
+  }
+  resubscribe_time_ = context_.get_time() + kResubscribeInterval;
+}
+
+void Stream::resubscribe_at(SiteId site) {
+  if (!has_ended_ && site == site_ && subscribed_epoch_ != context_.use_session(site).get_epoch()) {
+    send_subscription();
+  }
+}
+
+void Stream::handle_batch(const protocol::StreamBatch& batch) {
+  if (has_ended_ || batch.missed_count > batch.first_sequence) {
+    return;
+  }
+  const MonotonicTime now = context_.get_time();
+  const std::uint64_t expected = subscription_.start_sequence.value_or(batch.first_sequence);
+  subscription_.start_sequence = expected;
+  silence_time_ = now + kStreamSilenceTimeout;
+  if (!std::exchange(is_live_, true)) {
+    invoke_if_set(sink_.on_live, expected);
+  }
+
+  bool is_complete = false;
+  if (const std::uint64_t start = batch.first_sequence - batch.missed_count; start <= expected) {
+    is_complete = deliver_batch(batch) && deliver_buffered_batches();
+    if (is_complete || subscription_.start_sequence != expected) {
+      resubscribe_time_ = now + kResubscribeInterval;
+    }
+  } else if (!batch.records.empty() && buffered_bytes_ < kMaxBufferedBytes &&
+             !buffered_batches_.contains(start)) {
+    buffered_bytes_ += buffered_batches_.emplace(start, encode_bytes(batch)).first->second.size();
+  }
+  if (!is_complete) {
+    const Duration round_trip = context_.use_session(site_).get_round_trip();
+    resubscribe_time_ = std::min(resubscribe_time_, now + kHoleTimeout + 2 * round_trip);
+  }
+}
+
+bool Stream::deliver_batch(const protocol::StreamBatch& batch) {
+  std::uint64_t& next = *subscription_.start_sequence;
+  if (batch.first_sequence > next && !has_ended_) {
+    invoke_if_set(sink_.on_gap, next, batch.first_sequence - next);
+    next = batch.first_sequence;
+  }
+  for (; !has_ended_ && next - batch.first_sequence < batch.records.size(); ++next) {
+    const ByteView record = batch.records[next - batch.first_sequence];
+    const DeliveryStatus status =
+        record.empty() ? DeliveryStatus::kDelivered : sink_.deliver_record(next, record);
+    if (status == DeliveryStatus::kMalformed) {
+      fail({Reason::kDataError, fmt::format("record {} from site {} is malformed", next, site_)});
+    }
+    if (status != DeliveryStatus::kDelivered) {
+      return false;
+    }
+  }
+  return !has_ended_;
+}
+
+bool Stream::deliver_buffered_batches() {
+  while (!buffered_batches_.empty() &&
+         buffered_batches_.begin()->first <= *subscription_.start_sequence) {
+    const auto node = buffered_batches_.extract(buffered_batches_.begin());
+    buffered_bytes_ -= node.mapped().size();
+    if (!deliver_batch(decode_bytes<protocol::StreamBatch>(node.mapped()).value())) {
+      return false;
+    }
+  }
+  return buffered_batches_.empty();
+}
+
+void Stream::run_timers() {
+  if (has_ended_) {
+    return;
+  }
+  // A stream depends on the session to learn of a new leader.
+  context_.use_session(site_);
+  if (context_.get_time() >= resubscribe_time_) {
+    send_subscription();
+  }
+  if (context_.get_time() >= silence_time_) {
+    silence_time_ = MonotonicTime::max();
+    is_live_ = false;
+    invoke_if_set(sink_.on_silence);
+  }
+}
+
+MonotonicTime Stream::get_next_time() const { return std::min(resubscribe_time_, silence_time_); }
+
+void Stream::cancel() {
+  if (!std::exchange(has_ended_, true)) {
+    send_message(protocol::Unsubscribe{subscription_.request_id});
+  }
+}
+
+void Stream::fail(Error error) {
+  if (!has_ended_) {
+    cancel();
+    context_.defer_callback(sink_.on_error, std::move(error));
+  }
+}
+
+}  // namespace firmdb::client

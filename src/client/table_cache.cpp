@@ -1,0 +1,90 @@
+#include "client/table_cache.h"
+
+#include <fmt/format.h>
+
+#include "sql/compiler.h"
+
+namespace firmdb::client {
+
+void TableCache::refresh_tables(SiteId site, Callback<std::optional<Error>> callback) {
+  if (callback) {
+    waiters_.push_back(std::move(callback));
+  }
+  if (std::exchange(is_fetching_, true)) {
+    return;
+  }
+  requests_.submit_request<protocol::CatalogReply>(
+      {.site = site, .priority = kCompletionPriority},
+      protocol::GetCatalog{.min_catalog_version =
+                               std::max(version_, context_.get_catalog_version())},
+      [this, site](const Result<protocol::CatalogReply>& result) {
+        is_fetching_ = false;
+        std::optional<Error> error;
+        if (const auto* reply = std::get_if<protocol::CatalogReply>(&result)) {
+          if (reply->source.version < version_) {
+            refresh_tables(site);
+            return;
+          }
+          update_tables(reply->source);
+        } else {
+          error = std::get<Error>(result);
+        }
+        for (const auto& waiter : std::exchange(waiters_, {})) {
+          waiter(std::optional(error));
+        }
+      });
+}
+
+void TableCache::update_tables(const program::CatalogSource& source) {
+  if (source.version < version_) {
+    return;
+  }
+  auto previous = std::exchange(tables_, {});
+  invalidate_tables(source.version);
+  next_id_ = source.next_id;
+  for (const program::Definition& definition : source.definitions) {
+    if (definition.kind == program::DefinitionKind::kTable) {
+      CachedTable& cached = previous[definition.id];
+      tables_[definition.id] =
+          cached.definition.sql == definition.sql ? std::move(cached) : CachedTable{definition};
+      ids_by_name_[definition.name] = definition.id;
+    }
+  }
+}
+
+void TableCache::invalidate_tables(program::CatalogVersion min_version) {
+  version_ = std::max(version_, min_version);
+  next_id_ = 0;
+  tables_.clear();
+  ids_by_name_.clear();
+}
+
+Result<ReadingRoute> TableCache::find_route(const std::string& table) {
+  const auto found = ids_by_name_.find(table);
+  if (found == ids_by_name_.end()) {
+    return Error{Reason::kInvalidRequest, fmt::format("table \"{}\" does not exist", table)};
+  }
+  CachedTable& cached = tables_.at(found->second);
+  if (!cached.route) {
+    // One definition compiles in microseconds; the whole catalog would stall the I/O thread.
+    auto compiled = sql::compile_catalog({version_, next_id_, {cached.definition}});
+    if (auto* error = std::get_if<Error>(&compiled)) {
+      return std::move(*error);
+    }
+    const program::Table* schema = std::get<0>(compiled)->find_table(table);
+    if (schema == nullptr || schema->kind != program::TableKind::kReading) {
+      return Error{Reason::kInvalidRequest, fmt::format("\"{}\" is not a reading table", table)};
+    }
+    cached.route = {schema->site_column, schema->columns.size(), schema->valid_for, version_};
+  }
+  return *cached.route;
+}
+
+std::optional<std::string_view> TableCache::find_table_name(program::TableId id) const {
+  if (const auto found = tables_.find(id); found != tables_.end()) {
+    return found->second.definition.name;
+  }
+  return id < next_id_ ? std::optional<std::string_view>("") : std::nullopt;
+}
+
+}  // namespace firmdb::client

@@ -1,0 +1,278 @@
+#include "client/transaction_table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace firmdb::client {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::ExecuteMode;
+
+/// Time after the deadline at which the client answers by itself; the rest of kAnswerGrace is
+/// left for timer latency.
+constexpr Duration kExpiryDelay = kAnswerGrace - 3ms;
+/// After the deadline the answer exists, so a lost one is requested again at this interval.
+constexpr Duration kOverdueResendInterval = 6ms;
+
+TransactionResult make_result(TransactionId id, Status status, Error error) {
+  return {id, {.status = status, .error = std::move(error)}};
+}
+
+std::optional<Error> check_ticket(const TransactionTicket& ticket, MonotonicTime now) {
+  if (ticket.criticality > kMaxCriticality) {
+    return Error{Reason::kInvalidRequest, fmt::format("criticality {} is outside 0 to {}",
+                                                      ticket.criticality, kMaxCriticality)};
+  }
+  if (ticket.is_timeout_too_long) {
+    return Error{Reason::kInvalidRequest,
+                 fmt::format("the deadline is more than {} s away", kMaxTimeout / 1s)};
+  }
+  if (ticket.deadline <= now) {
+    return Error{Reason::kDeadlineMissed, "the deadline passed before the transaction started"};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+TransactionTable::TransactionTable(Context& context)
+    : context_(context), session_(context.use_session(context.get_options().home_site)) {}
+
+TransactionTable::Entry* TransactionTable::add_entry(const TransactionTicket& ticket,
+                                                     Callback<TransactionResult> callback) {
+  std::optional<Error> error = ticket.has_site_time ? check_ticket(ticket, context_.get_time())
+                                                    : session_.make_unreachable_error();
+  if (!error) {
+    error = context_.admit_operation(ticket.id.get_home());
+  }
+  if (error) {
+    context_.defer_callback(std::move(callback),
+                            make_result(ticket.id, Status::kRefused, std::move(*error)));
+    return nullptr;
+  }
+  Entry& entry = entries_[ticket.id];
+  entry.ticket = ticket;
+  entry.callback = std::move(callback);
+  return &entry;
+}
+
+void TransactionTable::submit_transaction(const TransactionTicket& ticket, ExecuteMode mode,
+                                          std::string text, Row arguments,
+                                          Callback<TransactionResult> callback) {
+  if (Entry* entry = add_entry(ticket, std::move(callback))) {
+    entry->final_mode = mode;
+    start_step(*entry, mode, std::move(text), std::move(arguments));
+  }
+}
+
+void TransactionTable::begin_transaction(const TransactionTicket& ticket,
+                                         Callback<TransactionResult> callback) {
+  if (Entry* entry = add_entry(ticket, std::move(callback))) {
+    entry->resend_interval = kMaxResendInterval;
+    schedule_timer(*entry);
+  }
+}
+
+void TransactionTable::execute_statement(TransactionId id, std::string statement, Row parameters,
+                                         Callback<Result<ResultSet>> callback) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end() || found->second.final_mode) {
+    context_.defer_callback(
+        std::move(callback),
+        Error{Reason::kInvalidRequest, fmt::format("transaction {} is not open", to_string(id))});
+    return;
+  }
+  Entry& entry = found->second;
+  if (!entry.request.empty()) {
+    entry.final_mode = ExecuteMode::kRollback;
+    context_.defer_callback(
+        std::move(callback),
+        Error{Reason::kInvalidRequest, "the transaction's previous statement is outstanding"});
+    return;
+  }
+  entry.statement_callback = std::move(callback);
+  start_step(entry, ExecuteMode::kStatement, std::move(statement), std::move(parameters));
+}
+
+void TransactionTable::end_transaction(TransactionId id, ExecuteMode mode) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end() || found->second.final_mode) {
+    return;
+  }
+  Entry& entry = found->second;
+  entry.final_mode = mode;
+  if (entry.step_count == 0 && mode == ExecuteMode::kCommit) {
+    finish_locally(id, Status::kCommitted, {});
+  } else if (entry.step_count == 0) {
+    finish_locally(id, Status::kAborted, {Reason::kRolledBack, "the client rolled back"});
+  } else if (entry.request.empty()) {
+    start_step(entry, mode, {}, {});
+  }
+}
+
+void TransactionTable::start_step(Entry& entry, ExecuteMode mode, std::string text, Row arguments) {
+  const protocol::Execute request{.id = entry.ticket.id,
+                                  .mode = mode,
+                                  .step = entry.step_count++,
+                                  .criticality = entry.ticket.criticality,
+                                  .min_timestamp = last_commit_timestamp_,
+                                  .min_catalog_version = context_.get_catalog_version(),
+                                  .text = std::move(text),
+                                  .arguments = std::move(arguments),
+                                  .is_read_only = entry.ticket.is_read_only};
+  entry.mode = mode;
+  entry.sent_epoch = 0;
+  if (auto error = context_.encode_request(request, entry.request)) {
+    const bool has_earlier_steps = --entry.step_count > 0;
+    if (has_earlier_steps) {
+      start_step(entry, ExecuteMode::kRollback, {}, {});
+    }
+    finish_locally(request.id, has_earlier_steps ? Status::kAborted : Status::kRefused,
+                   std::move(*error));
+    return;
+  }
+  entry.resend_interval = kFirstResendInterval;
+  send_request(entry);
+  schedule_timer(entry);
+}
+
+void TransactionTable::send_request(Entry& entry) {
+  const MonotonicTime now = context_.get_time();
+  const bool is_commit_request =
+      entry.mode != ExecuteMode::kStatement && entry.mode != ExecuteMode::kRollback;
+  // After the deadline a request can only ask for the result of an earlier one.
+  if (entry.request.empty() || (now >= entry.ticket.deadline && !entry.may_commit)) {
+    return;
+  }
+  const SendOptions options{.priority = entry.mode == ExecuteMode::kRollback
+                                            ? kCompletionPriority
+                                            : entry.ticket.criticality,
+                            .lifetime = entry.ticket.deadline + kExpiryDelay - now,
+                            .is_urgent = true};
+  if (options.lifetime > Duration::zero() && session_.send_request(entry.request, options)) {
+    entry.sent_term = session_.get_leader_term();
+    entry.sent_epoch = session_.get_epoch();
+    entry.may_commit = is_commit_request && !entry.ticket.is_read_only;
+  }
+}
+
+MonotonicTime TransactionTable::get_expiry(const Entry& entry) {
+  return entry.ticket.deadline + (entry.sent_term == protocol::Term{} ? 0ms : kExpiryDelay);
+}
+
+void TransactionTable::schedule_timer(Entry& entry) {
+  const MonotonicTime now = context_.get_time();
+  timers_.set_timer(
+      entry.ticket.id, entry,
+      std::min({now + entry.resend_interval + 2 * session_.get_round_trip(),
+                std::max(now, entry.ticket.deadline) + kOverdueResendInterval, get_expiry(entry)}));
+  entry.resend_interval = std::min(2 * entry.resend_interval, kMaxResendInterval);
+}
+
+void TransactionTable::handle_answer(protocol::Term term, protocol::Answer& answer) {
+  const auto found = entries_.find(answer.id);
+  if (found == entries_.end()) {
+    return;
+  }
+  if (answer.decision.status == Status::kCommitted) {
+    last_commit_timestamp_ = std::max(last_commit_timestamp_, answer.decision.timestamp);
+  } else if (term < found->second.sent_term) {
+    // The leader of the later term may still commit the transaction.
+    return;
+  }
+  const auto callback = std::move(found->second.callback);
+  const auto statement_callback = std::move(found->second.statement_callback);
+  entries_.erase(found);
+  context_.release_operation();
+  invoke_if_set(statement_callback, answer.decision.error);
+  invoke_if_set(callback, TransactionResult{answer.id, std::move(answer.decision)});
+}
+
+void TransactionTable::handle_statement_reply(protocol::Term term,
+                                              protocol::StatementReply& reply) {
+  const auto found = entries_.find(reply.id);
+  if (found == entries_.end()) {
+    return;
+  }
+  Entry& entry = found->second;
+  // Rows from an earlier term are not the ones that the later leader has locked.
+  if (entry.request.empty() || entry.mode != ExecuteMode::kStatement ||
+      reply.step + 1 != entry.step_count || term < entry.sent_term) {
+    return;
+  }
+  entry.request.clear();
+  const auto callback = std::exchange(entry.statement_callback, nullptr);
+  if (entry.final_mode) {
+    start_step(entry, *entry.final_mode, {}, {});
+  }
+  invoke_if_set(callback, std::move(reply.result));
+}
+
+void TransactionTable::resend_requests() {
+  std::vector<Entry*> unsent;
+  for (auto& [id, entry] : entries_) {
+    if (entry.sent_epoch != session_.get_epoch()) {
+      unsent.push_back(&entry);
+    }
+  }
+  std::ranges::sort(unsent, {}, [](const Entry* entry) {
+    return std::tuple(-entry->ticket.criticality, entry->ticket.deadline, entry->ticket.id);
+  });
+  for (Entry* entry : unsent) {
+    send_request(*entry);
+  }
+}
+
+void TransactionTable::run_timers() {
+  while (const auto id = timers_.pop_due_key(context_.get_time())) {
+    Entry& entry = entries_.at(*id);
+    if (context_.get_time() >= get_expiry(entry)) {
+      expire_entry(entry);
+    } else {
+      send_request(entry);
+      schedule_timer(entry);
+    }
+  }
+}
+
+void TransactionTable::expire_entry(const Entry& entry) {
+  const TransactionId id = entry.ticket.id;
+  if (entry.may_commit) {
+    finish_locally(
+        id, Status::kOutcomeUnknown,
+        {Reason::kSiteUnreachable,
+         fmt::format("site {} did not answer; the transaction may have committed", id.get_home())});
+  } else if (entry.sent_term == protocol::Term{} && entry.step_count > 0) {
+    finish_locally(id, Status::kRefused, session_.make_unreachable_error());
+  } else {
+    finish_locally(id, Status::kAborted,
+                   {Reason::kDeadlineMissed, "the transaction did not finish by its deadline"});
+  }
+}
+
+void TransactionTable::finish_locally(TransactionId id, Status status, Error error) {
+  auto node = entries_.extract(id);
+  context_.release_operation();
+  context_.defer_callback(std::move(node.mapped().statement_callback), error);
+  context_.defer_callback(std::move(node.mapped().callback),
+                          make_result(id, status, std::move(error)));
+}
+
+void TransactionTable::close() {
+  std::vector<TransactionId> ids;
+  for (const auto& [id, entry] : entries_) {
+    ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  for (const TransactionId id : ids) {
+    end_transaction(id, ExecuteMode::kRollback);
+    if (const auto found = entries_.find(id); found != entries_.end()) {
+      expire_entry(found->second);
+    }
+  }
+}
+
+}  // namespace firmdb::client

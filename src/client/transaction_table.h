@@ -1,0 +1,70 @@
+// The client's unfinished transactions: sending, resending, and exactly one answer for each.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "client/context.h"
+#include "client/timer_heap.h"
+
+namespace firmdb::client {
+
+class TransactionTable {
+ public:
+  explicit TransactionTable(Context& context);
+
+  /// Starts a whole transaction; `mode` is kCall or kAutocommit.
+  void submit_transaction(const TransactionTicket& ticket, protocol::ExecuteMode mode,
+                          std::string text, Row arguments, Callback<TransactionResult> callback);
+  void begin_transaction(const TransactionTicket& ticket, Callback<TransactionResult> callback);
+  void execute_statement(TransactionId id, std::string statement, Row parameters,
+                         Callback<Result<ResultSet>> callback);
+  /// `mode` is kCommit or kRollback.
+  void end_transaction(TransactionId id, protocol::ExecuteMode mode);
+
+  void handle_answer(protocol::Term term, protocol::Answer& answer);
+  void handle_statement_reply(protocol::Term term, protocol::StatementReply& reply);
+  /// Sends what the current leader has not been sent, most critical first.
+  void resend_requests();
+  void run_timers();
+  MonotonicTime get_next_time() { return timers_.get_next_time(); }
+  void close();
+
+ private:
+  struct Entry {
+    TransactionTicket ticket;
+    Callback<TransactionResult> callback;
+    Callback<Result<ResultSet>> statement_callback;
+    /// The outstanding protocol::Execute, or empty.
+    Bytes request;
+    protocol::ExecuteMode mode = protocol::ExecuteMode::kStatement;
+    /// Set once no further statement may be added.
+    std::optional<protocol::ExecuteMode> final_mode;
+    std::uint32_t step_count = 0;
+    /// The highest term that any request was sent to; 0 if none was sent.
+    protocol::Term sent_term{};
+    Epoch sent_epoch = 0;
+    /// A request that can commit writes has been sent.
+    bool may_commit = false;
+    Duration resend_interval{};
+    MonotonicTime wake_time;
+  };
+  using Map = absl::flat_hash_map<TransactionId, Entry>;
+
+  /// Returns nullptr if the transaction is refused.
+  Entry* add_entry(const TransactionTicket& ticket, Callback<TransactionResult> callback);
+  void start_step(Entry& entry, protocol::ExecuteMode mode, std::string text, Row arguments);
+  void send_request(Entry& entry);
+  void schedule_timer(Entry& entry);
+  [[nodiscard]] static MonotonicTime get_expiry(const Entry& entry);
+  void expire_entry(const Entry& entry);
+  /// Erases the entry and defers its callbacks.
+  void finish_locally(TransactionId id, Status status, Error error);
+
+  Context& context_;
+  SiteSession& session_;
+  Map entries_;
+  TimerHeap<Map> timers_{entries_};
+  Timestamp last_commit_timestamp_{};
+};
+
+}  // namespace firmdb::client
