@@ -1,0 +1,102 @@
+// The state that the parts of one replica share: identity, log, time and the links to the peers.
+#pragma once
+
+#include <array>
+#include <random>
+
+#include "base/codec.h"
+#include "replication/entry_log.h"
+#include "replication/health_monitor.h"
+#include "replication/messages.h"
+#include "replication/replica_options.h"
+
+namespace firmdb::replication {
+
+template <typename T>
+using PerReplica = std::array<T, kMaxReplicaCount>;
+
+struct Counters {
+  std::uint64_t pre_votes = 0;
+  std::uint64_t elections = 0;
+  std::uint64_t handovers = 0;
+  std::uint64_t step_downs = 0;
+  std::uint64_t rewinds = 0;
+  std::uint64_t truncations = 0;
+  std::uint64_t checkpoints_written = 0;
+  std::uint64_t checkpoints_received = 0;
+  std::uint64_t proposed_bytes = 0;
+  std::uint64_t sent_messages = 0;
+  std::uint64_t malformed_messages = 0;
+};
+
+inline constexpr SendOptions kControlSend{.priority = kControlPriority, .is_urgent = true};
+
+class Context {
+ public:
+  Context(NodeId node, ReplicaIndex replica_count, const ReplicaOptions& replica_options,
+          std::uint64_t random_seed, Network& network, LogStore& log_store);
+
+  template <typename Body>
+  void send_message(ReplicaIndex peer, const Body& body,
+                    const SendOptions& send_options = kControlSend) {
+    buffer_.clear();
+    encode_to(buffer_, MessageHeader{.term = log.get_term(), .restart_epoch = restart_epoch_});
+    encode_alternative<MessageBody>(buffer_, body);
+    network_.send_message(to_peer_id({site_, peer}), buffer_.get_view(), send_options);
+    ++counters.sent_messages;
+  }
+  [[nodiscard]] std::size_t get_backlog_bytes(ReplicaIndex peer) const;
+
+  void record_round_trip(ReplicaIndex peer, Duration sample);
+  [[nodiscard]] Duration get_round_trip(ReplicaIndex peer) const;
+  [[nodiscard]] Duration get_max_round_trip() const { return max_round_trip_; }
+  /// Includes the backoff.
+  [[nodiscard]] Duration get_election_timeout() const;
+
+  Token issue_token() { return ++token_; }
+  [[nodiscard]] Token get_token() const { return token_; }
+  /// True if `token` was issued after the last change of a peer's restart epoch.
+  [[nodiscard]] bool is_token_valid(Token token) const {
+    return token >= first_valid_token_ && token <= token_;
+  }
+  /// Returns true if the epoch changed. The caller must then discard all votes and
+  /// acknowledgements, because their senders may have restarted and forgotten them.
+  bool observe_restart_epoch(ReplicaIndex peer, std::uint64_t epoch);
+  /// Changes this replica's restart epoch if `incarnation` is new.
+  void observe_incarnation(ReplicaIndex peer, std::uint64_t incarnation);
+
+  /// Uniform from 0 to bound - 1.
+  std::uint64_t draw_random(std::uint64_t bound) { return random_() % bound; }
+  std::uint64_t draw_nonce() { return 1 + draw_random(std::uint64_t{1} << 55U); }
+
+  [[nodiscard]] RunningTime get_time() const { return health.get_running_time(); }
+  void request_poll_at(RunningTime time) { next_poll = std::min(next_poll, time); }
+  void request_poll() { next_poll = get_time(); }
+  /// Returns true if `deadline` has passed, and otherwise requests a poll at it.
+  bool check_deadline(RunningTime deadline);
+
+  const ReplicaIndex self;
+  const std::vector<ReplicaIndex> peers;
+  const std::size_t quorum_size;
+  const ReplicaOptions options;
+  LogStore& store;
+  EntryLog log;
+  HealthMonitor health;
+  Counters counters;
+  RunningTime next_poll;
+
+ private:
+  SiteId site_;
+  Network& network_;
+  std::mt19937_64 random_;
+  ByteWriter buffer_;
+  Token token_;
+  Token first_valid_token_;
+  std::uint64_t restart_epoch_;
+  PerReplica<std::uint64_t> peer_epochs_{};
+  PerReplica<std::uint64_t> peer_incarnations_{};
+  PerReplica<std::optional<Duration>> round_trips_{};
+  Duration max_round_trip_{};
+};
+
+}  // namespace firmdb::replication

@@ -1,0 +1,72 @@
+// Failure detection, voting and candidacy of a replica that does not lead.
+//
+// Write-before-send: a vote, including the candidate's own, counts only once its term is durable.
+#pragma once
+
+#include <bitset>
+
+#include "replication/recovery.h"
+
+namespace firmdb::replication {
+
+class Election {
+ public:
+  Election(Context& context, const Recovery& recovery);
+
+  /// Uses up the vote of the current term, which an earlier incarnation may have cast.
+  void on_recovered();
+  void on_term_changed();
+  /// Restarts the election timer. `leader` is this replica when it steps down.
+  void on_leader_contact(ReplicaIndex leader);
+  /// Both messages must be of the current term.
+  void on_vote_request(ReplicaIndex candidate, const VoteRequest& request);
+  void on_vote_grant(ReplicaIndex voter, const VoteGrant& grant);
+  void discard_grants();
+  /// An impaired replica delays its candidacy, so that it leads only if no other can.
+  void set_impaired(bool is_impaired) { is_impaired_ = is_impaired; }
+
+  enum class Outcome : std::uint8_t { kNone, kWonPreVote, kWonVote };
+  Outcome poll();
+  /// Requests votes for the current term, which this replica has just started.
+  void start_vote();
+
+  [[nodiscard]] bool is_candidate() const { return pre_vote_ || vote_; }
+
+ private:
+  struct Ballot {
+    Token first_token = 0;
+    RunningTime started_at;
+    RunningTime next_request;
+    std::bitset<kMaxReplicaCount> grants;
+  };
+
+  void on_pre_vote_request(ReplicaIndex candidate, const VoteRequest& request);
+  Ballot open_ballot();
+  /// Sends the requests that are due. Returns true if a majority has granted.
+  bool poll_ballot(Ballot& ballot, bool is_pre_vote);
+  [[nodiscard]] RunningTime get_deadline() const;
+  [[nodiscard]] Duration get_stagger_interval() const;
+
+  Context& context_;
+  const Recovery& recovery_;
+  std::optional<ReplicaIndex> voted_for_;
+  /// The token of a granted request whose reply waits for the term to be durable.
+  std::optional<Token> unsent_grant_;
+  /// Both can be open: a candidate that times out still accepts late votes.
+  std::optional<Ballot> pre_vote_;
+  std::optional<Ballot> vote_;
+  /// Candidacies are staggered in index order, starting after this replica.
+  ReplicaIndex last_leader_;
+  Term last_leader_term_{};
+  Term last_vote_term_{};
+  /// The last time that a leader was heard or a vote was sent.
+  RunningTime last_contact_;
+  RunningTime timer_start_;
+  /// Set once between two contacts, so a candidate that cannot win does not block the others.
+  std::optional<RunningTime> yield_until_;
+  /// A peer has detected the failure, but its log is too short to get this replica's vote.
+  bool must_replace_candidate_ = false;
+  bool is_impaired_ = false;
+};
+
+}  // namespace firmdb::replication

@@ -1,0 +1,165 @@
+#include "replication/entry_log.h"
+
+#include "base/assert.h"
+
+namespace firmdb::replication {
+
+EntryLog::EntryLog(LogStore& store, std::size_t max_cached_bytes)
+    : store_(store), max_cached_bytes_(max_cached_bytes) {
+  const RecoveredLog recovered = store_.take_recovered_log();
+  progress_ = store_.poll_progress();
+  restart_at(progress_.checkpoint.position);
+  load_entries(recovered);
+  durable_index_ = last_index_;
+  term_ = recovered.term;
+  if (get_last_position().term > term_) {
+    set_term(get_last_position().term);
+  }
+  if (get_base_index() != LogIndex{}) {
+    adopt_checkpoint();
+  }
+}
+
+void EntryLog::load_entries(const RecoveredLog& recovered) {
+  const LogPosition base = term_starts_.front();
+  bool continues_base = recovered.first_index == base.index + 1;
+  LogIndex index = recovered.first_index;
+  for (const Term term : recovered.entry_terms) {
+    if (continues_base) {
+      extend_terms({term, index});
+    }
+    continues_base = continues_base || LogPosition{term, index} == base;
+    index = index + 1;
+  }
+  if (!continues_base && !recovered.entry_terms.empty()) {
+    last_sequence_ = store_.clear_log();
+  }
+}
+
+void EntryLog::poll_store() {
+  const CheckpointInfo previous_checkpoint = progress_.checkpoint;
+  progress_ = store_.poll_progress();
+  while (!pending_writes_.empty() &&
+         pending_writes_.front().sequence <= progress_.durable_sequence) {
+    durable_index_ = std::max(durable_index_, pending_writes_.front().index);
+    unsynced_bytes_ -= pending_writes_.front().cost;
+    pending_writes_.pop_front();
+  }
+  if (progress_.checkpoint != previous_checkpoint) {
+    adopt_checkpoint();
+  }
+  evict_entries();
+  loaded_entries_.clear();
+}
+
+void EntryLog::adopt_checkpoint() {
+  const LogPosition position = progress_.checkpoint.position;
+  if (!contains_position(position)) {
+    restart_at(position);
+    last_sequence_ = store_.clear_log();
+  }
+  raise_commit_index(position.index);
+  durable_index_ = std::max(durable_index_, position.index);
+  // The checkpoint's last entry stays in the store. After a crash it shows whether the stored log
+  // continues the checkpoint or is a divergent one whose replacement was not durable.
+  store_.compact_log(position.index - 1);
+}
+
+void EntryLog::evict_entries() {
+  while (cached_bytes_ > max_cached_bytes_ && get_last_uncached_index() < durable_index_) {
+    cached_bytes_ -= get_entry_cost(cache_.front());
+    cache_.pop_front();
+  }
+  const LogIndex base = std::min(progress_.checkpoint.position.index, get_last_uncached_index());
+  while (term_starts_.size() > 1 && term_starts_[1].index <= base) {
+    term_starts_.pop_front();
+  }
+  term_starts_.front().index = base;
+}
+
+void EntryLog::flush_writes() {
+  if (flushed_sequence_ != last_sequence_) {
+    flushed_sequence_ = last_sequence_;
+    store_.flush_writes();
+  }
+}
+
+void EntryLog::set_term(Term term) {
+  FIRMDB_ASSERT(term > term_);
+  term_ = term;
+  term_sequence_ = last_sequence_ = store_.write_term(term);
+}
+
+void EntryLog::append_entry(LogPosition position, ByteView payload) {
+  FIRMDB_ASSERT(position.index > commit_index_ && position.index <= last_index_ + 1);
+  if (position.index <= last_index_) {
+    truncate_after(position.index - 1);
+  }
+  extend_terms(position);
+  const std::size_t cost = get_entry_cost(payload);
+  cache_.emplace_back(payload);
+  cached_bytes_ += cost;
+  last_sequence_ = store_.append_entry(position, payload);
+  pending_writes_.push_back({last_sequence_, position.index, cost});
+  unsynced_bytes_ += cost;
+}
+
+void EntryLog::extend_terms(LogPosition position) {
+  if (position.term != term_starts_.back().term) {
+    term_starts_.push_back(position);
+  }
+  last_index_ = position.index;
+}
+
+void EntryLog::truncate_after(LogIndex index) {
+  for (; last_index_ > index && !cache_.empty(); last_index_ = last_index_ - 1) {
+    cached_bytes_ -= get_entry_cost(cache_.back());
+    cache_.pop_back();
+  }
+  last_index_ = index;
+  while (!term_starts_.empty() && term_starts_.back().index > index) {
+    term_starts_.pop_back();
+  }
+  durable_index_ = std::min(durable_index_, index);
+  for (PendingWrite& write : pending_writes_) {
+    write.index = std::min(write.index, index);
+  }
+}
+
+void EntryLog::restart_at(LogPosition base) {
+  truncate_after(LogIndex{});
+  term_starts_ = {base};
+  last_index_ = base.index;
+}
+
+std::optional<ByteView> EntryLog::read_entry(ReplicaIndex reader, LogIndex index) {
+  FIRMDB_ASSERT(index > get_base_index() && index <= last_index_);
+  if (index > get_last_uncached_index()) {
+    return cache_[index - get_last_uncached_index() - 1];
+  }
+  const std::optional<ByteView> payload = store_.read_entry(reader, get_position(index));
+  if (!payload) {
+    return std::nullopt;
+  }
+  return loaded_entries_.emplace_back(*payload);
+}
+
+LogPosition EntryLog::get_position(LogIndex index) const {
+  FIRMDB_ASSERT(index >= get_base_index() && index <= last_index_);
+  const auto start = std::find_if(term_starts_.rbegin(), term_starts_.rend(),
+                                  [&](LogPosition first) { return first.index <= index; });
+  return {start->term, index};
+}
+
+bool EntryLog::contains_position(LogPosition position) const {
+  return position.index >= get_base_index() && position.index <= last_index_ &&
+         get_position(position.index) == position;
+}
+
+LogIndex EntryLog::find_match_bound(LogPosition other) const {
+  const auto later = std::find_if(term_starts_.begin(), term_starts_.end(),
+                                  [&](LogPosition first) { return first.term > other.term; });
+  return std::min(other.index, later == term_starts_.end() ? last_index_ : later->index - 1);
+}
+
+}  // namespace firmdb::replication

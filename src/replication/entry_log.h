@@ -1,0 +1,87 @@
+// A replica's term and log: the newest entries in memory and the rest in the LogStore.
+#pragma once
+
+#include <deque>
+
+#include "replication/log_index.h"
+#include "replication/log_store.h"
+
+namespace firmdb::replication {
+
+/// The size that an entry counts for in every byte limit.
+constexpr std::size_t get_entry_cost(ByteView payload) { return payload.size() + 64; }
+
+class EntryLog {
+ public:
+  /// Loads the recovered log, and discards it unless it continues the recovered checkpoint.
+  EntryLog(LogStore& store, std::size_t max_cached_bytes);
+
+  /// Adopts the store's progress and evicts entries. Invalidates the results of read_entry().
+  void poll_store();
+  void flush_writes();
+
+  void set_term(Term term);
+  /// Replaces the entries at and after position.index, none of which may be committed.
+  void append_entry(LogPosition position, ByteView payload);
+  void raise_commit_index(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
+
+  /// Returns nullopt while the store loads the entry. `index` is above get_base_index().
+  std::optional<ByteView> read_entry(ReplicaIndex reader, LogIndex index);
+  /// `index` is from get_base_index() to get_last_index().
+  [[nodiscard]] LogPosition get_position(LogIndex index) const;
+  [[nodiscard]] bool contains_position(LogPosition position) const;
+  /// Upper bound of the last index at which this log equals a log that ends at `other`.
+  [[nodiscard]] LogIndex find_match_bound(LogPosition other) const;
+
+  [[nodiscard]] Term get_term() const { return term_; }
+  [[nodiscard]] bool is_term_durable() const {
+    return progress_.durable_sequence >= term_sequence_;
+  }
+  /// The index before the first readable entry.
+  [[nodiscard]] LogIndex get_base_index() const { return term_starts_.front().index; }
+  [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
+  [[nodiscard]] LogPosition get_last_position() const { return get_position(last_index_); }
+  [[nodiscard]] LogIndex get_durable_index() const { return durable_index_; }
+  [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
+  [[nodiscard]] std::size_t get_unsynced_bytes() const { return unsynced_bytes_; }
+  [[nodiscard]] WriteSequence get_flushed_sequence() const { return flushed_sequence_; }
+  [[nodiscard]] const StoreProgress& get_progress() const { return progress_; }
+
+ private:
+  struct PendingWrite {
+    WriteSequence sequence = 0;
+    /// The durable index once this write completes.
+    LogIndex index{};
+    std::size_t cost = 0;
+  };
+
+  void load_entries(const RecoveredLog& recovered);
+  void extend_terms(LogPosition position);
+  void truncate_after(LogIndex index);
+  void restart_at(LogPosition base);
+  void adopt_checkpoint();
+  void evict_entries();
+  [[nodiscard]] LogIndex get_last_uncached_index() const { return last_index_ - cache_.size(); }
+
+  LogStore& store_;
+  std::size_t max_cached_bytes_;
+  StoreProgress progress_;
+  Term term_{};
+  /// The base position, then the first entry of each later term.
+  std::deque<LogPosition> term_starts_;
+  LogIndex last_index_{};
+  LogIndex durable_index_{};
+  LogIndex commit_index_{};
+  /// The payloads of the entries that end at last_index_.
+  std::deque<Bytes> cache_;
+  std::size_t cached_bytes_ = 0;
+  /// Copies of the entries read from the store in this poll.
+  std::deque<Bytes> loaded_entries_;
+  std::deque<PendingWrite> pending_writes_;
+  std::size_t unsynced_bytes_ = 0;
+  WriteSequence term_sequence_ = 0;
+  WriteSequence last_sequence_ = 0;
+  WriteSequence flushed_sequence_ = 0;
+};
+
+}  // namespace firmdb::replication

@@ -1,0 +1,90 @@
+#include "replication/health_monitor.h"
+
+#include <cmath>
+
+namespace firmdb::replication {
+namespace {
+
+/// Levels up to this one leave the timeout unchanged, so isolated faults do not slow a failover.
+constexpr double kFreeBackoffLevel = 1.0;
+constexpr double kMaxBackoffLevel = 7.0;
+constexpr double kElectionBackoff = 0.5;
+constexpr double kSilenceBackoff = 0.25;
+constexpr int kStallLeakDivisor = 5;
+/// How long a slow write counts against the disk.
+constexpr Duration kDiskPenalty = std::chrono::seconds(1);
+
+}  // namespace
+
+HealthMonitor::HealthMonitor(const ReplicaOptions& options) : options_(options) {}
+
+void HealthMonitor::advance_time(MonotonicTime now) {
+  Duration elapsed = now - last_event_.value_or(now);
+  if (elapsed < Duration::zero()) {
+    return;
+  }
+  last_event_ = now;
+  const Duration lateness = std::min(elapsed, now - std::min(now, expected_poll_));
+  if (lateness > options_.stall_threshold) {
+    // Some time must pass, or the timers of a continually stalled process would never expire.
+    elapsed = std::min(elapsed, options_.heartbeat_interval);
+    recent_stall_time_ += std::min(lateness, options_.min_election_timeout);
+    record_silence(lateness);
+  }
+  const Duration leaked = (running_time_ + elapsed).time_since_epoch() / kStallLeakDivisor -
+                          running_time_.time_since_epoch() / kStallLeakDivisor;
+  running_time_ += elapsed;
+  recent_stall_time_ =
+      std::clamp(recent_stall_time_ - leaked, Duration::zero(), 10 * options_.min_election_timeout);
+  adjust_backoff(-std::chrono::duration<double>(elapsed) / options_.timeout_half_life);
+}
+
+MonotonicTime HealthMonitor::schedule_poll(RunningTime deadline) {
+  expected_poll_ = *last_event_ + (deadline - running_time_);
+  return expected_poll_;
+}
+
+void HealthMonitor::record_disk_progress(WriteSequence flushed, WriteSequence durable) {
+  if (durable >= watched_write_) {
+    watched_write_ = flushed;
+    watched_since_ = running_time_;
+  }
+  const Duration delay = running_time_ - watched_since_;
+  if (delay > options_.disk_stall_timeout / 2) {
+    disk_slow_until_ = running_time_ + 2 * kDiskPenalty;
+  }
+  if (delay > options_.disk_stall_timeout) {
+    disk_stalled_until_ = running_time_ + kDiskPenalty;
+  }
+}
+
+void HealthMonitor::record_silence(Duration silence) {
+  if (silence > get_silence_timeout() * 3 / 4) {
+    adjust_backoff(kSilenceBackoff);
+  }
+}
+
+void HealthMonitor::record_election() { adjust_backoff(kElectionBackoff); }
+
+void HealthMonitor::adjust_backoff(double change) {
+  backoff_level_ = std::clamp(backoff_level_ + change, 0.0, kMaxBackoffLevel);
+}
+
+Duration HealthMonitor::get_silence_timeout() const {
+  if (backoff_level_ <= kFreeBackoffLevel) {
+    return options_.min_election_timeout;
+  }
+  const auto raised = options_.min_election_timeout * std::exp2(backoff_level_ - kFreeBackoffLevel);
+  return std::min(std::chrono::duration_cast<Duration>(raised),
+                  std::max(options_.min_election_timeout, options_.max_election_timeout));
+}
+
+bool HealthMonitor::is_cpu_starved() const {
+  return recent_stall_time_ > 2 * options_.min_election_timeout;
+}
+
+bool HealthMonitor::has_headroom() const {
+  return recent_stall_time_ == Duration::zero() && running_time_ >= disk_slow_until_;
+}
+
+}  // namespace firmdb::replication

@@ -1,0 +1,56 @@
+// Measures a replica's own stalls and disk delay, and adapts the election timeout.
+#pragma once
+
+#include <optional>
+
+#include "replication/log_store.h"
+#include "replication/replica_options.h"
+
+namespace firmdb::replication {
+
+/// Monotonic time without the periods in which this process was stalled. All protocol timers use
+/// it, so a replica never attributes its own pause to a peer.
+struct RunningClock : std::chrono::steady_clock {};
+using RunningTime = std::chrono::time_point<RunningClock, Duration>;
+
+class HealthMonitor {
+ public:
+  explicit HealthMonitor(const ReplicaOptions& options);
+
+  /// Called at each event.
+  void advance_time(MonotonicTime now);
+  /// Converts `deadline` to monotonic time. An event long after it indicates a stall.
+  MonotonicTime schedule_poll(RunningTime deadline);
+  void record_disk_progress(WriteSequence flushed, WriteSequence durable);
+  /// Raises the timeout if `silence`, of a leader that is alive, came close to it.
+  void record_silence(Duration silence);
+  void record_election();
+
+  [[nodiscard]] RunningTime get_running_time() const { return running_time_; }
+  /// min_election_timeout times the backoff.
+  [[nodiscard]] Duration get_silence_timeout() const;
+  /// The process has recently been stalled for more than about a fifth of the time.
+  [[nodiscard]] bool is_cpu_starved() const;
+  [[nodiscard]] bool is_disk_stalled() const { return running_time_ < disk_stalled_until_; }
+  /// Far from both conditions, so that a problem that all replicas share causes no handover.
+  [[nodiscard]] bool has_headroom() const;
+
+ private:
+  void adjust_backoff(double change);
+
+  const ReplicaOptions& options_;
+  /// Starts far from zero, so a default RunningTime is long ago.
+  RunningTime running_time_{std::chrono::hours(1)};
+  std::optional<MonotonicTime> last_event_;
+  MonotonicTime expected_poll_ = MonotonicTime::max();
+  /// A leaky bucket of stalled time.
+  Duration recent_stall_time_{};
+  /// The timeout is multiplied by 2 to the power of the excess over 1.
+  double backoff_level_ = 0;
+  WriteSequence watched_write_ = 0;
+  RunningTime watched_since_;
+  RunningTime disk_slow_until_;
+  RunningTime disk_stalled_until_;
+};
+
+}  // namespace firmdb::replication

@@ -1,0 +1,135 @@
+#include "replication/leader.h"
+
+namespace firmdb::replication {
+
+Leader::Leader(Context& context, ConfirmationRounds& rounds)
+    : context_(context),
+      rounds_(rounds),
+      first_index_(context.log.get_last_index() + 1),
+      round_token_(context.issue_token()) {
+  for (const ReplicaIndex peer : context_.peers) {
+    streams_.emplace_back(context_, peer);
+  }
+  propose_entry({});
+}
+
+template <typename Value, typename Getter>
+Value Leader::get_quorum_value(Value own_value, Getter get_value) const {
+  PerReplica<Value> values{own_value};
+  std::transform(streams_.begin(), streams_.end(), values.begin() + 1, get_value);
+  std::sort(values.begin(), values.end(), std::greater<>());
+  return values[context_.quorum_size - 1];
+}
+
+void Leader::propose_entry(ByteView payload) {
+  EntryLog& log = context_.log;
+  log.append_entry({log.get_term(), log.get_last_index() + 1}, payload);
+  const std::size_t cost = get_entry_cost(payload);
+  proposed_bytes_ += cost;
+  uncommitted_costs_.push_back(cost);
+  uncommitted_bytes_ += cost;
+  context_.counters.proposed_bytes += payload.size();
+}
+
+void Leader::on_ack(ReplicaIndex peer, const Ack& ack) {
+  streams_[peer < context_.self ? peer : peer - 1].on_ack(ack);
+  confirm_round();
+}
+
+void Leader::discard_acks() {
+  for (FollowerStream& stream : streams_) {
+    stream.discard_ack();
+  }
+}
+
+void Leader::confirm_round() {
+  const auto get_token = [](const FollowerStream& stream) { return stream.get_ack().token; };
+  if (rounds_.confirmed != rounds_.started &&
+      get_quorum_value(context_.get_token(), get_token) >= round_token_) {
+    rounds_.confirmed = rounds_.started;
+    context_.request_poll();
+  }
+}
+
+void Leader::advance_commit_index() {
+  EntryLog& log = context_.log;
+  const LogIndex durable_index =
+      get_quorum_value(log.get_durable_index(),
+                       [](const FollowerStream& stream) { return stream.get_ack().durable_index; });
+  // An entry of an earlier term can be on a majority and still be replaced.
+  if (durable_index >= first_index_) {
+    log.raise_commit_index(durable_index);
+  }
+  while (uncommitted_costs_.size() > log.get_last_index() - log.get_commit_index()) {
+    uncommitted_bytes_ -= uncommitted_costs_.front();
+    uncommitted_costs_.pop_front();
+  }
+}
+
+void Leader::send_messages() {
+  if (rounds_.requested > rounds_.started && rounds_.confirmed == rounds_.started) {
+    ++rounds_.started;
+    round_token_ = context_.issue_token();
+    confirm_round();
+  }
+  std::size_t current_count = context_.health.is_disk_stalled() ? 0 : 1;
+  for (const FollowerStream& stream : streams_) {
+    current_count += stream.is_responsive() && !stream.is_catching_up() ? 1 : 0;
+  }
+  Append heartbeat{.commit_index = context_.log.get_commit_index(),
+                   .has_quorum = is_contact_recent(get_quorum_contact())};
+  for (FollowerStream& stream : streams_) {
+    heartbeat.handover_index.reset();
+    if (handover_ && handover_->successor == stream.get_peer()) {
+      heartbeat.handover_index = context_.log.get_last_index();
+    }
+    stream.send_messages(heartbeat, proposed_bytes_, current_count >= context_.quorum_size);
+  }
+  proposed_bytes_ = 0;
+}
+
+std::optional<ReplicaIndex> Leader::find_successor(std::optional<ReplicaIndex> target) const {
+  std::optional<ReplicaIndex> successor;
+  LogIndex best_index = first_index_ - 1;
+  for (const FollowerStream& stream : streams_) {
+    if (target.value_or(stream.get_peer()) == stream.get_peer() &&
+        stream.get_ack().is_ready_to_lead && is_contact_recent(stream.get_last_contact()) &&
+        !stream.is_catching_up() && stream.get_ack().durable_index > best_index) {
+      successor = stream.get_peer();
+      best_index = stream.get_ack().durable_index;
+    }
+  }
+  return successor;
+}
+
+void Leader::start_handover(ReplicaIndex successor) {
+  handover_ = {successor, context_.get_time() + context_.get_election_timeout()};
+  context_.issue_token();  // Makes the next heartbeat due.
+  ++context_.counters.handovers;
+}
+
+bool Leader::must_step_down() const {
+  const RunningTime now = context_.get_time();
+  const std::size_t max_bytes = std::max(context_.options.max_pending_log_bytes, kMaxEntryBytes);
+  return now - get_quorum_contact() > 3 * context_.get_election_timeout() ||
+         (handover_ && now >= handover_->deadline) || uncommitted_bytes_ > max_bytes ||
+         context_.log.get_unsynced_bytes() > 2 * max_bytes;
+}
+
+bool Leader::is_serving_catch_up() const {
+  return std::any_of(streams_.begin(), streams_.end(), [](const FollowerStream& stream) {
+    return stream.is_catching_up() && stream.is_responsive();
+  });
+}
+
+RunningTime Leader::get_quorum_contact() const {
+  return get_quorum_value(context_.get_time(),
+                          [](const FollowerStream& stream) { return stream.get_last_contact(); });
+}
+
+bool Leader::is_contact_recent(RunningTime contact) const {
+  return context_.get_time() - contact <=
+         context_.options.heartbeat_interval * 9 / 4 + context_.get_max_round_trip();
+}
+
+}  // namespace firmdb::replication

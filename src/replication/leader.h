@@ -1,0 +1,70 @@
+// The leader of one term: commitment, confirmation rounds and handover.
+//
+// Entries are sent without waiting for the local write. The leader's disk counts toward a majority
+// like any other, and is not required.
+#pragma once
+
+#include "replication/follower_stream.h"
+
+namespace firmdb::replication {
+
+/// Round numbers, which continue across terms. confirmed <= started <= confirmed + 1.
+struct ConfirmationRounds {
+  std::uint64_t requested = 0;
+  std::uint64_t started = 0;
+  std::uint64_t confirmed = 0;
+};
+
+class Leader {
+ public:
+  /// Appends the empty entry that starts the term.
+  Leader(Context& context, ConfirmationRounds& rounds);
+
+  void propose_entry(ByteView payload);
+  void on_ack(ReplicaIndex peer, const Ack& ack);
+  void discard_acks();
+  void advance_commit_index();
+  void send_messages();
+
+  /// A follower that can take over at once: `target`, or the most up-to-date one for nullopt.
+  [[nodiscard]] std::optional<ReplicaIndex> find_successor(
+      std::optional<ReplicaIndex> target) const;
+  /// No entry may be proposed afterwards.
+  void start_handover(ReplicaIndex successor);
+  [[nodiscard]] bool is_handing_over() const { return handover_.has_value(); }
+  /// True after a long silence of the majority, a failed handover or an overflow of the log.
+  [[nodiscard]] bool must_step_down() const;
+
+  /// The index of the entry that starts the term.
+  [[nodiscard]] LogIndex get_first_index() const { return first_index_; }
+  /// The cost of the entries proposed since the last send_messages().
+  [[nodiscard]] std::size_t get_proposed_bytes() const { return proposed_bytes_; }
+  [[nodiscard]] bool is_serving_catch_up() const;
+  [[nodiscard]] const std::vector<FollowerStream>& get_streams() const { return streams_; }
+
+ private:
+  struct Handover {
+    ReplicaIndex successor = 0;
+    RunningTime deadline;
+  };
+
+  /// The greatest value that a majority has reached.
+  template <typename Value, typename Getter>
+  Value get_quorum_value(Value own_value, Getter get_value) const;
+  void confirm_round();
+  [[nodiscard]] RunningTime get_quorum_contact() const;
+  [[nodiscard]] bool is_contact_recent(RunningTime contact) const;
+
+  Context& context_;
+  ConfirmationRounds& rounds_;
+  std::vector<FollowerStream> streams_;
+  LogIndex first_index_;
+  Token round_token_;
+  std::size_t proposed_bytes_ = 0;
+  /// The costs of this term's uncommitted entries, and their sum.
+  std::deque<std::size_t> uncommitted_costs_;
+  std::size_t uncommitted_bytes_ = 0;
+  std::optional<Handover> handover_;
+};
+
+}  // namespace firmdb::replication

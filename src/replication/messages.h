@@ -1,0 +1,105 @@
+// Messages between the replicas of a shard: Channel::kReplication, then an encoded Message.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <variant>
+
+#include "replication/log_store.h"
+
+namespace firmdb::replication {
+
+/// A counter that starts at a random value in each incarnation. A reply that echoes a token was
+/// sent after that token was issued.
+using Token = std::uint64_t;
+
+/// Asks a peer for its wall clock and the extent of its log.
+struct Probe {
+  std::uint64_t incarnation = 0;
+  MonotonicTime sent_at;
+  /// The sender's wall clock minus its monotonic clock. A change reveals a clock step.
+  Duration clock_base{};
+};
+
+struct ProbeReply {
+  Probe probe;
+  WallTime wall_time;
+  Duration clock_base{};
+  LogPosition last_position;
+  /// The sender's log has every committed entry that any of its incarnations acknowledged.
+  bool is_caught_up = false;
+};
+
+/// A pre-vote asks about the term after the sender's and changes no durable state.
+struct VoteRequest {
+  Token token = 0;
+  bool is_pre_vote = false;
+  LogPosition last_position;
+};
+
+/// A denial is not sent.
+struct VoteGrant {
+  Token token = 0;
+  bool is_pre_vote = false;
+};
+
+/// Answers a message of an earlier term.
+struct TermNotice {};
+
+struct EntryView {
+  Term term{};
+  /// Empty in the entry that starts a term.
+  ByteView payload;
+};
+
+/// Without entries it is a heartbeat.
+struct Append {
+  Token token = 0;
+  LogIndex commit_index{};
+  /// A majority has acknowledged the leader recently. If false, election timers keep running.
+  bool has_quorum = false;
+  /// The recipient starts an election once it has this entry.
+  std::optional<LogIndex> handover_index;
+  LogPosition previous;
+  absl::InlinedVector<EntryView, 4> entries;
+};
+
+struct CheckpointChunk {
+  CheckpointInfo checkpoint;
+  std::uint64_t chunk_index = 0;
+  ByteView data;
+};
+
+/// A follower's whole state, so any acknowledgement replaces all earlier ones.
+struct Ack {
+  /// The highest token received in this term.
+  Token token = 0;
+  /// Orders the acknowledgements of one incarnation in one term.
+  std::uint64_t sequence = 0;
+  /// The log equals the leader's up to here, in memory and on disk respectively.
+  LogIndex matched_index{};
+  LogIndex durable_index{};
+  /// Set if the leader has sent entries beyond matched_index: the last entry that may match.
+  std::optional<LogPosition> rewind_hint;
+  /// The checkpoint that is being received, and the number of its chunks that are stored.
+  LogIndex checkpoint_index{};
+  std::uint64_t chunk_count = 0;
+  bool is_ready_to_lead = false;
+};
+
+using MessageBody = std::variant<Probe, ProbeReply, VoteRequest, VoteGrant, TermNotice, Append,
+                                 CheckpointChunk, Ack>;
+
+struct MessageHeader {
+  Channel channel = Channel::kReplication;
+  Term term{};
+  /// A random number that changes when the sender restarts or learns that a peer has restarted.
+  std::uint64_t restart_epoch = 0;
+};
+
+struct Message {
+  MessageHeader header;
+  MessageBody body;
+};
+
+}  // namespace firmdb::replication

@@ -1,0 +1,45 @@
+#include "replication/recovery.h"
+
+namespace firmdb::replication {
+
+Recovery::Recovery(const Context& context) : context_(context) {
+  if (context_.peers.empty()) {
+    floor_.emplace();
+  }
+}
+
+void Recovery::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply) {
+  if (is_caught_up_) {
+    return;
+  }
+  peer_states_[peer] = {reply.last_position, reply.is_caught_up};
+  std::size_t respondent_count = 1;
+  std::size_t unverified_count = 1;
+  LogPosition greatest;
+  for (const std::optional<PeerState>& state : peer_states_) {
+    if (state) {
+      ++respondent_count;
+      unverified_count += state->is_caught_up ? 0 : 1;
+      greatest = std::max(greatest, state->last_position);
+    }
+  }
+  // Only unverified replicas can have lost data, and at most a minority has.
+  const std::size_t max_damaged_count = std::min(unverified_count, context_.quorum_size - 1);
+  if (respondent_count >= context_.quorum_size + max_damaged_count) {
+    // Every sufficient set of replies gives a valid floor. The least is kept, because an earlier
+    // one can be an uncommitted entry that no replica has any more.
+    floor_ = std::min(greatest, floor_.value_or(greatest));
+  }
+}
+
+void Recovery::check_progress() {
+  const EntryLog& log = context_.log;
+  is_caught_up_ = is_caught_up_ || (floor_ && log.get_position(log.get_durable_index()) >= *floor_);
+}
+
+LogPosition Recovery::get_vote_threshold() const {
+  const LogPosition last_position = context_.log.get_last_position();
+  return is_caught_up_ ? last_position : std::max(last_position, *floor_);
+}
+
+}  // namespace firmdb::replication

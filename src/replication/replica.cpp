@@ -1,0 +1,45 @@
+#include "replication/replica.h"
+
+#include "replication/replica_core.h"
+
+namespace firmdb::replication {
+
+Replica::Replica(NodeId node, ReplicaIndex replica_count, const ReplicaOptions& options,
+                 std::uint64_t random_seed, Network& network, LogStore& store,
+                 StateMachine& state_machine)
+    : core_(std::make_unique<ReplicaCore>(node, replica_count, options, random_seed, network, store,
+                                          state_machine)) {}
+
+Replica::~Replica() = default;
+
+void Replica::on_message(ReplicaIndex from, ByteView message, Instant now) {
+  core_->on_message(from, message, now);
+}
+
+MonotonicTime Replica::poll(Instant now) { return core_->poll(now); }
+
+void Replica::propose_entry(ByteView entry) { core_->propose_entry(entry); }
+
+std::uint64_t Replica::request_confirmation() {
+  ConfirmationRounds& rounds = core_->get_rounds();
+  rounds.requested = rounds.started + 1;
+  return rounds.requested;
+}
+
+std::uint64_t Replica::get_confirmed_round() const { return core_->get_rounds().confirmed; }
+
+void Replica::transfer_leadership(std::optional<ReplicaIndex> target) {
+  core_->transfer_leadership(target);
+}
+
+WallTime Replica::get_site_time(Instant now) const {
+  return core_->get_site_clock().get_site_time(now);
+}
+
+Term Replica::get_term() const { return core_->get_term(); }
+
+std::optional<ReplicaIndex> Replica::get_leader() const { return core_->get_leader(); }
+
+ReplicaStatus Replica::get_status() const { return core_->get_status(); }
+
+}  // namespace firmdb::replication

@@ -1,0 +1,171 @@
+#include "replication/replica_core.h"
+
+#include "base/assert.h"
+
+namespace firmdb::replication {
+namespace {
+
+constexpr Duration kTransferRequestLifetime = std::chrono::seconds(1);
+
+}  // namespace
+
+ReplicaCore::ReplicaCore(NodeId node, ReplicaIndex replica_count, const ReplicaOptions& options,
+                         std::uint64_t random_seed, Network& network, LogStore& store,
+                         StateMachine& state_machine)
+    : context_(node, replica_count, options, random_seed, network, store),
+      state_machine_(state_machine),
+      site_clock_(context_),
+      recovery_(context_),
+      election_(context_, recovery_),
+      applier_(context_, state_machine),
+      checkpointer_(context_, state_machine, applier_) {}
+
+MonotonicTime ReplicaCore::poll(Instant now) {
+  now_ = now;
+  context_.health.advance_time(now.monotonic);
+  // A stall is visible only as a late poll, so a replica never sleeps through an election timeout.
+  context_.next_poll = context_.get_time() + context_.options.heartbeat_interval * 3 / 2;
+  if (!std::holds_alternative<Failed>(role_)) {
+    run_steps();
+  }
+  return context_.health.schedule_poll(context_.next_poll);
+}
+
+void ReplicaCore::run_steps() {
+  EntryLog& log = context_.log;
+  log.poll_store();
+  if (log.get_progress().has_failed) {
+    enter_failed_state(context_.store.get_failure());
+    return;
+  }
+  recovery_.check_progress();
+  site_clock_.send_probes(now_, !recovery_.has_floor());
+  if (auto* follower = std::get_if<Follower>(&role_)) {
+    follower->poll(recovery_.is_caught_up() && !is_impaired() && context_.health.has_headroom() &&
+                   !applier_.has_backlog());
+    if (follower->is_successor() && recovery_.is_caught_up()) {
+      start_election();
+    }
+  }
+  poll_election();
+  log.flush_writes();
+
+  auto* const leader = std::get_if<Leader>(&role_);
+  std::size_t apply_budget = context_.options.max_apply_bytes;
+  if (leader != nullptr) {
+    leader->advance_commit_index();
+    apply_budget += leader->get_proposed_bytes();
+  }
+  if (!applier_.apply_committed(apply_budget)) {
+    enter_failed_state("the state machine rejected a checkpoint chunk");
+    return;
+  }
+  checkpointer_.poll(leader != nullptr && leader->is_serving_catch_up());
+  if (leader != nullptr) {
+    poll_leader(*leader);
+  }
+  log.flush_writes();  // The state machine's callbacks may have proposed entries.
+  context_.health.record_disk_progress(log.get_flushed_sequence(),
+                                       log.get_progress().durable_sequence);
+}
+
+void ReplicaCore::poll_election() {
+  if (!recovery_.has_floor() || std::holds_alternative<Leader>(role_)) {
+    return;
+  }
+  election_.set_impaired(is_impaired() || applier_.has_backlog());
+  const Election::Outcome outcome = election_.poll();
+  if (outcome == Election::Outcome::kWonPreVote) {
+    start_election();
+  } else if (outcome == Election::Outcome::kWonVote) {
+    role_.emplace<Leader>(context_, rounds_);
+  }
+}
+
+void ReplicaCore::poll_leader(Leader& leader) {
+  if (leader.must_step_down()) {
+    ++context_.counters.step_downs;
+    leave_role();
+    return;
+  }
+  if (!leader.is_handing_over()) {
+    consider_handover(leader);
+  }
+  if (!is_serving_ && !leader.is_handing_over() &&
+      applier_.get_applied_index() >= leader.get_first_index()) {
+    is_serving_ = true;
+    state_machine_.on_leadership_gained(get_term());
+  }
+  leader.send_messages();
+}
+
+void ReplicaCore::consider_handover(Leader& leader) {
+  const RunningTime now = context_.get_time();
+  std::optional<ReplicaIndex> successor;
+  if (now < transfer_request_.expiry) {
+    successor = leader.find_successor(transfer_request_.target);
+  } else if (now >= next_health_handover_ && is_impaired()) {
+    successor = leader.find_successor(std::nullopt);
+    if (successor) {
+      next_health_handover_ = now + context_.options.min_handover_interval;
+    }
+  }
+  if (successor) {
+    stop_serving();
+    leader.start_handover(*successor);
+  }
+}
+
+void ReplicaCore::propose_entry(ByteView entry) {
+  FIRMDB_ASSERT(is_serving_ && !entry.empty() && entry.size() <= kMaxEntryBytes);
+  std::get<Leader>(role_).propose_entry(entry);
+}
+
+void ReplicaCore::transfer_leadership(std::optional<ReplicaIndex> target) {
+  if (std::holds_alternative<Leader>(role_) && target != context_.self) {
+    transfer_request_ = {target, context_.get_time() + kTransferRequestLifetime};
+  }
+}
+
+void ReplicaCore::enter_term(Term term) {
+  leave_role();
+  context_.log.set_term(term);
+  election_.on_term_changed();
+  if (recovery_.has_floor()) {
+    context_.health.record_election();
+  }
+}
+
+void ReplicaCore::start_election() {
+  enter_term(Term{static_cast<std::uint32_t>(get_term()) + 1});
+  election_.start_vote();
+}
+
+void ReplicaCore::leave_role() {
+  if (std::holds_alternative<Leader>(role_)) {
+    election_.on_leader_contact(context_.self);
+  }
+  role_.emplace<Leaderless>();
+  transfer_request_ = {};
+  checkpointer_.cancel_transfer();
+  stop_serving();
+}
+
+void ReplicaCore::stop_serving() {
+  if (std::exchange(is_serving_, false)) {
+    state_machine_.on_leadership_lost();
+  }
+}
+
+void ReplicaCore::enter_failed_state(std::string cause) {
+  leave_role();
+  checkpointer_.cancel_snapshot();
+  role_.emplace<Failed>(Failed{std::move(cause)});
+}
+
+bool ReplicaCore::is_impaired() const {
+  return context_.health.is_cpu_starved() || context_.health.is_disk_stalled() ||
+         site_clock_.is_local_clock_wrong(now_);
+}
+
+}  // namespace firmdb::replication

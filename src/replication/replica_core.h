@@ -1,0 +1,78 @@
+// The implementation of Replica: routes messages to the parts and changes roles.
+#pragma once
+
+#include "replication/election.h"
+#include "replication/follower.h"
+#include "replication/leader.h"
+#include "replication/replica.h"
+#include "replication/site_clock.h"
+
+namespace firmdb::replication {
+
+class ReplicaCore {
+ public:
+  ReplicaCore(NodeId node, ReplicaIndex replica_count, const ReplicaOptions& options,
+              std::uint64_t random_seed, Network& network, LogStore& store,
+              StateMachine& state_machine);
+
+  void on_message(ReplicaIndex from, ByteView encoded, Instant now);
+  MonotonicTime poll(Instant now);
+  void propose_entry(ByteView entry);
+  void transfer_leadership(std::optional<ReplicaIndex> target);
+
+  [[nodiscard]] ConfirmationRounds& get_rounds() { return rounds_; }
+  [[nodiscard]] const SiteClock& get_site_clock() const { return site_clock_; }
+  [[nodiscard]] Term get_term() const { return context_.log.get_term(); }
+  [[nodiscard]] std::optional<ReplicaIndex> get_leader() const;
+  [[nodiscard]] ReplicaStatus get_status() const;
+
+ private:
+  /// No leader of the current term is known.
+  struct Leaderless {};
+  struct Failed {
+    std::string cause;
+  };
+  struct TransferRequest {
+    std::optional<ReplicaIndex> target;
+    RunningTime expiry;
+  };
+
+  void handle_message(ReplicaIndex from, const Probe& probe);
+  void handle_message(ReplicaIndex from, const ProbeReply& reply);
+  void handle_message(ReplicaIndex from, const VoteRequest& request);
+  void handle_message(ReplicaIndex from, const VoteGrant& grant);
+  void handle_message(ReplicaIndex from, const TermNotice& notice);
+  void handle_message(ReplicaIndex from, const Append& append);
+  void handle_message(ReplicaIndex from, const CheckpointChunk& chunk);
+  void handle_message(ReplicaIndex from, const Ack& ack);
+
+  void run_steps();
+  void poll_election();
+  void poll_leader(Leader& leader);
+  void consider_handover(Leader& leader);
+  void enter_term(Term term);
+  void start_election();
+  void leave_role();
+  void stop_serving();
+  void enter_failed_state(std::string cause);
+  [[nodiscard]] bool is_impaired() const;
+  [[nodiscard]] std::string_view get_role_name() const;
+  [[nodiscard]] std::vector<std::string> list_warnings() const;
+
+  Context context_;
+  StateMachine& state_machine_;
+  SiteClock site_clock_;
+  Recovery recovery_;
+  Election election_;
+  Applier applier_;
+  Checkpointer checkpointer_;
+  ConfirmationRounds rounds_;
+  std::variant<Leaderless, Follower, Leader, Failed> role_;
+  /// Between on_leadership_gained() and on_leadership_lost().
+  bool is_serving_ = false;
+  TransferRequest transfer_request_;
+  RunningTime next_health_handover_;
+  Instant now_{};
+};
+
+}  // namespace firmdb::replication

@@ -1,0 +1,98 @@
+// ReplicaCore's handling of received messages.
+#include "replication/replica_core.h"
+
+namespace firmdb::replication {
+
+void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
+  if (std::holds_alternative<Failed>(role_)) {
+    return;
+  }
+  const std::optional<Message> message = decode_bytes<Message>(encoded);
+  if (!message || message->header.channel != Channel::kReplication ||
+      message->header.term > kMaxTerm || from == context_.self || from > context_.peers.size()) {
+    ++context_.counters.malformed_messages;
+    return;
+  }
+  now_ = now;
+  context_.health.advance_time(now.monotonic);
+  if (context_.observe_restart_epoch(from, message->header.restart_epoch)) {
+    election_.discard_grants();
+    if (auto* leader = std::get_if<Leader>(&role_)) {
+      leader->discard_acks();
+    }
+  }
+  if (message->header.term > get_term()) {
+    enter_term(message->header.term);
+  }
+  const MessageBody& body = message->body;
+  const bool is_stale = message->header.term < get_term();
+  if (std::holds_alternative<Probe>(body) || std::holds_alternative<ProbeReply>(body) ||
+      (!is_stale && recovery_.has_floor())) {
+    std::visit([&](const auto& content) { handle_message(from, content); }, body);
+  } else if (is_stale &&
+             (std::holds_alternative<Append>(body) || std::holds_alternative<VoteRequest>(body))) {
+    context_.send_message(from, TermNotice{});
+  }
+}
+
+void ReplicaCore::handle_message(ReplicaIndex from, const Probe& probe) {
+  // Everything sent after this reply carries an epoch that reveals the peer's restart. A quorum
+  // therefore never combines it with a vote or acknowledgement of the peer's earlier incarnation.
+  context_.observe_incarnation(from, probe.incarnation);
+  site_clock_.on_probe(from, probe);
+  context_.send_message(
+      from, ProbeReply{probe, now_.wall, get_clock_base(now_), context_.log.get_last_position(),
+                       recovery_.is_caught_up()});
+}
+
+void ReplicaCore::handle_message(ReplicaIndex from, const ProbeReply& reply) {
+  if (!site_clock_.on_probe_reply(from, reply, now_)) {
+    return;
+  }
+  const bool had_floor = recovery_.has_floor();
+  recovery_.on_probe_reply(from, reply);
+  if (!had_floor && recovery_.has_floor()) {
+    election_.on_recovered();
+  }
+}
+
+void ReplicaCore::handle_message(ReplicaIndex from, const VoteRequest& request) {
+  if (!std::holds_alternative<Leader>(role_)) {
+    election_.on_vote_request(from, request);
+  }
+}
+
+void ReplicaCore::handle_message(ReplicaIndex from, const VoteGrant& grant) {
+  election_.on_vote_grant(from, grant);
+}
+
+void ReplicaCore::handle_message(ReplicaIndex /*from*/, const TermNotice& /*notice*/) {}
+
+void ReplicaCore::handle_message(ReplicaIndex from, const Append& append) {
+  const bool is_new_leader = std::holds_alternative<Leaderless>(role_);
+  if (is_new_leader) {
+    role_.emplace<Follower>(context_, checkpointer_, from);
+  }
+  if (get_leader() != from) {
+    ++context_.counters.malformed_messages;
+    return;
+  }
+  if (is_new_leader || append.has_quorum) {
+    election_.on_leader_contact(from);
+  }
+  std::get<Follower>(role_).on_append(append);
+}
+
+void ReplicaCore::handle_message(ReplicaIndex from, const CheckpointChunk& chunk) {
+  if (get_leader() == from) {
+    std::get<Follower>(role_).on_checkpoint_chunk(chunk);
+  }
+}
+
+void ReplicaCore::handle_message(ReplicaIndex from, const Ack& ack) {
+  if (auto* leader = std::get_if<Leader>(&role_)) {
+    leader->on_ack(from, ack);
+  }
+}
+
+}  // namespace firmdb::replication

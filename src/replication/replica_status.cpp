@@ -1,0 +1,82 @@
+// ReplicaCore's status reporting.
+#include <fmt/format.h>
+
+#include "replication/replica_core.h"
+
+namespace firmdb::replication {
+
+std::optional<ReplicaIndex> ReplicaCore::get_leader() const {
+  if (const auto* follower = std::get_if<Follower>(&role_)) {
+    return follower->get_leader();
+  }
+  return std::holds_alternative<Leader>(role_) ? std::optional(context_.self) : std::nullopt;
+}
+
+std::string_view ReplicaCore::get_role_name() const {
+  if (std::holds_alternative<Failed>(role_)) {
+    return "failed";
+  }
+  if (std::holds_alternative<Leader>(role_)) {
+    return "leader";
+  }
+  if (!recovery_.is_caught_up()) {
+    return "recovering";
+  }
+  return election_.is_candidate() ? "candidate" : "follower";
+}
+
+std::vector<std::string> ReplicaCore::list_warnings() const {
+  if (const auto* failed = std::get_if<Failed>(&role_)) {
+    return {"the replica has stopped: " + failed->cause};
+  }
+  std::vector<std::string> warnings;
+  if (!recovery_.has_floor()) {
+    warnings.emplace_back("waiting for more replicas to report their logs after a restart");
+  }
+  if (site_clock_.is_local_clock_wrong(now_)) {
+    warnings.push_back(fmt::format(
+        "the wall clock differs from site time by {} us, more than 2 x max_clock_error ({} us)",
+        (now_.wall - site_clock_.get_site_time(now_)).count(),
+        context_.options.max_clock_error.count()));
+  }
+  if (context_.health.is_disk_stalled()) {
+    warnings.push_back(fmt::format("a log write took longer than disk_stall_timeout ({} us)",
+                                   context_.options.disk_stall_timeout.count()));
+  }
+  if (context_.health.is_cpu_starved()) {
+    warnings.emplace_back("the process is repeatedly paused or descheduled");
+  }
+  if (const auto* leader = std::get_if<Leader>(&role_)) {
+    for (const FollowerStream& stream : leader->get_streams()) {
+      if (!stream.is_responsive()) {
+        warnings.push_back(fmt::format("replica {} does not respond", stream.get_peer()));
+      }
+    }
+  }
+  return warnings;
+}
+
+ReplicaStatus ReplicaCore::get_status() const {
+  const EntryLog& log = context_.log;
+  const Counters& counters = context_.counters;
+  return {get_role_name(),
+          applier_.get_applied_index(),
+          list_warnings(),
+          {{"commit_index", to_number(log.get_commit_index())},
+           {"last_index", to_number(log.get_last_index())},
+           {"checkpoint_index", to_number(log.get_progress().checkpoint.position.index)},
+           {"election_timeout_us", context_.get_election_timeout().count()},
+           {"pre_votes", counters.pre_votes},
+           {"elections", counters.elections},
+           {"handovers", counters.handovers},
+           {"step_downs", counters.step_downs},
+           {"replication_rewinds", counters.rewinds},
+           {"log_truncations", counters.truncations},
+           {"checkpoints_written", counters.checkpoints_written},
+           {"checkpoints_received", counters.checkpoints_received},
+           {"proposed_bytes", counters.proposed_bytes},
+           {"replication_messages_sent", counters.sent_messages},
+           {"replication_messages_malformed", counters.malformed_messages}}};
+}
+
+}  // namespace firmdb::replication

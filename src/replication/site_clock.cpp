@@ -1,0 +1,111 @@
+#include "replication/site_clock.h"
+
+namespace firmdb::replication {
+namespace {
+
+/// A sample's error grows by its age over this, which is twice the largest slew rate of NTP.
+constexpr int kDriftDivisor = 1000;
+constexpr int kSampleLifetimeProbes = 20;
+/// Keeps the arithmetic on a received time from overflowing.
+constexpr Duration kMaxWallTime = Duration::max() / 8;
+
+}  // namespace
+
+SiteClock::SiteClock(Context& context) : context_(context), incarnation_(context.draw_nonce()) {}
+
+void SiteClock::send_probes(Instant now, bool is_urgent) {
+  const ReplicaOptions& options = context_.options;
+  const bool must_announce_step = has_stepped(announced_base_, get_clock_base(now));
+  for (const ReplicaIndex peer : context_.peers) {
+    PeerClock& clock = peer_clocks_[peer];
+    if (must_announce_step || context_.get_time() >= clock.next_probe) {
+      announced_base_ = get_clock_base(now);
+      context_.send_message(peer, Probe{incarnation_, now.monotonic, announced_base_});
+      clock.next_probe = context_.get_time() +
+                         (is_urgent ? options.min_election_timeout : options.clock_probe_interval);
+      update_bounds(now);
+    }
+  }
+}
+
+void SiteClock::on_probe(ReplicaIndex peer, const Probe& probe) {
+  PeerClock& clock = peer_clocks_[peer];
+  if (clock.sample && has_stepped(clock.sample->peer_clock_base, probe.clock_base)) {
+    clock = {};
+  }
+}
+
+bool SiteClock::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply, Instant now) {
+  const auto is_in_range = [](Duration time) {
+    return time > -kMaxWallTime && time < kMaxWallTime;
+  };
+  const MonotonicTime sent_at = reply.probe.sent_at;
+  if (reply.probe.incarnation != incarnation_ || sent_at > now.monotonic ||
+      !is_in_range(sent_at.time_since_epoch()) || !is_in_range(reply.clock_base) ||
+      !is_in_range(reply.wall_time.time_since_epoch())) {
+    return false;
+  }
+  context_.record_round_trip(peer, now.monotonic - sent_at);
+  const Duration error = (now.monotonic - sent_at) / 2;
+  const Duration offset = get_clock_base({sent_at + error, reply.wall_time});
+  record_sample(peer_clocks_[peer], {offset, error, reply.clock_base, context_.get_time()},
+                context_.get_round_trip(peer));
+  update_bounds(now);
+  return true;
+}
+
+void SiteClock::record_sample(PeerClock& clock, const Sample& sample, Duration round_trip) {
+  const bool is_precise = sample.error <= round_trip / 2 + context_.options.max_clock_error / 2;
+  if (clock.sample) {
+    const Duration age = sample.measured_at - clock.sample->measured_at;
+    const Duration aged_error = clock.sample->error + age / kDriftDivisor;
+    const bool is_contradicted =
+        has_stepped(clock.sample->peer_clock_base, sample.peer_clock_base) ||
+        std::chrono::abs(sample.offset - clock.sample->offset) > sample.error + aged_error;
+    if (!is_contradicted && (!is_precise || aged_error < sample.error)) {
+      return;
+    }
+  }
+  if (is_precise) {
+    clock.sample = sample;
+  } else {
+    clock.sample.reset();
+    clock.next_probe =
+        std::min(clock.next_probe, context_.get_time() + context_.options.min_election_timeout);
+  }
+}
+
+void SiteClock::update_bounds(Instant now) {
+  const Duration site_offset = get_clock_base({now.monotonic, get_site_time(now)});
+  const RunningTime oldest_valid =
+      context_.get_time() - kSampleLifetimeProbes * context_.options.clock_probe_interval;
+  std::vector<Duration> offsets;
+  for (const ReplicaIndex peer : context_.peers) {
+    std::optional<Sample>& sample = peer_clocks_[peer].sample;
+    if (sample && sample->measured_at < oldest_valid) {
+      sample.reset();
+    }
+    offsets.push_back(sample ? sample->offset : site_offset);
+  }
+  std::sort(offsets.begin(), offsets.end());
+  bounds_ = {offsets[offsets.size() / 2 - 1], offsets[offsets.size() / 2]};
+}
+
+bool SiteClock::has_stepped(Duration old_base, Duration new_base) const {
+  const Duration tolerance = context_.options.max_clock_error;
+  return new_base < old_base - tolerance || new_base > old_base + tolerance;
+}
+
+WallTime SiteClock::get_site_time(Instant now) const {
+  if (!bounds_) {
+    return now.wall;
+  }
+  return WallTime(now.monotonic.time_since_epoch() +
+                  std::clamp(get_clock_base(now), bounds_->first, bounds_->second));
+}
+
+bool SiteClock::is_local_clock_wrong(Instant now) const {
+  return std::chrono::abs(now.wall - get_site_time(now)) > 2 * context_.options.max_clock_error;
+}
+
+}  // namespace firmdb::replication

@@ -1,0 +1,57 @@
+// Probes the peers and computes site time: the median of the replicas' wall clocks.
+//
+// A peer's clock is kept as an offset from the local monotonic clock, so a step of the local wall
+// clock changes only one input of the median. A peer without a recent measurement counts as the
+// previous site time.
+#pragma once
+
+#include "replication/context.h"
+
+namespace firmdb::replication {
+
+class SiteClock {
+ public:
+  explicit SiteClock(Context& context);
+
+  /// Sends the probes that are due. Recovery needs their replies too: `is_urgent` repeats them
+  /// quickly.
+  void send_probes(Instant now, bool is_urgent);
+  void on_probe(ReplicaIndex peer, const Probe& probe);
+  /// Returns false if `reply` answers a probe of another incarnation.
+  bool on_probe_reply(ReplicaIndex peer, const ProbeReply& reply, Instant now);
+
+  [[nodiscard]] WallTime get_site_time(Instant now) const;
+  /// The local wall clock differs from site time by more than 2 x max_clock_error.
+  [[nodiscard]] bool is_local_clock_wrong(Instant now) const;
+
+ private:
+  /// The peer's wall clock minus the local monotonic clock was within `error` of `offset`.
+  struct Sample {
+    Duration offset{};
+    Duration error{};
+    Duration peer_clock_base{};
+    RunningTime measured_at;
+  };
+  struct PeerClock {
+    std::optional<Sample> sample;
+    RunningTime next_probe;
+  };
+
+  void record_sample(PeerClock& clock, const Sample& sample, Duration round_trip);
+  void update_bounds(Instant now);
+  [[nodiscard]] bool has_stepped(Duration old_base, Duration new_base) const;
+
+  Context& context_;
+  std::uint64_t incarnation_;
+  PerReplica<PeerClock> peer_clocks_{};
+  /// The two middle offsets of the peers. Clamping the local clock to them gives the median.
+  std::optional<std::pair<Duration, Duration>> bounds_;
+  Duration announced_base_{};
+};
+
+/// The wall clock minus the monotonic clock.
+inline Duration get_clock_base(Instant now) {
+  return now.wall.time_since_epoch() - now.monotonic.time_since_epoch();
+}
+
+}  // namespace firmdb::replication
