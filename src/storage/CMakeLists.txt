@@ -1,0 +1,4 @@
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+
+firmdb_add_library(storage firmdb_replication PkgConfig::xxhash Threads::Threads)

@@ -1,0 +1,75 @@
+#include "storage/checkpoint_file.h"
+
+namespace firmdb::storage {
+namespace {
+
+constexpr std::size_t kReadAheadBytes = std::size_t{512} << 10U;
+
+}  // namespace
+
+CheckpointWriter::CheckpointWriter(const std::filesystem::path& path,
+                                   replication::LogPosition position)
+    : file_(File::open_direct(path)),
+      checkpoint_{path, {.salt = generate_salt(), .info = {position}}} {}
+
+void CheckpointWriter::write_chunk(ByteView chunk) {
+  blocks_.clear();
+  append_frame(blocks_, checkpoint_.header.salt, chunk);
+  pad_to_block(blocks_);
+  const std::uint64_t offset = checkpoint_.chunk_offsets.back();
+  file_.write_at(offset, blocks_);
+  checkpoint_.chunk_offsets.push_back(offset + blocks_.size());
+  ++checkpoint_.header.info.chunk_count;
+  checkpoint_.header.info.byte_count += chunk.size();
+}
+
+CheckpointFile CheckpointWriter::finish_file() {
+  file_.sync_contents();
+  File::open_directory(checkpoint_.path.parent_path()).sync_contents();
+  blocks_.clear();
+  append_header(blocks_, checkpoint_.header);
+  pad_to_block(blocks_);
+  file_.write_durably_at(0, blocks_);
+  return checkpoint_;
+}
+
+std::optional<CheckpointFile> verify_checkpoint(const std::filesystem::path& path) {
+  const File file = File::open_direct(path);
+  const std::uint64_t file_size = file.get_size();
+  const auto header = parse_header<CheckpointHeader>(get_view(file.read_at(0, kBlockBytes)));
+  if (!header || header->info.chunk_count == 0) {
+    return std::nullopt;
+  }
+  CheckpointFile checkpoint{path, *header};
+  std::uint64_t payload_size = peek_payload_size(get_view(file.read_at(kBlockBytes, kBlockBytes)));
+  while (checkpoint.chunk_offsets.size() <= header->info.chunk_count) {
+    const std::uint64_t offset = checkpoint.chunk_offsets.back();
+    const std::size_t size =
+        round_up_to_block(kFrameHeaderBytes + std::min(payload_size, file_size));
+    // The additional block has the next chunk's size.
+    const AlignedBuffer blocks = file.read_at(offset, size + kBlockBytes);
+    if (blocks.size() < size || !parse_frame(get_view(blocks), header->salt)) {
+      return std::nullopt;
+    }
+    checkpoint.chunk_offsets.push_back(offset + size);
+    payload_size = peek_payload_size(get_view(blocks).substr(size));
+  }
+  return checkpoint;
+}
+
+ItemBatch load_chunks(const CheckpointFile& checkpoint, std::uint64_t first_chunk_index) {
+  const std::uint64_t start = checkpoint.chunk_offsets.at(first_chunk_index);
+  const std::uint64_t first_size = checkpoint.chunk_offsets.at(first_chunk_index + 1) - start;
+  ItemBatch batch{
+      File::open_direct(checkpoint.path).read_at(start, std::max(first_size, kReadAheadBytes)),
+      first_chunk_index};
+  ByteView remaining = get_view(batch.buffer);
+  while (const std::optional<ByteView> chunk = parse_frame(remaining, checkpoint.header.salt)) {
+    batch.items.push_back({checkpoint.header.salt, *chunk});
+    remaining.remove_prefix(
+        std::min(remaining.size(), round_up_to_block(kFrameHeaderBytes + chunk->size())));
+  }
+  return batch;
+}
+
+}  // namespace firmdb::storage

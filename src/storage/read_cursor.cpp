@@ -1,0 +1,65 @@
+#include "storage/read_cursor.h"
+
+#include <fmt/format.h>
+
+namespace firmdb::storage {
+namespace {
+
+/// A single miss can result from a truncation or compaction that overtook the load.
+constexpr unsigned kMaxMissCount = 3;
+constexpr unsigned kMaxIdlePollCount = 2000;
+
+}  // namespace
+
+std::optional<ByteView> ReadCursor::find_item(std::uint64_t number, std::uint64_t version) {
+  idle_poll_count_ = 0;
+  collect_load();
+  const std::uint64_t offset = number - batch_.first_number;
+  if (offset >= batch_.items.size() || batch_.items[offset].version != version) {
+    return std::nullopt;
+  }
+  miss_count_ = 0;
+  return batch_.items[offset].data;
+}
+
+void ReadCursor::start_load(std::uint64_t number, WorkerThread& thread,
+                            std::function<ItemBatch()> load_batch) {
+  if (pending_batch_.valid()) {
+    return;
+  }
+  miss_count_ = std::exchange(missing_number_, number) == number ? miss_count_ + 1 : 1;
+  if (miss_count_ > kMaxMissCount) {
+    thread.get_signals().report_failure(
+        fmt::format("stored log entry or checkpoint chunk {} is corrupt", number));
+    return;
+  }
+  const auto promise = std::make_shared<std::promise<ItemBatch>>();
+  pending_batch_ = promise->get_future();
+  // The old batch moves to the worker, because freeing megabytes would delay the event loop.
+  thread.post_task([&thread, promise, load_batch = std::move(load_batch),
+                    old_batch = std::exchange(batch_, {})]() mutable {
+    old_batch = {};
+    ItemBatch batch;
+    thread.get_signals().run_guarded([&] { batch = load_batch(); });
+    promise->set_value(std::move(batch));
+    thread.get_signals().wake_event_loop();
+  });
+}
+
+void ReadCursor::release_if_idle() {
+  if (++idle_poll_count_ > kMaxIdlePollCount) {
+    collect_load();
+    batch_ = {};
+    idle_poll_count_ = 0;
+    miss_count_ = 0;
+  }
+}
+
+void ReadCursor::collect_load() {
+  if (pending_batch_.valid() &&
+      pending_batch_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
+    batch_ = pending_batch_.get();
+  }
+}
+
+}  // namespace firmdb::storage

@@ -1,0 +1,49 @@
+// Asynchronous, mostly sequential reads of log entries or checkpoint chunks, with read-ahead.
+// The event loop's thread calls the methods.
+#pragma once
+
+#include <future>
+#include <optional>
+#include <utility>
+
+#include "storage/file.h"
+#include "storage/worker_thread.h"
+
+namespace firmdb::storage {
+
+/// Consecutively numbered items that were read together.
+struct ItemBatch {
+  struct Item {
+    /// Distinguishes items with one number: an entry's term, or a checkpoint's salt.
+    std::uint64_t version = 0;
+    /// Points into `buffer`.
+    ByteView data;
+  };
+
+  AlignedBuffer buffer;
+  std::uint64_t first_number = 0;
+  std::vector<Item> items;
+};
+
+class ReadCursor {
+ public:
+  /// Returns the item if it is loaded.
+  std::optional<ByteView> find_item(std::uint64_t number, std::uint64_t version);
+  /// Runs `load_batch` on `thread`, unless a load is in progress. Repeated loads that do not find
+  /// the item with `number` mean that the file is corrupt, and fail the store.
+  void start_load(std::uint64_t number, WorkerThread& thread,
+                  std::function<ItemBatch()> load_batch);
+  /// Called at each poll. Frees a batch that is no longer being read.
+  void release_if_idle();
+
+ private:
+  void collect_load();
+
+  ItemBatch batch_;
+  std::future<ItemBatch> pending_batch_;
+  std::uint64_t missing_number_ = 0;
+  unsigned miss_count_ = 0;
+  unsigned idle_poll_count_ = 0;
+};
+
+}  // namespace firmdb::storage

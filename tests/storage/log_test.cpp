@@ -1,0 +1,175 @@
+#include <random>
+
+#include "tests/storage/store_fixture.h"
+
+namespace firmdb::storage {
+namespace {
+
+using testing::HasSubstr;
+using testing::SizeIs;
+using LogTest = StoreFixture;
+
+TEST_F(LogTest, RecoversTermAndEntriesAcrossSegments) {
+  reopen_store();
+  EXPECT_THAT(recovered_.entry_terms, SizeIs(0));
+  store_->write_term(Term{7});
+  write_entries(7, 1, 50);
+  reopen_store();
+  EXPECT_EQ(recovered_.term, Term{7});
+  EXPECT_EQ(recovered_.first_index, LogIndex{1});
+  EXPECT_EQ(recovered_.entry_terms, std::vector(50, Term{7}));
+  EXPECT_EQ(store_->get_recovery_warning(), "");
+  for (std::uint64_t index = 1; index <= 50; ++index) {
+    EXPECT_EQ(read_entry(7, index), make_payload(7, index));
+  }
+}
+
+TEST_F(LogTest, StoresAnEntryLargerThanASegment) {
+  reopen_store();
+  const Bytes payload(replication::kMaxEntryBytes, 'y');
+  sync_through(store_->append_entry({Term{1}, LogIndex{1}}, payload));
+  write_entries(1, 2, 2);
+  reopen_store();
+  EXPECT_THAT(recovered_.entry_terms, SizeIs(2));
+  EXPECT_TRUE(read_entry(1, 1) == payload);
+}
+
+TEST_F(LogTest, MatchesAModelUnderTruncationClearingAndRestarts) {
+  std::mt19937 random(1);
+  std::uint64_t first_index = 1;
+  std::vector<Term> expected;
+  reopen_store();
+  for (std::uint32_t term = 1; term <= 60; ++term) {
+    if (term % 20 == 0) {
+      first_index += 1000;
+      write_checkpoint(first_index - 1, {"state"});
+      store_->clear_log();
+      store_->compact_log(LogIndex{first_index - 2});
+      expected.clear();
+    }
+    expected.resize(expected.size() - random() % (expected.size() / 2 + 1));
+    const std::uint64_t next_index = first_index + expected.size();
+    const std::uint64_t count = 1 + random() % 15;
+    write_entries(term, next_index, next_index + count - 1);
+    expected.insert(expected.end(), count, Term{term});
+    if (random() % 3 == 0) {
+      reopen_store();
+      ASSERT_EQ(recovered_.first_index, LogIndex{first_index});
+      ASSERT_EQ(recovered_.entry_terms, expected);
+      ASSERT_EQ(store_->get_recovery_warning(), "");
+    }
+    for (std::size_t offset = 0; offset < expected.size(); ++offset) {
+      const auto entry_term = static_cast<std::uint32_t>(expected[offset]);
+      ASSERT_EQ(read_entry(entry_term, first_index + offset),
+                make_payload(entry_term, first_index + offset));
+    }
+  }
+}
+
+TEST_F(LogTest, RecyclingBoundsTheFileCountAndKeepsTheTerm) {
+  reopen_store();
+  store_->write_term(Term{9});
+  for (std::uint64_t last = 20; last <= 600; last += 20) {
+    write_entries(1, last - 19, last);
+    write_checkpoint(last, {"state"});
+    store_->compact_log(LogIndex{last - 1});
+  }
+  reopen_store();
+  EXPECT_LT(std::distance(std::filesystem::directory_iterator(options_.directory), {}), 15);
+  EXPECT_EQ(recovered_.term, Term{9});
+  EXPECT_EQ(static_cast<std::uint64_t>(recovered_.first_index) + recovered_.entry_terms.size(),
+            601);
+  EXPECT_EQ(store_->get_recovery_warning(), "");
+}
+
+TEST_F(LogTest, DropsATornTailWithoutAWarning) {
+  options_.replica_count = 1;
+  reopen_store();
+  write_entries(1, 1, 5);
+  corrupt_text("<1:5>");
+  reopen_store();
+  EXPECT_THAT(recovered_.entry_terms, SizeIs(4));
+  write_entries(2, 5, 6);
+  reopen_store();
+  EXPECT_THAT(recovered_.entry_terms, SizeIs(6));
+}
+
+TEST_F(LogTest, KeepsThePrefixBeforeACorruptFrame) {
+  for (const std::size_t segment_bytes : {16384, 1 << 20}) {
+    options_.segment_bytes = segment_bytes;
+    options_.directory = root_ / std::to_string(segment_bytes);
+    reopen_store();
+    write_entries(1, 1, 50);
+    corrupt_text("<1:20>");
+    reopen_store();
+    EXPECT_THAT(recovered_.entry_terms, SizeIs(19));
+    EXPECT_THAT(store_->get_recovery_warning(), HasSubstr("the log is corrupt"));
+    write_entries(2, 20, 20);
+    reopen_store();
+    EXPECT_THAT(recovered_.entry_terms, SizeIs(20));
+    EXPECT_EQ(store_->get_recovery_warning(), "");
+  }
+}
+
+TEST_F(LogTest, OnlyReplicaRefusesALogWithAMissingSegment) {
+  options_.replica_count = 1;
+  reopen_store();
+  write_entries(1, 1, 60);
+  std::filesystem::remove(find_text("<1:30>").first);
+  EXPECT_THAT(try_reopen(), HasSubstr("no other replica"));
+  EXPECT_NO_THROW(std::ignore = find_text("<1:60>"));
+}
+
+TEST_F(LogTest, ReadingACorruptEntryFailsTheStore) {
+  reopen_store();
+  write_entries(1, 1, 5);
+  corrupt_text("<1:2>");
+  wait_until([&](const auto& progress) {
+    EXPECT_FALSE(store_->read_entry(0, {Term{1}, LogIndex{2}}));
+    return progress.has_failed;
+  });
+  EXPECT_THAT(store_->get_failure(), HasSubstr("corrupt"));
+}
+
+TEST_F(LogTest, FailedWriteIsNotAcknowledgedAndStopsLaterWrites) {
+  reopen_store();
+  write_entries(1, 1, 1);
+  store_->inject_write_error(ENOSPC);
+  store_->append_entry({Term{1}, LogIndex{2}}, "lost");
+  store_->flush_writes();
+  wait_until([](const auto& progress) { return progress.has_failed; });
+  EXPECT_THAT(store_->get_failure(), HasSubstr("No space left"));
+  store_->inject_write_error(0);
+  store_->append_entry({Term{1}, LogIndex{3}}, "lost");
+  store_->flush_writes();
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  EXPECT_EQ(store_->poll_progress().durable_sequence, 1);
+  reopen_store();
+  EXPECT_THAT(recovered_.entry_terms, SizeIs(1));
+}
+
+TEST_F(LogTest, DelayedWriteIsLostIfTheStoreStops) {
+  reopen_store();
+  store_->set_min_write_duration(std::chrono::milliseconds(30));
+  const auto start = std::chrono::steady_clock::now();
+  write_entries(1, 1, 1);
+  EXPECT_GE(std::chrono::steady_clock::now() - start, std::chrono::milliseconds(30));
+  store_->set_min_write_duration(std::chrono::hours(1));
+  store_->append_entry({Term{1}, LogIndex{2}}, "lost");
+  store_->flush_writes();
+  reopen_store();
+  EXPECT_THAT(recovered_.entry_terms, SizeIs(1));
+}
+
+TEST_F(LogTest, RefusesALockedOrForeignDirectory) {
+  reopen_store();
+  EXPECT_THAT(std::get<std::string>(open_file_log_store(options_)), HasSubstr("locked"));
+  options_.node.replica = 2;
+  EXPECT_THAT(try_reopen(), testing::AllOf(HasSubstr("site 4, replica 1"), HasSubstr("replica 2")));
+  options_.node.replica = 1;
+  options_.cluster_name = "other";
+  EXPECT_THAT(try_reopen(), HasSubstr("cluster \"grid\""));
+}
+
+}  // namespace
+}  // namespace firmdb::storage
