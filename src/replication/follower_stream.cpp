@@ -80,7 +80,8 @@ void FollowerStream::send_messages(const Append& heartbeat, std::size_t proposed
     // The follower's reply to the next heartbeat starts the checkpoint transfer.
     start_index_ = sent_index_ = log.get_base_index();
   }
-  if (is_responsive()) {
+  // A leader that can send but not receive would otherwise keep outdating the candidates' logs.
+  if (is_responsive() && heartbeat.has_quorum) {
     send_data(heartbeat, proposed_bytes, can_throttle && is_catching_up());
   }
   const Duration interval = context_.options.heartbeat_interval;

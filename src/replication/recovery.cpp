@@ -12,12 +12,14 @@ void Recovery::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply) {
   if (is_caught_up_) {
     return;
   }
-  peer_states_[peer] = {reply.last_position, reply.is_caught_up};
+  peer_states_[peer] = {reply.probe.sent_at, reply.last_position, reply.is_caught_up};
+  // The bound on damaged replicas holds at one time, so the replies must be close together.
+  const Duration max_spread = 2 * context_.options.clock_probe_interval;
   std::size_t respondent_count = 1;
   std::size_t unverified_count = 1;
   LogPosition greatest;
   for (const std::optional<PeerState>& state : peer_states_) {
-    if (state) {
+    if (state && std::chrono::abs(state->probed_at - reply.probe.sent_at) <= max_spread) {
       ++respondent_count;
       unverified_count += state->is_caught_up ? 0 : 1;
       greatest = std::max(greatest, state->last_position);

@@ -27,6 +27,7 @@ class Recovery {
 
  private:
   struct PeerState {
+    MonotonicTime probed_at;
     LogPosition last_position;
     bool is_caught_up = false;
   };

@@ -1,0 +1,188 @@
+// Failover time and leader stability, in simulated time.
+#include <gtest/gtest.h>
+
+#include "tests/replication/test_shard.h"
+
+namespace firmdb::replication {
+namespace {
+
+using Fault = std::function<void(TestShard&, Machine& leader)>;
+
+/// The worst time from `fault` until another replica serves, over 100 seeds, idle and loaded, with
+/// 3 and 5 replicas.
+Duration measure_failover(const Fault& fault, TestShardOptions options = {}) {
+  std::vector<Duration> times;
+  for (options.seed = 1; options.seed <= 100; ++options.seed) {
+    options.replica_count = options.seed % 2 == 0 ? 3 : 5;
+    options.load.proposal_interval = options.seed % 3 == 0 ? 0us : 300us;
+    TestShard shard(options);
+    shard.wait_until_stable();
+    shard.scheduler.run_for(shard.random.draw_duration(100ms, 110ms));
+    Machine& leader = shard.wait_until_stable();
+    fault(shard, leader);
+    times.push_back(shard.wait_for_failover(leader));
+  }
+  std::sort(times.begin(), times.end());
+  std::cout << "failover: median " << times[50].count() << " us, worst " << times.back().count()
+            << " us\n";
+  return times.back();
+}
+
+void pause_repeatedly(TestShard& shard, Machine& machine, const std::function<Duration()>& run_time,
+                      const std::function<Duration()>& stop_time) {
+  machine.process.pause();
+  const Duration stop = stop_time();
+  shard.scheduler.schedule_after(stop, [&machine] { machine.process.resume(); });
+  shard.scheduler.schedule_after(stop + run_time(), [&, run_time, stop_time] {
+    pause_repeatedly(shard, machine, run_time, stop_time);
+  });
+}
+
+void crash_leader(TestShard& /*shard*/, Machine& leader) { leader.crash_node(); }
+
+TEST(FailoverTest, DeadLeader) { EXPECT_LE(measure_failover(crash_leader), 15ms); }
+
+TEST(FailoverTest, PausedLeader) {
+  EXPECT_LE(measure_failover([](TestShard&, Machine& leader) { leader.process.pause(); }), 15ms);
+}
+
+TEST(FailoverTest, LeaderThatCannotSend) {
+  EXPECT_LE(measure_failover([](TestShard& shard, Machine& leader) {
+              shard.isolate_machine(leader, true, false);
+            }),
+            15ms);
+}
+
+TEST(FailoverTest, LeaderThatCannotReceive) {
+  EXPECT_LE(measure_failover([](TestShard& shard, Machine& leader) {
+              shard.isolate_machine(leader, false, true);
+            }),
+            20ms);
+}
+
+TEST(FailoverTest, IntermittentlySlowLeader) {
+  for (const Duration stop_time : {5ms, 8ms, 30ms}) {
+    EXPECT_LE(measure_failover([&](TestShard& shard, Machine& leader) {
+                pause_repeatedly(shard, leader, [] { return 2ms; }, [=] { return stop_time; });
+              }),
+              stop_time > 10ms ? 15ms : 100ms);
+  }
+}
+
+TEST(FailoverTest, DeadLeaderAcrossSites) {
+  EXPECT_LE(measure_failover(crash_leader, {.round_trip = 10ms, .jitter = 200us}), 70ms);
+}
+
+TEST(FailoverTest, Handover) {
+  EXPECT_LE(measure_failover([](TestShard&, Machine& leader) {
+              leader.node->get_replica().transfer_leadership(std::nullopt);
+              leader.process.request_poll();
+            }),
+            3ms);
+}
+
+class StabilityTest : public testing::Test {
+ protected:
+  StabilityTest() { shard_.scheduler.run_for(50ms); }
+
+  TestShard shard_{{}};
+  Machine& leader_ = shard_.wait_until_stable();
+  Machine& follower_ = shard_.get_peer(leader_);
+};
+
+TEST_F(StabilityTest, HandoverGoesToTheRequestedReplica) {
+  Machine& target = shard_.get_peer(leader_, 2);
+  leader_.node->get_replica().transfer_leadership(target.index);
+  shard_.wait_for_failover(leader_);
+  EXPECT_EQ(shard_.find_leader(), &target);
+}
+
+TEST_F(StabilityTest, StalledLeaderDiskDelaysNoCommitAndCausesOneHandover) {
+  leader_.disk.add_sync_delay(500ms);
+  EXPECT_LE(shard_.measure_commit_gap(2s), 5ms);
+  EXPECT_NE(shard_.find_leader(), &leader_);
+  EXPECT_EQ(shard_.checker.get_leader_count(), 2);
+}
+
+TEST_F(StabilityTest, SlowDisksEverywhereNeitherMoveNorPreventLeadership) {
+  for (Machine& machine : shard_.machines) {
+    machine.disk.add_sync_delay(200ms);
+  }
+  shard_.scheduler.run_for(2s);
+  EXPECT_EQ(shard_.checker.get_leader_count(), 1);
+  leader_.crash_node();
+  EXPECT_LE(shard_.wait_for_failover(leader_), 1500ms);
+}
+
+TEST_F(StabilityTest, ReturningFollowerDoesNotDisturbTheLeader) {
+  follower_.process.pause();
+  EXPECT_LE(shard_.measure_commit_gap(500ms), 2ms);
+  follower_.process.resume();
+  EXPECT_LE(shard_.measure_commit_gap(200ms), 2ms);
+  shard_.cut_links = {{leader_.index, follower_.index}};
+  EXPECT_LE(shard_.measure_commit_gap(500ms), 2ms);
+  shard_.cut_links.clear();
+  EXPECT_LE(shard_.measure_commit_gap(200ms), 2ms);
+  follower_.crash_node();
+  follower_.start_node();
+  EXPECT_LE(shard_.measure_commit_gap(200ms), 2ms);
+  EXPECT_EQ(follower_.get_role(), "follower");
+  EXPECT_EQ(shard_.checker.get_leader_count(), 1);
+}
+
+TEST_F(StabilityTest, WakingLeaderDoesNotDisturbItsSuccessor) {
+  leader_.process.pause();
+  shard_.scheduler.run_for(2s);
+  leader_.process.resume();
+  EXPECT_LE(shard_.measure_commit_gap(500ms), 2ms);
+  EXPECT_EQ(shard_.checker.get_leader_count(), 2);
+}
+
+TEST_F(StabilityTest, WholeSitePauseKeepsTheLeader) {
+  for (int count = 0; count < 20; ++count) {
+    for (Machine& machine : shard_.machines) {
+      machine.process.pause();
+      shard_.scheduler.schedule_after(shard_.random.draw_duration(1000ms, 1003ms),
+                                      [&machine] { machine.process.resume(); });
+    }
+    shard_.scheduler.run_for(3s);
+  }
+  EXPECT_EQ(shard_.checker.get_leader_count(), 1);
+}
+
+TEST_F(StabilityTest, TimeoutRisesOnSaturatedCoresAndDecays) {
+  bool is_saturated = true;
+  for (Machine& machine : shard_.machines) {
+    pause_repeatedly(
+        shard_, machine, [] { return 3ms; },
+        [&] { return is_saturated ? shard_.random.draw_exponential(15ms) : 0ms; });
+  }
+  shard_.scheduler.run_for(1s);
+  const std::size_t leader_count = shard_.checker.get_leader_count();
+  shard_.scheduler.run_for(30s);
+  std::cout << "leaders: " << leader_count << " after 1 s, " << shard_.checker.get_leader_count()
+            << " after 31 s\n";
+  EXPECT_LE(shard_.checker.get_leader_count(), leader_count + 5);
+  is_saturated = false;
+  shard_.scheduler.run_for(30s);
+  Machine& leader = shard_.wait_until_stable();
+  leader.crash_node();
+  EXPECT_LE(shard_.wait_for_failover(leader), 15ms);
+}
+
+TEST_F(StabilityTest, MessageRateIsMinimal) {
+  std::size_t message_count = 0;
+  shard_.should_drop = [&](const auto& /*message*/, const auto& /*body*/) {
+    ++message_count;
+    return false;
+  };
+  shard_.scheduler.run_for(1s);
+  // For each entry and follower: the entry, a confirmation and a durability acknowledgement.
+  EXPECT_LE(std::exchange(message_count, 0), 6200);
+  shard_.options.load.proposal_interval = {};
+  shard_.scheduler.run_for(1s);
+  EXPECT_LE(message_count, 1350);
+}
+
+}  // namespace
+}  // namespace firmdb::replication

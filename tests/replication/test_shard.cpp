@@ -1,0 +1,149 @@
+#include "tests/replication/test_shard.h"
+
+#include <fmt/ranges.h>
+
+namespace firmdb::replication {
+
+Machine::Machine(TestShard& shard, ReplicaIndex replica_index)
+    : index(replica_index),
+      process(shard.scheduler, shard.random),
+      disk(process, shard.random, shard.options.sync_delay),
+      shard_(shard) {}
+
+void Machine::start_node() {
+  if (!node) {
+    const TestShardOptions& options = shard_.options;
+    node.emplace(index, options.replica_count, options.replica, shard_.random.draw_bits(),
+                 static_cast<Network&>(*this), disk, options.load, shard_.checker);
+    process.start(*node, [] { return 0; });
+  }
+}
+
+void Machine::crash_node() {
+  if (node) {
+    process.stop();
+    node.reset();
+    disk.crash(true);
+  }
+}
+
+std::string_view Machine::get_role() const { return node ? node->get_status().role : "stopped"; }
+
+void Machine::send_message(PeerId peer, ByteView message, const SendOptions& /*options*/) {
+  const SentMessage sent{index, to_node_id(peer).replica, Bytes(message)};
+  const Message decoded = decode_bytes<Message>(message).value();
+  if (const auto* append = std::get_if<Append>(&decoded.body)) {
+    shard_.checker.record_leader(decoded.header.term, node->get_process_id());
+    shard_.checker.record_append(*append);
+  }
+  if (shard_.cut_links.contains({sent.from, sent.to}) ||
+      (shard_.should_drop && shard_.should_drop(sent, decoded.body))) {
+    return;
+  }
+  const TestShardOptions& options = shard_.options;
+  sim::Random& random = shard_.random;
+  if (!random.draw_boolean(options.loss_ratio)) {
+    shard_.deliver_message(sent, options.round_trip / 2 + random.draw_exponential(options.jitter));
+  }
+  if (random.draw_boolean(options.replay_ratio)) {
+    shard_.deliver_message(sent, options.round_trip / 2 + random.draw_duration(0ms, 300ms));
+  }
+}
+
+std::optional<Duration> Machine::get_round_trip(PeerId /*peer*/) const {
+  return shard_.options.round_trip + 2 * shard_.options.jitter;
+}
+
+TestShard::TestShard(const TestShardOptions& shard_options)
+    : options(shard_options), random(options.seed) {
+  for (ReplicaIndex index = 0; index < options.replica_count; ++index) {
+    machines.emplace_back(*this, index).start_node();
+  }
+}
+
+void TestShard::deliver_message(const SentMessage& message, Duration delay) {
+  scheduler.schedule_after(delay, [this, message] {
+    machines[message.to].process.post_event([message](Actor& actor, Instant now) {
+      actor.on_message(to_peer_id({0, message.from}), message.encoded, now);
+    });
+  });
+}
+
+void TestShard::isolate_machine(const Machine& machine, bool drops_output, bool drops_input) {
+  for (const Machine& peer : machines) {
+    if (drops_output) {
+      cut_links.emplace(machine.index, peer.index);
+    }
+    if (drops_input) {
+      cut_links.emplace(peer.index, machine.index);
+    }
+  }
+}
+
+Machine* TestShard::find_leader() {
+  Machine* leader = nullptr;
+  Term leader_term{};
+  for (Machine& machine : machines) {
+    if (machine.node && machine.node->is_serving() &&
+        machine.node->get_replica().get_term() > leader_term) {
+      leader = &machine;
+      leader_term = machine.node->get_replica().get_term();
+    }
+  }
+  return leader;
+}
+
+Machine& TestShard::get_peer(const Machine& machine, std::size_t offset) {
+  return machines[(machine.index + offset) % machines.size()];
+}
+
+void TestShard::wait_until(const std::function<bool()>& condition) {
+  if (scheduler.run_until(condition, 30s)) {
+    return;
+  }
+  std::string description = "no progress";
+  for (const Machine& machine : machines) {
+    description +=
+        fmt::format("\nreplica {}: {} {}", machine.index, machine.get_role(),
+                    (machine.node ? machine.node->get_status() : ReplicaStatus{}).counters);
+  }
+  throw std::logic_error(description);
+}
+
+Machine& TestShard::wait_until_stable() {
+  const std::uint64_t commit_count = checker.get_commit_count();
+  wait_until([&] {
+    const Machine* leader = find_leader();
+    return leader != nullptr && std::all_of(machines.begin(), machines.end(), [&](Machine& peer) {
+             return !peer.node || (peer.node->get_applied_count() >= commit_count &&
+                                   peer.node->get_replica().get_leader() == leader->index &&
+                                   peer.get_role() != "recovering");
+           });
+  });
+  return *find_leader();
+}
+
+Duration TestShard::wait_for_failover(const Machine& old_leader) {
+  const WallTime start = scheduler.get_time();
+  wait_until([&] { return find_leader() != nullptr && find_leader() != &old_leader; });
+  return scheduler.get_time() - start;
+}
+
+Duration TestShard::measure_commit_gap(Duration duration) {
+  std::uint64_t commit_count = checker.get_commit_count();
+  WallTime last_commit = scheduler.get_time();
+  Duration longest_gap{};
+  scheduler.run_until(
+      [&] {
+        longest_gap = std::max(longest_gap, scheduler.get_time() - last_commit);
+        if (commit_count != checker.get_commit_count()) {
+          commit_count = checker.get_commit_count();
+          last_commit = scheduler.get_time();
+        }
+        return false;
+      },
+      duration);
+  return longest_gap;
+}
+
+}  // namespace firmdb::replication

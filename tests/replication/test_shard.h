@@ -1,0 +1,92 @@
+// A shard in simulated time. Its network never retransmits, and reorders if it has jitter.
+#pragma once
+
+#include <set>
+
+#include "sim/runtime/disk.h"
+#include "tests/replication/test_node.h"
+
+namespace firmdb::replication {
+
+using namespace std::chrono_literals;
+
+struct TestShardOptions {
+  std::uint64_t seed = 1;
+  ReplicaIndex replica_count = 3;
+  Duration round_trip = 200us;
+  Duration jitter = 20us;
+  Duration sync_delay = 500us;
+  double loss_ratio = 0;
+  /// Share of messages that are also delivered up to 300 ms late.
+  double replay_ratio = 0;
+  ReplicaOptions replica;
+  TestLoad load;
+};
+
+class TestShard {
+ public:
+  /// A replica slot, which persists across restarts.
+  class Machine final : private Network {
+   public:
+    Machine(TestShard& shard, ReplicaIndex replica_index);
+
+    /// Both do nothing if the node is already in that state.
+    void start_node();
+    void crash_node();
+    [[nodiscard]] std::string_view get_role() const;
+
+    const ReplicaIndex index;
+    sim::Process process;
+    sim::Disk disk;
+    std::optional<TestNode> node;
+
+   private:
+    void send_message(PeerId peer, ByteView message, const SendOptions& options) override;
+    [[nodiscard]] std::optional<Duration> get_round_trip(PeerId peer) const override;
+    [[nodiscard]] std::size_t get_backlog_bytes(PeerId /*peer*/) const override { return 0; }
+
+    TestShard& shard_;
+  };
+
+  struct SentMessage {
+    ReplicaIndex from = 0;
+    ReplicaIndex to = 0;
+    Bytes encoded;
+  };
+
+  /// Starts all nodes with empty disks.
+  explicit TestShard(const TestShardOptions& shard_options);
+
+  void deliver_message(const SentMessage& message, Duration delay = {});
+  /// Drops what `machine` sends, what it receives, or both.
+  void isolate_machine(const Machine& machine, bool drops_output = true, bool drops_input = true);
+
+  /// The serving leader with the highest term, or null.
+  Machine* find_leader();
+  /// The machine `offset` indexes after `machine`, cyclically.
+  Machine& get_peer(const Machine& machine, std::size_t offset = 1);
+
+  // These throw after 30 s of simulated time.
+  void wait_until(const std::function<bool()>& condition);
+  /// Waits until every started node follows one serving leader and has applied what is committed at
+  /// the time of the call. Returns the leader.
+  Machine& wait_until_stable();
+  /// Returns the time until a machine other than `old_leader` serves.
+  Duration wait_for_failover(const Machine& old_leader);
+  /// Runs for `duration` and returns the longest time without a commit.
+  Duration measure_commit_gap(Duration duration);
+
+  TestShardOptions options;
+  sim::Random random;
+  sim::Scheduler scheduler;
+  HistoryChecker checker;
+  std::deque<Machine> machines;
+  /// Pairs of sender and receiver.
+  std::set<std::pair<ReplicaIndex, ReplicaIndex>> cut_links;
+  /// If set, a message for which it returns true is not delivered.
+  std::function<bool(const SentMessage&, const MessageBody&)> should_drop;
+};
+
+using Machine = TestShard::Machine;
+
+}  // namespace firmdb::replication
