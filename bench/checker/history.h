@@ -1,0 +1,48 @@
+// Everything that the clients of one run sent and received. What they sent is the Trace, a pure
+// function of TraceSource; what they received is one SiteRecord for each site.
+// These are plain aggregates, so base/codec.h can ship a partial history between machines.
+#pragma once
+
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "bench/record/site_record.h"
+
+namespace firmdb::checker {
+
+/// A history is malformed or incomplete, so it cannot be checked.
+class HistoryError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// The arguments of parse_workload(), scale_storm() and generate_trace().
+struct TraceSource {
+  std::string workload_text;
+  std::vector<std::string> overrides;
+  double storm_scale = 1;
+  std::uint64_t seed = 0;
+
+  bool operator==(const TraceSource&) const = default;
+};
+
+struct History {
+  TraceSource source;
+  /// Wall time of the end of warm-up, from which all other times count.
+  WallTime epoch;
+  Coupling coupling = Coupling::kParallel;
+  /// When each of Workload::faults was really in force. A missing entry means "as scheduled".
+  std::vector<bench::Interval> fault_intervals;
+  /// Sorted by site. A complete history has every site.
+  bench::RunRecord sites;
+};
+
+/// Throws what parse_workload() and generate_trace() throw.
+bench::Trace regenerate_trace(const TraceSource& source);
+
+/// Joins the partial histories of several generators. Throws HistoryError if `parts` is empty, if
+/// they describe different runs, or if a site occurs twice.
+History merge_histories(std::vector<History> parts);
+
+}  // namespace firmdb::checker
