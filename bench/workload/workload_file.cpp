@@ -211,7 +211,9 @@ void read_workload(TomlTable& root, Workload& workload) {
       fault.read_table(bind_workload(read_fault));
     }
   }
-  std::ranges::stable_sort(workload.faults, {}, &Fault::start);
+  std::ranges::sort(workload.faults, {}, [](const Fault& fault) {
+    return std::tie(fault.start, fault.end, fault.kind, fault.sites);
+  });
   root.get_value("pass").read_table(bind_workload(read_pass));
 }
 

@@ -1,0 +1,1 @@
+firmdb_add_library(record firmdb_workload Threads::Threads)

@@ -1,0 +1,164 @@
+// What the client at one site observed during a run. Times are offsets from the end of warm-up.
+// The structs are encoded by base/codec.h when a generator sends them to `firmdb-bench merge`.
+#pragma once
+
+#include <vector>
+
+#include "bench/workload/trace.h"
+#include "firmdb/client_types.h"
+
+namespace firmdb::bench {
+
+struct Interval {
+  Duration begin{};
+  Duration end{};
+
+  /// Both ends are inclusive.
+  [[nodiscard]] bool overlaps(const Interval& other) const {
+    return begin <= other.end && other.begin <= end;
+  }
+};
+
+struct ReadingRecord {
+  Duration sampled_at{};
+  Timestamp version{};
+  SensorIndex sensor = 0;
+};
+
+struct AnswerRecord {
+  TransactionId id;
+  /// On the generator's clock.
+  Duration answered_at{};
+  /// On the site's clock.
+  Duration decided_at{};
+  Timestamp timestamp{};
+  /// The readings used are SiteRecord::readings[first_reading, first_reading + reading_count).
+  std::uint32_t first_reading = 0;
+  std::uint16_t reading_count = 0;
+  Status status = Status::kOutcomeUnknown;
+  Reason reason = Reason::kNone;
+};
+
+/// Decision::timeline in microseconds; `started_us` counts from the event time, the others from
+/// `started_us`.
+struct StageTimes {
+  std::int32_t started_us = 0;
+  std::int32_t executed_us = 0;
+  std::int32_t voted_us = 0;
+  std::int32_t proposed_us = 0;
+};
+
+/// The outcome of a firing check or of an action.
+struct FiredRecord {
+  AnswerRecord answer;
+  /// Zero for a check.
+  TransactionId parent;
+  Duration event_time{};
+  StageTimes stages;
+  /// The SensorIndex of a check, or the ActionIndex of an action.
+  std::uint32_t subject = 0;
+  std::uint8_t attempt_count = 0;
+};
+
+/// One attempt of a transaction that the client submitted.
+struct SubmittedRecord {
+  AnswerRecord answer;
+  /// The scheduled time, also if the generator was late.
+  Duration start{};
+  /// Index into SiteTrace::check_times or Trace::background.
+  std::uint32_t subject = 0;
+  std::uint16_t retry_count = 0;
+  /// The sum of the readings that a committed check returned.
+  std::int64_t total = 0;
+};
+
+/// A row of the key table.
+struct KeyState {
+  std::int64_t used = 0;
+  std::int64_t balance = 0;
+  /// With `writer_time`, the id that the last writer stored.
+  std::int32_t writer = 0;
+  std::uint32_t index = 0;
+  Duration writer_time{};
+};
+
+struct ChangeRecord {
+  TransactionId transaction;
+  Timestamp timestamp{};
+  KeyState row;
+};
+
+/// A row that a background transaction read.
+struct KeyRead {
+  TransactionId transaction;
+  SiteId site = 0;
+  KeyState row;
+};
+
+/// A lowest-criticality transaction that locks and writes the keys [first_key, last_key].
+struct ProbeRecord {
+  AnswerRecord answer;
+  /// From its start to its deadline.
+  Interval interval;
+  std::uint32_t first_key = 0;
+  std::uint32_t last_key = 0;
+  /// False if other work may have held the keys legitimately, so that a failure proves nothing.
+  bool is_conclusive = false;
+};
+
+struct UsageSample {
+  Duration time{};
+  std::uint64_t resident_bytes = 0;
+  /// These two are cumulative.
+  Duration cpu_time{};
+  std::uint64_t written_bytes = 0;
+};
+
+struct NodeRecord {
+  /// In time order; empty if the node's usage cannot be measured.
+  std::vector<UsageSample> samples;
+  /// At the end of the run; 0 for a node that the benchmark did not start.
+  std::uint64_t disk_bytes = 0;
+  /// At the end of warm-up and of the run; nullopt if the node did not answer.
+  std::optional<NodeStatus> initial_status;
+  std::optional<NodeStatus> final_status;
+};
+
+/// The value of the first sample called `name`.
+std::optional<double> find_metric(const NodeStatus& status, std::string_view name);
+
+struct SiteRecord {
+  SiteId site = 0;
+  /// These four are in order of arrival.
+  std::vector<FiredRecord> firing_checks;
+  std::vector<FiredRecord> actions;
+  std::vector<SubmittedRecord> checks;
+  std::vector<SubmittedRecord> background;
+  std::vector<KeyRead> background_reads;
+  std::vector<ProbeRecord> probes;
+  /// What get_outcome() later returned for the transactions answered with outcome_unknown.
+  std::vector<AnswerRecord> resolutions;
+  std::vector<ReadingRecord> readings;
+  /// The change stream of the site's keys.
+  std::vector<ChangeRecord> changes;
+  std::vector<KeyState> final_rows;
+  /// The long periods in which readings were outstanding and none was acknowledged.
+  std::vector<Interval> ingest_gaps;
+  /// Entry n counts the requests and readings sent n * kSendLagResolution after their scheduled
+  /// time; the last entry also counts all later ones.
+  std::vector<std::uint64_t> send_lag_counts;
+  /// Indexed by replica.
+  std::vector<NodeRecord> nodes;
+  std::uint64_t published_count = 0;
+  /// Readings that were rejected or never acknowledged.
+  std::uint64_t unacknowledged_count = 0;
+  /// Stream records that the site no longer retained when the client asked for them.
+  std::uint64_t missed_record_count = 0;
+};
+
+inline constexpr Duration kSendLagResolution = std::chrono::microseconds(50);
+
+/// Indexed by SiteId.
+using RunRecord = std::vector<SiteRecord>;
+
+}  // namespace firmdb::bench

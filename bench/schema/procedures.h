@@ -1,0 +1,13 @@
+// The PL/pgSQL procedures of make_definitions().
+#pragma once
+
+#include "bench/schema/schema.h"
+
+namespace firmdb::bench {
+
+/// Concatenates `pattern` for each index in [begin, end), with every '#' replaced by the index.
+std::string repeat_pattern(std::string_view pattern, std::size_t begin, std::size_t end);
+
+std::string make_procedures(const Workload& workload, const SchemaOptions& options);
+
+}  // namespace firmdb::bench

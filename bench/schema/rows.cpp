@@ -1,0 +1,123 @@
+#include "bench/schema/rows.h"
+
+#include <fmt/format.h>
+
+#include "bench/workload/feed.h"
+
+namespace firmdb::bench {
+namespace {
+
+using Integer = std::int64_t;
+
+std::uint32_t check_index(Integer index, std::size_t count, std::string_view name) {
+  if (index < 0 || static_cast<std::size_t>(index) >= count) {
+    throw std::out_of_range(fmt::format("{} {} is not in [0, {})", name, index, count));
+  }
+  return static_cast<std::uint32_t>(index);
+}
+
+Row make_rule_row(const Trace& trace, SiteId site, const Rule& rule) {
+  Row row{Integer{site}, encode_sensor(trace, rule.readings.front()), rule.rolls_back};
+  for (const SensorIndex sensor : rule.readings) {
+    row.emplace_back(encode_sensor(trace, sensor));
+  }
+  row.resize(row.size() + trace.workload.checks.readings.max - rule.readings.size());
+  return row;
+}
+
+/// The columns that the two tables of actions share.
+Row make_action_row(const Trace& trace, SiteId site, Integer owner, ActionIndex index) {
+  const Action& action = trace.actions[index];
+  Row row{Integer{site}, owner, Integer{index},
+          Integer{get_shape_code(action.kind, action.keys.size(), action.child_count > 0)},
+          Integer{action.amount}};
+  for (const KeyId& key : action.keys) {
+    row.emplace_back(encode_key(trace, key));
+  }
+  row.resize(row.size() + get_max_key_count(trace.workload) - action.keys.size());
+  return row;
+}
+
+}  // namespace
+
+Integer encode_key(const Trace& trace, KeyId key) {
+  return Integer{key.index} * trace.workload.cluster.site_count + key.site;
+}
+
+Integer encode_sensor(const Trace& trace, SensorIndex sensor) {
+  const SiteId site = trace.sensors[sensor].site;
+  const Integer offset = sensor - trace.sites[site].first_sensor;
+  return (offset * std::ssize(trace.workload.sensors) + trace.sensors[sensor].group) *
+             trace.workload.cluster.site_count +
+         site;
+}
+
+SensorIndex decode_sensor(const Trace& trace, const Value& code) {
+  const Integer number = std::get<Integer>(code);
+  const SiteTrace& site = trace.sites.at(number % trace.workload.cluster.site_count);
+  return site.first_sensor + check_index(number / trace.workload.cluster.site_count /
+                                             std::ssize(trace.workload.sensors),
+                                         site.sensor_count, "sensor offset");
+}
+
+ActionIndex decode_action(const Trace& trace, const Value& id) {
+  return check_index(std::get<Integer>(id), trace.actions.size(), "action id");
+}
+
+KeyState decode_key_row(const Trace& trace, const Row& row, WallTime epoch) {
+  const auto* const writer_time = std::get_if<WallTime>(&row.at(5));
+  return {.used = std::get<Integer>(row[2]),
+          .balance = std::get<Integer>(row[3]),
+          .writer = static_cast<std::int32_t>(std::get<Integer>(row[4])),
+          .index = check_index(std::get<Integer>(row[1]) / trace.workload.cluster.site_count,
+                               trace.workload.keys.per_site, "key index"),
+          .writer_time = writer_time == nullptr ? Duration{} : *writer_time - epoch};
+}
+
+Row make_reading_row(const Trace& trace, SensorIndex sensor, Duration sampled_at, WallTime epoch) {
+  const RuleIndex rule = trace.sensors[sensor].rule;
+  Row row{Integer{trace.sensors[sensor].site}, encode_sensor(trace, sensor),
+          Integer{get_sample_value(trace, sensor, sampled_at)},
+          Integer{rule == kNoIndex ? 0 : trace.rules[rule].quantile}, epoch + sampled_at};
+  if (const std::uint32_t padding_bytes = get_padding_bytes(trace.workload); padding_bytes > 0) {
+    row.emplace_back(std::string(padding_bytes, 'x'));
+  }
+  return row;
+}
+
+std::vector<TableRows> make_initial_rows(const Trace& trace, SiteId site) {
+  const Workload& workload = trace.workload;
+  std::vector<TableRows> tables{
+      {kKeyTable}, {kRulePlanTable}, {kActionPlanTable}, {kChildPlanTable}};
+  std::vector<Row>& keys = tables[0].rows;
+  std::vector<Row>& rules = tables[1].rows;
+  std::vector<Row>& actions = tables[2].rows;
+  std::vector<Row>& children = tables[3].rows;
+  for (std::uint32_t index = 0; index < workload.keys.per_site; ++index) {
+    keys.push_back({Integer{site}, encode_key(trace, {site, index}), Integer{0},
+                    workload.keys.initial_balance, Integer{kInitialWriter}, Null{},
+                    make_payload(workload)});
+  }
+  for (const Rule& rule : trace.rules) {
+    if (trace.sensors[rule.readings.front()].site == site) {
+      rules.push_back(make_rule_row(trace, site, rule));
+    }
+  }
+  for (ActionIndex index = 0; index < trace.actions.size(); ++index) {
+    const Action& action = trace.actions[index];
+    if (action.parent == kNoIndex && action.origin == site) {
+      const Integer sensor = encode_sensor(trace, trace.rules[action.rule].readings.front());
+      Row& row = actions.emplace_back(make_action_row(trace, site, sensor, index));
+      for (const ClassSpec& spec : workload.classes) {
+        row.emplace_back(spec.get_deadline(action.quantile));
+      }
+    } else if (action.parent != kNoIndex && trace.actions[action.parent].origin == site) {
+      Row& row = children.emplace_back(make_action_row(trace, site, action.parent, index));
+      row.emplace_back(Integer{action.origin});
+      row.emplace_back(Integer{action.is_escalated ? 1 : 0});
+    }
+  }
+  return tables;
+}
+
+}  // namespace firmdb::bench

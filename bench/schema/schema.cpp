@@ -1,0 +1,138 @@
+#include "bench/schema/schema.h"
+
+#include <fmt/format.h>
+
+#include <regex>
+
+#include "bench/schema/procedures.h"
+
+namespace firmdb::bench {
+namespace {
+
+/// site, id, value, quantile and sampled_at.
+constexpr std::uint32_t kFixedReadingBytes = 2 + 8 + 4 + 2 + 8;
+constexpr Criticality kInheritedCriticality = 8;
+
+std::string format_table(std::string_view name, std::string_view columns, std::string_view key,
+                         std::string_view options = "") {
+  return fmt::format(
+      "CREATE TABLE {} (\n    site smallint, {},\n    PRIMARY KEY (site, {})\n"
+      ") WITH (site_column = site{});\n\n",
+      name, columns, key, options);
+}
+
+std::string make_tables(const Workload& workload) {
+  const std::string action_columns = "id integer, shape integer, amount bigint" +
+                                     repeat_pattern(", k# bigint", 0, get_max_key_count(workload));
+  std::string script =
+      format_table(
+          kKeyTable,
+          fmt::format("id bigint, used bigint NOT NULL CHECK (used <= {}), balance bigint "
+                      "NOT NULL,\n    writer integer, writer_time timestamptz, payload text",
+                      workload.keys.limit),
+          "id") +
+      format_table(kRulePlanTable,
+                   "sensor bigint, rolls_back boolean" +
+                       repeat_pattern(", s# bigint", 0, workload.checks.readings.max),
+                   "sensor") +
+      format_table(kActionPlanTable,
+                   "sensor bigint, " + action_columns +
+                       repeat_pattern(", d# interval", 0, workload.classes.size()),
+                   "sensor, id") +
+      format_table(kChildPlanTable,
+                   "parent integer, " + action_columns + ", origin integer, escalation integer",
+                   "parent, id");
+  for (std::size_t group = 0; group < workload.sensors.size(); ++group) {
+    script += format_table(
+        get_reading_table(group),
+        fmt::format("id bigint, value integer, quantile smallint, sampled_at timestamptz{}",
+                    get_padding_bytes(workload) > 0 ? ", padding text" : ""),
+        "id",
+        fmt::format(", time_column = sampled_at, valid_for = '{}us'",
+                    workload.sensors[group].ttl.count()));
+  }
+  return script;
+}
+
+/// ClassSpec::get_deadline() of NEW.quantile, in microseconds.
+std::string make_deadline_expression(const ClassSpec& spec) {
+  const auto width_us = static_cast<double>((spec.max_deadline - spec.min_deadline).count());
+  const auto rise_us = static_cast<double>((spec.mode_deadline - spec.min_deadline).count());
+  return fmt::format(
+      "CASE WHEN NEW.quantile < {:f} THEN {} + sqrt(NEW.quantile * {:f})"
+      " ELSE {} - sqrt(({} - NEW.quantile) * {:f}) END",
+      width_us == 0 ? 0 : kQuantileScale * rise_us / width_us, spec.min_deadline.count(),
+      width_us * rise_us / kQuantileScale, spec.max_deadline.count(), kQuantileScale,
+      width_us * (width_us - rise_us) / kQuantileScale);
+}
+
+/// An expression whose value is `make_branch(class_index)` for the class of NEW.value.
+template <typename Branch>
+std::string select_by_class(const Workload& workload, Branch make_branch) {
+  std::string expression = "CASE";
+  for (std::size_t index = 0; index < workload.classes.size(); ++index) {
+    expression += fmt::format("\n        WHEN NEW.value >= {} THEN {}",
+                              workload.classes[index].min_value, make_branch(index));
+  }
+  return expression + " END";
+}
+
+std::string make_rule(const Workload& workload, const SchemaOptions& options, std::size_t group) {
+  return fmt::format(
+      "CREATE RULE rule_{} AS ON UPDATE TO {} WHERE NEW.value >= {}\n"
+      "DO ALSO SELECT trigger_transaction({}(NEW.id, {}),\n"
+      "    criticality => {},\n    deadline => {} * interval '1us',\n    repeat => 'once');\n\n",
+      group, get_reading_table(group), workload.classes.back().min_value, kFiringCheckProcedure,
+      select_by_class(workload, [](std::size_t index) { return index; }),
+      options.inherits_criticality
+          ? std::to_string(kInheritedCriticality)
+          : select_by_class(workload, [](std::size_t index) { return kMaxCriticality - index; }),
+      select_by_class(workload, [&](std::size_t index) {
+        return make_deadline_expression(workload.classes[index]);
+      }));
+}
+
+}  // namespace
+
+std::string make_definitions(const Workload& workload, const SchemaOptions& options) {
+  std::string script = make_tables(workload) + make_procedures(workload, options);
+  for (std::size_t group = 0; group < workload.sensors.size(); ++group) {
+    if (workload.sensors[group].fires) {
+      script += make_rule(workload, options, group);
+    }
+  }
+  return script;
+}
+
+bool is_schema_name(const std::string& name) {
+  static const std::regex pattern(
+      "item|(rule|action|child)_plan|check_rule|probe_keys|fire_children|"
+      "(feed|rule|check|set|add|move)_[0-9]+(_parent)?");
+  return std::regex_match(name, pattern);
+}
+
+std::string get_reading_table(std::size_t group) { return fmt::format("feed_{}", group); }
+
+std::string get_check_procedure(std::size_t reading_count) {
+  return fmt::format("check_{}", reading_count);
+}
+
+std::uint32_t get_padding_bytes(const Workload& workload) {
+  return std::max(workload.feed.payload_bytes, kFixedReadingBytes) - kFixedReadingBytes;
+}
+
+std::uint32_t get_max_key_count(const Workload& workload) {
+  return workload.actions.sites.max * workload.actions.keys_per_site.max;
+}
+
+std::uint32_t get_shape_code(ActionKind kind, std::size_t key_count, bool has_children) {
+  return static_cast<std::uint32_t>(
+      2 * (key_count * kActionKindNames.size() + static_cast<std::size_t>(kind)) +
+      (has_children ? 1 : 0));
+}
+
+std::string make_payload(const Workload& workload) {
+  return std::string(workload.actions.value_bytes, 'x');
+}
+
+}  // namespace firmdb::bench
