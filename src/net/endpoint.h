@@ -1,0 +1,64 @@
+// An event loop that drives one Actor over one UDP socket, with a DTLS session for each peer.
+//
+// Threading: the thread that calls run() is the loop thread. Methods marked "any thread" are
+// thread-safe. Call the others on the loop thread, or while run() is not running.
+// Failure: the constructor throws std::runtime_error. Later network faults only lose messages.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "base/actor.h"
+#include "net/endpoint_options.h"
+
+namespace firmdb::net {
+
+class Endpoint final : public Network, public BackgroundExecutor {
+ public:
+  /// Binds the socket. The helper threads that it starts block all signals.
+  explicit Endpoint(EndpointOptions options);
+  /// Notifies the peers that their sessions are closed.
+  ~Endpoint() override;
+
+  /// Drives `actor` until stop(). Before it returns, it transmits the queued messages once, waits
+  /// for the background work that is running and discards the rest. Call it once.
+  /// A node that restarts causes on_disconnect and then on_connect.
+  void run(Actor& actor);
+  /// Any thread, also before run(). Functions posted before this call still run.
+  void stop();
+  /// Any thread. Runs `function` on the loop thread, in order of posting, followed by Actor::poll.
+  /// The caller bounds the number of pending functions.
+  void post(std::function<void()> function);
+  /// Any thread. Causes a call of Actor::poll. It makes a system call only if the loop is blocked.
+  void wake();
+
+  /// Calls `on_readable`, followed by Actor::poll, while `descriptor` is readable. The caller owns
+  /// the descriptor. A thread of this process reaches the loop sooner with wake().
+  void watch_descriptor(int descriptor, std::function<void()> on_readable);
+  void unwatch_descriptor(int descriptor);
+
+  /// Any thread. Closes the sessions of nodes that are removed or have another address.
+  void set_directory(Directory directory);
+  /// `handler` receives the cause of a failed handshake or host name lookup on the loop thread, at
+  /// most once a second.
+  void set_error_handler(std::function<void(std::string_view)> handler);
+
+  /// Any thread. Includes the emulated clock offset.
+  [[nodiscard]] Instant read_clocks() const;
+  /// Any thread.
+  [[nodiscard]] std::uint16_t get_port() const;
+  [[nodiscard]] const EndpointCounters& get_counters() const;
+
+  void send_message(PeerId peer, ByteView message, const SendOptions& options) override;
+  [[nodiscard]] std::optional<Duration> get_round_trip(PeerId peer) const override;
+  [[nodiscard]] std::size_t get_backlog_bytes(PeerId peer) const override;
+  /// Work runs on one thread, in order of submission.
+  void submit_work(std::function<void()> work, std::function<void()> completion) override;
+
+ private:
+  class Loop;
+  std::unique_ptr<Loop> loop_;
+};
+
+}  // namespace firmdb::net
