@@ -174,14 +174,12 @@ void TransactionTable::schedule_timer(Entry& entry) {
 
 void TransactionTable::handle_answer(protocol::Term term, protocol::Answer& answer) {
   const auto found = entries_.find(answer.id);
-  if (found == entries_.end()) {
+  // The leader of a later term may still commit the transaction, or write where this one did not.
+  if (found == entries_.end() || term < found->second.sent_term) {
     return;
   }
   if (answer.decision.status == Status::kCommitted) {
     last_commit_timestamp_ = std::max(last_commit_timestamp_, answer.decision.timestamp);
-  } else if (term < found->second.sent_term) {
-    // The leader of the later term may still commit the transaction.
-    return;
   }
   const auto callback = std::move(found->second.callback);
   const auto statement_callback = std::move(found->second.statement_callback);
