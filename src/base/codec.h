@@ -138,11 +138,18 @@ void encode_alternative(ByteWriter& writer, const T& value) {
   encode_to(writer, value);
 }
 
+/// Replaces the contents of `scratch` with `value`. The result is valid until `scratch` changes.
+template <typename T>
+ByteView encode_temporary(const T& value, ByteWriter& scratch) {
+  scratch.clear();
+  encode_to(scratch, value);
+  return scratch.get_view();
+}
+
 template <typename T>
 Bytes encode_bytes(const T& value) {
-  ByteWriter writer;
-  encode_to(writer, value);
-  return Bytes(writer.get_view());
+  ByteWriter scratch;
+  return Bytes(encode_temporary(value, scratch));
 }
 
 /// Returns nullopt unless `bytes` is exactly one encoded T.

@@ -102,7 +102,7 @@ struct StatementReply {
   ResultSet result;
 };
 
-/// Invariant: an abort or refusal binds only the reply's term. A client that has sent the
+/// Invariant: an answer binds only the reply's term. A client that has sent the
 /// transaction to a later term must ignore it, and must not send the transaction after accepting
 /// it.
 struct Answer {
@@ -150,8 +150,8 @@ struct OutcomeReply {
 
 /// A site numbers the records of each stream from 0, identically on all of its replicas.
 enum class StreamKind : std::uint8_t {
-  /// Outcome records: every triggered transaction homed at the site, and every committed client
-  /// transaction that wrote or fired.
+  /// Outcome records: every triggered transaction homed at the site, and every client
+  /// transaction that wrote or fired, or could have and was aborted.
   kOutcomes,
   /// ChangeRecord records: every write to the site's durable rows.
   kChanges,

@@ -1,0 +1,53 @@
+#include "state/episodes.h"
+
+#include <algorithm>
+
+namespace firmdb::state {
+namespace {
+
+Episode* find_linked_episode(RowEpisodes& row, const EpisodeLink& link) {
+  Episode* episode = row.find_episode(link.rule);
+  return episode != nullptr && episode->started_at == link.started_at ? episode : nullptr;
+}
+
+}  // namespace
+
+Episode* RowEpisodes::find_episode(std::uint32_t rule) {
+  const auto found = std::ranges::find(episodes, rule, &Episode::rule);
+  return found == episodes.end() ? nullptr : &*found;
+}
+
+void RowEpisodes::apply_record(const EpisodeRecord& record) {
+  if (!record.fired_at) {
+    std::erase_if(episodes, [&](const Episode& episode) { return episode.rule == record.rule; });
+    return;
+  }
+  Episode* episode = find_episode(record.rule);
+  if (episode == nullptr) {
+    episode = &episodes.emplace_back(Episode{.rule = record.rule, .started_at = *record.fired_at});
+  }
+  episode->last_fired_at = *record.fired_at;
+  episode->unsettled_count = 1;
+  episode->needs_retry = false;
+}
+
+void RowEpisodes::add_member(const EpisodeLink& link) {
+  if (Episode* episode = find_linked_episode(*this, link)) {
+    ++episode->unsettled_count;
+  }
+}
+
+void RowEpisodes::settle_member(const EpisodeLink& link, bool is_committed) {
+  Episode* episode = find_linked_episode(*this, link);
+  if (episode == nullptr) {
+    return;
+  }
+  --episode->unsettled_count;
+  if (!is_committed) {
+    episode->needs_retry = true;
+  } else if (std::ranges::count(episode->committed_positions, link.position) == 0) {
+    episode->committed_positions.push_back(link.position);
+  }
+}
+
+}  // namespace firmdb::state

@@ -1,0 +1,88 @@
+#include "state/record_ring.h"
+
+#include <algorithm>
+
+namespace firmdb::state {
+namespace {
+
+constexpr std::size_t kMaxBlockBytes = std::size_t{60} << 10U;
+constexpr std::size_t kMinBlockCount = 4;
+
+}  // namespace
+
+ByteView RecordBlock::get_record(std::size_t index) const {
+  const std::size_t begin = index == 0 ? 0 : end_offsets[index - 1];
+  return ByteView(data).substr(begin, end_offsets[index] - begin);
+}
+
+void RecordRing::append_record(ByteView record, char tag) {
+  const std::size_t block_bytes = std::min(kMaxBlockBytes, capacity_bytes_ / kMinBlockCount);
+  if (blocks_.empty() || blocks_.back()->data.size() + record.size() > block_bytes) {
+    blocks_.push_back(std::make_shared<RecordBlock>(RecordBlock{end_sequence_}));
+    blocks_.back()->data.reserve(block_bytes);
+  }
+  RecordBlock& block = *blocks_.back();
+  block.data.append(record);
+  block.end_offsets.push_back(static_cast<std::uint32_t>(block.data.size()));
+  block.tags.push_back(tag);
+  size_bytes_ += record.size();
+  ++end_sequence_;
+}
+
+std::shared_ptr<const RecordBlock> RecordRing::evict_block() {
+  if (size_bytes_ <= capacity_bytes_ || blocks_.size() == 1) {
+    return nullptr;
+  }
+  std::shared_ptr<const RecordBlock> block = std::move(blocks_.front());
+  blocks_.pop_front();
+  size_bytes_ -= block->data.size();
+  return block;
+}
+
+std::uint64_t RecordRing::get_first_sequence() const {
+  return blocks_.empty() ? end_sequence_ : blocks_.front()->first_sequence;
+}
+
+ByteView RecordRing::get_record(std::uint64_t sequence) const {
+  const auto next =
+      sequence >= blocks_.back()->first_sequence
+          ? blocks_.end()
+          : std::ranges::upper_bound(blocks_, sequence, {}, &RecordBlock::first_sequence);
+  const RecordBlock& block = **std::prev(next);
+  return block.get_record(sequence - block.first_sequence);
+}
+
+std::optional<ByteView> RecordRing::find_newest(char tag, ByteView prefix) const {
+  std::optional<ByteView> newest;
+  for (auto block = blocks_.rbegin(); block != blocks_.rend() && !newest; ++block) {
+    const Bytes& tags = (*block)->tags;
+    for (auto index = tags.find(tag); index != Bytes::npos; index = tags.find(tag, index + 1)) {
+      if (const ByteView record = (*block)->get_record(index); record.starts_with(prefix)) {
+        newest = record;
+      }
+    }
+  }
+  return newest;
+}
+
+std::deque<std::shared_ptr<const RecordBlock>> RecordRing::share_blocks() const {
+  std::deque<std::shared_ptr<const RecordBlock>> blocks(blocks_.begin(), blocks_.end());
+  if (!blocks.empty()) {
+    blocks.back() = std::make_shared<RecordBlock>(*blocks.back());
+  }
+  return blocks;
+}
+
+bool RecordRing::restore_block(RecordBlock block) {
+  if (block.end_offsets.empty() || block.tags.size() != block.end_offsets.size() ||
+      !std::ranges::is_sorted(block.end_offsets) || block.end_offsets.back() != block.data.size() ||
+      (!blocks_.empty() && block.first_sequence != end_sequence_)) {
+    return false;
+  }
+  end_sequence_ = block.first_sequence + block.end_offsets.size();
+  size_bytes_ += block.data.size();
+  blocks_.push_back(std::make_shared<RecordBlock>(std::move(block)));
+  return true;
+}
+
+}  // namespace firmdb::state

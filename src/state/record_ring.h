@@ -1,0 +1,53 @@
+// The most recent records of a stream, numbered consecutively and bounded in bytes.
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace firmdb::state {
+
+/// Consecutive records. The field order is part of the snapshot format.
+struct RecordBlock {
+  std::uint64_t first_sequence = 0;
+  Bytes data;
+  /// The offset in `data` at which each record ends.
+  std::vector<std::uint32_t> end_offsets;
+  /// One byte for each record, by which find_newest() skips most records.
+  Bytes tags;
+
+  [[nodiscard]] ByteView get_record(std::size_t index) const;
+};
+
+class RecordRing {
+ public:
+  explicit RecordRing(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  void append_record(ByteView record, char tag = 0);
+  /// Removes and returns the oldest block if the ring is over its capacity.
+  std::shared_ptr<const RecordBlock> evict_block();
+
+  [[nodiscard]] std::uint64_t get_first_sequence() const;
+  [[nodiscard]] std::uint64_t get_end_sequence() const { return end_sequence_; }
+  /// Requires a retained `sequence`. The view is valid until the ring changes.
+  [[nodiscard]] ByteView get_record(std::uint64_t sequence) const;
+  /// Returns the newest record that has `tag` and starts with `prefix`.
+  [[nodiscard]] std::optional<ByteView> find_newest(char tag, ByteView prefix) const;
+
+  /// Returns the present contents, oldest first; later appends do not change them.
+  [[nodiscard]] std::deque<std::shared_ptr<const RecordBlock>> share_blocks() const;
+  /// Appends a block from share_blocks(). Returns false if it is malformed or out of order.
+  [[nodiscard]] bool restore_block(RecordBlock block);
+
+ private:
+  std::size_t capacity_bytes_;
+  std::size_t size_bytes_ = 0;
+  std::uint64_t end_sequence_ = 0;
+  std::deque<std::shared_ptr<RecordBlock>> blocks_;
+};
+
+}  // namespace firmdb::state

@@ -1,0 +1,141 @@
+// The records of a shard's log; an entry is a concatenation of them (docs/formats/shard-state.md).
+// A ByteView field points into the entry.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "state/decider.h"
+#include "state/firing.h"
+
+namespace firmdb::state {
+
+/// Ends every entry. Each field only grows.
+struct ClockRecord {
+  /// Requests with a deadline at or before this time are rejected, so their tombstones can go.
+  WallTime horizon;
+  /// Every later leader assigns timestamps above this one, so reads up to it survive failover.
+  Timestamp ceiling{};
+  /// Snapshots below this timestamp are no longer readable.
+  Timestamp oldest_readable{};
+};
+
+struct ReadingRecord {
+  ByteView key;
+  ByteView row;
+  Timestamp timestamp{};
+  WallTime expires_at;
+};
+
+struct EpisodeRecord {
+  ByteView key;
+  std::uint32_t rule = 0;
+  /// The rule fired at this event time, which starts an episode if none is open. nullopt ends it.
+  std::optional<WallTime> fired_at;
+};
+
+/// A participant's yes vote.
+struct Vote {
+  AttemptHeader header;
+  /// The proposal, until the commit timestamp replaces it.
+  Timestamp timestamp{};
+  /// The site keeps every guard share at 0 or more.
+  bool is_promised = false;
+  /// An encoded SiteWork.
+  Bytes work;
+};
+
+struct VoteRecord {
+  /// An encoded Vote, which the leader that wrote it need not decode.
+  ByteView vote;
+};
+
+/// A participant learned an attempt's outcome.
+struct ResolveRecord {
+  AttemptId attempt;
+  WallTime deadline;
+  /// nullopt: abort.
+  std::optional<Timestamp> commit_timestamp;
+};
+
+/// The first five fields of a Decision.
+struct Verdict {
+  Status status = Status::kAborted;
+  Error error;
+  Timestamp timestamp{};
+  WallTime decided_at;
+  Timeline timeline;
+};
+
+/// What home records with a transaction's verdict.
+struct Completion {
+  /// An encoded Description for a client transaction; a firing has its own.
+  Bytes description;
+  /// The encoded `readings` and `result` of the Decision, or empty if there are none.
+  Bytes output;
+  std::vector<Firing> children;
+};
+
+/// Home started an attempt that writes.
+struct AttemptRecord {
+  AttemptHeader header;
+  SiteList participants;
+  Completion completion;
+};
+
+/// Home accepts commit in ballot 0.
+struct CommitRecord {
+  AttemptId attempt;
+  CommitValue value;
+  Timeline timeline;
+};
+
+struct BallotRequest {
+  AttemptId attempt;
+  WallTime deadline;
+  /// The urgency of the reply.
+  Criticality criticality = 0;
+  BallotStep step = BallotStep::kAccept;
+  DeciderState input;
+};
+
+struct BallotRecord {
+  BallotRequest request;
+  /// The other decider of this step.
+  SiteId partner = 0;
+};
+
+/// Ends a transaction that has no undecided attempt.
+struct FinishRecord {
+  TransactionId id;
+  Verdict verdict;
+  Completion completion;
+};
+
+/// Drops the decider state of attempts, at their home or at a witness.
+struct ForgetRecord {
+  std::vector<AttemptId> attempts;
+};
+
+/// This site takes over a firing from the home of its parent.
+struct HandoffRecord {
+  SiteId source = 0;
+  Firing firing;
+};
+
+/// The home of firing `id` has logged it.
+struct HandoffDoneRecord {
+  TransactionId id;
+};
+
+struct CatalogRecord {
+  program::CatalogSource source;
+  /// The most recent protocol::Define::change_id values, to recognize a retransmission.
+  std::vector<std::uint64_t> change_ids;
+};
+
+using Record = std::variant<ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord,
+                            ResolveRecord, AttemptRecord, CommitRecord, BallotRecord, FinishRecord,
+                            ForgetRecord, HandoffRecord, HandoffDoneRecord, CatalogRecord>;
+
+}  // namespace firmdb::state

@@ -1,0 +1,103 @@
+// A site's multi-version rows, durable and reading alike, indexed for point and range access.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <vector>
+
+#include "state/records.h"
+#include "state/stable_map.h"
+
+namespace firmdb::state {
+
+struct Version {
+  Timestamp timestamp{};
+  /// Readings only.
+  WallTime expires_at;
+  /// Empty for a deleted row.
+  program::EncodedRow row;
+};
+
+struct PreparedAttempt;
+
+struct Intent {
+  PreparedAttempt* owner = nullptr;
+  const RowOperation* operation = nullptr;
+};
+
+struct RowEntry {
+  /// Oldest first.
+  std::vector<Version> versions;
+  /// Undecided intents, and committed ones that an undecided one may precede. Ordered by the
+  /// owner's (timestamp, transaction id); all of them follow the last version.
+  absl::InlinedVector<Intent, 2> intents;
+  /// On a leader, the number of trailing versions whose ReadingRecord is not applied yet.
+  std::uint32_t unlogged_count = 0;
+
+  /// Returns the newest version at or below `timestamp`.
+  [[nodiscard]] const Version* find_version(Timestamp timestamp) const;
+  [[nodiscard]] ByteView get_latest_row() const {
+    return versions.empty() ? ByteView() : versions.back().row;
+  }
+};
+
+class RowStore {
+ public:
+  using Map = StableMap<program::Key, RowEntry, ByteView>;
+
+  [[nodiscard]] const RowEntry* find_row(ByteView key) const { return rows_.find(key); }
+  RowEntry& find_or_insert_row(ByteView key);
+
+  /// Calls `visit(const RowEntry&)` in key order until it returns false.
+  template <typename Visitor>
+  void visit_range(const program::KeyRange& range, Visitor visit) const {
+    if (range.is_point()) {
+      if (const RowEntry* row = find_row(range.begin)) {
+        visit(*row);
+      }
+      return;
+    }
+    auto entry = ordered_rows_.lower_bound(ByteView(range.begin));
+    while (entry != ordered_rows_.end() && entry->first < range.end && visit(*entry->second)) {
+      ++entry;
+    }
+  }
+
+  void add_version(RowEntry& row, Version version);
+
+  /// Leader only: makes a reading visible when its record is appended. A result that depends on it
+  /// must not leave the node until the record is applied.
+  void add_unlogged_reading(RowEntry& row, const ReadingRecord& record);
+  void apply_reading(const ReadingRecord& record);
+  void discard_unlogged_readings();
+
+  /// Advances the oldest readable timestamp, and frees old versions and rows in a few slots.
+  void collect_garbage(Timestamp oldest_readable);
+  [[nodiscard]] Timestamp get_oldest_readable() const { return oldest_readable_; }
+  /// No delete above this timestamp has had its row freed.
+  [[nodiscard]] Timestamp get_newest_freed_delete() const { return newest_freed_delete_; }
+  /// A snapshot holds only each row's last version, so no history below `ceiling` is restored.
+  void finish_restore(Timestamp ceiling);
+
+  void set_catalog(const program::CatalogSource& source);
+  [[nodiscard]] bool is_table_dropped(ByteView key) const;
+
+  Map& get_map() { return rows_; }
+
+ private:
+  void trim_versions(RowEntry& row) const;
+  void collect_row(RowEntry& row);
+
+  Map rows_;
+  absl::btree_map<ByteView, RowEntry*, std::less<>> ordered_rows_;
+  std::deque<RowEntry*> unlogged_readings_;
+  Timestamp oldest_readable_{};
+  Timestamp newest_freed_delete_{};
+  std::size_t collection_cursor_ = 0;
+  program::TableId next_table_id_ = program::kFirstDefinitionId;
+  absl::flat_hash_set<program::TableId> table_ids_;
+};
+
+}  // namespace firmdb::state

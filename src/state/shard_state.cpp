@@ -1,0 +1,235 @@
+#include "state/shard_state.h"
+
+#include "base/assert.h"
+#include "base/codec.h"
+
+namespace firmdb::state {
+namespace {
+
+class RecordApplier {
+ public:
+  RecordApplier(ShardState& state, StateObserver& observer) : state_(state), observer_(observer) {}
+
+  void operator()(const ClockRecord& record) {
+    ClockRecord& clock = state_.clock;
+    clock.horizon = std::max(clock.horizon, record.horizon);
+    clock.ceiling = std::max(clock.ceiling, record.ceiling);
+    clock.oldest_readable = std::max(clock.oldest_readable, record.oldest_readable);
+    state_.attempt_tombstones.drop_expired(clock.horizon);
+    state_.outcomes.client_tombstones.drop_expired(clock.horizon);
+    state_.rows.collect_garbage(clock.oldest_readable);
+  }
+
+  void operator()(const ReadingRecord& record) { state_.rows.apply_reading(record); }
+
+  void operator()(const EpisodeRecord& record) {
+    RowEpisodes& row = state_.episodes.find_or_insert(record.key);
+    row.apply_record(record);
+    if (row.episodes.empty()) {
+      state_.episodes.erase(row);
+    }
+  }
+
+  void operator()(Firing& firing) { add_firing(std::move(firing)); }
+
+  void operator()(const VoteRecord& record) {
+    observer_.on_vote_logged(state_.intents.apply_vote(record));
+  }
+
+  void operator()(const ResolveRecord& record) {
+    state_.attempt_tombstones.insert(record.deadline, record.attempt);
+    state_.intents.apply_resolution(record);
+    observer_.on_attempt_resolved(record.attempt);
+  }
+
+  void operator()(AttemptRecord& record) {
+    const AttemptId id = record.header.id;
+    state_.home_attempts.insert(id).record = std::move(record);
+    observer_.on_attempt_logged(id);
+  }
+
+  void operator()(const CommitRecord& record) {
+    HomeAttempt* attempt = state_.home_attempts.find_for_update(record.attempt);
+    if (attempt == nullptr || attempt->decider.is_chosen ||
+        attempt->decider.promised != kCommitBallot) {
+      return;
+    }
+    attempt->decider = {.accepted = Acceptance{kCommitBallot, record.value}, .is_chosen = true};
+    complete_attempt(*attempt, record.timeline);
+  }
+
+  void operator()(const BallotRecord& record) {
+    const BallotRequest& request = record.request;
+    if (request.attempt.home == state_.site) {
+      apply_home_ballot(record);
+      return;
+    }
+    WitnessedAttempt& attempt = state_.witnessed_attempts.find_or_insert(request.attempt);
+    attempt.deadline = request.deadline;
+    apply_ballot_step(attempt.decider, request.step, request.input,
+                      record.partner == request.attempt.home);
+    observer_.on_ballot_logged(record, attempt.decider);
+  }
+
+  void operator()(FinishRecord& record) {
+    finish_transaction(record.id, record.verdict, record.completion);
+  }
+
+  void operator()(const ForgetRecord& record) {
+    for (const AttemptId& id : record.attempts) {
+      if (id.home == state_.site) {
+        erase_key(state_.home_attempts, id);
+      } else {
+        erase_key(state_.witnessed_attempts, id);
+      }
+    }
+  }
+
+  void operator()(HandoffRecord& record) {
+    if (state_.handoff_channels[record.source].mark_received(record.firing.handoff_sequence)) {
+      add_firing(std::move(record.firing));
+    }
+  }
+
+  void operator()(const HandoffDoneRecord& record) { erase_key(state_.firings, record.id); }
+
+  void operator()(CatalogRecord& record) {
+    if (record.source.version > state_.catalog->source.version) {
+      state_.set_catalog(std::move(record));
+    }
+  }
+
+ private:
+  template <typename Map, typename Key>
+  static void erase_key(Map& map, const Key& key) {
+    if (auto* value = map.find(key)) {
+      map.erase(*value);
+    }
+  }
+
+  void apply_home_ballot(const BallotRecord& record) {
+    HomeAttempt* attempt = state_.home_attempts.find_for_update(record.request.attempt);
+    if (attempt == nullptr || attempt->decider.is_chosen) {
+      return;
+    }
+    apply_ballot_step(attempt->decider, record.request.step, record.request.input, true);
+    if (attempt->record.header.witnesses.empty() && attempt->decider.accepted) {
+      attempt->decider.is_chosen = true;
+    }
+    if (attempt->decider.is_chosen) {
+      complete_attempt(*attempt, {});
+    } else {
+      observer_.on_ballot_logged(record, attempt->decider);
+    }
+  }
+
+  void complete_attempt(HomeAttempt& attempt, const Timeline& timeline) {
+    Completion completion = std::exchange(attempt.record.completion, {});
+    observer_.on_attempt_chosen(attempt);
+    if (const std::optional<CommitValue>& commit = attempt.decider.accepted->commit) {
+      // Every later leader must order the children after a commit that recovery chose.
+      state_.clock.ceiling = std::max(state_.clock.ceiling, commit->timestamp);
+      finish_transaction(attempt.record.header.transaction,
+                         {Status::kCommitted, {}, commit->timestamp, commit->decided_at, timeline},
+                         completion);
+    }
+  }
+
+  RowEpisodes* find_episodes(const Firing& firing) {
+    return firing.episode ? state_.episodes.find_for_update(firing.episode->key) : nullptr;
+  }
+
+  void add_firing(Firing firing) {
+    if (const SiteId home = firing.id.get_home(); home != state_.site) {
+      firing.handoff_sequence = state_.handoff_channels[home].sent_count++;
+      // This site never learns that the child aborted, so the episode must not retry it.
+      if (RowEpisodes* episodes = find_episodes(firing)) {
+        episodes->settle_member(*firing.episode, true);
+      }
+      firing.episode.reset();
+    }
+    Firing& stored = state_.firings.find_or_insert(firing.id);
+    stored = std::move(firing);
+    observer_.on_firing_logged(stored);
+  }
+
+  // Invariant (P4): a transaction's outcome, the removal of its firing and the addition of its
+  // children are one step, and a triggered transaction ends only while its firing is present.
+  void finish_transaction(const TransactionId& id, const Verdict& verdict, Completion& completion) {
+    Firing* firing = id.is_from_client() ? nullptr : state_.firings.find_for_update(id);
+    FIRMDB_ASSERT(id.is_from_client() || firing != nullptr);
+    const Bytes& description = firing != nullptr ? firing->description : completion.description;
+    observer_.on_outcome_logged(
+        id, state_.outcomes.add_outcome(id, description, verdict, completion.output));
+    for (Firing& child : completion.children) {
+      if (RowEpisodes* episodes = find_episodes(child)) {
+        episodes->add_member(*child.episode);
+      }
+      add_firing(std::move(child));
+    }
+    if (firing != nullptr) {
+      settle_firing(*firing, verdict);
+      state_.firings.erase(*firing);
+    }
+  }
+
+  void settle_firing(Firing& firing, const Verdict& verdict) {
+    const bool is_committed = verdict.status == Status::kCommitted;
+    if (firing.contingency && !is_committed) {
+      add_firing({firing.contingency->id, std::move(firing.contingency->description),
+                  firing.lineage, std::move(firing.episode)});
+      return;
+    }
+    if (firing.contingency) {
+      state_.outcomes.add_outcome(firing.contingency->id, firing.contingency->description,
+                                  {.error = {Reason::kNotNeeded}, .decided_at = verdict.decided_at},
+                                  {});
+    }
+    if (RowEpisodes* episodes = find_episodes(firing)) {
+      episodes->settle_member(*firing.episode, is_committed);
+    }
+  }
+
+  ShardState& state_;
+  StateObserver& observer_;
+};
+
+}  // namespace
+
+bool HandoffChannel::mark_received(std::uint64_t sequence) {
+  const auto position = std::ranges::lower_bound(received_sequences, sequence);
+  if (sequence < received_prefix ||
+      (position != received_sequences.end() && *position == sequence)) {
+    return false;
+  }
+  received_sequences.insert(position, sequence);
+  auto next = received_sequences.begin();
+  for (; next != received_sequences.end() && *next == received_prefix; ++next) {
+    ++received_prefix;
+  }
+  received_sequences.erase(received_sequences.begin(), next);
+  return true;
+}
+
+void ShardState::apply_entry(ByteView entry, StateObserver& observer) {
+  RecordApplier applier(*this, observer);
+  ByteReader reader(entry);
+  while (!reader.is_at_end()) {
+    Record record;
+    decode_from(reader, record);
+    FIRMDB_ASSERT(!reader.has_failed());
+    std::visit(applier, record);
+  }
+}
+
+void ShardState::discard_unlogged_changes() {
+  intents.discard_unlogged_attempts();
+  rows.discard_unlogged_readings();
+}
+
+void ShardState::set_catalog(CatalogRecord record) {
+  catalog = std::make_shared<CatalogRecord>(std::move(record));
+  rows.set_catalog(catalog->source);
+}
+
+}  // namespace firmdb::state

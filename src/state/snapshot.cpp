@@ -1,0 +1,239 @@
+#include "state/snapshot.h"
+
+#include "base/codec.h"
+
+namespace firmdb::state {
+namespace snapshot_items {
+
+template <typename Key, typename Mapped>
+struct MapItem {
+  Key key;
+  Mapped value;
+};
+
+struct ClockItem {
+  ClockRecord clock;
+  WallTime newest_evicted_deadline;
+};
+
+struct VoteItem {
+  Vote vote;
+  bool is_committed = false;
+  std::vector<std::uint32_t> applied_indexes;
+};
+
+template <typename Key>
+struct TombstoneItem {
+  WallTime deadline;
+  std::vector<Key> keys;
+};
+
+struct BlockItem {
+  bool is_outcomes = false;
+  RecordBlock block;
+};
+
+using RowItem = MapItem<program::Key, Version>;
+using AnyItem =
+    std::variant<ClockItem, CatalogRecord, RowItem, VoteItem, MapItem<AttemptId, HomeAttempt>,
+                 MapItem<AttemptId, WitnessedAttempt>, MapItem<TransactionId, Firing>,
+                 MapItem<program::Key, RowEpisodes>, MapItem<SiteId, HandoffChannel>,
+                 TombstoneItem<AttemptId>, TombstoneItem<TransactionId>, BlockItem>;
+
+}  // namespace snapshot_items
+
+namespace {
+
+using namespace snapshot_items;
+
+constexpr std::size_t kChunkBytes = std::size_t{56} << 10U;
+
+VoteItem make_vote_item(const PreparedAttempt& attempt) {
+  VoteItem item{attempt.vote, attempt.is_committed};
+  for (std::uint32_t index = 0; index < attempt.rows.size(); ++index) {
+    if (attempt.rows[index] == nullptr) {
+      item.applied_indexes.push_back(index);
+    }
+  }
+  return item;
+}
+
+struct ItemLoader {
+  ShardState& state;
+  ByteReader& reader;
+
+  void operator()(const ClockItem& item) const {
+    state.clock = item.clock;
+    state.outcomes.newest_evicted_deadline = item.newest_evicted_deadline;
+  }
+  void operator()(CatalogRecord& item) const { state.set_catalog(std::move(item)); }
+  void operator()(RowItem& item) const {
+    state.rows.add_version(state.rows.find_or_insert_row(item.key), std::move(item.value));
+  }
+  void operator()(VoteItem& item) const {
+    PreparedAttempt* attempt =
+        item.is_committed || item.applied_indexes.empty()
+            ? state.intents.add_attempt(std::move(item.vote), item.applied_indexes)
+            : nullptr;
+    if (attempt == nullptr) {
+      reader.set_failed();
+      return;
+    }
+    attempt->is_committed = item.is_committed;
+    attempt->is_logged = true;
+  }
+  void operator()(MapItem<AttemptId, HomeAttempt>& item) const {
+    state.home_attempts.find_or_insert(item.key) = std::move(item.value);
+  }
+  void operator()(const MapItem<AttemptId, WitnessedAttempt>& item) const {
+    state.witnessed_attempts.find_or_insert(item.key) = item.value;
+  }
+  void operator()(MapItem<TransactionId, Firing>& item) const {
+    state.firings.find_or_insert(item.key) = std::move(item.value);
+  }
+  void operator()(MapItem<program::Key, RowEpisodes>& item) const {
+    state.episodes.find_or_insert(item.key) = std::move(item.value);
+  }
+  void operator()(MapItem<SiteId, HandoffChannel>& item) const {
+    state.handoff_channels[item.key] = std::move(item.value);
+  }
+  void operator()(const TombstoneItem<AttemptId>& item) const {
+    load_tombstones(item, state.attempt_tombstones);
+  }
+  void operator()(const TombstoneItem<TransactionId>& item) const {
+    load_tombstones(item, state.outcomes.client_tombstones);
+  }
+  void operator()(BlockItem& item) const {
+    RecordRing& ring = item.is_outcomes ? state.outcomes.records : state.changes;
+    if (!ring.restore_block(std::move(item.block))) {
+      reader.set_failed();
+    }
+  }
+
+  template <typename Key>
+  static void load_tombstones(const TombstoneItem<Key>& item, ExpiringMap<Key>& tombstones) {
+    for (const Key& key : item.keys) {
+      tombstones.insert(item.deadline, key);
+    }
+  }
+};
+
+}  // namespace
+
+template <typename Item>
+void SnapshotWriter::add_item(const Item& item) {
+  encode_alternative<AnyItem>(open_chunk_, item);
+  if (open_chunk_.size() >= kChunkBytes) {
+    full_chunks_.emplace_back(open_chunk_.get_view());
+    open_chunk_.clear();
+  }
+}
+
+template <typename Map, typename Saver>
+void SnapshotWriter::add_map(Map& map, Saver save) {
+  map.begin_snapshot(save);
+  sources_.emplace_back([&map] { return map.continue_snapshot(); });
+  cleanups_.emplace_back([&map] { map.end_snapshot(); });
+}
+
+// Tombstones are saved as they are when the writer reaches them. One that is added or dropped
+// meanwhile is added or dropped again by the log entries that a replica applies before it leads.
+template <typename Key>
+void SnapshotWriter::add_tombstones(const ExpiringMap<Key>& tombstones) {
+  const auto& buckets = tombstones.get_buckets();
+  if (buckets.empty()) {
+    return;
+  }
+  sources_.emplace_back(
+      [this, &buckets, cursor = WallTime::min(), last = buckets.rbegin()->first]() mutable {
+        const auto bucket = buckets.upper_bound(cursor);
+        if (bucket == buckets.end() || bucket->first > last) {
+          return false;
+        }
+        cursor = bucket->first;
+        TombstoneItem<Key> item{cursor};
+        for (const auto& entry : bucket->second) {
+          item.keys.push_back(entry.first);
+        }
+        std::ranges::sort(item.keys);
+        add_item(item);
+        return true;
+      });
+}
+
+void SnapshotWriter::add_ring(const RecordRing& ring, bool is_outcomes) {
+  sources_.emplace_back([this, is_outcomes, blocks = ring.share_blocks()]() mutable {
+    if (blocks.empty()) {
+      return false;
+    }
+    add_item(BlockItem{is_outcomes, *blocks.front()});
+    blocks.pop_front();
+    return true;
+  });
+}
+
+SnapshotWriter::SnapshotWriter(ShardState& state) {
+  const auto save_entry = [this]<typename Key, typename Mapped>(const Key& key,
+                                                                const Mapped& value) {
+    add_item(MapItem<Key, Mapped>{key, value});
+  };
+  add_item(ClockItem{state.clock, state.outcomes.newest_evicted_deadline});
+  add_item(*state.catalog);
+  for (const auto& [site, channel] : state.handoff_channels) {
+    save_entry(site, channel);
+  }
+  add_tombstones(state.attempt_tombstones);
+  add_tombstones(state.outcomes.client_tombstones);
+  add_map(state.intents.get_map(), [this](const AttemptId&, const PreparedAttempt& attempt) {
+    if (attempt.is_logged) {
+      add_item(make_vote_item(attempt));
+    }
+  });
+  add_map(state.rows.get_map(), [save_entry](const program::Key& key, const RowEntry& row) {
+    const std::size_t logged_count = row.versions.size() - row.unlogged_count;
+    if (logged_count > 0 && !row.versions[logged_count - 1].row.empty()) {
+      save_entry(key, row.versions[logged_count - 1]);
+    }
+  });
+  add_map(state.home_attempts, save_entry);
+  add_map(state.witnessed_attempts, save_entry);
+  add_map(state.firings, save_entry);
+  add_map(state.episodes, save_entry);
+  add_ring(state.changes, false);
+  add_ring(state.outcomes.records, true);
+}
+
+SnapshotWriter::~SnapshotWriter() {
+  for (const auto& cleanup : cleanups_) {
+    cleanup();
+  }
+}
+
+bool SnapshotWriter::write_chunk(ByteWriter& chunk) {
+  while (full_chunks_.empty() && !sources_.empty()) {
+    if (!sources_.front()()) {
+      sources_.pop_front();
+    }
+  }
+  if (full_chunks_.empty()) {
+    chunk.write_raw(open_chunk_.get_view());
+    return true;
+  }
+  chunk.write_raw(full_chunks_.front());
+  full_chunks_.pop_front();
+  return false;
+}
+
+bool restore_chunk(ShardState& state, ByteView chunk) {
+  ByteReader reader(chunk);
+  while (!reader.is_at_end()) {
+    AnyItem item;
+    decode_from(reader, item);
+    if (!reader.has_failed()) {
+      std::visit(ItemLoader{state, reader}, item);
+    }
+  }
+  return !reader.has_failed();
+}
+
+}  // namespace firmdb::state

@@ -1,0 +1,43 @@
+// Incremental snapshots of a ShardState (docs/formats/shard-state.md).
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "state/shard_state.h"
+
+namespace firmdb::state {
+
+/// Captures `state` as it is at construction, while entries continue to be applied to it: a value
+/// is saved either when the writer reaches it or just before it changes.
+class SnapshotWriter {
+ public:
+  /// `state` must outlive the writer and have no other.
+  explicit SnapshotWriter(ShardState& state);
+  SnapshotWriter(const SnapshotWriter&) = delete;
+  SnapshotWriter& operator=(const SnapshotWriter&) = delete;
+  ~SnapshotWriter();
+
+  /// Appends the next chunk to `chunk`. Returns true if it was the last.
+  bool write_chunk(ByteWriter& chunk);
+
+ private:
+  template <typename Item>
+  void add_item(const Item& item);
+  template <typename Map, typename Saver>
+  void add_map(Map& map, Saver save);
+  template <typename Key>
+  void add_tombstones(const ExpiringMap<Key>& tombstones);
+  void add_ring(const RecordRing& ring, bool is_outcomes);
+
+  ByteWriter open_chunk_;
+  std::deque<Bytes> full_chunks_;
+  /// Each call saves a bounded amount, and returns false when its source is exhausted.
+  std::deque<std::function<bool()>> sources_;
+  std::vector<std::function<void()>> cleanups_;
+};
+
+/// Loads one chunk into a new `state`. Returns false if `chunk` is malformed.
+[[nodiscard]] bool restore_chunk(ShardState& state, ByteView chunk);
+
+}  // namespace firmdb::state
