@@ -1,0 +1,66 @@
+#include "sched/run_queue.h"
+
+namespace firmdb::sched {
+namespace {
+
+constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(15);
+constexpr std::size_t kBaseCapacity = 16'384;
+constexpr std::size_t kCapacityPerCriticality = 2'048;
+
+}  // namespace
+
+void RunQueue::push_task(Criticality criticality, WallTime deadline, MonotonicTime now, Task task) {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(static_cast<std::uint32_t>(tasks_.size()));
+    tasks_.emplace_back();
+  }
+  const std::uint32_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  tasks_[slot] = std::move(task);
+
+  const unsigned index =
+      policy_ == SchedulingPolicy::kCriticality ? std::min(criticality, kMaxCriticality) : 0;
+  Level& level = levels_[index];
+  if (level.entries.empty()) {
+    level.waiting_since = now;
+    occupied_levels_ |= 1U << index;
+  }
+  const Duration order =
+      policy_ == SchedulingPolicy::kFifo ? now.time_since_epoch() : deadline.time_since_epoch();
+  level.entries.push_back({order, now, slot});
+  std::push_heap(level.entries.begin(), level.entries.end(), std::greater());
+  ++size_;
+}
+
+RunQueue::Task RunQueue::pop_task() {
+  const auto index = static_cast<unsigned>(std::bit_width(occupied_levels_) - 1);
+  Level& level = levels_[index];
+  std::pop_heap(level.entries.begin(), level.entries.end(), std::greater());
+  const Entry entry = level.entries.back();
+  level.entries.pop_back();
+  level.waiting_since = entry.enqueued_at;
+  if (level.entries.empty()) {
+    occupied_levels_ &= ~(1U << index);
+  }
+  --size_;
+  free_slots_.push_back(entry.slot);
+  return std::exchange(tasks_[entry.slot], nullptr);
+}
+
+AdmissionLevel RunQueue::get_admission_level(MonotonicTime now) const {
+  for (auto level = static_cast<AdmissionLevel>(std::bit_width(occupied_levels_)); level > 0;
+       --level) {
+    const Level& below = levels_[level - 1];
+    if (!below.entries.empty() && now - below.waiting_since > kMaxQueueDelay) {
+      return policy_ == SchedulingPolicy::kCriticality ? std::min(level, kMaxCriticality)
+                                                       : kMaxCriticality + 1;
+    }
+  }
+  return 0;
+}
+
+bool RunQueue::has_capacity(Criticality criticality) const {
+  return size_ < kBaseCapacity + (kCapacityPerCriticality * criticality);
+}
+
+}  // namespace firmdb::sched

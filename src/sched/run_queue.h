@@ -1,0 +1,60 @@
+// The tasks that wait for a shard's thread, ordered by criticality and then deadline.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <functional>
+#include <vector>
+
+#include "base/engine_options.h"
+
+namespace firmdb::sched {
+
+/// Work below this criticality is refused. 0 admits everything.
+using AdmissionLevel = std::uint8_t;
+
+class RunQueue {
+ public:
+  using Task = std::function<void()>;
+
+  explicit RunQueue(SchedulingPolicy policy) : policy_(policy) {}
+
+  void push_task(Criticality criticality, WallTime deadline, MonotonicTime now, Task task);
+  /// Requires a non-empty queue.
+  Task pop_task();
+
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] std::size_t size() const { return size_; }
+
+  /// One above the highest criticality whose tasks wait too long. It depends only on the present
+  /// queue, so it rises within a burst and falls as soon as the backlog is gone.
+  [[nodiscard]] AdmissionLevel get_admission_level(MonotonicTime now) const;
+  /// The bound on the queue's length, which is higher for more critical work.
+  [[nodiscard]] bool has_capacity(Criticality criticality) const;
+
+ private:
+  struct Entry {
+    Duration order{};
+    MonotonicTime enqueued_at;
+    std::uint32_t slot = 0;
+
+    bool operator>(const Entry& other) const { return order > other.order; }
+  };
+  struct Level {
+    /// A min-heap.
+    std::vector<Entry> entries;
+    /// When the level became non-empty, or when the task that it last ran was enqueued.
+    MonotonicTime waiting_since;
+  };
+
+  SchedulingPolicy policy_;
+  std::array<Level, kMaxCriticality + 1> levels_;
+  /// Bit `i` is set if `levels_[i]` is not empty.
+  std::uint32_t occupied_levels_ = 0;
+  std::vector<Task> tasks_;
+  std::vector<std::uint32_t> free_slots_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace firmdb::sched

@@ -1,0 +1,1 @@
+firmdb_add_library(site firmdb_state firmdb_sched)

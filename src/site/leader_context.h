@@ -1,0 +1,43 @@
+// What a leader's components share. It and they are destroyed when the term ends.
+#pragma once
+
+#include "sched/run_queue.h"
+#include "site/log_writer.h"
+#include "site/site_router.h"
+#include "state/shard_state.h"
+
+namespace firmdb::site {
+
+struct LeaderContext {
+  NodeContext& node;
+  state::ShardState& state;
+  SiteRouter& router;
+  const state::Term term;
+  LogWriter log;
+  sched::RunQueue queue;
+  /// Recomputed in each poll.
+  sched::AdmissionLevel admission_level = 0;
+  /// For encode_temporary().
+  ByteWriter scratch;
+
+  [[nodiscard]] SiteId get_site() const { return node.id.site; }
+
+  /// Sends new work, at the attempt's criticality.
+  template <typename Body>
+  void send_request(SiteId site, const Body& body, const AttemptHeader& header) {
+    const bool is_top = header.criticality == kMaxCriticality;
+    const Duration lifetime = std::max(header.deadline - node.now.wall, Duration());
+    router.send_message(site, body, {header.criticality, lifetime, is_top, is_top});
+  }
+
+  /// Sends a message that finishes or releases work, ahead of all new work. `criticality` is that
+  /// of the transaction that waits for it.
+  template <typename Body>
+  void send_completion(SiteId site, const Body& body, Criticality criticality = 0) {
+    constexpr Duration kLifetime = std::chrono::milliseconds(200);
+    const bool is_top = criticality == kMaxCriticality;
+    router.send_message(site, body, {kCompletionPriority, kLifetime, is_top, is_top});
+  }
+};
+
+}  // namespace firmdb::site

@@ -1,0 +1,130 @@
+#include "site/log_writer.h"
+
+namespace firmdb::site {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// How far the logged ceiling leads the clock: reads continue this long without a log write, and a
+/// new leader's timestamps start up to this far ahead of site time.
+constexpr Duration kCeilingLead = 100ms;
+/// The same lead while timestamps are ahead of site time and advance by one at a time.
+constexpr std::uint64_t kLogicalCeilingLead = 100'000;
+constexpr Duration kHorizonLag = kAnswerGrace + 5ms;
+constexpr Duration kVersionRetention = 1s;
+constexpr std::size_t kMaxRetainedSnapshots = 4096;
+constexpr Duration kInitialLatency = 1ms;
+
+Timestamp to_timestamp(WallTime time) {
+  return Timestamp{
+      static_cast<std::uint64_t>(std::chrono::nanoseconds(time.time_since_epoch()).count())};
+}
+
+Timestamp add_ticks(Timestamp timestamp, std::uint64_t tick_count) {
+  return Timestamp{static_cast<std::uint64_t>(timestamp) + tick_count};
+}
+
+}  // namespace
+
+LogWriter::LogWriter(NodeContext& node, replication::ReplicatedLog& log,
+                     const state::ClockRecord& logged_clock)
+    : node_(node),
+      log_(log),
+      logged_clock_(logged_clock),
+      sealed_clock_(logged_clock),
+      clock_(logged_clock.ceiling),
+      latency_(kInitialLatency) {
+  retained_snapshots_[logged_clock.oldest_readable] = node.now.monotonic + kVersionRetention;
+}
+
+void LogWriter::seal_entry() {
+  if (!std::exchange(is_entry_needed_, false)) {
+    return;
+  }
+  sealed_clock_.horizon = std::max(sealed_clock_.horizon, node_.now.wall - kHorizonLag);
+  sealed_clock_.ceiling = std::max({sealed_clock_.ceiling, add_ticks(clock_, kLogicalCeilingLead),
+                                    to_timestamp(node_.now.wall + kCeilingLead)});
+  advance_oldest_readable();
+  encode_alternative<state::Record>(entry_, sealed_clock_);
+  log_.propose_entry(entry_.get_view());
+  unapplied_entries_.push_back({node_.now.monotonic, entry_.size()});
+  unapplied_bytes_ += entry_.size();
+  node_.metrics.increment(Counter::kLogBytes, entry_.size());
+  entry_.clear();
+}
+
+void LogWriter::advance_oldest_readable() {
+  const MonotonicTime now = node_.now.monotonic;
+  if (now < next_retention_at_) {
+    return;
+  }
+  next_retention_at_ = now + (kVersionRetention / 4);
+  retained_snapshots_[assign_timestamp()] = now + kVersionRetention;
+  while (retained_snapshots_.begin()->second <= now) {
+    sealed_clock_.oldest_readable = retained_snapshots_.begin()->first;
+    retained_snapshots_.erase(retained_snapshots_.begin());
+  }
+}
+
+bool LogWriter::retain_snapshot(Timestamp timestamp, Duration duration) {
+  if (timestamp < sealed_clock_.oldest_readable) {
+    return false;
+  }
+  // When the table is full, extending an older snapshot retains this one too.
+  const auto newer = retained_snapshots_.upper_bound(timestamp);
+  const bool is_merged =
+      retained_snapshots_.size() >= kMaxRetainedSnapshots && newer != retained_snapshots_.begin();
+  MonotonicTime& expiry = is_merged ? std::prev(newer)->second : retained_snapshots_[timestamp];
+  expiry = std::max(expiry, node_.now.monotonic + duration);
+  return true;
+}
+
+void LogWriter::on_entry_applied() {
+  const UnappliedEntry entry = unapplied_entries_.front();
+  unapplied_entries_.pop_front();
+  unapplied_bytes_ -= entry.byte_count;
+  ++applied_count_;
+  // A running mean whose samples are capped, so that one pause or disk stall barely moves it.
+  const Duration sample = std::min(node_.now.monotonic - entry.sealed_at, latency_ + 2ms);
+  latency_ += (sample - latency_) / static_cast<int>(std::min<std::uint64_t>(applied_count_, 64));
+}
+
+Timestamp LogWriter::assign_timestamp() {
+  clock_ = std::max(add_ticks(clock_, 1), to_timestamp(node_.now.wall));
+  return clock_;
+}
+
+bool LogWriter::observe_client_timestamp(Timestamp timestamp) {
+  const Duration max_lead = 2 * (kCeilingLead + node_.options.max_clock_error);
+  if (timestamp > std::max(clock_, to_timestamp(node_.now.wall + max_lead))) {
+    return false;
+  }
+  observe_timestamp(timestamp);
+  return true;
+}
+
+std::uint64_t LogWriter::protect_timestamp(Timestamp timestamp) {
+  observe_timestamp(timestamp);
+  if (std::max(timestamp, to_timestamp(node_.now.wall + (kCeilingLead / 2))) >
+      sealed_clock_.ceiling) {
+    request_entry();
+  }
+  return timestamp <= logged_clock_.ceiling ? 0 : get_appended_entry_count();
+}
+
+void LogWriter::run_after(const Barrier& barrier, std::function<void()> action) {
+  auto& queue = barrier.entry_count > applied_count_ ? awaiting_entry_ : awaiting_round_;
+  queue.push_back({barrier, std::move(action)});
+}
+
+void LogWriter::run_passed_barriers() {
+  for (auto* queue : {&awaiting_entry_, &awaiting_round_}) {
+    while (!queue->empty() && is_passed(queue->front().barrier)) {
+      const std::function<void()> action = std::move(queue->front().action);
+      queue->pop_front();
+      action();
+    }
+  }
+}
+
+}  // namespace firmdb::site

@@ -1,0 +1,130 @@
+// A leader's side of the log: batches records into entries, assigns timestamps, and holds results
+// back until they can survive a failover. It lasts for one term.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <functional>
+
+#include "base/codec.h"
+#include "site/node_context.h"
+
+namespace firmdb::site {
+
+/// Conditions for releasing a result. The default has none.
+struct Barrier {
+  /// Leadership must be confirmed in this round.
+  std::uint64_t round = 0;
+  /// This many of the term's entries must be applied.
+  std::uint64_t entry_count = 0;
+};
+
+class LogWriter {
+ public:
+  /// While one exists, up to kMaxGroupBytes of records share an entry, so they survive a failover
+  /// together.
+  class AtomicGroup {
+   public:
+    explicit AtomicGroup(LogWriter& log) : log_(log) {
+      log_.seal_full_entry();
+      ++log_.group_depth_;
+    }
+    AtomicGroup(const AtomicGroup&) = delete;
+    AtomicGroup& operator=(const AtomicGroup&) = delete;
+    ~AtomicGroup() { --log_.group_depth_; }
+
+   private:
+    LogWriter& log_;
+  };
+
+  /// `logged_clock` is the applied state's clock. The references must outlive the writer.
+  LogWriter(NodeContext& node, replication::ReplicatedLog& log,
+            const state::ClockRecord& logged_clock);
+
+  template <typename Record>
+  void append_record(const Record& record) {
+    encode_alternative<state::Record>(entry_, record);
+    is_entry_needed_ = true;
+    seal_full_entry();
+  }
+
+  /// Proposes the appended records, if any, as one entry.
+  void seal_entry();
+  /// Makes seal_entry() propose an entry even without records, which advances the horizon.
+  void request_entry() { is_entry_needed_ = true; }
+  [[nodiscard]] bool is_entry_needed() const { return is_entry_needed_; }
+  void on_entry_applied();
+
+  /// Returns a timestamp above all that this shard has assigned or observed, in any term.
+  Timestamp assign_timestamp();
+  void observe_timestamp(Timestamp timestamp) { clock_ = std::max(clock_, timestamp); }
+  /// Ignores, and returns false for, a timestamp that no site can have assigned yet.
+  bool observe_client_timestamp(Timestamp timestamp);
+  [[nodiscard]] Timestamp get_clock() const { return clock_; }
+  /// Keeps the snapshot at `timestamp` readable for `duration`. Returns false if it is too old.
+  bool retain_snapshot(Timestamp timestamp, Duration duration);
+
+  /// A request with a deadline at or before this time may have lost its tombstone.
+  [[nodiscard]] WallTime get_horizon() const { return sealed_clock_.horizon; }
+
+  std::uint64_t request_confirmation() { return log_.request_confirmation(); }
+  /// Returns the Barrier::entry_count after which no later leader writes at or below `timestamp`.
+  std::uint64_t protect_timestamp(Timestamp timestamp);
+  /// Returns the Barrier::entry_count after which all records appended so far are applied.
+  [[nodiscard]] std::uint64_t get_appended_entry_count() const {
+    return applied_count_ + unapplied_entries_.size() + (is_entry_needed_ ? 1 : 0);
+  }
+
+  [[nodiscard]] bool is_passed(const Barrier& barrier) const {
+    return barrier.entry_count <= applied_count_ && barrier.round <= log_.get_confirmed_round();
+  }
+  /// A later run_passed_barriers() runs `action`, unless the term ends first.
+  void run_after(const Barrier& barrier, std::function<void()> action);
+  void run_passed_barriers();
+
+  /// Typical time from appending a record to applying it.
+  [[nodiscard]] Duration get_latency() const { return latency_; }
+  [[nodiscard]] std::size_t get_unapplied_bytes() const { return unapplied_bytes_; }
+
+ private:
+  static constexpr std::size_t kEntryBytes = std::size_t{14} << 10U;
+  static constexpr std::size_t kMaxGroupBytes = std::size_t{512} << 10U;
+
+  struct UnappliedEntry {
+    MonotonicTime sealed_at;
+    std::size_t byte_count = 0;
+  };
+  struct HeldAction {
+    Barrier barrier;
+    std::function<void()> action;
+  };
+
+  void seal_full_entry() {
+    if (entry_.size() >= (group_depth_ > 0 ? kMaxGroupBytes : kEntryBytes)) {
+      seal_entry();
+    }
+  }
+  void advance_oldest_readable();
+
+  NodeContext& node_;
+  replication::ReplicatedLog& log_;
+  const state::ClockRecord& logged_clock_;
+  state::ClockRecord sealed_clock_;
+  Timestamp clock_;
+  ByteWriter entry_;
+  bool is_entry_needed_ = true;
+  unsigned group_depth_ = 0;
+  std::deque<UnappliedEntry> unapplied_entries_;
+  std::size_t unapplied_bytes_ = 0;
+  std::uint64_t applied_count_ = 0;
+  Duration latency_;
+  /// Two queues, so that a result that needs no disk never waits behind one that does.
+  std::deque<HeldAction> awaiting_round_;
+  std::deque<HeldAction> awaiting_entry_;
+  /// Timestamps that must stay readable, and until when.
+  absl::btree_map<Timestamp, MonotonicTime> retained_snapshots_;
+  MonotonicTime next_retention_at_;
+};
+
+}  // namespace firmdb::site

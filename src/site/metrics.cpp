@@ -1,0 +1,81 @@
+#include "site/metrics.h"
+
+#include <fmt/format.h>
+
+namespace firmdb::site {
+namespace {
+
+constexpr std::array kCounterNames{
+    "readings_accepted", "readings_ignored", "readings_rejected",  "rule_firings",
+    "episode_retries",   "attempts",         "restarts",           "restarts_denied",
+    "exact_fallbacks",   "forced_waits",     "read_waits",         "prepare_waits",
+    "preemptions",       "validations",      "validation_waits",   "revocations",
+    "home_ballots",      "witness_ballots",  "inherited_attempts", "inherited_firings",
+    "handoffs",          "leaderships",      "malformed_messages", "log_bytes"};
+static_assert(kCounterNames.size() == static_cast<std::size_t>(Counter::kMaxValue) + 1);
+
+}  // namespace
+
+void Metrics::Histogram::add_sample(Duration value) {
+  const auto* bound = std::ranges::find_if(kBoundsMilliseconds, [&](int milliseconds) {
+    return value <= std::chrono::milliseconds(milliseconds);
+  });
+  ++counts[static_cast<std::size_t>(bound - kBoundsMilliseconds.begin())];
+  sum += value;
+}
+
+void Metrics::Histogram::append_samples(const std::string& name,
+                                        const std::vector<protocol::Metric::Label>& labels,
+                                        std::vector<protocol::Metric>& samples) const {
+  double total = 0;
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    total += static_cast<double>(counts[index]);
+    samples.push_back({name + "_bucket", labels, total});
+    samples.back().labels.push_back({"le", index < kBoundsMilliseconds.size()
+                                               ? fmt::to_string(kBoundsMilliseconds[index] / 1000.0)
+                                               : "+Inf"});
+  }
+  samples.push_back({name + "_sum", labels, std::chrono::duration<double>(sum).count()});
+  samples.push_back({name + "_count", labels, total});
+}
+
+void Metrics::count_outcome(const TransactionInfo& info, const state::Verdict& verdict) {
+  const Criticality criticality = std::min(info.criticality, kMaxCriticality);
+  ++outcomes_[criticality][static_cast<std::size_t>(verdict.status)];
+  if (verdict.status == Status::kCommitted) {
+    commit_slack_[criticality].add_sample(info.deadline - verdict.decided_at);
+  } else {
+    ++failure_reasons_[static_cast<std::size_t>(verdict.error.reason)];
+  }
+}
+
+void Metrics::append_samples(std::vector<protocol::Metric>& samples) const {
+  for (std::size_t index = 0; index < counters_.size(); ++index) {
+    samples.push_back({fmt::format("firmdb_{}_total", kCounterNames[index]),
+                       {},
+                       static_cast<double>(counters_[index])});
+  }
+  for (std::size_t index = 0; index < failure_reasons_.size(); ++index) {
+    if (failure_reasons_[index] > 0) {
+      samples.push_back({"firmdb_transaction_failures_total",
+                         {{"reason", std::string(to_string(static_cast<Reason>(index)))}},
+                         static_cast<double>(failure_reasons_[index])});
+    }
+  }
+  for (std::size_t criticality = 0; criticality <= kMaxCriticality; ++criticality) {
+    if (outcomes_[criticality] == Counts<Status>{}) {
+      continue;
+    }
+    const protocol::Metric::Label label{"criticality", std::to_string(criticality)};
+    for (const Status status : {Status::kCommitted, Status::kAborted, Status::kRefused}) {
+      samples.push_back(
+          {"firmdb_transactions_total",
+           {label, {"status", std::string(to_string(status))}},
+           static_cast<double>(outcomes_[criticality][static_cast<std::size_t>(status)])});
+    }
+    commit_slack_[criticality].append_samples("firmdb_commit_slack_seconds", {label}, samples);
+  }
+  reading_age_.append_samples("firmdb_reading_age_seconds", {}, samples);
+}
+
+}  // namespace firmdb::site

@@ -1,0 +1,72 @@
+// A node's engine counters. They last as long as the process.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "protocol/client_messages.h"
+#include "state/records.h"
+
+namespace firmdb::site {
+
+enum class Counter : std::uint8_t {
+  kReadingsAccepted,
+  kReadingsIgnored,
+  kReadingsRejected,
+  kRuleFirings,
+  kEpisodeRetries,
+  kAttempts,
+  kRestarts,
+  kRestartsDenied,
+  kExactFallbacks,
+  kForcedWaits,
+  kReadWaits,
+  kPrepareWaits,
+  kPreemptions,
+  kValidations,
+  kValidationWaits,
+  kRevocations,
+  kHomeBallots,
+  kWitnessBallots,
+  kInheritedAttempts,
+  kInheritedFirings,
+  kHandoffs,
+  kLeaderships,
+  kMalformedMessages,
+  kLogBytes,
+  kMaxValue = kLogBytes,
+};
+
+class Metrics {
+ public:
+  void increment(Counter counter, std::uint64_t amount = 1) {
+    counters_[static_cast<std::size_t>(counter)] += amount;
+  }
+  void count_outcome(const TransactionInfo& info, const state::Verdict& verdict);
+  void count_reading_age(Duration age) { reading_age_.add_sample(age); }
+
+  void append_samples(std::vector<protocol::Metric>& samples) const;
+
+ private:
+  struct Histogram {
+    static constexpr std::array kBoundsMilliseconds{0, 2, 5, 10, 20, 50, 100, 200, 500};
+
+    std::array<std::uint64_t, kBoundsMilliseconds.size() + 1> counts{};
+    Duration sum{};
+
+    void add_sample(Duration value);
+    void append_samples(const std::string& name, const std::vector<protocol::Metric::Label>& labels,
+                        std::vector<protocol::Metric>& samples) const;
+  };
+
+  template <typename Enum>
+  using Counts = std::array<std::uint64_t, static_cast<std::size_t>(Enum::kMaxValue) + 1>;
+
+  Counts<Counter> counters_{};
+  Counts<Reason> failure_reasons_{};
+  std::array<Counts<Status>, kMaxCriticality + 1> outcomes_{};
+  std::array<Histogram, kMaxCriticality + 1> commit_slack_{};
+  Histogram reading_age_;
+};
+
+}  // namespace firmdb::site

@@ -1,0 +1,51 @@
+// What every part of one node's engine shares, whether or not the node leads.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <fmt/format.h>
+
+#include "base/engine_options.h"
+#include "site/metrics.h"
+
+namespace firmdb::site {
+
+struct RuleStatistics {
+  std::uint64_t firing_count = 0;
+  /// The time from the event that the rule's latest writing transaction needed.
+  Duration min_deadline{};
+  /// That transaction had less, and was refused.
+  bool is_infeasible = false;
+};
+
+inline std::string describe_min_deadline(Duration min_deadline) {
+  return fmt::format("the measured delays need a deadline of at least {} ms",
+                     std::chrono::ceil<std::chrono::milliseconds>(min_deadline).count());
+}
+
+struct NodeContext {
+  NodeId id;
+  EngineOptions options;
+  Topology topology;
+  Network& network;
+  /// The time of the event being handled. `now.wall` is site time, not this machine's clock.
+  Instant now;
+  Metrics metrics;
+  /// See Shard::get_work_count().
+  std::uint64_t work_count = 0;
+  /// By rule id.
+  absl::btree_map<std::uint32_t, RuleStatistics> rule_statistics;
+
+  [[nodiscard]] SiteId get_site_count() const { return static_cast<SiteId>(topology.size()); }
+
+  [[nodiscard]] MonotonicTime to_monotonic(WallTime time) const {
+    return now.monotonic + (time - now.wall);
+  }
+
+  /// False for a deadline that no correct clock can have produced, or that time arithmetic would
+  /// overflow on.
+  [[nodiscard]] bool is_plausible_deadline(WallTime deadline) const {
+    return deadline > WallTime() && deadline <= now.wall + kMaxTimeout + std::chrono::seconds(1);
+  }
+};
+
+}  // namespace firmdb::site

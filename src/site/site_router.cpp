@@ -1,0 +1,215 @@
+#include "site/site_router.h"
+
+#include <fmt/format.h>
+
+namespace firmdb::site {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHeartbeatInterval = 20ms;
+/// Interval between heartbeats to and from the replicas that do not lead.
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kContactLifetime = 60s;
+constexpr Duration kSilenceTimeout = 100ms;
+/// Time that a new contact gets for its handshake before its silence counts.
+constexpr Duration kHandshakeAllowance = 400ms;
+constexpr Duration kUnmeasuredRoundTrip = 10ms;
+/// A site whose clock is further off than this is ignored, so it cannot advance other sites'
+/// clocks.
+constexpr Duration kMaxClockOffset = 2s;
+
+bool survives_site_loss(const std::vector<SiteId>& locations) {
+  return std::ranges::all_of(locations, [&](SiteId location) {
+    return 2 * std::ranges::count(locations, location) < std::ssize(locations);
+  });
+}
+
+}  // namespace
+
+void SiteRouter::adopt_topology() {
+  peers_.resize(node_.topology.size(), Peer{.round_trip = kUnmeasuredRoundTrip});
+  peers_[node_.id.site].round_trip = {};
+  next_heartbeat_at_ = {};
+}
+
+void SiteRouter::set_own_term(state::Term term) {
+  own_term_ = term;
+  next_heartbeat_at_ = {};
+  local_messages_.clear();
+  events_.clear();
+  for (const SiteId site : contacts_) {
+    Peer& peer = peers_[site];
+    peer.is_reachable = true;
+    peer.admission_level = 0;
+    peer.last_heard_at = node_.now.monotonic;
+    peer.last_exchange_at = std::max(peer.last_exchange_at, node_.now.monotonic);
+    peer.next_probe_at = {};
+  }
+}
+
+void SiteRouter::transmit_envelope(SiteId site, const SendOptions& options,
+                                   bool is_for_all_replicas) {
+  const Peer& peer = peers_[site];
+  if (peer.term != state::Term{} && !is_for_all_replicas) {
+    node_.network.send_message(to_peer_id({site, peer.leader}), envelope_.get_view(), options);
+    return;
+  }
+  const std::size_t replica_count = node_.topology[site].replica_locations.size();
+  for (std::size_t replica = 0; replica < replica_count; ++replica) {
+    node_.network.send_message(to_peer_id({site, static_cast<ReplicaIndex>(replica)}),
+                               envelope_.get_view(), options);
+  }
+}
+
+void SiteRouter::mark_needed(SiteId site) {
+  peers_[site].needed_until = node_.now.monotonic + kContactLifetime;
+  add_contact(site);
+}
+
+void SiteRouter::add_contact(SiteId site) {
+  Peer& peer = peers_[site];
+  if (!peer.is_contact) {
+    peer.is_contact = true;
+    peer.last_heard_at = node_.now.monotonic;
+    peer.last_exchange_at = node_.now.monotonic + kHandshakeAllowance;
+    contacts_.push_back(site);
+  }
+}
+
+bool SiteRouter::observe_envelope(NodeId sender, const Envelope& envelope) {
+  Peer& peer = peers_[sender.site];
+  const auto* heartbeat = std::get_if<Heartbeat>(&envelope.message);
+  if (heartbeat != nullptr && heartbeat->is_needed) {
+    peer.requested_until = node_.now.monotonic + (3 * kProbeInterval);
+    add_contact(sender.site);
+  }
+  if (envelope.term == state::Term{} || envelope.term < peer.term) {
+    return false;
+  }
+  const bool is_leading = own_term_ != state::Term{};
+  if (envelope.term > peer.term && is_leading) {
+    events_.push_back({sender.site, true, envelope.term});
+  }
+  peer.term = envelope.term;
+  peer.leader = sender.replica;
+  peer.last_heard_at = node_.now.monotonic;
+  return is_leading && (heartbeat == nullptr || observe_heartbeat(sender.site, *heartbeat));
+}
+
+bool SiteRouter::observe_heartbeat(SiteId site, const Heartbeat& heartbeat) {
+  Peer& peer = peers_[site];
+  const WallTime site_time =
+      std::clamp(heartbeat.site_time, WallTime(), WallTime(Duration::max() / 2));
+  peer.clock_offset = site_time + (peer.round_trip / 2) - node_.now.wall;
+  const Duration error = abs(peer.clock_offset) - (2 * node_.options.max_clock_error);
+  if (error <= peer.round_trip / 2) {
+    peer.clock_wrong_since.reset();
+  } else if (!peer.clock_wrong_since) {
+    peer.clock_wrong_since = node_.now.monotonic;
+  }
+  if (error > kMaxClockOffset) {
+    return false;
+  }
+  const Duration silence = std::clamp(heartbeat.silence, Duration(), kContactLifetime);
+  peer.last_exchange_at = node_.now.monotonic - silence;
+  peer.admission_level = heartbeat.admission_level;
+  update_reachability(site);
+  return true;
+}
+
+void SiteRouter::update_reachability(SiteId site) {
+  Peer& peer = peers_[site];
+  const bool is_responding =
+      node_.now.monotonic - peer.last_exchange_at < kSilenceTimeout + (2 * peer.round_trip);
+  if (std::exchange(peer.is_reachable, is_responding) != is_responding) {
+    events_.push_back({site, is_responding, peer.term});
+  }
+}
+
+MonotonicTime SiteRouter::send_heartbeats(Heartbeat own) {
+  const MonotonicTime now = node_.now.monotonic;
+  if (now < next_heartbeat_at_ && own.admission_level <= announced_level_) {
+    return next_heartbeat_at_;
+  }
+  announced_level_ = own.admission_level;
+  next_heartbeat_at_ = now + (own_term_ != state::Term{} ? kHeartbeatInterval : kProbeInterval / 4);
+  for (const SiteId site : node_.topology[node_.id.site].neighbors) {
+    mark_needed(site);
+  }
+  std::erase_if(contacts_, [&](SiteId site) {
+    Peer& peer = peers_[site];
+    peer.is_contact = now < std::max(peer.needed_until, peer.requested_until);
+    if (!peer.is_contact) {
+      peer = {.round_trip = peer.round_trip};
+    }
+    return !peer.is_contact;
+  });
+  for (const SiteId site : contacts_) {
+    send_heartbeat(site, own);
+  }
+  select_witnesses();
+  return next_heartbeat_at_;
+}
+
+void SiteRouter::send_heartbeat(SiteId site, Heartbeat& own) {
+  const MonotonicTime now = node_.now.monotonic;
+  Peer& peer = peers_[site];
+  peer.round_trip =
+      node_.network.get_round_trip(to_peer_id({site, peer.leader})).value_or(peer.round_trip);
+  own.is_needed = now < peer.needed_until;
+  own.silence = now - peer.last_heard_at;
+  encode_envelope(own);
+  const bool is_leading = own_term_ != state::Term{};
+  if (now >= peer.next_probe_at) {
+    peer.next_probe_at = now + kProbeInterval;
+    transmit_envelope(site, {kControlPriority, kSilenceTimeout, true}, true);
+  } else if (is_leading) {
+    // The site may have a new leader that has no session with this one.
+    transmit_envelope(site, {kControlPriority}, own.silence > 2 * kHeartbeatInterval);
+  }
+  if (is_leading) {
+    update_reachability(site);
+  }
+}
+
+void SiteRouter::select_witnesses() {
+  witnesses_.clear();
+  if (contacts_.size() < 2 || survives_site_loss(node_.topology[node_.id.site].replica_locations)) {
+    return;
+  }
+  std::ranges::partial_sort(contacts_, contacts_.begin() + 2, {}, [&](SiteId site) {
+    return std::tuple(!peers_[site].is_reachable, peers_[site].round_trip, site);
+  });
+  witnesses_.assign(contacts_.begin(), contacts_.begin() + 2);
+}
+
+Duration SiteRouter::get_round_trip(SiteId site) const {
+  return site < peers_.size() ? peers_[site].round_trip : kUnmeasuredRoundTrip;
+}
+
+bool SiteRouter::is_reachable(SiteId site) const {
+  return site < peers_.size() && peers_[site].is_reachable;
+}
+
+Duration SiteRouter::get_outage(SiteId site) const {
+  const Peer& peer = peers_[site];
+  return peer.is_reachable ? Duration() : node_.now.monotonic - peer.last_exchange_at;
+}
+
+void SiteRouter::describe_peers(protocol::StatusReply& status) const {
+  for (const SiteId site : contacts_) {
+    const Peer& peer = peers_[site];
+    if (!peer.is_reachable) {
+      status.unreachable_sites.push_back(site);
+    }
+    if (peer.clock_wrong_since && peer.last_heard_at - *peer.clock_wrong_since > kProbeInterval) {
+      status.warnings.push_back(
+          fmt::format("the clock of site {} is {} this site's by more than 2 x max_clock_error",
+                      site, peer.clock_offset > Duration() ? "ahead of" : "behind"));
+    }
+  }
+  std::ranges::sort(status.unreachable_sites);
+}
+
+}  // namespace firmdb::site

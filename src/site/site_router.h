@@ -1,0 +1,111 @@
+// Sends messages to other sites' leaders, and tracks who leads them, how far away they are and
+// whether they respond. Its traffic depends on the sites in use, not on the cluster's size.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "site/messages.h"
+#include "site/node_context.h"
+
+namespace firmdb::site {
+
+struct SiteEvent {
+  SiteId site = 0;
+  /// False: the site fell silent. True: it has a new leader or responds again, and may have missed
+  /// any earlier message.
+  bool is_reachable = false;
+  /// The latest term of the site that this node knows.
+  state::Term term{};
+};
+
+class SiteRouter {
+ public:
+  /// `node` must outlive the router.
+  explicit SiteRouter(NodeContext& node) : node_(node) { adopt_topology(); }
+
+  /// Call after `node.topology` changes.
+  void adopt_topology();
+  /// `term` is the term that this node leads, or 0.
+  void set_own_term(state::Term term);
+
+  template <typename Body>
+  void send_message(SiteId site, const Body& body, const SendOptions& options) {
+    if (site == node_.id.site) {
+      encode_alternative<Message>(local_messages_, body);
+    } else if (site < peers_.size()) {
+      mark_needed(site);
+      encode_envelope(body);
+      transmit_envelope(site, options, false);
+    }
+  }
+
+  /// The encoded Message values that this site sent to itself. The caller consumes them.
+  ByteWriter& get_local_messages() { return local_messages_; }
+
+  /// Notes a message from a replica of a known site. Returns true if a leader should handle it.
+  bool observe_envelope(NodeId sender, const Envelope& envelope);
+  /// Sends the due heartbeats, with the site-wide fields of `own`. Returns when to call it again.
+  MonotonicTime send_heartbeats(Heartbeat own);
+  std::vector<SiteEvent> take_events() { return std::exchange(events_, {}); }
+
+  [[nodiscard]] Duration get_round_trip(SiteId site) const;
+  [[nodiscard]] bool is_reachable(SiteId site) const;
+  /// How long an unreachable site has been silent; 0 for a reachable one.
+  [[nodiscard]] Duration get_outage(SiteId site) const;
+  [[nodiscard]] sched::AdmissionLevel get_admission_level(SiteId site) const {
+    return peers_[site].admission_level;
+  }
+  /// The two nearest sites, reachable ones first; none if this shard survives losing any one site.
+  [[nodiscard]] const state::SiteList& get_witnesses() const { return witnesses_; }
+  void describe_peers(protocol::StatusReply& status) const;
+
+ private:
+  struct Peer {
+    state::Term term{};
+    ReplicaIndex leader = 0;
+    bool is_contact = false;
+    bool is_reachable = true;
+    sched::AdmissionLevel admission_level = 0;
+    Duration round_trip{};
+    MonotonicTime needed_until;
+    MonotonicTime requested_until;
+    MonotonicTime last_heard_at;
+    /// When messages last passed in both directions.
+    MonotonicTime last_exchange_at;
+    MonotonicTime next_probe_at;
+    /// Since when the site's clock has differed from this site's by more than their error bounds.
+    std::optional<MonotonicTime> clock_wrong_since;
+    Duration clock_offset{};
+  };
+
+  template <typename Body>
+  void encode_envelope(const Body& body) {
+    envelope_.clear();
+    encode_to(envelope_, Channel::kSite);
+    encode_to(envelope_, own_term_);
+    encode_alternative<Message>(envelope_, body);
+  }
+
+  void transmit_envelope(SiteId site, const SendOptions& options, bool is_for_all_replicas);
+  void mark_needed(SiteId site);
+  void add_contact(SiteId site);
+  bool observe_heartbeat(SiteId site, const Heartbeat& heartbeat);
+  void update_reachability(SiteId site);
+  void send_heartbeat(SiteId site, Heartbeat& own);
+  void select_witnesses();
+
+  NodeContext& node_;
+  state::Term own_term_{};
+  std::vector<Peer> peers_;
+  std::vector<SiteId> contacts_;
+  std::vector<SiteEvent> events_;
+  state::SiteList witnesses_;
+  MonotonicTime next_heartbeat_at_;
+  sched::AdmissionLevel announced_level_ = 0;
+  ByteWriter envelope_;
+  ByteWriter local_messages_;
+};
+
+}  // namespace firmdb::site
