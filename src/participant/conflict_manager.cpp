@@ -1,0 +1,126 @@
+#include "participant/conflict_manager.h"
+
+#include <tuple>
+
+namespace firmdb::participant {
+namespace {
+
+bool should_preempt(const AttemptHeader& requester, const AttemptHeader& holder,
+                    Preemption preemption) {
+  // Invariant: a parent outranks its children, which cannot commit without it.
+  if (holder.is_child_of(requester.id) || requester.is_child_of(holder.id)) {
+    return holder.is_child_of(requester.id);
+  }
+  if (preemption == Preemption::kOutranked && requester.criticality == holder.criticality) {
+    return std::tie(requester.deadline, requester.transaction, holder.id) <
+           std::tie(holder.deadline, holder.transaction, requester.id);
+  }
+  return preemption != Preemption::kNone && requester.criticality > holder.criticality;
+}
+
+}  // namespace
+
+void ConflictManager::schedule_request(const AttemptHeader& header, sched::RunQueue::Task task) {
+  if (context_.queue.has_capacity(header.criticality)) {
+    context_.queue.push_task(header.criticality, header.deadline, context_.node.now.monotonic,
+                             std::move(task));
+  } else {
+    reject_attempt(header.id, Cause::kOverload, header.criticality);
+  }
+}
+
+bool ConflictManager::check_active(const AttemptHeader& header) {
+  if (header.deadline <= std::max(context_.node.now.wall, context_.log.get_horizon()) ||
+      !context_.node.is_plausible_deadline(header.deadline)) {
+    reject_attempt(header.id, Cause::kDeadlinePassed, header.criticality);
+    return false;
+  }
+  return context_.state.attempt_tombstones.find(header.deadline, header.id) == nullptr;
+}
+
+void ConflictManager::reject_attempt(const AttemptId& attempt, Cause cause,
+                                     Criticality criticality) {
+  context_.send_completion(attempt.home, site::Rejection{attempt, cause, context_.log.get_clock()},
+                           criticality);
+}
+
+void ConflictManager::preempt_attempt(const AttemptId& victim, Criticality criticality) {
+  context_.node.metrics.increment(site::Counter::kPreemptions);
+  reject_attempt(victim, Cause::kConflict, criticality);
+}
+
+void ConflictManager::clear_lock_conflicts(const AttemptHeader& requester, ByteView begin,
+                                           ByteView end, LockMode mode, Blockers& blockers) {
+  if (locks_.empty()) {
+    return;
+  }
+  Blockers conflicts;
+  locks_.find_conflicts(requester.id, begin, end, mode, conflicts);
+  for (const AttemptHeader* holder : conflicts) {
+    if (should_preempt(requester, *holder, Preemption::kOutranked)) {
+      preempt_attempt(holder->id, 0);
+      release_attempt(holder->id);
+    } else {
+      blockers.push_back(holder);
+    }
+  }
+}
+
+void ConflictManager::add_lock(const AttemptHeader& header, const program::KeyRange& range,
+                               LockMode mode) {
+  if (locks_.add_lock(header, range, mode)) {
+    lock_expiries_.add_timer(context_.node.to_monotonic(header.deadline), header.id);
+  }
+}
+
+void ConflictManager::release_attempt(AttemptId attempt) {
+  locks_.release_locks(attempt);
+  if (wait_lists_.empty()) {
+    return;
+  }
+  const auto entry = wait_lists_.extract(attempt);
+  if (entry.empty()) {
+    return;
+  }
+  for (const std::shared_ptr<Waiter>& waiter : entry.mapped().waiters) {
+    if (waiter->retry) {
+      context_.queue.push_task(waiter->criticality, waiter->deadline, context_.node.now.monotonic,
+                               std::exchange(waiter->retry, nullptr));
+    }
+  }
+}
+
+void ConflictManager::release_locks_before_term(SiteId home, state::Term term) {
+  const auto& holders = locks_.get_holders();
+  auto holder = holders.lower_bound({home});
+  while (holder != holders.end() && holder->first < AttemptId{home, term}) {
+    release_attempt((holder++)->first);
+  }
+}
+
+void ConflictManager::wait_for(const AttemptHeader& waiter, const Blockers& blockers,
+                               Preemption preemption, sched::RunQueue::Task retry) {
+  const auto shared_waiter =
+      std::make_shared<Waiter>(Waiter{waiter.criticality, waiter.deadline, std::move(retry)});
+  for (const AttemptHeader* blocker : blockers) {
+    WaitList& list = wait_lists_[blocker->id];
+    if (list.waiters.size() == list.waiters.capacity()) {
+      std::erase_if(list.waiters, [&](const std::shared_ptr<Waiter>& other) {
+        return !other->retry || other->deadline < context_.node.now.wall;
+      });
+    }
+    list.waiters.push_back(shared_waiter);
+    if (!list.is_preempted && should_preempt(waiter, *blocker, preemption)) {
+      list.is_preempted = true;
+      preempt_attempt(blocker->id, waiter.criticality);
+    }
+  }
+}
+
+MonotonicTime ConflictManager::expire_locks() {
+  lock_expiries_.run_due_timers(context_.node.now.monotonic,
+                                [&](const AttemptId& attempt) { release_attempt(attempt); });
+  return lock_expiries_.get_next_time();
+}
+
+}  // namespace firmdb::participant

@@ -1,0 +1,72 @@
+// Decides who waits and who is aborted when attempts need the same rows (2PL-HP).
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "participant/lock_table.h"
+#include "sched/timer_queue.h"
+#include "site/leader_context.h"
+
+namespace firmdb::participant {
+
+using site::Cause;
+
+/// Which prepared attempts a waiting request asks their homes to abort.
+enum class Preemption : std::uint8_t {
+  kNone,
+  /// For a waiter that no earlier attempt can be waiting for, so no deadlock is possible.
+  kLessCritical,
+  /// All that rank lower by (criticality, deadline, id), which is a total order.
+  kOutranked,
+};
+
+class ConflictManager {
+ public:
+  explicit ConflictManager(site::LeaderContext& context) : context_(context) {}
+
+  /// Queues `task` at the attempt's criticality, or rejects the attempt if the queue is full.
+  void schedule_request(const AttemptHeader& header, sched::RunQueue::Task task);
+  /// Returns false, and rejects the attempt if home does not know, once it has ended or is overdue.
+  bool check_active(const AttemptHeader& header);
+  void reject_attempt(const AttemptId& attempt, Cause cause, Criticality criticality);
+
+  /// Aborts the lower-ranked holders of locks that conflict with the range (as in LockTable), and
+  /// appends the others to `blockers`.
+  void clear_lock_conflicts(const AttemptHeader& requester, ByteView begin, ByteView end,
+                            LockMode mode, Blockers& blockers);
+  void add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode);
+  /// Releases the attempt's locks and resumes the requests that wait for it.
+  void release_attempt(AttemptId attempt);
+  void release_locks_before_term(SiteId home, state::Term term);
+
+  /// Schedules `retry` when release_attempt() is next called for any of `blockers`.
+  void wait_for(const AttemptHeader& waiter, const Blockers& blockers, Preemption preemption,
+                sched::RunQueue::Task retry);
+
+  /// Releases locks whose deadline has passed. Returns when to call it again.
+  MonotonicTime expire_locks();
+  [[nodiscard]] const LockTable& get_locks() const { return locks_; }
+
+ private:
+  struct Waiter {
+    Criticality criticality = 0;
+    WallTime deadline;
+    /// Empty once scheduled.
+    sched::RunQueue::Task retry;
+  };
+  struct WaitList {
+    std::vector<std::shared_ptr<Waiter>> waiters;
+    bool is_preempted = false;
+  };
+
+  void preempt_attempt(const AttemptId& victim, Criticality criticality);
+
+  site::LeaderContext& context_;
+  LockTable locks_;
+  sched::TimerQueue<AttemptId> lock_expiries_;
+  absl::flat_hash_map<AttemptId, WaitList> wait_lists_;
+};
+
+}  // namespace firmdb::participant

@@ -1,0 +1,69 @@
+#include "participant/range_read.h"
+
+#include "state/row_edit.h"
+
+namespace firmdb::participant {
+namespace {
+
+constexpr std::size_t kMaxBlockers = 64;
+
+/// Returns an empty row if there is none.
+program::StoredRow read_row(RangeRead& read, const state::RowEntry& entry) {
+  program::StoredRow result;
+  if (const state::Version* version = entry.find_version(read.reader.position.first)) {
+    result = {version->row, version->timestamp};
+    read.has_unlogged_reading |= &entry.versions.back() - version < entry.unlogged_count;
+  }
+  for (const state::Intent& intent : entry.intents) {
+    if (!read.reader.may_follow(intent)) {
+      continue;
+    }
+    if (intent.owner->is_committed) {
+      ByteWriter scratch;
+      result = {state::apply_operation(result.row, *intent.operation, scratch),
+                intent.owner->vote.timestamp};
+    } else if (read.blockers.size() < kMaxBlockers) {
+      read.blockers.push_back(&intent.owner->vote.header);
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+void RangeRead::count_row(const program::StoredRow& row) {
+  ++row_count;
+  byte_count += row.row.size();
+  if (!failure && (row_count > program::kMaxReadRows || byte_count > program::kMaxReadBytes)) {
+    failure = site::Cause::kReadTooLarge;
+  }
+}
+
+void RangeRead::read_range(const program::KeyRange& range, std::uint32_t row_limit,
+                           std::vector<program::StoredRow>* rows) {
+  if (store.is_table_dropped(range.begin)) {
+    failure = site::Cause::kTableDropped;
+  } else if (reader.position.first < store.get_oldest_readable()) {
+    failure = site::Cause::kConflict;
+  }
+  newest_write = {};
+  const std::size_t first_row_count = row_count;
+  store.visit_range(range, [&](const state::RowEntry& entry) {
+    program::StoredRow row = read_row(*this, entry);
+    newest_write = std::max(newest_write, row.version);
+    last_key = state::RowStore::Map::get_key(entry);
+    if (row.row.empty()) {
+      return true;
+    }
+    count_row(row);
+    if (rows != nullptr) {
+      rows->push_back(std::move(row));
+    }
+    return !failure && row_count - first_row_count != row_limit;
+  });
+  if (!range.is_point() || row_count == first_row_count) {
+    newest_write = std::max(newest_write, store.get_newest_freed_delete());
+  }
+}
+
+}  // namespace firmdb::participant

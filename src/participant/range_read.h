@@ -1,0 +1,58 @@
+// Reads rows as they are at one position of the serial order.
+#pragma once
+
+#include <vector>
+
+#include "site/messages.h"
+#include "state/intent_store.h"
+
+namespace firmdb::participant {
+
+using state::AttemptHeader;
+using state::AttemptId;
+using state::PreparedAttempt;
+
+/// The attempts that a request waits for. The pointers are valid until the state changes.
+using Blockers = absl::InlinedVector<const AttemptHeader*, 8>;
+
+struct Reader {
+  AttemptId attempt;
+  state::SerialPosition position;
+
+  /// A reader that follows every writer at `timestamp`.
+  static Reader make_snapshot(const AttemptId& attempt, Timestamp timestamp) {
+    return {attempt, {timestamp, {~std::uint64_t{0}, ~std::uint64_t{0}}}};
+  }
+
+  /// Whether `intent` is a write that precedes this reader if it commits at its earliest position.
+  [[nodiscard]] bool may_follow(const state::Intent& intent) const {
+    const AttemptHeader& owner = intent.owner->vote.header;
+    return intent.operation->kind && owner.id != attempt && !owner.is_child_of(attempt) &&
+           intent.owner->get_earliest_position() < position;
+  }
+};
+
+/// Accumulates over the ranges of one request. Its rows are complete only if is_complete().
+struct RangeRead {
+  const state::RowStore& store;
+  Reader reader;
+
+  std::optional<site::Cause> failure;
+  Blockers blockers;
+  bool has_unlogged_reading = false;
+  std::size_t row_count = 0;
+  std::size_t byte_count = 0;
+  /// Of the last range: the newest write in it, deletes included, and the last key visited.
+  Timestamp newest_write{};
+  ByteView last_key;
+
+  /// Appends at most `row_limit` rows (0: all) to `rows`, if that is not nullptr.
+  void read_range(const program::KeyRange& range, std::uint32_t row_limit,
+                  std::vector<program::StoredRow>* rows);
+  /// Counts `row` against the request's size limits.
+  void count_row(const program::StoredRow& row);
+
+  [[nodiscard]] bool is_complete() const { return !failure && blockers.empty(); }
+};
+
+}  // namespace firmdb::participant

@@ -1,0 +1,48 @@
+// Serves a site's rows to transactions: snapshot reads, locking reads and validation.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "participant/conflict_manager.h"
+#include "participant/row_bounds.h"
+
+namespace firmdb::participant {
+
+/// Generates the rows of a system table that are in a key range, in key order.
+using SystemTableReader = std::function<std::vector<program::StoredRow>(const program::KeyRange&)>;
+
+inline bool is_system_key(ByteView key) {
+  return program::get_table_id(key) < program::kFirstDefinitionId;
+}
+
+/// Returns the barrier after which the result of `read` survives a failover.
+site::Barrier make_read_barrier(site::LogWriter& log, const RangeRead& read, std::uint64_t round);
+
+class ReadService {
+ public:
+  ReadService(site::LeaderContext& context, ConflictManager& conflicts,
+              SystemTableReader read_system_table)
+      : context_(context),
+        conflicts_(conflicts),
+        read_system_table_(std::move(read_system_table)) {}
+
+  void handle_read(site::Read request);
+  void handle_validate(site::Validate request);
+
+ private:
+  void serve_read(const std::shared_ptr<const site::Read>& request);
+  bool acquire_locks(const std::shared_ptr<const site::Read>& request);
+  void serve_validation(const std::shared_ptr<const site::Validate>& request);
+  bool bound_shares(const std::shared_ptr<const site::Validate>& request, const Reader& reader,
+                    site::Validated& reply);
+  template <typename Reply>
+  void send_reply(const site::Barrier& barrier, Reply reply, Criticality criticality);
+
+  site::LeaderContext& context_;
+  ConflictManager& conflicts_;
+  SystemTableReader read_system_table_;
+  GuardEvaluator guards_;
+};
+
+}  // namespace firmdb::participant

@@ -1,0 +1,182 @@
+#include "participant/row_bounds.h"
+
+namespace firmdb::participant {
+namespace {
+
+using program::AssignmentKind;
+using program::WriteKind;
+using state::AssignmentView;
+
+constexpr std::size_t kMaxUncertainAttempts = 64;
+
+/// Returns the largest value of an addition's type, or nullopt for any other assignment.
+std::optional<std::int64_t> get_addition_limit(const AssignmentView& assignment) {
+  if (!std::holds_alternative<std::int64_t>(assignment.operand)) {
+    return std::nullopt;
+  }
+  switch (assignment.kind) {
+    case AssignmentKind::kAdd16:
+      return std::numeric_limits<std::int16_t>::max();
+    case AssignmentKind::kAdd32:
+      return std::numeric_limits<std::int32_t>::max();
+    case AssignmentKind::kAdd64:
+      return std::numeric_limits<std::int64_t>::max();
+    default:
+      return std::nullopt;
+  }
+}
+
+/// Widens `interval` by an addition that may happen, or with `sign` -1 undoes that.
+void widen_interval(Interval& interval, const AssignmentView& addition, int sign) {
+  const WideInteger amount = std::get<std::int64_t>(addition.operand);
+  (amount < 0 ? interval.low : interval.high) += sign * amount;
+}
+
+}  // namespace
+
+RowBounds::Column& RowBounds::get_column(program::ColumnIndex index) {
+  while (index >= columns_.size()) {
+    columns_.emplace_back();
+  }
+  return columns_[index];
+}
+
+void RowBounds::add_stored_value(program::ColumnIndex index, const state::ValueView& value) {
+  Column& column = get_column(index);
+  if (const auto* integer = std::get_if<std::int64_t>(&value)) {
+    column.lowest_stored = std::min(column.lowest_stored, *integer);
+    column.highest_stored = std::max(column.highest_stored, *integer);
+  } else {
+    column.may_be_null = true;
+  }
+}
+
+void RowBounds::add_stored_row(ByteView row) {
+  state::visit_encoded<state::ValueView>(
+      row, [&](program::ColumnIndex index, const auto& value) { add_stored_value(index, value); });
+}
+
+void RowBounds::reset(ByteView row) {
+  columns_.clear();
+  may_be_absent_ = row.empty();
+  add_stored_row(row);
+}
+
+void RowBounds::add_operation(const state::RowOperation& operation) {
+  if (operation.kind == WriteKind::kDelete) {
+    may_be_absent_ = true;
+  } else if (operation.kind == WriteKind::kPut) {
+    add_stored_row(operation.payload);
+  } else if (operation.kind == WriteKind::kUpdate) {
+    state::visit_encoded<AssignmentView>(operation.payload, [&](auto, const auto& assignment) {
+      if (const std::optional<std::int64_t> limit = get_addition_limit(assignment)) {
+        Column& column = get_column(assignment.column);
+        column.type_max = *limit;
+        widen_interval(column.additions, assignment, 1);
+      } else {
+        add_stored_value(assignment.column, assignment.operand);
+      }
+    });
+  }
+}
+
+bool RowBounds::may_overflow() const {
+  return std::ranges::any_of(columns_, [](const Column& column) {
+    return column.lowest_stored <= column.highest_stored &&
+           (column.highest_stored + column.additions.high > column.type_max ||
+            column.lowest_stored + column.additions.low < -column.type_max - 1);
+  });
+}
+
+std::optional<Interval> RowBounds::get_interval(program::ColumnIndex column,
+                                                const state::RowOperation* excluded) const {
+  if (may_be_absent_ || column >= columns_.size()) {
+    return std::nullopt;
+  }
+  const Column& bounds = columns_[column];
+  if (bounds.may_be_null || bounds.lowest_stored > bounds.highest_stored) {
+    return std::nullopt;
+  }
+  Interval interval{bounds.lowest_stored + bounds.additions.low,
+                    bounds.highest_stored + bounds.additions.high};
+  if (excluded != nullptr && excluded->kind == WriteKind::kUpdate) {
+    state::visit_encoded<AssignmentView>(excluded->payload, [&](auto, const auto& assignment) {
+      if (assignment.column == column && get_addition_limit(assignment)) {
+        widen_interval(interval, assignment, -1);
+      }
+    });
+  }
+  return interval;
+}
+
+void GuardEvaluator::begin(const std::optional<Reader>& reader) {
+  reader_ = reader;
+  uncertain_attempts_.clear();
+  next_cache_index_ = 0;
+  for (CachedBounds& cached : cache_) {
+    cached.row = nullptr;
+  }
+}
+
+void GuardEvaluator::compute_bounds(const state::RowEntry& row, RowBounds& bounds) {
+  bounds.reset(row.get_latest_row());
+  // Committed intents apply exactly until the first undecided one that may precede them.
+  std::optional<Bytes> exact_row;
+  if (reader_) {
+    exact_row = row.get_latest_row();
+  }
+  for (const state::Intent& intent : row.intents) {
+    if (reader_ && !reader_->may_follow(intent)) {
+      continue;
+    }
+    if (exact_row && intent.owner->is_committed) {
+      exact_row = state::apply_operation(*exact_row, *intent.operation, scratch_);
+      bounds.reset(*exact_row);
+      continue;
+    }
+    exact_row.reset();
+    bounds.add_operation(*intent.operation);
+    if (reader_ && !intent.owner->is_committed &&
+        uncertain_attempts_.size() < kMaxUncertainAttempts) {
+      uncertain_attempts_.push_back(&intent.owner->vote.header);
+    }
+  }
+}
+
+const RowBounds& GuardEvaluator::get_bounds(const state::RowEntry& row) {
+  auto* cached = std::ranges::find(cache_, &row, &CachedBounds::row);
+  if (cached == cache_.end()) {
+    cached = &cache_[next_cache_index_++ % cache_.size()];
+    cached->row = &row;
+    compute_bounds(row, cached->bounds);
+  }
+  return cached->bounds;
+}
+
+std::optional<Interval> GuardEvaluator::evaluate_share(const PreparedAttempt& owner,
+                                                       const state::GuardShare& share) {
+  Interval sum{share.constant, share.constant};
+  for (const state::ShareTerm& term : share.terms) {
+    const RowBounds& bounds = get_bounds(*owner.rows[term.row_index]);
+    if (term.coefficient == 0 && !bounds.may_be_absent()) {
+      continue;
+    }
+    const std::optional<Interval> value =
+        bounds.get_interval(term.column, reader_ ? nullptr : &owner.work.rows[term.row_index]);
+    if (!value) {
+      return std::nullopt;
+    }
+    sum.low += term.coefficient * (term.coefficient > 0 ? value->low : value->high);
+    sum.high += term.coefficient * (term.coefficient > 0 ? value->high : value->low);
+  }
+  return sum;
+}
+
+bool GuardEvaluator::are_shares_safe(const PreparedAttempt& owner) {
+  return std::ranges::all_of(owner.work.guards, [&](const state::GuardShare& share) {
+    const std::optional<Interval> value = evaluate_share(owner, share);
+    return value && value->low >= 0;
+  });
+}
+
+}  // namespace firmdb::participant

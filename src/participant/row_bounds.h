@@ -1,0 +1,85 @@
+// The values that rows can take under every outcome and order of their undecided intents.
+#pragma once
+
+#include <array>
+#include <limits>
+#include <optional>
+
+#include "participant/range_read.h"
+#include "state/row_edit.h"
+
+namespace firmdb::participant {
+
+/// Holds any sum of a bounded number of 64-bit values times 32-bit coefficients.
+__extension__ using WideInteger = __int128;
+
+struct Interval {
+  WideInteger low = 0;
+  WideInteger high = 0;
+};
+
+/// A column ends as some value that was stored in it, plus a subset of the additions.
+class RowBounds {
+ public:
+  void reset(ByteView row);
+  /// Accounts for a write that may or may not happen, before or after any other.
+  void add_operation(const state::RowOperation& operation);
+
+  [[nodiscard]] bool may_be_absent() const { return may_be_absent_; }
+  [[nodiscard]] bool may_overflow() const;
+  /// Returns nullopt if the column may hold no integer. The additions of `excluded`, an added
+  /// operation or nullptr, are left out.
+  [[nodiscard]] std::optional<Interval> get_interval(program::ColumnIndex column,
+                                                     const state::RowOperation* excluded) const;
+
+ private:
+  struct Column {
+    Interval additions;
+    std::int64_t lowest_stored = std::numeric_limits<std::int64_t>::max();
+    std::int64_t highest_stored = std::numeric_limits<std::int64_t>::min();
+    std::int64_t type_max = std::numeric_limits<std::int64_t>::max();
+    bool may_be_null = false;
+  };
+
+  Column& get_column(program::ColumnIndex index);
+  void add_stored_value(program::ColumnIndex index, const state::ValueView& value);
+  void add_stored_row(ByteView row);
+
+  std::vector<Column> columns_;
+  bool may_be_absent_ = false;
+};
+
+/// Evaluates guard shares, reusing the bounds of the last few rows until the next begin call.
+class GuardEvaluator {
+ public:
+  /// Bounds hold at every position that the shares' owners can take.
+  void begin_for_any_position() { begin(std::nullopt); }
+  /// Bounds hold at the position of `reader`, and are exact if get_uncertain_attempts() is empty.
+  void begin_for_position(const Reader& reader) { begin(reader); }
+
+  /// Returns nullopt if a row may be absent or a value NULL. `owner` must be undecided.
+  std::optional<Interval> evaluate_share(const PreparedAttempt& owner,
+                                         const state::GuardShare& share);
+  bool are_shares_safe(const PreparedAttempt& owner);
+  /// Valid until the next call.
+  const RowBounds& get_bounds(const state::RowEntry& row);
+
+  [[nodiscard]] const Blockers& get_uncertain_attempts() const { return uncertain_attempts_; }
+
+ private:
+  struct CachedBounds {
+    const state::RowEntry* row = nullptr;
+    RowBounds bounds;
+  };
+
+  void begin(const std::optional<Reader>& reader);
+  void compute_bounds(const state::RowEntry& row, RowBounds& bounds);
+
+  std::optional<Reader> reader_;
+  std::array<CachedBounds, 4> cache_;
+  std::size_t next_cache_index_ = 0;
+  Blockers uncertain_attempts_;
+  ByteWriter scratch_;
+};
+
+}  // namespace firmdb::participant

@@ -1,0 +1,214 @@
+#include "participant/voter.h"
+
+namespace firmdb::participant {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Bounds the time that one vote takes. More critical work gets a larger bound.
+constexpr std::size_t kMaxIntentsPerRow = 512;
+constexpr std::size_t kExtraIntentsPerCriticality = 32;
+constexpr Duration kAcknowledgementDelay = 4ms;
+constexpr Duration kMinRecoveryInterval = 10ms;
+constexpr Duration kMaxRecoveryInterval = 250ms;
+
+}  // namespace
+
+Voter::Voter(site::LeaderContext& context, ConflictManager& conflicts)
+    : context_(context), conflicts_(conflicts) {
+  context_.state.intents.get_map().visit_all([&](PreparedAttempt& attempt) {
+    // This term's clock may be below a timestamp that the node learned in an earlier term.
+    attempt.validated_timestamp.reset();
+    schedule_recovery(attempt.vote.header);
+  });
+}
+
+sched::RunQueue::Task Voter::make_prepare_task(site::Prepare request) {
+  return [this, request = std::move(request)]() mutable { serve_prepare(std::move(request)); };
+}
+
+void Voter::handle_prepare(site::Prepare request) {
+  const AttemptHeader header = request.header;
+  conflicts_.schedule_request(header, make_prepare_task(std::move(request)));
+}
+
+void Voter::serve_prepare(site::Prepare request) {
+  state::IntentStore& intents = context_.state.intents;
+  const AttemptHeader& header = request.header;
+  if (!conflicts_.check_active(header)) {
+    return;
+  }
+  context_.log.observe_timestamp(request.clock);
+  PreparedAttempt* attempt = intents.add_attempt(
+      {header, context_.log.assign_timestamp(), false, std::move(request.work)});
+  if (attempt == nullptr) {
+    if (const PreparedAttempt* earlier = find_undecided(header.id);
+        earlier != nullptr && earlier->is_logged) {
+      send_vote(*earlier);
+    }
+    return;
+  }
+  guards_.begin_for_any_position();
+  if (check_guards(*attempt)) {
+    Blockers blockers;
+    if (const std::optional<Cause> cause = check_writes(*attempt, blockers)) {
+      conflicts_.reject_attempt(header.id, *cause, header.criticality);
+    } else if (blockers.empty()) {
+      intents.expect_vote_record(*attempt);
+      context_.log.append_record(
+          state::VoteRecord{encode_temporary(attempt->vote, context_.scratch)});
+      schedule_recovery(header);
+      return;
+    } else {
+      context_.node.metrics.increment(site::Counter::kPrepareWaits);
+      conflicts_.wait_for(header, blockers, Preemption::kOutranked,
+                          make_prepare_task({header, request.clock, attempt->vote.work}));
+    }
+  }
+  intents.remove_attempt(*attempt);
+}
+
+bool Voter::check_guards(PreparedAttempt& attempt) {
+  state::Vote& vote = attempt.vote;
+  vote.is_promised = true;
+  for (std::uint32_t index = 0; index < attempt.work.guards.size(); ++index) {
+    const state::GuardShare& share = attempt.work.guards[index];
+    const std::optional<Interval> value = guards_.evaluate_share(attempt, share);
+    vote.is_promised = vote.is_promised && value && value->low >= 0;
+    if (value && value->high < 0 && share.is_decisive) {
+      // The failure is a read at the proposal, and must survive a failover like one.
+      const site::Rejection rejection{vote.header.id, Cause::kGuardFailed, vote.timestamp, index};
+      context_.log.run_after(
+          {context_.log.request_confirmation(), context_.log.protect_timestamp(vote.timestamp)},
+          [this, rejection, criticality = vote.header.criticality] {
+            context_.send_completion(rejection.attempt.home, rejection, criticality);
+          });
+      return false;
+    }
+  }
+  return true;
+}
+
+std::optional<Cause> Voter::check_writes(const PreparedAttempt& attempt, Blockers& blockers) {
+  const AttemptHeader& header = attempt.vote.header;
+  for (std::size_t index = 0; index < attempt.rows.size() && blockers.empty(); ++index) {
+    const state::RowOperation& operation = attempt.work.rows[index];
+    const state::RowEntry& row = *attempt.rows[index];
+    if (context_.state.rows.is_table_dropped(operation.key)) {
+      return Cause::kTableDropped;
+    }
+    if (row.intents.size() >
+        kMaxIntentsPerRow + (kExtraIntentsPerCriticality * header.criticality)) {
+      return Cause::kOverload;
+    }
+    if (!operation.kind) {
+      continue;
+    }
+    const bool may_overflow = guards_.get_bounds(row).may_overflow();
+    for (const state::Intent& intent : row.intents) {
+      // Invariant (escrow): no intent is added that could make a promised share negative.
+      const PreparedAttempt& other = *intent.owner;
+      if (&other != &attempt && !other.is_committed &&
+          (may_overflow || (other.vote.is_promised && !other.validated_timestamp &&
+                            !guards_.are_shares_safe(other)))) {
+        blockers.push_back(&other.vote.header);
+      }
+    }
+    if (may_overflow && blockers.empty()) {
+      return Cause::kNeedsExactRead;
+    }
+    conflicts_.clear_lock_conflicts(header, operation.key, {}, LockMode::kExclusive, blockers);
+  }
+  return std::nullopt;
+}
+
+void Voter::send_vote(const PreparedAttempt& attempt) {
+  const state::Vote& vote = attempt.vote;
+  context_.send_completion(vote.header.id.home,
+                           site::YesVote{vote.header.id, vote.timestamp, vote.is_promised},
+                           vote.header.criticality);
+}
+
+const PreparedAttempt* Voter::find_undecided(const AttemptId& id) const {
+  const PreparedAttempt* attempt = context_.state.intents.find_attempt(id);
+  return attempt != nullptr && !attempt->is_committed ? attempt : nullptr;
+}
+
+void Voter::handle_resolve(const site::Resolve& message) {
+  const state::ResolveRecord& resolution = message.resolution;
+  // The tombstone takes effect now, so that a late prepare cannot follow the record in the log.
+  context_.state.attempt_tombstones.insert(resolution.deadline, resolution.attempt);
+  context_.log.observe_timestamp(resolution.commit_timestamp.value_or(Timestamp{}));
+  if (message.needs_acknowledgement || find_undecided(resolution.attempt) != nullptr) {
+    context_.log.append_record(resolution);
+  } else {
+    conflicts_.release_attempt(resolution.attempt);
+  }
+}
+
+void Voter::handle_forgotten(const site::Forgotten& message) {
+  for (const AttemptId& id : message.attempts) {
+    if (const PreparedAttempt* attempt = find_undecided(id)) {
+      handle_resolve({{id, attempt->vote.header.deadline, std::nullopt}});
+    }
+  }
+}
+
+void Voter::on_attempt_resolved(const AttemptId& id) {
+  conflicts_.release_attempt(id);
+  acknowledgements_[id.home].attempts.push_back(id);
+  acknowledge_at_ = std::min(acknowledge_at_, context_.node.now.monotonic + kAcknowledgementDelay);
+}
+
+void Voter::handle_site_event(const site::SiteEvent& event) {
+  site::Inquire inquiry;
+  context_.state.intents.get_map().visit_all([&](const PreparedAttempt& attempt) {
+    const AttemptHeader& header = attempt.vote.header;
+    if (attempt.is_committed || header.id.home != event.site) {
+      return;
+    }
+    if (event.is_reachable) {
+      inquiry.attempts.push_back(header.id);
+    } else {
+      request_recovery(header);
+    }
+  });
+  if (!inquiry.attempts.empty()) {
+    context_.send_completion(event.site, inquiry);
+  }
+  conflicts_.release_locks_before_term(event.site, event.term);
+}
+
+void Voter::schedule_recovery(const AttemptHeader& header) {
+  const Duration lead = std::clamp(header.recovery_lead, -kMaxTimeout, kMaxTimeout);
+  recovery_timers_.add_timer(context_.node.to_monotonic(header.deadline - lead), header.id);
+}
+
+void Voter::request_recovery(const AttemptHeader& header) {
+  context_.send_completion(header.id.home, site::Inquire{{header.id}});
+  if (!header.witnesses.empty() && header.id.home != context_.get_site()) {
+    context_.send_completion(header.witnesses.front(), site::Recover{header}, kMaxCriticality);
+  }
+}
+
+MonotonicTime Voter::poll() {
+  const Instant now = context_.node.now;
+  recovery_timers_.run_due_timers(now.monotonic, [&](const AttemptId& id) {
+    if (const PreparedAttempt* attempt = find_undecided(id)) {
+      request_recovery(attempt->vote.header);
+      const Duration overdue = now.wall - attempt->vote.header.deadline;
+      recovery_timers_.add_timer(
+          now.monotonic + std::clamp(overdue / 2, kMinRecoveryInterval, kMaxRecoveryInterval), id);
+    }
+  });
+  if (now.monotonic >= acknowledge_at_) {
+    for (const auto& [home, message] : acknowledgements_) {
+      context_.send_completion(home, message);
+    }
+    acknowledgements_.clear();
+    acknowledge_at_ = MonotonicTime::max();
+  }
+  return std::min(acknowledge_at_, recovery_timers_.get_next_time());
+}
+
+}  // namespace firmdb::participant
