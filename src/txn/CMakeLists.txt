@@ -1,0 +1,1 @@
+firmdb_add_library(txn firmdb_participant firmdb_program)

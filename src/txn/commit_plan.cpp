@@ -1,0 +1,142 @@
+#include "txn/commit_plan.h"
+
+#include <span>
+
+#include "participant/row_bounds.h"
+
+namespace firmdb::txn {
+namespace {
+
+/// A write, or a term of the guard `guard_index`.
+struct RowUse {
+  SiteId site = 0;
+  ByteView key;
+  const program::Write* write = nullptr;
+  const program::GuardTerm* term = nullptr;
+  std::uint32_t guard_index = 0;
+  std::uint32_t row_index = 0;
+};
+
+using RowUses = absl::InlinedVector<RowUse, 16>;
+
+RowUses list_row_uses(const program::Effects& effects) {
+  RowUses uses;
+  for (const program::Write& write : effects.writes) {
+    uses.push_back({write.site, write.key, &write});
+  }
+  for (std::uint32_t index = 0; index < effects.guards.size(); ++index) {
+    for (const program::GuardTerm& term : effects.guards[index].guard.terms) {
+      uses.push_back({term.site, term.key, nullptr, &term, index});
+    }
+  }
+  std::ranges::sort(uses, {}, [](const RowUse& use) { return std::pair(use.site, use.key); });
+  return uses;
+}
+
+/// Adds one operation for each key in `uses`, with the payloads of updates stored in `payloads`.
+void add_operations(std::span<RowUse> uses, state::SiteWork& work, ByteWriter& payloads) {
+  payloads.clear();
+  absl::InlinedVector<std::size_t, 4> payload_ends;
+  for (RowUse& use : uses) {
+    if (work.rows.empty() || work.rows.back().key != use.key) {
+      work.rows.push_back({use.key});
+      payload_ends.push_back(payloads.size());
+    }
+    use.row_index = static_cast<std::uint32_t>(work.rows.size() - 1);
+    if (use.write == nullptr) {
+      continue;
+    }
+    work.rows.back().kind = use.write->kind;
+    if (use.write->kind == program::WriteKind::kUpdate) {
+      encode_to(payloads, use.write->assignments);
+    } else {
+      payloads.write_raw(use.write->row);
+    }
+    payload_ends.back() = payloads.size();
+  }
+  for (std::size_t index = 0, begin = 0; index < work.rows.size(); begin = payload_ends[index++]) {
+    work.rows[index].payload = payloads.get_view().substr(begin, payload_ends[index] - begin);
+  }
+}
+
+/// Gives each term of a guard an equal part of its constant, and the first term the remainder.
+void add_shares(std::span<RowUse> uses, const program::Effects& effects, bool is_unconditional,
+                state::SiteWork& work, SiteProgress& progress) {
+  std::ranges::sort(uses, {}, &RowUse::guard_index);
+  for (const RowUse& use : uses) {
+    if (use.term == nullptr) {
+      continue;
+    }
+    if (progress.guard_indexes.empty() || progress.guard_indexes.back() != use.guard_index) {
+      progress.guard_indexes.push_back(use.guard_index);
+      work.guards.emplace_back();
+    }
+    const program::Guard& guard = effects.guards[use.guard_index].guard;
+    const std::int64_t term_count = std::ssize(guard.terms);
+    state::GuardShare& share = work.guards.back();
+    share.terms.push_back({use.row_index, use.term->column, use.term->coefficient});
+    share.constant += (guard.constant / term_count) +
+                      (use.term == guard.terms.data() ? guard.constant % term_count : 0);
+    share.is_decisive = is_unconditional && share.terms.size() == guard.terms.size();
+  }
+}
+
+}  // namespace
+
+std::vector<SiteProgress> split_effects(const program::Effects& effects, bool is_unconditional,
+                                        ByteWriter& payloads, ByteWriter& scratch) {
+  RowUses uses = list_row_uses(effects);
+  std::vector<SiteProgress> sites;
+  sites.reserve(4);
+  for (RowUse* first = uses.begin(); first != uses.end();) {
+    RowUse* last =
+        std::find_if(first, uses.end(), [&](const RowUse& use) { return use.site != first->site; });
+    SiteProgress& progress = sites.emplace_back();
+    progress.site = first->site;
+    progress.is_reply_pending = true;
+    state::SiteWork work;
+    add_operations({first, last}, work, payloads);
+    add_shares({first, last}, effects, is_unconditional, work, progress);
+    progress.work = encode_temporary(work, scratch);
+    first = last;
+  }
+  return sites;
+}
+
+GuardEvaluation evaluate_guards(const Attempt& attempt) {
+  absl::InlinedVector<participant::Interval, 4> sums(attempt.effects.guards.size());
+  for (const SiteProgress& progress : attempt.sites) {
+    for (std::size_t index = 0; index < progress.guard_indexes.size(); ++index) {
+      sums[progress.guard_indexes[index]].low += progress.share_bounds[index].low;
+      sums[progress.guard_indexes[index]].high += progress.share_bounds[index].high;
+    }
+  }
+  GuardEvaluation evaluation;
+  for (std::size_t index = 0; index < sums.size(); ++index) {
+    if (sums[index].high < 0) {
+      return {false, &attempt.effects.guards[index]};
+    }
+    evaluation.do_all_hold = evaluation.do_all_hold && sums[index].low >= 0;
+  }
+  return evaluation;
+}
+
+CommitTiming estimate_timing(const site::LeaderContext& context, Duration round_trip,
+                             const state::SiteList& witnesses) {
+  const Duration log_time = context.log.get_latency();
+  Duration decide_time = log_time;
+  Duration recovery_time = round_trip + (2 * log_time);
+  if (!witnesses.empty()) {
+    const Duration nearer = context.router.get_round_trip(witnesses.front());
+    const Duration farther = context.router.get_round_trip(witnesses.back());
+    decide_time += nearer + log_time;
+    // Participant to first witness to second witness and back, each leg bounded by the path through
+    // home, and four log writes.
+    recovery_time += (2 * nearer) + farther + (2 * log_time);
+  }
+  const Duration clock_error = context.node.options.max_clock_error;
+  const Duration recovery_lead = recovery_time - kAnswerGrace + clock_error;
+  return {round_trip, recovery_lead, std::max(decide_time + clock_error, recovery_lead)};
+}
+
+}  // namespace firmdb::txn

@@ -1,0 +1,35 @@
+// Turns a transaction's effects into work for each site, and measured delays into time limits.
+#pragma once
+
+#include "txn/transaction.h"
+
+namespace firmdb::txn {
+
+/// Returns one entry for each site that `effects` writes or guards. A guard on one site is decisive
+/// only if `is_unconditional`: the effects depend on no read and on no undecided parent.
+std::vector<SiteProgress> split_effects(const program::Effects& effects, bool is_unconditional,
+                                        ByteWriter& payloads, ByteWriter& scratch);
+
+struct GuardEvaluation {
+  bool do_all_hold = true;
+  /// The first guard that certainly fails.
+  const program::GuardedError* failed_guard = nullptr;
+};
+
+/// Requires the share bounds of every participant.
+GuardEvaluation evaluate_guards(const Attempt& attempt);
+
+struct CommitTiming {
+  /// The least time from the prepares to the last vote.
+  Duration vote_time{};
+  /// Recovery must start this long before the deadline to end within kAnswerGrace after it.
+  Duration recovery_lead{};
+  /// The time from the control point to the deadline.
+  Duration control_lead{};
+};
+
+/// `round_trip` is the longest to any participant.
+CommitTiming estimate_timing(const site::LeaderContext& context, Duration round_trip,
+                             const state::SiteList& witnesses);
+
+}  // namespace firmdb::txn

@@ -1,0 +1,298 @@
+#include "txn/coordinator.h"
+
+#include <fmt/format.h>
+
+#include "base/assert.h"
+#include "txn/commit_plan.h"
+
+namespace firmdb::txn {
+namespace {
+
+using site::Counter;
+
+constexpr std::uint8_t kMaxAttemptCount = 32;
+
+TransactionInfo decode_info(const state::Firing& firing) {
+  TransactionInfo info;
+  ByteReader reader(firing.description);
+  decode_from(reader, info);
+  FIRMDB_ASSERT(info.id == firing.id);
+  return info;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(site::LeaderContext& context, const CatalogCache& catalogs,
+                         Settler& settler, FiringFactory& firings, ClientListener& listener)
+    : context_(context),
+      catalogs_(catalogs),
+      settler_(settler),
+      firings_(firings),
+      listener_(listener) {
+  // Invariant: a transaction has at most one undecided attempt in the state, because the record
+  // that ends an attempt precedes the next attempt's.
+  context_.state.home_attempts.visit_all([&](const state::HomeAttempt& attempt) {
+    if (attempt.decider.is_chosen) {
+      return;
+    }
+    const state::AttemptHeader& header = attempt.record.header;
+    const state::Firing* firing = context_.state.firings.find(header.transaction);
+    Transaction& transaction = firing != nullptr
+                                   ? add_firing(*firing, decode_info(*firing))
+                                   : add_client_transaction(header.transaction, header.criticality);
+    transaction.attempt.header = header;
+    transaction.verdict.timeline.attempt_count = 1;
+    transaction.phase = Phase::kRevoking;
+  });
+  context_.state.firings.visit_all([&](const state::Firing& firing) {
+    if (firing.id.get_home() == context_.get_site()) {
+      context_.node.metrics.increment(Counter::kInheritedFirings);
+      on_firing_logged(firing);
+    }
+  });
+}
+
+Transaction& Coordinator::add_transaction(TransactionInfo info) {
+  Transaction& transaction = transactions_.insert(info.id);
+  transaction.info = std::move(info);
+  transaction.verdict.timeline.started_at = get_time();
+  restart_budget_.add_transaction();
+  return transaction;
+}
+
+Transaction& Coordinator::add_client_transaction(const TransactionId& id, Criticality criticality) {
+  Transaction& transaction =
+      add_transaction({id, id.get_client_deadline(), get_time(), criticality});
+  transaction.lineage.descendant_budget = kMaxDescendants;
+  return transaction;
+}
+
+Transaction& Coordinator::add_firing(const state::Firing& firing, TransactionInfo info) {
+  Transaction& transaction = add_transaction(std::move(info));
+  transaction.lineage = firing.lineage;
+  transaction.episode = firing.episode;
+  transaction.contingency_reserve = firing.contingency ? firing.contingency->reserve : Duration();
+  return transaction;
+}
+
+void Coordinator::start_firing(const state::Firing& firing) {
+  submit_transaction(add_firing(firing, decode_info(firing)));
+}
+
+// Invariant (P4): a child of a parent without participants follows the parent's FinishRecord in the
+// log. A child of any other parent stays in kVoting until on_firing_logged().
+void Coordinator::start_parallel_children(Transaction& parent,
+                                          const std::vector<state::Firing>& children) {
+  for (const state::Firing& firing : children) {
+    TransactionInfo info = decode_info(firing);
+    if (info.coupling != Coupling::kParallel || info.id.get_home() != context_.get_site()) {
+      continue;
+    }
+    Transaction& child = add_firing(firing, std::move(info));
+    if (parent.attempt.has_participants) {
+      child.parent_sequence = parent.attempt.header.id.sequence;
+      parent.attempt.early_children.push_back(firing.id);
+    }
+    submit_transaction(child);
+  }
+}
+
+void Coordinator::on_firing_logged(const state::Firing& firing) {
+  Transaction* transaction = transactions_.find(firing.id);
+  if (transaction == nullptr) {
+    start_firing(firing);
+  } else if (std::exchange(transaction->parent_sequence, 0) != 0) {
+    // The clock has passed the parent's commit timestamp, so the child is serialized after it.
+    transaction->attempt.timestamp = context_.log.assign_timestamp();
+    if (transaction->phase == Phase::kAwaitingParent) {
+      record_outcome(*transaction);
+    } else {
+      advance_commit(*transaction);
+    }
+  }
+}
+
+void Coordinator::submit_transaction(Transaction& transaction) {
+  const TransactionInfo& info = transaction.info;
+  // Overload is shed at the root, where one refusal saves the most work.
+  const bool is_new_root = info.depth == 0 && transaction.verdict.timeline.attempt_count == 0;
+  if (info.depth > kMaxCascadeDepth || transaction.lineage.descendant_budget < 0) {
+    refuse_transaction(
+        transaction,
+        {Reason::kLimitExceeded,
+         fmt::format("the cascade exceeds {} generations or its share of {} descendants",
+                     kMaxCascadeDepth, kMaxDescendants)});
+  } else if (!context_.queue.has_capacity(info.criticality) ||
+             (is_new_root && info.criticality < context_.admission_level)) {
+    refuse_transaction(transaction, {Reason::kOverload});
+  } else {
+    enqueue_transaction(transaction);
+  }
+}
+
+void Coordinator::enqueue_transaction(Transaction& transaction) {
+  const TransactionInfo& info = transaction.info;
+  transaction.phase = Phase::kQueued;
+  if (transaction.attempt.header.id.sequence == 0) {
+    set_control_point(transaction, info.deadline - transaction.contingency_reserve,
+                      estimate_timing(context_, {}, {}).control_lead);
+  }
+  context_.queue.push_task(info.criticality, info.deadline, context_.node.now.monotonic,
+                           [this, slot = &transaction] {
+                             // The slot outlives the transaction, and is idle while it is free.
+                             if (slot->phase == Phase::kQueued) {
+                               run_transaction(*slot);
+                             }
+                           });
+}
+
+bool Coordinator::check_site(Transaction& transaction, SiteId site, bool is_sheddable) {
+  // A transaction with much time left may outlast a short silence.
+  constexpr Duration kMaxToleratedOutage = std::chrono::seconds(1);
+  const Duration time_left = transaction.info.deadline - get_time();
+  if (context_.router.get_outage(site) >
+      std::clamp(time_left / 2, Duration(), kMaxToleratedOutage)) {
+    refuse_transaction(transaction,
+                       {Reason::kSiteUnreachable, fmt::format("site {} is unreachable", site)});
+    return false;
+  }
+  if (is_sheddable &&
+      transaction.attempt.header.criticality < context_.router.get_admission_level(site)) {
+    refuse_transaction(transaction, {Reason::kOverload});
+    return false;
+  }
+  return true;
+}
+
+void Coordinator::refuse_transaction(Transaction& transaction, Error error) {
+  const bool has_run_before = transaction.verdict.timeline.attempt_count > 1 ||
+                              (transaction.client && transaction.client->step > 0);
+  release_attempt(transaction);
+  finish_transaction(transaction, has_run_before ? Status::kAborted : Status::kRefused,
+                     std::move(error));
+}
+
+void Coordinator::abort_transaction(Transaction& transaction, Error error) {
+  release_attempt(transaction);
+  finish_transaction(transaction, Status::kAborted, std::move(error));
+}
+
+void Coordinator::restart_transaction(Transaction& transaction, Error error_if_denied) {
+  if (transaction.is_interactive() ||
+      transaction.verdict.timeline.attempt_count >= kMaxAttemptCount ||
+      (error_if_denied.reason != Reason::kLeaderChanged &&
+       !restart_budget_.try_restart(transaction.info.criticality))) {
+    context_.node.metrics.increment(Counter::kRestartsDenied);
+    abort_transaction(transaction, std::move(error_if_denied));
+    return;
+  }
+  context_.node.metrics.increment(Counter::kRestarts);
+  release_attempt(transaction);
+  transaction.attempt = {};
+  enqueue_transaction(transaction);
+}
+
+void Coordinator::release_locks(const Attempt& attempt) {
+  for (const SiteId site : attempt.reads.list_locked_sites()) {
+    const auto progress = std::ranges::find(attempt.sites, site, &SiteProgress::site);
+    if (!attempt.has_participants || progress == attempt.sites.end() || progress->work.empty()) {
+      context_.send_completion(site, site::Resolve{{attempt.header.id, attempt.header.deadline}});
+    }
+  }
+}
+
+// Invariant: only the leader that started an attempt proposes it, so until it does, that leader
+// alone decides abort.
+void Coordinator::release_attempt(Transaction& transaction) {
+  FIRMDB_ASSERT(transaction.can_abort());
+  Attempt& attempt = transaction.attempt;
+  const state::AttemptHeader& header = attempt.header;
+  if (header.id.term == context_.term) {
+    attempts_.erase(header.id.sequence);
+  }
+  release_locks(attempt);
+  if (attempt.has_participants) {
+    for (const SiteProgress& progress : attempt.sites) {
+      context_.send_completion(progress.site, site::Resolve{{header.id, header.deadline}});
+    }
+    context_.log.append_record(state::ForgetRecord{{header.id}});
+  }
+  for (const TransactionId& id : attempt.early_children) {
+    Transaction& child = *transactions_.find(id);
+    if (child.phase != Phase::kAwaitingParent) {
+      release_attempt(child);
+    }
+    transactions_.erase(child);
+  }
+  attempt.completion = {};
+}
+
+void Coordinator::finish_transaction(Transaction& transaction, Status status, Error error) {
+  state::Verdict& verdict = transaction.verdict;
+  verdict.status = status;
+  verdict.error = std::move(error);
+  verdict.decided_at = get_time();
+  Attempt& attempt = transaction.attempt;
+  if (transaction.parent_sequence != 0) {
+    transaction.phase = Phase::kAwaitingParent;
+    return;
+  }
+  if (!transaction.client || !attempt.completion.children.empty()) {
+    record_outcome(transaction);
+    return;
+  }
+  // Nothing was written, so the answer need not wait for the log.
+  listener_.on_decision(transaction,
+                        {status, verdict.error, verdict.timestamp, verdict.decided_at,
+                         verdict.timeline, std::move(attempt.effects.readings),
+                         status == Status::kCommitted ? std::move(attempt.result) : ResultSet()},
+                        false);
+  if (status == Status::kAborted && !transaction.client->is_read_only) {
+    record_outcome(transaction);
+  }
+  erase_transaction(transaction);
+}
+
+void Coordinator::record_outcome(Transaction& transaction) {
+  state::FinishRecord record{transaction.info.id, transaction.verdict,
+                             std::move(transaction.attempt.completion)};
+  if (transaction.client && record.completion.description.empty()) {
+    record.completion.description = encode_bytes(state::Description{transaction.info});
+  }
+  context_.log.append_record(record);
+  transaction.phase = Phase::kRecording;
+  start_parallel_children(transaction, record.completion.children);
+}
+
+void Coordinator::on_outcome_logged(const TransactionId& id, ByteView outcome) {
+  Transaction* transaction = transactions_.find(id);
+  if (transaction == nullptr) {
+    return;
+  }
+  if (transaction->client) {
+    listener_.on_decision(*transaction, std::move(decode_bytes<Outcome>(outcome)->decision), true);
+  }
+  erase_transaction(*transaction);
+}
+
+void Coordinator::erase_transaction(Transaction& transaction) {
+  context_.node.metrics.count_outcome(transaction.info, transaction.verdict);
+  transactions_.erase(transaction);
+}
+
+void Coordinator::on_catalog_compiled() {
+  transactions_.visit_all([&](Transaction& transaction) {
+    if (transaction.phase == Phase::kAwaitingCatalog) {
+      enqueue_transaction(transaction);
+    }
+  });
+}
+
+Transaction* Coordinator::find_attempt(const AttemptId& id) const {
+  const auto found = attempts_.find(id.sequence);
+  return found != attempts_.end() && id.term == context_.term && id.home == context_.get_site()
+             ? found->second
+             : nullptr;
+}
+
+}  // namespace firmdb::txn

@@ -1,0 +1,129 @@
+// Runs the transactions homed at this site, from admission to recorded outcome. It lasts for one
+// term. A call that takes a Transaction may end it, so the caller must not use it afterwards.
+#pragma once
+
+#include "sched/restart_budget.h"
+#include "txn/firing_factory.h"
+#include "txn/settler.h"
+#include "txn/transaction.h"
+
+namespace firmdb::txn {
+
+/// Receives the results of client transactions. It must not call the Coordinator.
+class ClientListener {
+ public:
+  virtual ~ClientListener() = default;
+
+  /// The result is `transaction.attempt.result`.
+  virtual void on_statement_done(const Transaction& transaction) = 0;
+  virtual void on_decision(const Transaction& transaction, Decision decision, bool is_logged) = 0;
+};
+
+class Coordinator {
+ public:
+  /// Takes over the firings and undecided attempts of earlier terms.
+  Coordinator(site::LeaderContext& context, const CatalogCache& catalogs, Settler& settler,
+              FiringFactory& firings, ClientListener& listener);
+
+  /// Starts a firing that is logged, or whose record is appended.
+  void start_firing(const state::Firing& firing);
+
+  [[nodiscard]] Transaction* find_transaction(const TransactionId& id) const {
+    return transactions_.find(id);
+  }
+  /// Adds an idle transaction, whose `client`, `catalog` and `program` the caller sets.
+  Transaction& add_client_transaction(const TransactionId& id, Criticality criticality);
+  /// Runs the current request of an idle transaction, subject to admission control.
+  void submit_transaction(Transaction& transaction);
+  /// Requires transaction.can_abort().
+  void abort_transaction(Transaction& transaction, Error error);
+
+  void handle_read_reply(SiteId sender, site::ReadReply& reply);
+  void handle_vote(SiteId sender, const site::YesVote& vote);
+  void handle_validated(SiteId sender, const site::Validated& reply);
+  void handle_rejection(SiteId sender, const site::Rejection& rejection);
+  void handle_report(SiteId witness, const site::BallotMessage& report);
+  void handle_inquiry(SiteId sender, const site::Inquire& inquiry);
+  void resend_to_site(SiteId site);
+
+  void on_firing_logged(const state::Firing& firing);
+  void on_attempt_logged(const AttemptId& id);
+  void on_attempt_chosen(const state::HomeAttempt& chosen);
+  void on_outcome_logged(const TransactionId& id, ByteView outcome);
+  void on_catalog_compiled();
+
+  /// Returns when to call it again.
+  MonotonicTime poll();
+  [[nodiscard]] std::size_t get_transaction_count() const { return transactions_.size(); }
+
+ private:
+  // coordinator.cpp: admission, restarts and the end of a transaction.
+  Transaction& add_transaction(TransactionInfo info);
+  Transaction& add_firing(const state::Firing& firing, TransactionInfo info);
+  void start_parallel_children(Transaction& parent, const std::vector<state::Firing>& children);
+  void enqueue_transaction(Transaction& transaction);
+  /// Returns false after refusing a transaction that `site` cannot serve now.
+  bool check_site(Transaction& transaction, SiteId site, bool is_sheddable);
+  void refuse_transaction(Transaction& transaction, Error error);
+  void restart_transaction(Transaction& transaction, Error error_if_denied);
+  void release_attempt(Transaction& transaction);
+  void release_locks(const Attempt& attempt);
+  void finish_transaction(Transaction& transaction, Status status, Error error);
+  void record_outcome(Transaction& transaction);
+  void erase_transaction(Transaction& transaction);
+  [[nodiscard]] Transaction* find_attempt(const AttemptId& id) const;
+
+  // coordinator_timers.cpp
+  void set_control_point(Transaction& transaction, WallTime deadline, Duration lead);
+  void arm_timer(Transaction& transaction);
+  void handle_timer(Transaction& transaction);
+  /// Sends the current phase's unanswered requests, to `only_site` if that is set.
+  void send_requests(Transaction& transaction, std::optional<SiteId> only_site, bool is_resend);
+
+  // coordinator_execution.cpp. A function that returns false has suspended or ended the
+  // transaction.
+  void run_transaction(Transaction& transaction);
+  bool resolve_program(Transaction& transaction);
+  void begin_attempt(Transaction& transaction);
+  program::ExecutionResult execute_step(Transaction& transaction);
+  void request_rows(Transaction& transaction);
+  void await_sample(Transaction& transaction, Error error, program::AwaitedReading reading);
+
+  // coordinator_prepare.cpp
+  void begin_commit(Transaction& transaction);
+  bool plan_commit(Transaction& transaction, WallTime data_deadline);
+  bool build_completion(Transaction& transaction, WallTime data_deadline);
+  void send_commit_requests(Transaction& transaction, std::optional<SiteId> only_site,
+                            bool is_resend);
+
+  // coordinator_commit.cpp
+  void advance_commit(Transaction& transaction);
+  /// Returns false if the attempt needs no validation.
+  bool begin_validation(Transaction& transaction);
+  void fail_guard(Transaction& transaction, const program::GuardedError& guard,
+                  Timestamp timestamp);
+  void conclude_attempt(Transaction& transaction);
+  void propose_commit(Transaction& transaction);
+  void accept_commit(Transaction& transaction);
+
+  [[nodiscard]] WallTime get_time() const { return context_.node.now.wall; }
+  [[nodiscard]] Duration get_age(const Transaction& transaction) const {
+    return get_time() - transaction.verdict.timeline.started_at;
+  }
+
+  site::LeaderContext& context_;
+  const CatalogCache& catalogs_;
+  Settler& settler_;
+  FiringFactory& firings_;
+  ClientListener& listener_;
+  state::StableMap<TransactionId, Transaction> transactions_;
+  /// The started attempts of this term that have not ended, by sequence.
+  absl::flat_hash_map<std::uint64_t, Transaction*> attempts_;
+  std::uint64_t attempt_count_ = 0;
+  /// A slot may have been freed or reused when its timer fires; Transaction::timer_at tells.
+  sched::TimerQueue<Transaction*> timers_;
+  sched::RestartBudget restart_budget_;
+  ByteWriter payloads_;
+};
+
+}  // namespace firmdb::txn

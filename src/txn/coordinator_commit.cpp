@@ -1,0 +1,217 @@
+// Takes a prepared attempt through votes, validation and the commit ballot.
+#include "txn/commit_plan.h"
+#include "txn/coordinator.h"
+
+namespace firmdb::txn {
+
+void Coordinator::handle_vote(SiteId sender, const site::YesVote& vote) {
+  Transaction* transaction = find_attempt(vote.attempt);
+  if (transaction == nullptr || transaction->phase != Phase::kVoting) {
+    return;
+  }
+  Attempt& attempt = transaction->attempt;
+  if (SiteProgress* progress = attempt.find_site(sender)) {
+    progress->is_reply_pending = false;
+    attempt.timestamp = std::max(attempt.timestamp, vote.proposal);
+    attempt.are_guards_promised = attempt.are_guards_promised && vote.is_promised;
+    context_.log.observe_timestamp(vote.proposal);
+    advance_commit(*transaction);
+  }
+}
+
+void Coordinator::handle_validated(SiteId sender, const site::Validated& reply) {
+  Transaction* transaction = find_attempt(reply.attempt);
+  if (transaction == nullptr || transaction->phase != Phase::kValidating) {
+    return;
+  }
+  SiteProgress* progress = transaction->attempt.find_site(sender);
+  if (progress == nullptr || reply.shares.size() != progress->guard_indexes.size()) {
+    return;
+  }
+  if (std::exchange(progress->is_reply_pending, false)) {
+    progress->share_bounds = reply.shares;
+  }
+  // Replies may be reordered, and each of them is true.
+  for (std::size_t index = 0; index < reply.shares.size(); ++index) {
+    site::ShareBounds& bounds = progress->share_bounds[index];
+    bounds = {std::max(bounds.low, reply.shares[index].low),
+              std::min(bounds.high, reply.shares[index].high)};
+  }
+  advance_commit(*transaction);
+}
+
+void Coordinator::on_attempt_logged(const AttemptId& id) {
+  if (Transaction* transaction = find_attempt(id)) {
+    transaction->attempt.is_logged = true;
+    advance_commit(*transaction);
+  }
+}
+
+void Coordinator::advance_commit(Transaction& transaction) {
+  const Attempt& attempt = transaction.attempt;
+  if (transaction.parent_sequence != 0 ||
+      std::ranges::any_of(attempt.sites, &SiteProgress::is_reply_pending)) {
+    return;
+  }
+  if (transaction.phase == Phase::kVoting) {
+    if (attempt.has_participants) {
+      transaction.verdict.timeline.voted = get_age(transaction);
+    }
+    if (begin_validation(transaction)) {
+      return;
+    }
+    transaction.phase = Phase::kValidated;
+  } else if (transaction.phase == Phase::kValidating) {
+    const GuardEvaluation guards = evaluate_guards(attempt);
+    if (guards.failed_guard != nullptr) {
+      fail_guard(transaction, *guards.failed_guard, attempt.timestamp);
+      return;
+    }
+    transaction.phase = guards.do_all_hold ? Phase::kValidated : Phase::kValidating;
+  }
+  // Invariant: every later leader knows of an attempt that may have been proposed.
+  if (transaction.phase == Phase::kValidated && (attempt.is_logged || !attempt.has_participants)) {
+    conclude_attempt(transaction);
+  }
+}
+
+bool Coordinator::begin_validation(Transaction& transaction) {
+  Attempt& attempt = transaction.attempt;
+  const state::SiteList read_sites = attempt.reads.list_sites_to_validate(attempt.timestamp);
+  if (read_sites.empty() && attempt.are_guards_promised) {
+    return false;
+  }
+  for (const SiteId site : read_sites) {
+    if (attempt.find_site(site) == nullptr) {
+      attempt.sites.push_back({site});
+    }
+    attempt.find_site(site)->is_reply_pending = true;
+  }
+  for (SiteProgress& progress : attempt.sites) {
+    if (attempt.are_guards_promised) {
+      progress.guard_indexes.clear();
+    }
+    progress.is_reply_pending = progress.is_reply_pending || !progress.guard_indexes.empty();
+  }
+  context_.node.metrics.increment(site::Counter::kValidations);
+  transaction.phase = Phase::kValidating;
+  send_requests(transaction, std::nullopt, false);
+  return true;
+}
+
+void Coordinator::fail_guard(Transaction& transaction, const program::GuardedError& guard,
+                             Timestamp timestamp) {
+  transaction.verdict.timestamp = timestamp;
+  abort_transaction(transaction, {guard.reason, std::string(guard.message)});
+}
+
+void Coordinator::conclude_attempt(Transaction& transaction) {
+  Attempt& attempt = transaction.attempt;
+  if (get_time() > transaction.control_point) {
+    abort_transaction(transaction, {Reason::kDeadlineMissed});
+  } else if (attempt.has_participants) {
+    propose_commit(transaction);
+  } else if (!context_.log.is_passed(attempt.barrier)) {
+    transaction.phase = Phase::kConfirming;
+    context_.log.run_after(attempt.barrier, [this, sequence = attempt.header.id.sequence] {
+      if (const auto found = attempts_.find(sequence); found != attempts_.end()) {
+        conclude_attempt(*found->second);
+      }
+    });
+  } else if (transaction.is_in_statement()) {
+    transaction.phase = Phase::kIdle;
+    listener_.on_statement_done(transaction);
+  } else if (attempt.error) {
+    transaction.verdict.timestamp = attempt.timestamp;
+    abort_transaction(transaction, *attempt.error);
+  } else {
+    transaction.verdict.timestamp = attempt.timestamp;
+    attempts_.erase(attempt.header.id.sequence);
+    release_locks(attempt);
+    finish_transaction(transaction, Status::kCommitted, {});
+  }
+}
+
+void Coordinator::propose_commit(Transaction& transaction) {
+  const state::AttemptHeader& header = transaction.attempt.header;
+  transaction.verdict.timeline.proposed = get_age(transaction);
+  if (header.witnesses.empty()) {
+    accept_commit(transaction);
+    return;
+  }
+  // From here the control point is the time at which the proposal is revoked.
+  const Duration reply_time =
+      context_.router.get_round_trip(header.witnesses.back()) + (2 * context_.log.get_latency());
+  transaction.control_point =
+      std::min(std::max(get_time() + (3 * reply_time / 2), header.deadline - header.recovery_lead),
+               header.deadline);
+  transaction.phase = Phase::kProposed;
+  send_requests(transaction, std::nullopt, false);
+}
+
+void Coordinator::handle_report(SiteId witness, const site::BallotMessage& report) {
+  const std::optional<state::Acceptance>& accepted = report.input.accepted;
+  if (accepted && accepted->ballot == state::kCommitBallot) {
+    Transaction* transaction = find_attempt(report.attempt);
+    if (transaction != nullptr && transaction->phase == Phase::kProposed &&
+        get_time() <= transaction->attempt.header.deadline) {
+      accept_commit(*transaction);
+    }
+  }
+  if (report.input.promised != state::kCommitBallot) {
+    settler_.handle_report(witness, report);
+  }
+}
+
+void Coordinator::accept_commit(Transaction& transaction) {
+  transaction.phase = Phase::kCommitting;
+  context_.log.append_record(state::CommitRecord{transaction.attempt.header.id,
+                                                 {transaction.attempt.timestamp, get_time()},
+                                                 transaction.verdict.timeline});
+}
+
+void Coordinator::on_attempt_chosen(const state::HomeAttempt& chosen) {
+  const state::AttemptHeader& header = chosen.record.header;
+  Transaction& transaction = *transactions_.find(header.transaction);
+  const bool is_inherited = header.id.term != context_.term;
+  if (const std::optional<state::CommitValue>& commit = chosen.decider.accepted->commit) {
+    if (!is_inherited) {
+      attempts_.erase(header.id.sequence);
+    }
+    context_.log.observe_timestamp(commit->timestamp);
+    release_locks(transaction.attempt);
+    transaction.verdict.status = Status::kCommitted;
+    transaction.verdict.decided_at = commit->decided_at;
+    return;
+  }
+  // The settler tells the participants.
+  transaction.attempt.has_participants = false;
+  transaction.phase = Phase::kIdle;
+  if (transaction.info.id.is_from_client() && !transaction.client) {
+    transactions_.erase(transaction);
+  } else if (transaction.attempt.error) {
+    abort_transaction(transaction, *transaction.attempt.error);
+  } else if (is_inherited) {
+    restart_transaction(transaction, {Reason::kLeaderChanged});
+  } else if (get_time() < transaction.control_point) {
+    restart_transaction(
+        transaction, {Reason::kSiteUnreachable, "a participant lost contact with the home site"});
+  } else {
+    abort_transaction(transaction, {Reason::kDeadlineMissed});
+  }
+}
+
+void Coordinator::handle_inquiry(SiteId sender, const site::Inquire& inquiry) {
+  site::Forgotten forgotten;
+  for (const AttemptId& id : inquiry.attempts) {
+    if (id.home == context_.get_site() && id.term <= context_.term &&
+        !settler_.answer_inquiry(sender, id) && find_attempt(id) == nullptr) {
+      forgotten.attempts.push_back(id);
+    }
+  }
+  if (!forgotten.attempts.empty()) {
+    context_.send_completion(sender, forgotten);
+  }
+}
+
+}  // namespace firmdb::txn

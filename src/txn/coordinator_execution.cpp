@@ -1,0 +1,208 @@
+// Runs a transaction's program and fetches the rows that it needs.
+#include <fmt/format.h>
+
+#include "txn/coordinator.h"
+
+namespace firmdb::txn {
+
+using program::ExecutionStatus;
+using protocol::ExecuteMode;
+using site::Counter;
+
+bool Coordinator::resolve_program(Transaction& transaction) {
+  const program::CatalogVersion version = transaction.lineage.catalog_version;
+  if (!catalogs_.has_reached(version)) {
+    transaction.phase = Phase::kAwaitingCatalog;
+    return false;
+  }
+  transaction.catalog = catalogs_.find_version(version);
+  if (transaction.catalog) {
+    transaction.program = transaction.catalog->find_procedure(transaction.info.procedure);
+  }
+  if (transaction.program == nullptr) {
+    abort_transaction(
+        transaction,
+        {Reason::kCatalogChanged, fmt::format("catalog version {} is no longer loaded", version)});
+    return false;
+  }
+  return true;
+}
+
+void Coordinator::begin_attempt(Transaction& transaction) {
+  Attempt& attempt = transaction.attempt;
+  attempt.header.id = {context_.get_site(), context_.term, ++attempt_count_};
+  attempt.header.transaction = transaction.info.id;
+  attempt.header.criticality = transaction.info.criticality;
+  attempt.header.parent_sequence = transaction.parent_sequence;
+  attempt.timestamp = attempt.snapshot = context_.log.assign_timestamp();
+  if (transaction.client) {
+    // A triggered transaction needs no barrier: its result leaves only through the log.
+    attempt.barrier = {context_.log.request_confirmation(),
+                       context_.log.protect_timestamp(attempt.snapshot)};
+  }
+  attempts_.emplace(attempt_count_, &transaction);
+  ++transaction.verdict.timeline.attempt_count;
+  context_.node.metrics.increment(Counter::kAttempts);
+}
+
+program::ExecutionResult Coordinator::execute_step(Transaction& transaction) {
+  Attempt& attempt = transaction.attempt;
+  const bool is_interactive = transaction.is_interactive();
+  const program::ExecutionContext execution{
+      .catalog = transaction.catalog.get(),
+      .role = transaction.client ? transaction.client->role : nullptr,
+      .transaction = &transaction.info,
+      .site_count = context_.node.get_site_count(),
+      .started_at = transaction.verdict.timeline.started_at,
+      .fresh_after =
+          get_time() + context_.node.options.max_clock_error + transaction.freshness_margin,
+      .use_intents = context_.node.options.use_intents && !is_interactive &&
+                     !transaction.needs_exact_reads && !transaction.is_recheck() &&
+                     transaction.program->can_write,
+      .is_final = !is_interactive || transaction.client->mode == ExecuteMode::kCommit};
+  AttemptReadSource source(context_, attempt.reads, attempt.header.id, attempt.snapshot,
+                           is_interactive || transaction.locks_all_reads);
+  // Only a finished run may change the effects of the earlier statements.
+  program::Effects effects = attempt.effects;
+  program::ExecutionResult result =
+      transaction.program != nullptr
+          ? execute_program(*transaction.program, transaction.info.arguments, execution, source,
+                            effects)
+          : execute_deferred(execution, source, effects);
+  if (result.status != ExecutionStatus::kNeedsRows) {
+    attempt.effects = std::move(effects);
+  }
+  if (source.has_unlogged_reading() && transaction.client) {
+    attempt.barrier.entry_count = context_.log.get_appended_entry_count();
+  }
+  return result;
+}
+
+void Coordinator::run_transaction(Transaction& transaction) {
+  if (get_time() >= transaction.control_point) {
+    refuse_transaction(transaction, {Reason::kDeadlineMissed});
+    return;
+  }
+  if (!transaction.catalog && !resolve_program(transaction)) {
+    return;
+  }
+  Attempt& attempt = transaction.attempt;
+  if (attempt.header.id.sequence == 0) {
+    begin_attempt(transaction);
+  }
+  program::ExecutionResult result = execute_step(transaction);
+  attempt.result = std::move(result.result);
+  const bool has_effects = !attempt.effects.writes.empty() || !attempt.effects.triggers.empty();
+  if (result.status == ExecutionStatus::kNeedsRows) {
+    request_rows(transaction);
+  } else if (result.status == ExecutionStatus::kFailed && transaction.is_interactive()) {
+    abort_transaction(transaction, std::move(result.error));
+  } else if (result.awaited_reading) {
+    await_sample(transaction, std::move(result.error), std::move(*result.awaited_reading));
+  } else if (result.status == ExecutionStatus::kFailed) {
+    attempt.error = std::move(result.error);
+    attempt.effects = {.readings = std::move(attempt.effects.readings)};
+    transaction.phase = Phase::kVoting;
+    advance_commit(transaction);
+  } else if (transaction.client && transaction.client->is_read_only && has_effects) {
+    abort_transaction(transaction,
+                      {Reason::kInvalidRequest, "a read-only transaction cannot write or trigger"});
+  } else if (transaction.is_in_statement()) {
+    conclude_attempt(transaction);
+  } else {
+    begin_commit(transaction);
+  }
+}
+
+void Coordinator::request_rows(Transaction& transaction) {
+  for (const SiteId site : transaction.attempt.reads.list_pending_sites()) {
+    if (!check_site(transaction, site, transaction.info.depth == 0)) {
+      return;
+    }
+  }
+  transaction.phase = Phase::kReading;
+  send_requests(transaction, std::nullopt, false);
+}
+
+void Coordinator::handle_read_reply(SiteId sender, site::ReadReply& reply) {
+  Transaction* transaction = find_attempt(reply.attempt);
+  if (transaction == nullptr || transaction->phase != Phase::kReading) {
+    return;
+  }
+  Attempt& attempt = transaction->attempt;
+  attempt.timestamp = std::max(attempt.timestamp, reply.read_at);
+  context_.log.observe_timestamp(reply.read_at);
+  attempt.reads.add_reply(sender, reply);
+  if (attempt.reads.list_pending_sites().empty()) {
+    enqueue_transaction(*transaction);
+  }
+}
+
+void Coordinator::await_sample(Transaction& transaction, Error error,
+                               program::AwaitedReading reading) {
+  // A sensor that has missed a second validity interval is not expected to send in time.
+  const WallTime expected_until = reading.sampled_at + (2 * reading.valid_for);
+  if (expected_until <= get_time()) {
+    abort_transaction(transaction, std::move(error));
+    return;
+  }
+  context_.node.metrics.increment(Counter::kForcedWaits);
+  Attempt& attempt = transaction.attempt;
+  release_locks(attempt);
+  attempt.error = std::move(error);
+  attempt.awaited_reading = std::move(reading);
+  transaction.phase = Phase::kAwaitingSample;
+  transaction.control_point = std::min(transaction.control_point, expected_until);
+  send_requests(transaction, std::nullopt, false);
+}
+
+void Coordinator::handle_rejection(SiteId sender, const site::Rejection& rejection) {
+  Transaction* transaction = find_attempt(rejection.attempt);
+  if (transaction == nullptr || !transaction->can_abort()) {
+    return;
+  }
+  context_.log.observe_timestamp(rejection.timestamp);
+  switch (rejection.cause) {
+    case site::Cause::kConflict:
+      transaction->locks_all_reads =
+          transaction->program != nullptr && transaction->program->can_write;
+      restart_transaction(
+          *transaction,
+          {Reason::kConflict, fmt::format("conflict with another transaction at site {}", sender)});
+      break;
+    case site::Cause::kNeedsExactRead:
+      context_.node.metrics.increment(Counter::kExactFallbacks);
+      transaction->needs_exact_reads = true;
+      restart_transaction(*transaction, {Reason::kOverload, "the restart budget is exhausted"});
+      break;
+    case site::Cause::kReadingArrived:
+      restart_transaction(*transaction, {Reason::kStaleReading, "the restart budget is exhausted"});
+      break;
+    case site::Cause::kGuardFailed:
+      if (const SiteProgress* progress = transaction->attempt.find_site(sender);
+          progress != nullptr && rejection.share_index < progress->guard_indexes.size()) {
+        fail_guard(
+            *transaction,
+            transaction->attempt.effects.guards[progress->guard_indexes[rejection.share_index]],
+            rejection.timestamp);
+      }
+      break;
+    case site::Cause::kOverload:
+      refuse_transaction(*transaction, {Reason::kOverload});
+      break;
+    case site::Cause::kDeadlinePassed:
+      abort_transaction(*transaction, {Reason::kDeadlineMissed});
+      break;
+    case site::Cause::kTableDropped:
+      abort_transaction(*transaction, {Reason::kCatalogChanged, "a table in use was dropped"});
+      break;
+    case site::Cause::kReadTooLarge:
+      abort_transaction(*transaction,
+                        {Reason::kLimitExceeded,
+                         fmt::format("a read of site {} exceeds {} rows or {} bytes", sender,
+                                     program::kMaxReadRows, program::kMaxReadBytes)});
+      break;
+  }
+}
+
+}  // namespace firmdb::txn

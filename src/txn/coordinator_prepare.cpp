@@ -1,0 +1,182 @@
+// Turns an executed attempt into log records and prepares.
+#include <fmt/format.h>
+
+#include "txn/commit_plan.h"
+#include "txn/coordinator.h"
+
+namespace firmdb::txn {
+namespace {
+
+constexpr std::size_t kMaxCompletionBytes = std::size_t{2} << 20U;
+
+WallTime find_earliest_expiry(const std::vector<ReadingUse>& readings) {
+  return readings.empty()
+             ? WallTime::max()
+             : std::ranges::min_element(readings, {}, &ReadingUse::expires_at)->expires_at;
+}
+
+std::size_t count_bytes(const state::Completion& completion) {
+  std::size_t byte_count = completion.description.size() + completion.output.size();
+  for (const state::Firing& child : completion.children) {
+    byte_count += child.description.size() + (child.episode ? child.episode->key.size() : 0) +
+                  (child.contingency ? child.contingency->description.size() : 0);
+  }
+  return byte_count;
+}
+
+/// A parent runs at the criticality of its most critical child.
+void raise_criticality(Attempt& attempt) {
+  Criticality& criticality = attempt.header.criticality;
+  criticality = std::max(criticality, attempt.effects.inline_criticality.value_or(0));
+  for (const program::Trigger& trigger : attempt.effects.triggers) {
+    criticality = std::max(criticality, trigger.criticality.value_or(0));
+  }
+}
+
+}  // namespace
+
+void Coordinator::begin_commit(Transaction& transaction) {
+  Attempt& attempt = transaction.attempt;
+  program::Effects& effects = attempt.effects;
+  transaction.verdict.timeline.executed = get_age(transaction);
+  if (transaction.is_recheck()) {
+    effects.writes.clear();
+  }
+  raise_criticality(attempt);
+  if (!effects.writes.empty() || !effects.guards.empty()) {
+    attempt.sites =
+        split_effects(effects, attempt.reads.empty() && attempt.header.parent_sequence == 0,
+                      payloads_, context_.scratch);
+  }
+  const WallTime data_deadline =
+      find_earliest_expiry(effects.readings) - context_.node.options.max_clock_error;
+  if (!plan_commit(transaction, data_deadline) || !build_completion(transaction, data_deadline)) {
+    return;
+  }
+  transaction.phase = Phase::kVoting;
+  if (attempt.sites.empty()) {
+    advance_commit(transaction);
+    return;
+  }
+  attempt.has_participants = true;
+  state::AttemptRecord record{attempt.header, {}, std::move(attempt.completion)};
+  for (const SiteProgress& progress : attempt.sites) {
+    record.participants.push_back(progress.site);
+  }
+  context_.log.append_record(record);
+  send_requests(transaction, std::nullopt, false);
+  if (transaction.parent_sequence == 0) {
+    start_parallel_children(transaction, record.completion.children);
+  }
+}
+
+bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) {
+  Attempt& attempt = transaction.attempt;
+  const TransactionInfo& info = transaction.info;
+  Duration round_trip{};
+  for (const SiteProgress& progress : attempt.sites) {
+    if (progress.site == context_.get_site()) {
+      continue;
+    }
+    if (!check_site(transaction, progress.site, true)) {
+      return false;
+    }
+    round_trip = std::max(round_trip, context_.router.get_round_trip(progress.site));
+    attempt.header.witnesses = context_.router.get_witnesses();
+  }
+  const CommitTiming timing = estimate_timing(context_, round_trip, attempt.header.witnesses);
+  const Duration needed_time = timing.vote_time + timing.control_lead;
+  const WallTime deadline =
+      std::min(attempt.header.deadline,
+               info.event_time + attempt.effects.inline_deadline.value_or(2 * kMaxTimeout));
+  const Duration min_deadline = get_time() + needed_time - info.event_time;
+  const bool is_infeasible = get_time() + needed_time > deadline;
+  if (transaction.lineage.root_rule != 0 && !attempt.sites.empty()) {
+    site::RuleStatistics& statistics = context_.node.rule_statistics[transaction.lineage.root_rule];
+    statistics.min_deadline = min_deadline;
+    statistics.is_infeasible = is_infeasible;
+  }
+  if (is_infeasible) {
+    refuse_transaction(transaction,
+                       {Reason::kDeadlineMissed, site::describe_min_deadline(min_deadline)});
+    return false;
+  }
+  if (get_time() + needed_time > data_deadline) {
+    // The next attempt treats the reading as expired, and so waits for its successor.
+    transaction.freshness_margin = needed_time;
+    restart_transaction(transaction,
+                        {Reason::kStaleReading, "a reading expires before the commit"});
+    return false;
+  }
+  attempt.header.recovery_lead = timing.recovery_lead;
+  set_control_point(transaction, std::min(deadline, data_deadline), timing.control_lead);
+  return true;
+}
+
+bool Coordinator::build_completion(Transaction& transaction, WallTime data_deadline) {
+  Attempt& attempt = transaction.attempt;
+  state::Completion& completion = attempt.completion;
+  completion.children = firings_.make_children(
+      transaction, std::min(data_deadline, transaction.lineage.data_deadline));
+  if (transaction.client && attempt.sites.empty() && completion.children.empty()) {
+    return true;
+  }
+  if (transaction.client) {
+    completion.description =
+        encode_temporary(state::Description{transaction.info}, context_.scratch);
+  }
+  if (transaction.client || !attempt.effects.readings.empty() || !attempt.result.columns.empty()) {
+    encode_temporary(attempt.effects.readings, context_.scratch);
+    encode_to(context_.scratch, attempt.result);
+    completion.output = context_.scratch.get_view();
+  }
+  if (count_bytes(completion) > kMaxCompletionBytes) {
+    abort_transaction(
+        transaction,
+        {Reason::kLimitExceeded,
+         fmt::format("the arguments, result and children exceed {} bytes", kMaxCompletionBytes)});
+    return false;
+  }
+  return true;
+}
+
+void Coordinator::send_commit_requests(Transaction& transaction, std::optional<SiteId> only_site,
+                                       bool is_resend) {
+  const Attempt& attempt = transaction.attempt;
+  const state::AttemptHeader& header = attempt.header;
+  if (transaction.phase == Phase::kProposed) {
+    const Timeline& timeline = transaction.verdict.timeline;
+    const state::CommitValue value{attempt.timestamp, timeline.started_at + timeline.proposed};
+    const site::BallotMessage proposal{
+        header.id,
+        header.deadline,
+        header.criticality,
+        state::BallotStep::kAccept,
+        {.accepted = state::Acceptance{state::kCommitBallot, value}}};
+    for (const SiteId witness : header.witnesses) {
+      if (only_site.value_or(witness) == witness) {
+        context_.send_completion(witness, proposal, header.criticality);
+      }
+    }
+    return;
+  }
+  for (const SiteProgress& progress : attempt.sites) {
+    if (only_site.value_or(progress.site) != progress.site) {
+      continue;
+    }
+    if (transaction.phase == Phase::kVoting && progress.is_reply_pending) {
+      context_.send_request(progress.site,
+                            site::Prepare{header, context_.log.get_clock(), progress.work}, header);
+    } else if (transaction.phase == Phase::kValidating &&
+               (progress.is_reply_pending || !progress.work.empty())) {
+      // Every participant learns the timestamp, so that validations wait only for earlier ones.
+      context_.send_completion(progress.site,
+                               site::Validate{header, attempt.timestamp, attempt.has_participants,
+                                              !progress.guard_indexes.empty(), is_resend,
+                                              attempt.reads.list_completed_reads(progress.site)},
+                               header.criticality);
+    }
+  }
+}
+
+}  // namespace firmdb::txn

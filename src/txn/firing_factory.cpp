@@ -1,0 +1,94 @@
+#include "txn/firing_factory.h"
+
+namespace firmdb::txn {
+namespace {
+
+std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
+                                                    const program::Trigger& trigger) {
+  return std::min({
+      std::pair(origin.event_time + trigger.deadline.value_or(kMaxTimeout),
+                DeadlineSource::kDeclared),
+      std::pair(origin.deadline + trigger.extension, DeadlineSource::kParent),
+      std::pair(origin.lineage.data_deadline, DeadlineSource::kData),
+  });
+}
+
+}  // namespace
+
+TransactionId FiringFactory::allocate_id(SiteId home) {
+  const auto leader =
+      (static_cast<std::uint64_t>(context_.term) << kSiteBits) | context_.get_site();
+  return {(leader << kSiteBits) | home, ++id_count_};
+}
+
+state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Trigger trigger,
+                                         std::uint32_t position) {
+  // A child for an unreachable site stays here, where it gets its outcome on time.
+  const SiteId home = trigger.site && context_.router.is_reachable(*trigger.site)
+                          ? *trigger.site
+                          : context_.get_site();
+  const auto [deadline, deadline_source] = derive_deadline(origin, trigger);
+  state::Description description{
+      {.id = allocate_id(home),
+       .deadline = deadline,
+       .event_time = origin.event_time,
+       .criticality = trigger.criticality.value_or(origin.criticality),
+       .criticality_source =
+           trigger.criticality ? CriticalitySource::kDeclared : CriticalitySource::kInherited,
+       .deadline_source = deadline_source,
+       .coupling = trigger.coupling,
+       .depth = origin.depth,
+       .position = position,
+       .parent = origin.parent,
+       .rule = std::move(trigger.rule),
+       .procedure = std::move(trigger.invocation.procedure),
+       .arguments = std::move(trigger.invocation.arguments)},
+      origin.reading};
+  TransactionInfo& info = description.info;
+  state::Firing firing{info.id, Bytes(encode_temporary(description, context_.scratch)),
+                       origin.lineage};
+  if (trigger.contingency) {
+    info.id = allocate_id(home);
+    info.procedure = std::move(trigger.contingency->procedure);
+    info.arguments = std::move(trigger.contingency->arguments);
+    const Duration time_left = std::max(deadline - context_.node.now.wall, Duration());
+    firing.contingency = {info.id, Bytes(encode_temporary(description, context_.scratch)),
+                          trigger.contingency_reserve.value_or(time_left / 2)};
+  }
+  return firing;
+}
+
+std::vector<state::Firing> FiringFactory::make_children(Transaction& parent,
+                                                        WallTime data_deadline) {
+  std::vector<program::Trigger>& triggers = parent.attempt.effects.triggers;
+  std::vector<state::Firing> children;
+  if (triggers.empty()) {
+    return children;
+  }
+  const TransactionInfo& info = parent.info;
+  FiringOrigin origin{info.id,
+                      info.event_time,
+                      info.deadline,
+                      info.criticality,
+                      static_cast<std::uint8_t>(info.depth + 1),
+                      parent.lineage};
+  const auto child_count = static_cast<std::int32_t>(triggers.size());
+  const std::int32_t budget = parent.lineage.descendant_budget - child_count;
+  origin.lineage.data_deadline = data_deadline;
+  origin.lineage.descendant_budget = budget < 0 ? -1 : budget / child_count;
+  children.reserve(triggers.size());
+  for (std::int32_t position = 0; position < child_count; ++position) {
+    if (parent.episode && parent.episode->has_committed(position)) {
+      continue;
+    }
+    const auto index = static_cast<std::uint32_t>(position);
+    children.push_back(make_firing(origin, std::move(triggers[index]), index));
+    if (parent.episode && parent.episode->position == state::kRootPosition) {
+      children.back().episode = {parent.episode->key, parent.episode->rule,
+                                 parent.episode->started_at, position};
+    }
+  }
+  return children;
+}
+
+}  // namespace firmdb::txn

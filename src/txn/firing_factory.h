@@ -1,0 +1,41 @@
+// Derives a triggered transaction's id, criticality and deadline from what fired it.
+#pragma once
+
+#include "txn/transaction.h"
+
+namespace firmdb::txn {
+
+/// A transaction with more ancestors than this, or beyond this many descendants of one root, is
+/// refused. A parent divides its descendant budget equally among its children.
+inline constexpr std::uint8_t kMaxCascadeDepth = 16;
+inline constexpr std::int32_t kMaxDescendants = 4096;
+
+/// A parent transaction, or the event that fires a rule.
+struct FiringOrigin {
+  std::optional<TransactionId> parent;
+  WallTime event_time;
+  WallTime deadline;
+  Criticality criticality = 0;
+  /// These three are the child's.
+  std::uint8_t depth = 0;
+  state::Lineage lineage;
+  std::optional<ReadingUse> reading;
+};
+
+class FiringFactory {
+ public:
+  explicit FiringFactory(site::LeaderContext& context) : context_(context) {}
+
+  state::Firing make_firing(const FiringOrigin& origin, program::Trigger trigger,
+                            std::uint32_t position);
+  /// Consumes the triggers of the current attempt, whose data deadline is `data_deadline`.
+  std::vector<state::Firing> make_children(Transaction& parent, WallTime data_deadline);
+
+ private:
+  TransactionId allocate_id(SiteId home);
+
+  site::LeaderContext& context_;
+  std::uint64_t id_count_ = 0;
+};
+
+}  // namespace firmdb::txn

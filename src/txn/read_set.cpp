@@ -1,0 +1,113 @@
+#include "txn/read_set.h"
+
+#include "participant/read_service.h"
+
+namespace firmdb::txn {
+namespace {
+
+constexpr std::size_t kMaxUnindexedEntries = 32;
+
+std::size_t hash_request(const program::ReadRequest& request) {
+  return absl::HashOf(request.site, request.range.begin);
+}
+
+}  // namespace
+
+ReadSet::Entry* ReadSet::find_entry(const program::ReadRequest& request) {
+  if (entries_.size() <= kMaxUnindexedEntries) {
+    const auto found = std::ranges::find(entries_, request, &Entry::request);
+    return found == entries_.end() ? nullptr : found->get();
+  }
+  while (index_.size() < entries_.size()) {
+    Entry* entry = entries_[index_.size()].get();
+    index_.emplace(hash_request(entry->request), entry);
+  }
+  const auto [first, last] = index_.equal_range(hash_request(request));
+  const auto found =
+      std::find_if(first, last, [&](const auto& item) { return item.second->request == request; });
+  return found == last ? nullptr : found->second;
+}
+
+std::pair<ReadSet::Entry*, bool> ReadSet::find_or_add(const program::ReadRequest& request) {
+  if (Entry* entry = find_entry(request)) {
+    return {entry, false};
+  }
+  entries_.reserve(kMaxUnindexedEntries / 2);
+  return {entries_.emplace_back(std::make_unique<Entry>(Entry{request})).get(), true};
+}
+
+void ReadSet::add_reply(SiteId site, site::ReadReply& reply) {
+  for (site::ReadResult& result : reply.results) {
+    Entry* entry = result.index < entries_.size() ? entries_[result.index].get() : nullptr;
+    if (entry != nullptr && entry->request.site == site && !entry->read_at) {
+      entry->read_at = reply.read_at;
+      entry->rows = std::move(result.rows);
+    }
+  }
+}
+
+template <typename Predicate>
+state::SiteList ReadSet::list_sites(Predicate is_included) const {
+  state::SiteList sites;
+  for (const auto& entry : entries_) {
+    if (is_included(*entry) && std::ranges::find(sites, entry->request.site) == sites.end()) {
+      sites.push_back(entry->request.site);
+    }
+  }
+  return sites;
+}
+
+state::SiteList ReadSet::list_pending_sites() const {
+  return list_sites([](const Entry& entry) { return !entry.read_at; });
+}
+
+state::SiteList ReadSet::list_sites_to_validate(Timestamp timestamp) const {
+  return list_sites([&](const Entry& entry) {
+    return entry.read_at != timestamp && !participant::is_system_key(entry.request.range.begin);
+  });
+}
+
+state::SiteList ReadSet::list_locked_sites() const {
+  return list_sites([](const Entry& entry) { return entry.lock != site::LockMode::kNone; });
+}
+
+std::vector<site::ReadItem> ReadSet::list_pending_items(SiteId site) const {
+  std::vector<site::ReadItem> items;
+  for (std::uint32_t index = 0; index < entries_.size(); ++index) {
+    if (const Entry& entry = *entries_[index]; entry.request.site == site && !entry.read_at) {
+      items.reserve(4);
+      items.push_back({index, entry.request.range, entry.request.row_limit, entry.lock});
+    }
+  }
+  return items;
+}
+
+std::vector<site::ValidatedRead> ReadSet::list_completed_reads(SiteId site) const {
+  std::vector<site::ValidatedRead> reads;
+  for (const auto& entry : entries_) {
+    if (entry->request.site == site && entry->read_at) {
+      reads.push_back({entry->request.range, entry->request.row_limit, *entry->read_at});
+    }
+  }
+  return reads;
+}
+
+const std::vector<program::StoredRow>* AttemptReadSource::read_rows(
+    const program::ReadRequest& request) {
+  const auto [entry, is_new] = reads_.find_or_add(request);
+  if (is_new && (request.is_for_update || locks_all_reads_)) {
+    entry->lock = request.is_for_update ? site::LockMode::kExclusive : site::LockMode::kShared;
+  } else if (is_new && request.site == context_.get_site() &&
+             !participant::is_system_key(request.range.begin)) {
+    participant::RangeRead read{context_.state.rows,
+                                participant::Reader::make_snapshot(attempt_, snapshot_)};
+    read.read_range(request.range, request.row_limit, &entry->rows);
+    if (read.is_complete()) {
+      entry->read_at = snapshot_;
+      has_unlogged_reading_ |= read.has_unlogged_reading;
+    }
+  }
+  return entry->read_at ? &entry->rows : nullptr;
+}
+
+}  // namespace firmdb::txn

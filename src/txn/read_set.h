@@ -1,0 +1,69 @@
+// The reads of one attempt: answers the executor from them and lists those to fetch or validate.
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+
+#include "program/executor.h"
+#include "site/leader_context.h"
+
+namespace firmdb::txn {
+
+class ReadSet {
+ public:
+  struct Entry {
+    program::ReadRequest request;
+    site::LockMode lock = site::LockMode::kNone;
+    /// nullopt until the rows arrive.
+    std::optional<Timestamp> read_at;
+    std::vector<program::StoredRow> rows;
+  };
+
+  /// Returns the entry for `request` and whether it is new. Entries never move.
+  std::pair<Entry*, bool> find_or_add(const program::ReadRequest& request);
+  /// Stores the rows that `site` returned for entries that lack them.
+  void add_reply(SiteId site, site::ReadReply& reply);
+
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  /// The sites of the entries that lack their rows.
+  [[nodiscard]] state::SiteList list_pending_sites() const;
+  [[nodiscard]] std::vector<site::ReadItem> list_pending_items(SiteId site) const;
+  /// The sites of the entries that were read at another timestamp than `timestamp`.
+  [[nodiscard]] state::SiteList list_sites_to_validate(Timestamp timestamp) const;
+  [[nodiscard]] std::vector<site::ValidatedRead> list_completed_reads(SiteId site) const;
+  [[nodiscard]] state::SiteList list_locked_sites() const;
+
+ private:
+  template <typename Predicate>
+  state::SiteList list_sites(Predicate is_included) const;
+  Entry* find_entry(const program::ReadRequest& request);
+
+  std::vector<std::unique_ptr<Entry>> entries_;
+  /// By hash of the request; built only for a large set.
+  std::unordered_multimap<std::size_t, Entry*> index_;
+};
+
+/// Serves one run of the executor. A snapshot read of the home site completes at once.
+class AttemptReadSource final : public program::ReadSource {
+ public:
+  AttemptReadSource(site::LeaderContext& context, ReadSet& reads, const state::AttemptId& attempt,
+                    Timestamp snapshot, bool locks_all_reads)
+      : context_(context),
+        reads_(reads),
+        attempt_(attempt),
+        snapshot_(snapshot),
+        locks_all_reads_(locks_all_reads) {}
+
+  const std::vector<program::StoredRow>* read_rows(const program::ReadRequest& request) override;
+  [[nodiscard]] bool has_unlogged_reading() const { return has_unlogged_reading_; }
+
+ private:
+  site::LeaderContext& context_;
+  ReadSet& reads_;
+  state::AttemptId attempt_;
+  Timestamp snapshot_;
+  bool locks_all_reads_;
+  bool has_unlogged_reading_ = false;
+};
+
+}  // namespace firmdb::txn
