@@ -1,0 +1,73 @@
+#include "rules/handoff_service.h"
+
+namespace firmdb::rules {
+namespace {
+
+constexpr Duration kResendInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+HandoffService::HandoffService(site::LeaderContext& context) : context_(context) {
+  context_.state.firings.visit_all([&](const state::Firing& firing) {
+    if (firing.id.get_home() != context_.get_site()) {
+      start_handoff(firing);
+    }
+  });
+}
+
+void HandoffService::send_firing(const state::Firing& firing) {
+  if (context_.router.is_reachable(firing.id.get_home())) {
+    context_.send_completion(firing.id.get_home(), site::Handoff{firing, context_.log.get_clock()});
+  }
+}
+
+void HandoffService::start_handoff(const state::Firing& firing) {
+  send_firing(firing);
+  resends_.add_timer(context_.node.now.monotonic + kResendInterval, firing.id);
+}
+
+void HandoffService::resend_to_site(SiteId site) {
+  context_.state.firings.visit_all([&](const state::Firing& firing) {
+    if (firing.id.get_home() == site) {
+      send_firing(firing);
+    }
+  });
+}
+
+void HandoffService::handle_handoff(SiteId source, site::Handoff& message) {
+  const state::Firing& firing = message.firing;
+  const auto is_valid = [&](const TransactionId& id, ByteView encoded) {
+    const auto description = decode_bytes<state::Description>(encoded);
+    return description && description->info.id == id && !id.is_from_client() &&
+           id.get_home() == context_.get_site() &&
+           context_.node.is_plausible_deadline(description->info.deadline) &&
+           context_.node.is_plausible_deadline(description->info.event_time);
+  };
+  if (!is_valid(firing.id, firing.description) ||
+      (firing.contingency && !is_valid(firing.contingency->id, firing.contingency->description))) {
+    context_.node.metrics.increment(site::Counter::kMalformedMessages);
+    return;
+  }
+  const site::HandoffLogged reply{firing.id};
+  context_.log.observe_timestamp(message.clock);
+  context_.log.append_record(state::HandoffRecord{source, std::move(message.firing)});
+  context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
+                         [this, source, reply] { context_.send_completion(source, reply); });
+}
+
+void HandoffService::handle_logged(SiteId sender, const site::HandoffLogged& message) {
+  if (message.id.get_home() == sender) {
+    context_.log.append_record(state::HandoffDoneRecord{message.id});
+  }
+}
+
+MonotonicTime HandoffService::poll() {
+  resends_.run_due_timers(context_.node.now.monotonic, [&](const TransactionId& id) {
+    if (const state::Firing* firing = context_.state.firings.find(id)) {
+      start_handoff(*firing);
+    }
+  });
+  return resends_.get_next_time();
+}
+
+}  // namespace firmdb::rules

@@ -1,0 +1,108 @@
+#include "rules/time_rules.h"
+
+#include "program/key.h"
+
+namespace firmdb::rules {
+namespace {
+
+using program::RuleEvent;
+
+constexpr std::size_t kRowsPerStep = 128;
+
+}  // namespace
+
+void TimeRules::adopt_catalog(txn::CatalogPointer catalog) {
+  catalog_ = std::move(catalog);
+  next_timer_event_at_ = context_.node.now.monotonic;
+  expiry_intervals_.clear();
+  unwatched_ranges_.clear();
+  expiries_ = {};
+  for (const auto& table : catalog_->tables) {
+    for (const program::Rule* rule : table->rules) {
+      if (rule->event != RuleEvent::kExpiry) {
+        continue;
+      }
+      const auto [entry, is_new] = expiry_intervals_.try_emplace(table->id, table->valid_for);
+      if (rule->repeat == program::RepeatPolicy::kInterval) {
+        entry->second = std::min(entry->second, rule->repeat_interval);
+      }
+      if (is_new) {
+        const program::Key prefix = program::make_table_prefix(table->id);
+        unwatched_ranges_.push_back({prefix, program::make_prefix_end(prefix)});
+      }
+    }
+  }
+}
+
+void TimeRules::watch_reading(const program::Table& table, ByteView key, WallTime expires_at) {
+  if (!expiry_intervals_.empty() && expiry_intervals_.contains(table.id)) {
+    expiries_.add_timer(context_.node.to_monotonic(expires_at), {program::Key(key), expires_at});
+  }
+}
+
+void TimeRules::watch_stored_readings() {
+  program::KeyRange& range = unwatched_ranges_.back();
+  const program::Table& table = *catalog_->find_table(program::get_table_id(range.begin));
+  std::size_t row_count = 0;
+  context_.state.rows.visit_range(range, [&](const state::RowEntry& row) {
+    const program::Key& key = state::RowStore::Map::get_key(row);
+    if (++row_count > kRowsPerStep) {
+      range.begin = key;
+      return false;
+    }
+    if (!row.versions.empty()) {
+      watch_reading(table, key, row.versions.back().expires_at);
+    }
+    return true;
+  });
+  if (row_count <= kRowsPerStep) {
+    unwatched_ranges_.pop_back();
+  }
+}
+
+void TimeRules::raise_expiry_event(WatchedReading& watched) {
+  const state::RowEntry* entry = context_.state.rows.find_row(watched.key);
+  if (entry == nullptr || entry->versions.back().expires_at != watched.expires_at) {
+    return;
+  }
+  const Instant now = context_.node.now;
+  const program::Table& table = *catalog_->find_table(program::get_table_id(watched.key));
+  if (now.wall < watched.expires_at) {
+    watch_reading(table, watched.key, watched.expires_at);
+    return;
+  }
+  const Row row = *decode_bytes<Row>(entry->get_latest_row());
+  episodes_.handle_event({*catalog_, table, RuleEvent::kExpiry, watched.key, row, now.wall,
+                          entry->versions.back().timestamp});
+  expiries_.add_timer(now.monotonic + expiry_intervals_[table.id], std::move(watched));
+}
+
+void TimeRules::raise_timer_event() {
+  const Instant now = context_.node.now;
+  const program::Table& table = *catalog_->find_table(program::kTimerTable);
+  const Row row{std::int64_t{context_.get_site()}, now.wall};
+  episodes_.handle_event(
+      {*catalog_, table, RuleEvent::kTimer, program::make_table_prefix(table.id), row, now.wall});
+  next_timer_event_at_ = MonotonicTime::max();
+  for (const program::Rule* rule : table.rules) {
+    const Duration period = rule->repeat_interval;
+    next_timer_event_at_ = std::min(
+        next_timer_event_at_, now.monotonic + period - (now.wall.time_since_epoch() % period));
+  }
+}
+
+MonotonicTime TimeRules::poll() {
+  const MonotonicTime now = context_.node.now.monotonic;
+  if (now >= next_timer_event_at_) {
+    raise_timer_event();
+  }
+  expiries_.run_due_timers(
+      now, [&](WatchedReading& watched) { raise_expiry_event(watched); }, kRowsPerStep);
+  if (unwatched_ranges_.empty()) {
+    return std::min(next_timer_event_at_, expiries_.get_next_time());
+  }
+  watch_stored_readings();
+  return now;
+}
+
+}  // namespace firmdb::rules

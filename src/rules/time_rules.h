@@ -1,0 +1,39 @@
+// Raises the events of rules that no request causes: timers and the expiry of readings.
+#pragma once
+
+#include "rules/episode_tracker.h"
+
+namespace firmdb::rules {
+
+class TimeRules {
+ public:
+  TimeRules(site::LeaderContext& context, EpisodeTracker& episodes)
+      : context_(context), episodes_(episodes) {}
+
+  void adopt_catalog(txn::CatalogPointer catalog);
+  void watch_reading(const program::Table& table, ByteView key, WallTime expires_at);
+  /// Returns when to call it again.
+  MonotonicTime poll();
+
+ private:
+  struct WatchedReading {
+    program::Key key;
+    WallTime expires_at;
+  };
+
+  void raise_timer_event();
+  void raise_expiry_event(WatchedReading& watched);
+  void watch_stored_readings();
+
+  site::LeaderContext& context_;
+  EpisodeTracker& episodes_;
+  txn::CatalogPointer catalog_;
+  MonotonicTime next_timer_event_at_ = MonotonicTime::max();
+  /// For each table with expiry rules, how often an expired reading raises its event again.
+  absl::flat_hash_map<program::TableId, Duration> expiry_intervals_;
+  /// The key ranges of stored readings that are not watched yet.
+  std::vector<program::KeyRange> unwatched_ranges_;
+  sched::TimerQueue<WatchedReading> expiries_;
+};
+
+}  // namespace firmdb::rules
