@@ -1,0 +1,66 @@
+// Sends replies to clients, and describes who made a request.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "protocol/client_messages.h"
+#include "txn/catalog_cache.h"
+
+namespace firmdb::shard {
+
+class ClientLink {
+ public:
+  ClientLink(Network& network, protocol::Term term) : network_(network), term_(term) {}
+
+  template <typename Reply>
+  ByteView encode_reply(const Reply& reply) {
+    protocol::encode_envelope<protocol::Reply>(envelope_, term_, reply);
+    return envelope_.get_view();
+  }
+
+  void send_encoded(PeerId peer, ByteView reply, Priority priority = kCompletionPriority) {
+    constexpr Duration kLifetime = std::chrono::seconds(2);
+    network_.send_message(peer, reply, {priority, kLifetime, priority >= kMaxCriticality});
+  }
+
+  template <typename Reply>
+  void send_reply(PeerId peer, const Reply& reply, Priority priority = kCompletionPriority) {
+    send_encoded(peer, encode_reply(reply), priority);
+  }
+
+ private:
+  Network& network_;
+  protocol::Term term_;
+  ByteWriter envelope_;
+};
+
+struct Caller {
+  PeerId peer{};
+  const txn::CatalogPointer& catalog;
+  /// Owned by `catalog`. A role that it does not define has no privileges and an empty name.
+  const program::Role& role;
+
+  [[nodiscard]] Error make_denial(std::string_view action) const {
+    return {Reason::kPermissionDenied,
+            role.name.empty() ? std::string("the connection's role does not exist")
+                              : fmt::format("role \"{}\" may not {}", role.name, action)};
+  }
+};
+
+/// Whether a service has dealt with a request, or needs it again after the state has changed.
+enum class Handling : std::uint8_t { kDone, kDeferred };
+
+inline bool can_read_table(const program::Role& role, program::TableId table) {
+  return role.is_administrator || role.readable_tables.contains(table);
+}
+
+/// A role sees the outcomes of the procedures that it may execute, or all with SELECT on
+/// firmdb_transactions.
+inline bool can_read_outcome(const program::Role& role, const program::Catalog& catalog,
+                             const TransactionInfo& info) {
+  const program::Program* procedure = catalog.find_procedure(info.procedure);
+  return can_read_table(role, program::kTransactionsTable) ||
+         (procedure != nullptr && role.executable_procedures.contains(procedure->id));
+}
+
+}  // namespace firmdb::shard

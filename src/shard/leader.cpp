@@ -1,0 +1,161 @@
+#include "shard/leader.h"
+
+#include <boost/hana/functional/overload.hpp>
+
+#include "shard/system_tables.h"
+
+namespace firmdb::shard {
+namespace {
+
+constexpr int kTasksPerPoll = 48;
+/// New work stops while this much of the log is unapplied, which makes the run queue shed load.
+constexpr std::size_t kMaxLogBacklogBytes = std::size_t{2} << 20U;
+
+}  // namespace
+
+Leader::Leader(const LeaderDependencies& dependencies, state::Term term)
+    : context_{dependencies.node,
+               dependencies.state,
+               dependencies.router,
+               term,
+               site::LogWriter(dependencies.node, dependencies.log, dependencies.state.clock),
+               sched::RunQueue(dependencies.node.options.scheduling_policy)},
+      programs_(dependencies.programs),
+      initial_catalog_version_(dependencies.state.catalog->source.version),
+      link_(dependencies.node.network, term),
+      reads_(context_, conflicts_,
+             [this](const program::KeyRange& range) {
+               return catalog_ ? read_system_table(context_, *catalog_, get_locks(), range)
+                               : std::vector<program::StoredRow>();
+             }),
+      catalog_service_(context_, link_, dependencies.background) {
+  adopt_compiled_catalog();
+}
+
+void Leader::handle_site_message(SiteId sender, site::Message& message) {
+  std::visit(boost::hana::overload(
+                 [&](site::Heartbeat& body) {
+                   context_.log.observe_timestamp(body.clock);
+                   catalog_service_.handle_announcement(sender, body.catalog_version);
+                 },
+                 [&](site::Read& body) { reads_.handle_read(std::move(body)); },
+                 [&](site::ReadReply& body) { coordinator_.handle_read_reply(sender, body); },
+                 [&](site::AwaitReading& body) { ingest_.handle_await(body); },
+                 [&](site::Prepare& body) { voter_.handle_prepare(std::move(body)); },
+                 [&](site::YesVote& body) { coordinator_.handle_vote(sender, body); },
+                 [&](site::Rejection& body) { coordinator_.handle_rejection(sender, body); },
+                 [&](site::Validate& body) { reads_.handle_validate(std::move(body)); },
+                 [&](site::Validated& body) { coordinator_.handle_validated(sender, body); },
+                 [&](site::Resolve& body) { voter_.handle_resolve(body); },
+                 [&](site::Resolved& body) { settler_.handle_resolved(sender, body); },
+                 [&](site::Inquire& body) { coordinator_.handle_inquiry(sender, body); },
+                 [&](site::Forgotten& body) {
+                   voter_.handle_forgotten(body);
+                   witness_.handle_forgotten(body);
+                 },
+                 [&](site::BallotMessage& body) {
+                   if (body.attempt.home == context_.get_site()) {
+                     coordinator_.handle_report(sender, body);
+                   } else {
+                     witness_.handle_ballot(sender, body);
+                   }
+                 },
+                 [&](site::Recover& body) { witness_.handle_recover(sender, body); },
+                 [&](site::Handoff& body) { handoffs_.handle_handoff(sender, body); },
+                 [&](site::HandoffLogged& body) { handoffs_.handle_logged(sender, body); },
+                 [&](site::CatalogRequest&) { catalog_service_.send_catalog(sender); },
+                 [&](state::CatalogRecord& body) { catalog_service_.append_catalog(body); }),
+             message);
+}
+
+void Leader::on_ballot_logged(const state::BallotRecord& record,
+                              const state::DeciderState& decider) {
+  if (record.request.attempt.home == context_.get_site()) {
+    settler_.on_ballot_logged(record);
+  } else {
+    witness_.on_ballot_logged(record, decider);
+  }
+}
+
+void Leader::on_attempt_chosen(const state::HomeAttempt& attempt) {
+  settler_.on_attempt_chosen(attempt);
+  coordinator_.on_attempt_chosen(attempt);
+}
+
+void Leader::on_firing_logged(const state::Firing& firing) {
+  if (firing.id.get_home() == context_.get_site()) {
+    coordinator_.on_firing_logged(firing);
+  } else {
+    handoffs_.start_handoff(firing);
+  }
+}
+
+void Leader::handle_site_events() {
+  for (const site::SiteEvent& event : context_.router.take_events()) {
+    voter_.handle_site_event(event);
+    if (event.is_reachable) {
+      settler_.resend_to_site(event.site);
+      coordinator_.resend_to_site(event.site);
+      handoffs_.resend_to_site(event.site);
+    }
+  }
+}
+
+void Leader::deliver_local_messages() {
+  ByteWriter& pending = context_.router.get_local_messages();
+  if (pending.empty()) {
+    return;
+  }
+  std::swap(delivered_messages_, pending);
+  for (ByteReader reader(delivered_messages_.get_view()); !reader.is_at_end();) {
+    site::Message message;
+    decode_from(reader, message);
+    handle_site_message(context_.get_site(), message);
+  }
+  delivered_messages_.clear();
+}
+
+bool Leader::can_run_task() const {
+  return !context_.queue.empty() && context_.log.get_unapplied_bytes() < kMaxLogBacklogBytes;
+}
+
+MonotonicTime Leader::poll() {
+  const Instant now = context_.node.now;
+  adopt_compiled_catalog();
+  context_.admission_level = context_.queue.get_admission_level(now.monotonic);
+  const MonotonicTime heartbeat_at =
+      context_.router.send_heartbeats({.admission_level = context_.admission_level,
+                                       .clock = context_.log.get_clock(),
+                                       .site_time = now.wall,
+                                       .catalog_version = context_.state.catalog->source.version});
+  handle_site_events();
+  const MonotonicTime retry_at = retry_deferred_requests();
+  ingest_.expire_waiters();
+  deliver_local_messages();
+  for (int count = 0; count < kTasksPerPoll && can_run_task(); ++count) {
+    context_.queue.pop_task()();
+    deliver_local_messages();
+    ++context_.node.work_count;
+  }
+  context_.log.run_passed_barriers();
+  const MonotonicTime next_time = std::min(
+      {heartbeat_at, retry_at, time_rules_.poll(), conflicts_.expire_locks(), voter_.poll(),
+       witness_.poll(), handoffs_.poll(), coordinator_.poll(), settler_.poll(), streams_.poll()});
+  context_.log.seal_entry();
+  return can_run_task() || !context_.router.get_local_messages().empty() ? now.monotonic
+                                                                         : next_time;
+}
+
+void Leader::describe_load(protocol::StatusReply& status) const {
+  const auto add_gauge = [&](const char* name, auto value) {
+    status.metrics.push_back({name, {}, static_cast<double>(value)});
+  };
+  add_gauge("firmdb_admission_level", context_.admission_level);
+  add_gauge("firmdb_queued_tasks", context_.queue.size());
+  add_gauge("firmdb_open_transactions", coordinator_.get_transaction_count());
+  add_gauge("firmdb_log_latency_seconds",
+            std::chrono::duration<double>(context_.log.get_latency()).count());
+  context_.router.describe_peers(status);
+}
+
+}  // namespace firmdb::shard

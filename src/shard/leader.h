@@ -1,0 +1,110 @@
+// Everything that a replica runs while it leads one term: owns the components, and routes messages
+// and applied records to them.
+#pragma once
+
+#include "participant/read_service.h"
+#include "participant/voter.h"
+#include "participant/witness.h"
+#include "rules/handoff_service.h"
+#include "shard/catalog_service.h"
+#include "shard/stream_service.h"
+#include "shard/table_service.h"
+#include "shard/transaction_service.h"
+
+namespace firmdb::shard {
+
+/// The parts of a shard that outlast a term.
+struct LeaderDependencies {
+  site::NodeContext& node;
+  state::ShardState& state;
+  site::SiteRouter& router;
+  replication::ReplicatedLog& log;
+  ProgramCache& programs;
+  BackgroundExecutor& background;
+};
+
+class Leader final : public state::StateObserver {
+ public:
+  Leader(const LeaderDependencies& dependencies, state::Term term);
+
+  void handle_site_message(SiteId sender, site::Message& message);
+  /// `byte_count` is the size of the encoded request.
+  void handle_client_request(PeerId peer, const std::string& role, protocol::Request& request,
+                             std::size_t byte_count);
+  void remove_client(PeerId peer) { streams_.remove_peer(peer); }
+  void on_entry_applied() { context_.log.on_entry_applied(); }
+
+  /// Runs timers and a bounded number of tasks, and proposes their records. Returns when to call it
+  /// again.
+  MonotonicTime poll();
+
+  [[nodiscard]] const participant::LockTable& get_locks() const { return conflicts_.get_locks(); }
+  void describe_load(protocol::StatusReply& status) const;
+
+  void on_vote_logged(const state::PreparedAttempt& attempt) override { voter_.send_vote(attempt); }
+  void on_attempt_resolved(const state::AttemptId& id) override { voter_.on_attempt_resolved(id); }
+  void on_attempt_logged(const state::AttemptId& id) override {
+    coordinator_.on_attempt_logged(id);
+  }
+  void on_ballot_logged(const state::BallotRecord& record,
+                        const state::DeciderState& decider) override;
+  void on_attempt_chosen(const state::HomeAttempt& attempt) override;
+  void on_firing_logged(const state::Firing& firing) override;
+  void on_outcome_logged(const TransactionId& id, ByteView outcome) override {
+    coordinator_.on_outcome_logged(id, outcome);
+  }
+
+ private:
+  struct DeferredRequest {
+    PeerId peer{};
+    std::string role;
+    protocol::Request request;
+    std::size_t byte_count = 0;
+    MonotonicTime expires_at;
+  };
+
+  // leader_clients.cpp
+  Handling dispatch_request(PeerId peer, const std::string& role, protocol::Request& request);
+  MonotonicTime retry_deferred_requests();
+  void adopt_compiled_catalog();
+
+  // leader.cpp
+  void handle_site_events();
+  void deliver_local_messages();
+  [[nodiscard]] bool can_run_task() const;
+
+  site::LeaderContext context_;
+  ProgramCache& programs_;
+  /// The catalog in use; null until the version that the term started with is compiled.
+  txn::CatalogPointer catalog_;
+  program::CatalogVersion initial_catalog_version_;
+  ClientLink link_;
+
+  participant::ConflictManager conflicts_{context_};
+  participant::ReadService reads_;
+  participant::Voter voter_{context_, conflicts_};
+  participant::Witness witness_{context_};
+
+  txn::Settler settler_{context_};
+  txn::FiringFactory firings_{context_};
+  TransactionService transactions_{context_, link_, programs_, coordinator_};
+  txn::Coordinator coordinator_{context_, programs_.get_catalogs(), settler_, firings_,
+                                transactions_};
+
+  rules::EpisodeTracker episodes_{context_, firings_, coordinator_};
+  rules::TimeRules time_rules_{context_, episodes_};
+  rules::ReadingIngest ingest_{context_, episodes_, time_rules_};
+  rules::HandoffService handoffs_{context_};
+
+  CatalogService catalog_service_;
+  TableService tables_{context_, link_, ingest_};
+  StreamService streams_{context_, link_, programs_.get_catalogs()};
+
+  std::vector<DeferredRequest> deferred_requests_;
+  std::size_t deferred_bytes_ = 0;
+  MonotonicTime retry_deferred_at_;
+  std::uint64_t seen_completion_count_ = 0;
+  ByteWriter delivered_messages_;
+};
+
+}  // namespace firmdb::shard

@@ -1,0 +1,91 @@
+// Routes client requests, and holds those that wait for a compilation or a log write.
+#include <boost/hana/functional/overload.hpp>
+
+#include "shard/leader.h"
+
+namespace firmdb::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A request that exceeds these bounds is dropped, and its client sends it again.
+constexpr std::size_t kMaxDeferredRequests = 1024;
+constexpr std::size_t kMaxDeferredBytes = std::size_t{8} << 20U;
+constexpr Duration kMaxDeferral = 2s;
+constexpr Duration kDeferredRetryInterval = 2ms;
+
+program::CatalogVersion get_min_catalog_version(const protocol::Request& request) {
+  return std::visit(
+      [](const auto& body) -> program::CatalogVersion {
+        if constexpr (requires { body.min_catalog_version; }) {
+          return body.min_catalog_version;
+        }
+        return 0;
+      },
+      request);
+}
+
+}  // namespace
+
+void Leader::adopt_compiled_catalog() {
+  const txn::CatalogCache& catalogs = programs_.get_catalogs();
+  if (catalogs.has_reached(initial_catalog_version_) && catalogs.get_latest() != catalog_) {
+    catalog_ = catalogs.get_latest();
+    time_rules_.adopt_catalog(catalog_);
+    coordinator_.on_catalog_compiled();
+  }
+}
+
+Handling Leader::dispatch_request(PeerId peer, const std::string& role,
+                                  protocol::Request& request) {
+  if (!catalog_ || catalog_->source.version < get_min_catalog_version(request)) {
+    return Handling::kDeferred;
+  }
+  static const program::Role kUnknownRole;
+  const program::Role* defined_role = catalog_->find_role(role);
+  const Caller caller{peer, catalog_, defined_role != nullptr ? *defined_role : kUnknownRole};
+  Handling handling = Handling::kDone;
+  std::visit(
+      boost::hana::overload(
+          [&](protocol::Publish& body) { tables_.handle_publish(caller, body); },
+          [&](protocol::Execute& body) { handling = transactions_.handle_execute(caller, body); },
+          [&](protocol::Define& body) { handling = catalog_service_.handle_define(caller, body); },
+          [&](protocol::GetCatalog& body) { catalog_service_.handle_get_catalog(caller, body); },
+          [&](protocol::GetOutcome& body) { transactions_.handle_get_outcome(caller, body); },
+          [&](protocol::Subscribe& body) { streams_.handle_subscribe(caller, body); },
+          [&](protocol::Unsubscribe& body) { streams_.remove_subscription(peer, body.request_id); },
+          [&](protocol::Scan& body) { handling = tables_.handle_scan(caller, body); },
+          // The shard handles the other requests on any replica.
+          [](auto&) {}),
+      request);
+  return handling;
+}
+
+void Leader::handle_client_request(PeerId peer, const std::string& role, protocol::Request& request,
+                                   std::size_t byte_count) {
+  if (dispatch_request(peer, role, request) == Handling::kDeferred &&
+      deferred_requests_.size() < kMaxDeferredRequests && deferred_bytes_ < kMaxDeferredBytes) {
+    deferred_requests_.push_back(
+        {peer, role, std::move(request), byte_count, context_.node.now.monotonic + kMaxDeferral});
+    deferred_bytes_ += byte_count;
+  }
+}
+
+MonotonicTime Leader::retry_deferred_requests() {
+  const MonotonicTime now = context_.node.now.monotonic;
+  const std::uint64_t completion_count = programs_.get_completion_count();
+  if (std::exchange(seen_completion_count_, completion_count) != completion_count ||
+      now >= retry_deferred_at_) {
+    retry_deferred_at_ = now + kDeferredRetryInterval;
+    std::erase_if(deferred_requests_, [&](DeferredRequest& deferred) {
+      const bool is_done =
+          now >= deferred.expires_at ||
+          dispatch_request(deferred.peer, deferred.role, deferred.request) == Handling::kDone;
+      deferred_bytes_ -= is_done ? deferred.byte_count : 0;
+      return is_done;
+    });
+  }
+  return deferred_requests_.empty() ? MonotonicTime::max() : retry_deferred_at_;
+}
+
+}  // namespace firmdb::shard

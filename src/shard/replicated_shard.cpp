@@ -1,0 +1,131 @@
+#include "shard/replicated_shard.h"
+
+namespace firmdb::shard {
+namespace {
+
+constexpr std::size_t kTypicalRecordBytes = 128;
+
+replication::ReplicaOptions make_replica_options(const ShardOptions& options) {
+  replication::ReplicaOptions replica_options = options.replication;
+  replica_options.max_clock_error = options.engine.max_clock_error;
+  return replica_options;
+}
+
+}  // namespace
+
+std::unique_ptr<Shard> create_shard(ShardOptions options, Network& network,
+                                    replication::LogStore& log_store,
+                                    BackgroundExecutor& background) {
+  return std::make_unique<ReplicatedShard>(std::move(options), network, log_store, background);
+}
+
+ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
+                                 replication::LogStore& log_store, BackgroundExecutor& background)
+    : node_{options.node, options.engine, std::move(options.topology), network},
+      background_(background),
+      state_(std::make_unique<state::ShardState>(node_.id.site, node_.options)),
+      replica_(node_.id,
+               static_cast<ReplicaIndex>(node_.topology[node_.id.site].replica_locations.size()),
+               make_replica_options(options), options.random_seed, network, log_store, *this) {}
+
+void ReplicatedShard::update_topology(Topology topology) {
+  node_.topology = std::move(topology);
+  router_.adopt_topology();
+}
+
+void ReplicatedShard::set_time(Instant now) {
+  machine_time_ = now;
+  node_.now = {now.monotonic, replica_.get_site_time(now)};
+}
+
+void ReplicatedShard::on_message(PeerId peer, ByteView message, Instant now) {
+  set_time(now);
+  ++node_.work_count;
+  const auto channel = static_cast<Channel>(ByteReader(message).read_byte());
+  bool is_valid = true;
+  if (!is_node(peer)) {
+    is_valid = channel == Channel::kClient && handle_client_message(peer, message);
+  } else if (const NodeId sender = to_node_id(peer); sender.site != node_.id.site) {
+    is_valid = channel == Channel::kSite && handle_site_message(sender, message);
+  } else {
+    replica_.on_message(sender.replica, message, now);
+  }
+  if (!is_valid) {
+    node_.metrics.increment(site::Counter::kMalformedMessages);
+  }
+}
+
+bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
+  std::optional<site::Envelope> envelope = decode_bytes<site::Envelope>(message);
+  if (!envelope || sender.site >= node_.get_site_count()) {
+    return false;
+  }
+  if (router_.observe_envelope(sender, *envelope)) {
+    leader_->handle_site_message(sender.site, envelope->message);
+  }
+  return true;
+}
+
+MonotonicTime ReplicatedShard::poll(Instant now) {
+  set_time(now);
+  const MonotonicTime replica_time = replica_.poll(now);
+  programs_.compile_catalog(state_->catalog);
+  if (!leader_) {
+    return std::min(replica_time, router_.send_heartbeats({}));
+  }
+  const MonotonicTime leader_time = leader_->poll();
+  // The second poll sends and writes what the leader proposed.
+  has_replica_progress_ = false;
+  const std::uint64_t confirmed_round = replica_.get_confirmed_round();
+  const MonotonicTime next_time = std::min(leader_time, replica_.poll(now));
+  return has_replica_progress_ || replica_.get_confirmed_round() != confirmed_round ? now.monotonic
+                                                                                    : next_time;
+}
+
+void ReplicatedShard::apply_entry(ByteView entry) {
+  has_replica_progress_ = true;
+  node_.work_count += 1 + (entry.size() / kTypicalRecordBytes);
+  if (leader_) {
+    state_->apply_entry(entry, *leader_);
+    leader_->on_entry_applied();
+  } else {
+    state::StateObserver follower;
+    state_->apply_entry(entry, follower);
+  }
+}
+
+void ReplicatedShard::on_leadership_gained(state::Term term) {
+  has_replica_progress_ = true;
+  set_time(machine_time_);
+  node_.metrics.increment(site::Counter::kLeaderships);
+  router_.set_own_term(term);
+  leader_ = std::make_unique<Leader>(
+      LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
+  ClientLink link = make_link();
+  for (const auto& [peer, connection] : connections_) {
+    if (!connection.role.empty()) {
+      link.send_reply(peer, make_leader_info(), kControlPriority);
+    }
+  }
+}
+
+void ReplicatedShard::on_leadership_lost() {
+  has_replica_progress_ = true;
+  leader_.reset();
+  router_.set_own_term({});
+  state_->discard_unlogged_changes();
+}
+
+bool ReplicatedShard::write_snapshot_chunk(ByteWriter& chunk) {
+  const bool is_last = snapshot_->write_chunk(chunk);
+  if (is_last) {
+    snapshot_.reset();
+  }
+  return is_last;
+}
+
+void ReplicatedShard::begin_restore() {
+  state_ = std::make_unique<state::ShardState>(node_.id.site, node_.options);
+}
+
+}  // namespace firmdb::shard

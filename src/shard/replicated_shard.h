@@ -1,0 +1,76 @@
+// The implementation of Shard.
+#pragma once
+
+#include "replication/replica.h"
+#include "shard/leader.h"
+#include "shard/shard.h"
+#include "state/snapshot.h"
+
+namespace firmdb::shard {
+
+class ReplicatedShard final : public Shard, private replication::StateMachine {
+ public:
+  ReplicatedShard(ShardOptions options, Network& network, replication::LogStore& log_store,
+                  BackgroundExecutor& background);
+
+  void on_connect(PeerId peer, std::string_view identity, Instant now) override;
+  void on_disconnect(PeerId peer, Instant now) override;
+  void on_message(PeerId peer, ByteView message, Instant now) override;
+  MonotonicTime poll(Instant now) override;
+
+  void update_topology(Topology topology) override;
+  void transfer_leadership(std::optional<ReplicaIndex> target) override {
+    replica_.transfer_leadership(target);
+  }
+
+  // shard_status.cpp
+  [[nodiscard]] bool is_leader() const override { return leader_ != nullptr; }
+  [[nodiscard]] protocol::StatusReply get_status() const override;
+  [[nodiscard]] std::vector<HeldLock> list_locks() const override;
+  [[nodiscard]] std::uint64_t get_work_count() const override { return node_.work_count; }
+
+ private:
+  struct Connection {
+    std::string identity;
+    /// Empty until a Hello is accepted.
+    std::string role;
+  };
+
+  void apply_entry(ByteView entry) override;
+  void on_leadership_gained(state::Term term) override;
+  void on_leadership_lost() override;
+  void begin_snapshot() override { snapshot_.emplace(*state_); }
+  bool write_snapshot_chunk(ByteWriter& chunk) override;
+  void cancel_snapshot() override { snapshot_.reset(); }
+  void begin_restore() override;
+  bool restore_chunk(ByteView chunk) override { return state::restore_chunk(*state_, chunk); }
+  void finish_restore() override { state_->rows.finish_restore(state_->clock.ceiling); }
+
+  void set_time(Instant now);
+  bool handle_site_message(NodeId sender, ByteView message);
+
+  // shard_clients.cpp
+  bool handle_client_message(PeerId peer, ByteView message);
+  void handle_hello(PeerId peer, Connection& connection, const protocol::Hello& hello);
+  void handle_transfer(PeerId peer, const Connection& connection,
+                       const protocol::TransferLeadership& request);
+  [[nodiscard]] bool is_administrator(const std::string& role) const;
+  [[nodiscard]] protocol::LeaderInfo make_leader_info() const;
+  [[nodiscard]] ClientLink make_link() const { return {node_.network, replica_.get_term()}; }
+
+  site::NodeContext node_;
+  BackgroundExecutor& background_;
+  std::unique_ptr<state::ShardState> state_;
+  std::optional<state::SnapshotWriter> snapshot_;
+  site::SiteRouter router_{node_};
+  ProgramCache programs_{background_};
+  absl::btree_map<PeerId, Connection> connections_;
+  replication::Replica replica_;
+  std::unique_ptr<Leader> leader_;
+  /// The machine's clocks at the event being handled.
+  Instant machine_time_;
+  /// Set when the replica changes something that the leader must act on.
+  bool has_replica_progress_ = false;
+};
+
+}  // namespace firmdb::shard

@@ -1,0 +1,86 @@
+// Client connections, and the requests that do not need the leader's components.
+#include "shard/replicated_shard.h"
+
+namespace firmdb::shard {
+
+void ReplicatedShard::on_connect(PeerId peer, std::string_view identity, Instant /*now*/) {
+  if (!is_node(peer)) {
+    connections_[peer] = {std::string(identity)};
+  }
+}
+
+void ReplicatedShard::on_disconnect(PeerId peer, Instant /*now*/) {
+  if (connections_.erase(peer) > 0 && leader_) {
+    leader_->remove_client(peer);
+  }
+}
+
+bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message) {
+  const auto connection = connections_.find(peer);
+  if (connection == connections_.end() || message.size() > protocol::kMaxRequestBytes) {
+    return false;
+  }
+  auto envelope = decode_bytes<protocol::Envelope<protocol::Request>>(message);
+  if (!envelope) {
+    return false;
+  }
+  protocol::Request& request = envelope->body;
+  if (const auto* hello = std::get_if<protocol::Hello>(&request)) {
+    handle_hello(peer, connection->second, *hello);
+  } else if (connection->second.role.empty()) {
+    return true;
+  } else if (const auto* status_request = std::get_if<protocol::GetStatus>(&request)) {
+    protocol::StatusReply status = get_status();
+    status.request_id = status_request->request_id;
+    make_link().send_reply(peer, status);
+  } else if (!leader_ || envelope->term != replica_.get_term()) {
+    make_link().send_reply(peer, make_leader_info(), 0);
+  } else if (const auto* transfer = std::get_if<protocol::TransferLeadership>(&request)) {
+    handle_transfer(peer, connection->second, *transfer);
+  } else {
+    leader_->handle_client_request(peer, connection->second.role, request, message.size());
+  }
+  return true;
+}
+
+bool ReplicatedShard::is_administrator(const std::string& role) const {
+  const txn::CatalogCache& catalogs = programs_.get_catalogs();
+  const program::Role* defined =
+      catalogs.has_reached(0) ? catalogs.get_latest()->find_role(role) : nullptr;
+  return role == program::kAdministratorRole || (defined != nullptr && defined->is_administrator);
+}
+
+protocol::LeaderInfo ReplicatedShard::make_leader_info() const {
+  return {.is_leader = is_leader(),
+          .site_time = node_.now.wall,
+          .catalog_version = state_->catalog->source.version};
+}
+
+void ReplicatedShard::handle_hello(PeerId peer, Connection& connection,
+                                   const protocol::Hello& hello) {
+  protocol::LeaderInfo reply = make_leader_info();
+  reply.hello_sent_at = hello.sent_at;
+  connection.role = hello.role.empty() ? connection.identity : hello.role;
+  if (connection.role != connection.identity && !is_administrator(connection.identity)) {
+    connection.role.clear();
+    reply.error = {Reason::kPermissionDenied,
+                   fmt::format("role \"{}\" may not act as another role", connection.identity)};
+  }
+  make_link().send_reply(peer, reply, kControlPriority);
+}
+
+void ReplicatedShard::handle_transfer(PeerId peer, const Connection& connection,
+                                      const protocol::TransferLeadership& request) {
+  protocol::Acknowledgement reply{request.request_id};
+  if (!is_administrator(connection.role)) {
+    reply.error = {Reason::kPermissionDenied, "only an administrator may transfer leadership"};
+  } else if (request.target >= node_.topology[node_.id.site].replica_locations.size()) {
+    reply.error = {Reason::kInvalidRequest,
+                   fmt::format("site {} has no replica {}", node_.id.site, *request.target)};
+  } else {
+    replica_.transfer_leadership(request.target);
+  }
+  make_link().send_reply(peer, reply);
+}
+
+}  // namespace firmdb::shard

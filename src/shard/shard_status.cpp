@@ -1,0 +1,52 @@
+// Reports a replica's health, metrics and locks.
+#include "shard/replicated_shard.h"
+
+namespace firmdb::shard {
+
+protocol::StatusReply ReplicatedShard::get_status() const {
+  replication::ReplicaStatus replica = replica_.get_status();
+  protocol::StatusReply status{.role = std::string(replica.role),
+                               .applied_index = static_cast<std::uint64_t>(replica.applied_index),
+                               .catalog_version = state_->catalog->source.version,
+                               .warnings = std::move(replica.warnings)};
+  if (const std::optional<Error>& error = programs_.get_catalog_error()) {
+    status.warnings.push_back("the catalog does not compile: " + error->message);
+  }
+  const auto add_sample = [&](std::string name, std::uint64_t value) {
+    status.metrics.push_back({std::move(name), {}, static_cast<double>(value)});
+  };
+  node_.metrics.append_samples(status.metrics);
+  for (const auto& [name, value] : replica.counters) {
+    add_sample(fmt::format("firmdb_replication_{}_total", name), value);
+  }
+  add_sample("firmdb_rows", state_->rows.get_map().size());
+  add_sample("firmdb_prepared_attempts", state_->intents.get_map().size());
+  add_sample("firmdb_home_attempts", state_->home_attempts.size());
+  add_sample("firmdb_witnessed_attempts", state_->witnessed_attempts.size());
+  add_sample("firmdb_pending_firings", state_->firings.size());
+  if (leader_) {
+    leader_->describe_load(status);
+  }
+  return status;
+}
+
+std::vector<HeldLock> ReplicatedShard::list_locks() const {
+  std::vector<HeldLock> locks;
+  const auto add_lock = [&](const state::AttemptHeader& header) {
+    locks.push_back(
+        {header.transaction, header.deadline, {header.witnesses.begin(), header.witnesses.end()}});
+  };
+  state_->intents.get_map().visit_all([&](const state::PreparedAttempt& attempt) {
+    if (!attempt.is_committed) {
+      add_lock(attempt.vote.header);
+    }
+  });
+  if (leader_) {
+    for (const auto& [attempt, holder] : leader_->get_locks().get_holders()) {
+      add_lock(holder.header);
+    }
+  }
+  return locks;
+}
+
+}  // namespace firmdb::shard

@@ -1,0 +1,94 @@
+#include "shard/stream_service.h"
+
+namespace firmdb::shard {
+namespace {
+
+using protocol::StreamKind;
+
+constexpr std::size_t kMaxSubscriptions = 256;
+constexpr std::size_t kMaxBatchBytes = std::size_t{14} << 10U;
+constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 20U;
+
+bool can_read_record(const program::Role& role, const program::Catalog& catalog, StreamKind kind,
+                     ByteView record) {
+  if (role.is_administrator) {
+    return true;
+  }
+  ByteReader reader(record);
+  if (kind == StreamKind::kChanges) {
+    return can_read_table(role, static_cast<program::TableId>(reader.read_varint()));
+  }
+  TransactionInfo info;
+  decode_from(reader, info);
+  return can_read_outcome(role, catalog, info);
+}
+
+}  // namespace
+
+const state::RecordRing& StreamService::get_ring(StreamKind kind) const {
+  return kind == StreamKind::kChanges ? context_.state.changes : context_.state.outcomes.records;
+}
+
+void StreamService::handle_subscribe(const Caller& caller, const protocol::Subscribe& request) {
+  const SubscriptionKey key(caller.peer, request.request_id);
+  const std::uint64_t end_sequence = get_ring(request.kind).get_end_sequence();
+  std::optional<Error> error;
+  if (caller.role.name.empty()) {
+    error = caller.make_denial("subscribe");
+  } else if (subscriptions_.size() >= kMaxSubscriptions && !subscriptions_.contains(key)) {
+    error = {Reason::kLimitExceeded,
+             fmt::format("the site already has {} subscriptions", kMaxSubscriptions)};
+  }
+  if (error) {
+    link_.send_reply(caller.peer, protocol::Acknowledgement{request.request_id, std::move(error)});
+    return;
+  }
+  subscriptions_[key] = {request.kind, caller.role.name,
+                         request.start_sequence.value_or(end_sequence)};
+}
+
+void StreamService::remove_peer(PeerId peer) {
+  absl::erase_if(subscriptions_, [&](const auto& entry) { return entry.first.first == peer; });
+}
+
+void StreamService::send_batch(const SubscriptionKey& key, Subscription& subscription) {
+  const state::RecordRing& ring = get_ring(subscription.kind);
+  const program::Catalog& catalog = *catalogs_.get_latest();
+  const program::Role* role = catalog.find_role(subscription.role);
+  std::uint64_t& sequence = subscription.next_sequence;
+  batch_.request_id = key.second;
+  batch_.first_sequence = std::max(sequence, ring.get_first_sequence());
+  batch_.missed_count = batch_.first_sequence - sequence;
+  batch_.records.clear();
+  std::size_t byte_count = 0;
+  for (sequence = batch_.first_sequence;
+       sequence < ring.get_end_sequence() && byte_count < kMaxBatchBytes; ++sequence) {
+    const ByteView record = ring.get_record(sequence);
+    const bool is_visible =
+        role != nullptr && can_read_record(*role, catalog, subscription.kind, record);
+    batch_.records.push_back(is_visible ? record : ByteView());
+    byte_count += record.size();
+  }
+  link_.send_reply(key.first, batch_);
+  subscription.heartbeat_at = context_.node.now.monotonic + protocol::kStreamHeartbeatInterval;
+}
+
+MonotonicTime StreamService::poll() {
+  const MonotonicTime now = context_.node.now.monotonic;
+  MonotonicTime next_time = MonotonicTime::max();
+  for (auto& [key, subscription] : subscriptions_) {
+    const std::uint64_t end_sequence = get_ring(subscription.kind).get_end_sequence();
+    if (subscription.next_sequence < end_sequence || subscription.heartbeat_at <= now) {
+      if (context_.node.network.get_backlog_bytes(key.first) > kMaxBacklogBytes) {
+        next_time = std::min(next_time, now + protocol::kStreamHeartbeatInterval);
+        continue;
+      }
+      send_batch(key, subscription);
+    }
+    next_time = std::min(
+        next_time, subscription.next_sequence < end_sequence ? now : subscription.heartbeat_at);
+  }
+  return next_time;
+}
+
+}  // namespace firmdb::shard

@@ -1,0 +1,44 @@
+// Pushes outcomes and changes to subscribers. A subscriber is only a cursor into the retained
+// records, so a slow one costs nothing and is told what it missed.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "shard/client_link.h"
+#include "site/leader_context.h"
+
+namespace firmdb::shard {
+
+class StreamService {
+ public:
+  StreamService(site::LeaderContext& context, ClientLink& link, const txn::CatalogCache& catalogs)
+      : context_(context), link_(link), catalogs_(catalogs) {}
+
+  void handle_subscribe(const Caller& caller, const protocol::Subscribe& request);
+  void remove_subscription(PeerId peer, protocol::RequestId id) {
+    subscriptions_.erase({peer, id});
+  }
+  void remove_peer(PeerId peer);
+  /// Returns when to call it again.
+  MonotonicTime poll();
+
+ private:
+  using SubscriptionKey = std::pair<PeerId, protocol::RequestId>;
+  struct Subscription {
+    protocol::StreamKind kind = protocol::StreamKind::kOutcomes;
+    std::string role;
+    std::uint64_t next_sequence = 0;
+    MonotonicTime heartbeat_at;
+  };
+
+  [[nodiscard]] const state::RecordRing& get_ring(protocol::StreamKind kind) const;
+  void send_batch(const SubscriptionKey& key, Subscription& subscription);
+
+  site::LeaderContext& context_;
+  ClientLink& link_;
+  const txn::CatalogCache& catalogs_;
+  absl::btree_map<SubscriptionKey, Subscription> subscriptions_;
+  protocol::StreamBatch batch_;
+};
+
+}  // namespace firmdb::shard

@@ -1,0 +1,113 @@
+#include "shard/table_service.h"
+
+#include "participant/read_service.h"
+#include "program/key.h"
+
+namespace firmdb::shard {
+namespace {
+
+/// Well above the backlog at which transactions stop, which reserves the rest for ingest.
+constexpr std::size_t kMaxIngestBacklogBytes = std::size_t{12} << 20U;
+constexpr std::uint32_t kScanRowsPerStep = 16;
+constexpr std::size_t kScanPageBytes = std::size_t{48} << 10U;
+
+Error make_unknown_table_error(std::string_view kind, std::string_view name) {
+  return {Reason::kInvalidRequest,
+          fmt::format("{} \"{}\" does not exist", kind, name.substr(0, 100))};
+}
+
+}  // namespace
+
+std::optional<Error> TableService::check_publish(const Caller& caller,
+                                                 const protocol::Publish& request,
+                                                 const program::Table* table) const {
+  if (table == nullptr || table->kind != program::TableKind::kReading) {
+    return make_unknown_table_error("reading table", request.table);
+  }
+  if (!caller.role.is_administrator && !caller.role.insertable_tables.contains(table->id)) {
+    return caller.make_denial(fmt::format("publish to \"{}\"", table->name));
+  }
+  if (request.rows.size() > protocol::kMaxPublishRows) {
+    return Error{Reason::kLimitExceeded,
+                 fmt::format("a publish has at most {} rows", protocol::kMaxPublishRows)};
+  }
+  if (context_.log.get_unapplied_bytes() > kMaxIngestBacklogBytes) {
+    return Error{Reason::kOverload, "the site's log is backlogged"};
+  }
+  return std::nullopt;
+}
+
+void TableService::handle_publish(const Caller& caller, protocol::Publish& request) {
+  const program::Table* table = caller.catalog->find_table(request.table);
+  protocol::PublishReply reply{.request_id = request.request_id,
+                               .error = check_publish(caller, request, table)};
+  if (reply.error) {
+    reply.rejected_count = static_cast<std::uint32_t>(request.rows.size());
+    link_.send_reply(caller.peer, reply);
+    return;
+  }
+  ingest_.ingest_rows(*caller.catalog, *table, request.rows, reply);
+  context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
+                         [this, peer = caller.peer, reply = std::move(reply)] {
+                           link_.send_reply(peer, reply, kMaxCriticality - 1);
+                         });
+}
+
+std::optional<Error> TableService::check_scan(const Caller& caller, const protocol::Scan& request,
+                                              const program::Table* table) {
+  if (table == nullptr || table->kind == program::TableKind::kSystem) {
+    return make_unknown_table_error("table", request.table);
+  }
+  if (!can_read_table(caller.role, table->id)) {
+    return caller.make_denial(fmt::format("read \"{}\"", table->name));
+  }
+  if (!context_.log.observe_client_timestamp(request.timestamp)) {
+    return Error{Reason::kInvalidRequest, "the scan's timestamp is in the future"};
+  }
+  if (!context_.log.retain_snapshot(request.timestamp, protocol::kScanRetention)) {
+    return Error{Reason::kConflict, "the scan's timestamp is no longer readable"};
+  }
+  return std::nullopt;
+}
+
+Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request) {
+  if (request.timestamp == Timestamp{}) {
+    request.timestamp = context_.log.assign_timestamp();
+  }
+  const program::Table* table = caller.catalog->find_table(request.table);
+  protocol::ScanReply reply{
+      request.request_id, request.timestamp, {}, {}, check_scan(caller, request, table)};
+  if (reply.error) {
+    link_.send_reply(caller.peer, reply);
+    return Handling::kDone;
+  }
+  const program::Key prefix = program::make_table_prefix(table->id);
+  program::KeyRange range{std::max(prefix, request.start_key), program::make_prefix_end(prefix)};
+  participant::RangeRead read{context_.state.rows,
+                              participant::Reader::make_snapshot({}, request.timestamp)};
+  std::vector<program::StoredRow> rows;
+  bool has_more = true;
+  while (has_more && read.is_complete() && read.byte_count < kScanPageBytes) {
+    const std::size_t full_size = rows.size() + kScanRowsPerStep;
+    read.read_range(range, kScanRowsPerStep, &rows);
+    has_more = rows.size() == full_size;
+    range.begin = program::Key(read.last_key) + '\0';
+  }
+  if (read.failure) {
+    reply.error = {Reason::kConflict,
+                   "the table was dropped, or the scan's timestamp is no longer readable"};
+  } else if (!read.blockers.empty()) {
+    return Handling::kDeferred;
+  } else {
+    for (program::StoredRow& row : rows) {
+      reply.rows.push_back(std::move(row.row));
+    }
+    reply.next_key = has_more ? range.begin : program::Key();
+  }
+  context_.log.run_after(
+      make_read_barrier(context_.log, read, context_.log.request_confirmation()),
+      [this, peer = caller.peer, reply = std::move(reply)] { link_.send_reply(peer, reply, 0); });
+  return Handling::kDone;
+}
+
+}  // namespace firmdb::shard

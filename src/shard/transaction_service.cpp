@@ -1,0 +1,218 @@
+#include "shard/transaction_service.h"
+
+namespace firmdb::shard {
+namespace {
+
+using protocol::ExecuteMode;
+
+/// Beyond this many remembered answers, requests that could write are dropped unanswered.
+constexpr std::size_t kMaxUnloggedAnswers = 500'000;
+
+}  // namespace
+
+Handling TransactionService::handle_execute(const Caller& caller, protocol::Execute& request) {
+  const TransactionId& id = request.id;
+  if (!id.is_from_client() || id.get_home() != context_.get_site() ||
+      !context_.node.is_plausible_deadline(id.get_client_deadline()) ||
+      request.criticality > kMaxCriticality) {
+    context_.node.metrics.increment(site::Counter::kMalformedMessages);
+    return Handling::kDone;
+  }
+  txn::Transaction* transaction = coordinator_.find_transaction(id);
+  if (transaction != nullptr && transaction->client) {
+    if (transaction->client->role->name != caller.role.name) {
+      return Handling::kDone;
+    }
+    transaction->client->peer = caller.peer;
+    return continue_transaction(*transaction, request);
+  }
+  unlogged_answers_.drop_expired(context_.log.get_horizon());
+  if (transaction == nullptr && repeat_answer(caller.peer, id)) {
+    return Handling::kDone;
+  }
+  if (unlogged_answers_.size() >= kMaxUnloggedAnswers && !request.is_read_only) {
+    context_.log.request_entry();
+    return Handling::kDone;
+  }
+  return start_transaction(caller, request, transaction);
+}
+
+bool TransactionService::repeat_answer(PeerId peer, const TransactionId& id) {
+  const WallTime deadline = id.get_client_deadline();
+  const state::OutcomeStore& outcomes = context_.state.outcomes;
+  if (const Bytes* answer = unlogged_answers_.find(deadline, id)) {
+    link_.send_encoded(peer, *answer);
+    return true;
+  }
+  if (outcomes.client_tombstones.find(deadline, id) == nullptr) {
+    return deadline <= context_.log.get_horizon();
+  }
+  if (std::optional<Outcome> outcome = outcomes.find_outcome(id)) {
+    link_.send_reply(peer, protocol::Answer{id, std::move(outcome->decision)});
+  }
+  return true;
+}
+
+std::optional<TransactionService::Step> TransactionService::resolve_step(
+    const Caller& caller, const protocol::Execute& request) {
+  if (caller.role.name.empty() ||
+      (!caller.role.is_administrator && request.criticality > caller.role.max_criticality)) {
+    return Step{
+        .error = caller.make_denial(fmt::format("use criticality {}: its max_criticality is {}",
+                                                request.criticality, caller.role.max_criticality))};
+  }
+  if (request.mode == ExecuteMode::kRollback) {
+    return Step{.error = Error{Reason::kRolledBack}};
+  }
+  if (request.mode == ExecuteMode::kCommit) {
+    return Step{};
+  }
+  if (request.mode == ExecuteMode::kCall) {
+    if (const program::Program* procedure = caller.catalog->find_procedure(request.text)) {
+      return Step{procedure};
+    }
+    return Step{.error = Error{
+                    Reason::kInvalidRequest,
+                    fmt::format("procedure \"{}\" does not exist", request.text.substr(0, 100))}};
+  }
+  const sql::Compiled<program::Program>* compiled =
+      programs_.find_statement(caller.catalog, request.text);
+  if (compiled == nullptr) {
+    return std::nullopt;
+  }
+  if (const auto* error = std::get_if<Error>(compiled)) {
+    return Step{.error = *error};
+  }
+  const auto& statement = std::get<std::shared_ptr<const program::Program>>(*compiled);
+  return Step{statement.get(), statement};
+}
+
+Handling TransactionService::start_transaction(const Caller& caller, protocol::Execute& request,
+                                               txn::Transaction* inherited) {
+  std::optional<Step> step = request.step > 0 && request.mode != ExecuteMode::kRollback
+                                 ? Step{.error = Error{Reason::kLeaderChanged}}
+                                 : resolve_step(caller, request);
+  if (!step) {
+    return Handling::kDeferred;
+  }
+  context_.log.observe_client_timestamp(request.min_timestamp);
+  txn::Transaction& transaction =
+      inherited != nullptr ? *inherited
+                           : coordinator_.add_client_transaction(request.id, request.criticality);
+  transaction.info.criticality = request.criticality;
+  transaction.catalog = caller.catalog;
+  transaction.lineage.catalog_version = caller.catalog->source.version;
+  transaction.client = {.peer = caller.peer, .mode = request.mode, .role = &caller.role};
+  transaction.client->is_read_only =
+      request.is_read_only ||
+      (!transaction.is_interactive() && step->program != nullptr && step->program->is_read_only);
+  if (request.mode == ExecuteMode::kCall && step->program != nullptr) {
+    transaction.info.procedure = std::move(request.text);
+  }
+  run_step(transaction, request, std::move(*step));
+  return Handling::kDone;
+}
+
+Handling TransactionService::continue_transaction(txn::Transaction& transaction,
+                                                  protocol::Execute& request) {
+  const txn::ClientRequest& client = *transaction.client;
+  if (!transaction.is_in_statement()) {
+    return Handling::kDone;
+  }
+  if (request.mode == ExecuteMode::kRollback && transaction.can_abort()) {
+    coordinator_.abort_transaction(transaction, {Reason::kRolledBack});
+  } else if (transaction.phase == txn::Phase::kIdle && request.step == client.step) {
+    on_statement_done(transaction);
+  } else if (transaction.phase == txn::Phase::kIdle && request.step == client.step + 1 &&
+             request.mode >= ExecuteMode::kStatement) {
+    std::optional<Step> step =
+        resolve_step({client.peer, transaction.catalog, *client.role}, request);
+    if (!step) {
+      return Handling::kDeferred;
+    }
+    run_step(transaction, request, std::move(*step));
+  }
+  return Handling::kDone;
+}
+
+void TransactionService::run_step(txn::Transaction& transaction, protocol::Execute& request,
+                                  Step step) {
+  transaction.client->mode = request.mode;
+  transaction.client->step = request.step;
+  transaction.client->statement = std::move(step.statement);
+  transaction.program = step.program;
+  transaction.info.arguments = std::move(request.arguments);
+  if (!transaction.can_abort()) {
+    // An earlier term's attempt may still commit; the request takes effect only if it aborts.
+    transaction.attempt.error = std::move(step.error);
+  } else if (step.error) {
+    coordinator_.abort_transaction(transaction, std::move(*step.error));
+  } else {
+    coordinator_.submit_transaction(transaction);
+  }
+}
+
+void TransactionService::on_statement_done(const txn::Transaction& transaction) {
+  const txn::ClientRequest& client = *transaction.client;
+  link_.send_reply(
+      client.peer,
+      protocol::StatementReply{transaction.info.id, client.step, transaction.attempt.result},
+      transaction.info.criticality);
+}
+
+void TransactionService::on_decision(const txn::Transaction& transaction, Decision decision,
+                                     bool is_logged) {
+  const TransactionInfo& info = transaction.info;
+  const txn::ClientRequest& client = *transaction.client;
+  const ByteView answer = link_.encode_reply(protocol::Answer{info.id, std::move(decision)});
+  // Running a read-only transaction again is harmless.
+  if (!is_logged && (!client.is_read_only || client.is_interactive())) {
+    unlogged_answers_.insert(info.deadline, info.id, Bytes(answer));
+  }
+  link_.send_encoded(client.peer, answer,
+                     client.is_read_only ? info.criticality : kCompletionPriority);
+}
+
+Decision TransactionService::explain_missing_outcome(const TransactionId& id) const {
+  if (coordinator_.find_transaction(id) != nullptr) {
+    return {.error = {Reason::kInProgress}};
+  }
+  if (!id.is_from_client() || id.get_home() != context_.get_site() ||
+      id.get_client_deadline() <= context_.state.outcomes.newest_evicted_deadline) {
+    return {.error = {Reason::kNotRetained}};
+  }
+  // Invariant: no leader starts a transaction whose deadline the logged horizon has reached.
+  if (id.get_client_deadline() <= context_.state.clock.horizon) {
+    return {Status::kAborted, {Reason::kNoEffect}};
+  }
+  return {.error = {Reason::kInProgress}};
+}
+
+void TransactionService::handle_get_outcome(const Caller& caller,
+                                            const protocol::GetOutcome& request) {
+  // The reply waits for one log entry, which confirms the leadership and advances the horizon.
+  context_.log.request_entry();
+  context_.log.run_after(
+      {.entry_count = context_.log.get_appended_entry_count()},
+      [this, request, peer = caller.peer, catalog = caller.catalog, role = &caller.role] {
+        std::optional<Outcome> outcome = context_.state.outcomes.find_outcome(request.id);
+        if (!outcome) {
+          outcome = {.info = {request.id}, .decision = explain_missing_outcome(request.id)};
+        } else if (!can_read_outcome(*role, *catalog, outcome->info)) {
+          // Whoever knows a client's id may learn how the transaction ended, but not its data.
+          const Decision& full = outcome->decision;
+          outcome = {.info = {request.id},
+                     .decision = request.id.is_from_client()
+                                     ? Decision{full.status,
+                                                {full.error.reason},
+                                                full.timestamp,
+                                                full.decided_at,
+                                                full.timeline}
+                                     : Decision{.error = Caller{peer, catalog, *role}.make_denial(
+                                                    "read this outcome")}};
+        }
+        link_.send_reply(peer, protocol::OutcomeReply{request.request_id, std::move(*outcome)});
+      });
+}
+
+}  // namespace firmdb::shard
