@@ -1,6 +1,13 @@
 #include "replication/leader.h"
 
 namespace firmdb::replication {
+namespace {
+
+/// After a slow commit, the leader defers no sync for this long.
+constexpr Duration kEagerSyncPeriod = std::chrono::milliseconds(250);
+constexpr std::size_t kMaxDeferredBytes = std::size_t{256} << 10U;
+
+}  // namespace
 
 Leader::Leader(Context& context, ConfirmationRounds& rounds)
     : context_(context),
@@ -26,7 +33,7 @@ void Leader::propose_entry(ByteView payload) {
   log.append_entry({log.get_term(), log.get_last_index() + 1}, payload);
   const std::size_t cost = get_entry_cost(payload);
   proposed_bytes_ += cost;
-  uncommitted_costs_.push_back(cost);
+  uncommitted_.push_back({cost, context_.get_time()});
   uncommitted_bytes_ += cost;
   context_.counters.proposed_bytes += payload.size();
 }
@@ -60,9 +67,9 @@ void Leader::advance_commit_index() {
   if (durable_index >= first_index_) {
     log.raise_commit_index(durable_index);
   }
-  while (uncommitted_costs_.size() > log.get_last_index() - log.get_commit_index()) {
-    uncommitted_bytes_ -= uncommitted_costs_.front();
-    uncommitted_costs_.pop_front();
+  while (uncommitted_.size() > log.get_last_index() - log.get_commit_index()) {
+    uncommitted_bytes_ -= uncommitted_.front().cost;
+    uncommitted_.pop_front();
   }
 }
 
@@ -72,10 +79,8 @@ void Leader::send_messages() {
     round_token_ = context_.issue_token();
     confirm_round();
   }
-  std::size_t current_count = context_.health.is_disk_stalled() ? 0 : 1;
-  for (const FollowerStream& stream : streams_) {
-    current_count += stream.is_responsive() && !stream.is_catching_up() ? 1 : 0;
-  }
+  const std::size_t current_count =
+      count_current_followers() + (context_.health.is_disk_stalled() ? 0 : 1);
   Append heartbeat{.commit_index = context_.log.get_commit_index(),
                    .has_quorum = is_contact_recent(get_quorum_contact())};
   for (FollowerStream& stream : streams_) {
@@ -86,6 +91,27 @@ void Leader::send_messages() {
     stream.send_messages(heartbeat, proposed_bytes_, current_count >= context_.quorum_size);
   }
   proposed_bytes_ = 0;
+}
+
+void Leader::flush_writes() {
+  const RunningTime now = context_.get_time();
+  const Duration interval = context_.options.leader_sync_interval;
+  if (!uncommitted_.empty() &&
+      now - uncommitted_.front().proposed_at > context_.options.min_election_timeout) {
+    last_slow_commit_ = now;
+  }
+  if (now >= last_flush_ + interval || now < last_slow_commit_ + kEagerSyncPeriod ||
+      context_.log.get_unsynced_bytes() > kMaxDeferredBytes ||
+      count_current_followers() < context_.quorum_size) {
+    last_flush_ = now;
+    context_.log.flush_writes();
+  }
+}
+
+std::size_t Leader::count_current_followers() const {
+  return std::count_if(streams_.begin(), streams_.end(), [&](const FollowerStream& stream) {
+    return is_contact_recent(stream.get_last_contact()) && !stream.is_catching_up();
+  });
 }
 
 std::optional<ReplicaIndex> Leader::find_successor(std::optional<ReplicaIndex> target) const {

@@ -25,6 +25,8 @@ class Leader {
   void discard_acks();
   void advance_commit_index();
   void send_messages();
+  /// Flushes the log, unless leader_sync_interval defers that.
+  void flush_writes();
 
   /// A follower that can take over at once: `target`, or the most up-to-date one for nullopt.
   [[nodiscard]] std::optional<ReplicaIndex> find_successor(
@@ -43,6 +45,10 @@ class Leader {
   [[nodiscard]] const std::vector<FollowerStream>& get_streams() const { return streams_; }
 
  private:
+  struct UncommittedEntry {
+    std::size_t cost = 0;
+    RunningTime proposed_at;
+  };
   struct Handover {
     ReplicaIndex successor = 0;
     RunningTime deadline;
@@ -52,6 +58,7 @@ class Leader {
   template <typename Value, typename Getter>
   Value get_quorum_value(Value own_value, Getter get_value) const;
   void confirm_round();
+  [[nodiscard]] std::size_t count_current_followers() const;
   [[nodiscard]] RunningTime get_quorum_contact() const;
   [[nodiscard]] bool is_contact_recent(RunningTime contact) const;
 
@@ -61,10 +68,12 @@ class Leader {
   LogIndex first_index_;
   Token round_token_;
   std::size_t proposed_bytes_ = 0;
-  /// The costs of this term's uncommitted entries, and their sum.
-  std::deque<std::size_t> uncommitted_costs_;
+  /// This term's uncommitted entries, and the sum of their costs.
+  std::deque<UncommittedEntry> uncommitted_;
   std::size_t uncommitted_bytes_ = 0;
   std::optional<Handover> handover_;
+  RunningTime last_flush_;
+  RunningTime last_slow_commit_;
 };
 
 }  // namespace firmdb::replication

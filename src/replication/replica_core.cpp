@@ -48,7 +48,7 @@ void ReplicaCore::run_steps() {
     }
   }
   poll_election();
-  log.flush_writes();
+  flush_writes();
 
   auto* const leader = std::get_if<Leader>(&role_);
   std::size_t apply_budget = context_.options.max_apply_bytes;
@@ -64,9 +64,17 @@ void ReplicaCore::run_steps() {
   if (leader != nullptr) {
     poll_leader(*leader);
   }
-  log.flush_writes();  // The state machine's callbacks may have proposed entries.
+  flush_writes();  // The state machine's callbacks may have proposed entries.
   context_.health.record_disk_progress(log.get_flushed_sequence(),
                                        log.get_progress().durable_sequence);
+}
+
+void ReplicaCore::flush_writes() {
+  if (auto* leader = std::get_if<Leader>(&role_)) {
+    leader->flush_writes();
+  } else {
+    context_.log.flush_writes();
+  }
 }
 
 void ReplicaCore::poll_election() {

@@ -47,6 +47,7 @@ class ReplicaCore {
   void handle_message(ReplicaIndex from, const Ack& ack);
 
   void run_steps();
+  void flush_writes();
   void poll_election();
   void poll_leader(Leader& leader);
   void consider_handover(Leader& leader);

@@ -28,7 +28,8 @@ struct FileLogStoreOptions {
   std::function<void()> wake_event_loop;
   /// Size of a preallocated log segment: a multiple of 4096.
   std::size_t segment_bytes = std::size_t{4} << 20U;
-  /// Least time between the starts of two log syncs. See journal/log-storage.md.
+  /// Least time between the starts of two log syncs. It lowers the sync rate but did not lower the
+  /// commit latency, so set it only for a disk with an IOPS quota: journal/log-storage.md.
   Duration min_sync_interval{};
 };
 

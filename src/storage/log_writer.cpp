@@ -14,7 +14,7 @@ LogWriter::LogWriter(LogTail tail, SegmentSet& segments, StoreSignals& signals,
       tail_(std::move(tail)),
       thread_("firmdb-log", signals) {
   if (tail_.path.empty()) {
-    segments_.request_spare();
+    segments_.request_spare(segments_.get_segment_bytes());
   } else {
     open_tail_file();
   }
@@ -68,10 +68,9 @@ void LogWriter::write_flushed_records() {
   max_sync_us_ = std::max(max_sync_us_.load(), elapsed_us);
   durable_sequence_ = sequence;
   signals_.wake_event_loop();
-  // Waiting until the segment is in use halves the writes when many idle nodes start together.
-  if (!is_preallocated_ || tail_.end.offset > segments_.get_segment_bytes() / 16) {
-    segments_.request_spare();
-  }
+  // The next segment is preallocated slightly faster than this one fills, and not in one burst.
+  segments_.request_spare(is_preallocated_ ? tail_.end.offset * 3 / 2
+                                           : segments_.get_segment_bytes());
 }
 
 void LogWriter::write_frame(ByteView payload) {

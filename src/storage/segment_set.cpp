@@ -70,23 +70,28 @@ bool SegmentSet::has_spare() const {
   return !spares_.empty();
 }
 
-void SegmentSet::request_spare() {
-  if (!has_spare() && !is_preallocating_.exchange(true)) {
-    background_.post_task([this] { fill_spare(create_file(), 0); });
+void SegmentSet::request_spare(std::size_t byte_count) {
+  requested_bytes_ = byte_count;
+  if (preallocated_bytes_ < byte_count && !has_spare() && !is_preallocating_.exchange(true)) {
+    background_.post_task([this] { extend_next_spare(); });
   }
 }
 
-void SegmentSet::fill_spare(const std::filesystem::path& path, std::size_t offset) {
-  const File file = File::open_direct(path);
+void SegmentSet::extend_next_spare() {
+  const std::size_t offset = preallocated_bytes_;
+  if (offset == 0) {
+    next_spare_ = create_file();
+  }
+  const File file = File::open_direct(next_spare_);
   const std::size_t end = std::min(offset + kFillStepBytes, segment_bytes_);
   file.write_at(offset, AlignedBuffer(end - offset, 0));
-  if (end < segment_bytes_) {
-    background_.post_task([this, path, end] { fill_spare(path, end); });
-    return;
+  if (end == segment_bytes_) {
+    file.sync_contents();
+    add_spare(next_spare_);
   }
-  file.sync_contents();
-  add_spare(path);
+  preallocated_bytes_ = end % segment_bytes_;
   is_preallocating_ = false;
+  request_spare(requested_bytes_);
 }
 
 std::filesystem::path SegmentSet::take_unused_file() {

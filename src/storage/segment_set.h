@@ -26,8 +26,8 @@ class SegmentSet {
   void recycle_segments(LogIndex last_index);
 
   void add_spare(const std::filesystem::path& path);
-  /// Starts preallocating a spare if there is none.
-  void request_spare();
+  /// If there is no spare, preallocates the next one until it has `byte_count` bytes.
+  void request_spare(std::size_t byte_count);
   [[nodiscard]] bool has_spare() const;
   /// Returns a spare or, if there is none, creates an empty file. Blocks in that case.
   std::filesystem::path take_unused_file();
@@ -42,7 +42,7 @@ class SegmentSet {
   };
 
   [[nodiscard]] std::filesystem::path create_file() const;
-  void fill_spare(const std::filesystem::path& path, std::size_t offset);
+  void extend_next_spare();
   void recycle_first_segment(LogIndex last_index);
 
   const std::filesystem::path directory_;
@@ -52,6 +52,10 @@ class SegmentSet {
   std::deque<Segment> segments_;
   std::vector<std::filesystem::path> spares_;
   std::atomic<bool> is_preallocating_ = false;
+  std::atomic<std::size_t> requested_bytes_ = 0;
+  std::atomic<std::size_t> preallocated_bytes_ = 0;
+  /// Owned by the background thread.
+  std::filesystem::path next_spare_;
 };
 
 }  // namespace firmdb::storage

@@ -81,6 +81,15 @@ TEST(FailoverTest, Handover) {
             3ms);
 }
 
+TEST(FailoverTest, LeaderThatDefersSyncsCoversForAStalledFollowerDisk) {
+  TestShard shard({.replica = {.leader_sync_interval = 100ms}});
+  Machine& leader = shard.wait_until_stable();
+  EXPECT_LE(shard.measure_commit_gap(50ms), 2ms);
+  EXPECT_LT(leader.disk.get_image().entries.size() + 40, shard.checker.get_commit_count());
+  shard.get_peer(leader).disk.add_sync_delay(500ms);
+  EXPECT_LE(shard.measure_commit_gap(2s), 15ms);
+}
+
 class StabilityTest : public testing::Test {
  protected:
   StabilityTest() { shard_.scheduler.run_for(50ms); }

@@ -26,6 +26,7 @@ TestShardOptions draw_options(std::uint64_t seed) {
   replica.checkpoint_log_bytes = random.draw_choice({500, 10000, 1000000});
   replica.max_election_timeout = random.draw_choice<Duration>({10ms, 500ms});
   replica.min_handover_interval = random.draw_choice<Duration>({100ms, 5s});
+  replica.leader_sync_interval = random.draw_choice<Duration>({0ms, 20ms});
   return options;
 }
 
