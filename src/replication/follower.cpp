@@ -22,20 +22,27 @@ void Follower::on_append(const Append& append) {
     handover_index_ = append.handover_index;
   }
 
-  if (append.previous.index <= matched_index_ || context_.log.contains_position(append.previous)) {
-    accept_entries(append);
-    return;
+  if (append.previous.index > matched_index_ && !context_.log.contains_position(append.previous)) {
+    match_bound_ = std::min(
+        {match_bound_, append.previous.index - 1, context_.log.find_match_bound(append.previous)});
+  } else {
+    matched_index_ = std::max(matched_index_, append.previous.index);
+    if (can_accept_entries()) {
+      accept_entries(append);
+      return;
+    }
   }
-  match_bound_ = std::min(
-      {match_bound_, append.previous.index - 1, context_.log.find_match_bound(append.previous)});
   if (!append.entries.empty()) {
     early_appends_.insert_item(to_number(append.previous.index), encode_bytes(append));
   }
 }
 
+bool Follower::can_accept_entries() const {
+  return context_.log.get_unsynced_bytes() <= context_.options.max_pending_log_bytes;
+}
+
 void Follower::accept_entries(const Append& append) {
   EntryLog& log = context_.log;
-  matched_index_ = std::max(matched_index_, append.previous.index);
   for (std::size_t offset = matched_index_ - append.previous.index; offset < append.entries.size();
        ++offset) {
     const EntryView& entry = append.entries[offset];
@@ -45,9 +52,6 @@ void Follower::accept_entries(const Append& append) {
       return;
     }
     if (!log.contains_position(position)) {
-      if (log.get_unsynced_bytes() > context_.options.max_pending_log_bytes) {
-        return;
-      }
       context_.counters.truncations += position.index <= log.get_last_index() ? 1 : 0;
       log.append_entry(position, entry.payload);
     }
@@ -72,7 +76,8 @@ void Follower::poll(bool is_ready_to_lead) {
   EntryLog& log = context_.log;
   // A received checkpoint raises the commit index, and committed entries match every later leader.
   matched_index_ = std::clamp(matched_index_, log.get_commit_index(), log.get_last_index());
-  for (std::size_t byte_count = 0; byte_count <= 2 * context_.options.max_append_bytes;) {
+  for (std::size_t byte_count = 0;
+       byte_count <= 2 * context_.options.max_append_bytes && can_accept_entries();) {
     const std::optional<Bytes> encoded = early_appends_.take_item(to_number(matched_index_));
     if (!encoded) {
       break;

@@ -23,6 +23,8 @@ class Follower {
   }
 
  private:
+  [[nodiscard]] bool can_accept_entries() const;
+  /// Requires append.previous.index <= matched_index_.
   void accept_entries(const Append& append);
   void send_ack(bool is_ready_to_lead);
 
@@ -37,7 +39,7 @@ class Follower {
   LogIndex leader_commit_index_{};
   Token token_ = 0;
   std::optional<LogIndex> handover_index_;
-  /// Encoded Append messages by previous.index.
+  /// Encoded Append messages that wait for a predecessor or for the disk, by previous.index.
   ReorderBuffer early_appends_;
   Ack last_ack_;
   RunningTime last_ack_time_;

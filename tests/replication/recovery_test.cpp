@@ -132,6 +132,16 @@ TEST(RecoveryTest, FailedDiskAcknowledgesNothing) {
   EXPECT_EQ(shard.find_leader(), nullptr);
 }
 
+TEST(RecoveryTest, CatchUpProceedsAtTheSpeedOfAFollowerWithAFullWriteQueue) {
+  TestShard shard({.replica = {.max_pending_log_bytes = 2000}});
+  Machine& follower = shard.get_peer(shard.wait_until_stable());
+  follower.crash_node();
+  shard.scheduler.run_for(5s);
+  follower.start_node();
+  shard.scheduler.run_for(100ms);
+  EXPECT_GE(follower.node->get_applied_count() + 5, shard.checker.get_commit_count());
+}
+
 TEST(RecoveryTest, EmptyReplicaCatchesUpUnderFullLoadWithoutDelayingCommits) {
   for (const Duration round_trip : {200us, 15000us}) {
     // 60 MB/s of log and a 20 MB state, with the default limits.
