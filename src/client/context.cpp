@@ -54,13 +54,17 @@ MonotonicTime Context::poll_sessions() {
   return next_time;
 }
 
-std::optional<Error> Context::check_site(std::int64_t site) const {
-  if (site >= 0 && site < std::ssize(options_.topology)) {
+std::optional<Error> check_site(std::int64_t site, std::size_t site_count) {
+  if (site >= 0 && std::cmp_less(site, site_count)) {
     return std::nullopt;
   }
-  return Error{Reason::kInvalidRequest,
-               fmt::format("site {} does not exist: the cluster has sites 0 to {}", site,
-                           std::ssize(options_.topology) - 1)};
+  return Error{
+      Reason::kInvalidRequest,
+      fmt::format("site {} does not exist: the cluster has sites 0 to {}", site, site_count - 1)};
+}
+
+std::optional<Error> Context::check_site(std::int64_t site) const {
+  return client::check_site(site, options_.topology.size());
 }
 
 std::optional<Error> Context::admit_operation(SiteId site) {

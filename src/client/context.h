@@ -92,6 +92,7 @@ void invoke_if_set(const Function& function, Arguments&&... arguments) {
   }
 }
 
+std::optional<Error> check_site(std::int64_t site, std::size_t site_count);
 Error make_closed_error();
 
 }  // namespace firmdb::client
