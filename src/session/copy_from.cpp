@@ -1,0 +1,185 @@
+#include "session/copy_from.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <deque>
+
+#include "client/row_size.h"
+#include "program/executor.h"
+#include "program/value_text.h"
+#include "session/sql_error.h"
+
+namespace firmdb::session {
+namespace {
+
+constexpr std::size_t kMaxBatchValues = 1024;
+constexpr std::size_t kMaxBatchBytes = std::size_t{128} << 10U;
+constexpr std::size_t kMaxConcurrentBatches = 8;
+constexpr std::size_t kPublishRowCount = 4096;
+
+std::string quote_identifier(const std::string& name) {
+  return "\"" + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + "\"";
+}
+
+}  // namespace
+
+/// The batches of insert_in_batches() that were started, and what the finished ones did.
+struct CopyLoader::Progress {
+  std::deque<std::pair<Batch, Future<TransactionResult>>> running;
+  std::uint64_t committed_row_count = 0;
+  std::size_t last_line = 0;
+  std::optional<TransactionResult> first_failure;
+  std::vector<std::string> failed_ranges;
+
+  void finish_oldest_batch() {
+    auto& [batch, future] = running.front();
+    TransactionResult result = future.wait_for_result();
+    last_line = batch.last_line;
+    if (result.decision.status == Status::kCommitted) {
+      committed_row_count += batch.row_count;
+    } else {
+      failed_ranges.push_back(fmt::format("lines {} to {} ({})", batch.first_line, batch.last_line,
+                                          to_string(result.decision.status)));
+      if (!first_failure) {
+        first_failure = std::move(result);
+      }
+    }
+    running.pop_front();
+  }
+};
+
+CopyLoader::CopyLoader(Client& client, const program::Table& table, const sql::CopyOptions& options,
+                       std::string_view data)
+    : client_(client), table_(table), reader_(data, table, options) {
+  CopyRowReader checker = reader_;
+  for (Row values; checker.read_row(values);) {
+    check_row(values, checker.get_line_number());
+  }
+}
+
+void CopyLoader::check_row(Row& values, std::size_t line_number) const {
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const program::ColumnIndex column = reader_.get_columns()[index];
+    if (table_.columns[column].is_not_null && std::holds_alternative<Null>(values[index])) {
+      throw_copy_error(line_number,
+                       fmt::format("column \"{}\" must not be NULL", table_.columns[column].name));
+    }
+    const auto* site = std::get_if<std::int64_t>(&values[index]);
+    if (column == table_.site_column && site != nullptr &&
+        (*site < 0 || *site >= client_.get_site_count())) {
+      throw_copy_error(line_number, fmt::format("site {} is outside 0 to {}", *site,
+                                                client_.get_site_count() - 1));
+    }
+  }
+  if (has_all_columns()) {
+    Row row = to_table_order(values);
+    if (const auto error = program::validate_row(table_, row)) {
+      throw_copy_error(line_number, error->message);
+    }
+  }
+}
+
+bool CopyLoader::has_all_columns() const {
+  return reader_.get_columns().size() == table_.columns.size();
+}
+
+Row CopyLoader::to_table_order(Row& values) const {
+  Row row(values.size());
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    row[reader_.get_columns()[index]] = std::move(values[index]);
+  }
+  return row;
+}
+
+std::optional<CopyLoader::Batch> CopyLoader::read_batch() {
+  Batch batch;
+  Row values;
+  for (std::size_t byte_count = 0; batch.parameters.size() < kMaxBatchValues &&
+                                   byte_count < kMaxBatchBytes && reader_.read_row(values);) {
+    batch.last_line = reader_.get_line_number();
+    if (batch.row_count++ == 0) {
+      batch.first_line = batch.last_line;
+    }
+    byte_count += client::get_max_encoded_size(values);
+    std::ranges::move(values, std::back_inserter(batch.parameters));
+  }
+  return batch.row_count > 0 ? std::optional(std::move(batch)) : std::nullopt;
+}
+
+const std::string& CopyLoader::get_insert_statement(std::size_t row_count) {
+  if (std::exchange(statement_row_count_, row_count) == row_count) {
+    return statement_;
+  }
+  std::vector<std::string> names;
+  for (const program::ColumnIndex column : reader_.get_columns()) {
+    names.push_back(quote_identifier(table_.columns[column].name));
+  }
+  statement_ = fmt::format("INSERT INTO {} ({}) VALUES ($1", quote_identifier(table_.name),
+                           fmt::join(names, ","));
+  for (std::size_t index = 1; index < row_count * names.size(); ++index) {
+    statement_ += fmt::format("{}${}", index % names.size() == 0 ? "),(" : ",", index + 1);
+  }
+  return statement_ += ')';
+}
+
+std::uint64_t CopyLoader::insert_in_transaction(Transaction& transaction) {
+  std::uint64_t row_count = 0;
+  while (auto batch = read_batch()) {
+    const auto result = transaction.execute_statement(get_insert_statement(batch->row_count),
+                                                      std::move(batch->parameters));
+    if (std::holds_alternative<Error>(result)) {
+      throw SqlError(transaction.get_id(), transaction.rollback())
+          .with_detail(fmt::format("COPY lines {} to {}", batch->first_line, batch->last_line));
+    }
+    row_count += batch->row_count;
+  }
+  return row_count;
+}
+
+std::uint64_t CopyLoader::insert_in_batches(const TransactionOptions& options) {
+  Progress progress;
+  for (auto batch = read_batch(); batch && !progress.first_failure; batch = read_batch()) {
+    Future<TransactionResult> future;
+    client_.execute_sql(get_insert_statement(batch->row_count),
+                        std::exchange(batch->parameters, {}), options, future.get_callback());
+    progress.running.emplace_back(std::move(*batch), std::move(future));
+    if (progress.running.size() == kMaxConcurrentBatches) {
+      progress.finish_oldest_batch();
+    }
+  }
+  while (!progress.running.empty()) {
+    progress.finish_oldest_batch();
+  }
+  if (progress.first_failure) {
+    throw SqlError(progress.first_failure->id, progress.first_failure->decision)
+        .with_detail(fmt::format("COPY committed {} rows: those up to line {}, except {}",
+                                 progress.committed_row_count, progress.last_line,
+                                 fmt::join(progress.failed_ranges, ", ")));
+  }
+  return progress.committed_row_count;
+}
+
+std::uint64_t CopyLoader::publish_rows(
+    const program::Catalog& catalog,
+    const std::function<std::uint64_t(std::vector<Row>)>& publish) {
+  std::uint64_t row_count = 0;
+  if (!has_all_columns()) {
+    while (const auto batch = read_batch()) {
+      auto evaluated = sql::evaluate_insert_rows(catalog, get_insert_statement(batch->row_count),
+                                                 batch->parameters, client_.get_site_time());
+      row_count += publish(get_or_throw(std::move(evaluated)).rows);
+    }
+    return row_count;
+  }
+  std::vector<Row> rows;
+  for (Row values; reader_.read_row(values);) {
+    rows.push_back(to_table_order(values));
+    if (rows.size() == kPublishRowCount) {
+      row_count += publish(std::exchange(rows, {}));
+    }
+  }
+  return row_count + publish(std::move(rows));
+}
+
+}  // namespace firmdb::session

@@ -1,0 +1,47 @@
+// COPY FROM STDIN. Methods block, and throw SqlError.
+#pragma once
+
+#include "firmdb/blocking.h"
+#include "session/copy_rows.h"
+
+namespace firmdb::session {
+
+class CopyLoader {
+ public:
+  /// Checks every row of `data` and writes nothing. The arguments must outlive the loader.
+  CopyLoader(Client& client, const program::Table& table, const sql::CopyOptions& options,
+             std::string_view data);
+
+  /// Call one of the following three, once. Each returns the number of rows stored.
+  std::uint64_t insert_in_transaction(Transaction& transaction);
+  /// Each batch of rows is its own transaction. An error's detail says which lines were committed.
+  std::uint64_t insert_in_batches(const TransactionOptions& options);
+  /// `publish` stores whole rows of a reading table and returns how many it accepted.
+  std::uint64_t publish_rows(const program::Catalog& catalog,
+                             const std::function<std::uint64_t(std::vector<Row>)>& publish);
+
+ private:
+  struct Batch {
+    /// The values of all rows.
+    Row parameters;
+    std::size_t row_count = 0;
+    std::size_t first_line = 0;
+    std::size_t last_line = 0;
+  };
+  struct Progress;
+
+  void check_row(Row& values, std::size_t line_number) const;
+  [[nodiscard]] bool has_all_columns() const;
+  /// Requires has_all_columns().
+  [[nodiscard]] Row to_table_order(Row& values) const;
+  std::optional<Batch> read_batch();
+  const std::string& get_insert_statement(std::size_t row_count);
+
+  Client& client_;
+  const program::Table& table_;
+  CopyRowReader reader_;
+  std::string statement_;
+  std::size_t statement_row_count_ = 0;
+};
+
+}  // namespace firmdb::session

@@ -1,0 +1,36 @@
+// Converts COPY records to typed rows. Errors are thrown as SqlError and name the line.
+#pragma once
+
+#include "program/catalog.h"
+#include "session/copy_format.h"
+
+namespace firmdb::session {
+
+/// The columns that `options` lists, or else all columns of `table`.
+std::vector<program::ColumnIndex> resolve_copy_columns(const program::Table& table,
+                                                       const sql::CopyOptions& options);
+
+class CopyRowReader {
+ public:
+  /// The arguments must outlive the reader. Consumes the header if `options` has one.
+  CopyRowReader(std::string_view data, const program::Table& table,
+                const sql::CopyOptions& options);
+
+  /// Stores one value for each of get_columns(). Returns false at the end of the input.
+  bool read_row(Row& row);
+  [[nodiscard]] std::size_t get_line_number() const { return reader_.get_line_number(); }
+  [[nodiscard]] const std::vector<program::ColumnIndex>& get_columns() const { return columns_; }
+
+ private:
+  void check_header() const;
+  void check_field_count() const;
+  [[nodiscard]] Value parse_field(std::size_t index);
+
+  const program::Table& table_;
+  const sql::CopyOptions& options_;
+  std::vector<program::ColumnIndex> columns_;
+  CopyReader reader_;
+  CopyFields fields_;
+};
+
+}  // namespace firmdb::session

@@ -1,0 +1,34 @@
+// Where a Session sends its output and gets COPY data: a terminal, a PostgreSQL client or Python.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "firmdb/value.h"
+
+namespace firmdb::session {
+
+/// COPY FROM holds its input in memory, so that it can check all of it before it writes.
+inline constexpr std::size_t kMaxCopyBytes = std::size_t{256} << 20U;
+
+/// Any method may throw SqlError, which ends the statement.
+class Frontend {
+ public:
+  virtual ~Frontend() = default;
+
+  /// Ends a successful statement. `result` has no columns unless the statement returns rows.
+  virtual void send_result(std::string command_tag, ResultSet result) = 0;
+  virtual void send_warning(const std::string& message) = 0;
+
+  /// Returns the whole input of COPY FROM STDIN.
+  virtual std::string read_copy_data(std::size_t column_count) = 0;
+  /// COPY TO STDOUT calls this, then write_copy_row() for each row, then send_result().
+  virtual void begin_copy_output(std::size_t column_count) = 0;
+  /// `line` ends with a newline.
+  virtual void write_copy_row(std::string_view line) = 0;
+};
+
+/// Throws SqlError if `data` would exceed kMaxCopyBytes.
+void append_copy_data(std::string& data, std::string_view chunk);
+
+}  // namespace firmdb::session

@@ -1,0 +1,177 @@
+// Statement dispatch and settings. session_block.cpp and session_data.cpp have the other methods.
+#include "session/session.h"
+
+#include <fmt/format.h>
+
+#include "sql/compiler.h"
+
+namespace firmdb::session {
+namespace {
+
+using sql::StatementKind;
+
+std::string format_query_tag(const std::string& command, const ResultSet& result) {
+  if (command == "SELECT") {
+    return fmt::format("SELECT {}", result.rows.size());
+  }
+  if (command == "INSERT") {
+    return fmt::format("INSERT 0 {}", result.affected_row_count);
+  }
+  if (command == "UPDATE" || command == "DELETE") {
+    return fmt::format("{} {}", command, result.affected_row_count);
+  }
+  return command;
+}
+
+}  // namespace
+
+template <typename Action>
+void Session::run_in_block(const Action& action) {
+  if (get_block_state() == BlockState::kFailed) {
+    throw SqlError(sqlstate::kFailedTransaction,
+                   "the transaction has aborted; statements are rejected until ROLLBACK");
+  }
+  try {
+    action();
+  } catch (const SqlError&) {
+    fail_block();
+    throw;
+  }
+}
+
+void Session::execute_script(std::string_view script, std::span<const sql::Statement> statements,
+                             Frontend& frontend) {
+  const auto is_definition = [](const sql::Statement& statement) {
+    return statement.kind == StatementKind::kDefinition;
+  };
+  for (auto next = statements.begin(); next != statements.end();) {
+    const std::size_t offset = next->offset;
+    try {
+      const auto end = std::find_if_not(next, statements.end(), is_definition);
+      if (end == next) {
+        execute_statement(*next++, {}, frontend);
+        continue;
+      }
+      const std::size_t length = end[-1].offset + end[-1].text.size() - offset;
+      run_in_block([&] { execute_definitions(script.substr(offset, length), frontend); });
+      for (; next != end; ++next) {
+        frontend.send_result(next->command_tag, {});
+      }
+    } catch (SqlError& error) {
+      error.set_statement_offset(offset);
+      throw;
+    }
+  }
+}
+
+void Session::execute_statement(const sql::Statement& statement, Row parameters,
+                                Frontend& frontend) {
+  if (statement.kind == StatementKind::kCommit || statement.kind == StatementKind::kRollback) {
+    execute_block_end(statement.kind, frontend);
+  } else {
+    run_in_block([&] { dispatch_statement(statement, std::move(parameters), frontend); });
+  }
+}
+
+void Session::dispatch_statement(const sql::Statement& statement, Row parameters,
+                                 Frontend& frontend) {
+  std::string tag = statement.command_tag;
+  ResultSet result;
+  switch (statement.kind) {
+    case StatementKind::kDefinition:
+      execute_definitions(statement.text, frontend);
+      break;
+    case StatementKind::kQuery:
+      result = execute_query(statement, std::move(parameters), frontend);
+      tag = format_query_tag(tag, result);
+      break;
+    case StatementKind::kCopy:
+      result.affected_row_count = execute_copy(statement.copy, frontend);
+      tag = fmt::format("COPY {}", result.affected_row_count);
+      break;
+    case StatementKind::kBegin:
+      if (block_) {
+        frontend.send_warning("a transaction block is already open");
+      } else {
+        begin_block(statement.is_read_only);
+      }
+      break;
+    case StatementKind::kSet:
+    case StatementKind::kReset:
+      execute_setting(statement, frontend);
+      break;
+    case StatementKind::kShow:
+      result = {describe_statement(statement).columns, {{settings_.get_value(statement.name)}}};
+      break;
+    default:
+      throw SqlError(sqlstate::kFeatureNotSupported, fmt::format("{} is not supported", tag));
+  }
+  frontend.send_result(std::move(tag), std::move(result));
+}
+
+void Session::execute_setting(const sql::Statement& statement, Frontend& frontend) {
+  const bool is_transaction_mode = statement.name == "transaction";
+  if (!block_ && (statement.is_local || is_transaction_mode)) {
+    frontend.send_warning("SET LOCAL and SET TRANSACTION have no effect outside a block");
+    return;
+  }
+  const bool has_started = block_ && block_->transaction;
+  if (has_started &&
+      (statement.name == "deadline" || statement.name == "criticality" || statement.is_read_only)) {
+    throw SqlError(sqlstate::kActiveTransaction,
+                   fmt::format("{} must be set before the block's first query", statement.name));
+  }
+  if (is_transaction_mode) {
+    block_->is_read_only = block_->is_read_only || statement.is_read_only;
+    return;
+  }
+  const auto apply_to = [&](Settings& settings) {
+    if (statement.kind == StatementKind::kReset) {
+      settings.reset_value(statement.name);
+    } else {
+      settings.set_value(statement.name, statement.value);
+    }
+  };
+  apply_to(settings_);
+  if (block_ && !statement.is_local) {
+    apply_to(block_->settings_after_commit);
+  }
+}
+
+StatementDescription Session::describe_statement(const sql::Statement& statement) {
+  if (statement.kind == StatementKind::kShow) {
+    return {.columns = {{statement.name, Type::kText}}};
+  }
+  if (statement.kind != StatementKind::kQuery) {
+    return {};
+  }
+  StatementDescription description;
+  run_in_block([&] {
+    check_no_pending_definitions();
+    CatalogPointer catalog = catalogs_.get_catalog();
+    auto compiled = sql::compile_statement(*catalog, statement.text);
+    if (std::holds_alternative<Error>(compiled)) {
+      catalog = catalogs_.fetch_catalog();
+      compiled = sql::compile_statement(*catalog, statement.text);
+    }
+    const auto program = get_or_throw(std::move(compiled));
+    description = {program->parameter_types, program->result_columns, catalog->source.version};
+  });
+  return description;
+}
+
+void Session::check_description(const sql::Statement& statement,
+                                StatementDescription& description) {
+  if (description.catalog_version >= client_.get_catalog_version()) {
+    return;
+  }
+  const StatementDescription current = describe_statement(statement);
+  if (!std::ranges::equal(current.columns, description.columns, {}, &ResultColumn::type,
+                          &ResultColumn::type)) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "DDL has changed the statement's result types; prepare it again");
+  }
+  description.catalog_version = current.catalog_version;
+}
+
+}  // namespace firmdb::session

@@ -1,0 +1,88 @@
+// One user's SQL session with PostgreSQL's semantics for transaction blocks and settings.
+// docs/gateway.md describes them. Not thread-safe. Methods block, and throw SqlError.
+#pragma once
+
+#include <span>
+
+#include "firmdb/blocking.h"
+#include "session/catalog_cache.h"
+#include "session/frontend.h"
+#include "session/settings.h"
+#include "session/sql_error.h"
+#include "sql/script.h"
+
+namespace firmdb::session {
+
+enum class BlockState : std::uint8_t { kIdle, kOpen, kFailed };
+
+struct StatementDescription {
+  std::vector<Type> parameter_types;
+  /// Empty if the statement returns no rows.
+  std::vector<ResultColumn> columns;
+  program::CatalogVersion catalog_version = 0;
+};
+
+class Session {
+ public:
+  /// Both must outlive the session. Destroying it rolls back an open block.
+  Session(Client& client, CatalogCache& catalogs) : client_(client), catalogs_(catalogs) {}
+
+  /// Runs `statements`, the result of sql::split_script(`script`), up to the first error, whose
+  /// position is relative to `script`. Consecutive DDL statements are applied atomically.
+  void execute_script(std::string_view script, std::span<const sql::Statement> statements,
+                      Frontend& frontend);
+  void execute_statement(const sql::Statement& statement, Row parameters, Frontend& frontend);
+  StatementDescription describe_statement(const sql::Statement& statement);
+  /// Throws if DDL has changed the result types of `statement` since `description` was made.
+  void check_description(const sql::Statement& statement, StatementDescription& description);
+
+  /// BEGIN, COMMIT and ROLLBACK without their results. A block ends even if commit_block() throws.
+  void begin_block(bool is_read_only);
+  void commit_block(Frontend& frontend);
+  void rollback_block(Frontend& frontend);
+  /// Aborts an open block after an error that the front end raised itself.
+  void fail_block();
+  /// Requires an open block. Starts its transaction, which fixes deadline and criticality.
+  TransactionId get_transaction_id() { return get_transaction().get_id(); }
+
+  [[nodiscard]] BlockState get_block_state() const;
+  Settings& get_settings() { return settings_; }
+
+ private:
+  struct Block {
+    Settings settings_after_commit;
+    Settings settings_after_rollback;
+    bool is_read_only = false;
+    bool is_failed = false;
+    /// Started by the first statement that needs it.
+    std::optional<Transaction> transaction;
+    /// DDL to apply at COMMIT, and the catalog that it yields.
+    std::string definitions;
+    CatalogPointer catalog;
+    std::uint64_t published_row_count = 0;
+  };
+
+  /// Throws if the block has failed, and fails it if `action` throws.
+  template <typename Action>
+  void run_in_block(const Action& action);
+  void dispatch_statement(const sql::Statement& statement, Row parameters, Frontend& frontend);
+  void execute_block_end(sql::StatementKind kind, Frontend& frontend);
+  void execute_setting(const sql::Statement& statement, Frontend& frontend);
+  void execute_definitions(std::string_view script, Frontend& frontend);
+  void apply_definitions(std::string_view script, Frontend& frontend);
+  ResultSet execute_query(const sql::Statement& statement, Row parameters, Frontend& frontend);
+  std::uint64_t execute_copy(const sql::CopyOptions& options, Frontend& frontend);
+  /// Returns the number of accepted rows and adds the ignored ones to `ignored_count`.
+  std::uint64_t publish_rows(const std::string& table, std::vector<Row> rows,
+                             std::uint64_t& ignored_count);
+  Transaction& get_transaction();
+  void check_writable() const;
+  void check_no_pending_definitions() const;
+
+  Client& client_;
+  CatalogCache& catalogs_;
+  Settings settings_;
+  std::unique_ptr<Block> block_;
+};
+
+}  // namespace firmdb::session

@@ -1,0 +1,129 @@
+// The methods of Session for transaction blocks and DDL.
+#include <fmt/format.h>
+
+#include "base/assert.h"
+#include "session/session.h"
+#include "sql/compiler.h"
+
+namespace firmdb::session {
+namespace {
+
+[[noreturn]] void throw_mixed_block_error() {
+  throw SqlError(sqlstate::kActiveTransaction,
+                 "a transaction block cannot contain both DDL and queries; COMMIT between them");
+}
+
+}  // namespace
+
+BlockState Session::get_block_state() const {
+  if (!block_) {
+    return BlockState::kIdle;
+  }
+  return block_->is_failed ? BlockState::kFailed : BlockState::kOpen;
+}
+
+void Session::begin_block(bool is_read_only) {
+  FIRMDB_ASSERT(!block_);
+  block_ = std::make_unique<Block>();
+  block_->settings_after_commit = block_->settings_after_rollback = settings_;
+  block_->is_read_only = is_read_only;
+}
+
+void Session::commit_block(Frontend& frontend) {
+  FIRMDB_ASSERT(get_block_state() == BlockState::kOpen);
+  const std::unique_ptr<Block> block = std::move(block_);
+  settings_ = block->settings_after_rollback;
+  if (auto& transaction = block->transaction) {
+    if (const Decision& decision = transaction->commit(); decision.status != Status::kCommitted) {
+      throw SqlError(transaction->get_id(), decision);
+    }
+  } else if (block->catalog) {
+    apply_definitions(block->definitions, frontend);
+  }
+  settings_ = block->settings_after_commit;
+}
+
+void Session::rollback_block(Frontend& frontend) {
+  FIRMDB_ASSERT(block_);
+  fail_block();
+  const std::unique_ptr<Block> block = std::move(block_);
+  settings_ = block->settings_after_rollback;
+  if (block->published_row_count > 0) {
+    frontend.send_warning(fmt::format("{} readings of this block were published and remain so",
+                                      block->published_row_count));
+  }
+}
+
+void Session::fail_block() {
+  if (block_) {
+    block_->is_failed = true;
+    if (block_->transaction) {
+      block_->transaction->rollback();
+    }
+  }
+}
+
+void Session::execute_block_end(sql::StatementKind kind, Frontend& frontend) {
+  const bool is_commit =
+      kind == sql::StatementKind::kCommit && get_block_state() != BlockState::kFailed;
+  if (!block_) {
+    frontend.send_warning("no transaction block is open");
+  } else if (is_commit) {
+    commit_block(frontend);
+  } else {
+    rollback_block(frontend);
+  }
+  frontend.send_result(is_commit ? "COMMIT" : "ROLLBACK", {});
+}
+
+Transaction& Session::get_transaction() {
+  FIRMDB_ASSERT(block_);
+  check_no_pending_definitions();
+  if (!block_->transaction) {
+    TransactionOptions options = settings_.make_options(kDefaultBlockDeadline);
+    options.is_read_only = block_->is_read_only;
+    block_->transaction.emplace(client_, options);
+  }
+  return *block_->transaction;
+}
+
+void Session::check_writable() const {
+  if (block_ && block_->is_read_only) {
+    throw SqlError(sqlstate::kReadOnlyTransaction, "the transaction block is READ ONLY");
+  }
+}
+
+void Session::check_no_pending_definitions() const {
+  if (block_ && block_->catalog) {
+    throw_mixed_block_error();
+  }
+}
+
+void Session::execute_definitions(std::string_view script, Frontend& frontend) {
+  if (!block_) {
+    apply_definitions(script, frontend);
+    return;
+  }
+  check_writable();
+  if (block_->transaction) {
+    throw_mixed_block_error();
+  }
+  if (block_->definitions.size() + script.size() > program::kMaxCatalogBytes) {
+    throw SqlError(sqlstate::kLimitExceeded,
+                   fmt::format("the block's DDL exceeds {} bytes", program::kMaxCatalogBytes));
+  }
+  const CatalogPointer base = block_->catalog ? block_->catalog : catalogs_.fetch_catalog();
+  block_->catalog = get_or_throw(sql::apply_definitions(*base, script));
+  // The newline ends a trailing comment.
+  block_->definitions.append(script).append("\n;\n");
+}
+
+void Session::apply_definitions(std::string_view script, Frontend& frontend) {
+  const DefinitionResult result =
+      get_or_throw(BlockingClient(client_).apply_definitions(std::string(script)));
+  for (const std::string& warning : result.warnings) {
+    frontend.send_warning(warning);
+  }
+}
+
+}  // namespace firmdb::session

@@ -1,0 +1,31 @@
+// Reads a table's rows at all sites as of one timestamp. Methods block, and throw SqlError.
+#pragma once
+
+#include "firmdb/blocking.h"
+
+namespace firmdb::session {
+
+class TableScanner {
+ public:
+  /// `client` must outlive the scanner.
+  TableScanner(Client& client, std::string table);
+
+  /// Returns the next rows in site order, then key order; nullopt at the end. A caller that pauses
+  /// for longer than protocol::kScanRetention may get an error, but never inconsistent rows.
+  std::optional<std::vector<Row>> read_page();
+
+ private:
+  void request_page(SiteId site, std::string start_key);
+  /// Requests the first page of each later site, which makes it retain the snapshot.
+  void renew_snapshot();
+
+  Client& client_;
+  std::string table_;
+  Timestamp timestamp_{};
+  SiteId site_ = 0;
+  /// The next page of each site.
+  std::vector<Future<Result<ScanPage>>> pages_;
+  std::chrono::steady_clock::time_point renewal_time_;
+};
+
+}  // namespace firmdb::session

@@ -1,0 +1,31 @@
+#include "session/utf8.h"
+
+#include <boost/locale/utf.hpp>
+
+#include <algorithm>
+
+namespace firmdb::session {
+
+using Utf8 = boost::locale::utf::utf_traits<char>;
+
+std::optional<std::size_t> find_invalid_utf8(std::string_view text) {
+  for (const char* cursor = text.begin(); cursor != text.end();) {
+    const auto offset = static_cast<std::size_t>(cursor - text.begin());
+    const auto code_point = Utf8::decode(cursor, text.end());
+    if (code_point == 0 || !boost::locale::utf::is_valid_codepoint(code_point)) {
+      return offset;
+    }
+  }
+  return std::nullopt;
+}
+
+std::size_t count_characters(std::string_view text) {
+  return std::ranges::count_if(text, Utf8::is_lead);
+}
+
+std::string_view skip_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
+}  // namespace firmdb::session
