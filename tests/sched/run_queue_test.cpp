@@ -1,0 +1,42 @@
+#include "sched/run_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "sched/restart_budget.h"
+
+namespace firmdb::sched {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string get_run_order(SchedulingPolicy policy) {
+  RunQueue queue(policy);
+  std::string order;
+  queue.push_task(3, WallTime(20ms), MonotonicTime(1ms), [&] { order += 'a'; });
+  queue.push_task(9, WallTime(90ms), MonotonicTime(2ms), [&] { order += 'b'; });
+  queue.push_task(9, WallTime(50ms), MonotonicTime(3ms), [&] { order += 'c'; });
+  while (!queue.empty()) {
+    queue.pop_task()();
+  }
+  return order;
+}
+
+TEST(RunQueue, OrdersTasksByPolicy) {
+  EXPECT_EQ(get_run_order(SchedulingPolicy::kCriticality), "cba");
+  EXPECT_EQ(get_run_order(SchedulingPolicy::kEarliestDeadline), "acb");
+  EXPECT_EQ(get_run_order(SchedulingPolicy::kFifo), "abc");
+}
+
+TEST(RestartBudget, DeniesLessCriticalWorkFirstAndRefills) {
+  RestartBudget budget;
+  while (budget.try_restart(0)) {
+  }
+  EXPECT_TRUE(budget.try_restart(1));
+  for (int count = 0; count < 10; ++count) {
+    budget.add_transaction();
+  }
+  EXPECT_TRUE(budget.try_restart(0));
+}
+
+}  // namespace
+}  // namespace firmdb::sched

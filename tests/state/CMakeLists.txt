@@ -1,0 +1,1 @@
+firmdb_add_test(state firmdb_state)

@@ -1,0 +1,37 @@
+#include <gtest/gtest.h>
+
+#include "tests/state/state_fixture.h"
+
+namespace firmdb::state {
+namespace {
+
+TransactionId make_client_id(std::int64_t index) {
+  return TransactionId::make_for_client(0, 1, WallTime(Duration(index)));
+}
+
+TEST(OutcomeStore, EvictionKeepsTombstonesAndRecordsTheNewestLostDeadline) {
+  OutcomeStore store(4096);
+  for (std::int64_t index = 1; index <= 1000; ++index) {
+    const TransactionId id = make_client_id(index);
+    store.add_outcome(id, encode_bytes(Description{{id}}), {Status::kCommitted}, {});
+  }
+  const std::int64_t newest_lost = store.newest_evicted_deadline.time_since_epoch().count();
+  ASSERT_GT(newest_lost, 900);
+  EXPECT_FALSE(store.find_outcome(make_client_id(newest_lost)));
+  ASSERT_TRUE(store.find_outcome(make_client_id(newest_lost + 1)));
+  EXPECT_EQ(store.find_outcome(make_client_id(1000))->decision.status, Status::kCommitted);
+  EXPECT_NE(store.client_tombstones.find(WallTime(Duration(1)), make_client_id(1)), nullptr);
+}
+
+TEST(HandoffChannel, AcceptsEachSequenceOnceInAnyOrder) {
+  HandoffChannel channel;
+  for (const std::uint64_t sequence : {2, 0, 3, 1}) {
+    EXPECT_TRUE(channel.mark_received(sequence));
+    EXPECT_FALSE(channel.mark_received(sequence));
+  }
+  EXPECT_EQ(channel.received_prefix, 4);
+  EXPECT_TRUE(channel.received_sequences.empty());
+}
+
+}  // namespace
+}  // namespace firmdb::state
