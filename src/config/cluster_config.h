@@ -39,6 +39,12 @@ struct SiteConfig {
   std::vector<double> rtt_ms;
 };
 
+/// The [process] table. journal/process-tuning.md has the measurements behind the defaults.
+struct ProcessOptions {
+  Duration time_slice = std::chrono::microseconds(300);
+  std::size_t prefault_heap_bytes = std::size_t{16} << 20U;
+};
+
 struct ClusterConfig {
   std::string name = "firmdb";
   /// Loading resolves both against the directory of the cluster file.
@@ -49,6 +55,7 @@ struct ClusterConfig {
   EngineOptions engine;
   /// Loading copies engine.max_clock_error into it.
   replication::ReplicaOptions replication;
+  ProcessOptions process;
   /// If set, nodes and clients emulate this network through get_emulation_file().
   std::optional<NetworkConfig> network;
 

@@ -225,6 +225,9 @@ ClusterConfig parse_cluster_config(std::string_view text, const std::filesystem:
       replication->read_table(
           [&](TomlTable& table) { config.replication = read_replica_options(table); });
     }
+    if (const auto process = root.find_value("process")) {
+      process->read_table([&](TomlTable& table) { config.process = read_process_options(table); });
+    }
     config.replication.max_clock_error = config.engine.max_clock_error;
     read_layout(root, config);
   });

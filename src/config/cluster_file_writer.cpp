@@ -51,6 +51,7 @@ std::string format_cluster_config(const ClusterConfig& config) {
                   quote_string(config.data_directory.string()));
   text += format_table("engine", format_engine_options(config.engine));
   text += format_table("replication", format_replica_options(config.replication));
+  text += format_table("process", format_process_options(config.process));
   text += format_table("network", config.network ? format_network_config(*config.network) : "");
   for (std::size_t site = 0; site < config.sites.size(); ++site) {
     text += format_site(config.sites[site], site);

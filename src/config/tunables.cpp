@@ -40,6 +40,11 @@ constexpr auto kReplicaTunables = std::to_array<Tunable<ReplicaOptions>>({
     {"checkpoint_chunk_interval_ms", &ReplicaOptions::checkpoint_chunk_interval},
 });
 
+constexpr auto kProcessTunables = std::to_array<Tunable<ProcessOptions>>({
+    {"time_slice_ms", &ProcessOptions::time_slice},
+    {"prefault_heap_bytes", &ProcessOptions::prefault_heap_bytes},
+});
+
 constexpr std::initializer_list<std::string_view> kPolicyNames = {"criticality",
                                                                   "earliest_deadline", "fifo"};
 
@@ -116,12 +121,20 @@ ReplicaOptions read_replica_options(TomlTable& table) {
   return options;
 }
 
+ProcessOptions read_process_options(TomlTable& table) {
+  return read_tunables<ProcessOptions>(table, kProcessTunables);
+}
+
 std::string format_engine_options(const EngineOptions& options) {
   return format_tunables<EngineOptions>(options, kEngineTunables);
 }
 
 std::string format_replica_options(const ReplicaOptions& options) {
   return format_tunables<ReplicaOptions>(options, kReplicaTunables);
+}
+
+std::string format_process_options(const ProcessOptions& options) {
+  return format_tunables<ProcessOptions>(options, kProcessTunables);
 }
 
 }  // namespace firmdb::config

@@ -1,10 +1,9 @@
-// The [engine] and [replication] tables of the cluster file.
+// The [engine], [replication] and [process] tables of the cluster file.
 #pragma once
 
 #include <string>
 
-#include "base/engine_options.h"
-#include "replication/replica_options.h"
+#include "config/cluster_config.h"
 
 namespace firmdb::config {
 
@@ -13,9 +12,11 @@ class TomlTable;
 /// These throw ConfigError.
 EngineOptions read_engine_options(TomlTable& table);
 replication::ReplicaOptions read_replica_options(TomlTable& table);
+ProcessOptions read_process_options(TomlTable& table);
 
 /// These return the keys whose value is not the default, as TOML text.
 std::string format_engine_options(const EngineOptions& options);
 std::string format_replica_options(const replication::ReplicaOptions& options);
+std::string format_process_options(const ProcessOptions& options);
 
 }  // namespace firmdb::config

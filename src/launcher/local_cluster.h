@@ -13,6 +13,7 @@
 
 #include "config/cluster_config.h"
 #include "launcher/node_processes.h"
+#include "launcher/port_allocator.h"
 
 namespace firmdb::launcher {
 
@@ -50,7 +51,7 @@ class LocalCluster {
   /// Deletes the data directory of a node that is not running.
   void wipe_node(NodeId node);
   /// Rewrites the cluster file as the constructor does, creates the missing credentials and makes
-  /// the running nodes reload the file. Starts no node.
+  /// the running nodes reload the file. Starts no node. `config.network` must be unchanged.
   void update_config(config::ClusterConfig config);
 
   /// Starts, pauses, resumes, kills and measures single nodes.
@@ -58,12 +59,18 @@ class LocalCluster {
   /// As loaded from get_cluster_file(), so with absolute directories and the chosen ports.
   [[nodiscard]] const config::ClusterConfig& get_config() const { return config_; }
   [[nodiscard]] const std::filesystem::path& get_cluster_file() const { return cluster_file_; }
+  [[nodiscard]] std::filesystem::path get_log_directory() const {
+    return config_.data_directory / "logs";
+  }
 
  private:
-  void prepare_files(std::optional<config::ClusterConfig> config);
+  void lock_data_directory();
+  void write_config(config::ClusterConfig config);
 
   std::filesystem::path cluster_file_;
   config::ClusterConfig config_;
+  PortAllocator port_allocator_;
+  std::optional<net::Descriptor> data_directory_lock_;
   std::unique_ptr<EmulationFile> emulation_file_;
   std::unique_ptr<NodeProcesses> processes_;
   std::unique_ptr<StatusProbe> status_probe_;

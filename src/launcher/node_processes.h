@@ -72,6 +72,8 @@ class NodeProcesses {
     std::unique_ptr<ChildProcess> process;
     bool is_paused = false;
     ResourceUsage earlier_usage;
+
+    [[nodiscard]] bool is_running() const;
   };
 
   void set_paused(NodeId node, bool is_paused);

@@ -1,0 +1,116 @@
+#include "cli/cluster_health.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "server/runtime_metrics.h"
+
+namespace firmdb::cli {
+namespace {
+
+using launcher::NodeReport;
+using Milliseconds = std::chrono::duration<double, std::milli>;
+
+std::string describe_node(const config::ClusterConfig& config, NodeId node) {
+  return fmt::format("node {} ({})", config::format_node(node),
+                     config::format_address(config.get_replica(node).address));
+}
+
+/// Reports only a difference that the measurement proves, whatever the one-way delays were.
+void diagnose_clocks(const config::ClusterConfig& config, const std::vector<NodeReport>& reports,
+                     std::vector<std::string>& problems) {
+  struct Sample {
+    NodeId node;
+    ClockOffset offset;
+  };
+  std::vector<Sample> samples;
+  for (const NodeReport& report : reports) {
+    if (const std::optional<ClockOffset> offset = measure_clock_offset(report)) {
+      samples.push_back({report.node, *offset});
+    }
+  }
+  if (samples.empty()) {
+    return;
+  }
+  const auto get_median = [samples](Duration ClockOffset::* bound) mutable {
+    std::ranges::sort(samples, {}, [&](const Sample& sample) { return sample.offset.*bound; });
+    return samples[samples.size() / 2].offset.*bound;
+  };
+  const ClockOffset median{get_median(&ClockOffset::minimum), get_median(&ClockOffset::maximum)};
+  for (const auto& [node, offset] : samples) {
+    const Duration ahead = offset.minimum - median.maximum;
+    const Duration behind = median.minimum - offset.maximum;
+    if (std::max(ahead, behind) > config.engine.max_clock_error) {
+      problems.push_back(fmt::format(
+          "the clock of {} is at least {:.1f} ms {} the cluster's median, which exceeds "
+          "max_clock_error_ms = {}; synchronize that machine's clock",
+          describe_node(config, node), Milliseconds(std::max(ahead, behind)).count(),
+          ahead > behind ? "ahead of" : "behind",
+          Milliseconds(config.engine.max_clock_error).count()));
+    }
+  }
+}
+
+void diagnose_node(const std::string& name, const Result<NodeStatus>& result,
+                   std::vector<std::string>& problems) {
+  if (const auto* error = std::get_if<Error>(&result)) {
+    problems.push_back(fmt::format("{} does not answer: {}", name, error->message));
+    return;
+  }
+  const auto& status = std::get<NodeStatus>(result);
+  if (status.role != "leader" && status.role != "follower") {
+    problems.push_back(fmt::format("{} has the role {}", name, status.role));
+  }
+  if (!status.unreachable_sites.empty()) {
+    problems.push_back(
+        fmt::format("{} cannot reach site {}", name, fmt::join(status.unreachable_sites, ", ")));
+  }
+  for (const std::string& warning : status.warnings) {
+    problems.push_back(fmt::format("{}: {}", name, warning));
+  }
+}
+
+}  // namespace
+
+std::string_view to_string(Health health) {
+  constexpr std::array kNames{"healthy", "degraded", "unavailable"};
+  return kNames[static_cast<std::size_t>(health)];
+}
+
+std::optional<ClockOffset> measure_clock_offset(const NodeReport& report) {
+  const auto* status = std::get_if<NodeStatus>(&report.status);
+  if (status == nullptr) {
+    return std::nullopt;
+  }
+  const auto metric =
+      std::ranges::find(status->metrics, server::kWallClockMetric, &NodeStatus::Metric::name);
+  if (metric == status->metrics.end()) {
+    return std::nullopt;
+  }
+  const WallTime node_time(
+      std::chrono::round<Duration>(std::chrono::duration<double>(metric->value)));
+  return ClockOffset{node_time - report.received_at, node_time - report.sent_at};
+}
+
+Diagnosis diagnose_cluster(const config::ClusterConfig& config,
+                           const std::vector<NodeReport>& reports) {
+  Diagnosis diagnosis;
+  for (std::size_t site = 0; site < config.sites.size(); ++site) {
+    if (!launcher::find_reported_leader(reports, static_cast<SiteId>(site))) {
+      diagnosis.health = Health::kUnavailable;
+      diagnosis.problems.push_back(fmt::format("site {} has no leader", site));
+    }
+  }
+  diagnose_clocks(config, reports, diagnosis.problems);
+  for (const NodeReport& report : reports) {
+    diagnose_node(describe_node(config, report.node), report.status, diagnosis.problems);
+  }
+  if (diagnosis.health == Health::kHealthy && !diagnosis.problems.empty()) {
+    diagnosis.health = Health::kDegraded;
+  }
+  return diagnosis;
+}
+
+}  // namespace firmdb::cli

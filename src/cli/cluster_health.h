@@ -1,0 +1,41 @@
+// Diagnoses a cluster from the status reports of its nodes. These functions perform no I/O.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/cluster_config.h"
+#include "launcher/status_probe.h"
+
+namespace firmdb::cli {
+
+enum class Health : std::uint8_t {
+  kHealthy,
+  /// Every site has a leader, and there is a problem.
+  kDegraded,
+  /// A site has no leader.
+  kUnavailable,
+};
+
+/// Bounds on a node's wall clock minus this machine's.
+struct ClockOffset {
+  Duration minimum{};
+  Duration maximum{};
+
+  [[nodiscard]] Duration get_midpoint() const { return (minimum + maximum) / 2; }
+};
+
+struct Diagnosis {
+  Health health = Health::kHealthy;
+  std::vector<std::string> problems;
+};
+
+std::string_view to_string(Health health);
+/// nullopt if the node did not answer.
+std::optional<ClockOffset> measure_clock_offset(const launcher::NodeReport& report);
+/// `reports` has an element for every node of `config`.
+Diagnosis diagnose_cluster(const config::ClusterConfig& config,
+                           const std::vector<launcher::NodeReport>& reports);
+
+}  // namespace firmdb::cli

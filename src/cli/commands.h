@@ -1,0 +1,27 @@
+// The subcommands of `firmdb`. Each is defined in <name>_command.cpp. A callback reports failure by
+// throwing std::exception, which prints its message, or CLI::RuntimeError, which only sets the exit
+// code.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include <array>
+
+namespace firmdb::cli {
+
+void add_up_command(CLI::App& app);
+void add_node_command(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_credentials_command(CLI::App& app);
+void add_transfer_leadership_command(CLI::App& app);
+
+/// In the order of --help.
+inline constexpr std::array kCommandFactories = {
+    add_up_command,
+    add_node_command,
+    add_status_command,
+    add_credentials_command,
+    add_transfer_leadership_command,
+};
+
+}  // namespace firmdb::cli

@@ -1,0 +1,62 @@
+// `firmdb node`: runs one node, or all nodes of one host.
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/supervisor.h"
+#include "config/cluster_config.h"
+#include "server/control_signals.h"
+#include "server/node.h"
+
+namespace firmdb::cli {
+namespace {
+
+struct NodeArguments {
+  std::filesystem::path cluster_file;
+  std::optional<NodeId> node;
+  std::string host;
+};
+
+void run_host_nodes(const std::filesystem::path& cluster_file, const std::string& host) {
+  const config::ClusterConfig config = config::load_cluster_config(cluster_file);
+  std::vector<NodeId> nodes = config.list_nodes();
+  std::erase_if(nodes, [&](NodeId node) { return config.get_replica(node).address.host != host; });
+  if (nodes.empty()) {
+    throw std::runtime_error(
+        fmt::format("no replica in {} has the host \"{}\"; the first has \"{}\"",
+                    cluster_file.string(), host, config.get_replica({}).address.host));
+  }
+  server::block_control_signals();
+  launcher::NodeProcesses processes({.cluster_file = cluster_file});
+  for (const NodeId node : nodes) {
+    processes.start_node(node);
+  }
+  supervise_nodes(processes, nodes);
+}
+
+void run_node_command(const NodeArguments& arguments) {
+  if (!arguments.node) {
+    run_host_nodes(arguments.cluster_file, absl::AsciiStrToLower(arguments.host));
+  } else if (const int exit_code = server::run_node(arguments.cluster_file, *arguments.node)) {
+    throw CLI::RuntimeError(exit_code);
+  }
+}
+
+}  // namespace
+
+void add_node_command(CLI::App& app) {
+  const auto arguments = std::make_shared<NodeArguments>();
+  CLI::App& command = *app.add_subcommand("node", "Run one node, or all nodes of one host");
+  command.footer(
+      "Logs JSON lines to standard error. SIGTERM hands over leadership and exits. SIGHUP, or a\n"
+      "change of the cluster file, reloads addresses and added sites.");
+  add_cluster_option(command, arguments->cluster_file);
+  CLI::App& selection = *command.add_option_group("Nodes")->require_option(1);
+  add_node_option(selection, arguments->node, "Run this node");
+  selection.add_option("--host", arguments->host,
+                       "Run and restart a process for each node whose address has this host");
+  command.callback([arguments] { run_node_command(*arguments); });
+}
+
+}  // namespace firmdb::cli

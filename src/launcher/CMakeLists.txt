@@ -1,0 +1,1 @@
+firmdb_add_library(launcher firmdb_client firmdb_config firmdb_net)

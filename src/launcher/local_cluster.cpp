@@ -1,0 +1,127 @@
+#include "launcher/local_cluster.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <thread>
+
+#include "base/assert.h"
+#include "launcher/child_process.h"
+#include "launcher/cluster_credentials.h"
+#include "launcher/emulation_file.h"
+#include "launcher/status_probe.h"
+
+namespace firmdb::launcher {
+namespace {
+
+constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(20);
+
+/// Returns a node that is neither a leader nor a follower, or one whose site has no leader.
+std::optional<NodeId> find_unready_node(const std::vector<NodeReport>& reports,
+                                        std::size_t site_count) {
+  for (const NodeReport& report : reports) {
+    if (report.get_role() != "leader" && report.get_role() != "follower") {
+      return report.node;
+    }
+  }
+  for (std::size_t site = 0; site < site_count; ++site) {
+    if (!find_reported_leader(reports, static_cast<SiteId>(site))) {
+      return NodeId{static_cast<SiteId>(site), 0};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(LocalClusterOptions options)
+    : cluster_file_(std::filesystem::absolute(options.cluster_file)) {
+  if (options.config) {
+    write_config(*std::move(options.config));
+  }
+  config_ = config::load_cluster_config(cluster_file_);
+  lock_data_directory();
+  create_cluster_credentials(config_);
+  if (config_.network) {
+    emulation_file_ =
+        std::make_unique<EmulationFile>(config_.get_emulation_file(), *config_.network);
+  }
+  processes_ = std::make_unique<NodeProcesses>(NodeProcessOptions{
+      cluster_file_, std::move(options.executable), get_log_directory(), std::move(options.cpus)});
+  status_probe_ = std::make_unique<StatusProbe>(cluster_file_);
+}
+
+LocalCluster::~LocalCluster() = default;
+
+void LocalCluster::lock_data_directory() {
+  const std::string directory = config_.data_directory;
+  std::filesystem::create_directories(directory);
+  data_directory_lock_.emplace(::open(directory.c_str(), O_RDONLY | O_CLOEXEC),
+                               "open " + directory);
+  if (::flock(data_directory_lock_->get(), LOCK_EX | LOCK_NB) != 0) {
+    net::check_system_call(errno == EWOULDBLOCK, "lock " + directory);
+    throw std::runtime_error(fmt::format("a running cluster already uses {}", directory));
+  }
+}
+
+void LocalCluster::write_config(config::ClusterConfig config) {
+  for (config::SiteConfig& site : config.sites) {
+    for (config::ReplicaConfig& replica : site.replicas) {
+      if (replica.address.port == 0) {
+        replica.address.port = port_allocator_.allocate_port();
+      }
+    }
+  }
+  std::filesystem::create_directories(cluster_file_.parent_path());
+  config::write_cluster_config(config, cluster_file_);
+}
+
+void LocalCluster::start_nodes() {
+  for (const NodeId node : config_.list_nodes()) {
+    processes_->start_node(node);
+  }
+}
+
+void LocalCluster::wait_until_ready(Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    const auto reports = status_probe_->query_nodes(processes_->list_active_nodes());
+    if (const std::vector<NodeExit> exits = processes_->collect_exits(); !exits.empty()) {
+      throw std::runtime_error(exits.front().description);
+    }
+    const std::optional<NodeId> node = find_unready_node(reports, config_.sites.size());
+    if (!node) {
+      return;
+    }
+    if (std::chrono::steady_clock::now() >= deadline) {
+      const std::filesystem::path log_file = processes_->get_log_file(*node);
+      throw std::runtime_error(fmt::format("site {} is not ready after {} ms; {} ends with:\n{}",
+                                           node->site, timeout.count() / 1000, log_file.string(),
+                                           read_log_tail(log_file)));
+    }
+    std::this_thread::sleep_for(kReadinessPollInterval);
+  }
+}
+
+std::optional<NodeId> LocalCluster::find_leader(SiteId site) {
+  std::vector<NodeId> nodes = processes_->list_active_nodes();
+  std::erase_if(nodes, [&](NodeId node) { return node.site != site; });
+  return find_reported_leader(status_probe_->query_nodes(nodes), site);
+}
+
+void LocalCluster::wipe_node(NodeId node) {
+  FIRMDB_ASSERT(!processes_->get_pid(node));
+  std::filesystem::remove_all(config_.get_node_directory(node));
+}
+
+void LocalCluster::update_config(config::ClusterConfig config) {
+  FIRMDB_ASSERT(config.network == config_.network);
+  write_config(std::move(config));
+  config_ = config::load_cluster_config(cluster_file_);
+  create_cluster_credentials(config_);
+  processes_->reload_nodes();
+  status_probe_ = std::make_unique<StatusProbe>(cluster_file_);
+}
+
+}  // namespace firmdb::launcher

@@ -1,0 +1,163 @@
+#include "launcher/node_processes.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "config/cluster_config.h"
+#include "launcher/child_process.h"
+
+namespace firmdb::launcher {
+namespace {
+
+constexpr Duration kStopTimeout = std::chrono::seconds(10);
+
+void add_cumulative_usage(ResourceUsage& total, const ResourceUsage& addend) {
+  total.cpu_time += addend.cpu_time;
+  total.written_bytes += addend.written_bytes;
+}
+
+}  // namespace
+
+NodeProcesses::NodeProcesses(NodeProcessOptions options) : options_(std::move(options)) {
+  if (options_.cpus.empty()) {
+    options_.cpus = list_allowed_cpus();
+  }
+  if (!options_.log_directory.empty()) {
+    std::filesystem::create_directories(options_.log_directory);
+  }
+}
+
+NodeProcesses::~NodeProcesses() {
+  for (const auto& [node, slot] : slots_) {
+    if (slot.process) {
+      slot.process->send_signal(SIGKILL);
+    }
+  }
+}
+
+bool NodeProcesses::Slot::is_running() const { return process && !process->has_exited(); }
+
+void NodeProcesses::start_node(NodeId node) {
+  const std::scoped_lock lock(mutex_);
+  Slot& slot = slots_[node];
+  if (slot.is_running()) {
+    return;
+  }
+  slot.is_paused = false;
+  slot.process = std::make_unique<ChildProcess>(ChildOptions{
+      .executable = options_.executable,
+      .arguments = {"node", "--cluster", options_.cluster_file, "--node",
+                    config::format_node(node)},
+      .output_file = get_log_file(node),
+      .cpus = options_.cpus,
+  });
+}
+
+void NodeProcesses::pause_node(NodeId node) { set_paused(node, true); }
+
+void NodeProcesses::resume_node(NodeId node) { set_paused(node, false); }
+
+void NodeProcesses::set_paused(NodeId node, bool is_paused) {
+  const std::scoped_lock lock(mutex_);
+  if (Slot& slot = slots_[node]; slot.process) {
+    slot.process->send_signal(is_paused ? SIGSTOP : SIGCONT);
+    slot.is_paused = is_paused;
+  }
+}
+
+void NodeProcesses::kill_node(NodeId node) { kill_nodes({node}); }
+
+void NodeProcesses::kill_nodes(const std::vector<NodeId>& nodes) {
+  terminate_nodes(nodes, SIGKILL);
+}
+
+bool NodeProcesses::stop_nodes(const std::vector<NodeId>& nodes) {
+  return terminate_nodes(nodes, SIGTERM);
+}
+
+bool NodeProcesses::terminate_nodes(const std::vector<NodeId>& nodes, int signal_number) {
+  std::vector<std::unique_ptr<ChildProcess>> processes;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const NodeId node : nodes) {
+      if (Slot& slot = slots_[node]; slot.is_running()) {
+        add_cumulative_usage(slot.earlier_usage, measure_process(slot.process->get_pid()));
+        processes.push_back(std::move(slot.process));
+      }
+    }
+  }
+  for (const auto& process : processes) {
+    process->send_signal(signal_number);
+    process->send_signal(SIGCONT);
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kStopTimeout;
+  bool is_clean = true;
+  for (const auto& process : processes) {
+    is_clean = process->wait_for_exit(deadline) && process->get_exit_code() == 0 && is_clean;
+  }
+  return is_clean;
+}
+
+void NodeProcesses::reload_nodes() {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [node, slot] : slots_) {
+    if (slot.is_running()) {
+      slot.process->send_signal(SIGHUP);
+    }
+  }
+}
+
+std::vector<NodeExit> NodeProcesses::collect_exits() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<NodeExit> exits;
+  for (auto& [node, slot] : slots_) {
+    if (slot.process && slot.process->has_exited()) {
+      exits.push_back({node, fmt::format("node {} {}", config::format_node(node),
+                                         slot.process->describe_exit())});
+      slot.process.reset();
+    }
+  }
+  return exits;
+}
+
+std::vector<NodeId> NodeProcesses::list_active_nodes() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<NodeId> nodes;
+  for (const auto& [node, slot] : slots_) {
+    if (slot.is_running() && !slot.is_paused) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+std::optional<pid_t> NodeProcesses::get_pid(NodeId node) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = slots_.find(node);
+  if (entry == slots_.end() || !entry->second.is_running()) {
+    return std::nullopt;
+  }
+  return entry->second.process->get_pid();
+}
+
+ResourceUsage NodeProcesses::get_usage(NodeId node) const {
+  const std::scoped_lock lock(mutex_);
+  ResourceUsage usage;
+  if (const auto entry = slots_.find(node); entry != slots_.end()) {
+    if (entry->second.is_running()) {
+      usage = measure_process(entry->second.process->get_pid());
+    }
+    add_cumulative_usage(usage, entry->second.earlier_usage);
+  }
+  return usage;
+}
+
+std::filesystem::path NodeProcesses::get_log_file(NodeId node) const {
+  if (options_.log_directory.empty()) {
+    return {};
+  }
+  return options_.log_directory / fmt::format("node-{}.log", config::format_node(node));
+}
+
+}  // namespace firmdb::launcher

@@ -1,0 +1,63 @@
+#include "launcher/status_probe.h"
+
+#include "firmdb/blocking.h"
+#include "launcher/unwrap_result.h"
+
+namespace firmdb::launcher {
+namespace {
+
+/// Outside the emulated network, so that its delays and partitions do not affect the probe.
+constexpr SiteId kProbeLocation = kMaxSiteCount - 1;
+
+WallTime read_wall_clock() {
+  return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+}
+
+}  // namespace
+
+std::string_view NodeReport::get_role() const {
+  const auto* reply = std::get_if<NodeStatus>(&status);
+  return reply != nullptr ? std::string_view(reply->role) : "unreachable";
+}
+
+StatusProbe::StatusProbe(const std::filesystem::path& cluster_file, std::string role,
+                         Duration timeout)
+    : client_(unwrap_result(Client::connect({.cluster_file = cluster_file,
+                                             .role = std::move(role),
+                                             .location = kProbeLocation,
+                                             .connect_timeout = Duration::zero(),
+                                             .request_timeout = timeout}))) {}
+
+std::vector<NodeReport> StatusProbe::query_nodes(const std::vector<NodeId>& nodes) const {
+  std::vector<Future<NodeReport>> futures(nodes.size());
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const NodeId node = nodes[index];
+    client_->get_node_status(
+        node.site, node.replica,
+        [node, sent_at = read_wall_clock(),
+         callback = futures[index].get_callback()](Result<NodeStatus>&& status) {
+          callback({node, std::move(status), sent_at, read_wall_clock()});
+        });
+  }
+  std::vector<NodeReport> reports;
+  reports.reserve(nodes.size());
+  for (Future<NodeReport>& future : futures) {
+    reports.push_back(future.wait_for_result());
+  }
+  return reports;
+}
+
+std::optional<NodeId> find_reported_leader(const std::vector<NodeReport>& reports, SiteId site) {
+  std::optional<NodeId> leader;
+  std::uint32_t highest_term = 0;
+  for (const NodeReport& report : reports) {
+    if (report.node.site == site && report.get_role() == "leader" &&
+        std::get<NodeStatus>(report.status).term >= highest_term) {
+      leader = report.node;
+      highest_term = std::get<NodeStatus>(report.status).term;
+    }
+  }
+  return leader;
+}
+
+}  // namespace firmdb::launcher

@@ -1,0 +1,140 @@
+#include "server/node.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "config/endpoint_config.h"
+#include "server/config_watcher.h"
+#include "server/control_signals.h"
+#include "server/process_tuning.h"
+#include "server/runtime_metrics.h"
+#include "server/shard_host.h"
+
+namespace firmdb::server {
+namespace {
+
+constexpr Duration kConfigPollInterval = std::chrono::milliseconds(500);
+
+std::unique_ptr<storage::FileLogStore> open_log_store(const config::ClusterConfig& config,
+                                                      NodeId node, net::Endpoint& endpoint) {
+  auto result = storage::open_file_log_store({
+      .directory = config.get_node_directory(node),
+      .cluster_name = config.name,
+      .node = node,
+      .replica_count = static_cast<ReplicaIndex>(config.sites[node.site].replicas.size()),
+      .wake_event_loop = [&endpoint] { endpoint.wake(); },
+  });
+  if (const auto* message = std::get_if<std::string>(&result)) {
+    throw std::runtime_error(*message);
+  }
+  return std::get<0>(std::move(result));
+}
+
+/// Owns a node's components. The calling thread runs the shard, and a control thread handles
+/// signals and the cluster file.
+class Node {
+ public:
+  Node(ConfigWatcher& watcher, const net::EndpointOptions& endpoint_options, const NodeLog& log)
+      : id_(*endpoint_options.node),
+        watcher_(watcher),
+        log_(log),
+        endpoint_(endpoint_options),
+        log_store_(open_log_store(watcher.get_config(), id_, endpoint_)),
+        shard_(shard::create_shard(make_shard_options(), endpoint_, *log_store_, endpoint_)),
+        host_({id_, *shard_, endpoint_, *log_store_, log, endpoint_options.emulation.get()}) {
+    endpoint_.set_error_handler([&log](std::string_view message) {
+      log.write_warning("connection_failed", {{"message", message}});
+    });
+    if (const std::string warning = log_store_->get_recovery_warning(); !warning.empty()) {
+      log.write_warning("corruption_discarded", {{"message", warning}});
+    }
+  }
+
+  void run_until_stopped() {
+    const std::jthread control_thread([this](const std::stop_token& stop) { run_control(stop); });
+    endpoint_.run(host_);
+    if (!host_.get_failure().empty()) {
+      throw std::runtime_error(host_.get_failure());
+    }
+  }
+
+ private:
+  shard::ShardOptions make_shard_options() {
+    const config::ClusterConfig& config = watcher_.get_config();
+    std::random_device entropy;
+    return {.node = id_,
+            .topology = config::derive_topology(config),
+            .engine = config.engine,
+            .replication = config.replication,
+            .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy)};
+  }
+
+  void run_control(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const ControlSignal signal = wait_for_control_signal(kConfigPollInterval);
+      if (signal == ControlSignal::kStop) {
+        const bool has_followers = watcher_.get_config().sites[id_.site].replicas.size() > 1;
+        endpoint_.post([this, has_followers] { host_.begin_shutdown(has_followers); });
+        return;
+      }
+      if (signal == ControlSignal::kReload || watcher_.has_file_changed()) {
+        reload_config();
+      }
+    }
+  }
+
+  void reload_config() {
+    try {
+      watcher_.reload_config();
+    } catch (const config::ConfigError& error) {
+      log_.write_warning("config_rejected", {{"message", error.what()}});
+      return;
+    }
+    const config::ClusterConfig& config = watcher_.get_config();
+    endpoint_.set_directory(config::make_directory(config));
+    endpoint_.post([this, topology = config::derive_topology(config)]() mutable {
+      shard_->update_topology(std::move(topology));
+    });
+    log_.write_info("config_reloaded", {{"site_count", config.sites.size()},
+                                        {"restart_required", watcher_.is_restart_required()}});
+  }
+
+  NodeId id_;
+  ConfigWatcher& watcher_;
+  const NodeLog& log_;
+  net::Endpoint endpoint_;
+  std::unique_ptr<storage::FileLogStore> log_store_;
+  std::unique_ptr<shard::Shard> shard_;
+  ShardHost host_;
+};
+
+}  // namespace
+
+int run_node(const std::filesystem::path& cluster_file, NodeId node) {
+  block_control_signals();
+  const NodeLog log(node, std::make_shared<spdlog::sinks::stderr_sink_st>());
+  try {
+    ConfigWatcher watcher(cluster_file, node);
+    const config::ClusterConfig& config = watcher.get_config();
+    set_time_slice(config.process.time_slice);
+    Node server(watcher, config::make_node_endpoint_options(config, node), log);
+    prefault_heap(config.process.prefault_heap_bytes);
+    log.write_info("started",
+                   {{"cluster", config.name},
+                    {"address", config::format_address(config.get_replica(node).address)},
+                    {"directory", config.get_node_directory(node)},
+                    {"pid", ::getpid()}});
+    server.run_until_stopped();
+  } catch (const std::runtime_error& error) {
+    log.write_error("failed", {{"message", error.what()}});
+    return EXIT_FAILURE;
+  }
+  log.write_info("stopped");
+  return EXIT_SUCCESS;
+}
+
+}  // namespace firmdb::server

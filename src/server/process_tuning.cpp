@@ -1,0 +1,55 @@
+#include "server/process_tuning.h"
+
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#ifdef FIRMDB_USE_MIMALLOC
+#include <mimalloc.h>
+#endif
+
+#include <cstdint>
+#include <cstring>
+#include <vector>
+
+namespace firmdb::server {
+namespace {
+
+/// struct sched_attr of sched_setattr(2), which glibc 2.36 does not declare.
+struct SchedulingAttributes {
+  std::uint32_t size = 0;
+  std::uint32_t policy = 0;
+  std::uint64_t flags = 0;
+  std::int32_t nice = 0;
+  std::uint32_t priority = 0;
+  std::uint64_t runtime_ns = 0;
+  std::uint64_t deadline_ns = 0;
+  std::uint64_t period_ns = 0;
+};
+
+}  // namespace
+
+void set_time_slice(Duration time_slice) {
+  SchedulingAttributes attributes;
+  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) == 0 &&
+      attributes.policy == SCHED_OTHER) {
+    attributes.runtime_ns = std::chrono::nanoseconds(time_slice).count();
+    ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
+}
+
+void prefault_heap([[maybe_unused]] std::size_t byte_count) {
+#ifdef FIRMDB_USE_MIMALLOC
+  constexpr std::size_t kBlockBytes = std::size_t{64} << 10U;
+  mi_option_disable(mi_option_allow_decommit);
+  std::vector<void*> blocks(byte_count / kBlockBytes);
+  for (void*& block : blocks) {
+    block = std::memset(mi_new(kBlockBytes), 0, kBlockBytes);
+  }
+  for (void* block : blocks) {
+    mi_free(block);
+  }
+#endif
+}
+
+}  // namespace firmdb::server

@@ -1,0 +1,58 @@
+// Runs a shard on an endpoint: logs its state changes, applies emulated disk faults, and stops the
+// endpoint after a shutdown request or a storage failure. Loop thread only.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "net/endpoint.h"
+#include "server/node_log.h"
+#include "shard/shard.h"
+#include "storage/file_log_store.h"
+
+namespace firmdb::server {
+
+class ShardHost final : public Actor {
+ public:
+  /// The referenced objects must outlive the host.
+  struct Components {
+    NodeId node;
+    shard::Shard& shard;
+    net::Endpoint& endpoint;
+    storage::FileLogStore& log_store;
+    const NodeLog& log;
+    /// May be nullptr.
+    const net::LinkEmulation* emulation;
+  };
+
+  explicit ShardHost(const Components& components) : components_(components) {}
+
+  /// With `has_followers`, a leader hands over before the endpoint stops.
+  void begin_shutdown(bool has_followers);
+  /// Why the replica failed, or an empty string.
+  [[nodiscard]] const std::string& get_failure() const { return failure_; }
+
+  void on_connect(PeerId peer, std::string_view identity, Instant now) override;
+  void on_disconnect(PeerId peer, Instant now) override;
+  void on_message(PeerId peer, ByteView message, Instant now) override;
+  MonotonicTime poll(Instant now) override;
+
+ private:
+  void apply_disk_emulation();
+  void check_leadership(MonotonicTime now);
+  void check_status();
+  void log_warnings(const std::vector<std::string>& warnings);
+
+  Components components_;
+  Duration min_sync_time_{};
+  MonotonicTime next_status_time_;
+  MonotonicTime stop_time_ = MonotonicTime::max();
+  bool is_leader_ = false;
+  std::string role_;
+  std::set<std::string> warning_keys_;
+  std::vector<SiteId> unreachable_sites_;
+  std::string failure_;
+};
+
+}  // namespace firmdb::server
