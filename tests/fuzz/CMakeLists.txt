@@ -2,6 +2,7 @@
 # corpus/<name>/ and passes <name>.dict, if they exist.
 file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cpp)
 get_property(libraries GLOBAL PROPERTY FIRMDB_LIBRARIES)
+list(REMOVE_ITEM libraries firmdb_cli firmdb_server firmdb_test_support)
 
 add_custom_target(fuzzers)
 foreach(source ${fuzzer_sources})

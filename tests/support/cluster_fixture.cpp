@@ -1,0 +1,139 @@
+#include "tests/support/cluster_fixture.h"
+
+#include <fmt/format.h>
+
+#include <cstdio>
+
+#include "launcher/child_process.h"
+#include "launcher/unwrap_result.h"
+
+namespace firmdb::test_support {
+namespace {
+
+constexpr TransactionOptions kTransactionOptions{.timeout = std::chrono::seconds(10)};
+
+void require_condition(std::string_view description, const std::function<bool()>& condition) {
+  if (!wait_until(condition)) {
+    throw std::runtime_error(fmt::format("timeout while waiting until {}", description));
+  }
+}
+
+bool is_transient(Reason reason) {
+  return reason == Reason::kDeadlineMissed || reason == Reason::kOverload ||
+         reason == Reason::kSiteUnreachable || reason == Reason::kConflict ||
+         reason == Reason::kLeaderChanged || reason == Reason::kNoEffect;
+}
+
+Decision resolve_outcome(const BlockingClient& client, TransactionResult result) {
+  require_condition("the outcome is known", [&] {
+    if (result.decision.status == Status::kOutcomeUnknown) {
+      if (const auto outcome = client.get_outcome(result.id); outcome.index() == 0) {
+        result.decision = std::get<Outcome>(outcome).decision;
+      }
+    }
+    return result.decision.status != Status::kOutcomeUnknown;
+  });
+  return result.decision;
+}
+
+}  // namespace
+
+config::ClusterConfig make_test_config(SiteId site_count, ReplicaIndex replica_count,
+                                       config::Placement placement) {
+  config::ClusterConfig config =
+      config::make_local_config({site_count, replica_count, placement, 0});
+  config.process.prefault_heap_bytes = std::size_t{1} << 20U;
+  return config;
+}
+
+void ClusterFixture::start_cluster(config::ClusterConfig config) {
+  close_clients();
+  cluster_.emplace(launcher::LocalClusterOptions{
+      .cluster_file = get_directory() / fmt::format("cluster-{}/cluster.toml", cluster_count_++),
+      .config = std::move(config),
+      .executable = get_firmdb_program(),
+  });
+  cluster_->start_nodes();
+  cluster_->wait_until_ready(kTestTimeout);
+}
+
+void ClusterFixture::TearDown() {
+  if (!cluster_) {
+    return;
+  }
+  for (const launcher::NodeExit& exit : get_processes().collect_exits()) {
+    ADD_FAILURE() << exit.description;
+  }
+  if (HasFailure()) {
+    for (const NodeId node : cluster_->get_config().list_nodes()) {
+      fmt::print(stderr, "{}", launcher::read_log_tail(get_processes().get_log_file(node)));
+    }
+  }
+}
+
+Client& ClusterFixture::get_client(SiteId home_site) {
+  std::unique_ptr<Client>& client = clients_[home_site];
+  if (!client) {
+    client = launcher::unwrap_result(Client::connect({.cluster_file = cluster_->get_cluster_file(),
+                                                      .home_site = home_site,
+                                                      .connect_timeout = kTestTimeout,
+                                                      .request_timeout = kTestTimeout / 3}));
+  }
+  return *client;
+}
+
+void ClusterFixture::apply_definitions(const std::string& script) {
+  launcher::unwrap_result(BlockingClient(get_client()).apply_definitions(script));
+}
+
+std::vector<Row> ClusterFixture::commit_statement(const std::string& statement,
+                                                  const Row& parameters, SiteId home_site) {
+  const BlockingClient client(get_client(home_site));
+  Decision decision;
+  const bool is_final = wait_until([&] {
+    decision =
+        resolve_outcome(client, client.execute_sql(statement, parameters, kTransactionOptions));
+    return !is_transient(decision.error.reason);
+  });
+  if (!is_final || decision.status != Status::kCommitted) {
+    throw std::runtime_error(fmt::format("{:.200} failed with {}: {}", statement,
+                                         to_string(decision.error.reason), decision.error.message));
+  }
+  return decision.result.rows;
+}
+
+std::int64_t ClusterFixture::query_integer(const std::string& statement, SiteId home_site) {
+  return std::get<std::int64_t>(commit_statement(statement, {}, home_site).at(0).at(0));
+}
+
+CommandResult ClusterFixture::run_cluster_command(std::vector<std::string> arguments) {
+  arguments.insert(arguments.end(), {"--cluster", cluster_->get_cluster_file()});
+  return run_firmdb(std::move(arguments));
+}
+
+NodeId ClusterFixture::wait_for_leader(SiteId site) {
+  std::optional<NodeId> leader;
+  require_condition(fmt::format("site {} has a leader", site), [&] {
+    leader = cluster_->find_leader(site);
+    return leader.has_value();
+  });
+  return *leader;
+}
+
+void ClusterFixture::wait_until_caught_up(NodeId node) {
+  const BlockingClient client(get_client(node.site));
+  const NodeStatus leader = launcher::unwrap_result(
+      client.get_node_status(node.site, wait_for_leader(node.site).replica));
+  require_condition(fmt::format("node {} is caught up", config::format_node(node)), [&] {
+    const Result<NodeStatus> result = client.get_node_status(node.site, node.replica);
+    const auto* status = std::get_if<NodeStatus>(&result);
+    return status != nullptr && status->role != "recovering" &&
+           status->applied_index >= leader.applied_index;
+  });
+}
+
+std::string ClusterFixture::read_node_log(NodeId node) {
+  return read_file(get_processes().get_log_file(node));
+}
+
+}  // namespace firmdb::test_support
