@@ -25,6 +25,12 @@ class Endpoint final : public Network, public BackgroundExecutor {
   /// for the background work that is running and discards the rest. Call it once.
   /// A node that restarts causes on_disconnect and then on_connect.
   void run(Actor& actor);
+  /// An alternative to run(), so that endpoints can share a thread: one iteration that never
+  /// blocks. Call it again by the returned time, when get_descriptor() is readable, and after
+  /// send_message.
+  MonotonicTime run_iteration(Actor& actor);
+  [[nodiscard]] int get_descriptor() const;
+
   /// Any thread, also before run(). Functions posted before this call still run.
   void stop();
   /// Any thread. Runs `function` on the loop thread, in order of posting, followed by Actor::poll.

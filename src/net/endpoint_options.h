@@ -1,4 +1,4 @@
-// The configuration and the counters of an Endpoint.
+// The configuration of an Endpoint.
 #pragma once
 
 #include <memory>
@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/actor.h"
+#include "net/counters.h"
 #include "net/credentials.h"
 #include "net/link_emulation.h"
 
@@ -54,30 +55,6 @@ struct EndpointOptions {
   /// If set, delays and drops the datagrams that this endpoint receives.
   std::shared_ptr<LinkEmulation> emulation;
   TransportOptions transport;
-};
-
-/// Totals since construction, except session_count and client_count.
-struct EndpointCounters {
-  std::uint64_t messages_sent = 0;
-  std::uint64_t messages_received = 0;
-  /// By a full queue, or because the peer is unknown.
-  std::uint64_t messages_dropped = 0;
-  /// Their lifetime ended before an acknowledgement.
-  std::uint64_t messages_expired = 0;
-  std::uint64_t datagrams_sent = 0;
-  std::uint64_t datagrams_received = 0;
-  /// Malformed, not authentic, or for an unknown session.
-  std::uint64_t datagrams_rejected = 0;
-  std::uint64_t datagrams_dropped_by_kernel = 0;
-  std::uint64_t datagrams_dropped_by_emulation = 0;
-  std::uint64_t bytes_sent = 0;
-  std::uint64_t bytes_received = 0;
-  std::uint64_t retransmissions = 0;
-  std::uint64_t handshakes_completed = 0;
-  std::uint64_t handshakes_failed = 0;
-  std::uint64_t wakeups = 0;
-  std::uint64_t session_count = 0;
-  std::uint64_t client_count = 0;
 };
 
 }  // namespace firmdb::net

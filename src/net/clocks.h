@@ -1,0 +1,26 @@
+// The machine's clocks, with the emulated offset of one node. Thread-safe.
+#pragma once
+
+#include "net/link_emulation.h"
+
+namespace firmdb::net {
+
+inline MonotonicTime read_monotonic_clock() {
+  return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
+}
+
+inline WallTime read_wall_clock() {
+  return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+}
+
+struct Clocks {
+  std::shared_ptr<LinkEmulation> emulation;
+  std::optional<NodeId> node;
+
+  [[nodiscard]] Instant read_instant() const {
+    const Duration offset = emulation && node ? emulation->get_clock_offset(*node) : Duration();
+    return {read_monotonic_clock(), read_wall_clock() + offset};
+  }
+};
+
+}  // namespace firmdb::net

@@ -1,0 +1,243 @@
+#include "net/connection.h"
+
+#include "base/codec.h"
+
+namespace firmdb::net {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kInitialRoundTrip = milliseconds(20);
+constexpr Duration kMinProbeMargin = milliseconds(1);
+constexpr Duration kMaxProbeInterval = milliseconds(200);
+constexpr unsigned kMaxBackoffExponent = 8;
+/// How often a queue that is blocked by the window drops its expired chunks.
+constexpr Duration kBlockedInterval = milliseconds(20);
+/// An Ack::delay_us of this value gives no round-trip sample.
+constexpr Duration kMaxReportedDelay = std::chrono::seconds(1);
+
+constexpr std::size_t kMinWindowBytes = std::size_t{64} << 10U;
+constexpr std::size_t kMaxWindowBytes = std::size_t{4} << 20U;
+/// Bytes in transit occupy no socket buffer, so the window grows with the round trip at this rate.
+constexpr std::size_t kTransitBytesPerMicrosecond = 32;
+/// Bounds the time of one write_packets() call.
+constexpr std::size_t kMaxBurstBytes = std::size_t{128} << 10U;
+constexpr std::size_t kMaxFrameHeaderBytes = 32;
+/// Larger stamps and sequence numbers are malformed, so arithmetic on them cannot overflow.
+constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 56U;
+
+void write_frame(ByteWriter& packet, std::uint64_t sequence, const Chunk& chunk) {
+  encode_to(packet, ChunkFrame{sequence, chunk.fragment, chunk.payload});
+}
+
+}  // namespace
+
+Connection::Connection(const ConnectionOptions& options, SendQueue& queue,
+                       EndpointCounters& counters, MonotonicTime now)
+    : options_(options),
+      queue_(queue),
+      epoch_(now - Duration(1)),
+      in_flight_(counters),
+      peer_window_bytes_(kMinWindowBytes) {
+  queue_.set_max_packet_bytes(options.max_packet_bytes);
+}
+
+bool Connection::receive_packet(ByteView packet, MonotonicTime arrived_at, MonotonicTime now,
+                                Sink deliver_message) {
+  ByteReader reader(packet);
+  PacketHeader header;
+  decode_from(reader, header);
+  if (reader.has_failed() || std::max(header.stamp, header.first_outstanding) >= kMaxCounter ||
+      (header.ack && header.ack->echoed_stamp > sent_stamp_)) {
+    return false;
+  }
+  if (header.stamp > received_stamp_) {
+    received_stamp_ = header.stamp;
+    received_stamp_arrival_ = arrived_at;
+  }
+  if (header.is_ack_requested) {
+    ack_time_ = now;
+  }
+  if (header.ack) {
+    receive_ack(*header.ack, arrived_at, now);
+  }
+  received_.advance_to(header.first_outstanding);
+  while (!reader.is_at_end()) {
+    ChunkFrame frame;
+    decode_from(reader, frame);
+    if (reader.has_failed() ||
+        (accept_sequence(frame, now) && !deliver_chunk(frame, deliver_message))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void Connection::receive_ack(const Ack& ack, MonotonicTime arrived_at, MonotonicTime now) {
+  peer_window_bytes_ = std::max<std::size_t>(ack.window_bytes, kMinWindowBytes);
+  const std::optional<std::uint64_t> earliest_stamp = in_flight_.apply_ack(ack, now);
+  if (ack.echoed_stamp > echoed_stamp_) {
+    echoed_stamp_ = ack.echoed_stamp;
+    probe_count_ = 0;
+    if (const Duration delay(ack.delay_us); delay < kMaxReportedDelay) {
+      round_trip_.add_sample(std::max(arrived_at - to_time(echoed_stamp_) - delay, Duration(1)));
+    }
+    if (earliest_stamp) {
+      // A peer that is working through a backlog gets the timeout's margin after each ack.
+      probe_timer_start_ =
+          std::max(to_time(*earliest_stamp), now - get_round_trip().value_or(Duration::zero()));
+    }
+  }
+  if (in_flight_.find_due_entry() != nullptr ||
+      (is_blocked_ && find_sendable_chunk(now) != nullptr)) {
+    resume_time_ = now;
+  }
+}
+
+bool Connection::accept_sequence(const ChunkFrame& frame, MonotonicTime now) {
+  if (frame.sequence == kUnsequenced) {
+    return true;
+  }
+  const std::size_t previous_gap_count = received_.get_gap_count();
+  const bool is_new = received_.insert_sequence(frame.sequence);
+  unacknowledged_bytes_ += frame.payload.size();
+  const bool is_ack_urgent = received_.get_gap_count() > previous_gap_count ||
+                             unacknowledged_bytes_ >= options_.receive_window_bytes / 4;
+  ack_time_ = std::min(ack_time_, is_ack_urgent ? now : now + kAckDelay);
+  return is_new;
+}
+
+bool Connection::deliver_chunk(const ChunkFrame& frame, Sink deliver_message) {
+  if (frame.fragment) {
+    if (const auto message = reassembler_.add_fragment(*frame.fragment, frame.payload)) {
+      deliver_message({message->data(), message->size()});
+    }
+    return true;
+  }
+  for (ByteReader reader(frame.payload); !reader.is_at_end();) {
+    const ByteView message = reader.read_raw(reader.read_varint());
+    if (reader.has_failed()) {
+      return false;
+    }
+    deliver_message(message);
+  }
+  return true;
+}
+
+void Connection::write_packets(MonotonicTime now, ByteWriter& scratch, Sink send_packet) {
+  if (now >= get_probe_time()) {
+    // The peer is more often slow than the packets lost, so one packet is repeated, not all. Its
+    // acknowledgement reveals every other loss.
+    in_flight_.schedule_probe(options_.max_packet_bytes / 2, now);
+    probe_timer_start_ = now;
+    probe_count_ = std::min(probe_count_ + 1, kMaxBackoffExponent);
+    request_ack();
+  }
+  in_flight_.schedule_copies();
+  for (std::size_t burst_bytes = 0; now >= ack_time_ || has_sendable_chunk(now);) {
+    if (burst_bytes >= kMaxBurstBytes) {
+      resume_time_ = now;
+      return;
+    }
+    const bool has_ack = burst_bytes == 0 && received_stamp_ != 0;
+    scratch.clear();
+    write_header(now, has_ack, scratch);
+    write_chunks(now, has_ack, scratch);
+    burst_bytes += scratch.size();
+    send_packet(scratch.get_view());
+  }
+  queue_.drop_expired(now);
+  is_blocked_ = !queue_.empty();
+  if (in_flight_.has_pending_copies()) {
+    resume_time_ = now + kCopyDelay;
+  } else {
+    resume_time_ = is_blocked_ ? now + kBlockedInterval : kNever;
+  }
+}
+
+void Connection::write_header(MonotonicTime now, bool has_ack, ByteWriter& packet) {
+  sent_stamp_ = std::max(sent_stamp_ + 1, static_cast<std::uint64_t>((now - epoch_).count()));
+  PacketHeader header{.stamp = sent_stamp_,
+                      .first_outstanding = in_flight_.get_first_sequence(),
+                      .is_ack_requested = std::exchange(is_ack_requested_, false)};
+  if (has_ack) {
+    const Duration delay =
+        std::clamp(now - received_stamp_arrival_, Duration::zero(), kMaxReportedDelay);
+    header.ack = Ack{.echoed_stamp = received_stamp_,
+                     .delay_us = static_cast<std::uint32_t>(delay.count()),
+                     .window_bytes = options_.receive_window_bytes};
+    received_.fill_ack(*header.ack, options_.max_packet_bytes - kPacketOverheadBytes);
+    unacknowledged_bytes_ = 0;
+  }
+  ack_time_ = kNever;
+  encode_to(packet, header);
+}
+
+void Connection::write_chunks(MonotonicTime now, bool has_ack, ByteWriter& packet) {
+  const std::size_t header_bytes = packet.size();
+  // A packet without an ack takes any first chunk, even one sized for an earlier session's route.
+  const auto has_room = [&](const Chunk& chunk) {
+    return (!has_ack && packet.size() == header_bytes) ||
+           packet.size() + kMaxFrameHeaderBytes + chunk.payload.size() <= options_.max_packet_bytes;
+  };
+  while (true) {
+    const RetransmitBuffer::Entry* due = in_flight_.find_due_entry();
+    const Chunk* queued = find_sendable_chunk(now);
+    if (due != nullptr && (queued == nullptr || due->chunk.priority >= queued->priority)) {
+      if (!has_room(due->chunk)) {
+        return;
+      }
+      write_frame(packet, due->sequence, due->chunk);
+      in_flight_.pop_due_entry(sent_stamp_);
+    } else if (queued == nullptr || !has_room(*queued)) {
+      return;
+    } else if (queued->is_sequenced()) {
+      if (in_flight_.empty()) {
+        probe_timer_start_ = now;
+      }
+      const auto& entry = in_flight_.add_chunk(queue_.pop_chunk(queued->priority), sent_stamp_);
+      write_frame(packet, entry.sequence, entry.chunk);
+    } else {
+      write_frame(packet, kUnsequenced, queue_.pop_chunk(queued->priority));
+    }
+  }
+}
+
+const Chunk* Connection::find_sendable_chunk(MonotonicTime now) {
+  const Chunk* chunk = queue_.find_next_chunk(now);
+  if (chunk == nullptr || chunk->priority == kControlPriority) {
+    return chunk;
+  }
+  const auto round_trip_us =
+      static_cast<std::size_t>(get_round_trip().value_or(Duration()).count());
+  const std::size_t window_bytes =
+      std::min(peer_window_bytes_ + round_trip_us * kTransitBytesPerMicrosecond, kMaxWindowBytes);
+  return in_flight_.get_byte_count() < window_bytes && !in_flight_.is_half_full() ? chunk : nullptr;
+}
+
+bool Connection::has_sendable_chunk(MonotonicTime now) {
+  return in_flight_.find_due_entry() != nullptr || find_sendable_chunk(now) != nullptr;
+}
+
+MonotonicTime Connection::get_next_write_time() const {
+  return std::min({ack_time_, resume_time_, get_probe_time()});
+}
+
+void Connection::request_ack() {
+  is_ack_requested_ = true;
+  ack_time_ = epoch_;
+}
+
+MonotonicTime Connection::get_probe_time() const {
+  if (in_flight_.empty()) {
+    return kNever;
+  }
+  const Duration round_trip = get_round_trip().value_or(kInitialRoundTrip);
+  const Duration timeout = round_trip + kAckDelay + std::max(round_trip / 8, kMinProbeMargin);
+  return probe_timer_start_ +
+         std::min<Duration>(timeout * (1 << probe_count_), std::max(timeout, kMaxProbeInterval));
+}
+
+MonotonicTime Connection::to_time(std::uint64_t stamp) const { return epoch_ + Duration(stamp); }
+
+}  // namespace firmdb::net

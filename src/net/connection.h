@@ -1,0 +1,93 @@
+// The reliability protocol of one session: packets and time in, packets and messages out.
+// No I/O; not thread-safe. A callback may push to the SendQueue but must not call the Connection's
+// mutating methods.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "net/reassembler.h"
+#include "net/retransmit_buffer.h"
+#include "net/round_trip_estimator.h"
+#include "net/sequence_set.h"
+
+namespace firmdb::net {
+
+/// How long an acknowledgement waits for a packet to share.
+inline constexpr Duration kAckDelay = std::chrono::milliseconds(2);
+/// How long the copy of a redundant message waits for a packet to share.
+inline constexpr Duration kCopyDelay = std::chrono::microseconds(700);
+
+struct ConnectionOptions {
+  std::size_t max_packet_bytes = 0;
+  /// The peer's share of this end's socket buffer.
+  std::uint32_t receive_window_bytes = 0;
+};
+
+class Connection {
+ public:
+  /// The bytes are valid only during the call.
+  using Sink = absl::FunctionRef<void(ByteView)>;
+
+  /// `queue` and `counters` must outlive the connection.
+  Connection(const ConnectionOptions& options, SendQueue& queue, EndpointCounters& counters,
+             MonotonicTime now);
+
+  /// `arrived_at` is when the packet reached the machine, which precedes `now` if the process was
+  /// busy or paused. Returns false, having ignored the rest, at the first malformed field.
+  bool receive_packet(ByteView packet, MonotonicTime arrived_at, MonotonicTime now,
+                      Sink deliver_message);
+  /// Emits a bounded burst: what is due, then queued chunks in priority order as the window allows.
+  void write_packets(MonotonicTime now, ByteWriter& scratch, Sink send_packet);
+  /// When write_packets() is next needed, not counting messages queued since its last call.
+  [[nodiscard]] MonotonicTime get_next_write_time() const;
+
+  /// Makes the next write_packets() ask the peer for an immediate acknowledgement.
+  void request_ack();
+  /// Returns the unacknowledged chunks to the queue. The connection must not be used afterwards.
+  void restore_chunks() { in_flight_.restore_chunks(queue_); }
+
+  [[nodiscard]] std::optional<Duration> get_round_trip() const {
+    return round_trip_.get_estimate();
+  }
+  [[nodiscard]] std::size_t get_in_flight_bytes() const { return in_flight_.get_byte_count(); }
+
+ private:
+  void receive_ack(const Ack& ack, MonotonicTime arrived_at, MonotonicTime now);
+  bool accept_sequence(const ChunkFrame& frame, MonotonicTime now);
+  bool deliver_chunk(const ChunkFrame& frame, Sink deliver_message);
+
+  void write_header(MonotonicTime now, bool has_ack, ByteWriter& packet);
+  void write_chunks(MonotonicTime now, bool has_ack, ByteWriter& packet);
+  const Chunk* find_sendable_chunk(MonotonicTime now);
+  bool has_sendable_chunk(MonotonicTime now);
+  [[nodiscard]] MonotonicTime get_probe_time() const;
+  [[nodiscard]] MonotonicTime to_time(std::uint64_t stamp) const;
+
+  ConnectionOptions options_;
+  SendQueue& queue_;
+  /// The time of stamp 0.
+  MonotonicTime epoch_;
+
+  RetransmitBuffer in_flight_;
+  RoundTripEstimator round_trip_;
+  std::uint64_t sent_stamp_ = 0;
+  std::uint64_t echoed_stamp_ = 0;
+  std::size_t peer_window_bytes_;
+  MonotonicTime probe_timer_start_;
+  unsigned probe_count_ = 0;
+  bool is_ack_requested_ = false;
+  /// The last write_packets() left chunks in the queue because the window was full.
+  bool is_blocked_ = false;
+  /// When to continue with the chunks that the last write_packets() left.
+  MonotonicTime resume_time_ = kNever;
+
+  SequenceSet received_;
+  Reassembler reassembler_;
+  std::uint64_t received_stamp_ = 0;
+  MonotonicTime received_stamp_arrival_;
+  std::size_t unacknowledged_bytes_ = 0;
+  /// When a packet is due even if it has no chunk.
+  MonotonicTime ack_time_ = kNever;
+};
+
+}  // namespace firmdb::net

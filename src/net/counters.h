@@ -1,0 +1,32 @@
+// What an Endpoint counts.
+#pragma once
+
+#include <cstdint>
+
+namespace firmdb::net {
+
+/// Totals since construction, except session_count and client_count.
+struct EndpointCounters {
+  std::uint64_t messages_sent = 0;
+  std::uint64_t messages_received = 0;
+  /// By a full queue, or because the peer is unknown.
+  std::uint64_t messages_dropped = 0;
+  /// Their lifetime ended before an acknowledgement.
+  std::uint64_t messages_expired = 0;
+  std::uint64_t datagrams_sent = 0;
+  std::uint64_t datagrams_received = 0;
+  /// Malformed, not authentic, or for an unknown session.
+  std::uint64_t datagrams_rejected = 0;
+  std::uint64_t datagrams_dropped_by_kernel = 0;
+  std::uint64_t datagrams_dropped_by_emulation = 0;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t bytes_received = 0;
+  std::uint64_t retransmissions = 0;
+  std::uint64_t handshakes_completed = 0;
+  std::uint64_t handshakes_failed = 0;
+  std::uint64_t wakeups = 0;
+  std::uint64_t session_count = 0;
+  std::uint64_t client_count = 0;
+};
+
+}  // namespace firmdb::net

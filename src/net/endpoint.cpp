@@ -1,0 +1,203 @@
+#include "net/endpoint.h"
+
+#include <fmt/format.h>
+#include <sys/epoll.h>
+#include <sys/prctl.h>
+
+#include "net/transport.h"
+
+namespace firmdb::net {
+namespace {
+
+/// How long a saturated Actor runs between system calls.
+constexpr Duration kPollSlice = std::chrono::microseconds(100);
+/// If the socket was read longer ago than this, it is read again before Actor::poll, so that a
+/// pause of this process does not look like the silence of its peers.
+constexpr Duration kMaxInputAge = std::chrono::microseconds(500);
+constexpr int kMaxReceiveBatchCount = 8;
+/// A loop that wakes this soon anyway does not also wake for a datagram.
+constexpr Duration kWakeCoalescing = std::chrono::microseconds(100);
+constexpr Duration kMaxMaintenanceInterval = std::chrono::seconds(1);
+constexpr unsigned long kTimerSlackNs = 10'000;
+
+EndpointOptions validate_options(EndpointOptions options) {
+  const std::size_t byte_count = options.transport.max_datagram_bytes;
+  if (byte_count != 0 && (byte_count < kMinDatagramBytes || byte_count > kMaxDatagramBytes)) {
+    throw std::runtime_error(fmt::format("max_datagram_bytes is {}, but must be 0 or from {} to {}",
+                                         byte_count, kMinDatagramBytes, kMaxDatagramBytes));
+  }
+  return options;
+}
+
+}  // namespace
+
+class Endpoint::Loop {
+ public:
+  explicit Loop(EndpointOptions options) : context(std::move(options)), transport(context) {}
+
+  /// Returns when the next iteration is due.
+  MonotonicTime run_iteration(Actor& actor) {
+    context.actor = &actor;
+    context.refresh_now();
+    context.poller.run_posted_functions();
+    drain_socket();
+    const MonotonicTime poll_time = poll_actor(actor);
+    transport.flush_peers(context.now.monotonic);
+    context.actor = nullptr;
+    return std::min({poll_time, transport.get_next_time(), maintenance_time_});
+  }
+
+  /// Created on demand, because an epoll instance adds a callback to each received datagram.
+  int get_epoll_descriptor() {
+    if (!epoll_) {
+      epoll_.emplace(::epoll_create1(EPOLL_CLOEXEC), "create an epoll instance");
+      for (const int descriptor :
+           {context.socket.get_descriptor(), context.poller.get_wake_descriptor()}) {
+        epoll_event event{.events = EPOLLIN};
+        check_system_call(::epoll_ctl(epoll_->get(), EPOLL_CTL_ADD, descriptor, &event) == 0,
+                          "add to an epoll instance");
+      }
+    }
+    return epoll_->get();
+  }
+
+  LoopContext context;
+  Transport transport;
+  std::optional<TaskThread> worker;
+  bool is_stopped = false;
+
+ private:
+  void drain_socket() {
+    context.refresh_now();
+    for (int count = 0; count < kMaxReceiveBatchCount; ++count) {
+      const MonotonicTime start = context.now.monotonic;
+      const bool has_more = transport.receive_datagrams();
+      if (context.refresh_now().monotonic - start < kMaxInputAge && !has_more) {
+        break;
+      }
+    }
+    if (const MonotonicTime now = context.now.monotonic; now >= maintenance_time_) {
+      transport.get_peers().maintain_peers(now);
+      maintenance_time_ =
+          context.refresh_now().monotonic +
+          std::min(context.options.transport.idle_timeout / 8, kMaxMaintenanceInterval);
+    }
+  }
+
+  MonotonicTime poll_actor(Actor& actor) {
+    const MonotonicTime slice_end = context.now.monotonic + kPollSlice;
+    while (true) {
+      const Instant start = context.now;
+      const MonotonicTime poll_time = actor.poll(start);
+      const bool has_more = poll_time <= start.monotonic;
+      if (context.refresh_now().monotonic >= slice_end || !has_more) {
+        transport.set_saturated(has_more);
+        return poll_time;
+      }
+    }
+  }
+
+  MonotonicTime maintenance_time_;
+  std::optional<Descriptor> epoll_;
+};
+
+Endpoint::Endpoint(EndpointOptions options)
+    : loop_(std::make_unique<Loop>(validate_options(std::move(options)))) {}
+
+Endpoint::~Endpoint() = default;
+
+void Endpoint::run(Actor& actor) {
+  LoopContext& context = loop_->context;
+  ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
+  while (true) {
+    const MonotonicTime deadline = loop_->run_iteration(actor);
+    if (loop_->is_stopped) {
+      break;
+    }
+    const bool is_soon = deadline <= context.now.monotonic + kWakeCoalescing;
+    if (context.poller.wait_until(deadline, is_soon ? -1 : context.socket.get_descriptor())) {
+      ++context.counters.wakeups;
+    }
+  }
+  loop_->transport.flush_peers(kNever);
+  loop_->worker.reset();
+}
+
+MonotonicTime Endpoint::run_iteration(Actor& actor) {
+  LoopContext& context = loop_->context;
+  context.poller.end_external_wait();
+  const MonotonicTime deadline = loop_->run_iteration(actor);
+  return context.poller.begin_external_wait() ? deadline : context.now.monotonic;
+}
+
+int Endpoint::get_descriptor() const { return loop_->get_epoll_descriptor(); }
+
+void Endpoint::stop() {
+  post([this] { loop_->is_stopped = true; });
+}
+
+void Endpoint::post(std::function<void()> function) {
+  loop_->context.poller.post_function(std::move(function));
+}
+
+void Endpoint::wake() { loop_->context.poller.wake_loop(); }
+
+void Endpoint::watch_descriptor(int descriptor, std::function<void()> on_readable) {
+  loop_->context.poller.watch_descriptor(descriptor, std::move(on_readable));
+}
+
+void Endpoint::unwatch_descriptor(int descriptor) {
+  loop_->context.poller.unwatch_descriptor(descriptor);
+}
+
+void Endpoint::set_directory(Directory directory) {
+  post([this, directory = std::move(directory)] {
+    loop_->transport.get_peers().set_directory(directory);
+  });
+}
+
+void Endpoint::set_error_handler(std::function<void(std::string_view)> handler) {
+  loop_->context.error_handler = std::move(handler);
+}
+
+Instant Endpoint::read_clocks() const { return loop_->context.clocks.read_instant(); }
+
+std::uint16_t Endpoint::get_port() const { return loop_->context.socket.get_address().get_port(); }
+
+const EndpointCounters& Endpoint::get_counters() const { return loop_->context.counters; }
+
+void Endpoint::send_message(PeerId peer, ByteView message, const SendOptions& options) {
+  const LoopContext& context = loop_->context;
+  loop_->transport.send_message(
+      peer, message, options,
+      context.actor != nullptr ? context.now.monotonic : read_monotonic_clock());
+}
+
+std::optional<Duration> Endpoint::get_round_trip(PeerId peer) const {
+  const Peer* found = loop_->transport.get_peers().find_peer(peer);
+  return found != nullptr && found->session ? found->session->connection.get_round_trip()
+                                            : std::nullopt;
+}
+
+std::size_t Endpoint::get_backlog_bytes(PeerId peer) const {
+  const Peer* found = loop_->transport.get_peers().find_peer(peer);
+  if (found == nullptr) {
+    return 0;
+  }
+  return found->queue.get_byte_count() +
+         (found->session ? found->session->connection.get_in_flight_bytes() : 0);
+}
+
+void Endpoint::submit_work(std::function<void()> work, std::function<void()> completion) {
+  if (!loop_->worker) {
+    loop_->worker.emplace("firmdb-worker");
+  }
+  Poller& poller = loop_->context.poller;
+  loop_->worker->post_task(
+      [&poller, work = std::move(work), completion = std::move(completion)]() mutable {
+        std::exchange(work, {})();
+        poller.post_function(std::move(completion));
+      });
+}
+
+}  // namespace firmdb::net

@@ -1,0 +1,170 @@
+#include "net/handshaker.h"
+
+#include <fmt/format.h>
+
+namespace firmdb::net {
+namespace {
+
+constexpr std::size_t kMaxBacklogCount = 1024;
+constexpr std::size_t kMaxHandshakeCount = 512;
+/// With the envelope, it fits the minimum IPv6 MTU.
+constexpr std::size_t kMaxFlightBytes = 1200;
+/// How often a handshake checks its retransmission timeout.
+constexpr Duration kTimerInterval = std::chrono::milliseconds(20);
+constexpr Duration kSilenceTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+Handshaker::Handshaker(LoopContext& context, std::function<void(HandshakeResult&)> on_result)
+    : context_(context), on_result_(std::move(on_result)) {
+  const std::optional<NodeId> node = context.options.node;
+  if (const auto identity = context.dtls.get_identity(); !identity || identity->node != node) {
+    throw std::runtime_error(fmt::format("the certificate was not issued to {}",
+                                         node ? make_node_identity(*node).name : "a role"));
+  }
+}
+
+void Handshaker::start_handshake(SessionId id, const SocketAddress& address, NodeId callee) {
+  thread_.post_task([=, this] {
+    add_handshake({.id = id, .address = address, .callee = callee, .dtls = create_session()});
+  });
+}
+
+void Handshaker::cancel_handshake(SessionId id) {
+  thread_.post_task([this, id] { handshakes_.erase(id); });
+}
+
+void Handshaker::receive_datagram(const SocketAddress& source, const Envelope& envelope,
+                                  ByteView body) {
+  if (body.empty() || body.size() > kMaxFlightBytes || backlog_count_ >= kMaxBacklogCount) {
+    ++context_.counters.datagrams_rejected;
+    return;
+  }
+  ++backlog_count_;
+  thread_.post_task([this, source, envelope, copy = Bytes(body)] {
+    --backlog_count_;
+    handle_datagram(source, envelope, copy);
+  });
+}
+
+void Handshaker::handle_datagram(const SocketAddress& source, Envelope envelope, ByteView body) {
+  const auto found = handshakes_.find(SessionId{envelope.session});
+  if (found == handshakes_.end()) {
+    if (envelope.type == DatagramType::kHandshakeRequest && context_.options.node) {
+      accept_handshake(source, envelope, body);
+    }
+  } else if (Handshake& handshake = found->second; handshake.result.address == source) {
+    handshake.result.location = envelope.location;
+    handshake.last_received = read_monotonic_clock();
+    advance_handshake(handshake, body);
+  }
+}
+
+void Handshaker::accept_handshake(const SocketAddress& source, Envelope envelope, ByteView body) {
+  if (const Handshake* preferred = find_preferred_handshake(source)) {
+    // The peer is evidently running, so the flight does not wait for its timer.
+    send_flight(*preferred);
+    return;
+  }
+  std::unique_ptr<DtlsSession> dtls = create_session();
+  if (!dtls->verify_cookie(body, Bytes(source.get_bytes()).append(get_bytes(envelope)))) {
+    for (const Bytes& challenge : dtls->take_output()) {
+      context_.send_datagram(source, DatagramType::kHandshakeResponse, envelope.session, challenge);
+    }
+  } else if (handshakes_.size() < kMaxHandshakeCount) {
+    add_handshake({.id = envelope.session,
+                   .address = source,
+                   .location = envelope.location,
+                   .dtls = std::move(dtls)});
+  }
+}
+
+/// If two nodes call each other at once, the handshake that the lower NodeId started proceeds.
+const Handshaker::Handshake* Handshaker::find_preferred_handshake(
+    const SocketAddress& address) const {
+  const auto found = std::ranges::find_if(handshakes_, [&](const auto& entry) {
+    return entry.second.result.address == address &&
+           entry.second.result.callee > context_.options.node;
+  });
+  return found == handshakes_.end() ? nullptr : &found->second;
+}
+
+void Handshaker::add_handshake(HandshakeResult result) {
+  if (result.callee > context_.options.node) {
+    std::erase_if(handshakes_, [&](const auto& entry) {
+      return entry.second.result.address == result.address && !entry.second.result.callee;
+    });
+  }
+  const SessionId id = result.id;
+  Handshake& handshake = handshakes_[id];
+  handshake = {.result = std::move(result), .last_received = read_monotonic_clock()};
+  advance_handshake(handshake, {});
+  start_timer(id);
+}
+
+void Handshaker::advance_handshake(Handshake& handshake, ByteView body) {
+  HandshakeResult& result = handshake.result;
+  const HandshakeState state = result.dtls->continue_handshake(body);
+  std::vector<Bytes> flight = result.dtls->take_output();
+  if (state == HandshakeState::kComplete) {
+    const std::optional<Identity> identity = result.dtls->get_peer_identity();
+    const std::size_t configured_bytes = context_.options.transport.max_datagram_bytes;
+    result.identity = identity.value_or(Identity());
+    result.final_flight = std::move(flight);
+    result.max_datagram_bytes =
+        configured_bytes > 0 ? configured_bytes : find_max_datagram_bytes(result.address);
+    finish_handshake(handshake, identity ? "" : "the certificate names neither a node nor a role");
+    return;
+  }
+  if (!flight.empty()) {
+    handshake.last_flight = std::move(flight);
+    send_flight(handshake);
+  }
+  if (state == HandshakeState::kFailed) {
+    finish_handshake(handshake, result.dtls->describe_failure());
+  }
+}
+
+void Handshaker::start_timer(SessionId id) {
+  thread_.post_delayed_task(kTimerInterval, [this, id] {
+    const auto found = handshakes_.find(id);
+    if (found == handshakes_.end()) {
+      return;
+    }
+    if (read_monotonic_clock() - found->second.last_received > kSilenceTimeout) {
+      finish_handshake(found->second, "no answer");
+      return;
+    }
+    advance_handshake(found->second, {});
+    start_timer(id);
+  });
+}
+
+void Handshaker::finish_handshake(Handshake& handshake, std::string error) {
+  const auto result = std::make_shared<HandshakeResult>(std::move(handshake.result));
+  handshakes_.erase(result->id);
+  if (!error.empty()) {
+    result->error = std::move(error);
+    result->dtls.reset();
+  }
+  context_.poller.post_function([this, result] { on_result_(*result); });
+}
+
+void Handshaker::send_flight(const Handshake& handshake) const {
+  const HandshakeResult& result = handshake.result;
+  const DatagramType type =
+      result.callee ? DatagramType::kHandshakeRequest : DatagramType::kHandshakeResponse;
+  for (const Bytes& body : handshake.last_flight) {
+    context_.send_datagram(result.address, type, result.id, body);
+  }
+}
+
+std::unique_ptr<DtlsSession> Handshaker::create_session() const {
+  const std::size_t configured_bytes = context_.options.transport.max_datagram_bytes;
+  return std::make_unique<DtlsSession>(
+      context_.dtls, configured_bytes > 0
+                         ? std::min(configured_bytes - sizeof(Envelope), kMaxFlightBytes)
+                         : kMaxFlightBytes);
+}
+
+}  // namespace firmdb::net

@@ -1,0 +1,64 @@
+// Runs DTLS handshakes on its own thread, because each costs about a millisecond of CPU time.
+// The loop thread calls the public methods and receives the results.
+#pragma once
+
+#include <map>
+
+#include "net/loop_context.h"
+#include "net/task_thread.h"
+
+namespace firmdb::net {
+
+struct HandshakeResult {
+  SessionId id{};
+  SocketAddress address;
+  /// The node that this end called. nullopt if this end is the responder.
+  std::optional<NodeId> callee;
+  SiteId location = 0;
+  /// Null after a failure, whose cause is in `error`.
+  std::unique_ptr<DtlsSession> dtls;
+  std::string error;
+  Identity identity;
+  std::size_t max_datagram_bytes = 0;
+  /// The responder's last flight. Sending it accepts the session.
+  std::vector<Bytes> final_flight;
+};
+
+class Handshaker {
+ public:
+  /// Throws std::runtime_error if the credentials are not those of context.options.node.
+  Handshaker(LoopContext& context, std::function<void(HandshakeResult&)> on_result);
+
+  /// Produces one result, unless it is cancelled first.
+  void start_handshake(SessionId id, const SocketAddress& address, NodeId callee);
+  void cancel_handshake(SessionId id);
+  /// Copies `body`, or drops it if the thread has a full backlog.
+  void receive_datagram(const SocketAddress& source, const Envelope& envelope, ByteView body);
+
+ private:
+  struct Handshake {
+    HandshakeResult result;
+    std::vector<Bytes> last_flight;
+    MonotonicTime last_received;
+  };
+
+  void handle_datagram(const SocketAddress& source, Envelope envelope, ByteView body);
+  void accept_handshake(const SocketAddress& source, Envelope envelope, ByteView body);
+  [[nodiscard]] const Handshake* find_preferred_handshake(const SocketAddress& address) const;
+  void add_handshake(HandshakeResult result);
+  void advance_handshake(Handshake& handshake, ByteView body);
+  void start_timer(SessionId id);
+  /// An empty `error` means success. Destroys `handshake`.
+  void finish_handshake(Handshake& handshake, std::string error);
+  void send_flight(const Handshake& handshake) const;
+  [[nodiscard]] std::unique_ptr<DtlsSession> create_session() const;
+
+  LoopContext& context_;
+  const std::function<void(HandshakeResult&)> on_result_;
+  std::atomic<std::size_t> backlog_count_ = 0;
+  /// Only thread_ uses it.
+  std::map<SessionId, Handshake> handshakes_;
+  TaskThread thread_{"firmdb-dtls"};
+};
+
+}  // namespace firmdb::net

@@ -1,0 +1,82 @@
+#include "net/openssl.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+
+#include <array>
+#include <charconv>
+
+namespace firmdb::net {
+namespace {
+
+constexpr std::string_view kNodePrefix = "node-";
+
+OpenSslPointer<BIO> open_text(std::string_view text) {
+  return OpenSslPointer<BIO>(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+}
+
+std::string read_subject_field(const X509& certificate, int field_id) {
+  std::array<char, 256> text{};
+  const int length = X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), field_id,
+                                               text.data(), text.size());
+  return {text.data(), static_cast<std::size_t>(std::max(length, 0))};
+}
+
+std::optional<Identity> parse_node_name(std::string_view name) {
+  const std::size_t dot_index = name.find('.');
+  if (!name.starts_with(kNodePrefix) || dot_index == std::string_view::npos) {
+    return std::nullopt;
+  }
+  NodeId node;
+  std::from_chars(name.begin() + kNodePrefix.size(), name.end(), node.site);
+  std::from_chars(name.begin() + dot_index + 1, name.end(), node.replica);
+  Identity identity = make_node_identity(node);
+  return identity.name == name ? std::optional(std::move(identity)) : std::nullopt;
+}
+
+}  // namespace
+
+std::string take_openssl_error() {
+  const char* const reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return reason != nullptr ? reason : "unknown OpenSSL error";
+}
+
+void check_openssl_call(bool is_successful, std::string_view operation) {
+  if (!is_successful) {
+    throw std::runtime_error(fmt::format("cannot {}: {}", operation, take_openssl_error()));
+  }
+}
+
+OpenSslPointer<X509> parse_certificate(std::string_view pem) {
+  OpenSslPointer<X509> certificate(
+      PEM_read_bio_X509(open_text(pem).get(), nullptr, nullptr, nullptr));
+  check_openssl_call(certificate != nullptr, "read a PEM certificate");
+  return certificate;
+}
+
+OpenSslPointer<EVP_PKEY> parse_private_key(std::string_view pem) {
+  const auto refuse_passphrase = [](char*, int, int, void*) { return -1; };
+  OpenSslPointer<EVP_PKEY> key(
+      PEM_read_bio_PrivateKey(open_text(pem).get(), nullptr, refuse_passphrase, nullptr));
+  check_openssl_call(key != nullptr, "read an unencrypted PEM private key");
+  return key;
+}
+
+Identity make_node_identity(NodeId node) {
+  return {fmt::format("{}{}.{}", kNodePrefix, node.site, node.replica), node};
+}
+
+std::optional<Identity> read_identity(const X509& certificate) {
+  const std::string unit = read_subject_field(certificate, NID_organizationalUnitName);
+  std::string name = read_subject_field(certificate, NID_commonName);
+  if (unit == kNodeUnit) {
+    return parse_node_name(name);
+  }
+  if (unit == kRoleUnit && !name.empty()) {
+    return Identity{std::move(name), std::nullopt};
+  }
+  return std::nullopt;
+}
+
+}  // namespace firmdb::net

@@ -1,0 +1,227 @@
+#include "net/peer_table.h"
+
+#include <fmt/format.h>
+#include <openssl/rand.h>
+
+namespace firmdb::net {
+namespace {
+
+constexpr Duration kHandshakeRetryDelay = std::chrono::milliseconds(100);
+/// This many peers can have a full window in the socket buffer, half of which is kernel overhead.
+constexpr std::size_t kFullWindowCount = 8;
+constexpr std::size_t kMinReceiveWindowBytes = std::size_t{64} << 10U;
+
+SessionId generate_session_id() {
+  SessionId id{};
+  check_openssl_call(RAND_bytes(reinterpret_cast<unsigned char*>(&id), sizeof id) == 1,
+                     "generate a session id");
+  return id;
+}
+
+}  // namespace
+
+PeerTable::PeerTable(LoopContext& context, FlushSchedule& schedule, RecordHandler on_early_record)
+    : context_(context),
+      schedule_(schedule),
+      on_early_record_(std::move(on_early_record)),
+      directory_(context),
+      handshaker_(context, [this](HandshakeResult& result) { handle_result(result); }) {}
+
+PeerTable::~PeerTable() {
+  for (const auto& [id, peer] : peers_) {
+    if (const Session* session = peer->session.get()) {
+      session->dtls->write_close_alert();
+      for (const Bytes& alert : session->dtls->take_output()) {
+        context_.send_datagram(session->address, DatagramType::kData, session->id, alert);
+      }
+    }
+  }
+}
+
+Peer* PeerTable::add_node_peer(PeerId id) {
+  const bool is_other_node =
+      is_node(id) && to_node_id(id) != context_.options.node && directory_.has_node(to_node_id(id));
+  return is_other_node ? &add_peer(id) : nullptr;
+}
+
+Peer& PeerTable::add_peer(PeerId id) {
+  std::unique_ptr<Peer>& peer = peers_[id];
+  if (!peer) {
+    peer = std::make_unique<Peer>(id, context_.options.transport, context_.counters);
+    context_.counters.client_count += is_node(id) ? 0 : 1;
+  }
+  return *peer;
+}
+
+void PeerTable::remove_peer(Peer& peer) {
+  const PeerId id = peer.id;
+  context_.counters.client_count -= is_node(id) ? 0 : 1;
+  schedule_.remove_peer(peer);
+  peers_.erase(id);
+}
+
+void PeerTable::start_handshake(Peer& peer, MonotonicTime now) {
+  if (!is_node(peer.id) || peer.handshake || now < peer.next_handshake_time) {
+    return;
+  }
+  const NodeId node = to_node_id(peer.id);
+  directory_.refresh_addresses(node);
+  if (const auto addresses = directory_.get_addresses(node); !addresses.empty()) {
+    const SessionId id = generate_session_id();
+    peer.handshake = PendingHandshake{id};
+    peers_by_session_[id] = &peer;
+    handshaker_.start_handshake(id, addresses[peer.failed_handshake_count % addresses.size()],
+                                node);
+  }
+}
+
+void PeerTable::cancel_handshake(Peer& peer) {
+  if (peer.handshake) {
+    handshaker_.cancel_handshake(peer.handshake->id);
+    peers_by_session_.erase(peer.handshake->id);
+    peer.handshake.reset();
+  }
+}
+
+void PeerTable::receive_handshake(const SocketAddress& source, const Envelope& envelope,
+                                  ByteView body) {
+  const Peer* peer = find_peer(envelope.session);
+  if (peer == nullptr || !peer->session || peer->session->id != envelope.session) {
+    handshaker_.receive_datagram(source, envelope, body);
+  } else if (peer->session->address == source) {
+    send_final_flight(*peer->session);
+  }
+}
+
+void PeerTable::handle_result(HandshakeResult& result) {
+  Peer* const caller = find_peer(result.id);
+  std::vector<EarlyRecord> early_records;
+  if (result.callee) {
+    if (caller == nullptr || !caller->handshake || caller->handshake->id != result.id) {
+      return;
+    }
+    early_records = std::move(caller->handshake->early_records);
+    cancel_handshake(*caller);
+  }
+  if (const std::string error = result.dtls ? find_refusal(result) : result.error; !error.empty()) {
+    if (result.callee) {
+      ++caller->failed_handshake_count;
+      caller->next_handshake_time = read_monotonic_clock() + kHandshakeRetryDelay;
+    }
+    ++context_.counters.handshakes_failed;
+    context_.report_error(
+        fmt::format("handshake with {} failed: {}", to_string(result.address), error));
+    return;
+  }
+  const std::optional<NodeId> node = result.identity.node;
+  Peer& peer = add_peer(node ? to_peer_id(*node) : PeerId{next_client_number_++});
+  open_session(peer, result);
+  for (const EarlyRecord& record : early_records) {
+    if (peer.session) {
+      on_early_record_(peer, record);
+    }
+  }
+}
+
+std::string PeerTable::find_refusal(const HandshakeResult& result) {
+  const auto& [name, node] = result.identity;
+  if (result.callee && node != result.callee) {
+    return fmt::format("expected {}, but the certificate is that of {}",
+                       make_node_identity(*result.callee).name, name);
+  }
+  if (peers_by_session_.contains(result.id)) {
+    return "the session id is in use";
+  }
+  if (!node) {
+    const std::size_t max_count = context_.options.transport.max_client_count;
+    return context_.counters.client_count < max_count
+               ? ""
+               : fmt::format("max_client_count ({}) is reached", max_count);
+  }
+  if (node == context_.options.node ||
+      std::ranges::count(directory_.get_addresses(*node), result.address) == 0) {
+    directory_.refresh_addresses(*node);
+    return fmt::format("the cluster file does not list {} at this address", name);
+  }
+  return "";
+}
+
+void PeerTable::open_session(Peer& peer, HandshakeResult& result) {
+  cancel_handshake(peer);
+  close_session(peer);
+  const Instant now = context_.refresh_now();
+  const std::size_t window_bytes = std::max(
+      context_.socket.get_receive_buffer_bytes() / 2 / kFullWindowCount, kMinReceiveWindowBytes);
+  const ConnectionOptions options{to_packet_bytes(result.max_datagram_bytes),
+                                  static_cast<std::uint32_t>(window_bytes)};
+  peer.session = std::make_unique<Session>(
+      Session{result.id, result.address, result.location != context_.options.location,
+              std::move(result.dtls), now.monotonic, now.monotonic, std::move(result.final_flight),
+              Connection(options, peer.queue, context_.counters, now.monotonic)});
+  peers_by_session_[result.id] = &peer;
+  ++context_.counters.handshakes_completed;
+  ++context_.counters.session_count;
+  send_final_flight(*peer.session);
+  // The acknowledgement gives the first round-trip sample.
+  peer.session->connection.request_ack();
+  schedule_.schedule_peer(peer, now.monotonic);
+  context_.actor->on_connect(peer.id, result.identity.name, now);
+}
+
+void PeerTable::send_final_flight(const Session& session) const {
+  for (const Bytes& body : session.final_flight) {
+    context_.send_datagram(session.address, DatagramType::kHandshakeResponse, session.id, body);
+  }
+}
+
+void PeerTable::close_session(Peer& peer) {
+  if (!peer.session) {
+    return;
+  }
+  const PeerId id = peer.id;
+  const Instant now = context_.refresh_now();
+  peers_by_session_.erase(peer.session->id);
+  --context_.counters.session_count;
+  if (is_node(id)) {
+    peer.session->connection.restore_chunks();
+    peer.session.reset();
+    schedule_.schedule_peer(peer, now.monotonic);
+  } else {
+    remove_peer(peer);
+  }
+  context_.actor->on_disconnect(id, now);
+}
+
+void PeerTable::set_directory(const Directory& directory) {
+  for (const NodeId node : directory_.replace_entries(directory)) {
+    if (Peer* peer = find_peer(to_peer_id(node))) {
+      cancel_handshake(*peer);
+      close_session(*peer);
+    }
+  }
+}
+
+void PeerTable::maintain_peers(MonotonicTime now) {
+  const Duration idle_timeout = context_.options.transport.idle_timeout;
+  // Collected first, because on_disconnect may add peers.
+  std::vector<Peer*> idle_peers;
+  for (const auto& [id, peer] : peers_) {
+    Session* const session = peer->session.get();
+    if (session == nullptr || now - session->last_received >= idle_timeout) {
+      idle_peers.push_back(peer.get());
+    } else if (!context_.options.node &&
+               now - std::min(session->last_received, session->last_sent) >= idle_timeout / 4) {
+      session->connection.request_ack();
+      schedule_.schedule_peer(*peer, now);
+    }
+  }
+  for (Peer* peer : idle_peers) {
+    if (peer->session) {
+      close_session(*peer);
+    } else if (!peer->handshake && peer->queue.empty()) {
+      remove_peer(*peer);
+    }
+  }
+}
+
+}  // namespace firmdb::net

@@ -1,0 +1,157 @@
+#include "net/retransmit_buffer.h"
+
+namespace firmdb::net {
+namespace {
+
+enum class Receipt : std::uint8_t { kReceived, kMissing, kUnknown };
+
+/// Looks up increasing sequence numbers in an Ack.
+class AckCursor {
+ public:
+  explicit AckCursor(const Ack& ack) : ack_(ack), end_(ack.first_missing) {}
+
+  Receipt find_receipt(std::uint64_t sequence) {
+    while (sequence >= end_) {
+      if (range_index_ == ack_.ranges.size()) {
+        return ack_.is_truncated ? Receipt::kUnknown : Receipt::kMissing;
+      }
+      const AckRange& range = ack_.ranges[range_index_++];
+      begin_ = end_ + range.gap;
+      end_ = begin_ + range.length;
+    }
+    return sequence >= begin_ ? Receipt::kReceived : Receipt::kMissing;
+  }
+
+ private:
+  const Ack& ack_;
+  std::size_t range_index_ = 0;
+  std::uint64_t begin_ = 0;
+  std::uint64_t end_;
+};
+
+}  // namespace
+
+const RetransmitBuffer::Entry& RetransmitBuffer::add_chunk(Chunk chunk, std::uint64_t stamp) {
+  if (entries_.size() == kMaxEntryCount) {
+    counters_.messages_dropped += entries_.front().chunk.message_count;
+    release_entry(entries_.front());
+    trim_front();
+  }
+  const std::uint64_t sequence = first_sequence_ + entries_.size();
+  if (chunk.is_redundant) {
+    pending_copies_.push_back(sequence);
+  }
+  byte_count_ += chunk.payload.size();
+  return entries_.emplace_back(Entry{std::move(chunk), sequence, stamp, stamp});
+}
+
+std::optional<std::uint64_t> RetransmitBuffer::apply_ack(const Ack& ack, MonotonicTime now) {
+  AckCursor cursor(ack);
+  std::optional<std::uint64_t> earliest_stamp;
+  for (Entry& entry : entries_) {
+    if (!entry.is_outstanding) {
+      continue;
+    }
+    const Receipt receipt = cursor.find_receipt(entry.sequence);
+    if (receipt == Receipt::kReceived) {
+      release_entry(entry);
+    } else if (receipt == Receipt::kMissing && entry.last_stamp <= ack.echoed_stamp) {
+      handle_loss(entry, now);
+    }
+    if (entry.is_outstanding) {
+      earliest_stamp = std::min(entry.last_stamp, earliest_stamp.value_or(entry.last_stamp));
+    }
+    if (entry.first_stamp > ack.echoed_stamp) {
+      break;
+    }
+  }
+  trim_front();
+  return earliest_stamp;
+}
+
+void RetransmitBuffer::schedule_probe(std::size_t max_bytes, MonotonicTime now) {
+  std::size_t byte_count = 0;
+  for (Entry& entry : entries_) {
+    if (!entry.is_outstanding || !entry.chunk.is_reliable || entry.chunk.expiry <= now) {
+      continue;
+    }
+    if (byte_count > 0 && byte_count + entry.chunk.payload.size() > max_bytes) {
+      return;
+    }
+    byte_count += entry.chunk.payload.size();
+    handle_loss(entry, now);
+  }
+}
+
+void RetransmitBuffer::schedule_copies() {
+  for (const std::uint64_t sequence : pending_copies_) {
+    if (Entry* entry = find_outstanding(sequence); entry != nullptr && !entry->is_due) {
+      mark_due(*entry);
+    }
+  }
+  pending_copies_.clear();
+}
+
+const RetransmitBuffer::Entry* RetransmitBuffer::find_due_entry() {
+  for (; !due_sequences_.empty(); due_sequences_.pop_front()) {
+    if (const Entry* entry = find_outstanding(due_sequences_.front())) {
+      return entry;
+    }
+  }
+  return nullptr;
+}
+
+void RetransmitBuffer::pop_due_entry(std::uint64_t stamp) {
+  Entry& entry = entries_[due_sequences_.front() - first_sequence_];
+  due_sequences_.pop_front();
+  entry.is_due = false;
+  entry.last_stamp = stamp;
+}
+
+void RetransmitBuffer::restore_chunks(SendQueue& queue) {
+  for (; !entries_.empty(); entries_.pop_back()) {
+    if (Entry& entry = entries_.back(); entry.is_outstanding && entry.chunk.is_reliable) {
+      queue.restore_chunk(std::move(entry.chunk));
+    }
+  }
+}
+
+RetransmitBuffer::Entry* RetransmitBuffer::find_outstanding(std::uint64_t sequence) {
+  if (sequence < first_sequence_) {
+    return nullptr;
+  }
+  Entry& entry = entries_[sequence - first_sequence_];
+  return entry.is_outstanding ? &entry : nullptr;
+}
+
+void RetransmitBuffer::mark_due(Entry& entry) {
+  entry.is_due = true;
+  due_sequences_.push_back(entry.sequence);
+}
+
+void RetransmitBuffer::handle_loss(Entry& entry, MonotonicTime now) {
+  if (entry.is_due) {
+    return;
+  }
+  if (entry.chunk.is_reliable && entry.chunk.expiry > now) {
+    ++counters_.retransmissions;
+    mark_due(entry);
+  } else {
+    counters_.messages_expired += entry.chunk.message_count;
+    release_entry(entry);
+  }
+}
+
+void RetransmitBuffer::release_entry(Entry& entry) {
+  byte_count_ -= entry.chunk.payload.size();
+  Bytes().swap(entry.chunk.payload);
+  entry.is_outstanding = false;
+}
+
+void RetransmitBuffer::trim_front() {
+  for (; !entries_.empty() && !entries_.front().is_outstanding; ++first_sequence_) {
+    entries_.pop_front();
+  }
+}
+
+}  // namespace firmdb::net

@@ -1,0 +1,155 @@
+#include "net/send_queue.h"
+
+#include "base/assert.h"
+
+namespace firmdb::net {
+namespace {
+
+/// The varint length of a message that fits a datagram.
+constexpr std::size_t kMaxPrefixBytes = 2;
+constexpr std::size_t kInitialChunkBytes = 480;
+/// Keeps new messages from extending the expiry of old ones indefinitely.
+constexpr Duration kMaxOpenTime = std::chrono::milliseconds(2);
+
+void append_message(Bytes& payload, ByteView message) {
+  std::size_t length = message.size();
+  if (length >= 0x80U) {
+    payload.push_back(static_cast<char>(length | 0x80U));
+    length >>= 7U;
+  }
+  payload.push_back(static_cast<char>(length));
+  payload.append(message);
+}
+
+}  // namespace
+
+SendQueue::SendQueue(std::size_t max_bytes, std::size_t max_packet_bytes,
+                     EndpointCounters& counters)
+    : max_bytes_(max_bytes), counters_(counters) {
+  set_max_packet_bytes(max_packet_bytes);
+}
+
+void SendQueue::set_max_packet_bytes(std::size_t max_packet_bytes) {
+  max_chunk_bytes_ = max_packet_bytes - kPacketOverheadBytes;
+}
+
+void SendQueue::push_message(ByteView message, const SendOptions& options, MonotonicTime now) {
+  FIRMDB_ASSERT(options.priority <= kControlPriority);
+  const std::size_t framed_bytes = message.size() + kMaxPrefixBytes;
+  if (message.size() > kMaxMessageBytes || !reserve_space(framed_bytes, options.priority)) {
+    ++counters_.messages_dropped;
+    return;
+  }
+  ++counters_.messages_sent;
+  const bool is_reliable = options.lifetime > Duration::zero();
+  const MonotonicTime expiry =
+      now + (is_reliable ? std::min(options.lifetime, kNever - now) : kUnreliableQueueTime);
+  if (framed_bytes > max_chunk_bytes_) {
+    push_fragments(message, options, expiry);
+    return;
+  }
+  OpenChunk& open =
+      levels_[options.priority].open_chunks[(is_reliable ? 2 : 0) + (options.is_redundant ? 1 : 0)];
+  if (open.chunk == nullptr || open.chunk->payload.size() + framed_bytes > max_chunk_bytes_ ||
+      now >= open.closes_at) {
+    open = {&append_chunk(options, expiry), now + kMaxOpenTime};
+    open.chunk->payload.reserve(std::max(framed_bytes, kInitialChunkBytes));
+  }
+  Chunk& chunk = *open.chunk;
+  const std::size_t previous_size = chunk.payload.size();
+  append_message(chunk.payload, message);
+  byte_count_ += chunk.payload.size() - previous_size;
+  chunk.expiry = std::max(chunk.expiry, expiry);
+  ++chunk.message_count;
+}
+
+void SendQueue::restore_chunk(Chunk chunk) {
+  if (!reserve_space(chunk.payload.size(), chunk.priority)) {
+    counters_.messages_dropped += chunk.message_count;
+    return;
+  }
+  byte_count_ += chunk.payload.size();
+  occupied_levels_ |= 1U << chunk.priority;
+  Level& level = levels_[chunk.priority];
+  level.chunks.push_front(std::move(chunk));
+}
+
+const Chunk* SendQueue::find_next_chunk(MonotonicTime now) {
+  while (!empty()) {
+    const Chunk& chunk = levels_[std::bit_width(occupied_levels_) - 1].chunks.front();
+    if (chunk.expiry > now) {
+      return &chunk;
+    }
+    drop_expired(now);
+  }
+  return nullptr;
+}
+
+Chunk SendQueue::pop_chunk(Priority priority) {
+  return remove_chunk(levels_[priority].chunks.begin());
+}
+
+void SendQueue::drop_expired(MonotonicTime now) {
+  for (std::uint32_t remaining = occupied_levels_; remaining != 0; remaining &= remaining - 1) {
+    std::list<Chunk>& chunks = levels_[std::countr_zero(remaining)].chunks;
+    while (!chunks.empty() && chunks.front().expiry <= now) {
+      counters_.messages_expired += remove_chunk(chunks.begin()).message_count;
+    }
+  }
+}
+
+bool SendQueue::reserve_space(std::size_t byte_count, Priority priority) {
+  while (byte_count_ + byte_count > max_bytes_) [[unlikely]] {
+    const int lowest = std::countr_zero(occupied_levels_);
+    if (lowest >= priority) {
+      return false;
+    }
+    // The other fragments of a message are useless without its last.
+    std::list<Chunk>& chunks = levels_[lowest].chunks;
+    do {
+      counters_.messages_dropped += remove_chunk(std::prev(chunks.end())).message_count;
+    } while (!chunks.empty() && chunks.back().message_count == 0);
+  }
+  return true;
+}
+
+Chunk& SendQueue::append_chunk(const SendOptions& options, MonotonicTime expiry) {
+  occupied_levels_ |= 1U << options.priority;
+  return levels_[options.priority].chunks.emplace_back(
+      Chunk{.expiry = expiry,
+            .priority = options.priority,
+            .is_reliable = options.lifetime > Duration::zero(),
+            .is_redundant = options.is_redundant});
+}
+
+void SendQueue::push_fragments(ByteView message, const SendOptions& options, MonotonicTime expiry) {
+  Fragment fragment{.message_id = next_message_id_++,
+                    .message_bytes = static_cast<std::uint32_t>(message.size()),
+                    .stride_bytes = static_cast<std::uint16_t>(max_chunk_bytes_)};
+  byte_count_ += message.size();
+  for (; !message.empty(); ++fragment.index) {
+    Chunk& chunk = append_chunk(options, expiry);
+    chunk.fragment = fragment;
+    chunk.payload = message.substr(0, max_chunk_bytes_);
+    message.remove_prefix(chunk.payload.size());
+    chunk.message_count = message.empty() ? 1 : 0;
+  }
+}
+
+Chunk SendQueue::remove_chunk(std::list<Chunk>::iterator position) {
+  Level& level = levels_[position->priority];
+  for (OpenChunk& open : level.open_chunks) {
+    if (open.chunk == &*position) {
+      open.chunk = nullptr;
+    }
+  }
+  Chunk chunk = std::move(*position);
+  level.chunks.erase(position);
+  if (level.chunks.empty()) {
+    occupied_levels_ &= ~(1U << chunk.priority);
+  }
+  byte_count_ -= chunk.payload.size();
+  return chunk;
+}
+
+}  // namespace firmdb::net

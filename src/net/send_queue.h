@@ -1,0 +1,67 @@
+// The messages that wait for their first transmission to one peer. It outlives the peer's sessions.
+// No I/O; not thread-safe.
+#pragma once
+
+#include <array>
+#include <list>
+
+#include "net/chunk.h"
+#include "net/counters.h"
+
+namespace firmdb::net {
+
+/// How long a message with lifetime 0 may wait for a session or for the window.
+inline constexpr Duration kUnreliableQueueTime = std::chrono::milliseconds(200);
+
+class SendQueue {
+ public:
+  SendQueue(std::size_t max_bytes, std::size_t max_packet_bytes, EndpointCounters& counters);
+  SendQueue(const SendQueue&) = delete;
+  SendQueue& operator=(const SendQueue&) = delete;
+
+  /// Applies to later messages.
+  void set_max_packet_bytes(std::size_t max_packet_bytes);
+
+  /// If the queue is full, drops messages of lower priority, or else `message`.
+  void push_message(ByteView message, const SendOptions& options, MonotonicTime now);
+  /// Returns an unacknowledged chunk of a closed session to the front of its priority.
+  void restore_chunk(Chunk chunk);
+
+  /// Returns the oldest unexpired chunk of the highest priority, or nullptr.
+  const Chunk* find_next_chunk(MonotonicTime now);
+  /// Removes the oldest chunk of `priority`, which must exist.
+  Chunk pop_chunk(Priority priority);
+  /// Drops the expired chunks at the front of each priority.
+  void drop_expired(MonotonicTime now);
+
+  [[nodiscard]] bool empty() const { return occupied_levels_ == 0; }
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+
+ private:
+  struct OpenChunk {
+    Chunk* chunk = nullptr;
+    MonotonicTime closes_at;
+  };
+
+  struct Level {
+    std::list<Chunk> chunks;
+    /// The chunks that accept messages, one for each pair of is_reliable and is_redundant.
+    std::array<OpenChunk, 4> open_chunks;
+  };
+
+  bool reserve_space(std::size_t byte_count, Priority priority);
+  Chunk& append_chunk(const SendOptions& options, MonotonicTime expiry);
+  void push_fragments(ByteView message, const SendOptions& options, MonotonicTime expiry);
+  Chunk remove_chunk(std::list<Chunk>::iterator position);
+
+  std::size_t max_bytes_;
+  std::size_t max_chunk_bytes_ = 0;
+  EndpointCounters& counters_;
+  std::size_t byte_count_ = 0;
+  std::uint64_t next_message_id_ = 0;
+  /// Bit p is set if levels_[p] has a chunk.
+  std::uint32_t occupied_levels_ = 0;
+  std::array<Level, kControlPriority + 1> levels_;
+};
+
+}  // namespace firmdb::net

@@ -1,0 +1,39 @@
+#include "net/task_thread.h"
+
+#include <pthread.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include <csignal>
+
+namespace firmdb::net {
+
+TaskThread::TaskThread(const char* name) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  ::sigfillset(&all_signals);
+  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  pool_ = std::make_unique<boost::asio::thread_pool>(1);
+  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  post_task([name] { ::pthread_setname_np(::pthread_self(), name); });
+}
+
+TaskThread::~TaskThread() = default;
+
+void TaskThread::post_task(std::function<void()> task) {
+  boost::asio::post(*pool_, std::move(task));
+}
+
+void TaskThread::post_delayed_task(Duration delay, std::function<void()> task) {
+  const auto timer = std::make_shared<boost::asio::steady_timer>(*pool_, delay);
+  timer->async_wait([timer, task = std::move(task)](const boost::system::error_code&) { task(); });
+}
+
+void TaskThread::stop_and_join() {
+  pool_->stop();
+  pool_->join();
+}
+
+}  // namespace firmdb::net

@@ -1,0 +1,30 @@
+// A thread that runs tasks in order, with all signals blocked. Thread-safe. Callers bound the
+// number of tasks. An exception in a task terminates the process.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "firmdb/types.h"
+
+namespace boost::asio {
+class thread_pool;  // NOLINT(readability-identifier-naming)
+}
+
+namespace firmdb::net {
+
+class TaskThread {
+ public:
+  explicit TaskThread(const char* name);
+  ~TaskThread();
+
+  void post_task(std::function<void()> task);
+  void post_delayed_task(Duration delay, std::function<void()> task);
+  /// Waits for the running task. No other task runs afterwards.
+  void stop_and_join();
+
+ private:
+  std::unique_ptr<boost::asio::thread_pool> pool_;
+};
+
+}  // namespace firmdb::net

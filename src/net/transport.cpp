@@ -1,0 +1,186 @@
+#include "net/transport.h"
+
+namespace firmdb::net {
+namespace {
+
+/// How often a peer without a session retries the handshake and drops expired messages.
+constexpr Duration kDisconnectedInterval = std::chrono::milliseconds(20);
+constexpr std::size_t kMaxEarlyRecordCount = 64;
+
+}  // namespace
+
+Transport::Transport(LoopContext& context)
+    : context_(context), peers_(context, schedule_, [this](Peer& peer, const EarlyRecord& early) {
+        handle_record(peer, early.record, early.arrived_at);
+      }) {
+  if (context.options.emulation) {
+    delay_queue_.emplace(*context.options.emulation, context.options.location,
+                         std::random_device()());
+  }
+}
+
+void Transport::send_message(PeerId id, ByteView message, SendOptions options, MonotonicTime now) {
+  Peer* peer = peers_.find_peer(id);
+  if (peer == nullptr) [[unlikely]] {
+    peer = peers_.add_node_peer(id);
+    if (peer == nullptr) {
+      ++context_.counters.messages_dropped;
+      return;
+    }
+  }
+  const bool is_remote = peer->session && peer->session->is_remote;
+  options.is_redundant = options.is_redundant && is_remote;
+  peer->queue.push_message(message, options, now);
+  schedule_.schedule_peer(*peer, options.is_urgent ? now : get_linger_end(is_remote, now));
+}
+
+/// Peers share the interval that the first message starts, so one wake-up and one system call serve
+/// them all.
+MonotonicTime Transport::get_linger_end(bool is_remote, MonotonicTime now) {
+  MonotonicTime& end = linger_ends_[is_remote ? 1 : 0];
+  if (end < now) {
+    const TransportOptions& options = context_.options.transport;
+    end = now + linger_factor_ * (is_remote ? options.remote_linger : options.local_linger);
+  }
+  return end;
+}
+
+bool Transport::receive_datagrams() {
+  const std::span<const ReceivedDatagram> batch = context_.socket.receive_batch();
+  for (const ReceivedDatagram& datagram : batch) {
+    const std::optional<Envelope> envelope = parse_envelope(datagram.bytes);
+    if (!envelope) {
+      ++context_.counters.datagrams_rejected;
+    } else if (!delay_queue_) {
+      handle_datagram(datagram);
+    } else if (!delay_queue_->push_datagram(datagram, envelope->location)) {
+      ++context_.counters.datagrams_dropped_by_emulation;
+    }
+  }
+  if (delay_queue_) {
+    const MonotonicTime now = read_monotonic_clock();
+    std::size_t count = 0;
+    while (const auto datagram = delay_queue_->pop_due_datagram(now)) {
+      handle_datagram(*datagram);
+      if (++count == UdpSocket::kBatchSize) {
+        return true;
+      }
+    }
+  }
+  return batch.size() == UdpSocket::kBatchSize;
+}
+
+void Transport::handle_datagram(const ReceivedDatagram& datagram) {
+  const Envelope envelope = *parse_envelope(datagram.bytes);
+  const ByteView body = datagram.bytes.substr(sizeof envelope);
+  if (envelope.type < DatagramType::kData) {
+    peers_.receive_handshake(datagram.source, envelope, body);
+    return;
+  }
+  Peer* const peer = peers_.find_peer(envelope.session);
+  const bool has_session = peer != nullptr && peer->session &&
+                           peer->session->id == envelope.session &&
+                           peer->session->address == datagram.source;
+  if (envelope.type == DatagramType::kData) {
+    if (has_session) [[likely]] {
+      handle_record(*peer, body, datagram.arrived_at);
+    } else {
+      handle_unknown_record(peer, datagram, envelope.session);
+    }
+  } else if (has_session) {
+    handle_reset(*peer);
+  } else {
+    ++context_.counters.datagrams_rejected;
+  }
+}
+
+void Transport::handle_unknown_record(Peer* peer, const ReceivedDatagram& datagram, SessionId id) {
+  if (peer != nullptr && peer->handshake && peer->handshake->id == id &&
+      peer->handshake->early_records.size() < kMaxEarlyRecordCount) {
+    peer->handshake->early_records.push_back(
+        {Bytes(datagram.bytes.substr(sizeof(Envelope))), datagram.arrived_at});
+    return;
+  }
+  ++context_.counters.datagrams_rejected;
+  if (peer == nullptr && context_.options.node) {
+    // No larger than the datagram that it answers, so it cannot amplify an attack.
+    context_.send_datagram(datagram.source, DatagramType::kReset, id, {});
+  }
+}
+
+/// A reset is not authenticated, so it closes nothing. If the peer has lost the session, the
+/// handshake replaces it. If not, the acknowledgement arrives first and cancels the handshake.
+void Transport::handle_reset(Peer& peer) {
+  if (is_node(peer.id) && !peer.handshake) {
+    const MonotonicTime now = read_monotonic_clock();
+    peers_.start_handshake(peer, now);
+    if (peer.handshake) {
+      peer.session->connection.request_ack();
+      schedule_.schedule_peer(peer, now);
+    }
+  }
+}
+
+void Transport::handle_record(Peer& peer, ByteView record, MonotonicTime arrived_at) {
+  Session& session = *peer.session;
+  const std::size_t size = session.dtls->decrypt_record(record, plaintext_);
+  if (size == 0) [[unlikely]] {
+    if (session.dtls->is_closed()) {
+      peers_.close_session(peer);
+    } else {
+      ++context_.counters.datagrams_rejected;
+    }
+    return;
+  }
+  peers_.cancel_handshake(peer);
+  session.final_flight.clear();
+  session.last_received = read_monotonic_clock();
+  const auto deliver_message = [&](ByteView message) {
+    ++context_.counters.messages_received;
+    context_.actor->on_message(peer.id, message, context_.refresh_now());
+  };
+  if (!session.connection.receive_packet({plaintext_.data(), size}, arrived_at,
+                                         session.last_received, deliver_message)) {
+    ++context_.counters.datagrams_rejected;
+  }
+  schedule_.schedule_peer(peer, session.connection.get_next_write_time());
+}
+
+void Transport::flush_peers(MonotonicTime horizon) {
+  if (horizon < schedule_.get_next_time()) {
+    return;
+  }
+  for (Peer* peer : schedule_.take_due_peers(horizon)) {
+    flush_peer(*peer, read_monotonic_clock());
+  }
+  context_.socket.send_batch();
+}
+
+void Transport::flush_peer(Peer& peer, MonotonicTime now) {
+  if (Session* session = peer.session.get()) {
+    session->connection.write_packets(now, packet_, [&](ByteView packet) {
+      session->last_sent = now;
+      send_packet(*session, packet);
+    });
+    schedule_.schedule_peer(peer, session->connection.get_next_write_time());
+  } else if (!peer.queue.empty()) {
+    peers_.start_handshake(peer, now);
+    peer.queue.drop_expired(now);
+    schedule_.schedule_peer(peer, now + kDisconnectedInterval);
+  }
+}
+
+void Transport::send_packet(const Session& session, ByteView packet) {
+  const Envelope envelope{.location = context_.options.location, .session = session.id};
+  const std::span<char> datagram = context_.socket.reserve_datagram();
+  std::ranges::copy(get_bytes(envelope), datagram.begin());
+  if (const auto size = session.dtls->encrypt_record(packet, datagram.subspan(sizeof envelope))) {
+    context_.socket.commit_datagram(session.address, sizeof envelope + size);
+  }
+}
+
+MonotonicTime Transport::get_next_time() const {
+  return std::min(schedule_.get_next_time(), delay_queue_ ? delay_queue_->get_next_time() : kNever);
+}
+
+}  // namespace firmdb::net

@@ -1,0 +1,46 @@
+// The data path of an Endpoint: socket, link emulation, DTLS records, connections and the Actor.
+// Loop thread only.
+#pragma once
+
+#include "net/delay_queue.h"
+#include "net/peer_table.h"
+
+namespace firmdb::net {
+
+class Transport {
+ public:
+  explicit Transport(LoopContext& context);
+
+  void send_message(PeerId id, ByteView message, SendOptions options, MonotonicTime now);
+  /// Delivers one batch to the Actor. Returns true if more datagrams may be ready.
+  bool receive_datagrams();
+  /// Serves the peers that are due by `horizon`.
+  void flush_peers(MonotonicTime horizon);
+
+  /// While the Actor is saturated, messages linger twice as long.
+  void set_saturated(bool is_saturated) { linger_factor_ = is_saturated ? 2 : 1; }
+  /// When flush_peers() or receive_datagrams() next has work without new input.
+  [[nodiscard]] MonotonicTime get_next_time() const;
+  [[nodiscard]] PeerTable& get_peers() { return peers_; }
+
+ private:
+  void handle_datagram(const ReceivedDatagram& datagram);
+  void handle_unknown_record(Peer* peer, const ReceivedDatagram& datagram, SessionId id);
+  void handle_reset(Peer& peer);
+  void handle_record(Peer& peer, ByteView record, MonotonicTime arrived_at);
+  MonotonicTime get_linger_end(bool is_remote, MonotonicTime now);
+  void flush_peer(Peer& peer, MonotonicTime now);
+  void send_packet(const Session& session, ByteView packet);
+
+  LoopContext& context_;
+  std::optional<DelayQueue> delay_queue_;
+  FlushSchedule schedule_;
+  PeerTable peers_;
+  int linger_factor_ = 1;
+  /// The end of the current linger interval for local and for remote peers.
+  std::array<MonotonicTime, 2> linger_ends_{};
+  ByteWriter packet_;
+  std::array<char, kMaxDatagramBytes> plaintext_{};
+};
+
+}  // namespace firmdb::net

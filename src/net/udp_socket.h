@@ -1,0 +1,80 @@
+// A non-blocking UDP socket that receives and sends in batches.
+//
+// Threading: one thread, except for the const methods. Failure: the constructor throws
+// std::runtime_error; a datagram that the kernel refuses is lost like any other.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <span>
+
+#include "net/descriptor.h"
+#include "net/socket_address.h"
+#include "net/wire.h"
+
+namespace firmdb::net {
+
+struct ReceivedDatagram {
+  SocketAddress source;
+  /// Empty if the datagram exceeded kMaxDatagramBytes.
+  ByteView bytes;
+  /// When the kernel received it.
+  MonotonicTime arrived_at;
+};
+
+class UdpSocket {
+ public:
+  static constexpr std::size_t kBatchSize = 32;
+
+  /// nullopt binds a free port on all interfaces, for IPv4 and, where available, IPv6.
+  UdpSocket(const std::optional<Address>& address, EndpointCounters& counters);
+
+  /// Returns up to kBatchSize datagrams, which are valid until the next call.
+  std::span<const ReceivedDatagram> receive_batch();
+
+  /// Returns kMaxDatagramBytes of space for the next datagram of the batch.
+  std::span<char> reserve_datagram();
+  void commit_datagram(const SocketAddress& destination, std::size_t byte_count);
+  void send_batch();
+  /// Sends outside the batch and the counters. Any thread.
+  void send_datagram(const SocketAddress& destination, const Envelope& envelope,
+                     ByteView body) const;
+
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+  [[nodiscard]] const SocketAddress& get_address() const { return address_; }
+  [[nodiscard]] std::size_t get_receive_buffer_bytes() const;
+
+ private:
+  /// The buffers that one mmsghdr points to.
+  struct Slot {
+    SocketAddress address;
+    iovec vector{};
+    alignas(cmsghdr)
+        std::array<char, CMSG_SPACE(sizeof(timeval)) + CMSG_SPACE(sizeof(std::uint32_t))> control{};
+  };
+
+  struct Batch {
+    explicit Batch(std::size_t byte_count)
+        : buffer(std::make_unique_for_overwrite<char[]>(byte_count)) {}
+
+    std::unique_ptr<char[]> buffer;
+    std::array<Slot, kBatchSize> slots{};
+    std::array<mmsghdr, kBatchSize> headers{};
+  };
+
+  void prepare_receive_slot(std::size_t index);
+  /// Returns the kernel's timestamp, and updates the count of its drops.
+  std::optional<WallTime> read_control_messages(msghdr& header);
+
+  SocketAddress address_;
+  Descriptor socket_;
+  EndpointCounters& counters_;
+  Batch input_;
+  std::array<ReceivedDatagram, kBatchSize> received_;
+  Batch output_;
+  std::size_t output_count_ = 0;
+  std::size_t output_bytes_ = 0;
+};
+
+}  // namespace firmdb::net

@@ -1,0 +1,95 @@
+// The datagram format. docs/formats/wire.md specifies the bytes.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/actor.h"
+
+namespace firmdb::net {
+
+inline constexpr std::uint8_t kWireVersion = 1;
+
+/// Sizes of a UDP payload.
+inline constexpr std::size_t kMinDatagramBytes = 512;
+inline constexpr std::size_t kSafeDatagramBytes = 1400;
+inline constexpr std::size_t kMaxDatagramBytes = 16384;
+
+inline constexpr MonotonicTime kNever = MonotonicTime::max();
+
+/// Chosen at random by the initiator of a handshake.
+enum class SessionId : std::uint64_t {};
+
+enum class DatagramType : std::uint8_t { kHandshakeRequest, kHandshakeResponse, kData, kReset };
+
+/// The unauthenticated prefix of each datagram.
+struct [[gnu::packed]] Envelope {
+  std::uint8_t version = kWireVersion;
+  DatagramType type = DatagramType::kData;
+  SiteId location = 0;
+  SessionId session{};
+};
+
+inline ByteView get_bytes(const Envelope& envelope) {
+  return {reinterpret_cast<const char*>(&envelope), sizeof envelope};
+}
+
+/// Returns nullopt if `datagram` is too short or has an unknown version or type.
+inline std::optional<Envelope> parse_envelope(ByteView datagram) {
+  Envelope envelope;
+  if (datagram.copy(reinterpret_cast<char*>(&envelope), sizeof envelope) != sizeof envelope ||
+      envelope.version != kWireVersion || envelope.type > DatagramType::kReset) {
+    return std::nullopt;
+  }
+  return envelope;
+}
+
+/// `gap` missing sequence numbers, then `length` received ones.
+struct AckRange {
+  std::uint32_t gap = 0;
+  std::uint32_t length = 0;
+};
+
+struct Ack {
+  /// The largest PacketHeader::stamp received, and the time since it arrived.
+  std::uint64_t echoed_stamp = 0;
+  std::uint32_t delay_us = 0;
+  std::uint32_t window_bytes = 0;
+  /// Every lower sequence number is received or abandoned. The first range starts here.
+  std::uint64_t first_missing = 0;
+  absl::InlinedVector<AckRange, 4> ranges;
+  /// The receiver has more ranges than fit.
+  bool is_truncated = false;
+};
+
+/// A packet is the plaintext of one datagram: this header, then any number of ChunkFrames.
+struct PacketHeader {
+  /// Microseconds since the session started, strictly increasing from 1.
+  std::uint64_t stamp = 0;
+  /// No lower sequence number will be transmitted again.
+  std::uint64_t first_outstanding = 0;
+  bool is_ack_requested = false;
+  std::optional<Ack> ack;
+};
+
+struct Fragment {
+  std::uint64_t message_id = 0;
+  std::uint32_t message_bytes = 0;
+  /// The size of every fragment but the last.
+  std::uint16_t stride_bytes = 0;
+  std::uint16_t index = 0;
+};
+
+inline constexpr std::uint64_t kUnsequenced = 0;
+
+struct ChunkFrame {
+  /// From 1, or kUnsequenced for a chunk that is never acknowledged.
+  std::uint64_t sequence = kUnsequenced;
+  std::optional<Fragment> fragment;
+  /// Part of one message if `fragment` is set, and otherwise length-prefixed messages.
+  ByteView payload;
+};
+
+/// Room for a PacketHeader without ranges and the header of one ChunkFrame.
+inline constexpr std::size_t kPacketOverheadBytes = 80;
+
+}  // namespace firmdb::net

@@ -1,0 +1,1 @@
+firmdb_add_test(net firmdb_net)
