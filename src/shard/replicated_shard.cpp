@@ -23,6 +23,7 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
                                  replication::LogStore& log_store, BackgroundExecutor& background)
     : node_{options.node, options.engine, std::move(options.topology), network},
       background_(background),
+      extend_status_(std::move(options.extend_status)),
       state_(std::make_unique<state::ShardState>(node_.id.site, node_.options)),
       replica_(node_.id,
                static_cast<ReplicaIndex>(node_.topology[node_.id.site].replica_locations.size()),

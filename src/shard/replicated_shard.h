@@ -60,6 +60,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
 
   site::NodeContext node_;
   BackgroundExecutor& background_;
+  std::function<void(protocol::StatusReply&)> extend_status_;
   std::unique_ptr<state::ShardState> state_;
   std::optional<state::SnapshotWriter> snapshot_;
   site::SiteRouter router_{node_};

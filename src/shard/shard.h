@@ -19,6 +19,8 @@ struct ShardOptions {
   replication::ReplicaOptions replication;
   /// Must differ between starts of the same node.
   std::uint64_t random_seed = 0;
+  /// If set, adds the runtime's metrics and warnings to each reply to GetStatus.
+  std::function<void(protocol::StatusReply&)> extend_status;
 };
 
 /// A lock or an undecided intent.

@@ -32,6 +32,9 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message) {
   } else if (const auto* status_request = std::get_if<protocol::GetStatus>(&request)) {
     protocol::StatusReply status = get_status();
     status.request_id = status_request->request_id;
+    if (extend_status_) {
+      extend_status_(status);
+    }
     make_link().send_reply(peer, status);
   } else if (!leader_ || envelope->term != replica_.get_term()) {
     make_link().send_reply(peer, make_leader_info(), 0);
