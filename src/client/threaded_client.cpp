@@ -1,0 +1,241 @@
+// Implements Client by queuing each operation for a ClientCore on the I/O thread.
+#include <random>
+
+#include "client/context.h"
+#include "client/io_loop.h"
+#include "config/endpoint_config.h"
+#include "firmdb/blocking.h"
+#include "net/endpoint.h"
+
+namespace firmdb {
+namespace client {
+namespace {
+
+/// The core does not use the wall clock.
+Instant read_instant() { return {read_monotonic_clock()}; }
+
+CoreOptions make_core_options(const config::ClusterConfig& cluster, const ClientOptions& options) {
+  std::random_device entropy;
+  return {.topology = config::derive_topology(cluster),
+          .home_site = options.home_site,
+          .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy),
+          .acting_role = options.acting_role,
+          .request_timeout = options.request_timeout,
+          .max_outstanding_requests = options.max_outstanding_requests};
+}
+
+class ThreadedClient final : public Client, private IoSource {
+ public:
+  ThreadedClient(const config::ClusterConfig& cluster, const ClientOptions& options)
+      : site_count_(static_cast<SiteId>(cluster.sites.size())),
+        home_site_(options.home_site),
+        loop_(std::static_pointer_cast<IoLoop>(options.io_thread ? options.io_thread
+                                                                 : IoThread::create())),
+        endpoint_(config::make_client_endpoint_options(
+            cluster, options.role, options.location.value_or(options.home_site))),
+        core_(create_client_core(make_core_options(cluster, options), endpoint_)) {
+    endpoint_.set_error_handler([this](std::string_view cause) { transport_error_ = cause; });
+    loop_->run_and_wait([this] { loop_->add_source(*this); });
+  }
+
+  ~ThreadedClient() override {
+    loop_->run_and_wait([this] {
+      run_commands();
+      core_->close(read_instant());
+      // Refuses the operations that the last callbacks started, and transmits the rollbacks.
+      ThreadedClient::run_iteration();
+      loop_->remove_source(*this);
+    });
+  }
+
+  std::optional<Error> wait_until_connected(Duration timeout) {
+    Future<std::optional<Error>> future;
+    enqueue_command(&ClientCore::wait_until_connected, timeout,
+                    [this, callback = future.get_callback()](std::optional<Error> error) {
+                      if (error && !transport_error_.empty()) {
+                        error->message += " (" + transport_error_ + ")";
+                      }
+                      callback(std::move(error));
+                    });
+    return future.wait_for_result();
+  }
+
+  void publish_readings(std::string table, std::vector<Row> rows,
+                        Callback<PublishResult> callback) override {
+    enqueue_command(&ClientCore::publish_readings, std::move(table), std::move(rows),
+                    std::move(callback));
+  }
+
+  TransactionId call_procedure(std::string procedure, Row arguments,
+                               const TransactionOptions& options,
+                               Callback<TransactionResult> callback) override {
+    return enqueue_transaction(&ClientCore::call_procedure, options, std::move(procedure),
+                               std::move(arguments), std::move(callback));
+  }
+
+  TransactionId execute_sql(std::string statement, Row parameters,
+                            const TransactionOptions& options,
+                            Callback<TransactionResult> callback) override {
+    return enqueue_transaction(&ClientCore::execute_sql, options, std::move(statement),
+                               std::move(parameters), std::move(callback));
+  }
+
+  TransactionId begin_transaction(const TransactionOptions& options,
+                                  Callback<TransactionResult> callback) override {
+    return enqueue_transaction(&ClientCore::begin_transaction, options, std::move(callback));
+  }
+
+  void execute_statement(TransactionId id, std::string statement, Row parameters,
+                         Callback<Result<ResultSet>> callback) override {
+    enqueue_command(&ClientCore::execute_statement, id, std::move(statement), std::move(parameters),
+                    std::move(callback));
+  }
+
+  void commit_transaction(TransactionId id) override {
+    enqueue_command(&ClientCore::commit_transaction, id);
+  }
+
+  void rollback_transaction(TransactionId id) override {
+    enqueue_command(&ClientCore::rollback_transaction, id);
+  }
+
+  void get_outcome(TransactionId id, Callback<Result<Outcome>> callback) override {
+    enqueue_command(&ClientCore::get_outcome, id, std::move(callback));
+  }
+
+  void apply_definitions(std::string script, Callback<Result<DefinitionResult>> callback) override {
+    enqueue_command(&ClientCore::apply_definitions, std::move(script), std::move(callback));
+  }
+
+  void fetch_catalog(Callback<Result<CatalogSnapshot>> callback) override {
+    enqueue_command(&ClientCore::fetch_catalog, std::move(callback));
+  }
+
+  void scan_table(ScanRequest request, Callback<Result<ScanPage>> callback) override {
+    enqueue_command(&ClientCore::scan_table, std::move(request), std::move(callback));
+  }
+
+  StreamId follow_outcomes(const StreamOptions& options, StreamHandler<Outcome> handler) override {
+    const StreamId stream = core_->create_stream_id();
+    enqueue_command(&ClientCore::follow_outcomes, stream, options, std::move(handler));
+    return stream;
+  }
+
+  StreamId follow_changes(const StreamOptions& options, StreamHandler<Change> handler) override {
+    const StreamId stream = core_->create_stream_id();
+    enqueue_command(&ClientCore::follow_changes, stream, options, std::move(handler));
+    return stream;
+  }
+
+  void cancel_stream(StreamId stream) override {
+    enqueue_command(&ClientCore::cancel_stream, stream);
+  }
+
+  void get_node_status(SiteId site, std::uint8_t replica,
+                       Callback<Result<NodeStatus>> callback) override {
+    enqueue_command(&ClientCore::get_node_status, NodeId{site, replica}, std::move(callback));
+  }
+
+  void transfer_leadership(SiteId site, std::optional<std::uint8_t> target,
+                           Callback<std::optional<Error>> callback) override {
+    enqueue_command(&ClientCore::transfer_leadership, site, target, std::move(callback));
+  }
+
+  [[nodiscard]] SiteId get_site_count() const override { return site_count_; }
+  [[nodiscard]] SiteId get_home_site() const override { return home_site_; }
+
+  [[nodiscard]] WallTime get_site_time() const override {
+    const std::optional<WallTime> site_time = core_->get_site_time(read_monotonic_clock());
+    return site_time ? *site_time : std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  }
+
+  [[nodiscard]] std::uint64_t get_catalog_version() const override {
+    return core_->get_catalog_version();
+  }
+
+ private:
+  using Command = std::function<void(ClientCore&, Instant)>;
+
+  template <typename Method, typename... Arguments>
+  void enqueue_command(Method method, Arguments... arguments) {
+    Command command = [method, ... arguments = std::move(arguments)](ClientCore& core,
+                                                                     Instant now) mutable {
+      (core.*method)(std::move(arguments)..., now);
+    };
+    {
+      const std::lock_guard lock(commands_mutex_);
+      commands_.push_back(std::move(command));
+      has_commands_ = true;
+    }
+    loop_->wake();
+  }
+
+  template <typename Method, typename... Arguments>
+  TransactionId enqueue_transaction(Method method, const TransactionOptions& options,
+                                    Arguments... arguments) {
+    const TransactionTicket ticket = core_->create_ticket(options, read_monotonic_clock());
+    enqueue_command(method, ticket, std::move(arguments)...);
+    return ticket.id;
+  }
+
+  void run_commands() {
+    if (!has_commands_) {
+      return;
+    }
+    {
+      const std::lock_guard lock(commands_mutex_);
+      running_commands_.swap(commands_);
+      has_commands_ = false;
+    }
+    const Instant now = read_instant();
+    for (const Command& command : running_commands_) {
+      command(*core_, now);
+    }
+    running_commands_.clear();
+  }
+
+  [[nodiscard]] int get_descriptor() const override { return endpoint_.get_descriptor(); }
+  [[nodiscard]] bool has_queued_work() const override { return has_commands_; }
+
+  MonotonicTime run_iteration() override {
+    run_commands();
+    return endpoint_.run_iteration(*core_);
+  }
+
+  const SiteId site_count_;
+  const SiteId home_site_;
+  const std::shared_ptr<IoLoop> loop_;
+  net::Endpoint endpoint_;
+  const std::unique_ptr<ClientCore> core_;
+  /// The last handshake or name lookup failure. Loop thread only.
+  std::string transport_error_;
+  std::vector<Command> running_commands_;
+
+  std::mutex commands_mutex_;
+  std::vector<Command> commands_;
+  std::atomic<bool> has_commands_ = false;
+};
+
+}  // namespace
+}  // namespace client
+
+Result<std::unique_ptr<Client>> Client::connect(const ClientOptions& options) {
+  std::unique_ptr<client::ThreadedClient> client;
+  try {
+    const config::ClusterConfig cluster = config::load_cluster_config(options.cluster_file);
+    if (auto error = client::check_site(options.home_site, cluster.sites.size())) {
+      return std::move(*error);
+    }
+    client = std::make_unique<client::ThreadedClient>(cluster, options);
+  } catch (const std::runtime_error& error) {
+    return Error{Reason::kInvalidRequest, error.what()};
+  }
+  if (options.connect_timeout > Duration::zero()) {
+    if (auto error = client->wait_until_connected(options.connect_timeout)) {
+      return std::move(*error);
+    }
+  }
+  return client;
+}
+
+}  // namespace firmdb

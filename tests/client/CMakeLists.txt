@@ -1,0 +1,1 @@
+firmdb_add_test(client firmdb_client)

@@ -1,0 +1,131 @@
+#include "tests/client/core_fixture.h"
+
+namespace firmdb::client {
+namespace {
+
+using protocol::Publish;
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class RequestTest : public CoreFixture {
+ protected:
+  void SetUp() override { announce_leader({kHome, 0}, 1); }
+
+  void answer_catalog_requests() {
+    const program::Definition table{
+        .id = 16,
+        .name = "flow",
+        .sql =
+            "CREATE TABLE flow (line integer, site integer, at timestamptz, PRIMARY KEY (site, "
+            "line)) WITH (site_column = site, time_column = at, valid_for = '500ms')"};
+    for (const auto& request : take_requests<protocol::GetCatalog>()) {
+      deliver_reply(request.node, 1,
+                    protocol::CatalogReply{request.message.request_id, {1, 17, {table}}});
+    }
+  }
+
+  void publish_to_sites(const std::vector<std::int64_t>& sites, std::string table = "flow") {
+    std::vector<Row> rows;
+    rows.reserve(sites.size());
+    for (const std::int64_t site : sites) {
+      rows.push_back({next_line_++, site, WallTime{}});
+    }
+    core_->publish_readings(std::move(table), std::move(rows), append_to(results_), now_);
+    answer_catalog_requests();
+    core_->poll(now_);
+  }
+
+  std::int64_t next_line_ = 0;
+  std::vector<PublishResult> results_;
+};
+
+TEST_F(RequestTest, RowsAreSplitBySiteAndBatchSize) {
+  std::vector<std::int64_t> sites(protocol::kMaxPublishRows + 1, kHome);
+  sites.insert(sites.end(), {2, 99});
+  publish_to_sites(sites);
+  announce_leader({2, 1}, 1);
+  const auto requests = take_requests<Publish>();
+  ASSERT_THAT(requests, SizeIs(3));
+  for (const auto& [node, term, options, message] : requests) {
+    EXPECT_EQ(message.rows.back()[1], Value(std::int64_t{node.site}));
+    EXPECT_EQ(options.priority, kCompletionPriority);
+    const auto row_count = static_cast<std::uint32_t>(message.rows.size());
+    deliver_reply(node, term, protocol::PublishReply{message.request_id, row_count});
+  }
+  ASSERT_THAT(results_, SizeIs(1));
+  EXPECT_EQ(results_[0].accepted_count, protocol::kMaxPublishRows + 2);
+  EXPECT_EQ(results_[0].rejected_count, 1U);
+  EXPECT_THAT(results_[0].error->message, HasSubstr("site 99"));
+}
+
+TEST_F(RequestTest, NewLeaderReceivesUnexpiredReadingsOldestFirst) {
+  publish_to_sites({kHome});
+  advance_time(490ms);
+  publish_to_sites({kHome});
+  publish_to_sites({kHome});
+  advance_time(20ms);
+  EXPECT_EQ(results_.at(0).unacknowledged_count, 1U);
+  take_requests<Publish>();
+  announce_leader({kHome, 1}, 2);
+  const auto requests = take_requests<Publish>();
+  ASSERT_THAT(requests, SizeIs(2));
+  EXPECT_EQ(requests[0].message.rows[0][0], Value(1));
+  EXPECT_EQ(requests[1].message.rows[0][0], Value(2));
+}
+
+TEST_F(RequestTest, UnknownTableRejectsAllRows) {
+  publish_to_sites({kHome, kHome}, "missing");
+  EXPECT_EQ(results_.at(0).rejected_count, 2U);
+  EXPECT_THAT(take_requests<Publish>(), IsEmpty());
+}
+
+TEST_F(RequestTest, DefinitionsWarnAboutUnreachableSite) {
+  std::vector<Result<DefinitionResult>> results;
+  core_->apply_definitions("DROP RULE overload", append_to(results), now_);
+  announce_leader({0, 0}, 1);
+  const auto request = take_requests<protocol::Define>().at(0);
+  deliver_reply(request.node, 1, protocol::DefineReply{request.message.request_id, 1});
+  answer_catalog_requests();
+  EXPECT_THAT(results, IsEmpty());
+  advance_time(10s);
+  EXPECT_THAT(std::get<DefinitionResult>(results.at(0)).warnings, ElementsAre(EndsWith(": 2")));
+  EXPECT_EQ(core_->get_catalog_version(), 1U);
+}
+
+TEST_F(RequestTest, NewerCatalogOfAnotherSiteIsNotRequiredAtHome) {
+  publish_to_sites({2});
+  deliver_reply({2, 0}, 1, protocol::LeaderInfo{.is_leader = true, .catalog_version = 9});
+  EXPECT_LT(core_->get_catalog_version(), 9U);
+}
+
+TEST_F(RequestTest, IdleSessionStopsSendingHello) {
+  publish_to_sites({2});
+  advance_time(5s);
+  take_requests<protocol::Hello>();
+  advance_time(50ms);
+  EXPECT_THAT(take_requests<protocol::Hello>(), SizeIs(3));
+}
+
+TEST_F(RequestTest, StatusOfFollowerNeedsNoLeader) {
+  std::vector<Result<NodeStatus>> results;
+  core_->get_node_status({2, 2}, append_to(results), now_);
+  deliver_reply({2, 2}, 4, protocol::LeaderInfo{});
+  const auto request = take_requests<protocol::GetStatus>().at(0);
+  deliver_reply(request.node, 4, protocol::StatusReply{request.message.request_id, "follower"});
+  EXPECT_EQ(std::get<NodeStatus>(results.at(0)).term, 4U);
+}
+
+TEST_F(RequestTest, RejectedHelloFailsConnection) {
+  deliver_reply({kHome, 0}, 1,
+                protocol::LeaderInfo{.is_leader = true, .error = Error{Reason::kPermissionDenied}});
+  std::vector<std::optional<Error>> results;
+  core_->wait_until_connected(10s, append_to(results), now_);
+  core_->poll(now_);
+  EXPECT_EQ(results.at(0).value().reason, Reason::kPermissionDenied);
+}
+
+}  // namespace
+}  // namespace firmdb::client

@@ -1,0 +1,40 @@
+#include "client/site_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace firmdb::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SiteClockTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    clock_.add_sample(MonotonicTime(0ms), WallTime(1h + 1ms), MonotonicTime(2ms));
+  }
+
+  [[nodiscard]] Duration get_offset() const {
+    return clock_.get_site_time(MonotonicTime{}).value().time_since_epoch();
+  }
+
+  SiteClock clock_;
+};
+
+TEST_F(SiteClockTest, DelayedReplyKeepsEstimate) {
+  clock_.add_sample(MonotonicTime(50ms), WallTime(1h + 51ms), MonotonicTime(450ms));
+  EXPECT_EQ(get_offset(), 1h);
+}
+
+TEST_F(SiteClockTest, ClockStepIsFollowedEvenBySlowSample) {
+  clock_.add_sample(MonotonicTime(50ms), WallTime(9h + 55ms), MonotonicTime(60ms));
+  EXPECT_LE(std::chrono::abs(get_offset() - 9h), 5ms);
+}
+
+TEST_F(SiteClockTest, ImpossibleSampleIsIgnored) {
+  clock_.add_sample(MonotonicTime::min(), WallTime(5h), MonotonicTime(60ms));
+  clock_.add_sample(MonotonicTime(60ms), WallTime::max(), MonotonicTime(60ms));
+  EXPECT_EQ(get_offset(), 1h);
+}
+
+}  // namespace
+}  // namespace firmdb::client
