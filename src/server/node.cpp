@@ -70,7 +70,10 @@ class Node {
             .topology = config::derive_topology(config),
             .engine = config.engine,
             .replication = config.replication,
-            .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy)};
+            .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy),
+            .extend_status = [this](protocol::StatusReply& status) {
+              append_runtime_metrics(endpoint_, *log_store_, status.metrics);
+            }};
   }
 
   void run_control(const std::stop_token& stop) {
