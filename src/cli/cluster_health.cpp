@@ -34,7 +34,7 @@ void diagnose_clocks(const config::ClusterConfig& config, const std::vector<Node
   if (samples.empty()) {
     return;
   }
-  const auto get_median = [samples](Duration ClockOffset::* bound) mutable {
+  const auto get_median = [&](Duration ClockOffset::* bound) {
     std::ranges::sort(samples, {}, [&](const Sample& sample) { return sample.offset.*bound; });
     return samples[samples.size() / 2].offset.*bound;
   };
