@@ -72,7 +72,7 @@ void Follower::on_checkpoint_chunk(const CheckpointChunk& chunk) {
   }
 }
 
-void Follower::poll(bool is_ready_to_lead) {
+void Follower::poll(Readiness readiness) {
   EntryLog& log = context_.log;
   // A received checkpoint raises the commit index, and committed entries match every later leader.
   matched_index_ = std::clamp(matched_index_, log.get_commit_index(), log.get_last_index());
@@ -87,10 +87,10 @@ void Follower::poll(bool is_ready_to_lead) {
     context_.request_poll();
   }
   log.raise_commit_index(std::min(leader_commit_index_, matched_index_));
-  send_ack(is_ready_to_lead);
+  send_ack(readiness);
 }
 
-void Follower::send_ack(bool is_ready_to_lead) {
+void Follower::send_ack(Readiness readiness) {
   const EntryLog& log = context_.log;
   const auto [checkpoint_index, chunk_count] = checkpointer_.get_transfer_progress();
   Ack ack{.token = token_,
@@ -99,7 +99,7 @@ void Follower::send_ack(bool is_ready_to_lead) {
           .durable_index = std::min(matched_index_, log.get_durable_index()),
           .checkpoint_index = checkpoint_index,
           .chunk_count = chunk_count,
-          .is_ready_to_lead = is_ready_to_lead};
+          .readiness = readiness};
   const bool has_news =
       ack.durable_index > std::max(last_ack_.durable_index, leader_commit_index_) ||
       ack.chunk_count != last_ack_.chunk_count ||

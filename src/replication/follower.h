@@ -14,7 +14,7 @@ class Follower {
   void on_append(const Append& append);
   void on_checkpoint_chunk(const CheckpointChunk& chunk);
   /// Appends the buffered entries that have become contiguous, and acknowledges any news.
-  void poll(bool is_ready_to_lead);
+  void poll(Readiness readiness);
 
   [[nodiscard]] ReplicaIndex get_leader() const { return leader_; }
   /// The leader has handed over to this replica, which has its whole log.
@@ -26,7 +26,7 @@ class Follower {
   [[nodiscard]] bool can_accept_entries() const;
   /// Requires append.previous.index <= matched_index_.
   void accept_entries(const Append& append);
-  void send_ack(bool is_ready_to_lead);
+  void send_ack(Readiness readiness);
 
   Context& context_;
   Checkpointer& checkpointer_;

@@ -114,15 +114,17 @@ std::size_t Leader::count_current_followers() const {
   });
 }
 
-std::optional<ReplicaIndex> Leader::find_successor(std::optional<ReplicaIndex> target) const {
+std::optional<ReplicaIndex> Leader::find_successor(std::optional<ReplicaIndex> target,
+                                                   Readiness min_readiness) const {
   std::optional<ReplicaIndex> successor;
-  LogIndex best_index = first_index_ - 1;
+  std::pair best_score(min_readiness, LogIndex{});
   for (const FollowerStream& stream : streams_) {
-    if (target.value_or(stream.get_peer()) == stream.get_peer() &&
-        stream.get_ack().is_ready_to_lead && is_contact_recent(stream.get_last_contact()) &&
-        !stream.is_catching_up() && stream.get_ack().durable_index > best_index) {
+    const std::pair score(stream.get_ack().readiness, stream.get_ack().durable_index);
+    if (target.value_or(stream.get_peer()) == stream.get_peer() && score > best_score &&
+        is_contact_recent(stream.get_last_contact()) && !stream.is_catching_up() &&
+        stream.get_ack().durable_index >= first_index_) {
       successor = stream.get_peer();
-      best_index = stream.get_ack().durable_index;
+      best_score = score;
     }
   }
   return successor;

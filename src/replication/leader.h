@@ -28,9 +28,9 @@ class Leader {
   /// Flushes the log, unless leader_sync_interval defers that.
   void flush_writes();
 
-  /// A follower that can take over at once: `target`, or the most up-to-date one for nullopt.
-  [[nodiscard]] std::optional<ReplicaIndex> find_successor(
-      std::optional<ReplicaIndex> target) const;
+  /// A follower that can take over at once: `target`, or the best one for nullopt.
+  [[nodiscard]] std::optional<ReplicaIndex> find_successor(std::optional<ReplicaIndex> target,
+                                                           Readiness min_readiness) const;
   /// No entry may be proposed afterwards.
   void start_handover(ReplicaIndex successor);
   [[nodiscard]] bool is_handing_over() const { return handover_.has_value(); }

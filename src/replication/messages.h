@@ -70,6 +70,15 @@ struct CheckpointChunk {
   ByteView data;
 };
 
+/// How well a follower could lead, in ascending order.
+enum class Readiness : std::uint8_t {
+  kLagging,
+  /// Up to date, but its clock, disk or CPU has recently had a problem.
+  kImpaired,
+  kHealthy,
+  kMaxValue = kHealthy,
+};
+
 /// A follower's whole state, so any acknowledgement replaces all earlier ones.
 struct Ack {
   /// The highest token received in this term.
@@ -84,7 +93,7 @@ struct Ack {
   /// The checkpoint that is being received, and the number of its chunks that are stored.
   LogIndex checkpoint_index{};
   std::uint64_t chunk_count = 0;
-  bool is_ready_to_lead = false;
+  Readiness readiness = Readiness::kLagging;
 };
 
 using MessageBody = std::variant<Probe, ProbeReply, VoteRequest, VoteGrant, TermNotice, Append,

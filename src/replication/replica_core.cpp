@@ -41,8 +41,7 @@ void ReplicaCore::run_steps() {
   recovery_.check_progress();
   site_clock_.send_probes(now_, !recovery_.has_floor());
   if (auto* follower = std::get_if<Follower>(&role_)) {
-    follower->poll(recovery_.is_caught_up() && !is_impaired() && context_.health.has_headroom() &&
-                   !applier_.has_backlog());
+    follower->poll(get_readiness());
     if (follower->is_successor() && recovery_.is_caught_up()) {
       start_election();
     }
@@ -111,9 +110,9 @@ void ReplicaCore::consider_handover(Leader& leader) {
   const RunningTime now = context_.get_time();
   std::optional<ReplicaIndex> successor;
   if (now < transfer_request_.expiry) {
-    successor = leader.find_successor(transfer_request_.target);
+    successor = leader.find_successor(transfer_request_.target, Readiness::kImpaired);
   } else if (now >= next_health_handover_ && is_impaired()) {
-    successor = leader.find_successor(std::nullopt);
+    successor = leader.find_successor(std::nullopt, Readiness::kHealthy);
     if (successor) {
       next_health_handover_ = now + context_.options.min_handover_interval;
     }
@@ -169,6 +168,14 @@ void ReplicaCore::enter_failed_state(std::string cause) {
   leave_role();
   checkpointer_.cancel_snapshot();
   role_.emplace<Failed>(Failed{std::move(cause)});
+}
+
+Readiness ReplicaCore::get_readiness() const {
+  if (!recovery_.is_caught_up() || applier_.has_backlog()) {
+    return Readiness::kLagging;
+  }
+  return !is_impaired() && context_.health.has_headroom() ? Readiness::kHealthy
+                                                          : Readiness::kImpaired;
 }
 
 bool ReplicaCore::is_impaired() const {

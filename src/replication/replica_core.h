@@ -57,6 +57,7 @@ class ReplicaCore {
   void stop_serving();
   void enter_failed_state(std::string cause);
   [[nodiscard]] bool is_impaired() const;
+  [[nodiscard]] Readiness get_readiness() const;
   [[nodiscard]] std::string_view get_role_name() const;
   [[nodiscard]] std::vector<std::string> list_warnings() const;
 

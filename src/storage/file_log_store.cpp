@@ -128,7 +128,7 @@ class DirectoryStore final : public FileLogStore {
     ReadCursor& cursor = cursors_.at(reader);
     const std::optional<ByteView> item = cursor.find_item(number, version);
     if (!item) {
-      cursor.start_load(number, background_, std::move(load_batch));
+      cursor.start_load(number, version, background_, std::move(load_batch));
     }
     return item;
   }

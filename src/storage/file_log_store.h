@@ -42,7 +42,7 @@ class FileLogStore : public replication::LogStore {
   [[nodiscard]] virtual std::vector<std::pair<std::string_view, std::uint64_t>> get_counters()
       const = 0;
 
-  /// Fault injection: each durable write takes at least `duration`. The added delay precedes the
+  /// Fault injection: each log write takes at least `duration`. The added delay precedes the
   /// write, so SIGKILL during it loses the data. Thread-safe.
   virtual void set_min_write_duration(Duration duration) = 0;
   /// Fault injection: the next log write fails with the errno value `error_number`. Thread-safe.

@@ -1,5 +1,7 @@
 #include "storage/log_writer.h"
 
+#include <absl/strings/str_join.h>
+
 #include "base/assert.h"
 
 namespace firmdb::storage {
@@ -29,15 +31,14 @@ void LogWriter::flush_records() {
   if (unflushed_records_.empty()) {
     return;
   }
+  Bytes batch(unflushed_records_.get_view());
+  unflushed_records_.clear();
   std::unique_lock lock(mutex_);
   flushed_sequence_ = last_sequence_;
-  if (flushed_records_.empty()) {
-    std::swap(flushed_records_, unflushed_records_);
+  flushed_batches_.push_back(std::move(batch));
+  if (flushed_batches_.size() == 1) {
     lock.unlock();
     thread_.post_task([this] { write_flushed_records(); });
-  } else {
-    flushed_records_.write_raw(unflushed_records_.get_view());
-    unflushed_records_.clear();
   }
 }
 
@@ -46,9 +47,8 @@ void LogWriter::write_flushed_records() {
     return;
   }
   last_write_start_ = steady_clock::now();
-  writing_records_.clear();
   std::unique_lock lock(mutex_);
-  std::swap(writing_records_, flushed_records_);
+  std::vector<Bytes> batches = std::exchange(flushed_batches_, {});
   const replication::WriteSequence sequence = flushed_sequence_;
   lock.unlock();
 
@@ -58,12 +58,13 @@ void LogWriter::write_flushed_records() {
   if (const int error_number = injected_error_; error_number != 0) {
     throw std::system_error(error_number, std::generic_category(), "injected log write error");
   }
-  write_frame(writing_records_.get_view());
+  const Bytes payload = absl::StrJoin(std::exchange(batches, {}), "");
+  write_frame(payload);
 
   const std::uint64_t elapsed_us =
       std::chrono::duration_cast<Duration>(steady_clock::now() - last_write_start_).count();
   ++sync_count_;
-  written_bytes_ += writing_records_.size();
+  written_bytes_ += payload.size();
   total_sync_us_ += elapsed_us;
   max_sync_us_ = std::max(max_sync_us_.load(), elapsed_us);
   durable_sequence_ = sequence;
@@ -87,6 +88,9 @@ void LogWriter::write_frame(ByteView payload) {
   tail_.partial_block = get_view(blocks_).substr(blocks_.size() / kBlockBytes * kBlockBytes);
   pad_to_block(blocks_);
   file_->write_durably_at(offset, blocks_);
+  if (blocks_.size() > segments_.get_segment_bytes()) {
+    blocks_ = AlignedBuffer();  // Frees the memory that a stall required.
+  }
 
   // The previous segment may be recycled only now that this header has made the term durable.
   if (is_new_segment) {

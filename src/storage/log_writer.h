@@ -36,16 +36,16 @@ class LogWriter {
   ByteWriter unflushed_records_;
   replication::WriteSequence last_sequence_ = 0;
 
-  // Guarded by mutex_. A write task is queued if and only if flushed_records_ is not empty.
+  // Guarded by mutex_. A write task is queued if and only if flushed_batches_ is not empty.
   std::mutex mutex_;
-  ByteWriter flushed_records_;
+  std::vector<Bytes> flushed_batches_;
   replication::WriteSequence flushed_sequence_ = 0;
 
   // Owned by thread_.
   LogTail tail_;
   std::optional<File> file_;
   bool is_preallocated_ = false;
-  ByteWriter writing_records_;
+
   std::vector<LogRecord> decoded_records_;
   AlignedBuffer blocks_;
   std::chrono::steady_clock::time_point last_write_start_;

@@ -22,12 +22,13 @@ std::optional<ByteView> ReadCursor::find_item(std::uint64_t number, std::uint64_
   return batch_.items[offset].data;
 }
 
-void ReadCursor::start_load(std::uint64_t number, WorkerThread& thread,
+void ReadCursor::start_load(std::uint64_t number, std::uint64_t version, WorkerThread& thread,
                             std::function<ItemBatch()> load_batch) {
   if (pending_batch_.valid()) {
     return;
   }
-  miss_count_ = std::exchange(missing_number_, number) == number ? miss_count_ + 1 : 1;
+  const std::pair item(number, version);
+  miss_count_ = std::exchange(missing_item_, item) == item ? miss_count_ + 1 : 1;
   if (miss_count_ > kMaxMissCount) {
     thread.get_signals().report_failure(
         fmt::format("stored log entry or checkpoint chunk {} is corrupt", number));

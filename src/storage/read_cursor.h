@@ -30,8 +30,8 @@ class ReadCursor {
   /// Returns the item if it is loaded.
   std::optional<ByteView> find_item(std::uint64_t number, std::uint64_t version);
   /// Runs `load_batch` on `thread`, unless a load is in progress. Repeated loads that do not find
-  /// the item with `number` mean that the file is corrupt, and fail the store.
-  void start_load(std::uint64_t number, WorkerThread& thread,
+  /// the item mean that the file is corrupt, and fail the store.
+  void start_load(std::uint64_t number, std::uint64_t version, WorkerThread& thread,
                   std::function<ItemBatch()> load_batch);
   /// Called at each poll. Frees a batch that is no longer being read.
   void release_if_idle();
@@ -41,7 +41,8 @@ class ReadCursor {
 
   ItemBatch batch_;
   std::future<ItemBatch> pending_batch_;
-  std::uint64_t missing_number_ = 0;
+  /// The number and version of the item that was last requested.
+  std::pair<std::uint64_t, std::uint64_t> missing_item_;
   unsigned miss_count_ = 0;
   unsigned idle_poll_count_ = 0;
 };

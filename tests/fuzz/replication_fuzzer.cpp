@@ -59,12 +59,19 @@ class Environment final : public Network, public LogStore, public StateMachine {
   CheckpointInfo next_checkpoint_;
 };
 
-/// Makes `bytes` decodable, and fills in the nonces that a fuzzer cannot guess.
-Bytes complete_message(Bytes bytes, const Environment& environment) {
+/// Decodes `bytes` as a message with a term near `term`, supplying zeros for missing fields.
+Message decode_leniently(Bytes& bytes, Term term) {
   bytes.append(64, '\0');
   ByteReader reader(bytes);
-  Message message;
-  decode_from(reader, message);
+  const std::uint8_t selector = reader.read_byte();
+  Message message{{.term = Term{static_cast<std::uint32_t>(term) + (selector >= 224 ? 1 : 0)},
+                   .restart_epoch = selector % 32 == 1 ? 1U : 0U}};
+  decode_from(reader, message.body);
+  return message;
+}
+
+/// Fills in the nonces that a fuzzer cannot guess.
+Bytes complete_message(Message message, const Environment& environment) {
   if (auto* reply = std::get_if<ProbeReply>(&message.body)) {
     reply->probe.incarnation = environment.last_probe.incarnation;
   } else if (auto* grant = std::get_if<VoteGrant>(&message.body)) {
@@ -80,14 +87,30 @@ void run_script(FuzzedDataProvider& input) {
   const ReplicaOptions options{.max_cached_log_bytes = 100, .checkpoint_log_bytes = 100};
   Replica replica({}, 3, options, 1, environment, environment, environment);
   Instant now{};
+  // A prefix of these messages leaves the replica recovering, follower, candidate or leader.
+  std::vector<MessageBody> prelude{ProbeReply{}, VoteGrant{.is_pre_vote = true}, VoteGrant{},
+                                   Ack{0, 1, LogIndex{1}, LogIndex{1}}};
+  prelude.resize(input.ConsumeIntegralInRange<std::size_t>(0, prelude.size()));
+  for (const MessageBody& body : prelude) {
+    for (int count = 0; count < 6; ++count) {
+      now.monotonic = replica.poll(now);
+      now.wall = WallTime(now.monotonic.time_since_epoch());
+    }
+    for (const ReplicaIndex peer : {1, 2}) {
+      replica.on_message(peer, complete_message({{.term = replica.get_term()}, body}, environment),
+                         now);
+    }
+  }
   while (input.remaining_bytes() > 0) {
     replica.poll(now);
     const auto flags = input.ConsumeIntegral<std::uint8_t>();
     now.monotonic += Duration(200 * (flags >> 3U));
     now.wall += Duration(200 * (flags >> 3U));
-    const Bytes bytes = input.ConsumeRandomLengthString();
-    replica.on_message(1 + (flags & 1U),
-                       (flags & 2U) == 0 ? complete_message(bytes, environment) : bytes, now);
+    Bytes bytes = input.ConsumeRandomLengthString();
+    if ((flags & 2U) == 0) {
+      bytes = complete_message(decode_leniently(bytes, replica.get_term()), environment);
+    }
+    replica.on_message(1 + (flags & 1U), bytes, now);
     if ((flags & 4U) != 0 && environment.is_leader) {
       replica.propose_entry("entry");
       replica.request_confirmation();

@@ -139,6 +139,42 @@ TEST_F(TranscriptTest, CommitsAnEarlierTermsEntryOnlyWithOneOfItsOwn) {
   EXPECT_TRUE(machine_.node->is_serving());
 }
 
+TEST_F(TranscriptTest, LowersTheFloorWhenNoPeerHasItsEntryAnyMore) {
+  answer_probe(wait_for_probe(), 1, make_position(1, 10));
+  answer_probe(wait_for_probe(), 1, make_position(1, 9));
+  receive_message(1, 2, VoteRequest{.last_position = make_position(1, 9)});
+  EXPECT_TRUE(find_sent<VoteGrant>(1));
+}
+
+TEST_F(TranscriptTest, DoesNotMixTheChunksOfTwoLeaders) {
+  answer_probe(wait_for_probe(), 0);
+  const CheckpointInfo checkpoint{make_position(1, 10), 3, 3};
+  receive_message(1, 1, Append{});
+  receive_message(1, 1, CheckpointChunk{checkpoint, 0, "a"});
+  EXPECT_EQ(find_sent<Ack>(1).value().chunk_count, 1);
+  receive_message(2, 2, Append{});
+  EXPECT_EQ(find_sent<Ack>(2).value().chunk_count, 0);
+}
+
+TEST_F(TranscriptTest, DiscardsADivergentLogThatOutlivesAReceivedCheckpoint) {
+  shard_.options.load.snapshot_chunk_count = 1;
+  const Bytes chunk = encode_bytes(SnapshotChunk{});
+  // Each crash keeps a random part of the unsynced writes and of the compaction.
+  for (int count = 0; count < 20; ++count) {
+    answer_probe(wait_for_probe(), 0);
+    receive_message(1, 1, Append{.entries = {{Term{1}, "a"}, {Term{1}, "b"}, {Term{1}, "c"}}});
+    receive_message(2, 2, Append{});
+    receive_message(2, 2, CheckpointChunk{{make_position(2, 2), 1}, 0, chunk}, kBeforeSync);
+    shard_.wait_until([&] { return machine_.node->get_counter("checkpoint_index") == 2; });
+    machine_.crash_node();
+    machine_.start_node();
+    EXPECT_EQ(machine_.node->get_counter("last_index"), 2);
+    machine_.crash_node();
+    machine_.disk.set_image({});
+    machine_.start_node();
+  }
+}
+
 TEST_F(TranscriptTest, CountsAndDropsMalformedMessages) {
   answer_probe(wait_for_probe(), 0);
   shard_.deliver_message({1, 0, Bytes("\0\xff", 2)});

@@ -1,0 +1,63 @@
+# Log storage
+
+Three majority commits are on an action's critical path, and on one machine 36 nodes share a disk. The
+figures are from a 32-vCPU virtual machine with one ext4 virtio disk, while compilers ran at idle priority.
+The programs are in `experiments/log_sync/`. Ranges span the runs, which alternated between the options.
+
+## How to make a write durable
+
+`write_methods`: 36 writers, 8 KiB at most once a millisecond, three runs of 2 s, in ms.
+
+| Method | p50 | p99 | p99.99 |
+|---|---|---|---|
+| Append, `fdatasync` | 2.6-3.8 | 7.6-11.8 | 13-21 |
+| `fallocate`, `O_DIRECT`, `RWF_DSYNC` | 2.7-3.8 | 9.0-12.2 | 16-23 |
+| Overwrite, `fdatasync` | 1.5-2.1 | 3.2-4.8 | 4.8-9.4 |
+| Overwrite, `O_DIRECT`, `fdatasync` | 1.7-1.9 | 3.3-4.1 | 5.7-8.0 |
+| Overwrite, `O_DIRECT`, `RWF_DSYNC` | 1.7-2.1 | 3.3-6.1 | 4.5-11 |
+| The same through io_uring | 1.8-2.0 | 2.9-3.3 | 6.1-19 |
+
+Only overwriting written blocks matters; `fallocate` is no better than appending. The disk saturates at
+15,000 to 22,000 syncs a second however they are issued. I chose `O_DIRECT` with `RWF_DSYNC` on a thread:
+it is one system call, leaves nothing in the page cache, so SIGKILL models power loss, and needs no
+io_uring.
+
+Sampled kernel stacks put about half of a write in the device flush, a quarter in the data write and a
+fifth in writing the inode, even though only its timestamps change. Syncing a different, unchanged file
+would probably flush the device without that, but nothing documents it, so I did not try.
+
+## Preallocation
+
+`majority_latency`: 12 shards, 4,000 entries a second each, open loop, time until two of three stores
+have an entry, two runs of 4 s, in ms. Entries have 1,000 bytes, so the disk takes 144 MB/s of log.
+
+| Spare segments | p50 | p99 | p99.99 |
+|---|---|---|---|
+| Zero-filled as fast as possible, 128 KiB at a time | 4.4-4.6 | 50-72 | 79-149 |
+| Zero-filled at 1.5 times the rate of the log (chosen) | 5.1-5.9 | 13-15 | 22-25 |
+| Recycled, as after the first checkpoint | 3.8-4.0 | 9.0-11 | 15-78 |
+
+I had assumed that small writes on another thread could not delay the log. They do when all nodes need a
+segment at about the same time. Pacing costs about 1 ms at the median until segments are recycled. I did
+not find the cause of the 78 ms in one recycled run.
+
+## Fewer syncs
+
+The same program with 100-byte entries.
+
+| Least interval between syncs | p50 | p99 | p99.99 |
+|---|---|---|---|
+| None (default) | 3.1-3.4 | 6.1-6.9 | 8.8-10.8 |
+| 2 ms on all replicas | 2.6-3.4 | 4.9-7.0 | 8.8-11.0 |
+| 20 ms on one replica | 2.7-2.8 | 5.7-6.2 | 9.0-9.9 |
+| 2 ms on two, 20 ms on one | 2.2-2.7 | 3.6-6.0 | 5.1-10.0 |
+| 3 ms on two, 20 ms on one | 3.3-3.4 | 6.4-7.1 | 10.9-11.0 |
+| None, on tmpfs (one run) | 0.3 | 1.9 | 5.4 |
+
+A rate limit by itself (`min_sync_interval`) is within the noise. One lazy replica gains about 15% at the
+median and little in the tail. `leader_sync_interval` makes the leader that replica, because it alone
+sees a commit become late and can then sync at once. It is off by default: on separate disks it would wait
+for the slower of two followers instead of any two of three, and a follower's failure then delays commits
+by up to 10 ms.
+
+The floor here is the shared device. An entry waits for half a write on average and then for its own.

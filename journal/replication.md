@@ -1,0 +1,59 @@
+# Replication
+
+## libraft
+
+I read the public header of Debian's libraft 0.15. It has pre-vote, leadership transfer and pluggable
+I/O. It does not fit: its `raft_install_snapshot` message carries the whole snapshot in one buffer, where
+we need bounded steps, and its messages have no place for the restart protocol, confirmation rounds or
+follower health. Adding those changes the voting and commit rules, which is most of the library. I did
+not benchmark it. Verdict: write our own.
+
+## A disk that may be old
+
+Raft assumes that a vote or an acknowledged entry is never forgotten. A restored disk breaks that, and the
+node cannot tell.
+
+- **Catch up from the leader, then vote.** It cannot restart a whole shard, because nobody may vote.
+- **A second protocol for whole-shard restarts.** The rare path would get little testing.
+- **Chosen: a floor.** The node learns the greatest log position of enough peers and votes as if it had
+  that log. One rule covers one restart, all restarts and the first start. A majority of 2f+1 can miss f
+  respondents, and up to f unverified ones may be damaged, so f + 1 + min(f, unverified) must answer. For
+  three replicas that is all of them. The old-disk test shows that nothing less is safe.
+
+Since a restarted node never votes in the term that it learns, the vote need not be stored.
+
+The floor is not enough for five replicas. B acknowledges an entry, is wiped and recovers from C, D and E.
+Then C acknowledges, and the leader commits with a copy that no longer exists. Votes have the same hole.
+A vector of incarnation numbers in each message would close it, but the numbers would themselves need
+storage that cannot roll back. Instead, C changes a random epoch when it answers B, and any epoch change
+makes the leader collect its majority again. That costs one round trip for each peer after a restart, and
+it also handles a follower whose log went backwards.
+
+The floor can be an uncommitted entry that existed only in a leader's memory. If that leader restarts,
+nobody reaches the floor, so later sets of replies may lower it.
+
+## Failure detection
+
+Timers run on a clock that omits the process's own stalls. Without it, every replica of a site that wakes
+from a pause sees an expired timer.
+
+A leader that can send but not receive keeps its followers' timers from expiring. Making it step down
+after one timeout would depose a good leader whenever its followers stall, so its heartbeats carry a flag
+instead. The first version took 18.7 ms at the median and 36.2 ms at worst, in simulated time. The leader
+kept sending entries, so a candidate's log could be outdated before its request arrived. Sending no
+entries without a quorum gave 17.8 and 18.1 ms. The remaining 6 ms over a dead leader is the wait for a
+missing acknowledgement: an idle follower answers only every second heartbeat.
+
+With each replica running for 3 ms and then stopping for an exponential 15 ms, the backoff kept one
+leader for 31 s. The cost is a slower failover until the timeout has decayed.
+
+## What the tests found
+
+One of the first 10,000 random seeds failed, on progress. A follower with a full write queue dropped
+entries, the leader saw no message acknowledged in full and backed off, and catch-up became slower than
+the load. The follower now buffers those messages, which the send window already bounds.
+
+I planted 16 single-line bugs. The 200 default seeds caught 6 of them, and the whole suite caught 13. The
+other three (a floor that is never lowered, compaction of the checkpoint's last entry, and chunks from two
+leaders) now have transcript tests. I had expected the random faults to find the five-replica holes above.
+In 200 seeds they do not; only the scripted tests do.
