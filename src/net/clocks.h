@@ -1,6 +1,8 @@
 // The machine's clocks, with the emulated offset of one node. Thread-safe.
 #pragma once
 
+#include <ctime>
+
 #include "net/link_emulation.h"
 
 namespace firmdb::net {
@@ -11,6 +13,13 @@ inline MonotonicTime read_monotonic_clock() {
 
 inline WallTime read_wall_clock() {
   return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+}
+
+/// The monotonic time of the kernel's latest tick, which occurs every 1 to 10 ms.
+inline std::chrono::nanoseconds read_clock_tick() {
+  timespec time{};
+  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 struct Clocks {

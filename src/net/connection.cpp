@@ -82,11 +82,9 @@ void Connection::receive_ack(const Ack& ack, MonotonicTime arrived_at, Monotonic
     if (const Duration delay(ack.delay_us); delay < kMaxReportedDelay) {
       round_trip_.add_sample(std::max(arrived_at - to_time(echoed_stamp_) - delay, Duration(1)));
     }
-    if (earliest_stamp) {
-      // A peer that is working through a backlog gets the timeout's margin after each ack.
-      probe_timer_start_ =
-          std::max(to_time(*earliest_stamp), now - get_round_trip().value_or(Duration::zero()));
-    }
+    // A peer that is working through a backlog gets the timeout's margin after each ack.
+    probe_timer_start_ = std::max(earliest_stamp ? to_time(*earliest_stamp) : now,
+                                  now - get_round_trip().value_or(Duration::zero()));
   }
   if (in_flight_.find_due_entry() != nullptr ||
       (is_blocked_ && find_sendable_chunk(now) != nullptr)) {

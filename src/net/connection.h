@@ -49,6 +49,7 @@ class Connection {
   [[nodiscard]] std::optional<Duration> get_round_trip() const {
     return round_trip_.get_estimate();
   }
+  [[nodiscard]] std::size_t get_max_packet_bytes() const { return options_.max_packet_bytes; }
   [[nodiscard]] std::size_t get_in_flight_bytes() const { return in_flight_.get_byte_count(); }
 
  private:

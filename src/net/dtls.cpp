@@ -15,11 +15,12 @@ constexpr unsigned kMaxTimeoutUs = 200'000;
 
 DtlsSession& get_session(BIO* bio) { return *static_cast<DtlsSession*>(BIO_get_data(bio)); }
 
-/// True for exactly one encrypted data or alert record. OpenSSL sees nothing else after the
-/// handshake, so unauthenticated records cannot change a session's state or stay in its buffers.
-bool is_single_protected_record(ByteView record) {
+/// Returns the size of the encrypted data or alert record that starts `record`, or 0. OpenSSL sees
+/// nothing else after the handshake, so forged records cannot change its state or stay in its
+/// buffers.
+std::size_t measure_protected_record(ByteView record) {
   if (record.size() <= kRecordOverheadBytes) {
-    return false;
+    return 0;
   }
   const auto read_uint16 = [&](std::size_t offset) {
     return static_cast<std::uint8_t>(record[offset]) * std::size_t{256} +
@@ -28,9 +29,12 @@ bool is_single_protected_record(ByteView record) {
   constexpr std::size_t kVersionOffset = 1;
   constexpr std::size_t kEpochOffset = 3;
   constexpr std::size_t kLengthOffset = 11;
-  return (record[0] == SSL3_RT_APPLICATION_DATA || record[0] == SSL3_RT_ALERT) &&
-         read_uint16(kVersionOffset) == DTLS1_2_VERSION && read_uint16(kEpochOffset) == 1 &&
-         read_uint16(kLengthOffset) == record.size() - DTLS1_RT_HEADER_LENGTH;
+  const std::size_t size = DTLS1_RT_HEADER_LENGTH + read_uint16(kLengthOffset);
+  const bool is_valid = (record[0] == SSL3_RT_APPLICATION_DATA || record[0] == SSL3_RT_ALERT) &&
+                        read_uint16(kVersionOffset) == DTLS1_2_VERSION &&
+                        read_uint16(kEpochOffset) == 1 && size > kRecordOverheadBytes &&
+                        size <= record.size();
+  return is_valid ? size : 0;
 }
 
 }  // namespace
@@ -170,10 +174,10 @@ std::size_t DtlsSession::encrypt_record(ByteView plaintext, std::span<char> reco
 }
 
 std::size_t DtlsSession::decrypt_record(ByteView record, std::span<char> plaintext) {
-  if (!is_single_protected_record(record)) {
+  input_ = record.substr(0, measure_protected_record(record));
+  if (input_.empty()) {
     return 0;
   }
-  input_ = record;
   const int result = SSL_read(ssl_.get(), plaintext.data(), static_cast<int>(plaintext.size()));
   input_ = {};
   if (result > 0) {

@@ -55,6 +55,7 @@ class DtlsSession {
   /// Writes one record, kRecordOverheadBytes longer than `plaintext`. Returns its size, or 0.
   std::size_t encrypt_record(ByteView plaintext, std::span<char> record);
   /// Returns the plaintext's size, or 0 for a forged or replayed record and for an alert.
+  /// Ignores padding after the record.
   std::size_t decrypt_record(ByteView record, std::span<char> plaintext);
   void write_close_alert();
   /// True after the peer's authenticated close or fatal alert.

@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 #include <sys/prctl.h>
 
+#include "net/load_monitor.h"
 #include "net/transport.h"
 
 namespace firmdb::net {
@@ -91,7 +92,6 @@ class Endpoint::Loop {
       const MonotonicTime poll_time = actor.poll(start);
       const bool has_more = poll_time <= start.monotonic;
       if (context.refresh_now().monotonic >= slice_end || !has_more) {
-        transport.set_saturated(has_more);
         return poll_time;
       }
     }
@@ -109,16 +109,21 @@ Endpoint::~Endpoint() = default;
 void Endpoint::run(Actor& actor) {
   LoopContext& context = loop_->context;
   ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
+  LoadMonitor load(read_monotonic_clock());
   while (true) {
     const MonotonicTime deadline = loop_->run_iteration(actor);
     if (loop_->is_stopped) {
       break;
     }
+    loop_->transport.set_busy(load.update_state(context.now.monotonic));
     const bool is_soon = deadline <= context.now.monotonic + kWakeCoalescing;
-    if (context.poller.wait_until(deadline, is_soon ? -1 : context.socket.get_descriptor())) {
+    if (const auto blocked_time =
+            context.poller.wait_until(deadline, is_soon ? -1 : context.socket.get_descriptor())) {
+      load.add_blocked_time(*blocked_time);
       ++context.counters.wakeups;
     }
   }
+  loop_->transport.set_busy(false);
   loop_->transport.flush_peers(kNever);
   loop_->worker.reset();
 }

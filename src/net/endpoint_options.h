@@ -31,7 +31,7 @@ struct TransportOptions {
   /// Largest UDP payload, from 512 to 16,384. 0: from the MTU of the route to each peer.
   std::size_t max_datagram_bytes = 0;
   /// How long a message that is not urgent may wait to share a datagram, if the peer is at another
-  /// location. It doubles while the Actor is saturated.
+  /// location. It doubles while the loop is busy.
   Duration remote_linger = std::chrono::microseconds(300);
   /// The same, if the peer is at this location.
   Duration local_linger = std::chrono::microseconds(100);
@@ -40,6 +40,8 @@ struct TransportOptions {
   std::size_t max_client_count = 4096;
   /// A session closes when nothing has arrived for this long. Clients send keepalives.
   Duration idle_timeout = std::chrono::seconds(30);
+  /// A busy loop leaves its send system calls to a helper thread: journal/transport.md.
+  bool use_send_thread = true;
 };
 
 struct EndpointOptions {

@@ -21,18 +21,19 @@ struct LoopContext {
     socket.send_datagram(destination, {kWireVersion, type, options.location, session}, body);
   }
 
-  /// Updates `now`. The process can be paused at any point, so each call reads the monotonic clock.
-  /// The wall clock is extrapolated from a reading that is at most 20 us old, which halves the
-  /// cost.
   Instant refresh_now() {
-    const MonotonicTime monotonic = read_monotonic_clock();
-    if (monotonic - last_wall_read_time < Duration(20)) {
-      now = {monotonic, now.wall + (monotonic - now.monotonic)};
-    } else {
-      now = clocks.read_instant();
-      last_wall_read_time = now.monotonic;
-    }
-    return now;
+    tick_at_refresh = read_clock_tick();
+    messages_since_refresh = 0;
+    return now = clocks.read_instant();
+  }
+
+  /// Reading the clocks costs more than delivering a message, so a few messages of a datagram share
+  /// a reading. A change of the much cheaper tick reveals a pause of the process between them.
+  Instant get_message_instant() {
+    constexpr int kMaxSharingCount = 16;
+    return ++messages_since_refresh > kMaxSharingCount || read_clock_tick() != tick_at_refresh
+               ? refresh_now()
+               : now;
   }
 
   /// Passes at most one message a second to error_handler.
@@ -50,7 +51,8 @@ struct LoopContext {
   UdpSocket socket;
   Poller poller;
   Instant now;
-  MonotonicTime last_wall_read_time;
+  std::chrono::nanoseconds tick_at_refresh{};
+  int messages_since_refresh = 0;
   /// Set during an iteration.
   Actor* actor = nullptr;
   std::function<void(std::string_view)> error_handler;

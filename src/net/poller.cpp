@@ -53,7 +53,7 @@ void Poller::watch_descriptor(int descriptor, std::function<void()> on_readable)
 
 void Poller::unwatch_descriptor(int descriptor) { handlers_.erase(descriptor); }
 
-bool Poller::wait_until(MonotonicTime deadline, int socket) {
+std::optional<Duration> Poller::wait_until(MonotonicTime deadline, int socket) {
   const MonotonicTime now = read_monotonic_clock();
   is_blocked_ = deadline > now;
   const bool may_block = deadline > now && !is_signaled_;
@@ -71,7 +71,7 @@ bool Poller::wait_until(MonotonicTime deadline, int socket) {
   if (event_count > 0) {
     dispatch_events();
   }
-  return may_block;
+  return may_block ? std::optional(read_monotonic_clock() - now) : std::nullopt;
 }
 
 bool Poller::begin_external_wait() {

@@ -28,8 +28,8 @@ class Poller {
   void unwatch_descriptor(int descriptor);
 
   /// Returns at `deadline`, on a wake-up, or when `socket` (ignored if -1) or a watched descriptor
-  /// is readable. Calls the handlers of the readable ones. Returns true if it blocked.
-  bool wait_until(MonotonicTime deadline, int socket);
+  /// is readable. Calls the handlers of the readable ones. Returns how long it blocked, if it did.
+  std::optional<Duration> wait_until(MonotonicTime deadline, int socket);
 
   /// For a caller that blocks elsewhere. Between these two calls, a wake-up makes
   /// get_wake_descriptor() readable. The first returns false if one is already pending.

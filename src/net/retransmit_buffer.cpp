@@ -58,7 +58,7 @@ std::optional<std::uint64_t> RetransmitBuffer::apply_ack(const Ack& ack, Monoton
     } else if (receipt == Receipt::kMissing && entry.last_stamp <= ack.echoed_stamp) {
       handle_loss(entry, now);
     }
-    if (entry.is_outstanding) {
+    if (entry.is_outstanding && !entry.is_due) {
       earliest_stamp = std::min(entry.last_stamp, earliest_stamp.value_or(entry.last_stamp));
     }
     if (entry.first_stamp > ack.echoed_stamp) {

@@ -27,7 +27,7 @@ class RetransmitBuffer {
   const Entry& add_chunk(Chunk chunk, std::uint64_t stamp);
   /// Releases the acknowledged chunks. A chunk is lost if the peer lacks it and has received a
   /// later packet: it becomes due, or is abandoned if it is expired or not reliable.
-  /// Returns the earliest last_stamp that remains outstanding, if any.
+  /// Returns the earliest last_stamp of the chunks that may still arrive, if any.
   std::optional<std::uint64_t> apply_ack(const Ack& ack, MonotonicTime now);
 
   /// After a timeout, makes the oldest live chunks due: at least one, and then up to `max_bytes`.

@@ -31,9 +31,4 @@ void TaskThread::post_delayed_task(Duration delay, std::function<void()> task) {
   timer->async_wait([timer, task = std::move(task)](const boost::system::error_code&) { task(); });
 }
 
-void TaskThread::stop_and_join() {
-  pool_->stop();
-  pool_->join();
-}
-
 }  // namespace firmdb::net

@@ -16,12 +16,11 @@ namespace firmdb::net {
 class TaskThread {
  public:
   explicit TaskThread(const char* name);
+  /// Waits for the running task and discards the others.
   ~TaskThread();
 
   void post_task(std::function<void()> task);
   void post_delayed_task(Duration delay, std::function<void()> task);
-  /// Waits for the running task. No other task runs afterwards.
-  void stop_and_join();
 
  private:
   std::unique_ptr<boost::asio::thread_pool> pool_;

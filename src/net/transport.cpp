@@ -6,6 +6,8 @@ namespace {
 /// How often a peer without a session retries the handshake and drops expired messages.
 constexpr Duration kDisconnectedInterval = std::chrono::milliseconds(20);
 constexpr std::size_t kMaxEarlyRecordCount = 64;
+/// Nearly full datagrams are padded, because segmentation offload needs equal sizes.
+constexpr std::size_t kMaxPaddingBytes = 200;
 
 }  // namespace
 
@@ -134,10 +136,10 @@ void Transport::handle_record(Peer& peer, ByteView record, MonotonicTime arrived
   }
   peers_.cancel_handshake(peer);
   session.final_flight.clear();
-  session.last_received = read_monotonic_clock();
+  session.last_received = context_.refresh_now().monotonic;
   const auto deliver_message = [&](ByteView message) {
     ++context_.counters.messages_received;
-    context_.actor->on_message(peer.id, message, context_.refresh_now());
+    context_.actor->on_message(peer.id, message, context_.get_message_instant());
   };
   if (!session.connection.receive_packet({plaintext_.data(), size}, arrived_at,
                                          session.last_received, deliver_message)) {
@@ -175,7 +177,11 @@ void Transport::send_packet(const Session& session, ByteView packet) {
   const std::span<char> datagram = context_.socket.reserve_datagram();
   std::ranges::copy(get_bytes(envelope), datagram.begin());
   if (const auto size = session.dtls->encrypt_record(packet, datagram.subspan(sizeof envelope))) {
-    context_.socket.commit_datagram(session.address, sizeof envelope + size);
+    const std::size_t unused_bytes =
+        std::max(session.connection.get_max_packet_bytes(), packet.size()) - packet.size();
+    const std::size_t padding_bytes = unused_bytes <= kMaxPaddingBytes ? unused_bytes : 0;
+    std::ranges::fill(datagram.subspan(sizeof envelope + size, padding_bytes), '\0');
+    context_.socket.commit_datagram(session.address, sizeof envelope + size + padding_bytes);
   }
 }
 

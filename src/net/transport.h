@@ -17,8 +17,11 @@ class Transport {
   /// Serves the peers that are due by `horizon`.
   void flush_peers(MonotonicTime horizon);
 
-  /// While the Actor is saturated, messages linger twice as long.
-  void set_saturated(bool is_saturated) { linger_factor_ = is_saturated ? 2 : 1; }
+  /// While the loop is busy, messages linger twice as long and the send thread is used.
+  void set_busy(bool is_busy) {
+    linger_factor_ = is_busy ? 2 : 1;
+    context_.socket.set_offloaded(is_busy && context_.options.transport.use_send_thread);
+  }
   /// When flush_peers() or receive_datagrams() next has work without new input.
   [[nodiscard]] MonotonicTime get_next_time() const;
   [[nodiscard]] PeerTable& get_peers() { return peers_; }

@@ -9,8 +9,6 @@ namespace {
 
 /// The kernel caps it at net.core.rmem_max or wmem_max, then doubles it for its own overhead.
 constexpr int kSocketBufferBytes = 4 << 20;
-/// Small enough to stay in the CPU cache between encryption and the system call.
-constexpr std::size_t kOutputBytes = 4 * kMaxDatagramBytes;
 
 SocketAddress select_bind_address(const std::optional<Address>& address) {
   if (address) {
@@ -35,8 +33,8 @@ UdpSocket::UdpSocket(const std::optional<Address>& address, EndpointCounters& co
       socket_(::socket(address_.get_family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
               "create a UDP socket"),
       counters_(counters),
-      input_(kBatchSize * kMaxDatagramBytes),
-      output_(kOutputBytes) {
+      input_(std::make_unique_for_overwrite<char[]>(kBatchSize * kMaxDatagramBytes)),
+      output_(socket_.get()) {
   const auto set_option = [&](int level, int name, int value) {
     check_system_call(::setsockopt(socket_.get(), level, name, &value, sizeof value) == 0,
                       "configure a UDP socket");
@@ -60,18 +58,18 @@ UdpSocket::UdpSocket(const std::optional<Address>& address, EndpointCounters& co
 }
 
 void UdpSocket::prepare_receive_slot(std::size_t index) {
-  Slot& slot = input_.slots[index];
-  slot.vector = {&input_.buffer[index * kMaxDatagramBytes], kMaxDatagramBytes};
-  input_.headers[index].msg_hdr = {.msg_name = &slot.address.storage,
-                                   .msg_namelen = sizeof slot.address.storage,
-                                   .msg_iov = &slot.vector,
-                                   .msg_iovlen = 1,
-                                   .msg_control = slot.control.data(),
-                                   .msg_controllen = slot.control.size()};
+  Slot& slot = slots_[index];
+  slot.vector = {&input_[index * kMaxDatagramBytes], kMaxDatagramBytes};
+  headers_[index].msg_hdr = {.msg_name = &slot.address.storage,
+                             .msg_namelen = sizeof slot.address.storage,
+                             .msg_iov = &slot.vector,
+                             .msg_iovlen = 1,
+                             .msg_control = slot.control.data(),
+                             .msg_controllen = slot.control.size()};
 }
 
 std::span<const ReceivedDatagram> UdpSocket::receive_batch() {
-  const int result = ::recvmmsg(socket_.get(), input_.headers.data(), kBatchSize, 0, nullptr);
+  const int result = ::recvmmsg(socket_.get(), headers_.data(), kBatchSize, 0, nullptr);
   if (result <= 0) {
     return {};
   }
@@ -80,12 +78,12 @@ std::span<const ReceivedDatagram> UdpSocket::receive_batch() {
   const MonotonicTime now = read_monotonic_clock();
   const auto count = static_cast<std::size_t>(result);
   for (std::size_t index = 0; index < count; ++index) {
-    auto& [header, byte_count] = input_.headers[index];
+    auto& [header, byte_count] = headers_[index];
     const Duration age = wall_now - read_control_messages(header).value_or(wall_now);
-    received_[index] = {input_.slots[index].address,
-                        {&input_.buffer[index * kMaxDatagramBytes],
-                         (header.msg_flags & MSG_TRUNC) != 0 ? 0 : byte_count},
-                        now - std::max(age, Duration::zero())};
+    received_[index] = {
+        slots_[index].address,
+        {&input_[index * kMaxDatagramBytes], (header.msg_flags & MSG_TRUNC) != 0 ? 0 : byte_count},
+        now - std::max(age, Duration::zero())};
     counters_.bytes_received += byte_count;
     prepare_receive_slot(index);
   }
@@ -110,32 +108,10 @@ std::optional<WallTime> UdpSocket::read_control_messages(msghdr& header) {
   return timestamp;
 }
 
-std::span<char> UdpSocket::reserve_datagram() {
-  if (output_count_ == kBatchSize || output_bytes_ + kMaxDatagramBytes > kOutputBytes) {
-    send_batch();
-  }
-  return {&output_.buffer[output_bytes_], kMaxDatagramBytes};
-}
-
 void UdpSocket::commit_datagram(const SocketAddress& destination, std::size_t byte_count) {
-  Slot& slot = output_.slots[output_count_];
-  slot.address = destination;
-  slot.vector = {&output_.buffer[output_bytes_], byte_count};
-  output_.headers[output_count_++].msg_hdr = {.msg_name = &slot.address.storage,
-                                              .msg_namelen = destination.size(),
-                                              .msg_iov = &slot.vector,
-                                              .msg_iovlen = 1};
-  output_bytes_ += byte_count;
-}
-
-void UdpSocket::send_batch() {
-  for (std::size_t index = 0; index < output_count_;) {
-    const int result = ::sendmmsg(socket_.get(), &output_.headers[index], output_count_ - index, 0);
-    // An error refers to the first datagram, and must not hold back those for other peers.
-    index += std::max(result, 1);
-  }
-  counters_.datagrams_sent += std::exchange(output_count_, 0);
-  counters_.bytes_sent += std::exchange(output_bytes_, 0);
+  output_.commit_datagram(destination, byte_count);
+  ++counters_.datagrams_sent;
+  counters_.bytes_sent += byte_count;
 }
 
 void UdpSocket::send_datagram(const SocketAddress& destination, const Envelope& envelope,

@@ -10,8 +10,7 @@
 #include <span>
 
 #include "net/descriptor.h"
-#include "net/socket_address.h"
-#include "net/wire.h"
+#include "net/send_ring.h"
 
 namespace firmdb::net {
 
@@ -34,9 +33,11 @@ class UdpSocket {
   std::span<const ReceivedDatagram> receive_batch();
 
   /// Returns kMaxDatagramBytes of space for the next datagram of the batch.
-  std::span<char> reserve_datagram();
+  std::span<char> reserve_datagram() { return output_.reserve_datagram(); }
   void commit_datagram(const SocketAddress& destination, std::size_t byte_count);
-  void send_batch();
+  void send_batch() { output_.submit_batch(); }
+  /// While true, a helper thread makes the system calls of send_batch().
+  void set_offloaded(bool is_offloaded) { output_.set_offloaded(is_offloaded); }
   /// Sends outside the batch and the counters. Any thread.
   void send_datagram(const SocketAddress& destination, const Envelope& envelope,
                      ByteView body) const;
@@ -54,15 +55,6 @@ class UdpSocket {
         std::array<char, CMSG_SPACE(sizeof(timeval)) + CMSG_SPACE(sizeof(std::uint32_t))> control{};
   };
 
-  struct Batch {
-    explicit Batch(std::size_t byte_count)
-        : buffer(std::make_unique_for_overwrite<char[]>(byte_count)) {}
-
-    std::unique_ptr<char[]> buffer;
-    std::array<Slot, kBatchSize> slots{};
-    std::array<mmsghdr, kBatchSize> headers{};
-  };
-
   void prepare_receive_slot(std::size_t index);
   /// Returns the kernel's timestamp, and updates the count of its drops.
   std::optional<WallTime> read_control_messages(msghdr& header);
@@ -70,11 +62,11 @@ class UdpSocket {
   SocketAddress address_;
   Descriptor socket_;
   EndpointCounters& counters_;
-  Batch input_;
+  std::unique_ptr<char[]> input_;
+  std::array<Slot, kBatchSize> slots_{};
+  std::array<mmsghdr, kBatchSize> headers_{};
   std::array<ReceivedDatagram, kBatchSize> received_;
-  Batch output_;
-  std::size_t output_count_ = 0;
-  std::size_t output_bytes_ = 0;
+  SendRing output_;
 };
 
 }  // namespace firmdb::net

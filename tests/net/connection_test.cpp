@@ -1,0 +1,211 @@
+#include "net/connection.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+namespace firmdb::net {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr ConnectionOptions kOptions{.max_packet_bytes = 1351, .receive_window_bytes = 64 << 10};
+constexpr MonotonicTime kStart{1s};
+constexpr Duration kDelay = 5ms;
+constexpr SendOptions kReliable{.lifetime = 60s};
+
+struct End {
+  EndpointCounters counters;
+  SendQueue queue{4 * kMaxMessageBytes, kOptions.max_packet_bytes, counters};
+  Connection connection{kOptions, queue, counters, kStart};
+  std::vector<Bytes> messages;
+  std::size_t packet_count = 0;
+  std::size_t byte_count = 0;
+};
+
+/// Two connections joined by a link in simulated time.
+class ConnectionTest : public testing::TestWithParam<unsigned> {
+ protected:
+  void send_message(ByteView message, const SendOptions& options) {
+    sender_.queue.push_message(message, options, now_);
+    write_packets(sender_, receiver_);
+  }
+
+  void write_packets(End& from, End& to) {
+    from.connection.write_packets(now_, scratch_, [&](ByteView packet) {
+      EXPECT_LE(packet.size(), kOptions.max_packet_bytes);
+      ++from.packet_count;
+      from.byte_count += packet.size();
+      for (int copy = draw_event(duplicate_ratio_) ? 2 : 1; copy > 0; --copy) {
+        if (!draw_event(loss_ratio_)) {
+          const Duration jitter(random_() % (max_jitter_.count() + 1));
+          link_.emplace(now_ + kDelay + jitter, std::pair(&to, Bytes(packet)));
+        }
+      }
+    });
+  }
+
+  void run_for(Duration duration) {
+    for (const MonotonicTime end = now_ + duration; now_ < end;) {
+      now_ += 100us;
+      for (; !link_.empty() && link_.begin()->first <= now_; link_.erase(link_.begin())) {
+        End& to = *link_.begin()->second.first;
+        EXPECT_TRUE(to.connection.receive_packet(
+            link_.begin()->second.second, link_.begin()->first, now_,
+            [&](ByteView message) { to.messages.emplace_back(message); }));
+      }
+      for (const auto& [from, to] : {std::pair(&sender_, &receiver_), {&receiver_, &sender_}}) {
+        if (from->connection.get_next_write_time() <= now_) {
+          write_packets(*from, *to);
+        }
+      }
+    }
+  }
+
+  void measure_round_trip() {
+    sender_.connection.request_ack();
+    run_for(20ms);
+    sender_.packet_count = 0;
+  }
+
+  void send_and_lose(ByteView message, const SendOptions& options) {
+    loss_ratio_ = 1;
+    send_message(message, options);
+    loss_ratio_ = 0;
+  }
+
+  bool draw_event(double probability) { return std::bernoulli_distribution(probability)(random_); }
+
+  MonotonicTime now_ = kStart;
+  End sender_;
+  End receiver_;
+  double loss_ratio_ = 0;
+  double duplicate_ratio_ = 0;
+  Duration max_jitter_{};
+  std::mt19937 random_;
+  std::multimap<MonotonicTime, std::pair<End*, Bytes>> link_;
+  ByteWriter scratch_;
+};
+
+TEST_P(ConnectionTest, DeliversEachMessageOnceUnderLossReorderingAndDuplication) {
+  random_.seed(GetParam());
+  loss_ratio_ = 0.1 * (GetParam() % 4);
+  duplicate_ratio_ = 0.1;
+  max_jitter_ = 3ms * (GetParam() % 3);
+  std::vector<Bytes> expected;
+  for (int index = 0; index < 1000; ++index) {
+    const std::size_t size = random_() % (draw_event(0.02) ? 100'000 : 200);
+    const SendOptions options{.priority = static_cast<Priority>(random_() % (kControlPriority + 1)),
+                              .lifetime = 60s,
+                              .is_redundant = draw_event(0.1)};
+    expected.push_back(std::to_string(index) + Bytes(size, static_cast<char>(index)));
+    send_message(expected.back(), options);
+    receiver_.queue.push_message(expected.back(), options, now_);
+    if (index % 10 == 9) {
+      write_packets(receiver_, sender_);
+      run_for(1ms);
+    }
+  }
+  run_for(5s);
+  std::ranges::sort(expected);
+  for (End* end : {&sender_, &receiver_}) {
+    std::ranges::sort(end->messages);
+    EXPECT_TRUE(end->messages == expected) << end->messages.size();
+    EXPECT_EQ(end->queue.get_byte_count() + end->connection.get_in_flight_bytes(), 0);
+    EXPECT_EQ(end->connection.get_next_write_time(), kNever);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ConnectionTest, testing::Range(0U, 12U));
+
+TEST_F(ConnectionTest, BatchesMessagesInPriorityOrder) {
+  sender_.queue.push_message("low", {.priority = 1}, now_);
+  sender_.queue.push_message("high", {.priority = 9}, now_);
+  send_message("control", {.priority = kControlPriority});
+  run_for(kDelay);
+  EXPECT_THAT(receiver_.messages, ElementsAre("control", "high", "low"));
+  EXPECT_EQ(sender_.packet_count, 1);
+}
+
+TEST_F(ConnectionTest, RoundTripExcludesTheAckDelay) {
+  EXPECT_FALSE(sender_.connection.get_round_trip());
+  send_message("message", kReliable);
+  run_for(2 * kDelay + kAckDelay);
+  EXPECT_EQ(sender_.connection.get_round_trip(), 2 * kDelay);
+}
+
+TEST_F(ConnectionTest, RetransmitsAfterOneRoundTripIfALaterPacketArrives) {
+  send_and_lose("lost", kReliable);
+  send_message("later", kReliable);
+  run_for(3 * kDelay);
+  EXPECT_THAT(receiver_.messages, ElementsAre("later", "lost"));
+  EXPECT_EQ(sender_.counters.retransmissions, 1);
+}
+
+TEST_F(ConnectionTest, RetransmitsTheLastPacketAfterATimeout) {
+  measure_round_trip();
+  send_and_lose("lost", kReliable);
+  run_for(3 * kDelay + kAckDelay + 1500us);
+  EXPECT_THAT(receiver_.messages, ElementsAre("lost"));
+}
+
+TEST_F(ConnectionTest, RedundantCopyRepairsALossWithoutARoundTrip) {
+  send_and_lose("lost", {.is_redundant = true});
+  run_for(kDelay + kCopyDelay);
+  EXPECT_THAT(receiver_.messages, ElementsAre("lost"));
+}
+
+TEST_F(ConnectionTest, DoesNotRetransmitAfterTheLifetime) {
+  send_and_lose("unreliable", {});
+  send_and_lose("expired", {.lifetime = kDelay});
+  run_for(1s);
+  EXPECT_THAT(receiver_.messages, IsEmpty());
+  EXPECT_EQ(sender_.counters.messages_expired, 2);
+  EXPECT_EQ(sender_.connection.get_in_flight_bytes(), 0);
+}
+
+TEST_F(ConnectionTest, HeartbeatsAreNotAcknowledged) {
+  send_message("heartbeat", {.priority = kControlPriority});
+  run_for(1s);
+  EXPECT_THAT(receiver_.messages, ElementsAre("heartbeat"));
+  EXPECT_EQ(sender_.packet_count + receiver_.packet_count, 1);
+}
+
+TEST_F(ConnectionTest, BacksOffFromASilentPeerAndRecovers) {
+  measure_round_trip();
+  loss_ratio_ = 1;
+  send_message("message", kReliable);
+  run_for(2s);
+  EXPECT_LE(sender_.packet_count, 14);
+  loss_ratio_ = 0;
+  run_for(200ms + kDelay);
+  EXPECT_THAT(receiver_.messages, ElementsAre("message"));
+}
+
+TEST_F(ConnectionTest, OnlyControlPriorityBypassesAFullWindow) {
+  send_and_lose(Bytes(kMaxMessageBytes, 'x'), kReliable);
+  EXPECT_LT(sender_.byte_count, kOptions.receive_window_bytes * 1.1);
+  send_message("completion", {.priority = kCompletionPriority});
+  send_message("control", {.priority = kControlPriority, .lifetime = 1s});
+  run_for(kDelay);
+  EXPECT_THAT(receiver_.messages, ElementsAre("control"));
+  run_for(4 * kDelay + kAckDelay);
+  EXPECT_THAT(receiver_.messages, ElementsAre("control", "completion"));
+  run_for(1s);
+  EXPECT_EQ(receiver_.messages.back().size(), kMaxMessageBytes);
+}
+
+TEST_F(ConnectionTest, TruncatedPacketCostsOnlyThatPacket) {
+  sender_.queue.push_message("message", kReliable, now_);
+  sender_.connection.write_packets(now_, scratch_, [&](ByteView packet) {
+    packet.remove_suffix(1);
+    EXPECT_FALSE(receiver_.connection.receive_packet(packet, now_, now_, [](ByteView) { FAIL(); }));
+  });
+  run_for(1s);
+  EXPECT_THAT(receiver_.messages, ElementsAre("message"));
+}
+
+}  // namespace
+}  // namespace firmdb::net

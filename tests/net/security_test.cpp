@@ -1,0 +1,208 @@
+#include <random>
+
+#include "net/dtls.h"
+#include "net/udp_socket.h"
+#include "tests/net/endpoint_fixture.h"
+
+namespace firmdb::net {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using SecurityTest = EndpointTest;
+
+auto throws_error(const std::string& text) {
+  return testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(text));
+}
+
+/// Forwards datagrams between one client and one node.
+class Relay {
+ public:
+  explicit Relay(const Address& node)
+      : node_(resolve_address(node, AF_INET, Lookup::kNumericOnly).addresses.at(0)) {}
+
+  /// From now on, forwards only data: each datagram twice, after a reset and corrupt copies.
+  void start_corrupting() { is_corrupting_ = true; }
+  [[nodiscard]] std::uint16_t get_port() const { return socket_.get_address().get_port(); }
+
+  void forward_datagrams() {
+    for (const ReceivedDatagram& datagram : socket_.receive_batch()) {
+      if (datagram.source != node_) {
+        client_ = datagram.source;
+      }
+      const SocketAddress& destination = datagram.source == node_ ? client_ : node_;
+      const Envelope envelope = parse_envelope(datagram.bytes).value();
+      if (!is_corrupting_) {
+        send_bytes(destination, datagram.bytes);
+      } else if (envelope.type == DatagramType::kData) {
+        socket_.send_datagram(destination,
+                              {.type = DatagramType::kReset, .session = envelope.session}, {});
+        send_corruptions(destination, datagram.bytes);
+        send_bytes(destination, datagram.bytes);
+        send_bytes(destination, datagram.bytes);
+      }
+    }
+  }
+
+ private:
+  void send_corruptions(const SocketAddress& destination, ByteView bytes) {
+    for (std::size_t index = 0; index < bytes.size(); ++index) {
+      Bytes corrupt(bytes);
+      corrupt[index] ^= 1;
+      send_bytes(destination, corrupt);
+      send_bytes(destination, bytes.substr(0, index));
+    }
+  }
+
+  void send_bytes(const SocketAddress& destination, ByteView bytes) {
+    std::ranges::copy(bytes, socket_.reserve_datagram().begin());
+    socket_.commit_datagram(destination, bytes.size());
+    socket_.send_batch();
+  }
+
+  EndpointCounters counters_;
+  UdpSocket socket_{Address{"127.0.0.1", 0}, counters_};
+  SocketAddress node_;
+  SocketAddress client_;
+  bool is_corrupting_ = false;
+};
+
+TEST_F(SecurityTest, NodeRejectsAClientOfAnotherAuthority) {
+  TestProcess& node = start_node(kFirstNode);
+  EndpointOptions options = make_client_options(node, "other");
+  options.credentials.authority_pem = node.options.credentials.authority_pem;
+  start_process(options).endpoint.send_message(to_peer_id(kFirstNode), "request", kReliable);
+  expect_error(node, "certificate verify failed");
+  EXPECT_THAT(node.connected_peers, IsEmpty());
+}
+
+TEST_F(SecurityTest, ClientRejectsANodeOfAnotherAuthority) {
+  TestProcess& client = start_process(make_client_options(start_node(kFirstNode), "other"));
+  client.endpoint.send_message(to_peer_id(kFirstNode), "request", kReliable);
+  expect_error(client, "certificate verify failed");
+  EXPECT_THAT(client.connected_peers, IsEmpty());
+}
+
+TEST_F(SecurityTest, ClientRejectsAnotherNodeAtTheAddress) {
+  EndpointOptions options = make_client_options(start_node(kFirstNode));
+  options.directory[0].node = kSecondNode;
+  TestProcess& client = start_process(options);
+  client.endpoint.send_message(to_peer_id(kSecondNode), "request", kReliable);
+  expect_error(client, "expected node-1.0, but the certificate is that of node-0.0");
+  EXPECT_THAT(client.connected_peers, IsEmpty());
+}
+
+TEST_F(SecurityTest, RoleCertificateCannotActAsANode) {
+  const TestProcess& node = start_node(kFirstNode);
+  EXPECT_THAT([&] { issue_role_certificate(directory_ / "main", "node-1.0"); },
+              throws_error("must be 1 to 63"));
+  EndpointOptions options = make_node_options(kSecondNode);
+  options.credentials = make_client_options(node).credentials;
+  EXPECT_THAT([&] { start_process(options); }, throws_error("not issued to node-1.0"));
+
+  // A program that omits that check still cannot answer a handshake.
+  const DtlsContext node_context(node.options.credentials);
+  const DtlsContext role_context(options.credentials);
+  DtlsSession initiator(node_context, 4000);
+  DtlsSession challenger(role_context, 4000);
+  DtlsSession responder(role_context, 4000);
+  initiator.continue_handshake({});
+  ASSERT_FALSE(challenger.verify_cookie(initiator.take_output().at(0), "address"));
+  initiator.continue_handshake(challenger.take_output().at(0));
+  const Bytes hello = initiator.take_output().at(0);
+  EXPECT_FALSE(DtlsSession(role_context, 4000).verify_cookie(hello, "another address"));
+  ASSERT_TRUE(responder.verify_cookie(hello, "address"));
+  responder.continue_handshake({});
+  EXPECT_EQ(initiator.continue_handshake(responder.take_output().at(0)), HandshakeState::kFailed);
+  EXPECT_THAT(initiator.describe_failure(), testing::HasSubstr("certificate purpose"));
+}
+
+TEST_F(SecurityTest, ChangingAnAddressFencesTheReplacedReplica) {
+  TestProcess& node = start_node(kFirstNode);
+  TestProcess& replaced = start_node(kSecondNode);
+  publish_directory();
+  expect_delivery(replaced, node, "before");
+
+  EndpointOptions options = make_node_options(kSecondNode);
+  options.directory = {node.get_entry()};
+  TestProcess& replacement = start_process(options);
+  node.endpoint.set_directory({replacement.get_entry()});
+  ASSERT_TRUE(run_until([&] { return !node.disconnected_peers.empty(); }));
+  replaced.endpoint.send_message(to_peer_id(kFirstNode), "fenced", kReliable);
+  expect_error(node, "does not list node-1.0 at this address");
+  expect_delivery(replacement, node, "after");
+  EXPECT_THAT(node.messages, ElementsAre("before", "after"));
+}
+
+TEST_F(SecurityTest, RefusesClientsBeyondTheLimit) {
+  transport_.max_client_count = 1;
+  TestProcess& node = start_node(kFirstNode);
+  TestProcess& first = start_process(make_client_options(node));
+  TestProcess& second = start_process(make_client_options(node));
+  expect_delivery(first, node, "first");
+  second.endpoint.send_message(to_peer_id(kFirstNode), "second", kReliable);
+  expect_error(node, "max_client_count (1) is reached");
+  EXPECT_THAT(second.connected_peers, IsEmpty());
+  stop_process(first);
+  expect_delivery(second, node, "third");
+}
+
+TEST_F(SecurityTest, CorruptReplayedAndResetDatagramsDoNotDisturbASession) {
+  TestProcess& node = start_node(kFirstNode);
+  Relay relay(node.options.listen_address);
+  EndpointOptions options = make_client_options(node);
+  options.directory[0].address.port = relay.get_port();
+  TestProcess& client = start_process(options);
+  for (std::size_t count = 1; count <= 3; ++count) {
+    client.endpoint.send_message(to_peer_id(kFirstNode), std::to_string(count), kReliable);
+    ASSERT_TRUE(run_until([&] {
+      relay.forward_datagrams();
+      return client.endpoint.get_backlog_bytes(to_peer_id(kFirstNode)) == 0;
+    }));
+    relay.start_corrupting();
+  }
+  EXPECT_THAT(node.messages, ElementsAre("1", "2", "3"));
+  EXPECT_THAT(node.disconnected_peers, IsEmpty());
+  EXPECT_THAT(client.disconnected_peers, IsEmpty());
+  EXPECT_GT(node.endpoint.get_counters().datagrams_rejected, 100);
+}
+
+TEST_F(SecurityTest, NodeServesClientsAfterRandomAndOversizedDatagrams) {
+  TestProcess& node = start_node(kFirstNode);
+  EndpointCounters counters;
+  const UdpSocket socket(Address{"127.0.0.1", 0}, counters);
+  const SocketAddress destination =
+      resolve_address(node.options.listen_address, AF_INET, Lookup::kNumericOnly).addresses.at(0);
+  std::mt19937 random;
+  for (int index = 0; index < 1000; ++index) {
+    Bytes body(index % 97 == 0 ? 20'000 : random() % 300, '\0');
+    std::ranges::generate(body, [&] { return static_cast<char>(random()); });
+    socket.send_datagram(
+        destination, {.type = static_cast<DatagramType>(index % 5), .session = SessionId{random()}},
+        body);
+    node.endpoint.run_iteration(node);
+  }
+  expect_delivery(start_process(make_client_options(node)), node, "request");
+  EXPECT_THAT(node.identities, ElementsAre("feed"));
+}
+
+TEST_F(SecurityTest, KeysArePrivateAndLoadingNamesAMisplacedFile) {
+  make_node_options(kFirstNode);
+  make_node_options(kSecondNode, "other");
+  const fs::path directory = directory_ / "main";
+  for (const char* name : {"ca.key", "node-0.0.pem"}) {
+    EXPECT_EQ(fs::status(directory / name).permissions(),
+              fs::perms::owner_read | fs::perms::owner_write);
+  }
+  const auto load_second = [&] { load_node_credentials(directory, kSecondNode); };
+  EXPECT_THAT(load_second, throws_error("node-1.0.pem: No such file"));
+  fs::rename(directory / "node-0.0.pem", directory / "node-1.0.pem");
+  EXPECT_THAT(load_second,
+              throws_error("node-1.0.pem: the certificate was not issued to node-1.0"));
+  fs::rename(directory_ / "other/node-1.0.pem", directory / "node-1.0.pem");
+  EXPECT_THAT(load_second, throws_error("node-1.0.pem: verification against ca.crt failed"));
+}
+
+}  // namespace
+}  // namespace firmdb::net
