@@ -40,6 +40,7 @@ History merge_histories(std::vector<History> parts) {
         part.coupling != merged.coupling) {
       throw HistoryError("the histories differ in workload, seed, epoch or coupling");
     }
+    merged.clock_tolerance = std::max(merged.clock_tolerance, part.clock_tolerance);
     merge_fault_intervals(merged.fault_intervals, part.fault_intervals);
     std::ranges::move(part.sites, std::back_inserter(merged.sites));
   }

@@ -32,6 +32,8 @@ struct History {
   /// Wall time of the end of warm-up, from which all other times count.
   WallTime epoch;
   Coupling coupling = Coupling::kParallel;
+  /// Bound on the offset between the clocks of two machines of the run; 0 on one machine.
+  Duration clock_tolerance{};
   /// When each of Workload::faults was really in force. A missing entry means "as scheduled".
   std::vector<bench::Interval> fault_intervals;
   /// Sorted by site. A complete history has every site.

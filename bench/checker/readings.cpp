@@ -28,7 +28,7 @@ void check_freshness(const Context& context, const Transaction& reader,
                      const ReadingRecord& reading) {
   const Duration expires_at =
       reading.sampled_at + bench::get_sensor_group(context.trace, reading.sensor).ttl;
-  const Duration skew = context.trace.workload.cluster.clock_skew;
+  const Duration skew = context.trace.workload.cluster.clock_skew + context.history.clock_tolerance;
   const Duration decided_at = reader.decision->decided_at;
   if (reader.decision->answered_at > expires_at &&
       (decided_at > expires_at + skew || decided_at < reader.start - skew)) {

@@ -91,7 +91,11 @@ class TimelinessChecker {
           .value_or(transaction.start);
     }
     const Transaction* const parent = find_answered_parent(transaction);
-    return parent != nullptr ? parent->answer->answered_at : transaction.start;
+    if (parent == nullptr) {
+      return transaction.start;
+    }
+    return parent->answer->answered_at +
+           (parent->origin == transaction.origin ? Duration{} : context_.history.clock_tolerance);
   }
 
   [[nodiscard]] std::optional<Duration> find_site_repair_time(SiteId site,

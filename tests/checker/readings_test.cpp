@@ -32,6 +32,8 @@ TEST_F(ReadingsTest, AllowsExactlyTheClockSkewAfterExpiry) {
   EXPECT_THAT(list_violations(), testing::Not(Contains(ContainsRegex(pattern))));
   check.answer.decided_at += 1us;
   expect_violation(pattern);
+  history.clock_tolerance = 1us;
+  EXPECT_THAT(list_violations(), testing::Not(Contains(ContainsRegex(pattern))));
 }
 
 TEST_F(ReadingsTest, RejectsDecisionTimeBeforeTheStart) {
