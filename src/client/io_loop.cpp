@@ -10,6 +10,7 @@
 #include <future>
 
 #include "base/assert.h"
+#include "net/clocks.h"
 
 namespace firmdb {
 
@@ -18,15 +19,13 @@ std::shared_ptr<IoThread> IoThread::create() { return std::make_shared<client::I
 namespace client {
 namespace {
 
+using net::read_monotonic_clock;
+
 /// Keeps the timeout of ppoll() within the nanosecond field of a timespec.
 constexpr Duration kMaxBlockingTime = std::chrono::milliseconds(999);
 constexpr std::size_t kInlineCapacity = 16;
 
 }  // namespace
-
-MonotonicTime read_monotonic_clock() {
-  return std::chrono::floor<Duration>(std::chrono::steady_clock::now());
-}
 
 IoLoop::IoLoop() : wake_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   if (wake_descriptor_ < 0) {

@@ -12,8 +12,6 @@
 
 namespace firmdb::client {
 
-MonotonicTime read_monotonic_clock();
-
 /// What the loop drives. Its methods run on the loop thread.
 class IoSource {
  public:

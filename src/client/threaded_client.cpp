@@ -1,15 +1,18 @@
 // Implements Client by queuing each operation for a ClientCore on the I/O thread.
 #include <random>
 
+#include "client/address_watcher.h"
 #include "client/context.h"
 #include "client/io_loop.h"
 #include "config/endpoint_config.h"
 #include "firmdb/blocking.h"
-#include "net/endpoint.h"
+#include "net/clocks.h"
 
 namespace firmdb {
 namespace client {
 namespace {
+
+using net::read_monotonic_clock;
 
 /// The core does not use the wall clock.
 Instant read_instant() { return {read_monotonic_clock()}; }
@@ -26,9 +29,11 @@ CoreOptions make_core_options(const config::ClusterConfig& cluster, const Client
 
 class ThreadedClient final : public Client, private IoSource {
  public:
-  ThreadedClient(const config::ClusterConfig& cluster, const ClientOptions& options)
+  ThreadedClient(const config::ClusterConfig& cluster, const ClientOptions& options,
+                 AddressWatcher address_watcher)
       : site_count_(static_cast<SiteId>(cluster.sites.size())),
         home_site_(options.home_site),
+        address_watcher_(std::move(address_watcher)),
         loop_(std::static_pointer_cast<IoLoop>(options.io_thread ? options.io_thread
                                                                  : IoThread::create())),
         endpoint_(config::make_client_endpoint_options(
@@ -199,11 +204,13 @@ class ThreadedClient final : public Client, private IoSource {
 
   MonotonicTime run_iteration() override {
     run_commands();
+    address_watcher_.poll(endpoint_, read_monotonic_clock());
     return endpoint_.run_iteration(*core_);
   }
 
   const SiteId site_count_;
   const SiteId home_site_;
+  AddressWatcher address_watcher_;
   const std::shared_ptr<IoLoop> loop_;
   net::Endpoint endpoint_;
   const std::unique_ptr<ClientCore> core_;
@@ -222,11 +229,12 @@ class ThreadedClient final : public Client, private IoSource {
 Result<std::unique_ptr<Client>> Client::connect(const ClientOptions& options) {
   std::unique_ptr<client::ThreadedClient> client;
   try {
+    client::AddressWatcher address_watcher(options.cluster_file);
     const config::ClusterConfig cluster = config::load_cluster_config(options.cluster_file);
     if (auto error = client::check_site(options.home_site, cluster.sites.size())) {
       return std::move(*error);
     }
-    client = std::make_unique<client::ThreadedClient>(cluster, options);
+    client = std::make_unique<client::ThreadedClient>(cluster, options, std::move(address_watcher));
   } catch (const std::runtime_error& error) {
     return Error{Reason::kInvalidRequest, error.what()};
   }
