@@ -18,7 +18,8 @@ namespace {
 struct Service {
   std::string name;
   std::uint16_t port = 0;
-  /// A line of the connection instructions, with {} for the port.
+  /// A line of the connection instructions, with {0} for the port and {1} for the credentials
+  /// directory.
   std::string_view instructions;
   std::unique_ptr<launcher::ChildProcess> process;
 };
@@ -88,7 +89,8 @@ void run_up_command(UpArguments& arguments) {
   for (Service& service : arguments.services) {
     if (service.port != 0) {
       start_service(service, cluster);
-      fmt::print(fmt::runtime(service.instructions), service.port);
+      fmt::print(fmt::runtime(service.instructions), service.port,
+                 cluster.get_config().credentials_directory.string());
     }
   }
   fmt::print("  Logs        {}\nReady. Ctrl-C stops the cluster and keeps its data.\n",
@@ -122,7 +124,9 @@ void add_up_command(CLI::App& app) {
       "node that exits. Running it again continues with the same data.");
   add_cluster_option(command, arguments->cluster_file);
   add_service(command, *arguments,
-              {"gateway", 5433, "  PostgreSQL  psql -h 127.0.0.1 -p {} -U admin\n"});
+              {"gateway", 5433,
+               "  PostgreSQL  PGPASSWORD=$(cat '{1}/admin.password') "
+               "psql -h 127.0.0.1 -p {0} -U admin\n"});
   add_service(command, *arguments, {"dashboard", 7380, "  Dashboard   http://127.0.0.1:{}/\n"});
 
   CLI::App& layout = *command.add_option_group("New cluster", "These create the cluster file");

@@ -110,6 +110,10 @@ void Session::dispatch_statement(const sql::Statement& statement, Row parameters
 }
 
 void Session::execute_setting(const sql::Statement& statement, Frontend& frontend) {
+  // Every isolation level is satisfied, because all transactions are serializable.
+  if (statement.name == "session characteristics" && !statement.is_read_only) {
+    return;
+  }
   const bool is_transaction_mode = statement.name == "transaction";
   if (!block_ && (statement.is_local || is_transaction_mode)) {
     frontend.send_warning("SET LOCAL and SET TRANSACTION have no effect outside a block");

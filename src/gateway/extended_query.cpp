@@ -1,0 +1,153 @@
+#include "gateway/extended_query.h"
+
+#include <nlohmann/json.hpp>
+
+namespace firmdb::gateway {
+
+using session::get_or_throw;
+
+/// Keeps the result in the portal, because Execute may ask for only some of its rows.
+class ExtendedQuery::PortalWriter final : public ResultWriter {
+ public:
+  PortalWriter(MessageStream& stream, Portal& portal) : ResultWriter(stream), portal_(portal) {}
+
+  void send_result(std::string command_tag, ResultSet result) override {
+    portal_.command_tag = std::move(command_tag);
+    portal_.result = std::move(result);
+  }
+
+ private:
+  Portal& portal_;
+};
+
+void ExtendedQuery::handle_parse(MessageReader payload) {
+  const std::size_t byte_count = payload.get_remaining().size();
+  const std::string name = payload.read_string();
+  PreparedStatement prepared{.sql = current_sql_ = payload.read_string()};
+  for (auto count = payload.read_integer<std::uint16_t>(); count > 0; --count) {
+    prepared.declared_oids.push_back(payload.read_integer<Oid>());
+  }
+  std::vector<sql::Statement> statements = get_or_throw(sql::split_script(prepared.sql));
+  if (statements.size() > 1) {
+    throw SqlError(sqlstate::kSyntaxError, "a prepared statement must be a single statement");
+  }
+  if (!statements.empty()) {
+    prepared.statement = std::move(statements.front());
+    prepared.description = session_.describe_statement(*prepared.statement);
+  }
+  std::vector<Type>& types = prepared.description.parameter_types;
+  types.resize(std::max(types.size(), prepared.declared_oids.size()), Type::kText);
+  prepared.declared_oids.resize(types.size());
+  statements_.insert(name, std::move(prepared), byte_count);
+  stream_.write_message('1');
+}
+
+void ExtendedQuery::handle_bind(MessageReader payload) {
+  const std::size_t byte_count = payload.get_remaining().size();
+  const std::string name = payload.read_string();
+  Portal portal{statements_.at(payload.read_string())};
+  const PreparedStatement& prepared = *portal.prepared;
+  const FormatList formats = FormatList::read_from(payload);
+  const std::size_t parameter_count = payload.read_integer<std::uint16_t>();
+  if (parameter_count != prepared.declared_oids.size()) {
+    throw SqlError(sqlstate::kProtocolViolation,
+                   fmt::format("Bind has {} parameters, but the statement needs {}",
+                               parameter_count, prepared.declared_oids.size()));
+  }
+  formats.check_field_count(parameter_count);
+  for (std::size_t index = 0; index < parameter_count; ++index) {
+    const auto length = payload.read_integer<std::int32_t>();
+    portal.parameters.push_back(
+        length == -1 ? Null{}
+                     : decode_parameter(payload.read_bytes(static_cast<std::uint32_t>(length)),
+                                        formats.get_format(index), prepared.declared_oids[index],
+                                        prepared.description.parameter_types[index]));
+  }
+  portal.result_formats = FormatList::read_from(payload);
+  portal.result_formats.check_field_count(prepared.description.columns.size());
+  portals_.insert(name, std::move(portal), byte_count + prepared.sql.size());
+  stream_.write_message('2');
+}
+
+void ExtendedQuery::handle_describe(MessageReader payload) {
+  ResultWriter writer(stream_);
+  if (payload.read_bytes(1) == "P") {
+    const auto portal = portals_.at(payload.read_string());
+    writer.write_row_description(portal->prepared->description.columns, portal->result_formats);
+    return;
+  }
+  const auto prepared = statements_.at(payload.read_string());
+  const std::vector<Type>& types = prepared->description.parameter_types;
+  std::string parameters;
+  append_integer(parameters, static_cast<std::uint16_t>(types.size()));
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    const Oid declared = prepared->declared_oids[index];
+    append_integer(parameters, declared != 0 ? declared : get_type_oid(types[index]));
+  }
+  stream_.write_message('t', parameters);
+  writer.write_row_description(prepared->description.columns, {});
+}
+
+void ExtendedQuery::handle_execute(MessageReader payload) {
+  const auto portal = portals_.at(payload.read_string());
+  const std::size_t row_limit = std::max(payload.read_integer<std::int32_t>(), 0);
+  PreparedStatement& prepared = *portal->prepared;
+  if (!prepared.statement) {
+    stream_.write_message('I');
+    return;
+  }
+  PortalWriter writer(stream_, *portal);
+  if (!portal->result && !execute_deallocation(*prepared.statement, writer)) {
+    try {
+      session_.check_description(*prepared.statement, prepared.description);
+      session_.execute_statement(*prepared.statement, portal->parameters, writer);
+    } catch (SqlError& error) {
+      current_sql_ = prepared.sql;
+      error.set_statement_offset(prepared.statement->offset);
+      throw;
+    }
+  }
+  auto rows = std::span(portal->result->rows).subspan(portal->sent_row_count);
+  const bool is_suspended = row_limit > 0 && rows.size() > row_limit;
+  rows = is_suspended ? rows.first(row_limit) : rows;
+  writer.write_rows(portal->result->columns, rows, portal->result_formats);
+  portal->sent_row_count += rows.size();
+  if (is_suspended) {
+    stream_.write_message('s');
+  } else {
+    writer.write_command_complete(portal->command_tag);
+  }
+}
+
+void ExtendedQuery::handle_close(MessageReader payload) {
+  if (payload.read_bytes(1) == "P") {
+    portals_.erase(payload.read_string());
+  } else {
+    statements_.erase(payload.read_string());
+  }
+  stream_.write_message('3');
+}
+
+bool ExtendedQuery::execute_deallocation(const sql::Statement& statement,
+                                         session::Frontend& frontend) {
+  if (statement.kind != sql::StatementKind::kOther) {
+    return false;
+  }
+  const nlohmann::json tree = get_or_throw(sql::parse_statement_tree(statement.text));
+  if (tree.contains("DeallocateStmt")) {
+    const std::string name = tree.front().value("name", "");
+    name.empty() ? statements_.clear() : statements_.erase(name);
+    frontend.send_result(name.empty() ? "DEALLOCATE ALL" : "DEALLOCATE", {});
+    return true;
+  }
+  if (tree.contains("DiscardStmt") && tree.front().value("target", "") == "DISCARD_ALL" &&
+      session_.get_block_state() == session::BlockState::kIdle) {
+    statements_.clear();
+    session_.get_settings().reset_value("all");
+    frontend.send_result("DISCARD ALL", {});
+    return true;
+  }
+  return false;
+}
+
+}  // namespace firmdb::gateway

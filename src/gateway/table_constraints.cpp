@@ -1,0 +1,60 @@
+#include "gateway/table_constraints.h"
+
+#include <nlohmann/json.hpp>
+
+#include "session/sql_error.h"
+#include "sql/script.h"
+#include "sql/tokens.h"
+
+namespace firmdb::gateway {
+namespace {
+
+using nlohmann::json;
+
+/// Returns `text` up to the end of its table element, without the first `skipped_token_count`.
+std::string extract_clause(std::string_view text, std::size_t skipped_token_count) {
+  const std::vector<sql::Token> tokens = sql::scan_tokens(text, 1);
+  int depth = 0;
+  const auto end = std::ranges::find_if(tokens, [&](const sql::Token& token) {
+    depth += static_cast<int>(token.text == "(") - static_cast<int>(token.text == ")");
+    return depth < 0 || (depth == 0 && token.text == ",");
+  });
+  return std::string(
+      sql::get_source_text(sql::Tokens(tokens.begin(), end).subspan(skipped_token_count)));
+}
+
+/// `constraints` are those of one table element.
+void add_constraints(const json& constraints, const std::string& column, std::string_view text,
+                     TableConstraints& result) {
+  for (auto next = constraints.rbegin(); next != constraints.rend(); ++next) {
+    const json& constraint = next->at("Constraint");
+    const std::size_t start = constraint.at("location");
+    const std::string name = constraint.value("conname", "");
+    const std::size_t name_token_count = name.empty() ? 0 : 2;
+    if (constraint.value("contype", "") == "CONSTR_DEFAULT") {
+      result.defaults[column] = extract_clause(text.substr(start), name_token_count + 1);
+    } else if (constraint.value("contype", "") == "CONSTR_CHECK") {
+      result.checks.emplace_back(name, extract_clause(text.substr(start), name_token_count));
+    }
+    text = text.substr(0, start);
+  }
+}
+
+}  // namespace
+
+TableConstraints extract_table_constraints(const std::string& definition) {
+  const std::string text = session::get_or_throw(sql::split_script(definition)).at(0).text;
+  const json tree = session::get_or_throw(sql::parse_statement_tree(text));
+  TableConstraints result;
+  for (const json& element : tree.at("CreateStmt").at("tableElts")) {
+    if (const auto column = element.find("ColumnDef"); column != element.end()) {
+      add_constraints(column->value("constraints", json::array()), column->at("colname"), text,
+                      result);
+    } else {
+      add_constraints(json::array({element}), "", text, result);
+    }
+  }
+  return result;
+}
+
+}  // namespace firmdb::gateway

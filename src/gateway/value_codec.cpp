@@ -1,0 +1,191 @@
+#include "gateway/value_codec.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "program/value_text.h"
+
+namespace firmdb::gateway {
+namespace {
+
+struct WireType {
+  Oid oid;
+  Type type;
+  std::int16_t size;
+};
+
+constexpr Oid kNumericOid = 1700;
+
+/// The first entry of each Type is the one that results use.
+constexpr auto kWireTypes = std::to_array<WireType>({
+    {16, Type::kBoolean, 1},
+    {21, Type::kSmallint, 2},
+    {23, Type::kInteger, 4},
+    {20, Type::kBigint, 8},
+    {701, Type::kDouble, 8},
+    {25, Type::kText, -1},
+    {1184, Type::kTimestamp, 8},
+    {1186, Type::kInterval, 16},
+    {700, Type::kDouble, 4},      // real
+    {1114, Type::kTimestamp, 8},  // timestamp, taken as UTC
+    {19, Type::kText, -1},        // name
+    {705, Type::kText, -1},       // unknown
+    {1042, Type::kText, -1},      // character
+    {1043, Type::kText, -1},      // character varying
+    {kNumericOid, Type::kText, -1},
+});
+
+constexpr WallTime kPostgresEpoch = std::chrono::sys_days(std::chrono::year(2000) / 1 / 1);
+
+const WireType& get_wire_type(Type type) {
+  return *std::ranges::find(kWireTypes, type, &WireType::type);
+}
+
+void append_sized_integer(std::string& output, std::int64_t value, Type type) {
+  if (type == Type::kSmallint) {
+    append_integer(output, static_cast<std::int16_t>(value));
+  } else if (type == Type::kInteger) {
+    append_integer(output, static_cast<std::int32_t>(value));
+  } else {
+    append_integer(output, value);
+  }
+}
+
+/// Returns `base` + `count` x `unit`.
+Duration add_checked(Duration base, std::int64_t count, Duration unit) {
+  std::int64_t total = 0;
+  if (__builtin_mul_overflow(count, unit.count(), &total) ||
+      __builtin_add_overflow(total, base.count(), &total)) {
+    throw SqlError(sqlstate::kInvalidBinaryRepresentation, "the time value is out of range");
+  }
+  return Duration(total);
+}
+
+void append_binary(std::string& output, const Value& value, Type type) {
+  if (const auto* boolean = std::get_if<bool>(&value)) {
+    output += static_cast<char>(*boolean);
+  } else if (const auto* integer = std::get_if<std::int64_t>(&value)) {
+    append_sized_integer(output, *integer, type);
+  } else if (const auto* number = std::get_if<double>(&value)) {
+    append_integer(output, std::bit_cast<std::uint64_t>(*number));
+  } else if (const auto* time = std::get_if<WallTime>(&value)) {
+    append_integer(
+        output,
+        add_checked(time->time_since_epoch(), -1, kPostgresEpoch.time_since_epoch()).count());
+  } else if (const auto* duration = std::get_if<Duration>(&value)) {
+    append_integer(output, duration->count());
+    append_integer<std::int64_t>(output, 0);  // Days and months.
+  } else {
+    output += std::get<std::string>(value);
+  }
+}
+
+Duration read_interval(MessageReader& reader) {
+  const Duration time(reader.read_integer<std::int64_t>());
+  const auto day_count = reader.read_integer<std::int32_t>();
+  if (reader.read_integer<std::int32_t>() != 0) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "an interval cannot contain months or years");
+  }
+  return add_checked(time, day_count, std::chrono::days(1));
+}
+
+Value decode_fixed_size(std::string_view bytes, const WireType& wire_type) {
+  if (std::ssize(bytes) != wire_type.size) {
+    throw SqlError(sqlstate::kInvalidBinaryRepresentation,
+                   fmt::format("a binary value of type OID {} has {} bytes instead of {}",
+                               wire_type.oid, bytes.size(), wire_type.size));
+  }
+  MessageReader reader(bytes);
+  switch (wire_type.type) {
+    case Type::kBoolean:
+      return bytes.front() != 0;
+    case Type::kSmallint:
+      return std::int64_t{reader.read_integer<std::int16_t>()};
+    case Type::kInteger:
+      return std::int64_t{reader.read_integer<std::int32_t>()};
+    case Type::kBigint:
+      return reader.read_integer<std::int64_t>();
+    case Type::kDouble:
+      return bytes.size() == sizeof(float)
+                 ? double{std::bit_cast<float>(reader.read_integer<std::uint32_t>())}
+                 : std::bit_cast<double>(reader.read_integer<std::uint64_t>());
+    case Type::kTimestamp:
+      return WallTime(add_checked(kPostgresEpoch.time_since_epoch(),
+                                  reader.read_integer<std::int64_t>(), Duration(1)));
+    default:
+      return read_interval(reader);
+  }
+}
+
+/// A binary numeric is a list of base-10000 digits, the first of which has the exponent `weight`.
+std::string convert_numeric_to_text(std::string_view bytes) {
+  constexpr std::uint16_t kNegativeSign = 0x4000;
+  constexpr int kMaxWeight = 100;
+  MessageReader reader(bytes);
+  const int digit_count = reader.read_integer<std::uint16_t>();
+  const int weight = reader.read_integer<std::int16_t>();
+  const auto sign = reader.read_integer<std::uint16_t>();
+  reader.read_integer<std::uint16_t>();  // Display scale.
+  if ((sign != 0 && sign != kNegativeSign) || std::abs(weight) > kMaxWeight) {
+    throw SqlError(sqlstate::kInvalidBinaryRepresentation, "the numeric value is out of range");
+  }
+  std::string text = sign == kNegativeSign ? "-" : "";
+  const int first_exponent = std::max(weight, 0);
+  for (int exponent = first_exponent; exponent > std::min(-1, weight - digit_count); --exponent) {
+    const bool is_stored = exponent <= weight && exponent > weight - digit_count;
+    text += fmt::format("{}{:0{}}", exponent == -1 ? "." : "",
+                        is_stored ? reader.read_integer<std::uint16_t>() : 0,
+                        exponent == first_exponent ? 1 : 4);
+  }
+  return text;
+}
+
+Value parse_text(Type type, std::string_view text) {
+  check_encoding(text);
+  return session::get_or_throw(program::parse_value(type, text));
+}
+
+}  // namespace
+
+Oid get_type_oid(Type type) { return get_wire_type(type).oid; }
+
+std::int16_t get_type_size(Type type) { return get_wire_type(type).size; }
+
+void append_field(std::string& output, const Value& value, Type type, Format format) {
+  if (std::holds_alternative<Null>(value)) {
+    append_integer<std::int32_t>(output, -1);
+    return;
+  }
+  std::string bytes;
+  if (format == Format::kText) {
+    bytes = program::format_value(value);
+  } else {
+    append_binary(bytes, value, type);
+  }
+  append_integer(output, static_cast<std::int32_t>(bytes.size()));
+  output += bytes;
+}
+
+Value decode_parameter(std::string_view bytes, Format format, Oid declared_oid,
+                       Type inferred_type) {
+  const Oid oid = declared_oid != 0 ? declared_oid : get_type_oid(inferred_type);
+  const auto* wire_type = std::ranges::find(kWireTypes, oid, &WireType::oid);
+  const bool is_known = wire_type != kWireTypes.end();
+  const bool has_fixed_size = is_known && wire_type->size > 0;
+  if (format == Format::kText) {
+    return parse_text(has_fixed_size ? wire_type->type : inferred_type, bytes);
+  }
+  if (!is_known) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   fmt::format("binary parameters of type OID {} are not supported", oid));
+  }
+  if (oid == kNumericOid) {
+    return parse_text(inferred_type, convert_numeric_to_text(bytes));
+  }
+  return has_fixed_size ? decode_fixed_size(bytes, *wire_type) : parse_text(inferred_type, bytes);
+}
+
+}  // namespace firmdb::gateway

@@ -1,0 +1,25 @@
+// Values in PostgreSQL's text and binary wire formats. Functions throw SqlError.
+#pragma once
+
+#include "firmdb/value.h"
+#include "gateway/wire.h"
+
+namespace firmdb::gateway {
+
+/// A PostgreSQL type identifier; 0 if the client leaves the type unspecified.
+using Oid = std::uint32_t;
+
+enum class Format : std::uint16_t { kText, kBinary };
+
+Oid get_type_oid(Type type);
+/// -1 for a variable size.
+std::int16_t get_type_size(Type type);
+
+/// Appends the length and the bytes of one field of a DataRow.
+void append_field(std::string& output, const Value& value, Type type, Format format);
+
+/// `declared_oid` is the type that the client gave the parameter, and `inferred_type` the one that
+/// the statement needs. Strings and numerics are parsed as the latter; the server coerces the rest.
+Value decode_parameter(std::string_view bytes, Format format, Oid declared_oid, Type inferred_type);
+
+}  // namespace firmdb::gateway

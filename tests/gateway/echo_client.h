@@ -1,0 +1,75 @@
+// A Client without a cluster. A statement commits and returns its parameters as text, one in each
+// row; the catalog is empty; everything else fails. Callbacks run at once.
+#pragma once
+
+#include "firmdb/client.h"
+#include "program/catalog_source.h"
+#include "program/value_text.h"
+
+namespace firmdb::gateway {
+
+class EchoClient final : public Client {
+ public:
+  TransactionId execute_sql(std::string, Row parameters, const TransactionOptions&,
+                            Callback<TransactionResult> callback) override {
+    callback({{}, {.status = Status::kCommitted, .result = make_result(parameters)}});
+    return {};
+  }
+  TransactionId call_procedure(std::string, Row arguments, const TransactionOptions& options,
+                               Callback<TransactionResult> callback) override {
+    return execute_sql({}, std::move(arguments), options, std::move(callback));
+  }
+  TransactionId begin_transaction(const TransactionOptions&,
+                                  Callback<TransactionResult> callback) override {
+    on_decision_ = std::move(callback);
+    return {};
+  }
+  void execute_statement(TransactionId, std::string, Row parameters,
+                         Callback<Result<ResultSet>> callback) override {
+    callback(make_result(parameters));
+  }
+  void commit_transaction(TransactionId) override { on_decision_({{}, {Status::kCommitted}}); }
+  void rollback_transaction(TransactionId) override { on_decision_({{}, {Status::kAborted}}); }
+  void fetch_catalog(Callback<Result<CatalogSnapshot>> callback) override {
+    callback(CatalogSnapshot{.next_id = program::kFirstDefinitionId});
+  }
+
+  void publish_readings(std::string, std::vector<Row>, Callback<PublishResult> callback) override {
+    callback({.error = Error{}});
+  }
+  void get_outcome(TransactionId, Callback<Result<Outcome>> callback) override {
+    callback(Error{});
+  }
+  void apply_definitions(std::string, Callback<Result<DefinitionResult>> callback) override {
+    callback(Error{});
+  }
+  void scan_table(ScanRequest, Callback<Result<ScanPage>> callback) override { callback(Error{}); }
+  void get_node_status(SiteId, std::uint8_t, Callback<Result<NodeStatus>> callback) override {
+    callback(Error{});
+  }
+  void transfer_leadership(SiteId, std::optional<std::uint8_t>,
+                           Callback<std::optional<Error>> callback) override {
+    callback(Error{});
+  }
+  StreamId follow_outcomes(const StreamOptions&, StreamHandler<Outcome>) override { return {}; }
+  StreamId follow_changes(const StreamOptions&, StreamHandler<Change>) override { return {}; }
+  void cancel_stream(StreamId) override {}
+
+  [[nodiscard]] SiteId get_site_count() const override { return 1; }
+  [[nodiscard]] SiteId get_home_site() const override { return 0; }
+  [[nodiscard]] WallTime get_site_time() const override { return {}; }
+  [[nodiscard]] std::uint64_t get_catalog_version() const override { return 0; }
+
+ private:
+  static ResultSet make_result(const Row& parameters) {
+    ResultSet result{.columns = {{"parameter"}}};
+    for (const Value& value : parameters) {
+      result.rows.push_back({program::format_value(value)});
+    }
+    return result;
+  }
+
+  Callback<TransactionResult> on_decision_;
+};
+
+}  // namespace firmdb::gateway
