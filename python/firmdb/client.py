@@ -1,0 +1,130 @@
+"""The connection to a cluster."""
+
+import os
+import warnings
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Self
+
+from firmdb import _native
+from firmdb.errors import InvalidRequestError
+from firmdb.records import Change, Outcome, PublishResult, Result, Row, Value
+from firmdb.stream import Stream
+from firmdb.transaction import Transaction
+
+DEFAULT_TIMEOUT_SECONDS = 5.0
+
+
+class Client:
+    """Thread-safe. Methods release the GIL while they wait. All timeouts are in seconds.
+
+    A transaction's deadline is `timeout` after its start; `criticality` is 0 to 15. A `read_only`
+    transaction aborts if it writes or triggers, and never raises OutcomeUnknownError.
+    """
+
+    def __init__(
+        self,
+        cluster_file: str | os.PathLike[str],
+        *,
+        site: int = 0,
+        role: str = "admin",
+        request_timeout: float = 10.0,
+    ) -> None:
+        """Connect to the home `site` with the certificate of `role`."""
+        self._request_timeout = request_timeout
+        self._native: _native.Client | None = _native.Client(
+            os.fspath(cluster_file), site, role, request_timeout
+        )
+        self.site_count = self._native.get_site_count()
+
+    def publish_readings(self, table: str, rows: Iterable[Sequence[Value]]) -> PublishResult:
+        """Publish whole rows, each to the site in its site column. Raises PublishError."""
+        return self._get_native().publish_readings(table, rows)
+
+    def call_procedure(
+        self,
+        procedure: str,
+        arguments: Sequence[Value] = (),
+        *,
+        timeout: float = DEFAULT_TIMEOUT_SECONDS,
+        criticality: int = 0,
+        read_only: bool = False,
+    ) -> Result:
+        """Run `procedure` as one transaction. Returns only if it has committed."""
+        options = _native.TransactionOptions(timeout, criticality, read_only)
+        return self._get_native().call_procedure(procedure, arguments, options)
+
+    def execute_sql(
+        self,
+        statement: str,
+        parameters: Sequence[Value] = (),
+        *,
+        timeout: float = DEFAULT_TIMEOUT_SECONDS,
+        criticality: int = 0,
+        read_only: bool = False,
+    ) -> Result:
+        """Run one SELECT, INSERT, UPDATE, DELETE, CALL or DO with parameters $1, $2, ..."""
+        options = _native.TransactionOptions(timeout, criticality, read_only)
+        return self._get_native().execute_sql(statement, parameters, options)
+
+    def begin_transaction(
+        self,
+        *,
+        timeout: float = DEFAULT_TIMEOUT_SECONDS,
+        criticality: int = 0,
+        read_only: bool = False,
+    ) -> Transaction:
+        """Start an interactive transaction, for use in a `with` statement."""
+        options = _native.TransactionOptions(timeout, criticality, read_only)
+        return Transaction(_native.Transaction(self._get_native(), options))
+
+    def apply_definitions(self, script: str) -> None:
+        """Apply a DDL script atomically. The server's warnings become RuntimeWarnings."""
+        for warning in self._get_native().apply_definitions(script):
+            warnings.warn(warning, RuntimeWarning, stacklevel=2)
+
+    def get_outcome(self, transaction_id: str) -> Outcome:
+        """Look up a recent transaction at its home site."""
+        return self._get_native().get_outcome(transaction_id)
+
+    def scan_table(self, table: str) -> Iterator[Row]:
+        """Yield the rows of all sites as of one timestamp, without a bound on their number."""
+        scanner = _native.TableScanner(self._get_native(), table)
+        while (rows := scanner.read_page()) is not None:
+            yield from rows
+
+    def follow_outcomes(
+        self,
+        site: int | None = None,
+        start_sequence: int | None = None,
+        *,
+        raise_on_silence: bool = True,
+    ) -> Stream[Outcome]:
+        """Subscribe to a site's outcomes, by default the home site's from now on."""
+        reader = _native.OutcomeReader(self._get_native(), site, start_sequence)
+        return Stream[Outcome](reader.read_event, self._request_timeout, raise_on_silence)
+
+    def follow_changes(
+        self,
+        site: int | None = None,
+        start_sequence: int | None = None,
+        *,
+        raise_on_silence: bool = True,
+    ) -> Stream[Change]:
+        """Subscribe to a site's committed writes, by default the home site's from now on."""
+        reader = _native.ChangeReader(self._get_native(), site, start_sequence)
+        return Stream[Change](reader.read_event, self._request_timeout, raise_on_silence)
+
+    def close(self) -> None:
+        """Disconnect once this client's open transactions, streams and scans have ended."""
+        self._native = None
+
+    def _get_native(self) -> _native.Client:
+        if self._native is None:
+            raise InvalidRequestError("the client is closed", "invalid_request")
+        return self._native
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

@@ -1,0 +1,74 @@
+"""Values and results. The extension module constructs these classes by field position."""
+
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+from typing import Literal, TypeAlias
+
+Value: TypeAlias = bool | int | float | str | datetime | timedelta | None
+Row: TypeAlias = tuple[Value, ...]
+Status: TypeAlias = Literal["committed", "aborted", "refused", "outcome_unknown"]
+
+
+@dataclass(slots=True)
+class Result:
+    """The rows of a query, or one row with a procedure's INOUT and OUT parameters."""
+
+    columns: list[str]
+    rows: list[Row]
+    affected_row_count: int
+    transaction_id: str
+
+
+@dataclass(slots=True)
+class PublishResult:
+    """Ignored rows were duplicate, reordered or expired. Unacknowledged rows may be stored."""
+
+    accepted_count: int
+    ignored_count: int
+    rejected_count: int
+    unacknowledged_count: int
+
+
+@dataclass(slots=True)
+class Reading:
+    """A sample that a transaction used, or that fired it."""
+
+    table: str
+    key: Row
+    sampled_at: datetime
+    expires_at: datetime
+
+
+@dataclass(slots=True)
+class Outcome:
+    """How a transaction ended. `sequence` is None unless the outcome comes from a stream."""
+
+    sequence: int | None
+    transaction_id: str
+    status: Status
+    reason: str
+    message: str
+    parent_id: str | None
+    rule: str
+    procedure: str
+    arguments: Row
+    criticality: int
+    event_time: datetime
+    deadline: datetime
+    decided_at: datetime
+    timestamp: int
+    firing_reading: Reading | None
+    readings: list[Reading]
+
+
+@dataclass(slots=True)
+class Change:
+    """One committed write. `row` is the row after it; for a delete, the row before it."""
+
+    sequence: int
+    transaction_id: str
+    timestamp: int
+    deadline: datetime
+    table: str
+    is_delete: bool
+    row: Row

@@ -1,0 +1,83 @@
+"""Iteration over a site's outcomes or changes."""
+
+import math
+import time
+from collections.abc import Callable
+from typing import Generic, Self, TypeVar
+
+from firmdb.errors import Error, StreamGapError, StreamSilenceError
+from firmdb.records import Change, Outcome
+
+Record = TypeVar("Record", Outcome, Change)
+
+# Python runs signal handlers only between calls into the extension module.
+_MAX_BLOCKING_SECONDS = 0.1
+
+
+class Stream(Generic[Record]):
+    """Yields each record once and in order, across leader changes.
+
+    StreamGapError and StreamSilenceError leave the stream open; any other Error closes it.
+    """
+
+    def __init__(
+        self,
+        read_event: Callable[[float], Record | int | None],
+        start_timeout: float,
+        raise_on_silence: bool,
+    ) -> None:
+        self._read_native_event: Callable[[float], Record | int | None] | None = read_event
+        self._raise_on_silence = False
+        self.is_live = False
+        if self._read_event(time.monotonic() + start_timeout) is None:
+            raise StreamSilenceError
+        self._raise_on_silence = raise_on_silence
+
+    def read_record(self, timeout: float = math.inf) -> Record | None:
+        """Return the next record, or None after `timeout` seconds or once the stream is closed."""
+        end_time = time.monotonic() + timeout
+        while True:
+            event = self._read_event(end_time)
+            if not isinstance(event, int):
+                return event
+
+    def close(self) -> None:
+        """End the subscription, and the iteration in any thread."""
+        self._read_native_event = None
+        self.is_live = False
+
+    def _read_event(self, end_time: float) -> Record | int | None:
+        timeout = 0.0
+        while timeout >= 0 and (read_event := self._read_native_event):
+            try:
+                event = read_event(timeout)
+            except StreamSilenceError:
+                self.is_live = False
+                if self._raise_on_silence:
+                    raise
+            except StreamGapError:
+                raise
+            except Error:
+                self.close()
+                raise
+            else:
+                if event is not None:
+                    self.is_live = True
+                    return event
+            timeout = min(end_time - time.monotonic(), _MAX_BLOCKING_SECONDS)
+        return None
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Record:
+        record = self.read_record()
+        if record is None:
+            raise StopIteration
+        return record
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

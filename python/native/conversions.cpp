@@ -1,0 +1,197 @@
+#include "python/native/conversions.h"
+
+#include <datetime.h>
+#include <fmt/format.h>
+#include <pybind11/stl.h>
+
+namespace firmdb::python {
+namespace {
+
+namespace chrono = std::chrono;
+
+/// Objects that live as long as the interpreter.
+struct Constants {
+  py::handle unix_epoch;
+  py::handle result;
+  py::handle publish_result;
+  py::handle reading;
+  py::handle outcome;
+  py::handle change;
+};
+
+py::object take_reference(PyObject* object) {
+  if (object == nullptr) {
+    throw py::error_already_set();
+  }
+  return py::reinterpret_steal<py::object>(object);
+}
+
+const Constants& get_constants() {
+  static const Constants constants = [] {
+    PyDateTime_IMPORT;
+    const auto get_class = [](const char* name) {
+      return py::object(py::module_::import("firmdb.records").attr(name)).release();
+    };
+    py::object epoch = take_reference(PyDateTimeAPI->DateTime_FromDateAndTime(
+        1970, 1, 1, 0, 0, 0, 0, PyDateTime_TimeZone_UTC, PyDateTimeAPI->DateTimeType));
+    return Constants{epoch.release(),      get_class("Result"),  get_class("PublishResult"),
+                     get_class("Reading"), get_class("Outcome"), get_class("Change")};
+  }();
+  return constants;
+}
+
+Duration read_timedelta(py::handle delta) {
+  const chrono::days day_count(PyDateTime_DELTA_GET_DAYS(delta.ptr()));
+  if (chrono::abs(day_count) >= chrono::floor<chrono::days>(Duration::max())) {
+    throw std::overflow_error("the timedelta does not fit in 64-bit microseconds");
+  }
+  return day_count + chrono::seconds(PyDateTime_DELTA_GET_SECONDS(delta.ptr())) +
+         Duration(PyDateTime_DELTA_GET_MICROSECONDS(delta.ptr()));
+}
+
+Value to_value(py::handle object) {
+  PyObject* const pointer = object.ptr();
+  if (object.is_none()) {
+    return Null{};
+  }
+  if (PyBool_Check(pointer)) {
+    return pointer == Py_True;
+  }
+  if (PyIndex_Check(pointer) != 0) {
+    const std::int64_t integer = PyLong_AsLongLong(pointer);
+    if (integer == -1 && PyErr_Occurred() != nullptr) {
+      throw py::error_already_set();
+    }
+    return integer;
+  }
+  if (PyUnicode_Check(pointer)) {
+    return std::string(py::reinterpret_borrow<py::str>(object));
+  }
+  if (PyDateTime_Check(pointer)) {
+    if (PyDateTime_DATE_GET_TZINFO(pointer) == Py_None) {
+      throw py::value_error("a datetime needs a time zone, such as datetime.now(timezone.utc)");
+    }
+    return WallTime(read_timedelta(object - get_constants().unix_epoch));
+  }
+  if (PyDelta_Check(pointer)) {
+    return read_timedelta(object);
+  }
+  if (PyNumber_Check(pointer) != 0) {
+    return PyFloat_AsDouble(take_reference(PyNumber_Float(pointer)).ptr());
+  }
+  throw py::type_error(fmt::format("FirmDB has no type for {}", Py_TYPE(pointer)->tp_name));
+}
+
+py::object to_timedelta(Duration duration) {
+  const auto day_count = chrono::floor<chrono::days>(duration);
+  const auto second_count = chrono::floor<chrono::seconds>(duration - day_count);
+  return take_reference(PyDelta_FromDSU(day_count.count(), second_count.count(),
+                                        (duration - day_count - second_count).count()));
+}
+
+py::object to_datetime(WallTime time) {
+  return get_constants().unix_epoch + to_timedelta(time.time_since_epoch());
+}
+
+py::tuple to_tuple(const Row& row) {
+  const auto convert = []<typename T>(const T& value) -> py::object {
+    if constexpr (std::is_same_v<T, WallTime>) {
+      return to_datetime(value);
+    } else if constexpr (std::is_same_v<T, Duration>) {
+      return to_timedelta(value);
+    } else {
+      return py::cast(value);
+    }
+  };
+  py::tuple tuple(row.size());
+  for (std::size_t index = 0; index < row.size(); ++index) {
+    tuple[index] = std::visit(convert, row[index]);
+  }
+  return tuple;
+}
+
+py::object to_reading(const ReadingUse& reading) {
+  return get_constants().reading(reading.table, to_tuple(reading.key),
+                                 to_datetime(reading.sampled_at), to_datetime(reading.expires_at));
+}
+
+std::optional<std::string> format_id(std::optional<TransactionId> id) {
+  return id ? std::optional(to_string(*id)) : std::nullopt;
+}
+
+}  // namespace
+
+void initialize_conversions() { get_constants(); }
+
+Row to_row(py::handle values) {
+  if (py::isinstance<py::str>(values) || py::isinstance<py::dict>(values)) {
+    throw py::type_error("expected a tuple or list of values, not a str or dict");
+  }
+  Row row;
+  row.reserve(py::len_hint(values));
+  for (const py::handle value : values) {
+    row.push_back(to_value(value));
+  }
+  return row;
+}
+
+std::vector<Row> to_rows(py::handle rows) {
+  std::vector<Row> converted;
+  for (const py::handle row : rows) {
+    converted.push_back(to_row(row));
+  }
+  return converted;
+}
+
+Duration to_duration(double seconds) {
+  constexpr double kMaxSeconds = 86'400;
+  if (!(seconds >= 0 && seconds <= kMaxSeconds)) {
+    throw py::value_error(fmt::format("timeout {} is outside 0 to {} s", seconds, kMaxSeconds));
+  }
+  return chrono::round<Duration>(chrono::duration<double>(seconds));
+}
+
+py::list to_python(const std::vector<Row>& rows) {
+  py::list list;
+  for (const Row& row : rows) {
+    list.append(to_tuple(row));
+  }
+  return list;
+}
+
+py::object to_python(const ResultSet& result, TransactionId id) {
+  py::list columns;
+  for (const ResultColumn& column : result.columns) {
+    columns.append(column.name);
+  }
+  return get_constants().result(columns, to_python(result.rows), result.affected_row_count,
+                                to_string(id));
+}
+
+py::object to_python(const PublishResult& result) {
+  return get_constants().publish_result(result.accepted_count, result.ignored_count,
+                                        result.rejected_count, result.unacknowledged_count);
+}
+
+py::object to_python(const Outcome& outcome, std::optional<std::uint64_t> sequence) {
+  const auto& [info, firing_reading, decision] = outcome;
+  py::list readings;
+  for (const ReadingUse& reading : decision.readings) {
+    readings.append(to_reading(reading));
+  }
+  return get_constants().outcome(
+      sequence, to_string(info.id), to_string(decision.status), to_string(decision.error.reason),
+      decision.error.message, format_id(info.parent), info.rule, info.procedure,
+      to_tuple(info.arguments), info.criticality, to_datetime(info.event_time),
+      to_datetime(info.deadline), to_datetime(decision.decided_at),
+      static_cast<std::uint64_t>(decision.timestamp),
+      firing_reading ? to_reading(*firing_reading) : py::none(), readings);
+}
+
+py::object to_python(const Change& change, std::uint64_t sequence) {
+  return get_constants().change(
+      sequence, to_string(change.transaction), static_cast<std::uint64_t>(change.timestamp),
+      to_datetime(change.deadline), change.table, change.is_delete, to_tuple(change.row));
+}
+
+}  // namespace firmdb::python

@@ -1,0 +1,208 @@
+// The extension module firmdb._native. python/firmdb/_native.pyi declares its interface.
+#include <pybind11/stl.h>
+
+#include "firmdb/blocking.h"
+#include "firmdb/stream_reader.h"
+#include "python/native/conversions.h"
+#include "session/sql_error.h"
+#include "session/table_scanner.h"
+
+namespace firmdb::python {
+namespace {
+
+using session::get_or_throw;
+using session::SqlError;
+using ClientPointer = std::shared_ptr<Client>;
+
+template <typename... Arguments>
+auto invoke_without_gil(Arguments&&... arguments) {
+  const py::gil_scoped_release release;
+  return std::invoke(std::forward<Arguments>(arguments)...);
+}
+
+/// Keeps the client of `T` alive, and serializes the Python threads that use it.
+template <typename T>
+class Synchronized {
+ public:
+  template <typename Argument>
+  Synchronized(ClientPointer client, const Argument& argument)
+      : client_(std::move(client)), object_(*client_, argument) {}
+
+  template <typename Method, typename... Arguments>
+  auto invoke_method(Method method, Arguments&&... arguments) {
+    const py::gil_scoped_release release;
+    const std::lock_guard lock(mutex_);
+    return (object_.*method)(std::forward<Arguments>(arguments)...);
+  }
+
+ private:
+  ClientPointer client_;
+  std::mutex mutex_;
+  T object_;
+};
+
+py::object get_error_attribute(const char* name) {
+  return py::module_::import("firmdb.errors").attr(name);
+}
+
+[[noreturn]] void raise_exception(const py::object& exception) {
+  PyErr_SetObject(exception.get_type().ptr(), exception.ptr());
+  throw py::error_already_set();
+}
+
+void translate_sql_error(std::exception_ptr pointer) {
+  try {
+    std::rethrow_exception(std::move(pointer));
+  } catch (const SqlError& error) {
+    const py::bytes message(error.what());
+    raise_exception(get_error_attribute("create_error")(
+        message.attr("decode")("utf-8", "replace"), to_string(error.status),
+        to_string(error.reason),
+        error.transaction ? py::cast(to_string(*error.transaction)) : py::none(), error.position));
+  }
+}
+
+py::object get_committed_result(const TransactionResult& result) {
+  if (result.decision.status != Status::kCommitted) {
+    throw SqlError(result.id, result.decision);
+  }
+  return to_python(result.decision.result, result.id);
+}
+
+ClientPointer connect_client(const std::string& cluster_file, SiteId site, const std::string& role,
+                             double timeout) {
+  const ClientOptions options{.cluster_file = cluster_file,
+                              .role = role,
+                              .home_site = site,
+                              .connect_timeout = to_duration(timeout),
+                              .request_timeout = to_duration(timeout)};
+  return get_or_throw(invoke_without_gil(Client::connect, options));
+}
+
+py::object publish_readings(Client& client, std::string table, py::handle rows) {
+  const PublishResult result = invoke_without_gil(
+      &BlockingClient::publish_readings, BlockingClient(client), std::move(table), to_rows(rows));
+  if (result.error) {
+    raise_exception(get_error_attribute("PublishError")(
+        result.error->message, to_string(result.error->reason), to_python(result)));
+  }
+  return to_python(result);
+}
+
+template <auto kMethod>
+py::object run_transaction(Client& client, std::string text, py::handle arguments,
+                           const TransactionOptions& options) {
+  return get_committed_result(invoke_without_gil(kMethod, BlockingClient(client), std::move(text),
+                                                 to_row(arguments), options));
+}
+
+std::vector<std::string> apply_definitions(Client& client, std::string script) {
+  return get_or_throw(invoke_without_gil(&BlockingClient::apply_definitions, BlockingClient(client),
+                                         std::move(script)))
+      .warnings;
+}
+
+py::object get_outcome(Client& client, const std::string& text) {
+  const std::optional<TransactionId> id = parse_transaction_id(text);
+  if (!id) {
+    throw py::value_error("\"" + text + "\" is not a transaction id");
+  }
+  return to_python(
+      get_or_throw(invoke_without_gil(&BlockingClient::get_outcome, BlockingClient(client), *id)));
+}
+
+void bind_client(py::module_& module) {
+  py::class_<TransactionOptions>(module, "TransactionOptions")
+      .def(py::init([](double timeout, Criticality criticality, bool is_read_only) {
+        return TransactionOptions{to_duration(timeout), criticality, is_read_only};
+      }));
+  py::class_<Client, ClientPointer>(module, "Client")
+      .def(py::init(&connect_client))
+      .def("get_site_count", &Client::get_site_count)
+      .def("publish_readings", publish_readings)
+      .def("call_procedure", run_transaction<&BlockingClient::call_procedure>)
+      .def("execute_sql", run_transaction<&BlockingClient::execute_sql>)
+      .def("apply_definitions", apply_definitions)
+      .def("get_outcome", get_outcome);
+}
+
+void bind_transaction(py::module_& module) {
+  using Self = Synchronized<Transaction>;
+  py::class_<Self>(module, "Transaction")
+      .def(py::init<ClientPointer, TransactionOptions>())
+      .def("get_id", [](Self& self) { return to_string(self.invoke_method(&Transaction::get_id)); })
+      .def("execute_sql",
+           [](Self& self, std::string statement, py::handle parameters) {
+             const TransactionId id = self.invoke_method(&Transaction::get_id);
+             const auto result = self.invoke_method(&Transaction::execute_statement,
+                                                    std::move(statement), to_row(parameters));
+             if (std::holds_alternative<Error>(result)) {
+               throw SqlError(id, self.invoke_method(&Transaction::rollback));
+             }
+             return to_python(std::get<ResultSet>(result), id);
+           })
+      .def("commit",
+           [](Self& self) {
+             get_committed_result({self.invoke_method(&Transaction::get_id),
+                                   self.invoke_method(&Transaction::commit)});
+           })
+      .def("rollback", [](Self& self) { self.invoke_method(&Transaction::rollback); });
+}
+
+void bind_table_scanner(py::module_& module) {
+  using Self = Synchronized<session::TableScanner>;
+  py::class_<Self>(module, "TableScanner")
+      .def(py::init([](const ClientPointer& client, const std::string& table) {
+        return invoke_without_gil([&] { return std::make_unique<Self>(client, table); });
+      }))
+      .def("read_page", [](Self& self) -> py::object {
+        const auto rows = self.invoke_method(&session::TableScanner::read_page);
+        return rows ? py::object(to_python(*rows)) : py::none();
+      });
+}
+
+template <typename Record>
+py::object read_stream_event(Synchronized<StreamReader<Record>>& self, double timeout) {
+  const auto event = self.invoke_method(&StreamReader<Record>::read_event, to_duration(timeout));
+  if (!event) {
+    return py::none();
+  }
+  if (const auto* item = std::get_if<StreamRecord<Record>>(&*event)) {
+    return to_python(item->record, item->sequence);
+  }
+  if (const auto* live = std::get_if<StreamLive>(&*event)) {
+    return py::int_(live->next_sequence);
+  }
+  if (const auto* gap = std::get_if<StreamGap>(&*event)) {
+    raise_exception(get_error_attribute("StreamGapError")(gap->first_sequence, gap->missed_count));
+  }
+  if (const auto* error = std::get_if<Error>(&*event)) {
+    throw SqlError(*error);
+  }
+  raise_exception(get_error_attribute("StreamSilenceError")());
+}
+
+template <typename Record>
+void bind_stream_reader(py::module_& module, const char* name) {
+  using Self = Synchronized<StreamReader<Record>>;
+  py::class_<Self>(module, name)
+      .def(py::init([](const ClientPointer& client, std::optional<SiteId> site,
+                       std::optional<std::uint64_t> start_sequence) {
+        return std::make_unique<Self>(client, StreamOptions{site, start_sequence});
+      }))
+      .def("read_event", read_stream_event<Record>);
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  initialize_conversions();
+  py::register_exception_translator(translate_sql_error);
+  bind_client(module);
+  bind_transaction(module);
+  bind_table_scanner(module);
+  bind_stream_reader<Outcome>(module, "OutcomeReader");
+  bind_stream_reader<Change>(module, "ChangeReader");
+}
+
+}  // namespace firmdb::python
