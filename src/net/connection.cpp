@@ -17,7 +17,6 @@ constexpr Duration kBlockedInterval = milliseconds(20);
 constexpr Duration kMaxReportedDelay = std::chrono::seconds(1);
 
 constexpr std::size_t kMinWindowBytes = std::size_t{64} << 10U;
-constexpr std::size_t kMaxWindowBytes = std::size_t{4} << 20U;
 /// Bytes in transit occupy no socket buffer, so the window grows with the round trip at this rate.
 constexpr std::size_t kTransitBytesPerMicrosecond = 32;
 /// Bounds the time of one write_packets() call.
@@ -75,19 +74,22 @@ bool Connection::receive_packet(ByteView packet, MonotonicTime arrived_at, Monot
 
 void Connection::receive_ack(const Ack& ack, MonotonicTime arrived_at, MonotonicTime now) {
   peer_window_bytes_ = std::max<std::size_t>(ack.window_bytes, kMinWindowBytes);
-  const std::optional<std::uint64_t> earliest_stamp = in_flight_.apply_ack(ack, now);
+  const auto [earliest_stamp, delivered_bytes, lost_bytes] = in_flight_.apply_ack(ack, now);
+  congestion_.add_outcomes(delivered_bytes, lost_bytes);
   if (ack.echoed_stamp > echoed_stamp_) {
     echoed_stamp_ = ack.echoed_stamp;
     probe_count_ = 0;
     if (const Duration delay(ack.delay_us); delay < kMaxReportedDelay) {
-      round_trip_.add_sample(std::max(arrived_at - to_time(echoed_stamp_) - delay, Duration(1)));
+      const Duration sample = std::max(arrived_at - to_time(echoed_stamp_) - delay, Duration(1));
+      round_trip_.add_sample(sample);
+      congestion_.add_round_trip(sample, arrived_at);
     }
     // A peer that is working through a backlog gets the timeout's margin after each ack.
     probe_timer_start_ = std::max(earliest_stamp ? to_time(*earliest_stamp) : now,
                                   now - get_round_trip().value_or(Duration::zero()));
   }
-  if (in_flight_.find_due_entry() != nullptr ||
-      (is_blocked_ && find_sendable_chunk(now) != nullptr)) {
+  is_blocked_ = is_blocked_ || lost_bytes > 0;
+  if (is_blocked_ && find_sendable_chunk(now).chunk != nullptr) {
     resume_time_ = now;
   }
 }
@@ -129,10 +131,12 @@ void Connection::write_packets(MonotonicTime now, ByteWriter& scratch, Sink send
     in_flight_.schedule_probe(options_.max_packet_bytes / 2, now);
     probe_timer_start_ = now;
     probe_count_ = std::min(probe_count_ + 1, kMaxBackoffExponent);
+    is_probing_ = true;
     request_ack();
   }
   in_flight_.schedule_copies();
-  for (std::size_t burst_bytes = 0; now >= ack_time_ || has_sendable_chunk(now);) {
+  for (std::size_t burst_bytes = 0;
+       now >= ack_time_ || find_sendable_chunk(now).chunk != nullptr;) {
     if (burst_bytes >= kMaxBurstBytes) {
       resume_time_ = now;
       return;
@@ -141,11 +145,12 @@ void Connection::write_packets(MonotonicTime now, ByteWriter& scratch, Sink send
     scratch.clear();
     write_header(now, has_ack, scratch);
     write_chunks(now, has_ack, scratch);
+    is_probing_ = false;
     burst_bytes += scratch.size();
     send_packet(scratch.get_view());
   }
   queue_.drop_expired(now);
-  is_blocked_ = !queue_.empty();
+  is_blocked_ = !queue_.empty() || in_flight_.find_due_entry(now) != nullptr;
   if (in_flight_.has_pending_copies()) {
     resume_time_ = now + kCopyDelay;
   } else {
@@ -161,10 +166,11 @@ void Connection::write_header(MonotonicTime now, bool has_ack, ByteWriter& packe
   if (has_ack) {
     const Duration delay =
         std::clamp(now - received_stamp_arrival_, Duration::zero(), kMaxReportedDelay);
-    header.ack = Ack{.echoed_stamp = received_stamp_,
-                     .delay_us = static_cast<std::uint32_t>(delay.count()),
-                     .window_bytes = options_.receive_window_bytes};
-    received_.fill_ack(*header.ack, options_.max_packet_bytes - kPacketOverheadBytes);
+    Ack& ack = header.ack.emplace();
+    ack.echoed_stamp = received_stamp_;
+    ack.delay_us = static_cast<std::uint32_t>(delay.count());
+    ack.window_bytes = options_.receive_window_bytes;
+    received_.fill_ack(ack, options_.max_packet_bytes - kPacketOverheadBytes);
     unacknowledged_bytes_ = 0;
   }
   ack_time_ = kNever;
@@ -179,42 +185,45 @@ void Connection::write_chunks(MonotonicTime now, bool has_ack, ByteWriter& packe
            packet.size() + kMaxFrameHeaderBytes + chunk.payload.size() <= options_.max_packet_bytes;
   };
   while (true) {
-    const RetransmitBuffer::Entry* due = in_flight_.find_due_entry();
-    const Chunk* queued = find_sendable_chunk(now);
-    if (due != nullptr && (queued == nullptr || due->chunk.priority >= queued->priority)) {
-      if (!has_room(due->chunk)) {
-        return;
-      }
-      write_frame(packet, due->sequence, due->chunk);
-      in_flight_.pop_due_entry(sent_stamp_);
-    } else if (queued == nullptr || !has_room(*queued)) {
+    const auto [chunk, sequence] = find_sendable_chunk(now);
+    if (chunk == nullptr || !has_room(*chunk)) {
       return;
-    } else if (queued->is_sequenced()) {
+    }
+    if (sequence) {
+      write_frame(packet, *sequence, *chunk);
+      in_flight_.pop_due_entry(sent_stamp_);
+    } else if (chunk->is_sequenced()) {
       if (in_flight_.empty()) {
         probe_timer_start_ = now;
       }
-      const auto& entry = in_flight_.add_chunk(queue_.pop_chunk(queued->priority), sent_stamp_);
+      const auto& entry = in_flight_.add_chunk(queue_.pop_chunk(chunk->priority), sent_stamp_);
       write_frame(packet, entry.sequence, entry.chunk);
     } else {
-      write_frame(packet, kUnsequenced, queue_.pop_chunk(queued->priority));
+      write_frame(packet, kUnsequenced, queue_.pop_chunk(chunk->priority));
     }
   }
 }
 
-const Chunk* Connection::find_sendable_chunk(MonotonicTime now) {
-  const Chunk* chunk = queue_.find_next_chunk(now);
-  if (chunk == nullptr || chunk->priority == kControlPriority) {
-    return chunk;
+Connection::Candidate Connection::find_sendable_chunk(MonotonicTime now) {
+  const RetransmitBuffer::Entry* due = in_flight_.find_due_entry(now);
+  const Chunk* queued = queue_.find_next_chunk(now);
+  if (queued != nullptr && queued->priority != kControlPriority &&
+      (in_flight_.is_full() || !is_window_open())) {
+    queued = nullptr;
   }
-  const auto round_trip_us =
-      static_cast<std::size_t>(get_round_trip().value_or(Duration()).count());
-  const std::size_t window_bytes =
-      std::min(peer_window_bytes_ + round_trip_us * kTransitBytesPerMicrosecond, kMaxWindowBytes);
-  return in_flight_.get_byte_count() < window_bytes && !in_flight_.is_half_full() ? chunk : nullptr;
+  if (due != nullptr && (queued == nullptr || due->chunk.priority >= queued->priority) &&
+      (due->chunk.priority == kControlPriority || is_probing_ || is_window_open())) {
+    return {&due->chunk, due->sequence};
+  }
+  return {queued, std::nullopt};
 }
 
-bool Connection::has_sendable_chunk(MonotonicTime now) {
-  return in_flight_.find_due_entry() != nullptr || find_sendable_chunk(now) != nullptr;
+bool Connection::is_window_open() const {
+  const auto round_trip_us =
+      static_cast<std::size_t>(get_round_trip().value_or(Duration()).count());
+  return in_flight_.get_transit_bytes() <
+         std::min(peer_window_bytes_ + round_trip_us * kTransitBytesPerMicrosecond,
+                  congestion_.get_limit_bytes());
 }
 
 MonotonicTime Connection::get_next_write_time() const {

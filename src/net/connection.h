@@ -5,6 +5,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "net/congestion_window.h"
 #include "net/reassembler.h"
 #include "net/retransmit_buffer.h"
 #include "net/round_trip_estimator.h"
@@ -53,14 +54,20 @@ class Connection {
   [[nodiscard]] std::size_t get_in_flight_bytes() const { return in_flight_.get_byte_count(); }
 
  private:
+  struct Candidate {
+    const Chunk* chunk = nullptr;
+    /// Set if the chunk was transmitted before.
+    std::optional<std::uint64_t> sequence;
+  };
+
   void receive_ack(const Ack& ack, MonotonicTime arrived_at, MonotonicTime now);
   bool accept_sequence(const ChunkFrame& frame, MonotonicTime now);
   bool deliver_chunk(const ChunkFrame& frame, Sink deliver_message);
 
   void write_header(MonotonicTime now, bool has_ack, ByteWriter& packet);
   void write_chunks(MonotonicTime now, bool has_ack, ByteWriter& packet);
-  const Chunk* find_sendable_chunk(MonotonicTime now);
-  bool has_sendable_chunk(MonotonicTime now);
+  Candidate find_sendable_chunk(MonotonicTime now);
+  [[nodiscard]] bool is_window_open() const;
   [[nodiscard]] MonotonicTime get_probe_time() const;
   [[nodiscard]] MonotonicTime to_time(std::uint64_t stamp) const;
 
@@ -71,13 +78,16 @@ class Connection {
 
   RetransmitBuffer in_flight_;
   RoundTripEstimator round_trip_;
+  CongestionWindow congestion_;
   std::uint64_t sent_stamp_ = 0;
   std::uint64_t echoed_stamp_ = 0;
   std::size_t peer_window_bytes_;
   MonotonicTime probe_timer_start_;
   unsigned probe_count_ = 0;
   bool is_ack_requested_ = false;
-  /// The last write_packets() left chunks in the queue because the window was full.
+  /// The next packet is a probe, whose retransmissions ignore the window.
+  bool is_probing_ = false;
+  /// Chunks may be waiting for an ack to open the window.
   bool is_blocked_ = false;
   /// When to continue with the chunks that the last write_packets() left.
   MonotonicTime resume_time_ = kNever;

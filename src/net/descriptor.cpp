@@ -7,11 +7,9 @@
 
 namespace firmdb::net {
 
-void check_system_call(bool is_successful, std::string_view operation) {
-  if (!is_successful) {
-    const int error = errno;
-    throw std::system_error(error, std::generic_category(), "cannot " + std::string(operation));
-  }
+void throw_system_error(std::string_view operation) {
+  const int error = errno;
+  throw std::system_error(error, std::generic_category(), "cannot " + std::string(operation));
 }
 
 Descriptor::Descriptor(int descriptor, std::string_view operation) : descriptor_(descriptor) {
@@ -26,7 +24,9 @@ void replace_file(const std::filesystem::path& path, ByteView contents, mode_t m
   const Descriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC), operation);
   while (!contents.empty()) {
     const ssize_t byte_count = ::write(file.get(), contents.data(), contents.size());
-    check_system_call(byte_count > 0, operation);
+    if (byte_count <= 0) {
+      throw_system_error(operation);
+    }
     contents.remove_prefix(byte_count);
   }
   check_system_call(::fchmod(file.get(), mode) == 0 && ::fsync(file.get()) == 0, operation);

@@ -9,8 +9,14 @@
 
 namespace firmdb::net {
 
-/// Throws for errno unless `is_successful`.
-void check_system_call(bool is_successful, std::string_view operation);
+/// Throws for errno.
+[[noreturn]] void throw_system_error(std::string_view operation);
+
+inline void check_system_call(bool is_successful, std::string_view operation) {
+  if (!is_successful) {
+    throw_system_error(operation);
+  }
+}
 
 class Descriptor {
  public:

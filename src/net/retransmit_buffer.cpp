@@ -45,28 +45,32 @@ const RetransmitBuffer::Entry& RetransmitBuffer::add_chunk(Chunk chunk, std::uin
   return entries_.emplace_back(Entry{std::move(chunk), sequence, stamp, stamp});
 }
 
-std::optional<std::uint64_t> RetransmitBuffer::apply_ack(const Ack& ack, MonotonicTime now) {
+RetransmitBuffer::AckResult RetransmitBuffer::apply_ack(const Ack& ack, MonotonicTime now) {
   AckCursor cursor(ack);
-  std::optional<std::uint64_t> earliest_stamp;
+  AckResult result;
   for (Entry& entry : entries_) {
     if (!entry.is_outstanding) {
       continue;
     }
     const Receipt receipt = cursor.find_receipt(entry.sequence);
     if (receipt == Receipt::kReceived) {
+      result.delivered_bytes += entry.chunk.payload.size();
       release_entry(entry);
-    } else if (receipt == Receipt::kMissing && entry.last_stamp <= ack.echoed_stamp) {
+    } else if (receipt == Receipt::kMissing && !entry.is_due &&
+               entry.last_stamp <= ack.echoed_stamp) {
+      result.lost_bytes += entry.chunk.payload.size();
       handle_loss(entry, now);
     }
     if (entry.is_outstanding && !entry.is_due) {
-      earliest_stamp = std::min(entry.last_stamp, earliest_stamp.value_or(entry.last_stamp));
+      result.earliest_stamp =
+          std::min(entry.last_stamp, result.earliest_stamp.value_or(entry.last_stamp));
     }
     if (entry.first_stamp > ack.echoed_stamp) {
       break;
     }
   }
   trim_front();
-  return earliest_stamp;
+  return result;
 }
 
 void RetransmitBuffer::schedule_probe(std::size_t max_bytes, MonotonicTime now) {
@@ -92,19 +96,22 @@ void RetransmitBuffer::schedule_copies() {
   pending_copies_.clear();
 }
 
-const RetransmitBuffer::Entry* RetransmitBuffer::find_due_entry() {
-  for (; !due_sequences_.empty(); due_sequences_.pop_front()) {
-    if (const Entry* entry = find_outstanding(due_sequences_.front())) {
-      return entry;
+const RetransmitBuffer::Entry* RetransmitBuffer::find_due_entry(MonotonicTime now) {
+  while (!due_entries_.empty()) {
+    Entry& entry = entries_[due_entries_.begin()->second - first_sequence_];
+    if (entry.chunk.expiry > now) {
+      return &entry;
     }
+    counters_.messages_expired += entry.chunk.message_count;
+    release_entry(entry);
+    trim_front();
   }
   return nullptr;
 }
 
 void RetransmitBuffer::pop_due_entry(std::uint64_t stamp) {
-  Entry& entry = entries_[due_sequences_.front() - first_sequence_];
-  due_sequences_.pop_front();
-  entry.is_due = false;
+  Entry& entry = entries_[due_entries_.begin()->second - first_sequence_];
+  clear_due(entry);
   entry.last_stamp = stamp;
 }
 
@@ -126,7 +133,15 @@ RetransmitBuffer::Entry* RetransmitBuffer::find_outstanding(std::uint64_t sequen
 
 void RetransmitBuffer::mark_due(Entry& entry) {
   entry.is_due = true;
-  due_sequences_.push_back(entry.sequence);
+  due_bytes_ += entry.chunk.payload.size();
+  due_entries_.emplace(-entry.chunk.priority, entry.sequence);
+}
+
+void RetransmitBuffer::clear_due(Entry& entry) {
+  if (std::exchange(entry.is_due, false)) {
+    due_bytes_ -= entry.chunk.payload.size();
+    due_entries_.erase({-entry.chunk.priority, entry.sequence});
+  }
 }
 
 void RetransmitBuffer::handle_loss(Entry& entry, MonotonicTime now) {
@@ -143,6 +158,7 @@ void RetransmitBuffer::handle_loss(Entry& entry, MonotonicTime now) {
 }
 
 void RetransmitBuffer::release_entry(Entry& entry) {
+  clear_due(entry);
   byte_count_ -= entry.chunk.payload.size();
   Bytes().swap(entry.chunk.payload);
   entry.is_outstanding = false;

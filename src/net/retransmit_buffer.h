@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <vector>
 
 #include "net/send_queue.h"
@@ -21,21 +22,27 @@ class RetransmitBuffer {
     bool is_due = false;
   };
 
+  struct AckResult {
+    /// The earliest last_stamp of the chunks that may still arrive.
+    std::optional<std::uint64_t> earliest_stamp;
+    std::size_t delivered_bytes = 0;
+    std::size_t lost_bytes = 0;
+  };
+
   explicit RetransmitBuffer(EndpointCounters& counters) : counters_(counters) {}
 
   /// Assigns the next sequence number. At the bound on entries, abandons the oldest.
   const Entry& add_chunk(Chunk chunk, std::uint64_t stamp);
   /// Releases the acknowledged chunks. A chunk is lost if the peer lacks it and has received a
   /// later packet: it becomes due, or is abandoned if it is expired or not reliable.
-  /// Returns the earliest last_stamp of the chunks that may still arrive, if any.
-  std::optional<std::uint64_t> apply_ack(const Ack& ack, MonotonicTime now);
+  AckResult apply_ack(const Ack& ack, MonotonicTime now);
 
   /// After a timeout, makes the oldest live chunks due: at least one, and then up to `max_bytes`.
   void schedule_probe(std::size_t max_bytes, MonotonicTime now);
   /// Makes the redundant chunks due that have been transmitted only once.
   void schedule_copies();
-  /// Returns the next entry to transmit again, or nullptr.
-  const Entry* find_due_entry();
+  /// Returns the unexpired due entry of the highest priority, or nullptr.
+  const Entry* find_due_entry(MonotonicTime now);
   /// Records the transmission of the entry that find_due_entry() returned.
   void pop_due_entry(std::uint64_t stamp);
 
@@ -44,8 +51,12 @@ class RetransmitBuffer {
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   [[nodiscard]] bool has_pending_copies() const { return !pending_copies_.empty(); }
-  /// The other half of the entries is reserved for control priority.
-  [[nodiscard]] bool is_half_full() const { return entries_.size() >= kMaxEntryCount / 2; }
+  /// The remaining entries are reserved for control priority.
+  [[nodiscard]] bool is_full() const {
+    return entries_.size() >= kMaxEntryCount / 2 || byte_count_ >= 2 * kMaxMessageBytes;
+  }
+  /// Excludes the chunks that are due, because those are presumed lost.
+  [[nodiscard]] std::size_t get_transit_bytes() const { return byte_count_ - due_bytes_; }
   [[nodiscard]] std::uint64_t get_first_sequence() const { return first_sequence_; }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
@@ -54,6 +65,7 @@ class RetransmitBuffer {
 
   Entry* find_outstanding(std::uint64_t sequence);
   void mark_due(Entry& entry);
+  void clear_due(Entry& entry);
   void handle_loss(Entry& entry, MonotonicTime now);
   void release_entry(Entry& entry);
   void trim_front();
@@ -63,7 +75,9 @@ class RetransmitBuffer {
   std::deque<Entry> entries_;
   std::uint64_t first_sequence_ = 1;
   std::size_t byte_count_ = 0;
-  std::deque<std::uint64_t> due_sequences_;
+  std::size_t due_bytes_ = 0;
+  /// The negated priority and the sequence number of each due entry.
+  std::set<std::pair<int, std::uint64_t>> due_entries_;
   std::vector<std::uint64_t> pending_copies_;
 };
 

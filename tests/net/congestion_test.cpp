@@ -1,0 +1,66 @@
+#include "tests/net/connection_fixture.h"
+
+namespace firmdb::net::simulated {
+namespace {
+
+class CongestionTest : public ConnectionTest {
+ protected:
+  struct Measurement {
+    Duration critical_p95;
+    double bulk_mbps = 0;
+  };
+
+  /// Offers 40 Mbit/s at low priority and one critical message each millisecond.
+  Measurement offer_load(Duration duration) {
+    std::vector<Duration> delays;
+    double bulk_bits = 0;
+    for (const MonotonicTime end = now_ + duration; now_ < end;) {
+      for (int index = 0; index < 5; ++index) {
+        sender_.queue.push_message(Bytes(1000, 'x'), {.lifetime = 300ms}, now_);
+      }
+      send_message(std::to_string((now_ - kStart).count()), {.priority = 15, .lifetime = 10s});
+      run_for(1ms);
+      for (const Bytes& message : std::exchange(receiver_.messages, {})) {
+        if (message.front() == 'x') {
+          bulk_bits += 8 * message.size();
+        } else {
+          delays.push_back(now_ - kStart - Duration(std::stoll(message)));
+        }
+      }
+    }
+    std::ranges::sort(delays);
+    return {delays.at(delays.size() * 95 / 100), bulk_bits / duration.count()};
+  }
+
+  void change_link(const LinkDegradation& degradation, Duration settling_time) {
+    measure_round_trip();
+    offer_load(100ms);
+    emulation_->set_degradation(0, 1, degradation);
+    offer_load(settling_time);
+  }
+};
+
+TEST_F(CongestionTest, CriticalMessagesBypassAnOverloadedLink) {
+  change_link({.bandwidth_mbps = 10}, 300ms);
+  const Measurement overloaded = offer_load(5s);
+  EXPECT_LE(overloaded.critical_p95, kDelay + 15ms);
+  EXPECT_GE(overloaded.bulk_mbps, 8.5);
+  change_link({}, 200ms);
+  EXPECT_GE(offer_load(1s).bulk_mbps, 39);
+}
+
+TEST_F(CongestionTest, AdaptsToALongerAndNarrowerRoute) {
+  change_link({.extra_rtt_ms = 40, .bandwidth_mbps = 10}, 1s);
+  const Measurement overloaded = offer_load(5s);
+  EXPECT_LE(overloaded.critical_p95, kDelay + 20ms + 30ms);
+  EXPECT_GE(overloaded.bulk_mbps, 8.5);
+}
+
+TEST_F(CongestionTest, DoesNotThrottleALongerAndNoisyRoute) {
+  loss_ratio_ = 0.05;
+  change_link({.extra_rtt_ms = 40}, 100ms);
+  EXPECT_GE(offer_load(1s).bulk_mbps, 39);
+}
+
+}  // namespace
+}  // namespace firmdb::net::simulated
