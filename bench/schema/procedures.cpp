@@ -71,19 +71,19 @@ class ProcedureWriter {
         kProbeProcedure, "p_first bigint, p_last bigint, INOUT total bigint", "",
         fmt::format(
             "    SELECT sum(used) INTO total FROM item WHERE {0};\n"
-            "    UPDATE item SET payload = '{1}' WHERE {0};\n",
+            "    UPDATE item SET payload = repeat('x', {1}) WHERE {0};\n",
             fmt::format("site = p_first % {} AND id >= p_first AND id <= p_last", site_count_),
-            make_payload(workload_)));
+            workload_.actions.value_bytes));
   }
 
   /// Updates the keys k`begin` to k`end - 1`.
   [[nodiscard]] std::string make_updates(std::string_view assignment, std::string_view suffix,
                                          std::size_t begin, std::size_t end) const {
     return repeat_pattern(
-        fmt::format(
-            "    UPDATE item SET {}writer = p_id, writer_time = event_time(), payload = '{}'\n"
-            "    WHERE site = k# % {} AND id = k#{};\n",
-            assignment, make_payload(workload_), site_count_, suffix),
+        fmt::format("    UPDATE item SET {}writer = p_id, writer_time = event_time(), payload = "
+                    "repeat('x', {})\n"
+                    "    WHERE site = k# % {} AND id = k#{};\n",
+                    assignment, workload_.actions.value_bytes, site_count_, suffix),
         begin, end);
   }
 

@@ -23,11 +23,12 @@ bool can_decide(const Trace& trace, const Eligibility& eligibility, SiteId site,
 
 }  // namespace
 
-std::vector<PlannedProbe> plan_lock_probes(const Trace& trace, const Eligibility& eligibility) {
+std::vector<PlannedProbe> plan_lock_probes(const Trace& trace) {
   const std::vector<Fault>& faults = trace.workload.faults;
   if (faults.empty()) {
     return {};
   }
+  const Eligibility eligibility(trace);
   absl::btree_map<KeyId, std::vector<Interval>> candidates;
   absl::btree_map<std::tuple<const Fault*, SiteId, std::int64_t>, int> counts;
   for_each_key_user(trace, [&](const KeyUser& user) {

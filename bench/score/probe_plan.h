@@ -14,6 +14,6 @@ struct PlannedProbe {
 /// Each probe starts kAnswerGrace after the deadline of a transaction that writes its key and
 /// involves a faulty site. No other scheduled work may hold the key during the probe, and the key's
 /// site is running and misses at most one other site, so that it reaches every deciding quorum.
-std::vector<PlannedProbe> plan_lock_probes(const Trace& trace, const Eligibility& eligibility);
+std::vector<PlannedProbe> plan_lock_probes(const Trace& trace);
 
 }  // namespace firmdb::bench

@@ -52,6 +52,22 @@ void score_failovers(const ScoreInput& input, Score& score) {
   }
 }
 
+void score_lock_probes(const ScoreInput& input, Score& score) {
+  std::vector<Duration> latencies;
+  for (const SiteRecord& site : input.record) {
+    for (const ProbeRecord& probe : site.probes) {
+      const auto overlaps_probe = [&](const Fault& fault) {
+        return probe.interval.overlaps({fault.start, fault.end});
+      };
+      if (probe.answer.status != Status::kRefused &&
+          absl::c_any_of(input.trace.workload.faults, overlaps_probe)) {
+        latencies.push_back(probe.answer.answered_at - probe.interval.begin);
+      }
+    }
+  }
+  score.lock_probe_latency = compute_percentiles(latencies);
+}
+
 void score_send_lag(const ScoreInput& input, Score& score) {
   std::vector<std::uint64_t> counts(1);
   for (const SiteRecord& site : input.record) {
@@ -147,8 +163,8 @@ WorkScore WorkScoreBuilder::finish_score() {
 }
 
 Score score_run(const ScoreInput& input) {
-  static constexpr std::array kSteps{score_actions, score_checks, score_background, score_failovers,
-                                     score_send_lag};
+  static constexpr std::array kSteps{score_actions,   score_checks,      score_background,
+                                     score_failovers, score_lock_probes, score_send_lag};
   Score score;
   run_in_parallel(kSteps.size(), [&](std::size_t step) { kSteps[step](input, score); });
   return score;

@@ -121,6 +121,8 @@ struct Score {
   std::vector<Stage> top_stages;
   std::vector<MissWindow> miss_windows;
   std::vector<FailoverGap> failover_gaps;
+  /// The lock probes during faults that were not refused.
+  Percentiles lock_probe_latency;
   Duration send_lag_p999{};
 };
 

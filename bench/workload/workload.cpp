@@ -20,9 +20,12 @@ Duration ClassSpec::get_deadline(std::uint32_t quantile) const {
 
 bool Fault::has_site(SiteId site) const { return absl::c_linear_search(sites, site); }
 
+bool Fault::has_directed_link(SiteId from, SiteId to) const {
+  return from != to && has_site(from) && absl::c_linear_search(peers, to);
+}
+
 bool Fault::has_link(SiteId first, SiteId second) const {
-  return first != second && ((has_site(first) && absl::c_linear_search(peers, second)) ||
-                             (has_site(second) && absl::c_linear_search(peers, first)));
+  return has_directed_link(first, second) || has_directed_link(second, first);
 }
 
 std::size_t Workload::get_phase_index(Duration time) const {

@@ -173,7 +173,9 @@ struct Fault {
   Duration stop_time{};
 
   [[nodiscard]] bool has_site(SiteId site) const;
-  /// Whether one of the two sites is in `sites` and the other in `peers`.
+  /// Whether `from` is in `sites` and `to` is another site in `peers`.
+  [[nodiscard]] bool has_directed_link(SiteId from, SiteId to) const;
+  /// The same in either direction.
   [[nodiscard]] bool has_link(SiteId first, SiteId second) const;
 };
 

@@ -1,0 +1,45 @@
+// The subcommands of firmdb-bench. They return the exit code, and throw std::exception if the
+// workload is not run.
+#pragma once
+
+#include "bench/driver/run.h"
+
+namespace firmdb::bench {
+
+inline constexpr int kExitPassed = 0;
+/// A violation, an unmet [pass] field or a void run.
+inline constexpr int kExitFailed = 1;
+inline constexpr int kExitNotRun = 2;
+
+/// Empty paths are not written.
+struct OutputArguments {
+  std::filesystem::path report_file;
+  std::filesystem::path history_file;
+  double clock_tolerance_ms = 0;
+};
+
+struct RunArguments {
+  std::filesystem::path workload_file;
+  std::vector<std::string> overrides;
+  double storm_scale = 1;
+  /// nullopt: the workload's.
+  std::optional<std::uint64_t> seed;
+  std::optional<std::uint32_t> run_count;
+  RunOptions options;
+  OutputArguments output;
+  /// With either of these, the run is recorded for `merge` instead of being evaluated.
+  std::filesystem::path record_file;
+  std::string collector_address;
+};
+
+struct MergeArguments {
+  std::vector<std::filesystem::path> record_files;
+  std::string listen_address;
+  std::filesystem::path cluster_file;
+  OutputArguments output;
+};
+
+int execute_run(const RunArguments& arguments, std::ostream& log);
+int execute_merge(const MergeArguments& arguments, std::ostream& log);
+
+}  // namespace firmdb::bench

@@ -1,0 +1,169 @@
+#include <CLI/CLI.hpp>
+
+#include <csignal>
+#include <iostream>
+
+#include "bench/cli/commands.h"
+#include "bench/workload/workload_file.h"
+
+namespace firmdb::bench {
+namespace {
+
+std::atomic<bool> is_interrupted = false;
+
+/// The first signal lets a run remove its data directory; a second one ends the process.
+void handle_interrupt(int signal_number) {
+  is_interrupted = true;
+  std::signal(signal_number, SIG_DFL);
+}
+
+void add_output_options(CLI::App& command, OutputArguments& output) {
+  command.add_option("--report", output.report_file, "Write the report as JSON");
+  command.add_option("--history", output.history_file, "Write the history as JSONL");
+  command
+      .add_option("--clock-tolerance-ms", output.clock_tolerance_ms,
+                  "Measured bound on the offset between the machines' clocks")
+      ->check(CLI::Range(0.0, 1000.0));
+}
+
+void add_workload_options(CLI::App& command, RunArguments& arguments) {
+  command.add_option("FILE", arguments.workload_file, "Workload file")->required();
+  command
+      .add_option("--set", arguments.overrides, "Override a workload field: path.to.field=value")
+      ->allow_extra_args(false);
+  std::map<std::string, Coupling> couplings;
+  for (const Coupling coupling :
+       {Coupling::kParallel, Coupling::kSequential, Coupling::kImmediate, Coupling::kDeferred}) {
+    couplings.emplace(to_string(coupling), coupling);
+  }
+  SchemaOptions& schema = arguments.options.schema;
+  command
+      .add_option_function<std::string>(
+          "--coupling",
+          [&schema, couplings](const std::string& name) { schema.coupling = couplings.at(name); },
+          "Coupling of all actions (default: parallel)")
+      ->check(CLI::IsMember(couplings));
+  command.add_flag("--inherit-criticality", schema.inherits_criticality,
+                   "Give all fired work one criticality instead of deriving it from the reading");
+}
+
+void add_local_cluster_options(CLI::App& command, TestClusterOptions& options,
+                               CLI::Option* cluster) {
+  for (CLI::Option* const option :
+       {command
+            .add_option("--data-directory", options.parent_directory,
+                        "Parent of each run's data directory")
+            ->capture_default_str(),
+        command.add_flag("--keep-data", options.keeps_data,
+                         "Keep the data directory and node logs"),
+        command.add_option("--engine", options.engine_overrides, "Set an [engine] key: key=value"),
+        command.add_option("--replication", options.replication_overrides,
+                           "Set a [replication] key: key=value"),
+        command.add_option("--server", options.executable,
+                           "The firmdb program (default: the one beside firmdb-bench)")}) {
+    option->excludes(cluster)->allow_extra_args(false);
+  }
+}
+
+void add_generator_options(CLI::App& command, RunArguments& arguments, CLI::Option* cluster,
+                           CLI::Option* runs) {
+  RunOptions& options = arguments.options;
+  const auto set_start_time = [&options](double seconds) {
+    options.start_time = WallTime(Duration(std::llround(seconds * 1e6)));
+  };
+  const auto set_generator = [&options](const std::pair<std::uint32_t, std::uint32_t>& generator) {
+    if (generator.first >= generator.second) {
+      throw CLI::ValidationError("--generator", "expected I/N with I from 0 to N - 1");
+    }
+    std::tie(options.generator_index, options.generator_count) = generator;
+  };
+  CLI::Option* const start_time =
+      command
+          .add_option_function<double>("--start-at", set_start_time,
+                                       "Unix time, in seconds, at which warm-up starts")
+          ->check(CLI::Range(0.0, 1e11))
+          ->excludes(runs);
+  command
+      .add_option_function<std::pair<std::uint32_t, std::uint32_t>>(
+          "--generator", set_generator, "Drive only the sites whose index modulo N is I")
+      ->delimiter('/')
+      ->type_name("I/N")
+      ->needs(cluster, start_time);
+  command.add_option("--record", arguments.record_file, "Write the record for merge to a file")
+      ->excludes(runs);
+  command
+      .add_option("--collector", arguments.collector_address,
+                  "Send the record to merge --listen at HOST:PORT")
+      ->needs(cluster)
+      ->excludes(runs);
+}
+
+void add_run_options(CLI::App& command, RunArguments& arguments) {
+  add_workload_options(command, arguments);
+  add_output_options(command, arguments.output);
+  CLI::Option* const runs = command.add_option("--runs", arguments.run_count, "Number of runs")
+                                ->check(CLI::Range(1, 10'000));
+  command.add_option("--seed", arguments.seed, "Seed of the first run");
+  command.add_option("--storm-scale", arguments.storm_scale, "Multiply the storm phases' rates")
+      ->check(CLI::Range(0.0, 1e6));
+  RunOptions& options = arguments.options;
+  command.add_option("--threads", options.thread_count, "Number of generator threads");
+  CLI::Option* const cluster =
+      command.add_option("--cluster", options.cluster_file, "Use the running cluster of this file");
+  command
+      .add_flag("--external-faults", options.has_external_faults,
+                "The caller injects the workload's [[faults]]")
+      ->needs(cluster);
+  add_local_cluster_options(command, options.test_cluster, cluster);
+  add_generator_options(command, arguments, cluster, runs);
+}
+
+void add_merge_options(CLI::App& command, MergeArguments& arguments) {
+  CLI::Option* const cluster =
+      command.add_option("--cluster", arguments.cluster_file, "Cluster file, for its credentials");
+  CLI::App& source = *command.add_option_group("Records")->require_option(1);
+  source.add_option("RECORD", arguments.record_files, "Files written by run --record");
+  source.add_option("--listen", arguments.listen_address, "Receive the records at HOST:PORT")
+      ->needs(cluster);
+  add_output_options(command, arguments.output);
+}
+
+int run_program(int argument_count, char** arguments) {
+  CLI::App program("Runs a workload against FirmDB, scores it and checks its history.",
+                   "firmdb-bench");
+  program.require_subcommand(1);
+  RunArguments run_arguments;
+  MergeArguments merge_arguments;
+  CLI::App& run = *program.add_subcommand("run", "Run a workload");
+  CLI::App& merge =
+      *program.add_subcommand("merge", "Score and check the records of several generators");
+  add_run_options(run, run_arguments);
+  add_merge_options(merge, merge_arguments);
+  add_workload_options(*program.add_subcommand("schema", "Print a workload's SQL"), run_arguments);
+  try {
+    program.parse(argument_count, arguments);
+    if (run.parsed()) {
+      run_arguments.options.is_interrupted = &is_interrupted;
+      std::signal(SIGINT, handle_interrupt);
+      std::signal(SIGTERM, handle_interrupt);
+      return execute_run(run_arguments, std::cout);
+    }
+    if (merge.parsed()) {
+      return execute_merge(merge_arguments, std::cout);
+    }
+    std::cout << make_definitions(
+        load_workload(run_arguments.workload_file, run_arguments.overrides),
+        run_arguments.options.schema);
+    return EXIT_SUCCESS;
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error) == 0 ? EXIT_SUCCESS : kExitNotRun;
+  } catch (const std::exception& error) {
+    std::cout << "NOT RUN: " << error.what() << '\n';
+    return kExitNotRun;
+  }
+}
+
+}  // namespace
+}  // namespace firmdb::bench
+
+int main(int argc, char** argv) { return firmdb::bench::run_program(argc, argv); }

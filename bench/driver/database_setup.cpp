@@ -1,0 +1,122 @@
+#include "bench/driver/database_setup.h"
+
+#include <absl/algorithm/container.h>
+
+#include <thread>
+
+#include "bench/schema/rows.h"
+#include "firmdb/blocking.h"
+
+namespace firmdb::bench {
+namespace {
+
+using Kind = CatalogDefinition::Kind;
+
+/// An empty procedure that marks a catalog as holding the benchmark's objects.
+constexpr std::string_view kMarkerPrefix = "firmdb_bench_run_";
+constexpr Duration kRetryInterval = std::chrono::milliseconds(50);
+
+std::string get_marker_name(std::int64_t run_id) {
+  return fmt::format("{}{}", kMarkerPrefix, run_id);
+}
+
+bool is_marker(const CatalogDefinition& definition) {
+  return definition.kind == Kind::kProcedure && definition.name.starts_with(kMarkerPrefix);
+}
+
+std::vector<CatalogDefinition> fetch_definitions(Client& client) {
+  return get_or_throw(BlockingClient(client).fetch_catalog(), "fetching the catalog").definitions;
+}
+
+std::string make_drop_script(const std::vector<CatalogDefinition>& definitions) {
+  std::string rules;
+  std::string procedures;
+  std::string tables;
+  for (const CatalogDefinition& definition : definitions) {
+    const std::string& name = definition.name;
+    if (!is_marker(definition) && !is_schema_name(name)) {
+      continue;
+    }
+    if (definition.kind == Kind::kRule) {
+      rules += fmt::format("DROP RULE {} ON {};\n", name,
+                           get_reading_table(std::stoul(name.substr(name.find('_') + 1))));
+    } else if (definition.kind == Kind::kProcedure) {
+      procedures += fmt::format("DROP PROCEDURE {};\n", name);
+    } else if (definition.kind == Kind::kTable) {
+      tables += fmt::format("DROP TABLE {};\n", name);
+    }
+  }
+  return rules + procedures + tables;
+}
+
+std::string make_insert_statement(std::string_view table, std::size_t row_count,
+                                  std::size_t column_count) {
+  std::string statement = fmt::format("INSERT INTO {} VALUES ($1", table);
+  for (std::size_t index = 1; index < row_count * column_count; ++index) {
+    statement += fmt::format("{}${}", index % column_count == 0 ? "),(" : ",", index + 1);
+  }
+  return statement + ") ON CONFLICT DO NOTHING";
+}
+
+/// The statement is idempotent, so it is repeated whatever became of an earlier attempt.
+void insert_rows(Client& client, std::string_view table, std::span<const Row> rows) {
+  constexpr int kMaxAttemptCount = 20;
+  const std::string statement = make_insert_statement(table, rows.size(), rows.front().size());
+  Row parameters;
+  for (const Row& row : rows) {
+    parameters.insert(parameters.end(), row.begin(), row.end());
+  }
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Decision decision = BlockingClient(client).execute_sql(statement, parameters).decision;
+    if (decision.status == Status::kCommitted) {
+      return;
+    }
+    if (attempt_count == kMaxAttemptCount) {
+      throw std::runtime_error(fmt::format("loading {} at site {} failed with {}: {}", table,
+                                           client.get_home_site(), to_string(decision.error.reason),
+                                           decision.error.message));
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+}  // namespace
+
+void install_schema(Client& client, const Workload& workload, const SchemaOptions& options,
+                    std::int64_t run_id) {
+  const std::vector<CatalogDefinition> definitions = fetch_definitions(client);
+  const std::string script =
+      fmt::format("{}{}CREATE PROCEDURE {}() LANGUAGE plpgsql AS $$ BEGIN RETURN; END $$;\n",
+                  absl::c_any_of(definitions, is_marker) ? make_drop_script(definitions) : "",
+                  make_definitions(workload, options), get_marker_name(run_id));
+  get_or_throw(BlockingClient(client).apply_definitions(script), "creating the schema");
+}
+
+void wait_for_schema(Client& client, std::int64_t run_id, WallTime deadline) {
+  const auto is_expected = [&](const CatalogDefinition& definition) {
+    return definition.name == get_marker_name(run_id);
+  };
+  while (absl::c_none_of(fetch_definitions(client), is_expected)) {
+    if (std::chrono::system_clock::now() > deadline) {
+      throw std::runtime_error(
+          fmt::format("the schema from generator 0 did not reach site {} before the start time",
+                      client.get_home_site()));
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+void load_site_rows(Client& client, const Trace& trace) {
+  constexpr std::size_t kMaxBatchRows = 128;
+  constexpr std::size_t kMaxBatchPayloadBytes = std::size_t{256} << 10U;
+  const std::size_t batch_rows =
+      std::min(kMaxBatchRows, kMaxBatchPayloadBytes / (trace.workload.actions.value_bytes + 1));
+  for (const auto& [table, rows] : make_initial_rows(trace, client.get_home_site())) {
+    for (std::size_t first = 0; first < rows.size(); first += batch_rows) {
+      insert_rows(client, table,
+                  std::span(rows).subspan(first, std::min(batch_rows, rows.size() - first)));
+    }
+  }
+}
+
+}  // namespace firmdb::bench

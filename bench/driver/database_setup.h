@@ -1,0 +1,31 @@
+// Installs a workload's schema and rows. These functions block, and throw std::runtime_error.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "bench/schema/schema.h"
+#include "firmdb/client.h"
+
+namespace firmdb::bench {
+
+/// Returns the value of `result`, or throws its error, naming `operation`.
+template <typename T>
+T get_or_throw(Result<T> result, std::string_view operation) {
+  if (const Error* const error = std::get_if<Error>(&result)) {
+    throw std::runtime_error(
+        fmt::format("{} failed with {}: {}", operation, to_string(error->reason), error->message));
+  }
+  return std::get<T>(std::move(result));
+}
+
+/// Atomically replaces the objects of an earlier run, if there was one. Other objects are never
+/// dropped, so a name that is taken is an error. `run_id` is stored in the catalog.
+void install_schema(Client& client, const Workload& workload, const SchemaOptions& options,
+                    std::int64_t run_id);
+/// Waits until another generator's install_schema() with `run_id` is visible at the home site.
+void wait_for_schema(Client& client, std::int64_t run_id, WallTime deadline);
+
+/// Inserts the keys and plans of the client's home site.
+void load_site_rows(Client& client, const Trace& trace);
+
+}  // namespace firmdb::bench

@@ -1,0 +1,148 @@
+#include "bench/driver/fault_injector.h"
+
+namespace firmdb::bench {
+namespace {
+
+/// Finding a leader takes a few round trips, so it starts this long before the fault.
+constexpr Duration kResolutionTime = std::chrono::milliseconds(10);
+
+}  // namespace
+
+FaultInjector::FaultInjector(const std::vector<Fault>& faults, const RunClock& clock,
+                             launcher::LocalCluster& cluster, EmulatedFaults& emulated_faults)
+    : clock_(clock), cluster_(cluster), emulated_faults_(emulated_faults) {
+  for (const Fault& fault : faults) {
+    threads_.push_back(std::async(std::launch::async, [this, &fault] { return run_fault(fault); }));
+  }
+}
+
+FaultInjector::~FaultInjector() {
+  const std::scoped_lock lock(mutex_);
+  is_cancelled_ = true;
+  cancellation_.notify_all();
+}
+
+std::vector<Interval> FaultInjector::wait_for_faults() {
+  std::vector<Interval> intervals;
+  intervals.reserve(threads_.size());
+  for (std::future<Interval>& thread : threads_) {
+    intervals.push_back(thread.get());
+  }
+  return intervals;
+}
+
+Interval FaultInjector::run_fault(const Fault& fault) {
+  if (fault.kind == FaultKind::kFeedStall || !sleep_until(fault.start - kResolutionTime)) {
+    return {fault.start, fault.end};
+  }
+  const std::vector<NodeId> nodes = resolve_targets(fault);
+  sleep_until(fault.start);
+  const Duration started_at = clock_.get_time();
+  switch (fault.kind) {
+    case FaultKind::kPause:
+      pause_nodes_until(nodes, fault.end);
+      break;
+    case FaultKind::kKill:
+      kill_nodes_until(nodes, fault.end);
+      break;
+    case FaultKind::kPowerLoss:
+      // A frozen process keeps its sockets open, so peers get no reset. It never runs again, and
+      // its unsynced writes are in its own memory, so the kill loses them.
+      add_pause_count(nodes, 1);
+      sleep_until(fault.end);
+      kill_nodes_until(nodes, fault.end);
+      add_pause_count(nodes, -1);
+      break;
+    case FaultKind::kSlowCpu:
+      for (Duration time = fault.start + fault.run_time; time < fault.end && sleep_until(time);
+           time += fault.stop_time + fault.run_time) {
+        pause_nodes_until(nodes, std::min(time + fault.stop_time, fault.end));
+      }
+      sleep_until(fault.end);
+      break;
+    default:
+      emulated_faults_.add_fault(fault, nodes);
+      sleep_until(fault.end);
+      emulated_faults_.remove_fault(fault);
+  }
+  return {started_at, clock_.get_time()};
+}
+
+std::vector<NodeId> FaultInjector::resolve_targets(const Fault& fault) {
+  std::vector<NodeId> nodes;
+  if (fault.target == FaultTarget::kAll) {
+    nodes = cluster_.get_config().list_nodes();
+    std::erase_if(nodes, [&](NodeId node) {
+      return !fault.has_site(cluster_.get_config().get_replica(node).location);
+    });
+    return nodes;
+  }
+  for (const SiteId site : fault.sites) {
+    if (const std::optional<NodeId> node = resolve_replica(fault.target, site)) {
+      nodes.push_back(*node);
+    }
+  }
+  return nodes;
+}
+
+// Only leaders coordinate, so kCoordinator is kLeader. During an election, the lowest-numbered live
+// replica stands in for the leader.
+std::optional<NodeId> FaultInjector::resolve_replica(FaultTarget target, SiteId site) {
+  std::vector<NodeId> replicas = cluster_.get_processes().list_active_nodes();
+  std::erase_if(replicas, [&](NodeId node) { return node.site != site; });
+  if (replicas.empty()) {
+    return std::nullopt;
+  }
+  const NodeId leader = cluster_.find_leader(site).value_or(replicas.front());
+  if (target != FaultTarget::kFollower) {
+    return leader;
+  }
+  std::erase(replicas, leader);
+  return replicas.empty() ? std::nullopt : std::optional(replicas.front());
+}
+
+void FaultInjector::pause_nodes_until(const std::vector<NodeId>& nodes, Duration time) {
+  add_pause_count(nodes, 1);
+  sleep_until(time);
+  add_pause_count(nodes, -1);
+}
+
+void FaultInjector::kill_nodes_until(const std::vector<NodeId>& nodes, Duration time) {
+  launcher::NodeProcesses& processes = cluster_.get_processes();
+  std::unique_lock lock(mutex_);
+  for (const NodeId node : nodes) {
+    ++nodes_[node].kill_count;
+  }
+  lock.unlock();
+  processes.kill_nodes(nodes);
+  sleep_until(time);
+  lock.lock();
+  for (const NodeId node : nodes) {
+    if (--nodes_[node].kill_count == 0) {
+      processes.start_node(node);
+    }
+    if (nodes_[node].pause_count > 0) {
+      processes.pause_node(node);
+    }
+  }
+}
+
+void FaultInjector::add_pause_count(const std::vector<NodeId>& nodes, int delta) {
+  const std::scoped_lock lock(mutex_);
+  for (const NodeId node : nodes) {
+    nodes_[node].pause_count += delta;
+    if (nodes_[node].pause_count > 0) {
+      cluster_.get_processes().pause_node(node);
+    } else {
+      cluster_.get_processes().resume_node(node);
+    }
+  }
+}
+
+bool FaultInjector::sleep_until(Duration time) {
+  std::unique_lock lock(mutex_);
+  return !cancellation_.wait_until(lock, clock_.to_steady_time(time),
+                                   [&] { return is_cancelled_; });
+}
+
+}  // namespace firmdb::bench

@@ -1,0 +1,127 @@
+#include "bench/driver/load_generator.h"
+
+#include "bench/driver/background_client.h"
+#include "bench/schema/rows.h"
+
+namespace firmdb::bench {
+namespace {
+
+/// Everything but the first reading of an event waits up to this long, to share a datagram.
+constexpr Duration kBatchInterval = std::chrono::milliseconds(1);
+constexpr Duration kMinRecordedIngestGap = std::chrono::milliseconds(2);
+
+}  // namespace
+
+LoadGenerator::LoadGenerator(SiteContext& context)
+    : context_(context),
+      trace_(context.trace),
+      end_(get_feed_end(trace_)),
+      feed_(trace_, context.site) {}
+
+void LoadGenerator::start_load() {
+  context_.schedule_task(-trace_.workload.warmup, [this] { send_due_work(); });
+}
+
+void LoadGenerator::send_due_work() {
+  const Duration now = context_.clock.get_time();
+  publish_readings(now);
+  const std::vector<Duration>& check_times = trace_.sites[context_.site].check_times;
+  for (; next_check_ < check_times.size() && check_times[next_check_] <= now; ++next_check_) {
+    submit_check(next_check_, check_times[next_check_], 0);
+  }
+  const std::vector<BackgroundTransaction>& background = trace_.background;
+  for (; next_background_ < background.size() && background[next_background_].start <= now;
+       ++next_background_) {
+    if (background[next_background_].origin == context_.site) {
+      run_background_transaction(context_, next_background_);
+    }
+  }
+  if (now < end_) {
+    context_.schedule_task(std::min(now + kBatchInterval, feed_.get_next_event_time()),
+                           [this] { send_due_work(); });
+  }
+}
+
+void LoadGenerator::publish_readings(Duration now) {
+  deliveries_.clear();
+  feed_.take_deliveries(now, deliveries_);
+  for (std::size_t group = 0; group < trace_.workload.sensors.size(); ++group) {
+    std::vector<Row> rows;
+    rows.reserve(deliveries_.size());
+    for (const Delivery& delivery : deliveries_) {
+      if (trace_.sensors[delivery.sensor].group == group) {
+        rows.push_back(make_reading_row(trace_, delivery.sensor, delivery.sampled_at,
+                                        context_.clock.get_epoch()));
+      }
+    }
+    if (!rows.empty()) {
+      context_.client.publish_readings(
+          get_reading_table(group), std::move(rows),
+          [this, now](const PublishResult& result) { record_acknowledgement(now, result); });
+    }
+  }
+  const Duration sent_at = context_.clock.get_time();
+  for (const Delivery& delivery : deliveries_) {
+    context_.record_send_lag(sent_at - delivery.delivered_at);
+  }
+  context_.record.published_count += deliveries_.size();
+}
+
+void LoadGenerator::record_acknowledgement(Duration sent_at, const PublishResult& result) {
+  context_.record.unacknowledged_count += result.rejected_count + result.unacknowledged_count;
+  if (result.accepted_count == 0) {
+    if (result.error) {
+      first_lost_at_ = std::min(first_lost_at_, sent_at);
+    }
+    return;
+  }
+  context_.progress.reading_count += result.accepted_count;
+  const Duration waiting_since = std::min(sent_at, std::exchange(first_lost_at_, Duration::max()));
+  const Interval gap{std::max(waiting_since, last_acknowledged_at_), context_.clock.get_time()};
+  if (gap.end - gap.begin >= kMinRecordedIngestGap) {
+    context_.record.ingest_gaps.push_back(gap);
+  }
+  last_acknowledged_at_ = gap.end;
+}
+
+void LoadGenerator::submit_check(std::uint32_t index, Duration start, std::uint16_t retry_count) {
+  const SensorList sensors = draw_check_readings(trace_, context_.site, index);
+  Row arguments;
+  arguments.reserve(sensors.size() + 1);
+  for (const SensorIndex sensor : sensors) {
+    arguments.emplace_back(encode_sensor(trace_, sensor));
+  }
+  arguments.emplace_back(Null{});
+  TransactionOptions options =
+      context_.make_options({start, start + trace_.workload.checks.deadline}, kCheckCriticality);
+  options.is_read_only = true;
+  context_.client.call_procedure(
+      get_check_procedure(sensors.size()), std::move(arguments), options,
+      [this, index, start, retry_count](const TransactionResult& result) {
+        record_check({.start = start, .subject = index, .retry_count = retry_count}, result);
+      });
+  context_.record_send_lag(context_.clock.get_time() - start);
+}
+
+void LoadGenerator::record_check(SubmittedRecord check, const TransactionResult& result) {
+  check.answer = context_.record_answer(result.id, result.decision);
+  const CheckSpec& spec = trace_.workload.checks;
+  if (check.answer.status == Status::kCommitted) {
+    ++context_.progress.committed_check_count;
+    context_.catch_failure("the result of a check", [&] {
+      check.total = std::get<std::int64_t>(result.decision.result.rows.at(0).at(0));
+    });
+  } else {
+    ++context_.progress.failed_check_count;
+    if (check.retry_count < spec.max_retries) {
+      const Duration start = check.answer.answered_at + spec.retry_delay;
+      context_.schedule_task(start,
+                             [this, start, index = check.subject, count = check.retry_count] {
+                               submit_check(index, start, count + 1);
+                             });
+    }
+  }
+  context_.record.checks.push_back(check);
+}
+
+}  // namespace firmdb::bench

@@ -1,0 +1,36 @@
+// Sends one site's readings, read-only checks and background transactions, open loop.
+#pragma once
+
+#include "bench/driver/site_context.h"
+#include "bench/workload/feed.h"
+
+namespace firmdb::bench {
+
+/// Used only on the context's I/O thread. It must outlive the context's client.
+class LoadGenerator {
+ public:
+  explicit LoadGenerator(SiteContext& context);
+
+  /// Schedules the whole load, from the start of warm-up to the end of the feed.
+  void start_load();
+
+ private:
+  void send_due_work();
+  void publish_readings(Duration now);
+  void record_acknowledgement(Duration sent_at, const PublishResult& result);
+  void submit_check(std::uint32_t index, Duration start, std::uint16_t retry_count);
+  void record_check(SubmittedRecord check, const TransactionResult& result);
+
+  SiteContext& context_;
+  const Trace& trace_;
+  const Duration end_;
+  FeedCursor feed_;
+  std::vector<Delivery> deliveries_;
+  Duration last_acknowledged_at_ = Duration::min();
+  /// Send time of the first batch since then that was not acknowledged.
+  Duration first_lost_at_ = Duration::max();
+  std::uint32_t next_check_ = 0;
+  std::uint32_t next_background_ = 0;
+};
+
+}  // namespace firmdb::bench

@@ -1,0 +1,82 @@
+#include "bench/driver/node_monitor.h"
+
+#include <cmath>
+
+#include "firmdb/blocking.h"
+
+namespace firmdb::bench {
+namespace {
+
+void append_metric_sample(const NodeStatus& status, Duration time, NodeRecord& record) {
+  const std::optional<double> resident_bytes = find_metric(status, "process_resident_memory_bytes");
+  if (!resident_bytes || (!record.samples.empty() && record.samples.back().time > time)) {
+    return;
+  }
+  const double cpu_seconds = find_metric(status, "process_cpu_seconds_total").value_or(0);
+  const double written_bytes = find_metric(status, "process_written_bytes_total").value_or(0);
+  record.samples.push_back({time, static_cast<std::uint64_t>(*resident_bytes),
+                            Duration(std::llround(cpu_seconds * 1e6)),
+                            static_cast<std::uint64_t>(written_bytes)});
+}
+
+}  // namespace
+
+void NodeMonitor::add_site(Client& client, ReplicaIndex replica_count) {
+  for (ReplicaIndex replica = 0; replica < replica_count; ++replica) {
+    Node& node = *nodes_.emplace_back(std::make_shared<Node>());
+    node.id = {client.get_home_site(), replica};
+    node.client = &client;
+  }
+}
+
+void NodeMonitor::sample_nodes(Duration time) {
+  const bool is_first = std::exchange(is_first_sample_, false);
+  const bool uses_metrics = cluster_ == nullptr;
+  for (const std::shared_ptr<Node>& node : nodes_) {
+    if (!uses_metrics) {
+      const launcher::ResourceUsage usage = cluster_->get_processes().get_usage(node->id);
+      const std::scoped_lock lock(node->mutex);
+      node->record.samples.push_back(
+          {time, usage.resident_bytes, usage.cpu_time, usage.written_bytes});
+    }
+    if (!uses_metrics && !is_first) {
+      continue;
+    }
+    node->client->get_node_status(node->id.site, node->id.replica,
+                                  [=](const Result<NodeStatus>& result) {
+                                    const auto* const status = std::get_if<NodeStatus>(&result);
+                                    const std::scoped_lock lock(node->mutex);
+                                    if (status != nullptr && is_first) {
+                                      node->record.initial_status = *status;
+                                    }
+                                    if (status != nullptr && uses_metrics) {
+                                      append_metric_sample(*status, time, node->record);
+                                    }
+                                  });
+  }
+}
+
+std::map<SiteId, std::vector<NodeRecord>> NodeMonitor::finish_records() {
+  std::vector<Future<Result<NodeStatus>>> statuses(nodes_.size());
+  for (std::size_t index = 0; index < nodes_.size(); ++index) {
+    const Node& node = *nodes_[index];
+    node.client->get_node_status(node.id.site, node.id.replica, statuses[index].get_callback());
+  }
+  std::map<SiteId, std::vector<NodeRecord>> records;
+  for (std::size_t index = 0; index < nodes_.size(); ++index) {
+    const Result<NodeStatus> result = statuses[index].wait_for_result();
+    Node& node = *nodes_[index];
+    const std::scoped_lock lock(node.mutex);
+    NodeRecord& record = records[node.id.site].emplace_back(node.record);
+    if (const auto* const status = std::get_if<NodeStatus>(&result)) {
+      record.final_status = *status;
+    }
+    if (cluster_ != nullptr) {
+      record.disk_bytes =
+          launcher::measure_disk_bytes(cluster_->get_config().get_node_directory(node.id));
+    }
+  }
+  return records;
+}
+
+}  // namespace firmdb::bench

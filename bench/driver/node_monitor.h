@@ -1,0 +1,42 @@
+// Samples the resource usage and the status of the nodes of this generator's sites.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "bench/record/site_record.h"
+#include "firmdb/client.h"
+#include "launcher/local_cluster.h"
+
+namespace firmdb::bench {
+
+/// Not thread-safe. The clients and the cluster must stay valid while its methods are called.
+class NodeMonitor {
+ public:
+  /// If `cluster` is nullptr, usage is taken from the nodes' metrics instead of the operating
+  /// system.
+  explicit NodeMonitor(launcher::LocalCluster* cluster) : cluster_(cluster) {}
+
+  /// Adds the replicas of the client's home site.
+  void add_site(Client& client, ReplicaIndex replica_count);
+
+  /// Does not wait for any node. The first call also records each node's initial status.
+  void sample_nodes(Duration time);
+  /// Waits for the final status of each node, and returns the records by site and replica.
+  std::map<SiteId, std::vector<NodeRecord>> finish_records();
+
+ private:
+  /// Shared with status callbacks, which may outlive the monitor.
+  struct Node {
+    NodeId id;
+    Client* client = nullptr;
+    std::mutex mutex;
+    NodeRecord record;
+  };
+
+  launcher::LocalCluster* cluster_;
+  std::vector<std::shared_ptr<Node>> nodes_;
+  bool is_first_sample_ = true;
+};
+
+}  // namespace firmdb::bench

@@ -1,0 +1,240 @@
+#include "bench/driver/run.h"
+
+#include <absl/algorithm/container.h>
+
+#include <ostream>
+
+#include "bench/driver/cpu_assignment.h"
+#include "bench/driver/database_setup.h"
+#include "bench/driver/fault_injector.h"
+#include "bench/driver/node_monitor.h"
+#include "bench/driver/site_driver.h"
+#include "bench/record/parallel.h"
+
+namespace firmdb::bench {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// Time for the drivers to subscribe, between the end of the set-up and the start of warm-up.
+constexpr Duration kStartDelay = milliseconds(200);
+constexpr Duration kSampleInterval = milliseconds(500);
+/// The counters of a progress line.
+constexpr std::array kProgressCounters{
+    &SiteProgress::reading_count, &SiteProgress::committed_check_count,
+    &SiteProgress::failed_check_count, &SiteProgress::committed_action_count,
+    &SiteProgress::failed_action_count};
+
+WallTime get_wall_time() { return std::chrono::floor<Duration>(std::chrono::system_clock::now()); }
+
+class Runner {
+ public:
+  Runner(const Trace& trace, const RunOptions& options, std::ostream& log)
+      : trace_(trace),
+        workload_(trace.workload),
+        options_(options),
+        log_(log),
+        cpus_(assign_cpus(launcher::list_allowed_cpus(),
+                          options.cluster_file.empty() ? workload_.cluster.max_server_cores : 0)) {}
+
+  checker::History perform_run() {
+    const std::vector<PlannedProbe> probes = plan_lock_probes(trace_);
+    if (options_.cluster_file.empty()) {
+      start_cluster();
+    }
+    std::vector<SiteConnection> connections = connect_sites();
+    load_database(connections);
+    if (options_.start_time && get_wall_time() + kStartDelay > *options_.start_time) {
+      throw std::runtime_error(
+          fmt::format("the set-up needs --start-at to be at least {} ms later",
+                      (get_wall_time() + kStartDelay - *options_.start_time) / milliseconds(1)));
+    }
+    const RunClock clock(options_.start_time.value_or(get_wall_time() + kStartDelay) +
+                         workload_.warmup);
+    drivers_.resize(connections.size());
+    run_concurrently(drivers_.size(), [&](std::size_t index) {
+      drivers_[index] = std::make_unique<SiteDriver>(trace_, clock, std::move(connections[index]));
+      drivers_[index]->start_run(probes);
+    });
+    return observe_run(clock);
+  }
+
+  /// Throws if a node has exited other than by an injected fault.
+  void check_nodes() {
+    if (!cluster_) {
+      return;
+    }
+    const std::vector<launcher::NodeExit> exits =
+        cluster_->get_cluster().get_processes().collect_exits();
+    if (!exits.empty()) {
+      throw std::runtime_error(fmt::format(
+          "node {} crashed: {}", config::format_node(exits[0].node), exits[0].description));
+    }
+  }
+
+ private:
+  void start_cluster() {
+    launcher::LocalCluster& cluster =
+        cluster_.emplace(workload_, options_.test_cluster, cpus_.server_cpus).get_cluster();
+    log_ << fmt::format("Starting {} sites x {} replicas on {} CPUs in {}\n",
+                        workload_.cluster.site_count, workload_.cluster.replica_count,
+                        cpus_.server_cpus.size(), cluster.get_cluster_file().parent_path().string())
+         << std::flush;
+    emulated_faults_.emplace(
+        trace_, net::LinkEmulation::open_file(cluster.get_config().get_emulation_file()));
+    cluster.start_nodes();
+    cluster.wait_until_ready();
+  }
+
+  std::vector<SiteConnection> connect_sites() {
+    std::vector<SiteId> sites;
+    for (std::size_t site = options_.generator_index; site < trace_.sites.size();
+         site += options_.generator_count) {
+      sites.push_back(static_cast<SiteId>(site));
+    }
+    const ScopedAffinity affinity(cpus_.generator_cpus);
+    std::vector<std::shared_ptr<IoThread>> threads(std::min<std::size_t>(
+        sites.size(),
+        options_.thread_count > 0 ? options_.thread_count : cpus_.generator_thread_count));
+    absl::c_generate(threads, IoThread::create);
+    std::vector<SiteConnection> connections(sites.size());
+    run_concurrently(sites.size(), [&](std::size_t index) {
+      const ClientOptions client_options{
+          .cluster_file =
+              cluster_ ? cluster_->get_cluster().get_cluster_file() : options_.cluster_file,
+          .home_site = sites[index],
+          .io_thread = threads[index % threads.size()]};
+      connections[index] = {client_options.io_thread,
+                            get_or_throw(Client::connect(client_options),
+                                         fmt::format("connecting to site {}", sites[index]))};
+    });
+    return connections;
+  }
+
+  void load_database(const std::vector<SiteConnection>& connections) const {
+    log_ << fmt::format("Loading {} rules with {} actions\n", trace_.rules.size(),
+                        trace_.actions.size())
+         << std::flush;
+    const WallTime start_time = options_.start_time.value_or(get_wall_time());
+    const std::int64_t run_id = start_time.time_since_epoch().count();
+    if (options_.generator_index == 0) {
+      install_schema(*connections.front().client, workload_, options_.schema, run_id);
+    }
+    run_concurrently(connections.size(), [&](std::size_t index) {
+      wait_for_schema(*connections[index].client, run_id, start_time);
+      load_site_rows(*connections[index].client, trace_);
+    });
+  }
+
+  checker::History observe_run(const RunClock& clock) {
+    const ScopedAffinity affinity(cpus_.generator_cpus);
+    std::optional<FaultInjector> injector;
+    if (cluster_) {
+      injector.emplace(workload_.faults, clock, cluster_->get_cluster(), *emulated_faults_);
+    }
+    NodeMonitor monitor(cluster_ ? &cluster_->get_cluster() : nullptr);
+    for (const auto& driver : drivers_) {
+      monitor.add_site(driver->get_client(), workload_.cluster.replica_count);
+    }
+    follow_progress(clock, monitor);
+
+    checker::History history{.epoch = clock.get_epoch(), .coupling = options_.schema.coupling};
+    if (injector) {
+      history.fault_intervals = injector->wait_for_faults();
+    }
+    history.sites.resize(drivers_.size());
+    run_concurrently(drivers_.size(), [&](std::size_t index) {
+      history.sites[index] = drivers_[index]->finish_run();
+    });
+    std::map<SiteId, std::vector<NodeRecord>> nodes = monitor.finish_records();
+    for (SiteRecord& site : history.sites) {
+      site.nodes = std::move(nodes[site.site]);
+    }
+    check_nodes();
+    return history;
+  }
+
+  void follow_progress(const RunClock& clock, NodeMonitor& monitor) {
+    log_ << "  time_s  readings/s    checks/s    failed/s   actions/s    failed/s\n";
+    const Duration end = get_quiet_time(trace_);
+    for (Duration time = -workload_.warmup / kSampleInterval * kSampleInterval; time < end;
+         time += kSampleInterval) {
+      clock.sleep_until(time);
+      if (options_.is_interrupted != nullptr && *options_.is_interrupted) {
+        throw std::runtime_error("interrupted");
+      }
+      check_nodes();
+      if (time >= Duration{} && time <= workload_.duration) {
+        monitor.sample_nodes(time);
+      }
+      if (time % std::chrono::seconds(1) == Duration{} && time > -workload_.warmup &&
+          time <= workload_.duration) {
+        print_progress(time);
+      }
+    }
+    clock.sleep_until(end);
+  }
+
+  void print_progress(Duration time) {
+    log_ << fmt::format("{:>8}", time / std::chrono::seconds(1));
+    for (std::size_t index = 0; index < kProgressCounters.size(); ++index) {
+      std::uint64_t total = 0;
+      for (const auto& driver : drivers_) {
+        total += driver->get_progress().*kProgressCounters[index];
+      }
+      log_ << fmt::format("{:>12}", total - std::exchange(printed_totals_[index], total));
+    }
+    log_ << '\n' << std::flush;
+  }
+
+  const Trace& trace_;
+  const Workload& workload_;
+  const RunOptions& options_;
+  std::ostream& log_;
+  const CpuAssignment cpus_;
+  std::optional<TestCluster> cluster_;
+  std::optional<EmulatedFaults> emulated_faults_;
+  std::vector<std::unique_ptr<SiteDriver>> drivers_;
+  std::array<std::uint64_t, kProgressCounters.size()> printed_totals_{};
+};
+
+void validate_external_cluster(const Workload& workload, const RunOptions& options) {
+  const config::ClusterConfig config = config::load_cluster_config(options.cluster_file);
+  const ClusterSpec& spec = workload.cluster;
+  if (config.sites.size() < spec.site_count ||
+      config.sites[0].replicas.size() != spec.replica_count) {
+    throw WorkloadError(fmt::format("the workload needs {} sites x {} replicas, but {} has {} x {}",
+                                    spec.site_count, spec.replica_count,
+                                    options.cluster_file.string(), config.sites.size(),
+                                    config.sites[0].replicas.size()));
+  }
+  if (options.generator_count > spec.site_count) {
+    throw WorkloadError(fmt::format("{} generators are more than the {} sites",
+                                    options.generator_count, spec.site_count));
+  }
+  if (!options.has_external_faults && absl::c_any_of(workload.faults, [](const Fault& fault) {
+        return fault.kind != FaultKind::kFeedStall;
+      })) {
+    throw WorkloadError(
+        "[[faults]] cannot be injected into --cluster: inject them externally and pass "
+        "--external-faults");
+  }
+}
+
+}  // namespace
+
+checker::History run_trace(const Trace& trace, const RunOptions& options, std::ostream& log) {
+  if (!options.cluster_file.empty()) {
+    validate_external_cluster(trace.workload, options);
+  }
+  Runner runner(trace, options, log);
+  try {
+    return runner.perform_run();
+  } catch (const std::runtime_error&) {
+    // A crashed node explains the failure better than the timeout that it caused.
+    runner.check_nodes();
+    throw;
+  }
+}
+
+}  // namespace firmdb::bench

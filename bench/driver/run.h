@@ -1,0 +1,35 @@
+// Performs one run of a trace against a cluster.
+#pragma once
+
+#include <atomic>
+#include <iosfwd>
+
+#include "bench/checker/history.h"
+#include "bench/driver/test_cluster.h"
+#include "bench/schema/schema.h"
+
+namespace firmdb::bench {
+
+struct RunOptions {
+  SchemaOptions schema;
+  /// The file of a running cluster. Empty: start one, as `test_cluster` describes.
+  std::filesystem::path cluster_file;
+  TestClusterOptions test_cluster;
+  /// With `cluster_file`: the caller injects the workload's faults at their scheduled times.
+  bool has_external_faults = false;
+  /// This generator drives the sites whose index modulo `generator_count` is `generator_index`.
+  std::uint32_t generator_index = 0;
+  std::uint32_t generator_count = 1;
+  /// Start of warm-up. nullopt: as soon as the set-up is complete.
+  std::optional<WallTime> start_time;
+  /// Number of I/O threads. 0: one for each CPU that the servers leave.
+  std::uint32_t thread_count = 0;
+  /// If not null, setting it ends the run with an exception.
+  const std::atomic<bool>* is_interrupted = nullptr;
+};
+
+/// Returns the history of this generator's sites, without its `source`, and writes progress lines
+/// to `log`. Throws std::runtime_error if the run cannot be completed, as when a node crashes.
+checker::History run_trace(const Trace& trace, const RunOptions& options, std::ostream& log);
+
+}  // namespace firmdb::bench

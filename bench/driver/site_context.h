@@ -1,0 +1,61 @@
+// What the parts of one site's driver share.
+#pragma once
+
+#include <atomic>
+
+#include "bench/driver/run_clock.h"
+#include "bench/record/site_record.h"
+#include "firmdb/client.h"
+
+namespace firmdb::bench {
+
+/// Written by the site's I/O thread and readable from any thread.
+struct alignas(64) SiteProgress {
+  std::atomic<std::uint64_t> reading_count = 0;
+  std::atomic<std::uint64_t> committed_check_count = 0;
+  std::atomic<std::uint64_t> failed_check_count = 0;
+  std::atomic<std::uint64_t> committed_action_count = 0;
+  std::atomic<std::uint64_t> failed_action_count = 0;
+};
+
+/// Used only on `io_thread`, except for `progress` and the constant members.
+struct SiteContext {
+  const Trace& trace;
+  const RunClock clock;
+  const SiteId site;
+  Client& client;
+  IoThread& io_thread;
+  SiteRecord record;
+  SiteProgress progress;
+  /// The first failure that makes the record incomplete; empty if there is none.
+  std::string failure;
+  /// The latest client transaction on the outcome stream, and on the change stream.
+  TransactionId last_streamed_outcome;
+  TransactionId last_streamed_change;
+  /// Transactions answered with outcome_unknown whose outcome is still unknown.
+  std::size_t unresolved_count = 0;
+
+  void schedule_task(Duration time, std::function<void()> task);
+  /// Drops the scheduled tasks, and any that are scheduled later.
+  void cancel_tasks() { *are_tasks_cancelled = true; }
+  [[nodiscard]] TransactionOptions make_options(Interval interval, Criticality criticality) const;
+  /// Stamps the answer with the current time and appends its readings to `record`.
+  AnswerRecord record_answer(TransactionId id, const Decision& decision);
+  void record_send_lag(Duration lag);
+
+  /// Runs `handler`, which decodes data from the server, and turns its exception into `failure`.
+  template <typename Handler>
+  void catch_failure(std::string_view subject, Handler handler) {
+    try {
+      handler();
+    } catch (const std::exception& error) {
+      set_failure(subject, error.what());
+    }
+  }
+  void set_failure(std::string_view subject, std::string_view problem);
+
+  /// Shared with the scheduled tasks, which may outlive this object.
+  std::shared_ptr<bool> are_tasks_cancelled = std::make_shared<bool>(false);
+};
+
+}  // namespace firmdb::bench

@@ -1,0 +1,197 @@
+#include "bench/driver/site_driver.h"
+
+#include "bench/driver/database_setup.h"
+#include "bench/driver/stream_recorder.h"
+#include "bench/schema/rows.h"
+#include "firmdb/blocking.h"
+
+namespace firmdb::bench {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+/// After the last deadline, no lock may be left this long.
+constexpr Duration kLockReleaseTimeout = seconds(2);
+/// After a repair, unknown outcomes must resolve within this time.
+constexpr Duration kRecoveryTimeout = seconds(5);
+
+}  // namespace
+
+Duration get_quiet_time(const Trace& trace) {
+  const Workload& workload = trace.workload;
+  Duration longest_ttl{};
+  for (const SensorGroup& group : workload.sensors) {
+    longest_ttl = std::max(longest_ttl, group.ttl);
+  }
+  Duration time =
+      get_feed_end(trace) +
+      std::min(longest_ttl, workload.cascade.max_depth * workload.cascade.deadline_extension);
+  if (!trace.background.empty()) {
+    time = std::max(time, trace.background.back().start + workload.background.deadline);
+  }
+  for (const Fault& fault : workload.faults) {
+    time = std::max(time, fault.end);
+  }
+  return time + 2 * kAnswerGrace;
+}
+
+SiteDriver::SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection connection)
+    : connection_(std::move(connection)),
+      context_{trace, clock, connection_.client->get_home_site(), *connection_.client,
+               *connection_.io_thread},
+      load_(context_) {
+  context_.record.site = context_.site;
+  reserve_record();
+}
+
+SiteDriver::~SiteDriver() {
+  run_on_io_thread([this] { context_.cancel_tasks(); });
+  connection_.client.reset();
+}
+
+void SiteDriver::start_run(const std::vector<PlannedProbe>& probes) {
+  start_recording(context_);
+  run_on_io_thread([&] {
+    load_.start_load();
+    for (const PlannedProbe& planned : probes) {
+      if (planned.key.site == context_.site) {
+        context_.schedule_task(planned.interval.begin, [this, planned] {
+          submit_probe({{}, planned.interval, planned.key.index, planned.key.index, true}, {});
+        });
+      }
+    }
+  });
+}
+
+SiteRecord SiteDriver::finish_run() {
+  // The last probe is the last record of both streams, so its arrival shows that they are drained.
+  const std::optional<TransactionId> last_probe = probe_all_keys();
+  const auto are_streams_drained = [&] {
+    return context_.last_streamed_outcome == last_probe &&
+           context_.last_streamed_change == last_probe;
+  };
+  const Duration deadline = context_.clock.get_time() + kRecoveryTimeout;
+  if (last_probe && !wait_until(are_streams_drained, deadline)) {
+    throw std::runtime_error(
+        fmt::format("the streams of site {} did not deliver committed transaction {}",
+                    context_.site, to_string(*last_probe)));
+  }
+  wait_until([&] { return context_.unresolved_count == 0; }, deadline);
+  std::vector<KeyState> final_rows = scan_keys();
+  SiteRecord record;
+  std::string failure;
+  run_on_io_thread([&] {
+    context_.cancel_tasks();
+    record = std::exchange(context_.record, {});
+    failure = context_.failure;
+  });
+  if (!failure.empty()) {
+    throw std::runtime_error(failure);
+  }
+  record.final_rows = std::move(final_rows);
+  return record;
+}
+
+// A reallocation would copy hundreds of megabytes on the I/O thread. Unused capacity is never
+// touched, so it takes no physical memory.
+void SiteDriver::reserve_record() {
+  constexpr std::size_t kProbeChangeCount = 1'000'000;
+  const Trace& trace = context_.trace;
+  std::size_t event_count = 0;
+  std::size_t action_count = 0;
+  std::size_t change_count = kProbeChangeCount + trace.workload.keys.per_site +
+                             trace.background.size() * trace.workload.background.keys_per_site.max;
+  for (const Sensor& sensor : trace.sensors) {
+    event_count += sensor.site == context_.site ? sensor.events.size() : 0;
+  }
+  for (const Action& action : trace.actions) {
+    const std::size_t count =
+        trace.sensors[trace.rules[action.rule].readings.front()].events.size();
+    action_count += action.origin == context_.site ? count : 0;
+    change_count += count * std::ranges::count(action.keys, context_.site, &KeyId::site);
+  }
+  const CheckSpec& checks = trace.workload.checks;
+  const std::size_t check_count = trace.sites[context_.site].check_times.size();
+  constexpr std::uint32_t kMaxReservedRetries = 7;
+  SiteRecord& record = context_.record;
+  record.firing_checks.reserve(event_count);
+  record.actions.reserve(action_count);
+  record.changes.reserve(change_count);
+  record.checks.reserve(check_count * (1 + std::min(checks.max_retries, kMaxReservedRetries)));
+  record.readings.reserve((check_count + event_count) * checks.readings.max);
+}
+
+void SiteDriver::run_on_io_thread(const std::function<void()>& task) const {
+  Future<bool> is_done;
+  connection_.io_thread->schedule_task({}, [&task, set_done = is_done.get_callback()] {
+    task();
+    set_done(true);
+  });
+  is_done.wait_for_result();
+}
+
+bool SiteDriver::wait_until(const std::function<bool()>& condition, Duration deadline) const {
+  for (bool holds = false;; std::this_thread::sleep_for(kPollInterval)) {
+    run_on_io_thread([&] { holds = condition(); });
+    if (holds || context_.clock.get_time() > deadline) {
+      return holds;
+    }
+  }
+}
+
+void SiteDriver::submit_probe(ProbeRecord probe, Callback<AnswerRecord> callback) {
+  context_.client.call_procedure(
+      std::string(kProbeProcedure),
+      {encode_key(context_.trace, {context_.site, probe.first_key}),
+       encode_key(context_.trace, {context_.site, probe.last_key}), Null{}},
+      context_.make_options(probe.interval, kBackgroundCriticality),
+      [this, probe, callback = std::move(callback)](const TransactionResult& result) mutable {
+        probe.answer = context_.record_answer(result.id, result.decision);
+        context_.record.probes.push_back(probe);
+        if (callback) {
+          callback(AnswerRecord(probe.answer));
+        }
+      });
+}
+
+std::optional<TransactionId> SiteDriver::probe_all_keys() {
+  constexpr std::uint32_t kKeysPerProbe = 128;
+  const Workload& workload = context_.trace.workload;
+  const Duration conclusive_at = get_quiet_time(context_.trace) +
+                                 (workload.faults.empty() ? kLockReleaseTimeout : kRecoveryTimeout);
+  std::optional<TransactionId> last_probe;
+  for (std::uint32_t first_key = 0; first_key < workload.keys.per_site;) {
+    const Duration now = context_.clock.get_time();
+    const std::uint32_t end_key = std::min(first_key + kKeysPerProbe, workload.keys.per_site);
+    Future<AnswerRecord> future;
+    submit_probe({{}, {now, now + seconds(1)}, first_key, end_key - 1, now >= conclusive_at},
+                 future.get_callback());
+    if (const AnswerRecord answer = future.wait_for_result(); answer.status == Status::kCommitted) {
+      last_probe = answer.id;
+      first_key = end_key;
+    } else if (now >= conclusive_at) {
+      return std::nullopt;
+    } else {
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+  return last_probe;
+}
+
+std::vector<KeyState> SiteDriver::scan_keys() const {
+  std::vector<KeyState> rows;
+  ScanRequest request{.site = context_.site, .table = std::string(kKeyTable)};
+  do {
+    const ScanPage page = get_or_throw(BlockingClient(context_.client).scan_table(request),
+                                       fmt::format("reading the keys of site {}", context_.site));
+    for (const Row& row : page.rows) {
+      rows.push_back(decode_key_row(context_.trace, row, context_.clock.get_epoch()));
+    }
+    request.timestamp = page.timestamp;
+    request.start_key = page.next_key;
+  } while (!request.start_key.empty());
+  return rows;
+}
+
+}  // namespace firmdb::bench

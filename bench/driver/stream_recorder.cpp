@@ -1,0 +1,94 @@
+#include "bench/driver/stream_recorder.h"
+
+#include <fmt/format.h>
+
+#include <future>
+
+#include "bench/schema/rows.h"
+
+namespace firmdb::bench {
+namespace {
+
+std::int32_t to_microseconds(Duration duration) {
+  return static_cast<std::int32_t>(duration.count());
+}
+
+void record_outcome(SiteContext& context, const Outcome& outcome) {
+  const TransactionInfo& info = outcome.info;
+  if (info.id.is_from_client()) {
+    context.last_streamed_outcome = info.id;
+    return;
+  }
+  const Timeline& timeline = outcome.decision.timeline;
+  FiredRecord fired{.answer = context.record_answer(info.id, outcome.decision),
+                    .parent = info.parent.value_or(TransactionId{}),
+                    .event_time = info.event_time - context.clock.get_epoch(),
+                    .stages = {to_microseconds(timeline.started_at - info.event_time),
+                               to_microseconds(timeline.executed), to_microseconds(timeline.voted),
+                               to_microseconds(timeline.proposed)},
+                    .attempt_count = timeline.attempt_count};
+  if (info.procedure == kFiringCheckProcedure) {
+    fired.subject = decode_sensor(context.trace, info.arguments.at(0));
+    context.record.firing_checks.push_back(fired);
+    return;
+  }
+  fired.subject = decode_action(context.trace, info.arguments.at(0));
+  context.record.actions.push_back(fired);
+  ++(fired.answer.status == Status::kCommitted ? context.progress.committed_action_count
+                                               : context.progress.failed_action_count);
+}
+
+void record_change(SiteContext& context, const Change& change) {
+  if (change.transaction.is_from_client()) {
+    context.last_streamed_change = change.transaction;
+  }
+  if (change.table == kKeyTable) {
+    context.record.changes.push_back(
+        {change.transaction, change.timestamp,
+         decode_key_row(context.trace, change.row, context.clock.get_epoch())});
+  }
+}
+
+/// `is_live` becomes ready when the stream has started.
+template <typename Record>
+StreamHandler<Record> make_handler(SiteContext& context, std::string_view name,
+                                   void (*record_entry)(SiteContext&, const Record&),
+                                   std::future<void>& is_live) {
+  auto promise = std::make_shared<std::promise<void>>();
+  is_live = promise->get_future();
+  return {.on_record =
+              [&context, name, record_entry](std::uint64_t, const Record& record) {
+                context.catch_failure(name, [&] { record_entry(context, record); });
+              },
+          .on_gap =
+              [&context](std::uint64_t, std::uint64_t missed_count) {
+                context.record.missed_record_count += missed_count;
+              },
+          .on_live =
+              [promise](std::uint64_t) mutable {
+                if (promise) {
+                  std::exchange(promise, nullptr)->set_value();
+                }
+              },
+          .on_error = [&context,
+                       name](const Error& error) { context.set_failure(name, error.message); }};
+}
+
+}  // namespace
+
+void start_recording(SiteContext& context) {
+  constexpr std::chrono::seconds kTimeout(10);
+  std::array<std::future<void>, 2> streams;
+  context.client.follow_outcomes(
+      {}, make_handler(context, "outcome stream", record_outcome, streams[0]));
+  context.client.follow_changes({},
+                                make_handler(context, "change stream", record_change, streams[1]));
+  for (const std::future<void>& is_live : streams) {
+    if (is_live.wait_for(kTimeout) != std::future_status::ready) {
+      throw std::runtime_error(fmt::format("the streams of site {} did not start within {} s",
+                                           context.site, kTimeout.count()));
+    }
+  }
+}
+
+}  // namespace firmdb::bench

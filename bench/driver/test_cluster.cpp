@@ -1,0 +1,54 @@
+#include "bench/driver/test_cluster.h"
+
+#include <cstdlib>
+
+#include "bench/workload/toml_override.h"
+#include "config/tunables.h"
+
+namespace firmdb::bench {
+namespace {
+
+config::ClusterConfig make_config(const Workload& workload, const TestClusterOptions& options) {
+  config::ClusterConfig config = config::make_local_config(
+      {.site_count = workload.cluster.site_count,
+       .replica_count = workload.cluster.replica_count,
+       .placement = workload.cluster.spans_sites ? config::Placement::kNearestSites
+                                                 : config::Placement::kSameSite,
+       .first_port = 0},
+      workload.network);
+  read_overridden_toml("", "--engine", options.engine_overrides, [&](config::TomlTable& table) {
+    config.engine = config::read_engine_options(table);
+  });
+  read_overridden_toml(
+      "", "--replication", options.replication_overrides,
+      [&](config::TomlTable& table) { config.replication = config::read_replica_options(table); });
+  return config;
+}
+
+}  // namespace
+
+TestCluster::Directory::Directory(const TestClusterOptions& options) : is_kept(options.keeps_data) {
+  std::filesystem::create_directories(options.parent_directory);
+  std::string pattern = options.parent_directory / "firmdb-bench-XXXXXX";
+  if (mkdtemp(pattern.data()) == nullptr) {
+    throw std::system_error(errno, std::generic_category(), "cannot create " + pattern);
+  }
+  path = pattern;
+}
+
+TestCluster::Directory::~Directory() {
+  if (!is_kept) {
+    std::error_code ignored;
+    std::filesystem::remove_all(path, ignored);
+  }
+}
+
+TestCluster::TestCluster(const Workload& workload, const TestClusterOptions& options,
+                         std::vector<int> cpus)
+    : directory_(options),
+      cluster_({.cluster_file = directory_.path / "cluster.toml",
+                .config = make_config(workload, options),
+                .executable = options.executable,
+                .cpus = std::move(cpus)}) {}
+
+}  // namespace firmdb::bench

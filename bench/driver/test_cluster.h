@@ -1,0 +1,46 @@
+// The cluster that the benchmark starts for one run.
+#pragma once
+
+#include <filesystem>
+
+#include "bench/workload/workload.h"
+#include "launcher/local_cluster.h"
+
+namespace firmdb::bench {
+
+struct TestClusterOptions {
+  /// The cluster's files go into a new directory inside this one.
+  std::filesystem::path parent_directory = "/var/tmp";
+  /// Leave that directory, with the nodes' logs, after the run.
+  bool keeps_data = false;
+  /// "key=value" entries of the cluster file's [engine] and [replication] tables.
+  std::vector<std::string> engine_overrides;
+  std::vector<std::string> replication_overrides;
+  /// The `firmdb` program. Empty: the one beside the running program.
+  std::filesystem::path executable;
+};
+
+/// Writes the cluster's files but starts no node. Throws std::runtime_error. Not thread-safe.
+class TestCluster {
+ public:
+  TestCluster(const Workload& workload, const TestClusterOptions& options, std::vector<int> cpus);
+
+  launcher::LocalCluster& get_cluster() { return cluster_; }
+
+ private:
+  /// Destroyed after the nodes have been killed.
+  struct Directory {
+    explicit Directory(const TestClusterOptions& options);
+    Directory(const Directory&) = delete;
+    Directory& operator=(const Directory&) = delete;
+    ~Directory();
+
+    std::filesystem::path path;
+    bool is_kept;
+  };
+
+  Directory directory_;
+  launcher::LocalCluster cluster_;
+};
+
+}  // namespace firmdb::bench

@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+firmdb_add_library(report firmdb_checker firmdb_score nlohmann_json::nlohmann_json)

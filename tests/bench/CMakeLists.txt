@@ -1,0 +1,3 @@
+firmdb_add_test(bench firmdb_bench_cli firmdb_sql)
+target_compile_definitions(bench_test PRIVATE
+                           FIRMDB_WORKLOAD_DIRECTORY="${PROJECT_SOURCE_DIR}/bench/workloads")

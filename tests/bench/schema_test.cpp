@@ -1,0 +1,51 @@
+#include "bench/schema/rows.h"
+#include "sql/compiler.h"
+#include "tests/bench/test_workload.h"
+
+namespace firmdb::bench {
+namespace {
+
+constexpr const char* kTwoGroups =
+    "sensors=[{name = 'a', count = 800, rate_hz = 5, ttl_ms = 500, phase = 'random', "
+    "ingest_delay_ms = [0, 1], fires = true}, {name = 'b', count = 9, rate_hz = 50, ttl_ms = 90.5, "
+    "phase = 'aligned', ingest_delay_ms = [0, 1], fires = false}]";
+
+void expect_schema_compiles(const std::vector<std::string>& overrides,
+                            const SchemaOptions& options) {
+  const auto result = sql::apply_definitions(
+      *std::get<0>(sql::compile_catalog({})),
+      make_definitions(load_workload(kTestWorkloadFile, overrides), options));
+  ASSERT_EQ(result.index(), 0) << std::get<Error>(result).message;
+  for (const program::Definition& definition : std::get<0>(result)->source.definitions) {
+    EXPECT_TRUE(is_schema_name(definition.name)) << definition.name;
+    EXPECT_LT(definition.name.size(), 16) << definition.name;
+  }
+}
+
+TEST(SchemaTest, CompilesWithEveryCoupling) {
+  for (const Coupling coupling :
+       {Coupling::kParallel, Coupling::kSequential, Coupling::kImmediate, Coupling::kDeferred}) {
+    expect_schema_compiles({}, {.coupling = coupling});
+  }
+  expect_schema_compiles({}, {.inherits_criticality = true});
+}
+
+TEST(SchemaTest, CompilesAtTheLimitsOfTheFormat) {
+  expect_schema_compiles({kTwoGroups, "actions.sites=[1, 4]", "actions.keys_per_site=[1, 12]",
+                          "actions.value_bytes=16384", "feed.payload_bytes=200",
+                          "checks.readings=[1, 128]", "classes.0.deadline_ms=[70, 70, 70]"},
+                         {});
+}
+
+TEST(SchemaTest, DecodesEverySensorCodeAndNoOther) {
+  const Trace trace = make_test_trace({kTwoGroups, "cluster.site_weights=[1, 2, 3, 4]"});
+  for (SensorIndex sensor = 0; sensor < trace.sensors.size(); ++sensor) {
+    ASSERT_EQ(encode_sensor(trace, sensor) % 4, trace.sensors[sensor].site);
+    ASSERT_EQ(decode_sensor(trace, encode_sensor(trace, sensor)), sensor);
+  }
+  EXPECT_THROW(decode_sensor(trace, std::int64_t{1'000'000}), std::out_of_range);
+  EXPECT_THROW(decode_sensor(trace, std::int64_t{-1}), std::out_of_range);
+}
+
+}  // namespace
+}  // namespace firmdb::bench
