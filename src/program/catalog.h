@@ -17,15 +17,22 @@ namespace firmdb::program {
 
 struct Code;
 struct RuleCode;
+class RuleIndex;
+struct TableCode;
 
 /// A compiled procedure or SQL statement.
 struct Program {
   std::string name;
+  /// Includes OUT parameters, whose arguments are ignored.
   std::vector<Type> parameter_types;
   std::vector<ResultColumn> result_columns;
   /// No execution writes a row or triggers a transaction.
   bool is_read_only = false;
   std::shared_ptr<const Code> code;
+  /// The definition id of a procedure.
+  std::uint32_t id = 0;
+  /// The program, or a procedure that runs inside it, has an INSERT, UPDATE or DELETE.
+  bool can_write = false;
 };
 
 enum class RuleEvent : std::uint8_t { kReading, kExpiry, kTimer, kInsert, kUpdate, kDelete };
@@ -75,6 +82,11 @@ struct Table {
   Duration valid_for{};
   /// The enabled rules on this table, owned by the Catalog.
   std::vector<const Rule*> rules;
+  /// Null if `rules` is empty.
+  std::shared_ptr<RuleIndex> rule_index;
+  /// `primary_key` without `site_column`: the columns of a Key.
+  std::vector<ColumnIndex> key_columns;
+  std::shared_ptr<const TableCode> code;
 };
 
 inline constexpr std::string_view kAdministratorRole = "admin";
@@ -89,6 +101,9 @@ struct Role {
   absl::flat_hash_set<TableId> readable_tables;
   /// Ids of the tables with INSERT granted. INSERT on a reading table permits publishing.
   absl::flat_hash_set<TableId> insertable_tables;
+  absl::flat_hash_set<TableId> updatable_tables;
+  absl::flat_hash_set<TableId> deletable_tables;
+  absl::flat_hash_set<std::uint32_t> executable_procedures;
 };
 
 struct Catalog {
@@ -98,6 +113,12 @@ struct Catalog {
   std::vector<std::unique_ptr<Program>> procedures;
   std::vector<std::unique_ptr<Rule>> rules;
   std::vector<std::unique_ptr<Role>> roles;
+
+  /// Indexes of the objects above.
+  absl::flat_hash_map<std::string_view, Table*> tables_by_name;
+  absl::flat_hash_map<TableId, Table*> tables_by_id;
+  absl::flat_hash_map<std::string_view, Program*> procedures_by_name;
+  absl::flat_hash_map<std::string_view, Role*> roles_by_name;
 
   /// Constant-time lookups that return nullptr if there is no such object.
   [[nodiscard]] const Table* find_table(std::string_view name) const;

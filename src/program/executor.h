@@ -50,8 +50,9 @@ struct GuardedError {
   Guard guard;
   /// The transaction's error if `guard` does not hold.
   Reason reason = Reason::kConstraintViolation;
-  /// Owned by the Catalog or the Program.
+  /// Owned by the Catalog, the Program or `formatted_message`.
   std::string_view message;
+  std::shared_ptr<const std::string> formatted_message;
 };
 
 /// What a transaction has done so far. An interactive transaction accumulates it over statements.
@@ -64,6 +65,9 @@ struct Effects {
   std::vector<ReadingUse> readings;
   /// Deferred children that have not run yet.
   std::vector<Invocation> deferred;
+  /// The largest criticality and smallest deadline that immediate and deferred children declared.
+  std::optional<Criticality> inline_criticality;
+  std::optional<Duration> inline_deadline;
 };
 
 struct ExecutionContext {

@@ -2,14 +2,25 @@
 #pragma once
 
 #include "program/catalog.h"
+#include "program/datum.h"
 
 namespace firmdb::program {
 
-/// Returns the prefix of all keys of `table`.
+/// Appends the prefix of all keys of `table`.
+void append_table_prefix(Key& key, TableId table);
 Key make_table_prefix(TableId table);
 
 /// Returns the smallest key that is greater than every key that starts with `prefix`.
 Key make_prefix_end(Key prefix);
+
+/// Appends one key column. The bytes are unspecified if `value` is NULL or unknown.
+void append_key_column(Key& key, Datum value);
+
+/// Returns the key of the row whose columns are `cells`.
+Key encode_key(const Table& table, const Datum* cells);
+
+/// Formats a key for an error message, such as "(site, id)=(3, 17)".
+std::string format_key(const Table& table, SiteId site, ByteView key);
 
 /// Returns the primary key values in declaration order. `key` must be a key of `table`.
 Row decode_key(const Table& table, SiteId site, ByteView key);

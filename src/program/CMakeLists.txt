@@ -1,0 +1,1 @@
+firmdb_add_library(program firmdb_base absl::time)

@@ -1,0 +1,71 @@
+#include <cmath>
+
+#include "program/operators.h"
+#include "program/value_text.h"
+
+namespace firmdb::program {
+namespace {
+
+Datum cast_through_text(Execution& execution, Datum value, Type type) {
+  // Formatting and parsing take much longer than an ordinary step.
+  if (!execution.charge_steps(value.kind == DatumKind::kInteger ? 4 : 64 + value.text_bytes)) {
+    return make_unknown();
+  }
+  const std::string text = format_value(to_value(value));
+  if (type == Type::kText) {
+    return make_text(execution.arena.copy_text(text));
+  }
+  const auto parsed = parse_value(type, text);
+  if (const auto* error = std::get_if<Error>(&parsed)) {
+    return execution.set_error(error->reason, "{}", error->message);
+  }
+  return to_datum(std::get<Value>(parsed));
+}
+
+bool is_lossless_cast(Datum value, Type type) {
+  if (value.kind == DatumKind::kDouble && is_integer_type(type)) {
+    return value.real == std::trunc(value.real);
+  }
+  return value.kind == get_datum_kind(type) || value.kind == DatumKind::kText ||
+         type == Type::kText || (value.kind == DatumKind::kInteger && type == Type::kDouble);
+}
+
+}  // namespace
+
+Datum cast_datum(Execution& execution, Datum value, Type type) {
+  if (value.kind == get_datum_kind(type)) {
+    const bool is_valid =
+        type == Type::kDouble || type == Type::kText || is_in_range(type, value.integer);
+    return is_valid ? value : set_range_error(execution, type);
+  }
+  if (value.kind == DatumKind::kInteger && type == Type::kDouble) {
+    return make_double(static_cast<double>(value.integer));
+  }
+  if (value.kind == DatumKind::kInteger && type == Type::kBoolean) {
+    return make_boolean(value.integer != 0);
+  }
+  if (value.kind == DatumKind::kDouble && is_integer_type(type)) {
+    return round_to_type(execution, value.real, type);
+  }
+  if (value.kind == DatumKind::kBoolean && is_integer_type(type)) {
+    return make_integer(value.integer);
+  }
+  if (value.kind == DatumKind::kBoolean && type == Type::kText) {
+    return make_text(value.integer != 0 ? "true" : "false");
+  }
+  return cast_through_text(execution, value, type);
+}
+
+Datum coerce_value(Execution& execution, const Value& value, Type type, std::string_view name) {
+  const Datum datum = to_datum(value);
+  if (datum.is_null()) {
+    return datum;
+  }
+  if (!is_lossless_cast(datum, type)) {
+    return execution.set_error(Reason::kInvalidRequest, "value {} for \"{}\" is not of type {}",
+                               format_value(value), name, get_type_name(type));
+  }
+  return cast_datum(execution, datum, type);
+}
+
+}  // namespace firmdb::program

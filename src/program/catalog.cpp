@@ -1,0 +1,28 @@
+#include "program/catalog.h"
+
+namespace firmdb::program {
+namespace {
+
+template <typename Map, typename Name>
+typename Map::mapped_type find_object(const Map& objects, Name name) {
+  const auto entry = objects.find(name);
+  return entry == objects.end() ? nullptr : entry->second;
+}
+
+}  // namespace
+
+const Table* Catalog::find_table(std::string_view name) const {
+  return find_object(tables_by_name, name);
+}
+
+const Table* Catalog::find_table(TableId id) const { return find_object(tables_by_id, id); }
+
+const Program* Catalog::find_procedure(std::string_view name) const {
+  return find_object(procedures_by_name, name);
+}
+
+const Role* Catalog::find_role(std::string_view name) const {
+  return find_object(roles_by_name, name);
+}
+
+}  // namespace firmdb::program

@@ -1,0 +1,72 @@
+#include "program/constraints.h"
+
+#include <cmath>
+
+#include "program/evaluator.h"
+#include "program/operators.h"
+
+namespace firmdb::program {
+
+bool check_constraints(Execution& execution, const Table& table, const Datum* cells) {
+  std::size_t byte_count = 0;
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    byte_count += sizeof(std::int64_t) + cells[index].text_bytes;
+    if (cells[index].is_null() && table.columns[index].is_not_null) {
+      execution.set_error(
+          Reason::kConstraintViolation,
+          R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+          table.columns[index].name, table.name);
+    }
+  }
+  if (byte_count > kMaxRowBytes) {
+    execution.set_error(Reason::kLimitExceeded, "row of {} has {} bytes; the limit is {}",
+                        table.name, byte_count, kMaxRowBytes);
+  }
+  for (const CheckConstraint& check : table.code->checks) {
+    if (evaluate_exactly(execution, *check.condition, cells).is_boolean(false)) {
+      execution.set_error(Reason::kConstraintViolation, "{}", check.message);
+    }
+  }
+  return !execution.error;
+}
+
+bool check_site(Execution& execution, std::int64_t site, SiteId site_count) {
+  const bool exists = site >= 0 && site < site_count;
+  if (!exists) {
+    execution.set_error(Reason::kDataError, "site {} does not exist: the sites are 0 to {}", site,
+                        site_count - 1);
+  }
+  return exists;
+}
+
+std::optional<Error> validate_row(const Table& table, Row& row) {
+  if (row.size() != table.columns.size()) {
+    return Error{Reason::kInvalidRequest,
+                 fmt::format("row has {} values, but {} has {} columns", row.size(), table.name,
+                             table.columns.size())};
+  }
+  Execution execution;
+  auto* const cells = execution.arena.allocate_array<Datum>(row.size());
+  for (std::size_t index = 0; index < row.size(); ++index) {
+    const Column& column = table.columns[index];
+    const Datum cell = coerce_value(execution, row[index], column.type, column.name);
+    if (table.kind == TableKind::kReading && cell.kind == DatumKind::kDouble &&
+        !std::isfinite(cell.real)) {
+      execution.set_error(Reason::kDataError, "column \"{}\" of a reading is not finite",
+                          column.name);
+    }
+    if (execution.error) {
+      return std::move(execution.error);
+    }
+    if (static_cast<std::size_t>(cell.kind) != row[index].index()) {
+      store_value(cell, row[index]);
+    }
+    cells[index] = cell;
+  }
+  if (check_constraints(execution, table, cells)) {
+    check_site(execution, cells[table.site_column].integer, kMaxSiteCount);
+  }
+  return std::move(execution.error);
+}
+
+}  // namespace firmdb::program

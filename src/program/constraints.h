@@ -1,0 +1,14 @@
+// Checks rows against their table's definition.
+#pragma once
+
+#include "program/execution.h"
+
+namespace firmdb::program {
+
+/// Checks NOT NULL, CHECK and kMaxRowBytes on known `cells`. Returns false if the run has failed.
+bool check_constraints(Execution& execution, const Table& table, const Datum* cells);
+
+/// Returns whether `site` is less than `site_count`, and otherwise fails the run.
+bool check_site(Execution& execution, std::int64_t site, SiteId site_count);
+
+}  // namespace firmdb::program

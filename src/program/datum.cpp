@@ -1,0 +1,123 @@
+#include "program/datum.h"
+
+#include <cmath>
+
+#include "base/codec.h"
+
+namespace firmdb::program {
+namespace {
+
+template <typename T>
+T read_field(ByteReader& reader) {
+  T value{};
+  decode_from(reader, value);
+  return value;
+}
+
+Datum read_datum(ByteReader& reader) {
+  const auto kind = static_cast<DatumKind>(reader.read_byte());
+  switch (kind) {
+    case DatumKind::kBoolean:
+      return make_boolean(read_field<bool>(reader));
+    case DatumKind::kInteger:
+    case DatumKind::kInterval:
+      return make_datum(kind, read_field<std::int64_t>(reader));
+    case DatumKind::kDouble:
+      return make_double(read_field<double>(reader));
+    case DatumKind::kText:
+      return make_text(read_field<ByteView>(reader));
+    case DatumKind::kTimestamp:
+      return make_datum(kind, read_field<WallTime>(reader).time_since_epoch().count());
+    default:
+      return {};
+  }
+}
+
+template <typename T>
+int compare_numbers(T left, T right) {
+  return static_cast<int>(left > right) - static_cast<int>(left < right);
+}
+
+}  // namespace
+
+Datum to_datum(const Value& value) {
+  const auto kind = static_cast<DatumKind>(value.index());
+  switch (kind) {
+    case DatumKind::kBoolean:
+      return make_boolean(std::get<bool>(value));
+    case DatumKind::kInteger:
+      return make_integer(std::get<std::int64_t>(value));
+    case DatumKind::kDouble:
+      return make_double(std::get<double>(value));
+    case DatumKind::kText:
+      return make_text(std::get<std::string>(value));
+    case DatumKind::kTimestamp:
+      return make_datum(kind, std::get<WallTime>(value).time_since_epoch().count());
+    case DatumKind::kInterval:
+      return make_datum(kind, std::get<Duration>(value).count());
+    default:
+      return {};
+  }
+}
+
+void store_value(Datum datum, Value& value) {
+  switch (datum.kind) {
+    case DatumKind::kBoolean:
+      value.emplace<bool>(datum.integer != 0);
+      break;
+    case DatumKind::kInteger:
+      value.emplace<std::int64_t>(datum.integer);
+      break;
+    case DatumKind::kDouble:
+      value.emplace<double>(datum.real);
+      break;
+    case DatumKind::kText:
+      value.emplace<std::string>(datum.get_text());
+      break;
+    case DatumKind::kTimestamp:
+      value.emplace<WallTime>(Duration(datum.integer));
+      break;
+    case DatumKind::kInterval:
+      value.emplace<Duration>(datum.integer);
+      break;
+    default:
+      value.emplace<Null>();
+  }
+}
+
+Value to_value(Datum datum) {
+  Value value;
+  store_value(datum, value);
+  return value;
+}
+
+Row to_row(std::span<const Datum> cells) {
+  Row row(cells.size());
+  for (std::size_t index = 0; index < cells.size(); ++index) {
+    store_value(cells[index], row[index]);
+  }
+  return row;
+}
+
+int compare_datums(Datum left, Datum right) {
+  if (left.kind == DatumKind::kText) {
+    return left.get_text().compare(right.get_text());
+  }
+  if (left.kind != DatumKind::kDouble) {
+    return compare_numbers(left.integer, right.integer);
+  }
+  if (std::isunordered(left.real, right.real)) {
+    return compare_numbers(std::isnan(left.real), std::isnan(right.real));
+  }
+  return compare_numbers(left.real, right.real);
+}
+
+[[gnu::flatten]] void decode_cells(ByteView row, std::span<Datum> cells) {
+  ByteReader reader(row);
+  reader.read_varint();  // The column count.
+  for (Datum& cell : cells) {
+    cell = read_datum(reader);
+  }
+}
+
+}  // namespace firmdb::program

@@ -1,0 +1,103 @@
+// The executor's value type. It is trivially copyable and does not own its text.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "firmdb/value.h"
+
+namespace firmdb::program {
+
+struct Symbol;
+
+/// The kinds up to kInterval have the indexes of the alternatives of Value.
+enum class DatumKind : std::uint32_t {
+  kNull,
+  kBoolean,
+  kInteger,
+  kDouble,
+  kText,
+  kTimestamp,
+  kInterval,
+  /// Depends on a row that has not arrived, or its evaluation failed.
+  kUnknown,
+  /// Depends on a row that has not been requested: see symbol.h.
+  kSymbolic,
+};
+
+struct Datum {
+  DatumKind kind = DatumKind::kNull;
+  std::uint32_t text_bytes = 0;
+  union {
+    /// Also holds a boolean, and the microseconds of a timestamp or interval.
+    std::int64_t integer = 0;
+    double real;
+    const char* text;
+    const Symbol* symbol;
+  };
+
+  [[nodiscard]] bool is_null() const { return kind == DatumKind::kNull; }
+  [[nodiscard]] bool is_unknown() const { return kind == DatumKind::kUnknown; }
+  [[nodiscard]] bool is_symbolic() const { return kind == DatumKind::kSymbolic; }
+  [[nodiscard]] bool is_known() const { return kind < DatumKind::kUnknown; }
+  [[nodiscard]] bool is_boolean(bool expected) const {
+    return kind == DatumKind::kBoolean && (integer != 0) == expected;
+  }
+  [[nodiscard]] std::string_view get_text() const { return {text, text_bytes}; }
+};
+
+inline Datum make_datum(DatumKind kind, std::int64_t integer) { return {kind, 0, {integer}}; }
+inline Datum make_unknown() { return make_datum(DatumKind::kUnknown, 0); }
+inline Datum make_boolean(bool value) { return make_datum(DatumKind::kBoolean, value ? 1 : 0); }
+inline Datum make_integer(std::int64_t value) { return make_datum(DatumKind::kInteger, value); }
+
+inline Datum make_double(double value) {
+  Datum datum{DatumKind::kDouble};
+  datum.real = value;
+  return datum;
+}
+
+inline Datum make_text(std::string_view text) {
+  Datum datum{DatumKind::kText, static_cast<std::uint32_t>(text.size())};
+  datum.text = text.data();
+  return datum;
+}
+
+inline bool is_integer_type(Type type) { return type >= Type::kSmallint && type <= Type::kBigint; }
+
+inline DatumKind get_datum_kind(Type type) {
+  using enum DatumKind;
+  static constexpr DatumKind kKinds[] = {kBoolean, kInteger, kInteger,   kInteger,
+                                         kDouble,  kText,    kTimestamp, kInterval};
+  return kKinds[static_cast<std::size_t>(type)];
+}
+
+/// Whether `type` can hold Datum::integer `value`. Timestamps span the years 1 to 9999.
+inline bool is_in_range(Type type, std::int64_t value) {
+  switch (type) {
+    case Type::kSmallint:
+      return std::in_range<std::int16_t>(value);
+    case Type::kInteger:
+      return std::in_range<std::int32_t>(value);
+    case Type::kTimestamp:
+      return value >= -62'135'596'800'000'000 && value < 253'402'300'800'000'000;
+    default:
+      return true;
+  }
+}
+
+/// The result points into `value`.
+Datum to_datum(const Value& value);
+/// A datum that is not known becomes NULL.
+Value to_value(Datum datum);
+void store_value(Datum datum, Value& value);
+Row to_row(std::span<const Datum> cells);
+
+/// Three-way comparison of known, non-NULL datums of one kind. NaN is the largest double.
+int compare_datums(Datum left, Datum right);
+
+/// Decodes the leading columns of an EncodedRow. Text points into `row`.
+void decode_cells(ByteView row, std::span<Datum> cells);
+
+}  // namespace firmdb::program

@@ -1,0 +1,131 @@
+#include "program/evaluator.h"
+
+#include "base/assert.h"
+#include "program/operators.h"
+#include "program/value_text.h"
+
+namespace firmdb::program {
+namespace {
+
+constexpr std::size_t kMaxMessageCharacters = 1000;
+
+Datum evaluate_context_function(Execution& execution, Operation operation) {
+  if (operation == Operation::kNow) {
+    return to_datum(execution.context->started_at);
+  }
+  const TransactionInfo* const transaction = execution.context->transaction;
+  if (transaction == nullptr) {
+    return execution.set_error(Reason::kInvalidRequest, "function requires a transaction");
+  }
+  switch (operation) {
+    case Operation::kEventTime:
+      return make_datum(DatumKind::kTimestamp, transaction->event_time.time_since_epoch().count());
+    case Operation::kTransactionId:
+      return make_text(execution.arena.copy_text(to_string(transaction->id)));
+    case Operation::kCurrentCriticality:
+      return make_integer(transaction->criticality);
+    default:
+      return make_integer(transaction->id.get_home());
+  }
+}
+
+Datum evaluate_logical(Execution& execution, const Expression& expression, const Datum* row) {
+  const bool absorbing_value = expression.operation == Operation::kOr;
+  Datum result = make_boolean(!absorbing_value);
+  for (const Expression* operand : expression.operands) {
+    const Datum value = evaluate_lazily(execution, *operand, row);
+    if (execution.error && result.is_symbolic()) {
+      // The error counts only if the earlier operands do not short-circuit.
+      std::optional<Error> error = std::exchange(execution.error, std::nullopt);
+      result = resolve_datum(execution, result);
+      if (result.is_unknown() || result.is_boolean(absorbing_value)) {
+        return result;
+      }
+      execution.error = std::move(error);
+    }
+    result = combine_conditions(execution, expression.operation, result, value);
+    if (result.is_unknown() || result.is_boolean(absorbing_value)) {
+      break;
+    }
+  }
+  return result;
+}
+
+Datum evaluate_case(Execution& execution, const ExpressionList& operands, const Datum* row) {
+  for (std::size_t index = 0; index + 1 < operands.size(); index += 2) {
+    const Datum condition = evaluate_exactly(execution, *operands[index], row);
+    if (condition.is_unknown()) {
+      return condition;
+    }
+    if (condition.is_boolean(true)) {
+      return evaluate_lazily(execution, *operands[index + 1], row);
+    }
+  }
+  return evaluate_lazily(execution, *operands.back(), row);
+}
+
+Datum evaluate_coalesce(Execution& execution, const ExpressionList& operands, const Datum* row) {
+  for (const Expression* operand : operands) {
+    if (const Datum value = evaluate_exactly(execution, *operand, row); !value.is_null()) {
+      return value;
+    }
+  }
+  return {};
+}
+
+[[gnu::noinline]] Datum evaluate_special_form(Execution& execution, const Expression& expression,
+                                              const Datum* row) {
+  FIRMDB_ASSERT(expression.operation > Operation::kColumn);
+  if (!execution.charge_steps(1 + expression.operands.size() / 4)) {
+    return make_unknown();
+  }
+  switch (expression.operation) {
+    case Operation::kAnd:
+    case Operation::kOr:
+      return evaluate_logical(execution, expression, row);
+    case Operation::kCase:
+      return evaluate_case(execution, expression.operands, row);
+    case Operation::kCoalesce:
+      return evaluate_coalesce(execution, expression.operands, row);
+    default:
+      return evaluate_context_function(execution, expression.operation);
+  }
+}
+
+}  // namespace
+
+Datum evaluate_operation(Execution& execution, const Expression& expression, const Datum* row) {
+  if (expression.operation < Operation::kIsNull) {
+    return evaluate_special_form(execution, expression, row);
+  }
+  if (++execution.step_count > kMaxSteps && !execution.charge_steps(0)) [[unlikely]] {
+    return make_unknown();
+  }
+  const ExpressionList& operands = expression.operands;
+  const Datum left = evaluate_lazily(execution, *operands[0], row);
+  const Datum right = operands.size() == 1 ? left : evaluate_lazily(execution, *operands[1], row);
+  return apply_operator(execution, expression.operation, expression.type, left, right);
+}
+
+Datum* evaluate_list(Execution& execution, const ExpressionList& expressions, const Datum* row) {
+  auto* const values = execution.arena.allocate_array<Datum>(expressions.size());
+  for (std::size_t index = 0; index < expressions.size(); ++index) {
+    values[index] = evaluate_lazily(execution, *expressions[index], row);
+  }
+  return values;
+}
+
+std::optional<std::string> format_raise_message(Execution& execution, const Raise& raise) {
+  std::string message = raise.fragments.front();
+  for (std::size_t index = 0; index < raise.arguments.size(); ++index) {
+    const Datum argument = evaluate_exactly(execution, *raise.arguments[index]);
+    if (argument.is_unknown() || !execution.charge_bytes(message.size() + argument.text_bytes)) {
+      return std::nullopt;
+    }
+    message += fmt::format("{:.{}}{}", format_value(to_value(argument)), kMaxMessageCharacters,
+                           raise.fragments[index + 1]);
+  }
+  return message;
+}
+
+}  // namespace firmdb::program

@@ -1,0 +1,72 @@
+// The state of one run. It lives on the caller's stack and is used by one thread.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "program/arena.h"
+#include "program/code.h"
+#include "program/execution_limits.h"
+#include "program/executor.h"
+
+namespace firmdb::program {
+
+class RowStore;
+
+struct RowView {
+  /// In the arena.
+  Datum* cells = nullptr;
+  /// Meaningful for a reading.
+  Timestamp version{};
+};
+using RowList = absl::InlinedVector<RowView, 8>;
+
+/// The first failure is kept in `error`. A function that fails returns an unknown datum, which
+/// propagates like one that awaits a row, so callers need no separate error path.
+struct Execution {
+  /// Null while a constant, a published row or a rule on a reading table is evaluated.
+  const ExecutionContext* context = nullptr;
+  Effects* effects = nullptr;
+  RowStore* store = nullptr;
+  ResultSet* result = nullptr;
+
+  /// The variables of the running procedure.
+  Datum* variables = nullptr;
+  std::optional<Error> error;
+  std::optional<AwaitedReading> awaited_reading;
+  /// Control flow depends on an unknown value, so no further statement runs.
+  bool is_suspended = false;
+  /// Whether SELECT may yield symbolic values. A program that cannot write gains nothing by it.
+  bool can_defer_selects = false;
+  std::size_t step_count = 0;
+  std::size_t call_depth = 0;
+  std::size_t inline_child_count = 0;
+  std::size_t result_bytes = 0;
+  std::size_t trigger_bytes = 0;
+  Arena arena;
+
+  template <typename... Arguments>
+  [[gnu::cold, gnu::noinline]] Datum set_error(Reason reason,
+                                               fmt::format_string<Arguments...> format,
+                                               Arguments&&... arguments) {
+    if (!error) {
+      error = Error{reason, fmt::format(format, std::forward<Arguments>(arguments)...)};
+    }
+    return make_unknown();
+  }
+
+  /// Returns false if the run has failed or exceeds its step or memory limit.
+  bool charge_steps(std::size_t count) {
+    step_count += count;
+    if (step_count > kMaxSteps) [[unlikely]] {
+      set_error(Reason::kLimitExceeded, "execution exceeds the limit of {} steps", kMaxSteps);
+    } else if (arena.get_allocated_bytes() > kMaxMemoryBytes) [[unlikely]] {
+      set_error(Reason::kLimitExceeded, "execution exceeds the memory limit of {} bytes",
+                kMaxMemoryBytes);
+    }
+    return !error;
+  }
+
+  bool charge_bytes(std::size_t byte_count) { return charge_steps(1 + byte_count / kBytesPerStep); }
+};
+
+}  // namespace firmdb::program

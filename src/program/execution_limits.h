@@ -1,0 +1,28 @@
+// Bounds on one run of a program. Exceeding one fails with Reason::kLimitExceeded.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace firmdb::program {
+
+/// A step is one statement, loop iteration, operator or row.
+inline constexpr std::size_t kMaxSteps = 1'000'000;
+/// Processing this much text counts as one more step.
+inline constexpr std::size_t kBytesPerStep = 64;
+inline constexpr std::size_t kMaxMemoryBytes = std::size_t{64} << 20U;
+inline constexpr std::size_t kMaxCallDepth = 16;
+inline constexpr std::size_t kMaxRowBytes = std::size_t{64} << 10U;
+inline constexpr std::size_t kMaxResultBytes = std::size_t{3} << 20U;
+/// The arguments of all children but immediate ones.
+inline constexpr std::size_t kMaxTriggerBytes = std::size_t{512} << 10U;
+/// Immediate and deferred children.
+inline constexpr std::size_t kMaxInlineChildren = 8192;
+
+/// These three apply to a whole transaction.
+inline constexpr std::size_t kMaxWrittenBytes = std::size_t{1} << 20U;
+inline constexpr std::size_t kMaxTriggers = 256;
+/// Further conditions are evaluated by exact reads.
+inline constexpr std::size_t kMaxGuards = 1024;
+
+}  // namespace firmdb::program

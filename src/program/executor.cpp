@@ -1,0 +1,95 @@
+#include "program/executor.h"
+
+#include "base/assert.h"
+#include "program/interpreter.h"
+#include "program/queries.h"
+#include "program/readings.h"
+#include "program/row_store.h"
+
+namespace firmdb::program {
+namespace {
+
+void check_privileges(Execution& execution, const Code& code) {
+  const Role* const role = execution.context->role;
+  if (role == nullptr || role->is_administrator) {
+    return;
+  }
+  for (const RequiredPrivilege& required : code.required_privileges) {
+    if (!(role->*required.privilege).contains(required.object_id)) {
+      execution.set_error(Reason::kPermissionDenied, "permission denied for {} to role {}",
+                          required.object_name, role->name);
+    }
+  }
+}
+
+void run_deferred_children(Execution& execution) {
+  std::vector<Invocation>& deferred = execution.effects->deferred;
+  // With reads pending, the list may lack children or arguments.
+  while (!deferred.empty() && !execution.error && !execution.store->has_pending_reads()) {
+    for (const Invocation& child : std::exchange(deferred, {})) {
+      if (const Program* procedure = execution.context->catalog->find_procedure(child.procedure)) {
+        run_code(execution, *procedure->code,
+                 bind_arguments(execution, *procedure, child.arguments));
+      } else {
+        execution.set_error(Reason::kCatalogChanged, "procedure {} was dropped", child.procedure);
+      }
+    }
+  }
+}
+
+template <typename Body>
+ExecutionResult run_execution(const ExecutionContext& context, ReadSource& source, Effects& effects,
+                              Body body) {
+  ExecutionResult outcome;
+  Execution execution;
+  execution.context = &context;
+  execution.effects = &effects;
+  execution.result = &outcome.result;
+  RowStore store(execution, source);
+  execution.store = &store;
+  body(execution);
+  if (store.has_pending_reads()) {
+    // An error is not final yet: the missing rows may cause an earlier one, or avoid it.
+    outcome.status = ExecutionStatus::kNeedsRows;
+  } else if (execution.error) {
+    outcome = {ExecutionStatus::kFailed, std::move(*execution.error),
+               std::move(execution.awaited_reading)};
+  } else {
+    FIRMDB_ASSERT(!execution.is_suspended);
+    remove_duplicate_readings(effects.readings);
+  }
+  return outcome;
+}
+
+}  // namespace
+
+ExecutionResult execute_program(const Program& program, const Row& arguments,
+                                const ExecutionContext& context, ReadSource& source,
+                                Effects& effects) {
+  return run_execution(context, source, effects, [&](Execution& execution) {
+    execution.can_defer_selects = program.can_write;
+    check_privileges(execution, *program.code);
+    Datum* const variables = bind_arguments(execution, program, arguments);
+    run_code(execution, *program.code, variables);
+    absl::InlinedVector<Datum, 8> outputs;
+    for (const Slot slot : program.code->output_slots) {
+      outputs.push_back(variables[slot]);
+    }
+    if (!outputs.empty() && !execution.is_suspended) {
+      append_result_row(execution, outputs);
+    }
+    if (context.is_final) {
+      run_deferred_children(execution);
+    }
+    if (!execution.store->has_pending_reads()) {
+      execution.result->columns = program.result_columns;
+    }
+  });
+}
+
+ExecutionResult execute_deferred(const ExecutionContext& context, ReadSource& source,
+                                 Effects& effects) {
+  return run_execution(context, source, effects, run_deferred_children);
+}
+
+}  // namespace firmdb::program

@@ -1,0 +1,112 @@
+// Typed expression trees. Nodes are immutable after compilation and may be shared.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <forward_list>
+#include <string>
+#include <vector>
+
+#include "program/datum.h"
+
+namespace firmdb::program {
+
+enum class Operation : std::uint8_t {
+  kConstant,
+  /// Expression::index selects a variable of the running procedure or a cell of the current row.
+  kVariable,
+  kColumn,
+
+  kNow,
+  kEventTime,
+  kTransactionId,
+  kCurrentCriticality,
+  kCurrentSite,
+
+  kAnd,
+  kOr,
+  /// Operands: pairs of condition and result, then the default result.
+  kCase,
+  kCoalesce,
+
+  // The rest have one or two operands and are implemented by apply_operator().
+  kIsNull,
+  kIsDistinct,
+  kLeast,
+  kGreatest,
+  /// Addition that skips a NULL operand, as sum() does.
+  kAccumulate,
+
+  // The rest yield NULL if an operand is NULL.
+  kNot,
+  kEqual,
+  kNotEqual,
+  kLess,
+  kLessOrEqual,
+  kAdd,
+  kSubtract,
+  kMultiply,
+  kNegate,
+  kDivide,
+  kModulo,
+  kAbs,
+  kBitAnd,
+  kBitOr,
+  kBitXor,
+  kShiftLeft,
+  kShiftRight,
+  kPower,
+  kSqrt,
+  kRoundHalfEven,
+  kRoundHalfAway,
+  kFloor,
+  kCeil,
+  kTrunc,
+  kToTimestamp,
+  kEpoch,
+  kCast,
+  kConcatenate,
+  kLike,
+  kLength,
+  kRepeat,
+  kLower,
+  kUpper,
+};
+
+/// A set of columns. The last bit stands for all columns from kLastMaskBit on.
+using ColumnMask = std::uint64_t;
+inline constexpr std::size_t kLastMaskBit = 63;
+inline constexpr ColumnMask kAllColumns = ~ColumnMask{0};
+
+inline ColumnMask get_column_bit(std::size_t column) {
+  return ColumnMask{1} << std::min(column, kLastMaskBit);
+}
+
+struct Expression;
+using ExpressionList = absl::InlinedVector<const Expression*, 2>;
+
+struct Expression {
+  Operation operation = Operation::kConstant;
+  Type type = Type::kText;
+  std::uint32_t index = 0;
+  Datum constant;
+  ExpressionList operands;
+  /// The columns that this tree refers to.
+  ColumnMask columns = 0;
+
+  // Used only during compilation.
+  std::uint32_t node_count = 1;
+  std::uint32_t position = 0;
+  /// A string literal, NULL or parameter whose type comes from its context.
+  bool is_untyped = false;
+  /// PostgreSQL's type is numeric, which affects rounding and division.
+  bool is_numeric = false;
+};
+
+/// Owns expression nodes and their text at stable addresses.
+struct ExpressionPool {
+  std::forward_list<Expression> nodes;
+  std::forward_list<std::string> texts;
+};
+
+}  // namespace firmdb::program

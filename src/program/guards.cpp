@@ -1,0 +1,155 @@
+#include "program/guards.h"
+
+#include <algorithm>
+
+#include "program/evaluator.h"
+#include "program/row_store.h"
+
+namespace firmdb::program {
+namespace {
+
+constexpr std::size_t kInitialGuardCapacity = 4;
+
+bool is_term_of_row(const GuardTerm& term, const RowHandle& row) {
+  return term.site == row.site && term.key == row.key;
+}
+
+bool has_term_of_row(const Guard& guard, const RowHandle& row) {
+  return std::ranges::any_of(guard.terms,
+                             [&](const GuardTerm& term) { return is_term_of_row(term, row); });
+}
+
+void add_existence_term(Guard& guard, const RowHandle& row) {
+  if (!has_term_of_row(guard, row)) {
+    guard.terms.push_back({row.site, Key(row.key), 0, 0});
+  }
+}
+
+/// Fails for a coefficient of 0, with which a site would not verify that the cell is not NULL.
+bool add_cell_term(Guard& guard, const Symbol& cell, std::int32_t coefficient) {
+  for (GuardTerm& term : guard.terms) {
+    if (is_term_of_row(term, *cell.row) && (term.column == cell.column || term.coefficient == 0)) {
+      term.column = cell.column;
+      return !__builtin_add_overflow(term.coefficient, coefficient, &term.coefficient) &&
+             term.coefficient != 0;
+    }
+  }
+  guard.terms.push_back({cell.row->site, Key(cell.row->key), cell.column, coefficient});
+  return coefficient != 0;
+}
+
+/// Adds `scale` * `factor` * `value` to `guard`. Fails if a coefficient or the constant overflows.
+bool add_linear_form(Guard& guard, Datum value, std::int32_t scale, std::int64_t factor = 1) {
+  if (__builtin_mul_overflow(scale, factor, &scale)) {
+    return false;
+  }
+  if (!value.is_symbolic()) {
+    std::int64_t product = 0;
+    return !__builtin_mul_overflow(value.integer, scale, &product) &&
+           !__builtin_add_overflow(guard.constant, product, &guard.constant);
+  }
+  const Symbol& symbol = *value.symbol;
+  if (symbol.kind == SymbolKind::kCell) {
+    return add_cell_term(guard, symbol, scale);
+  }
+  if (symbol.kind == SymbolKind::kIfExists) {
+    const bool is_linear = add_linear_form(guard, symbol.left, scale);
+    add_existence_term(guard, *symbol.row);
+    return is_linear;
+  }
+  switch (symbol.operation) {
+    case Operation::kCast:
+      return add_linear_form(guard, symbol.left, scale);
+    case Operation::kNegate:
+      return add_linear_form(guard, symbol.left, scale, -1);
+    case Operation::kMultiply:
+      return symbol.left.is_symbolic()
+                 ? add_linear_form(guard, symbol.left, scale, symbol.right.integer)
+                 : add_linear_form(guard, symbol.right, scale, symbol.left.integer);
+    default:
+      return add_linear_form(guard, symbol.left, scale) &&
+             add_linear_form(guard, symbol.right, scale,
+                             symbol.operation == Operation::kSubtract ? -1 : 1);
+  }
+}
+
+/// Appends the guard `smaller` <= `larger`, or < if `is_strict`.
+bool add_inequality(std::vector<GuardedError>& guards, Datum smaller, Datum larger,
+                    bool is_strict) {
+  Guard& guard = guards.emplace_back().guard;
+  guard.constant = is_strict ? -1 : 0;
+  return add_linear_form(guard, larger, 1) && add_linear_form(guard, smaller, -1);
+}
+
+bool add_condition(std::vector<GuardedError>& guards, const Symbol& symbol, bool expected) {
+  if (symbol.kind == SymbolKind::kExists && expected) {
+    if (guards.empty() || !has_term_of_row(guards.back().guard, *symbol.row)) {
+      add_existence_term(guards.emplace_back().guard, *symbol.row);
+    }
+    return true;
+  }
+  const bool is_less = symbol.operation == Operation::kLess;
+  switch (symbol.operation) {
+    case Operation::kNot:
+      return add_condition(guards, *symbol.left.symbol, !expected);
+    case Operation::kAnd:
+    case Operation::kOr:
+      return expected == (symbol.operation == Operation::kAnd) &&
+             add_condition(guards, *symbol.left.symbol, expected) &&
+             add_condition(guards, *symbol.right.symbol, expected);
+    case Operation::kEqual:
+    case Operation::kNotEqual:
+      return expected == (symbol.operation == Operation::kEqual) &&
+             add_inequality(guards, symbol.left, symbol.right, false) &&
+             add_inequality(guards, symbol.right, symbol.left, false);
+    case Operation::kLess:
+    case Operation::kLessOrEqual:
+      return expected ? add_inequality(guards, symbol.left, symbol.right, is_less)
+                      : add_inequality(guards, symbol.right, symbol.left, !is_less);
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+bool add_guards(Execution& execution, Datum condition, bool expected, Reason reason,
+                std::string_view message) {
+  if (!condition.is_symbolic()) {
+    return condition.is_boolean(expected);
+  }
+  std::vector<GuardedError>& guards = execution.effects->guards;
+  const std::size_t first_index = guards.size();
+  guards.reserve(kInitialGuardCapacity);
+  execution.step_count += condition.symbol->node_count;
+  if (first_index >= kMaxGuards || !add_condition(guards, *condition.symbol, expected)) {
+    guards.resize(first_index);
+    return false;
+  }
+  for (GuardedError& added : std::span(guards).subspan(first_index)) {
+    added.reason = reason;
+    added.message = message;
+  }
+  return true;
+}
+
+bool add_guards(Execution& execution, Datum condition, bool expected, const Raise& raise) {
+  if (raise.arguments.empty() || !condition.is_symbolic() || execution.error) {
+    return add_guards(execution, condition, expected, Reason::kRaisedException, raise.fragments[0]);
+  }
+  std::optional<std::string> text = format_raise_message(execution, raise);
+  if (!text) {
+    execution.error.reset();  // An argument's error counts only if the RAISE is reached.
+    return false;
+  }
+  const auto message = std::make_shared<const std::string>(std::move(*text));
+  const std::size_t first_index = execution.effects->guards.size();
+  const bool is_guarded =
+      add_guards(execution, condition, expected, Reason::kRaisedException, *message);
+  for (GuardedError& added : std::span(execution.effects->guards).subspan(first_index)) {
+    added.formatted_message = message;
+  }
+  return is_guarded;
+}
+
+}  // namespace firmdb::program

@@ -1,0 +1,17 @@
+// Turns symbolic conditions into the linear inequalities that sites evaluate.
+#pragma once
+
+#include "program/execution.h"
+
+namespace firmdb::program {
+
+/// Appends guards that hold exactly if `condition` equals `expected`, given that its rows exist and
+/// its cells are not NULL. Returns false, having appended nothing, if there are no such guards.
+/// `message` must outlive the effects.
+bool add_guards(Execution& execution, Datum condition, bool expected, Reason reason,
+                std::string_view message);
+
+/// The same, for a transaction that otherwise executes `raise`.
+bool add_guards(Execution& execution, Datum condition, bool expected, const Raise& raise);
+
+}  // namespace firmdb::program

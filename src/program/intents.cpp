@@ -1,0 +1,174 @@
+#include "program/intents.h"
+
+#include <algorithm>
+
+#include "program/evaluator.h"
+#include "program/guards.h"
+#include "program/operators.h"
+
+namespace firmdb::program {
+namespace {
+
+const Assignment* find_assignment(const Write* write, ColumnIndex column) {
+  if (write == nullptr) {
+    return nullptr;
+  }
+  const auto entry = std::ranges::find(write->assignments, column, &Assignment::column);
+  return entry == write->assignments.end() ? nullptr : &*entry;
+}
+
+/// Returns the current value of `column`. Any write of `row` is a WriteKind::kUpdate.
+Datum get_lazy_cell(Execution& execution, RowHandle& row, ColumnIndex column) {
+  const Type type = row.table->columns[column].type;
+  const Datum committed = make_symbolic(execution, {.type = type, .column = column, .row = &row});
+  const Assignment* const assignment = find_assignment(execution.store->find_write(row), column);
+  if (assignment == nullptr) {
+    return committed;
+  }
+  return make_null_unless_exists(execution, row,
+                                 apply_assignment(execution, *assignment, type, committed), type);
+}
+
+Datum* get_lazy_cells(Execution& execution, RowHandle& row, ColumnMask columns) {
+  const std::size_t column_count = row.table->columns.size();
+  auto* const cells = execution.arena.allocate_array<Datum>(column_count);
+  for (std::size_t column = 0; columns != 0 && column < column_count; ++column) {
+    if ((columns & get_column_bit(column)) != 0) {
+      cells[column] = get_lazy_cell(execution, row, column);
+    }
+  }
+  return cells;
+}
+
+/// Changes `next` so that it alone has the effect of `earlier` followed by `next`.
+bool compose_assignments(Execution& execution, const Assignment& earlier, Type type,
+                         Assignment& next) {
+  if (next.kind == AssignmentKind::kSet) {
+    return true;
+  }
+  if (earlier.kind != AssignmentKind::kSet && earlier.kind != next.kind) {
+    return false;
+  }
+  next.operand = to_value(apply_assignment(execution, next, type, to_datum(earlier.operand)));
+  next.kind = earlier.kind;
+  return true;
+}
+
+/// Evaluates the SET clause to `assignments`, and applies it to those `cells` that are in use.
+bool evaluate_assignments(Execution& execution, const Query& query, RowHandle& row, Datum* cells,
+                          std::vector<Assignment>& assignments) {
+  const std::vector<Column>& columns = row.table->columns;
+  assignments.reserve(query.updates.size());
+  for (const ColumnUpdate& update : query.updates) {
+    const Datum operand = evaluate_exactly(execution, *update.intent_operand);
+    const Column& column = columns[update.column];
+    const bool is_set = update.intent_kind == AssignmentKind::kSet;
+    // A large value needs the rest of the row to check kMaxRowBytes.
+    if (operand.is_unknown() || (operand.is_null() && (column.is_not_null || !is_set)) ||
+        operand.text_bytes * columns.size() > kMaxRowBytes) {
+      return false;
+    }
+    Assignment& assignment = assignments.emplace_back();
+    assignment.column = update.column;
+    assignment.kind = update.intent_kind;
+    store_value(operand, assignment.operand);
+    if ((query.intent_columns & get_column_bit(update.column)) != 0) {
+      Datum& cell = cells[update.column];
+      cell = apply_assignment(execution, assignment, column.type, cell);
+    }
+    const Assignment* earlier = find_assignment(execution.store->find_write(row), update.column);
+    if (earlier != nullptr && !compose_assignments(execution, *earlier, column.type, assignment)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool guard_constraints(Execution& execution, const Query& query, const Datum* cells) {
+  return std::ranges::all_of(query.scan.table->code->checks, [&](const CheckConstraint& check) {
+    if ((check.condition->columns & query.updated_columns) == 0) {
+      return true;
+    }
+    const Datum holds = evaluate_lazily(execution, *check.condition, cells);
+    return holds.is_null() ||
+           add_guards(execution, holds, true, Reason::kConstraintViolation, check.message);
+  });
+}
+
+/// Guards that the row passes the WHERE clause, if the statement requires that. Updates `found`.
+bool guard_selection(Execution& execution, const Query& query, const Datum* cells, Datum& found) {
+  if (query.scan.filter != nullptr) {
+    const Datum passes = evaluate_lazily(execution, *query.scan.filter, cells);
+    return add_guards(execution, passes, true, *query.not_found_error) &&
+           add_guards(execution, std::exchange(found, make_boolean(true)), true,
+                      *query.not_found_error);
+  }
+  return !query.requires_rows || add_guards(execution, std::exchange(found, make_boolean(true)),
+                                            true, Reason::kDataError, kNoRowsMessage);
+}
+
+Datum* evaluate_returning(Execution& execution, const Query& query, RowHandle& row,
+                          const Datum* cells) {
+  Datum* const outputs = evaluate_list(execution, query.outputs, cells);
+  for (std::size_t index = 0; index < query.outputs.size(); ++index) {
+    outputs[index] =
+        make_null_unless_exists(execution, row, outputs[index], query.outputs[index]->type);
+  }
+  return outputs;
+}
+
+}  // namespace
+
+void select_lazily(Execution& execution, const Query& query, const ReadPlan& plan,
+                   QueryResult& result) {
+  const Table& table = *query.scan.table;
+  for (const PlannedRead& read : plan) {
+    RowHandle& row =
+        execution.store->get_handle(table, read.request.site, read.request.range.begin);
+    Datum found = get_lazy_existence(execution, row);
+    if (found.is_boolean(true)) {
+      result.rows.push_back(
+          {execution.store->decode_put(table, *execution.store->find_write(row))});
+    } else if (found.is_symbolic()) {
+      if (!query.is_grouped && !guard_selection(execution, query, nullptr, found)) {
+        found = resolve_datum(execution, found);
+      }
+      if (!found.is_boolean(false)) {
+        result.rows.push_back({get_lazy_cells(execution, row, query.scan.columns)});
+      }
+      result.found = query.is_grouped ? make_boolean(true) : found;
+    }
+  }
+}
+
+bool try_update_lazily(Execution& execution, const Query& query, RowHandle& row,
+                       QueryResult& result) {
+  Datum found = get_lazy_existence(execution, row);
+  if (!found.is_symbolic() || !execution.charge_steps(query.updates.size())) {
+    return false;
+  }
+  row.is_for_update = true;
+  const std::size_t guard_count = execution.effects->guards.size();
+  Datum* const cells = get_lazy_cells(execution, row, query.intent_columns);
+  std::vector<Assignment> assignments;
+  const bool is_intent = guard_selection(execution, query, cells, found) &&
+                         evaluate_assignments(execution, query, row, cells, assignments) &&
+                         guard_constraints(execution, query, cells);
+  const bool has_outputs = is_intent && !query.outputs.empty();
+  Datum* const outputs = has_outputs ? evaluate_returning(execution, query, row, cells) : nullptr;
+  if (!is_intent || execution.error) {
+    // An error counts only if the row exists, in which case the exact update repeats it.
+    execution.error.reset();
+    execution.effects->guards.resize(guard_count);
+    return false;
+  }
+  execution.store->assign_columns(row, std::move(assignments));
+  if (has_outputs) {
+    result.rows.push_back({outputs});
+  }
+  result.found = combine_conditions(execution, Operation::kOr, result.found, found);
+  ++result.affected_row_count;
+  return true;
+}
+
+}  // namespace firmdb::program

@@ -1,0 +1,198 @@
+#include "program/interpreter.h"
+
+#include "program/evaluator.h"
+#include "program/guards.h"
+#include "program/operators.h"
+#include "program/queries.h"
+#include "program/readings.h"
+#include "program/triggers.h"
+
+namespace firmdb::program {
+namespace {
+
+/// Runs one activation of a procedure.
+class Interpreter {
+ public:
+  explicit Interpreter(Execution& execution) : execution_(execution) {}
+
+  void run_statements(const StatementList& statements) {
+    for (const Statement& statement : statements) {
+      if (!can_continue()) {
+        return;
+      }
+      std::visit([&](const auto& node) { run_node(node); }, statement.node);
+    }
+  }
+
+ private:
+  bool can_continue() {
+    return execution_.charge_steps(1) && !execution_.is_suspended && pending_jump_ == nullptr;
+  }
+
+  /// Returns whether `value` is known, and otherwise suspends the run.
+  bool require_known(Datum value) {
+    execution_.is_suspended = execution_.is_suspended || value.is_unknown();
+    return !value.is_unknown();
+  }
+
+  /// Returns whether a loop proceeds to its next iteration.
+  bool run_block(const Block& block) {
+    run_statements(block.body);
+    if (pending_jump_ != nullptr && pending_jump_->label == block.label &&
+        !std::exchange(pending_jump_, nullptr)->is_continue) {
+      return false;
+    }
+    return can_continue();
+  }
+
+  void run_node(const Block& block) { run_block(block); }
+  void run_node(const Jump& jump) { pending_jump_ = &jump; }
+  void run_node(const RunQuery& statement) { run_query_statement(execution_, statement); }
+  void run_node(const Call& call) { call_procedure(execution_, call, nullptr); }
+
+  void run_node(const TriggerCall& call) {
+    run_trigger_call(execution_, call, nullptr, "");
+    execution_.variables[kFoundSlot] = make_boolean(true);
+  }
+
+  void run_node(const Assign& assign) {
+    execution_.variables[assign.slot] = evaluate_lazily(execution_, *assign.value);
+  }
+
+  void run_node(const Raise& raise) {
+    execution_.set_error(Reason::kRaisedException, "{}",
+                         format_raise_message(execution_, raise).value_or(""));
+  }
+
+  void run_node(const Conditional& conditional) {
+    for (const Branch& branch : conditional.branches) {
+      ++execution_.step_count;
+      Datum condition = evaluate_lazily(execution_, *branch.condition);
+      const Raise* const raise = condition.is_known() ? nullptr : find_leading_raise(branch);
+      if (raise != nullptr && add_guards(execution_, condition, false, *raise)) {
+        continue;
+      }
+      condition = resolve_datum(execution_, condition);
+      if (condition.is_boolean(true)) {
+        run_statements(branch.body);
+        return;
+      }
+      // An unknown branch that only raises is assumed not taken, so later reads join this round.
+      if (raise == nullptr && !require_known(condition)) {
+        return;
+      }
+    }
+    run_statements(conditional.otherwise);
+  }
+
+  void run_node(const WhileLoop& loop) {
+    Datum condition;
+    do {
+      condition = evaluate_filter(execution_, loop.condition, nullptr);
+    } while (require_known(condition) && condition.is_boolean(true) && run_block(loop.block));
+  }
+
+  void run_node(const RangeLoop& loop) {
+    const Datum first = evaluate_exactly(execution_, *loop.first);
+    const Datum last = evaluate_exactly(execution_, *loop.last);
+    const Datum step = evaluate_exactly(execution_, *loop.step);
+    if (!require_known(first) || !require_known(last) || !require_known(step)) {
+      return;
+    }
+    if (first.is_null() || last.is_null() || step.is_null() || step.integer <= 0) {
+      execution_.set_error(Reason::kDataError,
+                           "FOR loop requires non-null bounds and a BY value greater than zero");
+      return;
+    }
+    const std::int64_t direction = loop.is_reverse ? -1 : 1;
+    const std::int64_t distance = (last.integer - first.integer) * direction;
+    for (std::int64_t offset = 0; offset <= distance; offset += step.integer) {
+      execution_.variables[loop.slot] = make_integer(first.integer + offset * direction);
+      if (!run_block(loop.block)) {
+        break;
+      }
+    }
+    execution_.variables[kFoundSlot] = make_boolean(distance >= 0);
+  }
+
+  void run_node(const QueryLoop& loop) {
+    QueryResult result;
+    run_query(execution_, *loop.query, false, result);
+    if (!require_known(result.found)) {
+      return;
+    }
+    for (const Slot target : loop.targets) {
+      execution_.variables[target] = {};
+    }
+    for (const RowView& row : result.rows) {
+      for (std::size_t index = 0; index < loop.targets.size(); ++index) {
+        execution_.variables[loop.targets[index]] = row.cells[index];
+      }
+      if (!run_block(loop.block)) {
+        break;
+      }
+    }
+    execution_.variables[kFoundSlot] = result.found;
+  }
+
+  Execution& execution_;
+  const Jump* pending_jump_ = nullptr;
+};
+
+Datum* allocate_variables(Execution& execution, const Code& code) {
+  auto* const variables = execution.arena.allocate_array<Datum>(code.slot_count);
+  variables[kFoundSlot] = make_boolean(false);
+  return variables;
+}
+
+}  // namespace
+
+Datum* bind_arguments(Execution& execution, const Program& program, const Row& arguments) {
+  Datum* const variables = allocate_variables(execution, *program.code);
+  if (arguments.size() != program.parameter_types.size()) {
+    execution.set_error(Reason::kInvalidRequest, "{} takes {} arguments, but {} were given",
+                        program.name.empty() ? "the statement" : program.name,
+                        program.parameter_types.size(), arguments.size());
+  }
+  for (std::size_t index = 0; index < arguments.size() && !execution.error; ++index) {
+    variables[kFirstParameterSlot + index] =
+        coerce_value(execution, arguments[index], program.parameter_types[index],
+                     program.code->parameter_names[index]);
+  }
+  return variables;
+}
+
+void run_code(Execution& execution, const Code& code, Datum* variables) {
+  if (execution.call_depth > kMaxCallDepth) {
+    execution.set_error(Reason::kLimitExceeded,
+                        "calls and immediate children are nested more than {} levels deep",
+                        kMaxCallDepth);
+    return;
+  }
+  const std::vector<ReadingUse>& readings = execution.effects->readings;
+  const std::size_t first_reading_index = readings.size();
+  Datum* const caller_variables = std::exchange(execution.variables, variables);
+  ++execution.call_depth;
+  Interpreter(execution).run_statements(code.body);
+  --execution.call_depth;
+  execution.variables = caller_variables;
+  if (code.max_sample_spread) {
+    check_sample_spread(execution, std::span(readings).subspan(first_reading_index),
+                        *code.max_sample_spread);
+  }
+}
+
+void call_procedure(Execution& execution, const Call& call, const Datum* row) {
+  const Code& code = *call.procedure->code;
+  Datum* const variables = allocate_variables(execution, code);
+  for (std::size_t index = 0; index < call.arguments.size(); ++index) {
+    variables[kFirstParameterSlot + index] =
+        evaluate_lazily(execution, *call.arguments[index], row);
+  }
+  run_code(execution, code, variables);
+  for (const Assign& output : call.outputs) {
+    execution.variables[output.slot] = evaluate_lazily(execution, *output.value, variables);
+  }
+}
+
+}  // namespace firmdb::program

@@ -1,0 +1,154 @@
+#include "program/key_ranges.h"
+
+#include <algorithm>
+
+#include "program/evaluator.h"
+#include "program/key.h"
+
+namespace firmdb::program {
+namespace {
+
+enum class KeyStatus : std::uint8_t { kValid, kMatchesNothing, kUnknown };
+
+KeyStatus get_key_status(Datum value) {
+  if (value.is_unknown()) {
+    return KeyStatus::kUnknown;
+  }
+  return value.is_null() ? KeyStatus::kMatchesNothing : KeyStatus::kValid;
+}
+
+KeyStatus append_value(Execution& execution, const Expression* expression, Key& key) {
+  if (expression == nullptr) {
+    return KeyStatus::kValid;
+  }
+  const Datum value = evaluate_exactly(execution, *expression);
+  execution.step_count += value.text_bytes / kBytesPerStep;
+  append_key_column(key, value);
+  return get_key_status(value);
+}
+
+KeyStatus evaluate_range(Execution& execution, const Table& table, const KeyPattern& pattern,
+                         KeyRange& range) {
+  append_table_prefix(range.begin, table.id);
+  KeyStatus status = KeyStatus::kValid;
+  for (const Expression* value : pattern.prefix) {
+    status = std::max(status, append_value(execution, value, range.begin));
+  }
+  if (pattern.prefix.size() == table.key_columns.size()) {
+    return status;
+  }
+  range.end = range.begin;
+  status = std::max({status, append_value(execution, pattern.lower.value, range.begin),
+                     append_value(execution, pattern.upper.value, range.end)});
+  if (pattern.lower.value != nullptr && !pattern.lower.is_inclusive) {
+    range.begin = make_prefix_end(std::move(range.begin));
+  }
+  if (pattern.upper.value == nullptr || pattern.upper.is_inclusive) {
+    range.end = make_prefix_end(std::move(range.end));
+  }
+  return range.begin < range.end ? status : std::max(status, KeyStatus::kMatchesNothing);
+}
+
+/// Sets one `edge` of a half-open interval of sites from `bound`, if it has a value.
+KeyStatus evaluate_site_edge(Execution& execution, const KeyBound& bound, bool is_past_value,
+                             std::int64_t& edge) {
+  if (bound.value == nullptr) {
+    return KeyStatus::kValid;
+  }
+  const Datum value = evaluate_exactly(execution, *bound.value);
+  edge = std::clamp<std::int64_t>(value.integer, -1, kMaxSiteCount) + (is_past_value ? 1 : 0);
+  return get_key_status(value);
+}
+
+/// Repeats the last read of `plan` at every site within the bounds of `pattern`.
+KeyStatus assign_site_range(Execution& execution, const KeyPattern& pattern, ReadPlan& plan) {
+  std::int64_t begin = 0;
+  std::int64_t end = kMaxSiteCount;
+  const KeyStatus status = std::max(
+      {evaluate_site_edge(execution, pattern.lower_site, !pattern.lower_site.is_inclusive, begin),
+       evaluate_site_edge(execution, pattern.upper_site, pattern.upper_site.is_inclusive, end)});
+  begin = std::max<std::int64_t>(begin, 0);
+  end = std::min<std::int64_t>(end, execution.context->site_count);
+  if (status != KeyStatus::kValid || begin >= end) {
+    return std::max(status, KeyStatus::kMatchesNothing);
+  }
+  plan.back().request.site = begin;
+  for (PlannedRead read = plan.back(); ++read.request.site < end;) {
+    const KeyRange& range = read.request.range;
+    if (!execution.charge_bytes(sizeof read + range.begin.size() + range.end.size())) {
+      return KeyStatus::kUnknown;
+    }
+    plan.push_back(read);
+  }
+  return KeyStatus::kValid;
+}
+
+/// Sets the site of the last read of `plan`.
+KeyStatus assign_site(Execution& execution, const Scan& scan, const KeyPattern& pattern,
+                      ReadPlan& plan) {
+  const Datum site = evaluate_exactly(execution, *pattern.site);
+  if (site.kind != DatumKind::kInteger) {
+    return get_key_status(site);
+  }
+  PlannedRead& read = plan.back();
+  read.is_named = read.request.range.is_point();
+  read.request.site = static_cast<SiteId>(site.integer);
+  if (site.integer >= 0 && site.integer < execution.context->site_count) {
+    return KeyStatus::kValid;
+  }
+  if (read.is_named && scan.table->kind == TableKind::kReading && !scan.skips_stale_readings) {
+    execution.set_error(Reason::kStaleReading, "reading of {} is missing: site {} does not exist",
+                        scan.table->name, site.integer);
+  }
+  return KeyStatus::kMatchesNothing;
+}
+
+bool precedes(const PlannedRead& left, const PlannedRead& right) {
+  return std::tie(left.request.site, left.request.range.begin) <
+         std::tie(right.request.site, right.request.range.begin);
+}
+
+void merge_overlapping_reads(ReadPlan& plan) {
+  if (!std::ranges::is_sorted(plan, precedes)) {
+    std::ranges::sort(plan, precedes);
+  }
+  std::size_t last_index = 0;
+  for (std::size_t index = 1; index < plan.size(); ++index) {
+    ReadRequest& last = plan[last_index].request;
+    const ReadRequest& next = plan[index].request;
+    if (last.site == next.site && last.range.contains(next.range.begin)) {
+      last.range.end = std::max(last.range.end, next.range.end);
+      plan[last_index].is_named =
+          last.range.is_point() && (plan[last_index].is_named || plan[index].is_named);
+    } else if (++last_index != index) {
+      plan[last_index] = std::move(plan[index]);
+    }
+  }
+  plan.resize(last_index + 1);
+}
+
+}  // namespace
+
+bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan) {
+  for (const KeyPattern& pattern : scan.patterns) {
+    ReadRequest& request = plan.emplace_back().request;
+    request.is_for_update = scan.is_for_update;
+    KeyStatus status = evaluate_range(execution, *scan.table, pattern, request.range);
+    if (status == KeyStatus::kValid) {
+      status = pattern.site == nullptr ? assign_site_range(execution, pattern, plan)
+                                       : assign_site(execution, scan, pattern, plan);
+    }
+    if (status == KeyStatus::kUnknown || !execution.charge_steps(1)) {
+      return false;
+    }
+    if (status == KeyStatus::kMatchesNothing) {
+      plan.pop_back();
+    }
+  }
+  if (plan.size() > 1) {
+    merge_overlapping_reads(plan);
+  }
+  return true;
+}
+
+}  // namespace firmdb::program

@@ -1,0 +1,18 @@
+// Evaluates the key patterns of a scan to read requests.
+#pragma once
+
+#include "program/execution.h"
+
+namespace firmdb::program {
+
+struct PlannedRead {
+  ReadRequest request;
+  /// The query names this row by its full primary key.
+  bool is_named = false;
+};
+using ReadPlan = absl::InlinedVector<PlannedRead, 8>;
+
+/// Fills `plan` with disjoint requests, sorted by site and key. Returns false if a key is unknown.
+bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan);
+
+}  // namespace firmdb::program

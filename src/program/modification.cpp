@@ -1,0 +1,192 @@
+#include "program/constraints.h"
+#include "program/evaluator.h"
+#include "program/intents.h"
+#include "program/key.h"
+#include "program/scan.h"
+#include "program/triggers.h"
+
+namespace firmdb::program {
+namespace {
+
+/// Runs one INSERT, UPDATE or DELETE. Its functions return false if their effect is unknown.
+class Modification {
+ public:
+  Modification(Execution& execution, const Query& query, QueryResult& result)
+      : execution_(execution), query_(query), table_(*query.scan.table), result_(result) {}
+
+  void run_statement(bool is_lazy) {
+    const bool is_known = query_.kind == QueryKind::kInsert ? insert_rows() : modify_rows(is_lazy);
+    if (!is_known) {
+      result_.found = make_unknown();
+      execution_.store->mark_unknown(table_);
+    }
+    // As with PostgreSQL's AFTER triggers, a child sees all writes of the statement.
+    for (const auto& [event, cells] : events_) {
+      fire_row_rules(execution_, table_, event, cells);
+    }
+  }
+
+ private:
+  bool insert_rows() {
+    const std::size_t first_step = execution_.step_count;
+    bool is_known = true;
+    for (const ExpressionList& values : query_.rows) {
+      if (!execution_.charge_steps(values.size())) {
+        return false;
+      }
+      is_known = insert_row(evaluate_list(execution_, values, nullptr), first_step) && is_known;
+    }
+    return is_known;
+  }
+
+  bool insert_row(Datum* cells, std::size_t first_step) {
+    if (!resolve_cells(execution_, {cells, table_.columns.size()}) ||
+        !check_constraints(execution_, table_, cells) ||
+        !check_site(execution_, cells[table_.site_column].integer,
+                    execution_.context->site_count)) {
+      return false;
+    }
+    RowHandle& row = get_handle(cells);
+    if (query_.conflict_action >= ConflictAction::kUpdate && row.upsert_step == first_step) {
+      return set_duplicate_error("ON CONFLICT DO UPDATE cannot affect a row a second time", row);
+    }
+    RowList existing;
+    const bool is_blind =
+        query_.conflict_action == ConflictAction::kReplace && table_.rules.empty();
+    if (!is_blind && !execution_.store->read_rows(table_, {row.site, {Key(row.key), {}}, 0, true},
+                                                  kAllColumns, existing)) {
+      return false;
+    }
+    if (!existing.empty()) {
+      return resolve_conflict(row, concatenate_rows(existing.front().cells, cells), first_step);
+    }
+    row.upsert_step = first_step;
+    execution_.store->put_row(row, cells);
+    record_change(RuleEvent::kInsert, cells, nullptr);
+    return true;
+  }
+
+  bool resolve_conflict(RowHandle& row, const Datum* both_rows, std::size_t first_step) {
+    if (query_.conflict_action == ConflictAction::kFail) {
+      return set_duplicate_error("duplicate key value violates the primary key", row);
+    }
+    if (query_.conflict_action == ConflictAction::kIgnore) {
+      return true;
+    }
+    const Datum passes = evaluate_filter(execution_, query_.scan.filter, both_rows);
+    if (!passes.is_boolean(true)) {
+      return passes.is_known();
+    }
+    row.upsert_step = first_step;
+    return update_row(row, both_rows);
+  }
+
+  bool modify_rows(bool is_lazy) {
+    ReadPlan plan;
+    if (!plan_reads(execution_, query_.scan, plan)) {
+      return false;
+    }
+    bool is_known = true;
+    for (const PlannedRead& read : plan) {
+      if (!is_lazy || !try_update_lazily(execution_, query_, get_handle(read.request), result_)) {
+        is_known = modify_range(read) && is_known;
+      }
+    }
+    return is_known;
+  }
+
+  bool modify_range(const PlannedRead& read) {
+    RowList rows;
+    bool is_known = scan_rows(execution_, query_.scan, {&read, 1}, rows);
+    for (std::size_t index = 0; is_known && index < rows.size(); ++index) {
+      const Datum* const cells = rows[index].cells;
+      if (query_.kind == QueryKind::kUpdate) {
+        is_known = update_row(get_handle(cells), cells);
+      } else {
+        execution_.store->delete_row(get_handle(cells));
+        record_change(RuleEvent::kDelete, cells, nullptr);
+        is_known = !execution_.error;
+      }
+    }
+    return is_known;
+  }
+
+  bool update_row(RowHandle& row, const Datum* old_cells) {
+    Datum* const cells = execution_.arena.copy_array(old_cells, table_.columns.size());
+    std::vector<Assignment> assignments;
+    assignments.reserve(query_.updates.size());
+    for (const ColumnUpdate& update : query_.updates) {
+      cells[update.column] = evaluate_exactly(execution_, *update.value, old_cells);
+      if (cells[update.column].is_unknown()) {
+        return false;
+      }
+    }
+    if (!check_constraints(execution_, table_, cells)) {
+      return false;
+    }
+    const Write* const write = execution_.store->find_write(row);
+    if (write != nullptr && write->kind == WriteKind::kPut) {
+      execution_.store->put_row(row, cells);
+    } else {
+      for (const ColumnUpdate& update : query_.updates) {
+        assignments.push_back(
+            {update.column, AssignmentKind::kSet, to_value(cells[update.column])});
+      }
+      execution_.store->assign_columns(row, std::move(assignments));
+    }
+    record_change(RuleEvent::kUpdate, cells, old_cells);
+    return true;
+  }
+
+  void record_change(RuleEvent event, const Datum* cells, const Datum* old_cells) {
+    result_.found = make_boolean(true);
+    ++result_.affected_row_count;
+    if (!query_.outputs.empty()) {
+      result_.rows.push_back({evaluate_list(execution_, query_.outputs, cells)});
+    }
+    if (!table_.rules.empty()) {
+      events_.emplace_back(event,
+                           old_cells == nullptr ? cells : concatenate_rows(cells, old_cells));
+    }
+  }
+
+  const Datum* concatenate_rows(const Datum* first, const Datum* second) {
+    const std::size_t column_count = table_.columns.size();
+    auto* const cells = execution_.arena.allocate_array<Datum>(2 * column_count);
+    std::copy_n(second, column_count, std::copy_n(first, column_count, cells));
+    return cells;
+  }
+
+  RowHandle& get_handle(const ReadRequest& request) {
+    return execution_.store->get_handle(table_, request.site, request.range.begin);
+  }
+
+  RowHandle& get_handle(const Datum* cells) {
+    const auto site = static_cast<SiteId>(cells[table_.site_column].integer);
+    return execution_.store->get_handle(table_, site, encode_key(table_, cells));
+  }
+
+  bool set_duplicate_error(std::string_view cause, const RowHandle& row) {
+    execution_.set_error(Reason::kDuplicateKey, "{}: key {} of {}", cause,
+                         format_key(table_, row.site, row.key), table_.name);
+    return false;
+  }
+
+  Execution& execution_;
+  const Query& query_;
+  const Table& table_;
+  QueryResult& result_;
+  std::vector<std::pair<RuleEvent, const Datum*>> events_;
+};
+
+}  // namespace
+
+void run_modification(Execution& execution, const Query& query, bool is_lazy, QueryResult& result) {
+  if (query.scan.table->kind == TableKind::kReading) {
+    execution.set_error(Reason::kInvalidRequest, "{}", kReadingWriteMessage);
+    return;
+  }
+  Modification(execution, query, result).run_statement(is_lazy);
+}
+
+}  // namespace firmdb::program

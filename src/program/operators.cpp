@@ -1,0 +1,65 @@
+#include "program/operators.h"
+
+#include "program/symbol.h"
+
+namespace firmdb::program {
+namespace {
+
+Datum apply_to_null(Operation operation, Datum left, Datum right) {
+  switch (operation) {
+    case Operation::kIsNull:
+      return make_boolean(true);
+    case Operation::kIsDistinct:
+      return make_boolean(left.kind != right.kind);
+    case Operation::kLeast:
+    case Operation::kGreatest:
+    case Operation::kAccumulate:
+      return left.is_null() ? right : left;
+    default:
+      return {};
+  }
+}
+
+}  // namespace
+
+Datum apply_operator(Execution& execution, Operation operation, Type type, Datum left,
+                     Datum right) {
+  if (!left.is_known() || !right.is_known()) {
+    return apply_symbolic_operator(execution, operation, type, left, right);
+  }
+  if (left.is_null() || right.is_null()) {
+    return apply_to_null(operation, left, right);
+  }
+  if (left.text_bytes >= kBytesPerStep && !execution.charge_bytes(left.text_bytes)) {
+    return make_unknown();
+  }
+  switch (operation) {
+    case Operation::kIsNull:
+      return make_boolean(false);
+    case Operation::kNot:
+      return make_boolean(left.integer == 0);
+    case Operation::kEqual:
+      return make_boolean(compare_datums(left, right) == 0);
+    case Operation::kIsDistinct:
+    case Operation::kNotEqual:
+      return make_boolean(compare_datums(left, right) != 0);
+    case Operation::kLess:
+      return make_boolean(compare_datums(left, right) < 0);
+    case Operation::kLessOrEqual:
+      return make_boolean(compare_datums(left, right) <= 0);
+    case Operation::kLeast:
+      return compare_datums(left, right) <= 0 ? left : right;
+    case Operation::kGreatest:
+      return compare_datums(left, right) >= 0 ? left : right;
+    case Operation::kAccumulate:
+      return apply_arithmetic(execution, Operation::kAdd, type, left, right);
+    case Operation::kCast:
+      return cast_datum(execution, left, type);
+    default:
+      return operation >= Operation::kConcatenate
+                 ? apply_text_operator(execution, operation, left, right)
+                 : apply_arithmetic(execution, operation, type, left, right);
+  }
+}
+
+}  // namespace firmdb::program

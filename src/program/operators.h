@@ -1,0 +1,30 @@
+// Operators, functions and casts on known datums, with PostgreSQL's semantics. A failure sets
+// Execution::error and returns an unknown datum.
+#pragma once
+
+#include "program/execution.h"
+
+namespace firmdb::program {
+
+/// `type` is the result type. A unary operation takes its operand as both `left` and `right`.
+/// Unlike the functions below, this one also accepts NULL, unknown and symbolic operands.
+Datum apply_operator(Execution& execution, Operation operation, Type type, Datum left, Datum right);
+
+/// Operation::kAdd to Operation::kEpoch.
+Datum apply_arithmetic(Execution& execution, Operation operation, Type type, Datum left,
+                       Datum right);
+
+/// Operation::kConcatenate to Operation::kUpper.
+Datum apply_text_operator(Execution& execution, Operation operation, Datum left, Datum right);
+
+/// Rounds `value` half to even, to an integer, timestamp or interval.
+Datum round_to_type(Execution& execution, double value, Type type);
+
+Datum cast_datum(Execution& execution, Datum value, Type type);
+
+/// Converts an untrusted value to `type` without loss. `name` identifies it in the error message.
+Datum coerce_value(Execution& execution, const Value& value, Type type, std::string_view name);
+
+Datum set_range_error(Execution& execution, Type type);
+
+}  // namespace firmdb::program

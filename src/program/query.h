@@ -1,0 +1,115 @@
+// Plans of SELECT, INSERT, UPDATE and DELETE. An omitted clause is a null pointer.
+#pragma once
+
+#include "program/catalog.h"
+#include "program/expression.h"
+
+namespace firmdb::program {
+
+inline constexpr std::string_view kReadingWriteMessage =
+    "a transaction cannot write a reading table: publish its rows instead";
+
+struct KeyBound {
+  const Expression* value = nullptr;
+  bool is_inclusive = false;
+
+  bool operator==(const KeyBound&) const = default;
+};
+
+/// One point or range of Table::key_columns.
+struct KeyPattern {
+  /// nullptr: every site within the two bounds.
+  const Expression* site = nullptr;
+  KeyBound lower_site;
+  KeyBound upper_site;
+  /// Values of the leading key columns. The bounds apply to the next one.
+  ExpressionList prefix;
+  KeyBound lower;
+  KeyBound upper;
+
+  bool operator==(const KeyPattern&) const = default;
+};
+
+struct Scan {
+  const Table* table = nullptr;
+  /// The scan reads their union.
+  std::vector<KeyPattern> patterns;
+  /// What `patterns` leave of the WHERE clause. For a reading table, the conditions on key columns
+  /// are separate, because a reading that they exclude need not be fresh.
+  const Expression* key_filter = nullptr;
+  const Expression* filter = nullptr;
+  /// The columns to decode.
+  ColumnMask columns = kAllColumns;
+  bool is_for_update = false;
+  bool skips_stale_readings = false;
+};
+
+/// A fold of `operation` over the rows. count() is a sum of ones and avg() a quotient of sums.
+struct Aggregate {
+  Operation operation = Operation::kAccumulate;
+  Datum initial_value;
+  Type type = Type::kBigint;
+  const Expression* argument = nullptr;
+};
+
+struct SortKey {
+  const Expression* value = nullptr;
+  bool is_descending = false;
+  bool has_nulls_first = false;
+};
+
+struct ColumnUpdate {
+  ColumnIndex column = 0;
+  const Expression* value = nullptr;
+  /// The same update as an intent, if Query::can_skip_reads.
+  AssignmentKind intent_kind = AssignmentKind::kSet;
+  const Expression* intent_operand = nullptr;
+};
+
+enum class QueryKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
+
+/// kReplace is a kUpdate that sets every column to the proposed row's value.
+enum class ConflictAction : std::uint8_t { kFail, kIgnore, kUpdate, kReplace };
+
+struct Raise {
+  /// One more than `arguments`, which go between them.
+  std::vector<std::string> fragments;
+  ExpressionList arguments;
+};
+
+struct Query {
+  QueryKind kind = QueryKind::kSelect;
+  /// INSERT uses only `table`, and `filter` for ON CONFLICT DO UPDATE.
+  Scan scan;
+  /// The select list or RETURNING.
+  ExpressionList outputs;
+  /// The query names its rows by full key and can yield intents and symbolic outputs.
+  bool can_skip_reads = false;
+  /// A row that is not read needs a guard that it exists: INTO STRICT, or a reported row count.
+  bool requires_rows = false;
+
+  /// The row of a group has the columns of its first member, then `aggregates`.
+  bool is_grouped = false;
+  std::vector<SortKey> group_keys;
+  std::vector<Aggregate> aggregates;
+  const Expression* having = nullptr;
+  std::vector<SortKey> sort_keys;
+  const Expression* limit = nullptr;
+  const Expression* offset = nullptr;
+  /// The first offset + limit rows of each key range suffice.
+  bool can_limit_reads = false;
+
+  /// Complete rows to insert. ON CONFLICT sees the existing row followed by the proposed one.
+  std::vector<ExpressionList> rows;
+  ConflictAction conflict_action = ConflictAction::kFail;
+
+  /// Sorted by column.
+  std::vector<ColumnUpdate> updates;
+  ColumnMask updated_columns = 0;
+  /// The columns that the filter, the outputs and the affected constraints of an UPDATE use.
+  ColumnMask intent_columns = 0;
+  /// Set if the next statement is IF NOT FOUND THEN RAISE EXCEPTION.
+  std::optional<Raise> not_found_error;
+};
+
+}  // namespace firmdb::program

@@ -1,0 +1,90 @@
+#include "program/readings.h"
+
+#include <algorithm>
+
+#include "program/key.h"
+#include "program/time_text.h"
+
+namespace firmdb::program {
+namespace {
+
+constexpr std::size_t kInitialCapacity = 8;
+constexpr std::size_t kMaxPairwiseCount = 32;
+constexpr std::size_t kStepsPerReading = 4;
+
+auto get_identity(const ReadingUse& use) {
+  return std::tie(use.version, use.sampled_at, use.key, use.table);
+}
+
+bool has_duplicates(const std::vector<ReadingUse>& readings) {
+  for (std::size_t index = 1; index < readings.size(); ++index) {
+    for (std::size_t other_index = 0; other_index < index; ++other_index) {
+      if (get_identity(readings[index]) == get_identity(readings[other_index])) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+void await_reading(Execution& execution, const Table& table, const ReadingUse& use,
+                   std::string_view cause) {
+  Row row(table.columns.size());
+  for (std::size_t index = 0; index < use.key.size(); ++index) {
+    row[table.primary_key[index]] = use.key[index];
+  }
+  const auto site = static_cast<SiteId>(std::get<std::int64_t>(row[table.site_column]));
+  const Key key = make_row_key(table, row);
+  execution.awaited_reading = {site, key, use.sampled_at, table.valid_for};
+  execution.set_error(Reason::kStaleReading, "reading {} of {}, sampled at {}, {}",
+                      format_key(table, site, key), table.name, format_timestamp(use.sampled_at),
+                      cause);
+}
+
+}  // namespace
+
+bool use_reading(Execution& execution, const Scan& scan, const RowView& row) {
+  const Table& table = *scan.table;
+  const WallTime sampled_at{Duration(row.cells[table.time_column].integer)};
+  const WallTime expires_at = sampled_at + table.valid_for;
+  const bool is_fresh = expires_at > execution.context->fresh_after;
+  if ((!is_fresh && scan.skips_stale_readings) || !execution.charge_steps(kStepsPerReading)) {
+    return false;
+  }
+  std::vector<ReadingUse>& readings = execution.effects->readings;
+  readings.reserve(kInitialCapacity);
+  readings.push_back({table.name, {}, sampled_at, expires_at, row.version});
+  Row& key = readings.back().key;
+  key.reserve(table.primary_key.size());
+  for (const ColumnIndex column : table.primary_key) {
+    store_value(row.cells[column], key.emplace_back());
+    execution.step_count += row.cells[column].text_bytes / kBytesPerStep;
+  }
+  if (!is_fresh) {
+    await_reading(execution, table, readings.back(), "has expired");
+  }
+  return is_fresh;
+}
+
+void check_sample_spread(Execution& execution, std::span<const ReadingUse> readings,
+                         Duration max_spread) {
+  if (readings.empty() || execution.error) {
+    return;
+  }
+  const auto [oldest, newest] = std::ranges::minmax_element(readings, {}, &ReadingUse::sampled_at);
+  const Duration spread = newest->sampled_at - oldest->sampled_at;
+  if (spread > max_spread) {
+    await_reading(execution, *execution.context->catalog->find_table(oldest->table), *oldest,
+                  fmt::format("is {} older than the newest sample; max_sample_spread is {}",
+                              format_interval(spread), format_interval(max_spread)));
+  }
+}
+
+void remove_duplicate_readings(std::vector<ReadingUse>& readings) {
+  if (readings.size() > kMaxPairwiseCount || has_duplicates(readings)) {
+    std::ranges::sort(readings, {}, get_identity);
+    readings.erase(std::ranges::unique(readings, {}, get_identity).begin(), readings.end());
+  }
+}
+
+}  // namespace firmdb::program

@@ -1,0 +1,18 @@
+// Checks the freshness of readings and records their use in Effects::readings.
+#pragma once
+
+#include "program/execution.h"
+
+namespace firmdb::program {
+
+/// Records a fresh reading and returns true. An expired one fails the run unless `scan` skips it.
+bool use_reading(Execution& execution, const Scan& scan, const RowView& row);
+
+/// Fails the run if the sample times of `readings` differ by more than `max_spread`.
+void check_sample_spread(Execution& execution, std::span<const ReadingUse> readings,
+                         Duration max_spread);
+
+/// Leaves one entry for each sample, in unspecified order.
+void remove_duplicate_readings(std::vector<ReadingUse>& readings);
+
+}  // namespace firmdb::program

@@ -1,0 +1,222 @@
+#include "program/row_store.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/container/btree_map.h>
+
+#include "base/assert.h"
+#include "base/codec.h"
+#include "program/key.h"
+#include "program/operators.h"
+
+namespace firmdb::program {
+namespace {
+
+constexpr std::size_t kLinearHandleCount = 8;
+/// Upper bound on the encoding of a Write or an Assignment without its strings.
+constexpr std::size_t kOverheadBytes = 16;
+
+std::size_t estimate_bytes(const Write& write) {
+  std::size_t byte_count = kOverheadBytes + write.key.size() + write.row.size();
+  for (const Assignment& assignment : write.assignments) {
+    const auto* const text = std::get_if<std::string>(&assignment.operand);
+    byte_count += kOverheadBytes + (text == nullptr ? 0 : text->size());
+  }
+  return byte_count;
+}
+
+void insert_table(absl::InlinedVector<const Table*, 4>& tables, const Table* table) {
+  if (!absl::c_linear_search(tables, table)) {
+    tables.push_back(table);
+  }
+}
+
+}  // namespace
+
+Datum apply_assignment(Execution& execution, const Assignment& assignment, Type type, Datum cell) {
+  const Datum operand = to_datum(assignment.operand);
+  switch (assignment.kind) {
+    case AssignmentKind::kSet:
+      return operand.kind == DatumKind::kText
+                 ? make_text(execution.arena.copy_text(operand.get_text()))
+                 : operand;
+    case AssignmentKind::kMin:
+      return apply_operator(execution, Operation::kLeast, type, cell, operand);
+    case AssignmentKind::kMax:
+      return apply_operator(execution, Operation::kGreatest, type, cell, operand);
+    default:
+      return apply_operator(execution, Operation::kAdd, type, cell, operand);
+  }
+}
+
+RowStore::RowStore(Execution& execution, ReadSource& source)
+    : execution_(execution), source_(source), writes_(execution.effects->writes) {
+  for (std::uint32_t index = 0; index < writes_.size(); ++index) {
+    const Write& write = writes_[index];
+    written_bytes_ += estimate_bytes(write);
+    if (const Table* table = execution.context->catalog->find_table(get_table_id(write.key))) {
+      get_handle(*table, write.site, write.key).write_index = index;
+      insert_table(written_tables_, table);
+    }
+  }
+}
+
+RowHandle* RowStore::find_handle(SiteId site, ByteView key) const {
+  for (RowHandle* row : first_handles_) {
+    if (row->site == site && row->key == key) {
+      return row;
+    }
+  }
+  if (other_handles_.empty()) {
+    return nullptr;
+  }
+  const auto entry = other_handles_.find(std::pair(site, key));
+  return entry == other_handles_.end() ? nullptr : entry->second;
+}
+
+RowHandle& RowStore::get_handle(const Table& table, SiteId site, ByteView key) {
+  RowHandle* row = find_handle(site, key);
+  if (row == nullptr) {
+    row = execution_.arena.allocate_array<RowHandle>(1);
+    *row = {&table, execution_.arena.copy_text(key), site};
+    if (first_handles_.size() < kLinearHandleCount) {
+      first_handles_.push_back(row);
+    } else {
+      other_handles_.emplace(std::pair(site, row->key), row);
+    }
+  }
+  return *row;
+}
+
+const std::vector<StoredRow>* RowStore::fetch_rows(const ReadRequest& request) {
+  if (execution_.error) {
+    return nullptr;
+  }
+  const std::vector<StoredRow>* const rows = source_.read_rows(request);
+  has_pending_reads_ = has_pending_reads_ || rows == nullptr;
+  return rows;
+}
+
+const std::vector<StoredRow>* RowStore::read_committed_row(const RowHandle& row) {
+  return fetch_rows({row.site, {Key(row.key), {}}, 0, row.is_for_update});
+}
+
+Datum* RowStore::decode_row(const Table& table, ByteView row, ColumnMask columns) {
+  const std::size_t column_count = table.columns.size();
+  const std::size_t mask_width = std::bit_width(columns);
+  auto* const cells = execution_.arena.allocate_array<Datum>(column_count);
+  decode_cells(
+      row, {cells, mask_width > kLastMaskBit ? column_count : std::min(mask_width, column_count)});
+  return cells;
+}
+
+bool RowStore::read_rows(const Table& table, const ReadRequest& request, ColumnMask columns,
+                         RowList& rows) {
+  const std::vector<StoredRow>* const stored_rows = fetch_rows(request);
+  if (stored_rows == nullptr || absl::c_linear_search(unknown_tables_, &table) ||
+      !execution_.charge_steps(stored_rows->size() * (1 + table.columns.size() / 8))) {
+    return false;
+  }
+  const bool is_written = absl::c_linear_search(written_tables_, &table);
+  const std::size_t first_index = rows.size();
+  for (const StoredRow& stored : *stored_rows) {
+    rows.push_back(
+        {decode_row(table, stored.row, is_written ? kAllColumns : columns), stored.version});
+  }
+  if (is_written) {
+    overlay_writes(table, request, first_index, rows);
+  }
+  return !execution_.error;
+}
+
+Datum* RowStore::decode_put(const Table& table, const Write& write) {
+  return decode_row(table, execution_.arena.copy_text(write.row), kAllColumns);
+}
+
+void RowStore::overlay_writes(const Table& table, const ReadRequest& request,
+                              std::size_t first_index, RowList& rows) {
+  std::span<const Write> candidates = writes_;
+  if (request.range.is_point()) {
+    const RowHandle* const row = find_handle(request.site, request.range.begin);
+    if (row == nullptr || !row->write_index) {
+      return;
+    }
+    candidates = candidates.subspan(*row->write_index, 1);
+  }
+  execution_.charge_steps(candidates.size() / 4 + 4 * (rows.size() - first_index));
+  absl::btree_map<Key, Datum*> merged;
+  for (const RowView& row : std::span(rows).subspan(first_index)) {
+    merged.emplace_hint(merged.end(), encode_key(table, row.cells), row.cells);
+  }
+  for (const Write& write : candidates) {
+    if (write.site != request.site || !request.range.contains(write.key)) {
+      continue;
+    }
+    if (write.kind == WriteKind::kPut) {
+      merged[write.key] = decode_put(table, write);
+    } else if (write.kind == WriteKind::kDelete) {
+      merged.erase(write.key);
+    } else if (const auto entry = merged.find(write.key); entry != merged.end()) {
+      for (const Assignment& assignment : write.assignments) {
+        Datum& cell = entry->second[assignment.column];
+        cell =
+            apply_assignment(execution_, assignment, table.columns[assignment.column].type, cell);
+      }
+    }
+  }
+  rows.resize(first_index);
+  for (const auto& [key, cells] : merged) {
+    rows.push_back({cells});
+  }
+}
+
+template <typename Editor>
+void RowStore::edit_write(RowHandle& row, WriteKind kind, Editor edit) {
+  if (row.write_index) {
+    written_bytes_ -= estimate_bytes(writes_[*row.write_index]);
+  } else {
+    row.write_index = writes_.size();
+    writes_.reserve(kLinearHandleCount / 2);
+    writes_.push_back({row.site, Key(row.key)});
+    insert_table(written_tables_, row.table);
+  }
+  Write& write = writes_[*row.write_index];
+  edit(write);
+  write.kind = kind;
+  const std::size_t byte_count = estimate_bytes(write);
+  written_bytes_ += byte_count;
+  if (execution_.charge_bytes(byte_count) && written_bytes_ > kMaxWrittenBytes) {
+    execution_.set_error(Reason::kLimitExceeded, "transaction writes more than {} bytes",
+                         kMaxWrittenBytes);
+  }
+}
+
+void RowStore::put_row(RowHandle& row, const Datum* cells) {
+  edit_write(row, WriteKind::kPut, [&](Write& write) {
+    write.assignments.clear();
+    write.row = encode_bytes(to_row({cells, row.table->columns.size()}));
+  });
+}
+
+void RowStore::delete_row(RowHandle& row) {
+  edit_write(row, WriteKind::kDelete, [](Write& write) {
+    write.assignments.clear();
+    write.row.clear();
+  });
+}
+
+void RowStore::assign_columns(RowHandle& row, std::vector<Assignment> assignments) {
+  edit_write(row, WriteKind::kUpdate, [&](Write& write) {
+    FIRMDB_ASSERT(write.kind == WriteKind::kUpdate);
+    if (write.assignments.empty()) {
+      write.assignments = std::move(assignments);
+      return;
+    }
+    const std::vector<Assignment> earlier = std::exchange(write.assignments, {});
+    std::ranges::set_union(assignments, earlier, std::back_inserter(write.assignments), {},
+                           &Assignment::column, &Assignment::column);
+  });
+}
+
+void RowStore::mark_unknown(const Table& table) { insert_table(unknown_tables_, &table); }
+
+}  // namespace firmdb::program

@@ -1,0 +1,80 @@
+// The rows as one run sees them: committed rows from a ReadSource, under the transaction's writes.
+#pragma once
+
+#include "program/execution.h"
+
+namespace firmdb::program {
+
+/// Identifies a row, which need not exist. It lives in the arena and is unique within a run.
+struct RowHandle {
+  const Table* table = nullptr;
+  ByteView key;
+  SiteId site = 0;
+  /// An UPDATE names the row, so reading it takes a write lock.
+  bool is_for_update = false;
+  /// The last INSERT ... ON CONFLICT that wrote the row, identified by its starting step.
+  std::size_t upsert_step = 0;
+  /// Index in Effects::writes.
+  std::optional<std::uint32_t> write_index;
+};
+
+class RowStore {
+ public:
+  /// Indexes the writes that `execution.effects` already has.
+  RowStore(Execution& execution, ReadSource& source);
+
+  RowHandle& get_handle(const Table& table, SiteId site, ByteView key);
+
+  /// Valid until the next write.
+  [[nodiscard]] const Write* find_write(const RowHandle& row) const {
+    return row.write_index ? &writes_[*row.write_index] : nullptr;
+  }
+
+  /// Ignores the transaction's writes. Returns nullptr if the row has not arrived.
+  const std::vector<StoredRow>* read_committed_row(const RowHandle& row);
+
+  /// Appends the rows of `request` in key order, with at least `columns` decoded. Returns false if
+  /// they are unknown.
+  bool read_rows(const Table& table, const ReadRequest& request, ColumnMask columns, RowList& rows);
+
+  /// Returns the cells of a WriteKind::kPut. They stay valid after further writes.
+  Datum* decode_put(const Table& table, const Write& write);
+
+  void put_row(RowHandle& row, const Datum* cells);
+  void delete_row(RowHandle& row);
+  /// Replaces the row's earlier assignments to the same columns. `assignments` is sorted by
+  /// column, and any earlier write of the row is a WriteKind::kUpdate.
+  void assign_columns(RowHandle& row, std::vector<Assignment> assignments);
+
+  /// Records that a write was skipped because it depends on an unknown value. Later reads of
+  /// `table` are still requested, but their results are unknown.
+  void mark_unknown(const Table& table);
+
+  [[nodiscard]] bool has_pending_reads() const { return has_pending_reads_; }
+
+ private:
+  [[nodiscard]] RowHandle* find_handle(SiteId site, ByteView key) const;
+  const std::vector<StoredRow>* fetch_rows(const ReadRequest& request);
+  Datum* decode_row(const Table& table, ByteView row, ColumnMask columns);
+  /// Applies the transaction's writes to the committed rows `rows[first_index..]` of `request`.
+  void overlay_writes(const Table& table, const ReadRequest& request, std::size_t first_index,
+                      RowList& rows);
+  template <typename Editor>
+  void edit_write(RowHandle& row, WriteKind kind, Editor edit);
+
+  Execution& execution_;
+  ReadSource& source_;
+  std::vector<Write>& writes_;
+  /// The first handles are searched linearly; only the rest are hashed.
+  absl::InlinedVector<RowHandle*, 8> first_handles_;
+  absl::flat_hash_map<std::pair<SiteId, ByteView>, RowHandle*> other_handles_;
+  absl::InlinedVector<const Table*, 4> written_tables_;
+  absl::InlinedVector<const Table*, 4> unknown_tables_;
+  std::size_t written_bytes_ = 0;
+  bool has_pending_reads_ = false;
+};
+
+/// Returns the value of a `cell` of `type` after `assignment`. It does not point into `assignment`.
+Datum apply_assignment(Execution& execution, const Assignment& assignment, Type type, Datum cell);
+
+}  // namespace firmdb::program

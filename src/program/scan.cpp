@@ -1,0 +1,62 @@
+#include "program/scan.h"
+
+#include "program/evaluator.h"
+#include "program/key.h"
+#include "program/readings.h"
+#include "program/row_store.h"
+
+namespace firmdb::program {
+namespace {
+
+void report_missing_reading(Execution& execution, const Scan& scan, const ReadRequest& request) {
+  const Table& table = *scan.table;
+  const Row key = decode_key(table, request.site, request.range.begin);
+  std::vector<Datum> cells(table.columns.size());
+  for (std::size_t index = 0; index < key.size(); ++index) {
+    cells[table.primary_key[index]] = to_datum(key[index]);
+  }
+  if (evaluate_filter(execution, scan.key_filter, cells.data()).is_boolean(true)) {
+    execution.set_error(Reason::kStaleReading, "reading {} of {} is missing",
+                        format_key(table, request.site, request.range.begin), table.name);
+  }
+}
+
+Datum filter_row(Execution& execution, const Scan& scan, const RowView& row) {
+  const Datum matches_key = evaluate_filter(execution, scan.key_filter, row.cells);
+  if (!matches_key.is_boolean(true)) {
+    return matches_key;
+  }
+  // A reading that `filter` rejects has still influenced the result.
+  if (scan.table->kind == TableKind::kReading && !use_reading(execution, scan, row)) {
+    return make_boolean(false);
+  }
+  return evaluate_filter(execution, scan.filter, row.cells);
+}
+
+}  // namespace
+
+bool scan_rows(Execution& execution, const Scan& scan, std::span<const PlannedRead> plan,
+               RowList& rows, std::size_t row_limit) {
+  const bool requires_rows = scan.table->kind == TableKind::kReading && !scan.skips_stale_readings;
+  bool is_known = true;
+  for (const PlannedRead& read : plan) {
+    const std::size_t previous_count = rows.size();
+    if (!execution.store->read_rows(*scan.table, read.request, scan.columns, rows)) {
+      is_known = false;
+    } else if (requires_rows && read.is_named && rows.size() == previous_count) {
+      report_missing_reading(execution, scan, read.request);
+    }
+  }
+  std::size_t match_count = 0;
+  for (std::size_t index = 0; is_known && index < rows.size() && match_count < row_limit; ++index) {
+    const Datum matches = filter_row(execution, scan, rows[index]);
+    is_known = matches.is_known() && !execution.error;
+    if (matches.is_boolean(true)) {
+      rows[match_count++] = rows[index];
+    }
+  }
+  rows.erase(rows.begin() + match_count, rows.end());
+  return is_known && !execution.error;
+}
+
+}  // namespace firmdb::program

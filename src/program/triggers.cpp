@@ -1,0 +1,161 @@
+#include "program/triggers.h"
+
+#include <algorithm>
+
+#include "program/constraints.h"
+#include "program/evaluator.h"
+#include "program/interpreter.h"
+#include "program/rule_index.h"
+
+namespace firmdb::program {
+namespace {
+
+void evaluate_invocation(Execution& execution, const Call& call, const Datum* row,
+                         Invocation& invocation) {
+  const std::span arguments(evaluate_list(execution, call.arguments, row), call.arguments.size());
+  resolve_cells(execution, arguments);
+  for (const Datum argument : arguments) {
+    execution.trigger_bytes += sizeof(std::int64_t) + argument.text_bytes;
+  }
+  if (execution.trigger_bytes > kMaxTriggerBytes) {
+    execution.set_error(Reason::kLimitExceeded,
+                        "arguments of triggered transactions exceed {} bytes", kMaxTriggerBytes);
+    return;
+  }
+  invocation.procedure = call.procedure->name;
+  invocation.arguments = to_row(arguments);
+}
+
+std::optional<Duration> evaluate_duration(Execution& execution, const Expression* expression,
+                                          const Datum* row, std::string_view name) {
+  const Datum value = evaluate_optional(execution, expression, row);
+  if (value.kind != DatumKind::kInterval) {
+    return std::nullopt;
+  }
+  if (value.integer < 0) {
+    execution.set_error(Reason::kDataError, "trigger_transaction: {} is negative", name);
+  }
+  return std::min(Duration(value.integer), kMaxTimeout);
+}
+
+std::optional<Criticality> evaluate_criticality(Execution& execution, const TriggerCall& call,
+                                                const Datum* row) {
+  const Datum value = evaluate_optional(execution, call.criticality, row);
+  if (value.kind != DatumKind::kInteger) {
+    return std::nullopt;
+  }
+  const auto criticality = std::clamp<std::int64_t>(value.integer, 0, kMaxCriticality);
+  const Role* const role = call.is_restricted ? execution.context->role : nullptr;
+  if (role != nullptr && criticality > role->max_criticality) {
+    execution.set_error(Reason::kPermissionDenied,
+                        "criticality {} exceeds max_criticality {} of role {}", criticality,
+                        role->max_criticality, role->name);
+  }
+  return static_cast<Criticality>(criticality);
+}
+
+/// An unknown argument leaves `trigger` incomplete; the effects of such a run are discarded.
+void evaluate_trigger(Execution& execution, const TriggerCall& call, const Datum* row,
+                      SiteId site_count, Trigger& trigger) {
+  evaluate_invocation(execution, call.action, row, trigger.invocation);
+  trigger.coupling = call.coupling;
+  trigger.criticality = evaluate_criticality(execution, call, row);
+  trigger.deadline = evaluate_duration(execution, call.deadline, row, "deadline");
+  trigger.extension =
+      evaluate_duration(execution, call.extension, row, "extension").value_or(Duration{});
+  const Datum site = evaluate_optional(execution, call.site, row);
+  if (site.kind == DatumKind::kInteger && check_site(execution, site.integer, site_count)) {
+    trigger.site = static_cast<SiteId>(site.integer);
+  }
+  if (call.contingency) {
+    evaluate_invocation(execution, *call.contingency, row, trigger.contingency.emplace());
+    trigger.contingency_reserve =
+        evaluate_duration(execution, call.contingency_reserve, row, "contingency_reserve");
+  }
+}
+
+void run_inline_child(Execution& execution, const TriggerCall& call, const Datum* row) {
+  Effects& effects = *execution.effects;
+  if (std::max(execution.inline_child_count++, effects.deferred.size()) >= kMaxInlineChildren) {
+    execution.set_error(Reason::kLimitExceeded,
+                        "transaction has more than {} immediate and deferred children",
+                        kMaxInlineChildren);
+    return;
+  }
+  effects.inline_criticality =
+      std::max(effects.inline_criticality, evaluate_criticality(execution, call, row));
+  if (const auto deadline = evaluate_duration(execution, call.deadline, row, "deadline")) {
+    effects.inline_deadline = std::min(effects.inline_deadline.value_or(*deadline), *deadline);
+  }
+  if (call.coupling == Coupling::kDeferred) {
+    evaluate_invocation(execution, call.action, row, effects.deferred.emplace_back());
+  } else {
+    call_procedure(execution, call.action, row);
+  }
+}
+
+const Datum* to_cells(Execution& execution, const Row& row) {
+  auto* const cells = execution.arena.allocate_array<Datum>(row.size());
+  std::ranges::transform(row, cells, to_datum);
+  return cells;
+}
+
+}  // namespace
+
+void run_trigger_call(Execution& execution, const TriggerCall& call, const Datum* row,
+                      std::string_view rule) {
+  if (call.is_inline()) {
+    run_inline_child(execution, call, row);
+  } else if (execution.effects->triggers.size() >= kMaxTriggers) {
+    execution.set_error(Reason::kLimitExceeded, "transaction triggers more than {} children",
+                        kMaxTriggers);
+  } else {
+    Trigger& trigger = execution.effects->triggers.emplace_back();
+    trigger.rule = rule;
+    evaluate_trigger(execution, call, row, execution.context->site_count, trigger);
+  }
+}
+
+void fire_row_rules(Execution& execution, const Table& table, RuleEvent event, const Datum* row) {
+  if (execution.error) {
+    return;
+  }
+  std::vector<const Rule*> rules;
+  table.rule_index->find_candidates(event, row, rules);
+  for (const Rule* rule : rules) {
+    if (execution.charge_steps(1) &&
+        evaluate_filter(execution, rule->code->condition, row).is_boolean(true)) {
+      run_trigger_call(execution, rule->code->action, row, rule->name);
+    }
+  }
+}
+
+void find_matching_rules(const Table& table, RuleEvent event, const Row& row,
+                         std::vector<const Rule*>& rules) {
+  if (table.rule_index == nullptr) {
+    return;
+  }
+  Execution execution;
+  const Datum* const cells = to_cells(execution, row);
+  const std::size_t first_index = rules.size();
+  table.rule_index->find_candidates(event, cells, rules);
+  const auto is_mismatch = [&](const Rule* rule) {
+    Execution evaluation;
+    return !evaluate_filter(evaluation, rule->code->condition, cells).is_boolean(true) &&
+           !evaluation.error;
+  };
+  rules.erase(std::remove_if(rules.begin() + first_index, rules.end(), is_mismatch), rules.end());
+}
+
+std::optional<Error> evaluate_rule_action(const Rule& rule, const Row& row, SiteId site_count,
+                                          Trigger& trigger) {
+  Execution execution;
+  const Datum* const cells = to_cells(execution, row);
+  trigger = Trigger{.rule = rule.name};
+  // Reports the error of a condition that find_matching_rules() could not evaluate.
+  evaluate_filter(execution, rule.code->condition, cells);
+  evaluate_trigger(execution, rule.code->action, cells, site_count, trigger);
+  return std::move(execution.error);
+}
+
+}  // namespace firmdb::program

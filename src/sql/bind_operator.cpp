@@ -1,0 +1,210 @@
+#include "program/value_text.h"
+#include "sql/binder.h"
+
+namespace firmdb::sql {
+namespace {
+
+using program::is_integer_type;
+using enum Operation;
+
+struct BinaryOperator {
+  std::string_view name;
+  Operation operation;
+  bool swaps_operands = false;
+};
+
+constexpr BinaryOperator kOperators[] = {{"=", kEqual},       {"<>", kNotEqual},
+                                         {"<", kLess},        {"<=", kLessOrEqual},
+                                         {">", kLess, true},  {">=", kLessOrEqual, true},
+                                         {"+", kAdd},         {"-", kSubtract},
+                                         {"*", kMultiply},    {"/", kDivide},
+                                         {"%", kModulo},      {"^", kPower},
+                                         {"&", kBitAnd},      {"|", kBitOr},
+                                         {"#", kBitXor},      {"<<", kShiftLeft},
+                                         {">>", kShiftRight}, {"||", kConcatenate},
+                                         {"~~", kLike},       {"IS DISTINCT FROM", kIsDistinct}};
+
+struct Signature {
+  Operation operation;
+  Type left;
+  Type right;
+  Type result;
+};
+
+/// In order of preference for an untyped operand.
+constexpr Signature kSignatures[] = {
+    {kAdd, Type::kInterval, Type::kInterval, Type::kInterval},
+    {kAdd, Type::kTimestamp, Type::kInterval, Type::kTimestamp},
+    {kAdd, Type::kInterval, Type::kTimestamp, Type::kTimestamp},
+    {kSubtract, Type::kInterval, Type::kInterval, Type::kInterval},
+    {kSubtract, Type::kTimestamp, Type::kTimestamp, Type::kInterval},
+    {kSubtract, Type::kTimestamp, Type::kInterval, Type::kTimestamp},
+    {kMultiply, Type::kInterval, Type::kDouble, Type::kInterval},
+    {kMultiply, Type::kDouble, Type::kInterval, Type::kInterval},
+    {kDivide, Type::kInterval, Type::kDouble, Type::kInterval},
+    {kPower, Type::kDouble, Type::kDouble, Type::kDouble},
+    {kLike, Type::kText, Type::kText, Type::kBoolean},
+};
+
+bool accepts_operand(Type parameter, const Expression& operand) {
+  return operand.is_untyped || operand.type == parameter ||
+         (parameter == Type::kDouble && is_integer_type(operand.type));
+}
+
+/// Applies an operator whose operands have one type, or returns nullptr.
+const Expression* try_make_uniform(Scope& scope, Operation operation, ExpressionList operands) {
+  const Type left = operands[operands[0]->is_untyped ? 1 : 0]->type;
+  const Type right = operands[operands[1]->is_untyped ? 0 : 1]->type;
+  const bool are_numbers = is_number_type(left) && is_number_type(right);
+  if (operation <= kLessOrEqual && (are_numbers || left == right)) {
+    unify_types(scope, operands);
+    return make_operation(scope, operation, Type::kBoolean, std::move(operands));
+  }
+  if (!are_numbers || operation > kShiftRight ||
+      (operation > kDivide && std::max(left, right) == Type::kDouble)) {
+    return nullptr;
+  }
+  if (operation == kDivide && (operands[0]->is_numeric || operands[1]->is_numeric)) {
+    operands[0] = coerce_expression(scope, operands[0], Type::kDouble);
+  }
+  const Type common = unify_types(scope, operands);
+  return make_operation(scope, operation, operation >= kShiftLeft ? left : common,
+                        std::move(operands));
+}
+
+const Expression* try_make_binary(Scope& scope, Operation operation, const Expression* left,
+                                  const Expression* right) {
+  if (operation == kConcatenate && (left->type == Type::kText || right->type == Type::kText)) {
+    return make_operation(scope, operation, Type::kText,
+                          {coerce_expression(scope, left, Type::kText, CastContext::kExplicit),
+                           coerce_expression(scope, right, Type::kText, CastContext::kExplicit)});
+  }
+  if (const Expression* uniform = try_make_uniform(scope, operation, {left, right})) {
+    return uniform;
+  }
+  for (const Signature& signature : kSignatures) {
+    if (signature.operation == operation && accepts_operand(signature.left, *left) &&
+        accepts_operand(signature.right, *right)) {
+      return make_operation(scope, operation, signature.result,
+                            {coerce_expression(scope, left, signature.left),
+                             coerce_expression(scope, right, signature.right)});
+    }
+  }
+  return nullptr;
+}
+
+const Expression* bind_prefix(Scope& scope, const Node& node, std::string_view name) {
+  const Expression* operand = bind_expression(scope, node["rexpr"]);
+  if (operand->is_untyped) {
+    operand = coerce_expression(scope, operand, Type::kDouble);
+  }
+  if ((name != "-" && name != "+") ||
+      (!is_number_type(operand->type) && operand->type != Type::kInterval)) {
+    node.throw_error("operator does not exist: {} {}", name, program::get_type_name(operand->type));
+  }
+  return name == "+" ? operand : make_operation(scope, kNegate, operand->type, {operand});
+}
+
+/// Binds a row value, or a scalar as a row of one field.
+ExpressionList bind_fields(Scope& scope, const Node& node) {
+  if (node.get_type() == "RowExpr" && node["args"]) {
+    return bind_list(scope, node["args"]);
+  }
+  return {bind_expression(scope, node)};
+}
+
+/// Returns the condition that `subject` equals one of `candidates`.
+const Expression* bind_membership(Scope& scope, const Node& subject,
+                                  const std::vector<Node>& candidates) {
+  const ExpressionList left = bind_fields(scope, subject);
+  ExpressionList alternatives;
+  for (const Node& candidate : candidates) {
+    ExpressionList tests = bind_fields(scope, candidate);
+    if (tests.size() != left.size()) {
+      candidate.throw_error("unequal number of entries in row expressions");
+    }
+    for (std::size_t index = 0; index < left.size(); ++index) {
+      tests[index] = make_binary(scope, candidate.get_position(), "=", left[index], tests[index]);
+    }
+    alternatives.push_back(make_conjunction(scope, std::move(tests)));
+  }
+  return make_operation(scope, kOr, Type::kBoolean, std::move(alternatives));
+}
+
+const Expression* bind_between(Scope& scope, const Node& node) {
+  const Expression* const subject = bind_expression(scope, node["lexpr"]);
+  const ExpressionList bounds = bind_list(scope, node["rexpr"]);
+  return make_conjunction(scope,
+                          {make_binary(scope, node.get_position(), ">=", subject, bounds[0]),
+                           make_binary(scope, node.get_position(), "<=", subject, bounds[1])});
+}
+
+const Expression* bind_infix(Scope& scope, const Node& node, std::string_view name) {
+  const Expression* const left = bind_expression(scope, node["lexpr"]);
+  return make_binary(scope, node.get_position(), name, left, bind_expression(scope, node["rexpr"]));
+}
+
+const Expression* bind_nullif(Scope& scope, const Node& node) {
+  ExpressionList operands = {bind_expression(scope, node["lexpr"]),
+                             bind_expression(scope, node["rexpr"])};
+  unify_types(scope, operands);
+  const Type type = operands[0]->type;
+  return make_operation(scope, kCase, type,
+                        {make_operation(scope, kEqual, Type::kBoolean, operands),
+                         make_constant(scope, type, {}, node.get_position()), operands[0]});
+}
+
+}  // namespace
+
+const Expression* make_binary(Scope& scope, Position position, std::string_view name,
+                              const Expression* left, const Expression* right) {
+  const auto* const entry = std::ranges::find(kOperators, name, &BinaryOperator::name);
+  if (entry != std::end(kOperators)) {
+    const ExpressionList operands = {entry->swaps_operands ? right : left,
+                                     entry->swaps_operands ? left : right};
+    if (const auto* result = try_make_binary(scope, entry->operation, operands[0], operands[1])) {
+      return result;
+    }
+  }
+  throw_error(position, "operator does not exist: {} {} {}", program::get_type_name(left->type),
+              name, program::get_type_name(right->type));
+}
+
+const Expression* make_conjunction(Scope& scope, ExpressionList conditions) {
+  if (conditions.size() <= 1) {
+    return conditions.empty() ? nullptr : conditions.front();
+  }
+  return make_operation(scope, kAnd, Type::kBoolean, std::move(conditions));
+}
+
+const Expression* bind_operator(Scope& scope, const Node& node) {
+  const std::string_view kind = node["kind"].get_text();
+  const std::string_view name = node["name"].get_name();
+  const auto negate_if = [&](bool is_negated, const Expression* condition) {
+    return is_negated ? make_negation(scope, condition) : condition;
+  };
+  if (kind == "AEXPR_OP" && node["lexpr"].get_type() == "RowExpr" &&
+      (name == "=" || name == "<>")) {
+    return negate_if(name == "<>", bind_membership(scope, node["lexpr"], {node["rexpr"]}));
+  }
+  if (kind == "AEXPR_OP") {
+    return node["lexpr"] ? bind_infix(scope, node, name) : bind_prefix(scope, node, name);
+  }
+  if (kind == "AEXPR_IN") {
+    return negate_if(name == "<>",
+                     bind_membership(scope, node["lexpr"], node["rexpr"].get_items()));
+  }
+  if (kind == "AEXPR_BETWEEN" || kind == "AEXPR_NOT_BETWEEN") {
+    return negate_if(kind != "AEXPR_BETWEEN", bind_between(scope, node));
+  }
+  if (kind == "AEXPR_DISTINCT" || kind == "AEXPR_NOT_DISTINCT") {
+    return negate_if(kind != "AEXPR_DISTINCT", bind_infix(scope, node, "IS DISTINCT FROM"));
+  }
+  if (kind == "AEXPR_LIKE") {
+    return negate_if(name != "~~", bind_infix(scope, node, "~~"));
+  }
+  node.check_value("kind", {"AEXPR_NULLIF"});
+  return bind_nullif(scope, node);
+}
+
+}  // namespace firmdb::sql

@@ -1,0 +1,133 @@
+#include "sql/call_compiler.h"
+
+#include "sql/binder.h"
+
+namespace firmdb::sql {
+namespace {
+
+using program::RepeatPolicy;
+using program::TriggerCall;
+
+Coupling parse_coupling(const Node& value) {
+  const std::string_view name = value.get_text();
+  for (const Coupling coupling :
+       {Coupling::kParallel, Coupling::kSequential, Coupling::kImmediate, Coupling::kDeferred}) {
+    if (to_string(coupling) == name) {
+      return coupling;
+    }
+  }
+  if (name == "detached" || name == "independent" || name == "exclusive") {
+    value.throw_error("coupling '{}' is not supported: a child commits only if its parent does",
+                      name);
+  }
+  value.throw_error("coupling must be 'parallel', 'sequential', 'immediate' or 'deferred'");
+}
+
+void parse_repeat(const Node& value, program::Rule* rule) {
+  if (rule == nullptr || rule->event >= program::RuleEvent::kInsert) {
+    value.throw_error("repeat applies only to a rule on a reading table or on firmdb_timer");
+  }
+  if (value.get_text() == "once") {
+    rule->repeat = RepeatPolicy::kOnce;
+  } else if (value.get_text() != "until_committed") {
+    const bool is_cast = value["typeName"] && get_type(value["typeName"]) == Type::kInterval;
+    rule->repeat = RepeatPolicy::kInterval;
+    rule->repeat_interval = get_interval_option(is_cast ? value["arg"] : value,
+                                                "repeat, unless 'once' or 'until_committed',");
+  }
+}
+
+void compile_named_argument(Scope& scope, const Node& argument, program::Rule* rule,
+                            TriggerCall& trigger) {
+  const std::string_view name = argument["name"].get_text();
+  const Node value = argument["arg"];
+  if (name == "criticality") {
+    trigger.criticality = bind_typed(scope, value, Type::kBigint);
+  } else if (name == "deadline") {
+    trigger.deadline = bind_typed(scope, value, Type::kInterval);
+  } else if (name == "extension") {
+    trigger.extension = bind_typed(scope, value, Type::kInterval);
+  } else if (name == "site") {
+    trigger.site = bind_typed(scope, value, Type::kBigint);
+  } else if (name == "coupling") {
+    trigger.coupling = parse_coupling(value);
+  } else if (name == "contingency") {
+    trigger.contingency = compile_call(scope, value);
+  } else if (name == "contingency_reserve") {
+    trigger.contingency_reserve = bind_typed(scope, value, Type::kInterval);
+  } else if (name == "repeat") {
+    parse_repeat(value, rule);
+  } else {
+    argument.throw_error("trigger_transaction() has no argument named \"{}\"", name);
+  }
+}
+
+}  // namespace
+
+program::Call compile_call(Scope& scope, const Node& call) {
+  if (!call["funcname"]) {
+    call.throw_error("expected a procedure call");
+  }
+  call.check_fields({"funcname", "args", "funcformat"});
+  const program::Program* const procedure =
+      scope.catalog.find_procedure(call["funcname"].get_name());
+  if (procedure == nullptr) {
+    call.throw_error("procedure \"{}\" does not exist", call["funcname"].get_name());
+  }
+  const std::vector<Node> arguments = call["args"].get_items();
+  const std::vector<Type>& types = procedure->parameter_types;
+  if (arguments.size() != types.size()) {
+    call.throw_error("{} takes {} arguments, but {} were given", procedure->name, types.size(),
+                     arguments.size());
+  }
+  if (scope.is_client_text) {
+    require_execute_privilege(*scope.code, *procedure);
+  }
+  program::Call compiled{procedure};
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    compiled.arguments.push_back(bind_typed(scope, arguments[index], types[index]));
+  }
+  return compiled;
+}
+
+Node find_trigger_call(const Node& statement) {
+  const std::vector<Node> targets = statement["targetList"].get_items();
+  if (statement.get_type() != "SelectStmt" || targets.size() != 1 ||
+      !is_call_of(targets[0]["val"], "trigger_transaction")) {
+    return {};
+  }
+  statement.check_fields({"targetList", "limitOption", "op"});
+  return targets[0]["val"];
+}
+
+TriggerCall compile_trigger_call(Scope& scope, const Node& call, program::Rule* rule) {
+  call.check_fields({"funcname", "args", "funcformat"});
+  const std::vector<Node> arguments = call["args"].get_items();
+  if (arguments.empty()) {
+    call.throw_error("trigger_transaction() requires a procedure call");
+  }
+  TriggerCall trigger{compile_call(scope, arguments[0])};
+  trigger.is_restricted = scope.is_client_text;
+  absl::flat_hash_set<std::string_view> names;
+  for (const Node& argument : std::span(arguments).subspan(1)) {
+    if (argument.get_type() != "NamedArgExpr" ||
+        !names.insert(argument["name"].get_text()).second) {
+      argument.throw_error("further arguments of trigger_transaction() need distinct names");
+    }
+    compile_named_argument(scope, argument, rule, trigger);
+  }
+  if (trigger.contingency_reserve != nullptr && !trigger.contingency) {
+    call.throw_error("contingency_reserve requires a contingency");
+  }
+  if (!trigger.is_inline()) {
+    scope.can_trigger = true;
+  } else if (trigger.site != nullptr || trigger.extension != nullptr || trigger.contingency) {
+    call.throw_error("coupling '{}' runs inside the parent, without site, extension or contingency",
+                     to_string(trigger.coupling));
+  } else {
+    scope.inline_callees.push_back(trigger.action.procedure);
+  }
+  return trigger;
+}
+
+}  // namespace firmdb::sql

@@ -1,0 +1,17 @@
+// Compiles procedure calls and trigger_transaction(). The functions throw CompileError.
+#pragma once
+
+#include "sql/scope.h"
+
+namespace firmdb::sql {
+
+/// Compiles a FuncCall node. Leaves Call::outputs empty.
+program::Call compile_call(Scope& scope, const Node& call);
+
+/// Returns the call if `statement` is SELECT trigger_transaction(...), or an absent node.
+Node find_trigger_call(const Node& statement);
+
+/// Stores the `repeat` argument in `rule`, which is nullptr outside a rule.
+program::TriggerCall compile_trigger_call(Scope& scope, const Node& call, program::Rule* rule);
+
+}  // namespace firmdb::sql

@@ -1,0 +1,20 @@
+// Bounds on SQL text. Exceeding one fails with Reason::kLimitExceeded.
+#pragma once
+
+#include <cstddef>
+
+namespace firmdb::sql {
+
+inline constexpr std::size_t kMaxScriptBytes = std::size_t{32} << 20U;
+inline constexpr std::size_t kMaxStatementBytes = std::size_t{1} << 20U;
+/// Counted in tokens along a chain of nested operators and parentheses.
+inline constexpr std::size_t kMaxNestingDepth = 1000;
+inline constexpr std::size_t kMaxBlockDepth = 32;
+inline constexpr std::size_t kMaxExpressionNodes = 200'000;
+inline constexpr std::size_t kMaxColumns = 256;
+inline constexpr std::size_t kMaxKeyColumns = 8;
+inline constexpr std::size_t kMaxInsertValues = 500'000;
+inline constexpr std::size_t kMaxParameters = 65'535;
+inline constexpr std::size_t kMaxVariables = 4096;
+
+}  // namespace firmdb::sql

@@ -1,0 +1,76 @@
+#include "sql/construct_names.h"
+
+#include <utility>
+
+namespace firmdb::sql {
+namespace {
+
+constexpr std::pair<std::string_view, std::string_view> kDescriptions[] = {
+    {"AEXPR_BETWEEN_SYM", "BETWEEN SYMMETRIC"},
+    {"AEXPR_ILIKE", "ILIKE"},
+    {"AEXPR_OP_ALL", "ALL (array)"},
+    {"AEXPR_OP_ANY", "ANY (array)"},
+    {"AEXPR_SIMILAR", "SIMILAR TO"},
+    {"AT_AddColumn", "ADD COLUMN"},
+    {"AT_AddConstraint", "ADD CONSTRAINT"},
+    {"AT_DropColumn", "DROP COLUMN"},
+    {"A_ArrayExpr", "an array"},
+    {"A_Indirection", "a subscript or field selection"},
+    {"CONSTR_FOREIGN", "a foreign key"},
+    {"CONSTR_GENERATED", "a generated column"},
+    {"CONSTR_IDENTITY", "an identity column"},
+    {"CONSTR_UNIQUE", "UNIQUE"},
+    {"CollateClause", "COLLATE"},
+    {"DROP_CASCADE", "CASCADE"},
+    {"FUNC_PARAM_VARIADIC", "VARIADIC"},
+    {"IndexStmt", "CREATE INDEX"},
+    {"JoinExpr", "a join"},
+    {"LCS_FORSHARE", "FOR SHARE"},
+    {"LIMIT_OPTION_WITH_TIES", "WITH TIES"},
+    {"LockWaitError", "NOWAIT"},
+    {"LockWaitSkip", "SKIP LOCKED"},
+    {"MultiAssignRef", "assignment to a column list"},
+    {"NamedArgExpr", "a named argument"},
+    {"RangeFunction", "a function in FROM"},
+    {"RangeSubselect", "a subquery"},
+    {"RenameStmt", "RENAME"},
+    {"RowExpr", "a row value outside =, <> and IN"},
+    {"SETOP_EXCEPT", "EXCEPT"},
+    {"SETOP_INTERSECT", "INTERSECT"},
+    {"SETOP_UNION", "UNION"},
+    {"SubLink", "a subquery"},
+    {"TruncateStmt", "TRUNCATE"},
+    {"ViewStmt", "CREATE VIEW"},
+    {"agg_distinct", "DISTINCT in an aggregate"},
+    {"agg_filter", "FILTER"},
+    {"agg_order", "ORDER BY in an aggregate"},
+    {"agg_star", "* as an argument"},
+    {"arrayBounds", "an array type"},
+    {"collClause", "COLLATE"},
+    {"defexpr", "a parameter default"},
+    {"distinctClause", "DISTINCT"},
+    {"fromClause", "FROM in this context"},
+    {"grant_option", "GRANT OPTION"},
+    {"instead", "INSTEAD"},
+    {"intoClause", "SELECT INTO"},
+    {"over", "a window function"},
+    {"relpersistence", "a temporary or unlogged table"},
+    {"schemaname", "a schema other than public"},
+    {"typmods", "a type modifier"},
+    {"valuesLists", "VALUES outside INSERT"},
+    {"whereClause", "WHERE in this context"},
+    {"withClause", "WITH"},
+};
+
+}  // namespace
+
+std::string_view describe_construct(std::string_view construct) {
+  for (const auto& [name, description] : kDescriptions) {
+    if (name == construct) {
+      return description;
+    }
+  }
+  return construct;
+}
+
+}  // namespace firmdb::sql

@@ -1,0 +1,149 @@
+#include "sql/expression_builder.h"
+
+#include "program/evaluator.h"
+#include "program/value_text.h"
+#include "sql/compile_limits.h"
+
+namespace firmdb::sql {
+namespace {
+
+using program::is_integer_type;
+
+/// Folding repeat() must not make a small statement large.
+constexpr std::uint32_t kMaxFoldedBytes = 4096;
+
+Expression* add_node(Scope& scope, Expression node) {
+  return &scope.pool.nodes.emplace_front(std::move(node));
+}
+
+/// An expression that fails is left to fail when, and if, it is evaluated.
+[[gnu::noinline]] Expression* fold_constant(Scope& scope, Expression* node) {
+  program::Execution execution;
+  const program::Datum value = program::evaluate_exactly(execution, *node);
+  if (execution.error || value.text_bytes > kMaxFoldedBytes) {
+    return node;
+  }
+  Expression* const constant = make_constant(scope, node->type, value, node->position);
+  constant->is_numeric = node->is_numeric;
+  return constant;
+}
+
+bool can_cast(Type source, Type target, CastContext context) {
+  if (is_number_type(source) && is_number_type(target)) {
+    return source < target || context >= CastContext::kAssignment;
+  }
+  if (target == Type::kText) {
+    return context >= CastContext::kAssignment;
+  }
+  return context == CastContext::kExplicit &&
+         (source == Type::kText || (source == Type::kBoolean && target == Type::kInteger) ||
+          (source == Type::kInteger && target == Type::kBoolean));
+}
+
+const Expression* assign_type(Scope& scope, const Expression& untyped, Type type) {
+  if (untyped.operation == Operation::kVariable) {
+    std::optional<Type>& inferred =
+        scope.parameter_types[untyped.index - program::kFirstParameterSlot];
+    inferred = inferred.value_or(type);
+    return make_variable(scope, *inferred, untyped.index, untyped.position);
+  }
+  if (untyped.constant.is_null()) {
+    return make_constant(scope, type, {}, untyped.position);
+  }
+  const auto parsed = program::parse_value(type, untyped.constant.get_text());
+  if (const auto* error = std::get_if<Error>(&parsed)) {
+    throw CompileError{{error->reason, error->message, untyped.position}};
+  }
+  return make_constant(scope, type, program::to_datum(std::get<Value>(parsed)), untyped.position);
+}
+
+}  // namespace
+
+Expression* make_constant(Scope& scope, Type type, program::Datum value, Position position) {
+  if (value.kind == program::DatumKind::kText) {
+    value = program::make_text(scope.pool.texts.emplace_front(value.get_text()));
+  }
+  return add_node(scope, {.type = type, .constant = value, .position = position});
+}
+
+Expression* make_variable(Scope& scope, Type type, Slot slot, Position position) {
+  scope.used_slots.push_back(slot);
+  return add_node(
+      scope,
+      {.operation = Operation::kVariable, .type = type, .index = slot, .position = position});
+}
+
+Expression* make_column(Scope& scope, Type type, std::size_t cell_index, Position position) {
+  scope.has_column_reference = true;
+  return add_node(scope, {.operation = Operation::kColumn,
+                          .type = type,
+                          .index = static_cast<std::uint32_t>(cell_index),
+                          .columns = program::get_column_bit(cell_index),
+                          .position = position});
+}
+
+Expression* make_operation(Scope& scope, Operation operation, Type type, ExpressionList operands) {
+  Expression node{.operation = operation, .type = type, .position = operands.front()->position};
+  bool is_constant = true;
+  bool has_binary_double = false;
+  std::size_t node_count = 1;
+  for (const Expression* operand : operands) {
+    node.columns |= operand->columns;
+    node_count += operand->node_count;
+    node.is_numeric = node.is_numeric || operand->is_numeric;
+    has_binary_double =
+        has_binary_double || (operand->type == Type::kDouble && !operand->is_numeric);
+    is_constant = is_constant && operand->operation == Operation::kConstant;
+  }
+  check_limit(node_count, kMaxExpressionNodes, "expression size", node.position);
+  node.node_count = node_count;
+  node.is_numeric = node.is_numeric && !has_binary_double && is_number_type(type);
+  node.operands = std::move(operands);
+  Expression* const added = add_node(scope, std::move(node));
+  const bool is_costly =
+      operation == Operation::kLike ||
+      (operation == Operation::kRepeat && added->operands[1]->constant.integer > kMaxFoldedBytes);
+  return is_constant && !is_costly ? fold_constant(scope, added) : added;
+}
+
+const Expression* coerce_expression(Scope& scope, const Expression* expression, Type type,
+                                    CastContext context) {
+  if (expression->is_untyped) {
+    expression = assign_type(scope, *expression, type);
+  }
+  const Type source = expression->type;
+  if (source == type || (is_integer_type(source) && is_integer_type(type) && source < type)) {
+    return expression;
+  }
+  if (!can_cast(source, type, context)) {
+    throw_error(expression->position, "expected type {}, but the expression has type {}",
+                program::get_type_name(type), program::get_type_name(source));
+  }
+  if (source == Type::kDouble && expression->is_numeric && is_integer_type(type)) {
+    expression = make_operation(scope, Operation::kRoundHalfAway, source, {expression});
+  }
+  Expression* const cast = make_operation(scope, Operation::kCast, type, {expression});
+  // An integer next to a numeric becomes numeric; next to a double, the double takes precedence.
+  cast->is_numeric = is_integer_type(source) && type == Type::kDouble;
+  return cast;
+}
+
+const Expression* resolve_untyped(Scope& scope, const Expression* expression) {
+  return expression->is_untyped ? assign_type(scope, *expression, Type::kText) : expression;
+}
+
+Type unify_types(Scope& scope, std::span<const Expression*> expressions) {
+  std::optional<Type> common;
+  for (const Expression* expression : expressions) {
+    if (!expression->is_untyped &&
+        (!common || (is_number_type(*common) && is_number_type(expression->type)))) {
+      common = std::max(common.value_or(expression->type), expression->type);
+    }
+  }
+  for (const Expression*& expression : expressions) {
+    expression = coerce_expression(scope, expression, common.value_or(Type::kText));
+  }
+  return common.value_or(Type::kText);
+}
+
+}  // namespace firmdb::sql

@@ -1,0 +1,132 @@
+#include "sql/key_predicates.h"
+
+#include <absl/algorithm/container.h>
+
+namespace firmdb::sql {
+namespace {
+
+using Alternatives = std::vector<KeyAlternative>;
+
+/// Bounds the disjunctive normal form. A factor that would exceed it remains a filter.
+constexpr std::size_t kMaxPredicates = 200'000;
+
+void collect_conjuncts(const Expression& condition, ExpressionList& conjuncts) {
+  if (condition.operation != Operation::kAnd) {
+    conjuncts.push_back(&condition);
+    return;
+  }
+  for (const Expression* operand : condition.operands) {
+    collect_conjuncts(*operand, conjuncts);
+  }
+}
+
+std::size_t count_predicates(const Alternatives& alternatives) {
+  std::size_t count = 0;
+  for (const KeyAlternative& alternative : alternatives) {
+    count += alternative.size();
+  }
+  return count;
+}
+
+class Extractor {
+ public:
+  Extractor(const Table& table, KeyPredicates& result) : table_(table), result_(result) {}
+
+  void extract_conjuncts() {
+    result_.is_implied.assign(result_.conjuncts.size(), true);
+    for (; conjunct_ < result_.conjuncts.size(); ++conjunct_) {
+      multiply_alternatives(result_.alternatives,
+                            normalize_condition(*result_.conjuncts[conjunct_]));
+    }
+  }
+
+ private:
+  Alternatives approximate_as_true() {
+    result_.is_implied[conjunct_] = false;
+    return Alternatives(1);
+  }
+
+  Alternatives normalize_comparison(const Expression& comparison) {
+    for (const std::size_t side : {0, 1}) {
+      const Expression& column = *comparison.operands[side];
+      const Expression* const value = comparison.operands[1 - side];
+      if (column.operation == Operation::kColumn && value->columns == 0 &&
+          absl::c_linear_search(table_.primary_key, column.index)) {
+        const auto bound = side == 0 ? PredicateKind::kUpperBound : PredicateKind::kLowerBound;
+        const KeyPredicate predicate{
+            static_cast<program::ColumnIndex>(column.index),
+            comparison.operation == Operation::kEqual ? PredicateKind::kEqual : bound,
+            {value, comparison.operation != Operation::kLess},
+            conjunct_};
+        return {KeyAlternative{predicate}};
+      }
+    }
+    return approximate_as_true();
+  }
+
+  Alternatives normalize_condition(const Expression& condition) {
+    Alternatives alternatives;
+    switch (condition.operation) {
+      case Operation::kEqual:
+      case Operation::kLess:
+      case Operation::kLessOrEqual:
+        return normalize_comparison(condition);
+      case Operation::kAnd:
+        alternatives.emplace_back();
+        for (const Expression* operand : condition.operands) {
+          multiply_alternatives(alternatives, normalize_condition(*operand));
+        }
+        return alternatives;
+      case Operation::kOr:
+        for (const Expression* operand : condition.operands) {
+          absl::c_move(normalize_condition(*operand), std::back_inserter(alternatives));
+          if (alternatives.back().empty()) {
+            return approximate_as_true();
+          }
+        }
+        return alternatives;
+      default:
+        return approximate_as_true();
+    }
+  }
+
+  void multiply_alternatives(Alternatives& product, const Alternatives& factor) {
+    if (factor.front().empty()) {
+      return;
+    }
+    if (predicate_count_ <= kMaxPredicates) {
+      predicate_count_ += product.size() * count_predicates(factor) +
+                          (factor.size() > 1 ? (factor.size() - 1) * count_predicates(product) : 0);
+    }
+    if (predicate_count_ > kMaxPredicates) {
+      approximate_as_true();
+      return;
+    }
+    const std::size_t left_count = product.size();
+    product.resize(left_count * factor.size());
+    for (std::size_t index = product.size(); index-- > 0;) {
+      if (index >= left_count) {
+        product[index] = product[index % left_count];
+      }
+      absl::c_copy(factor[index / left_count], std::back_inserter(product[index]));
+    }
+  }
+
+  const Table& table_;
+  KeyPredicates& result_;
+  std::size_t conjunct_ = 0;
+  std::size_t predicate_count_ = 0;
+};
+
+}  // namespace
+
+KeyPredicates extract_key_predicates(const Table& table, const Expression* condition) {
+  KeyPredicates result{.alternatives = Alternatives(1)};
+  if (condition != nullptr) {
+    collect_conjuncts(*condition, result.conjuncts);
+  }
+  Extractor(table, result).extract_conjuncts();
+  return result;
+}
+
+}  // namespace firmdb::sql

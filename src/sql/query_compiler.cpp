@@ -1,0 +1,181 @@
+#include "sql/query_compiler.h"
+
+#include <absl/algorithm/container.h>
+
+#include "sql/compile_limits.h"
+#include "sql/intent_analysis.h"
+
+namespace firmdb::sql {
+namespace {
+
+using program::ColumnIndex;
+using program::ColumnUpdate;
+using program::ConflictAction;
+using program::QueryKind;
+using program::Role;
+
+const Expression* bind_column_value(Scope& scope, const Node& node, const Table& table,
+                                    ColumnIndex column) {
+  return node.get_type() == "SetToDefault" ? table.code->defaults[column]
+                                           : bind_typed(scope, node, table.columns[column].type);
+}
+
+/// Resolves the ResTarget or IndexElem nodes `targets` to distinct columns.
+std::vector<ColumnIndex> get_columns(const Table& table, const std::vector<Node>& targets) {
+  std::vector<ColumnIndex> columns;
+  for (const Node& target : targets) {
+    target.check_fields({"name", "val", "ordering", "nulls_ordering"});
+    const ColumnIndex column = get_column(table, target["name"].get_text(), target.get_position());
+    if (absl::c_linear_search(columns, column)) {
+      target.throw_error("column \"{}\" specified more than once", table.columns[column].name);
+    }
+    columns.push_back(column);
+  }
+  return columns;
+}
+
+void compile_set_clause(Scope& scope, const Node& clause, Query& query) {
+  const Table& table = *query.scan.table;
+  const std::vector<Node> targets = clause.get_items();
+  for (const ColumnIndex column : get_columns(table, targets)) {
+    const Node& target = targets[query.updates.size()];
+    if (absl::c_linear_search(table.primary_key, column)) {
+      target.throw_unsupported("updating a primary key column");
+    }
+    query.updates.push_back({column, bind_column_value(scope, target["val"], table, column)});
+  }
+  std::ranges::sort(query.updates, {}, &ColumnUpdate::column);
+}
+
+void compile_values(Scope& scope, const Node& statement, Query& query) {
+  const Table& table = *query.scan.table;
+  const Node values = statement["selectStmt"];
+  if (!values) {
+    query.rows.push_back(table.code->defaults);
+    return;
+  }
+  if (!values["valuesLists"]) {
+    values.throw_unsupported("INSERT ... SELECT");
+  }
+  values.check_fields({"valuesLists", "limitOption", "op"});
+  const std::vector<ColumnIndex> columns = get_columns(table, statement["cols"].get_items());
+  const std::vector<Node> rows = values["valuesLists"].get_items();
+  check_limit(rows.size() * table.columns.size(), kMaxInsertValues, "number of inserted values",
+              statement.get_position());
+  const std::size_t value_count =
+      columns.empty() ? std::min(rows[0].get_items().size(), table.columns.size()) : columns.size();
+  for (const Node& row : rows) {
+    const std::vector<Node> items = row.get_items();
+    if (items.size() != value_count) {
+      items.back().throw_error("INSERT has {} values for {} columns", items.size(), value_count);
+    }
+    ExpressionList& cells = query.rows.emplace_back(table.code->defaults);
+    for (std::size_t index = 0; index < value_count; ++index) {
+      const ColumnIndex column = columns.empty() ? index : columns[index];
+      cells[column] = bind_column_value(scope, items[index], table, column);
+    }
+  }
+}
+
+bool replaces_whole_row(const Query& query) {
+  const Table& table = *query.scan.table;
+  return query.scan.filter == nullptr &&
+         query.updates.size() + table.primary_key.size() == table.columns.size() &&
+         std::ranges::all_of(query.updates, [&](const ColumnUpdate& update) {
+           return update.value->operation == Operation::kColumn &&
+                  update.value->index == table.columns.size() + update.column;
+         });
+}
+
+void compile_conflict_clause(Scope& scope, const Node& clause, Query& query) {
+  const Table& table = *query.scan.table;
+  const Node target = clause["infer"];
+  target.check_fields({"indexElems"});
+  if (target && !absl::c_is_permutation(get_columns(table, target["indexElems"].get_items()),
+                                        table.primary_key)) {
+    target.throw_error("the ON CONFLICT columns must be the primary key of {}", table.name);
+  }
+  if (clause["action"].get_text() == "ONCONFLICT_NOTHING") {
+    query.conflict_action = ConflictAction::kIgnore;
+    return;
+  }
+  require_privilege(scope, &Role::updatable_tables, table);
+  scope.row_sources.push_back({"excluded", &table, table.columns.size(), true});
+  compile_set_clause(scope, clause["targetList"], query);
+  query.scan.filter = bind_typed(scope, clause["whereClause"], Type::kBoolean);
+  scope.row_sources.pop_back();
+  query.conflict_action =
+      replaces_whole_row(query) ? ConflictAction::kReplace : ConflictAction::kUpdate;
+}
+
+void check_writable(const Scope& scope, const Node& statement, const Table& table) {
+  // A client compiles a plain INSERT of readings to publish its rows; the executor rejects it.
+  const bool is_publish = scope.infers_parameters && statement.get_type() == "InsertStmt" &&
+                          !statement["onConflictClause"] && !statement["returningList"];
+  if (table.kind == program::TableKind::kReading && !is_publish) {
+    statement["relation"].throw_error("{}", program::kReadingWriteMessage);
+  }
+  if (table.kind == program::TableKind::kSystem) {
+    statement["relation"].throw_error("system table {} is read-only", table.name);
+  }
+}
+
+CompiledQuery compile_modification(Scope& scope, const Node& statement, QueryKind kind,
+                                   program::PrivilegeSet privilege) {
+  statement.check_fields({"relation", "cols", "selectStmt", "onConflictClause", "override",
+                          "targetList", "whereClause", "returningList"});
+  statement.check_value("override", {"OVERRIDING_NOT_SET"});
+  const Table& table = get_table(scope.catalog, statement["relation"]);
+  check_writable(scope, statement, table);
+  require_privilege(scope, privilege, table);
+  scope.can_write = true;
+  scope.has_column_reference = false;
+
+  CompiledQuery compiled;
+  Query& query = *compiled.query;
+  query.kind = kind;
+  query.scan = {.table = &table, .is_for_update = true};
+  if (kind == QueryKind::kInsert) {
+    compile_values(scope, statement, query);
+  }
+  add_row_source(scope, statement["relation"]);
+  if (kind != QueryKind::kInsert) {
+    plan_scan(scope, statement["whereClause"], query.scan);
+    query.scan.columns = program::kAllColumns;
+    compile_set_clause(scope, statement["targetList"], query);
+  } else if (const Node clause = statement["onConflictClause"]) {
+    compile_conflict_clause(scope, clause, query);
+  }
+  bind_outputs(scope, statement["returningList"], compiled);
+  if (scope.has_column_reference) {
+    require_privilege(scope, &Role::readable_tables, table);
+  }
+  if (kind == QueryKind::kUpdate) {
+    derive_intents(scope, query);
+  }
+  return compiled;
+}
+
+CompiledQuery dispatch_query(Scope& scope, const Node& statement) {
+  if (statement.get_type() == "InsertStmt") {
+    return compile_modification(scope, statement, QueryKind::kInsert, &Role::insertable_tables);
+  }
+  if (statement.get_type() == "UpdateStmt") {
+    return compile_modification(scope, statement, QueryKind::kUpdate, &Role::updatable_tables);
+  }
+  if (statement.get_type() == "DeleteStmt") {
+    return compile_modification(scope, statement, QueryKind::kDelete, &Role::deletable_tables);
+  }
+  statement.check_type("SelectStmt");
+  return compile_select(scope, statement);
+}
+
+}  // namespace
+
+CompiledQuery compile_query(Scope& scope, const Node& statement) {
+  CompiledQuery compiled = dispatch_query(scope, statement);
+  scope.row_sources.clear();
+  return compiled;
+}
+
+}  // namespace firmdb::sql

@@ -1,0 +1,218 @@
+#include "sql/roles.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+
+#include <set>
+
+#include "sql/scope.h"
+#include "sql/scram.h"
+
+namespace firmdb::sql {
+namespace {
+
+using program::DefinitionKind;
+using program::kAdministratorRole;
+using program::Role;
+
+struct Privilege {
+  std::string_view name;
+  DefinitionKind kind;
+  program::PrivilegeSet objects;
+};
+
+constexpr Privilege kPrivileges[] = {
+    {"select", DefinitionKind::kTable, &Role::readable_tables},
+    {"insert", DefinitionKind::kTable, &Role::insertable_tables},
+    {"update", DefinitionKind::kTable, &Role::updatable_tables},
+    {"delete", DefinitionKind::kTable, &Role::deletable_tables},
+    {"execute", DefinitionKind::kProcedure, &Role::executable_procedures},
+};
+
+std::string quote_identifier(const std::string& name) {
+  return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
+}
+
+/// An absent `list` means ALL.
+std::vector<program::PrivilegeSet> get_privileges(const Node& list, DefinitionKind kind) {
+  std::set<std::string_view> names;
+  for (const Node& item : list.get_items()) {
+    item.check_fields({"priv_name"});
+    names.insert(item["priv_name"].get_text());
+  }
+  std::vector<program::PrivilegeSet> privileges;
+  for (const Privilege& privilege : kPrivileges) {
+    if (privilege.kind == kind && (!list || names.erase(privilege.name) != 0)) {
+      privileges.push_back(privilege.objects);
+    }
+  }
+  if (!names.empty()) {
+    list.throw_error("privilege {} does not apply to a {}", *names.begin(), get_kind_name(kind));
+  }
+  return privileges;
+}
+
+void apply_role_options(const Node& options, Role& role) {
+  for (const Node& option : options.get_items()) {
+    const std::string_view name = option["defname"].get_text();
+    const Node value = option["arg"];
+    if (name == "password") {
+      const std::string password = value.get_literal();
+      role.password_verifier = password.empty() || is_scram_verifier(password)
+                                   ? password
+                                   : make_scram_verifier(password);
+    } else if (name == "superuser" && (value.is_true() || role.name != kAdministratorRole)) {
+      role.is_administrator = value.is_true();
+      role.max_criticality = role.is_administrator ? kMaxCriticality : 0;
+    } else if (name != "canlogin" || !value.is_true()) {
+      option.throw_error("this option is not supported for role {}", role.name);
+    }
+  }
+}
+
+void apply_role_setting(const Node& setting, Role& role) {
+  const std::vector<Node> values = setting["args"].get_items();
+  unsigned criticality = role.is_administrator ? kMaxCriticality : 0;
+  if (setting["name"].get_text() != "max_criticality" || values.size() > 1 ||
+      (values.size() == 1 && !absl::SimpleAtoi(values[0].get_literal(), &criticality)) ||
+      criticality > kMaxCriticality || setting["kind"].get_text() == "VAR_SET_CURRENT") {
+    setting.throw_error("the only role setting is max_criticality, from 0 to {}", kMaxCriticality);
+  }
+  role.max_criticality = criticality;
+}
+
+}  // namespace
+
+RoleSet::RoleSet(DefinitionSet& definitions) : definitions_(definitions) {
+  roles_.emplace(kAdministratorRole, Role{std::string(kAdministratorRole), true, kMaxCriticality});
+  for (const program::Definition* definition :
+       definitions.list_definitions(DefinitionKind::kRole)) {
+    const std::vector<Token> tokens = scan_script(definition->sql);
+    for (const Tokens statement : split_statements(tokens)) {
+      const ParseTree tree(statement);
+      if (tree.get_root().get_type() == "DropRoleStmt") {
+        tree.get_root().throw_unsupported("DROP ROLE in a stored definition");
+      }
+      apply_statement(tree.get_root());
+    }
+  }
+}
+
+void RoleSet::apply_statement(const Node& statement) {
+  const std::string_view type = statement.get_type();
+  if (type == "CreateRoleStmt") {
+    create_role(statement);
+  } else if (type == "AlterRoleStmt") {
+    apply_role_options(statement["options"], get_role(statement["role"]));
+  } else if (type == "AlterRoleSetStmt") {
+    statement.check_fields({"role", "setstmt"});
+    apply_role_setting(statement["setstmt"], get_role(statement["role"]));
+  } else if (type == "DropRoleStmt") {
+    drop_roles(statement);
+  } else {
+    statement.check_type("GrantStmt");
+    apply_grant(statement);
+  }
+}
+
+Role& RoleSet::get_role(const Node& specification) {
+  specification.check_value("roletype", {"ROLESPEC_CSTRING"});
+  const auto entry = roles_.find(specification["rolename"].get_text());
+  if (entry == roles_.end()) {
+    specification.throw_error("role \"{}\" does not exist", specification["rolename"].get_text());
+  }
+  return entry->second;
+}
+
+void RoleSet::create_role(const Node& statement) {
+  const std::string name = statement["role"].get_literal();
+  const auto [entry, is_new] = roles_.emplace(name, Role{name});
+  if (!is_new) {
+    statement.throw_error("role \"{}\" already exists", name);
+  }
+  apply_role_options(statement["options"], entry->second);
+}
+
+void RoleSet::drop_roles(const Node& statement) {
+  for (const Node& specification : statement["roles"].get_items()) {
+    if (statement["missing_ok"] && !roles_.contains(specification["rolename"].get_text())) {
+      continue;
+    }
+    const std::string name = get_role(specification).name;
+    if (name == kAdministratorRole) {
+      specification.throw_error("role {} is built in and cannot be dropped", name);
+    }
+    roles_.erase(name);
+    definitions_.erase_definition(DefinitionKind::kRole, name);
+  }
+}
+
+void RoleSet::apply_grant(const Node& statement) {
+  statement.check_fields(
+      {"is_grant", "targtype", "objtype", "objects", "privileges", "grantees", "behavior"});
+  statement.check_value("targtype", {"ACL_TARGET_OBJECT"});
+  statement.check_value("objtype", {"OBJECT_TABLE", "OBJECT_PROCEDURE"});
+  const bool is_table = statement["objtype"].get_text() == "OBJECT_TABLE";
+  const DefinitionKind kind = is_table ? DefinitionKind::kTable : DefinitionKind::kProcedure;
+  std::set<std::uint32_t> ids;
+  for (const Node& object : statement["objects"].get_items()) {
+    const std::string name(is_table ? get_relation_name(object) : object["objname"].get_name());
+    ids.insert(definitions_.get_definition(kind, name, object.get_position()).id);
+  }
+  for (const program::PrivilegeSet privilege : get_privileges(statement["privileges"], kind)) {
+    for (const Node& grantee : statement["grantees"].get_items()) {
+      auto& objects = get_role(grantee).*privilege;
+      if (statement["is_grant"]) {
+        objects.insert(ids.begin(), ids.end());
+      } else {
+        std::ranges::for_each(ids, [&](std::uint32_t id) { objects.erase(id); });
+      }
+    }
+  }
+}
+
+std::string RoleSet::format_role(const Role& role) const {
+  const std::string name = quote_identifier(role.name);
+  std::string sql =
+      fmt::format("{0} ROLE {1} {2} PASSWORD '{3}';\nALTER ROLE {1} SET max_criticality = {4}",
+                  role.name == kAdministratorRole ? "ALTER" : "CREATE", name,
+                  role.is_administrator ? "SUPERUSER" : "NOSUPERUSER", role.password_verifier,
+                  role.max_criticality);
+  for (const Privilege& privilege : kPrivileges) {
+    const auto& objects = role.*privilege.objects;
+    for (const std::uint32_t id : std::set(objects.begin(), objects.end())) {
+      if (const program::Definition* object = definitions_.find_definition(id)) {
+        sql += fmt::format(";\nGRANT {} ON {} {} TO {}", privilege.name,
+                           get_kind_name(object->kind), quote_identifier(object->name), name);
+      }
+    }
+  }
+  return sql;
+}
+
+void RoleSet::store_roles() {
+  for (const auto& [name, role] : roles_) {
+    if (name == kAdministratorRole && role.password_verifier.empty() &&
+        role.max_criticality == kMaxCriticality) {
+      definitions_.erase_definition(DefinitionKind::kRole, name);
+    } else {
+      definitions_.put_definition(DefinitionKind::kRole, name, format_role(role));
+    }
+  }
+}
+
+std::vector<std::unique_ptr<Role>> RoleSet::list_roles() const {
+  std::vector<std::unique_ptr<Role>> roles;
+  roles.reserve(roles_.size());
+  for (const auto& [name, role] : roles_) {
+    roles.push_back(std::make_unique<Role>(role));
+  }
+  std::ranges::sort(roles, {}, [&](const std::unique_ptr<Role>& role) {
+    return role->name == kAdministratorRole
+               ? 0
+               : definitions_.get_definition(DefinitionKind::kRole, role->name, 0).id;
+  });
+  return roles;
+}
+
+}  // namespace firmdb::sql

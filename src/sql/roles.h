@@ -1,0 +1,37 @@
+// Role statements, and the SQL text in which a role is stored. The functions throw CompileError.
+#pragma once
+
+#include <map>
+
+#include "program/catalog.h"
+#include "sql/definition_set.h"
+#include "sql/parse_tree.h"
+
+namespace firmdb::sql {
+
+class RoleSet {
+ public:
+  /// Loads the roles of `definitions`, which must outlive this object, and the administrator.
+  explicit RoleSet(DefinitionSet& definitions);
+
+  /// Applies CREATE, ALTER or DROP ROLE, GRANT or REVOKE, and rejects any other statement.
+  void apply_statement(const Node& statement);
+
+  /// Rewrites the role definitions, without grants on objects that no longer exist.
+  void store_roles();
+
+  /// In id order, after the administrator. Every other role must have a definition.
+  [[nodiscard]] std::vector<std::unique_ptr<program::Role>> list_roles() const;
+
+ private:
+  program::Role& get_role(const Node& specification);
+  void create_role(const Node& statement);
+  void drop_roles(const Node& statement);
+  void apply_grant(const Node& statement);
+  [[nodiscard]] std::string format_role(const program::Role& role) const;
+
+  DefinitionSet& definitions_;
+  std::map<std::string, program::Role, std::less<>> roles_;
+};
+
+}  // namespace firmdb::sql

@@ -1,0 +1,98 @@
+#include "sql/rule_compiler.h"
+
+#include "program/rule_index.h"
+#include "sql/binder.h"
+#include "sql/call_compiler.h"
+#include "sql/key_predicates.h"
+
+namespace firmdb::sql {
+namespace {
+
+using program::RuleEvent;
+
+constexpr Duration kMinTimerPeriod = std::chrono::milliseconds(1);
+
+RuleEvent get_event(const Node& statement, const Table& table) {
+  statement.check_value("event", {"CMD_INSERT", "CMD_UPDATE", "CMD_DELETE"});
+  const std::string_view command = statement["event"].get_text();
+  if (table.kind == program::TableKind::kReading) {
+    return command == "CMD_DELETE" ? RuleEvent::kExpiry : RuleEvent::kReading;
+  }
+  if (table.kind == program::TableKind::kSystem) {
+    if (table.id != program::kTimerTable || command != "CMD_UPDATE") {
+      statement["relation"].throw_error("the only system table event is ON UPDATE TO firmdb_timer");
+    }
+    return RuleEvent::kTimer;
+  }
+  if (command == "CMD_INSERT") {
+    return RuleEvent::kInsert;
+  }
+  return command == "CMD_UPDATE" ? RuleEvent::kUpdate : RuleEvent::kDelete;
+}
+
+void attach_rule(Table& table, const program::Rule& rule) {
+  table.rules.push_back(&rule);
+  if (table.rule_index == nullptr) {
+    table.rule_index = std::make_shared<program::RuleIndex>();
+  }
+  const KeyPredicates predicates = extract_key_predicates(table, rule.code->condition);
+  for (const KeyAlternative& alternative : predicates.alternatives) {
+    std::map<program::ColumnIndex, program::Datum> fixed_values;
+    for (const KeyPredicate& predicate : alternative) {
+      const program::Datum value = predicate.bound.value->constant;
+      if (predicate.kind == PredicateKind::kEqual && !value.is_null()) {
+        fixed_values.emplace(predicate.column, value);
+      }
+    }
+    table.rule_index->add_rule(rule, fixed_values);
+  }
+}
+
+program::TriggerCall compile_action(Scope& scope, const Node& statement, program::Rule& rule) {
+  const std::vector<Node> actions = statement["actions"].get_items();
+  const Node call = actions.size() == 1 ? find_trigger_call(actions[0]) : Node();
+  if (!call) {
+    statement.throw_error("the action of a rule must be one SELECT trigger_transaction(...)");
+  }
+  program::TriggerCall action = compile_trigger_call(scope, call, &rule);
+  if (action.is_inline() && !scope.has_transaction) {
+    call.throw_error("coupling '{}' requires a rule on a durable table",
+                     to_string(action.coupling));
+  }
+  if (rule.event == RuleEvent::kTimer && rule.repeat_interval < kMinTimerPeriod) {
+    call.throw_error("a rule on firmdb_timer needs a repeat interval of at least '1ms'");
+  }
+  rule.procedure = action.action.procedure->name;
+  if (action.deadline != nullptr && !action.deadline->constant.is_null()) {
+    rule.constant_deadline =
+        std::clamp(Duration(action.deadline->constant.integer), Duration{}, kMaxTimeout);
+  }
+  return action;
+}
+
+}  // namespace
+
+void compile_rule(program::Catalog& catalog, const Node& statement, program::Rule& rule) {
+  statement.check_type("RuleStmt");
+  statement.check_fields({"relation", "rulename", "whereClause", "event", "actions", "replace"});
+  const Table& table = get_table(catalog, statement["relation"]);
+  rule.table = table.id;
+  rule.event = get_event(statement, table);
+
+  const auto code = std::make_shared<program::RuleCode>();
+  Scope scope{catalog, code->pool};
+  scope.has_transaction = table.kind == program::TableKind::kDurable;
+  const bool has_new_row = rule.event != RuleEvent::kDelete && rule.event != RuleEvent::kExpiry;
+  scope.row_sources.push_back({has_new_row ? "new" : "old", &table, 0, true});
+  if (rule.event == RuleEvent::kUpdate) {
+    scope.row_sources.push_back({"old", &table, table.columns.size(), true});
+  }
+  code->condition = bind_typed(scope, statement["whereClause"], Type::kBoolean);
+  code->action = compile_action(scope, statement, rule);
+  rule.code = code;
+  if (rule.is_enabled) {
+    attach_rule(*catalog.tables_by_id.at(table.id), rule);
+  }
+}
+
+}  // namespace firmdb::sql

@@ -1,0 +1,11 @@
+// Compiles CREATE RULE. Throws CompileError.
+#pragma once
+
+#include "sql/scope.h"
+
+namespace firmdb::sql {
+
+/// Completes `rule`, which already has its name, id and is_enabled, and attaches it to its table.
+void compile_rule(program::Catalog& catalog, const Node& statement, program::Rule& rule);
+
+}  // namespace firmdb::sql

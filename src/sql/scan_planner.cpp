@@ -1,0 +1,103 @@
+#include "sql/key_predicates.h"
+#include "sql/query_compiler.h"
+
+namespace firmdb::sql {
+namespace {
+
+using program::KeyBound;
+using program::KeyPattern;
+
+void bind_freshness_test(Scope& scope, const Node& call, program::Scan& scan) {
+  call.check_fields({"funcname", "args", "funcformat"});
+  const ExpressionList arguments = bind_list(scope, call["args"]);
+  if (scan.table->kind != program::TableKind::kReading || arguments.size() != 1 ||
+      arguments[0]->operation != Operation::kColumn ||
+      arguments[0]->index != scan.table->time_column) {
+    call.throw_error("the argument of is_fresh() must be the time column of a reading table");
+  }
+  scan.skips_stale_readings = true;
+}
+
+void bind_conditions(Scope& scope, const Node& node, program::Scan& scan,
+                     ExpressionList& conditions) {
+  if (is_call_of(node, "is_fresh")) {
+    bind_freshness_test(scope, node, scan);
+  } else if (node["boolop"].get_text() == "AND_EXPR") {
+    for (const Node& operand : node["args"].get_items()) {
+      bind_conditions(scope, operand, scan, conditions);
+    }
+  } else if (node) {
+    conditions.push_back(bind_typed(scope, node, Type::kBoolean));
+  }
+}
+
+/// Removes and returns a matching predicate of `alternative`, if there is one.
+KeyBound take_predicate(KeyAlternative& alternative, program::ColumnIndex column,
+                        PredicateKind kind) {
+  const auto predicate = std::ranges::find_if(alternative, [&](const KeyPredicate& candidate) {
+    return candidate.column == column && candidate.kind == kind;
+  });
+  if (predicate == alternative.end()) {
+    return {};
+  }
+  const KeyBound bound = predicate->bound;
+  alternative.erase(predicate);
+  return bound;
+}
+
+/// Removes from `alternative` the predicates that the returned pattern enforces.
+KeyPattern take_pattern(const Table& table, KeyAlternative& alternative) {
+  KeyPattern pattern{take_predicate(alternative, table.site_column, PredicateKind::kEqual).value};
+  for (const program::ColumnIndex column : table.key_columns) {
+    const KeyBound equal = take_predicate(alternative, column, PredicateKind::kEqual);
+    if (equal.value == nullptr) {
+      pattern.lower = take_predicate(alternative, column, PredicateKind::kLowerBound);
+      pattern.upper = take_predicate(alternative, column, PredicateKind::kUpperBound);
+      break;
+    }
+    pattern.prefix.push_back(equal.value);
+  }
+  if (pattern.site == nullptr) {
+    pattern.lower_site = take_predicate(alternative, table.site_column, PredicateKind::kLowerBound);
+    pattern.upper_site = take_predicate(alternative, table.site_column, PredicateKind::kUpperBound);
+  }
+  return pattern;
+}
+
+}  // namespace
+
+void plan_scan(Scope& scope, const Node& where_clause, program::Scan& scan) {
+  const Table& table = *scan.table;
+  ExpressionList conditions;
+  bind_conditions(scope, where_clause, scan, conditions);
+  KeyPredicates predicates = extract_key_predicates(table, make_conjunction(scope, conditions));
+  for (KeyAlternative& alternative : predicates.alternatives) {
+    scan.patterns.push_back(take_pattern(table, alternative));
+    for (const KeyPredicate& remaining : alternative) {
+      predicates.is_implied[remaining.conjunct] = false;
+    }
+  }
+  scan.patterns.erase(std::unique(scan.patterns.begin(), scan.patterns.end()), scan.patterns.end());
+
+  program::ColumnMask key_columns = 0;
+  for (const program::ColumnIndex column : table.primary_key) {
+    key_columns |= program::get_column_bit(column);
+  }
+  const program::ColumnMask other_columns =
+      ~key_columns | program::get_column_bit(program::kLastMaskBit);
+  const bool is_reading = table.kind == program::TableKind::kReading;
+  scan.columns = is_reading ? key_columns | program::get_column_bit(table.time_column) : 0;
+  ExpressionList key_filters;
+  ExpressionList filters;
+  for (std::size_t index = 0; index < predicates.conjuncts.size(); ++index) {
+    if (const Expression* conjunct = predicates.conjuncts[index]; !predicates.is_implied[index]) {
+      const bool is_key_filter = is_reading && (conjunct->columns & other_columns) == 0;
+      (is_key_filter ? key_filters : filters).push_back(conjunct);
+      scan.columns |= conjunct->columns;
+    }
+  }
+  scan.key_filter = make_conjunction(scope, std::move(key_filters));
+  scan.filter = make_conjunction(scope, std::move(filters));
+}
+
+}  // namespace firmdb::sql

@@ -1,0 +1,111 @@
+#include "sql/scope.h"
+
+#include "program/value_text.h"
+#include "sql/compile_limits.h"
+
+namespace firmdb::sql {
+
+Variable* find_variable(Scope& scope, std::string_view name) {
+  const auto variable =
+      std::ranges::find(scope.variables.rbegin(), scope.variables.rend(), name, &Variable::name);
+  return variable == scope.variables.rend() ? nullptr : &*variable;
+}
+
+Variable& declare_variable(Scope& scope, std::string name, Type type, Position position) {
+  scope.variables.push_back({{std::move(name), type, allocate_slot(scope, position)}});
+  return scope.variables.back();
+}
+
+Slot allocate_slot(Scope& scope, Position position) {
+  check_limit(scope.code->slot_count, kMaxVariables, "number of variables", position);
+  return scope.code->slot_count++;
+}
+
+const Field& get_record_field(const Variable& record, std::string_view name, Position position) {
+  const auto field = std::ranges::find(record.fields, name, &Field::name);
+  if (field == record.fields.end()) {
+    throw_error(position, R"(record "{}" has no field "{}")", record.name, name);
+  }
+  return *field;
+}
+
+std::optional<program::ColumnIndex> find_column(const Table& table, std::string_view name) {
+  const auto column = std::ranges::find(table.columns, name, &program::Column::name);
+  if (column == table.columns.end()) {
+    return std::nullopt;
+  }
+  return column - table.columns.begin();
+}
+
+program::ColumnIndex get_column(const Table& table, std::string_view name, Position position) {
+  const auto column = find_column(table, name);
+  if (!column) {
+    throw_error(position, R"(column "{}" of relation "{}" does not exist)", name, table.name);
+  }
+  return *column;
+}
+
+std::string_view get_relation_name(const Node& relation) {
+  relation.check_fields({"schemaname", "relname", "inh", "relpersistence", "alias"});
+  relation.check_value("relpersistence", {"p"});
+  if (relation["schemaname"] && relation["schemaname"].get_text() != "public") {
+    relation.throw_unsupported("schemaname");
+  }
+  return relation["relname"].get_text();
+}
+
+const Table& get_table(const program::Catalog& catalog, const Node& relation) {
+  const Table* const table = catalog.find_table(get_relation_name(relation));
+  if (table == nullptr) {
+    relation.throw_error("relation \"{}\" does not exist", get_relation_name(relation));
+  }
+  return *table;
+}
+
+const Table& add_row_source(Scope& scope, const Node& relation) {
+  const Table& table = get_table(scope.catalog, relation);
+  const Node alias = relation["alias"];
+  alias.check_fields({"aliasname"});
+  scope.row_sources.push_back({alias ? alias["aliasname"].get_text() : table.name, &table});
+  return table;
+}
+
+void require_privilege(Scope& scope, program::PrivilegeSet privilege, const Table& table) {
+  if (scope.is_client_text) {
+    scope.code->required_privileges.push_back({privilege, table.id, "table " + table.name});
+  }
+}
+
+void require_execute_privilege(program::Code& code, const program::Program& procedure) {
+  code.required_privileges.push_back(
+      {&program::Role::executable_procedures, procedure.id, "procedure " + procedure.name});
+}
+
+Type get_type(const Node& type_name) {
+  static constexpr std::pair<std::string_view, Type> kTypes[] = {
+      {"bool", Type::kBoolean}, {"int2", Type::kSmallint},         {"int4", Type::kInteger},
+      {"int8", Type::kBigint},  {"float8", Type::kDouble},         {"text", Type::kText},
+      {"varchar", Type::kText}, {"timestamptz", Type::kTimestamp}, {"interval", Type::kInterval}};
+  const std::string_view name = type_name["names"].get_name();
+  for (const auto& [candidate, type] : kTypes) {
+    if (candidate == name) {
+      type_name.check_fields({"names", "typemod"});
+      return type;
+    }
+  }
+  type_name.throw_error(
+      "type \"{}\" is not supported: use boolean, smallint, integer, bigint, double precision, "
+      "text, timestamptz or interval",
+      name);
+}
+
+Duration get_interval_option(const Node& value, std::string_view name) {
+  const auto parsed = program::parse_value(Type::kInterval, value.get_literal());
+  const auto* const interval = std::get_if<Duration>(std::get_if<Value>(&parsed));
+  if (interval == nullptr || *interval <= Duration{} || *interval > std::chrono::days(366)) {
+    value.throw_error("{} must be an interval above 0 and at most 366 days, such as '500ms'", name);
+  }
+  return *interval;
+}
+
+}  // namespace firmdb::sql

@@ -1,0 +1,94 @@
+// The names that are visible while one statement, procedure, table or rule is compiled.
+// The functions throw CompileError.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "program/code.h"
+#include "sql/parse_tree.h"
+
+namespace firmdb::sql {
+
+using program::Expression;
+using program::ExpressionList;
+using program::Operation;
+using program::Query;
+using program::Slot;
+using program::Table;
+
+struct Field {
+  std::string name;
+  Type type = Type::kText;
+  Slot slot = 0;
+};
+
+struct Variable : Field {
+  bool is_constant = false;
+  bool is_record = false;
+  /// The fields of the record's latest assignment in the text.
+  std::vector<Field> fields;
+  /// Assignments in different branches share the slots of fields with the same name and type.
+  std::map<std::pair<std::string, Type>, Slot> field_slots;
+};
+
+/// A table whose columns start at `first_cell` of the current row.
+struct RowSource {
+  std::string_view name;
+  const Table* table = nullptr;
+  std::size_t first_cell = 0;
+  bool requires_qualifier = false;
+};
+
+struct Scope {
+  const program::Catalog& catalog;
+  program::ExpressionPool& pool;
+  /// Null for a table or a rule.
+  program::Code* code = nullptr;
+  /// The text is a client's statement, so the client's privileges apply to it.
+  bool is_client_text = false;
+  /// Whether now() and the other transaction functions are available.
+  bool has_transaction = true;
+  /// Whether $n adds a parameter, whose type is nullopt until it is inferred.
+  bool infers_parameters = false;
+  std::vector<std::optional<Type>> parameter_types;
+
+  /// Innermost last.
+  std::deque<Variable> variables;
+  std::vector<RowSource> row_sources;
+  /// The query that receives aggregates, in the clauses that may have them.
+  Query* aggregating_query = nullptr;
+
+  /// Every reference to a variable so far.
+  std::vector<Slot> used_slots;
+  bool has_column_reference = false;
+  /// What the code does, without its callees.
+  bool can_write = false;
+  bool can_trigger = false;
+  std::vector<const program::Program*> inline_callees;
+};
+
+/// Returns nullptr if there is no such variable.
+Variable* find_variable(Scope& scope, std::string_view name);
+Variable& declare_variable(Scope& scope, std::string name, Type type, Position position);
+Slot allocate_slot(Scope& scope, Position position);
+const Field& get_record_field(const Variable& record, std::string_view name, Position position);
+
+std::optional<program::ColumnIndex> find_column(const Table& table, std::string_view name);
+program::ColumnIndex get_column(const Table& table, std::string_view name, Position position);
+
+/// Returns the table name of a RangeVar node.
+std::string_view get_relation_name(const Node& relation);
+const Table& get_table(const program::Catalog& catalog, const Node& relation);
+/// Makes the columns of the RangeVar `relation` visible.
+const Table& add_row_source(Scope& scope, const Node& relation);
+
+void require_privilege(Scope& scope, program::PrivilegeSet privilege, const Table& table);
+void require_execute_privilege(program::Code& code, const program::Program& procedure);
+
+/// Resolves a TypeName node.
+Type get_type(const Node& type_name);
+/// Parses the literal `value` of the option `name` as a positive interval of at most a year.
+Duration get_interval_option(const Node& value, std::string_view name);
+
+}  // namespace firmdb::sql

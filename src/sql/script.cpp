@@ -1,0 +1,114 @@
+#include "sql/script.h"
+
+#include <absl/strings/ascii.h>
+
+#include <nlohmann/json.hpp>
+
+#include "sql/copy_options.h"
+
+namespace firmdb::sql {
+namespace {
+
+using enum StatementKind;
+
+struct StatementClass {
+  std::string_view node_type;
+  /// The node's `kind` or `removeType` field, if it has one.
+  std::string_view subtype;
+  StatementKind kind;
+  std::string_view command_tag;
+};
+
+constexpr StatementClass kClasses[] = {
+    {"SelectStmt", "", kQuery, "SELECT"},
+    {"InsertStmt", "", kQuery, "INSERT"},
+    {"UpdateStmt", "", kQuery, "UPDATE"},
+    {"DeleteStmt", "", kQuery, "DELETE"},
+    {"CallStmt", "", kQuery, "CALL"},
+    {"DoStmt", "", kQuery, "DO"},
+    {"CreateStmt", "", kDefinition, "CREATE TABLE"},
+    {"CreateFunctionStmt", "", kDefinition, "CREATE PROCEDURE"},
+    {"RuleStmt", "", kDefinition, "CREATE RULE"},
+    {"AlterTableStmt", "", kDefinition, "ALTER TABLE"},
+    {"DropStmt", "OBJECT_TABLE", kDefinition, "DROP TABLE"},
+    {"DropStmt", "OBJECT_PROCEDURE", kDefinition, "DROP PROCEDURE"},
+    {"DropStmt", "OBJECT_RULE", kDefinition, "DROP RULE"},
+    {"CreateRoleStmt", "", kDefinition, "CREATE ROLE"},
+    {"AlterRoleStmt", "", kDefinition, "ALTER ROLE"},
+    {"AlterRoleSetStmt", "", kDefinition, "ALTER ROLE"},
+    {"DropRoleStmt", "", kDefinition, "DROP ROLE"},
+    {"GrantStmt", "", kDefinition, "REVOKE"},
+    {"TransactionStmt", "TRANS_STMT_BEGIN", kBegin, "BEGIN"},
+    {"TransactionStmt", "TRANS_STMT_START", kBegin, "START TRANSACTION"},
+    {"TransactionStmt", "TRANS_STMT_COMMIT", kCommit, "COMMIT"},
+    {"TransactionStmt", "TRANS_STMT_ROLLBACK", kRollback, "ROLLBACK"},
+    {"VariableSetStmt", "VAR_SET_VALUE", kSet, "SET"},
+    {"VariableSetStmt", "VAR_SET_MULTI", kSet, "SET"},
+    {"VariableSetStmt", "VAR_SET_DEFAULT", kReset, "SET"},
+    {"VariableSetStmt", "VAR_RESET", kReset, "RESET"},
+    {"VariableSetStmt", "VAR_RESET_ALL", kReset, "RESET"},
+    {"VariableShowStmt", "", kShow, "SHOW"},
+    {"CopyStmt", "", kCopy, "COPY"},
+    {"DeallocateStmt", "", kOther, "DEALLOCATE"},
+    {"DiscardStmt", "", kOther, "DISCARD"},
+};
+
+bool has_read_only_mode(const Node& modes) {
+  bool is_read_only = false;
+  for (const Node& mode : modes.get_items()) {
+    if (mode["defname"].get_text() == "transaction_read_only") {
+      is_read_only = mode["arg"].get_integer() > 0;
+    }
+  }
+  return is_read_only;
+}
+
+void describe_setting(const Node& node, Statement& statement) {
+  statement.name = node["name"] ? absl::AsciiStrToLower(node["name"].get_literal()) : "all";
+  statement.is_local = node["is_local"].is_true();
+  statement.is_read_only = has_read_only_mode(node["args"]);
+  for (const Node& value : node["args"].get_items()) {
+    statement.value += (statement.value.empty() ? "" : ", ") + value.get_literal();
+  }
+}
+
+Statement classify_statement(Tokens tokens) {
+  const ParseTree tree(tokens);
+  const Node node = tree.get_root();
+  Statement statement{kOther, std::string(get_source_text(tokens)), tokens.front().position - 1};
+  const std::string_view subtype = node[node["kind"] ? "kind" : "removeType"].get_text();
+  for (const StatementClass& candidate : kClasses) {
+    if (candidate.node_type == node.get_type() && candidate.subtype == subtype && !node["chain"]) {
+      statement.kind = candidate.kind;
+      statement.command_tag = node["is_grant"] ? "GRANT" : candidate.command_tag;
+    }
+  }
+  if (node.get_type() == "InsertStmt") {
+    statement.insert_table = node["relation"]["relname"].get_text();
+  } else if (node.get_type().starts_with("Variable")) {
+    describe_setting(node, statement);
+  } else if (statement.kind == kBegin) {
+    statement.is_read_only = has_read_only_mode(node["options"]);
+  } else if (statement.kind == kCopy) {
+    statement.copy = parse_copy_options(node);
+  }
+  return statement;
+}
+
+}  // namespace
+
+std::variant<std::vector<Statement>, Error> split_script(std::string_view script) {
+  return catch_compile_error([&] {
+    const std::vector<Token> tokens = scan_script(script);
+    std::vector<Statement> statements;
+    std::ranges::transform(split_statements(tokens), std::back_inserter(statements),
+                           classify_statement);
+    return statements;
+  });
+}
+
+std::variant<nlohmann::json, Error> parse_statement_tree(std::string_view statement) {
+  return catch_compile_error([&] { return ParseTree(std::string(statement), 1).get_json(); });
+}
+
+}  // namespace firmdb::sql

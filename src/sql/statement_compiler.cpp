@@ -1,0 +1,116 @@
+#include "program/evaluator.h"
+#include "program/interpreter.h"
+#include "sql/call_compiler.h"
+#include "sql/compiler.h"
+#include "sql/intent_analysis.h"
+#include "sql/procedure_compiler.h"
+#include "sql/query_compiler.h"
+#include "sql/script.h"
+
+namespace firmdb::sql {
+namespace {
+
+using program::Program;
+
+/// Allocates the slots of the parameters, once all of them are known.
+void declare_parameters(Scope& scope, Program& compiled) {
+  for (const std::optional<Type>& type : scope.parameter_types) {
+    compiled.parameter_types.push_back(type.value_or(Type::kText));
+    scope.code->parameter_names.push_back(fmt::format("${}", scope.code->slot_count++));
+  }
+}
+
+void compile_top_level_call(Scope& scope, const Node& statement, Program& compiled) {
+  program::Call call = compile_call(scope, statement["funccall"]);
+  const Program& procedure = *call.procedure;
+  scope.inline_callees.push_back(&procedure);
+  declare_parameters(scope, compiled);
+  compiled.result_columns = procedure.result_columns;
+  for (const Slot source : procedure.code->output_slots) {
+    const Type type = procedure.parameter_types[source - program::kFirstParameterSlot];
+    scope.code->output_slots.push_back(scope.code->slot_count++);
+    call.outputs.push_back({scope.code->output_slots.back(), make_column(scope, type, source, 0)});
+  }
+  scope.code->body.push_back({std::move(call)});
+}
+
+void compile_top_level_query(Scope& scope, const Node& statement, Program& compiled) {
+  if (const Node call = find_trigger_call(statement)) {
+    scope.code->body.push_back({compile_trigger_call(scope, call, nullptr)});
+  } else {
+    auto [query, columns] = compile_query(scope, statement);
+    query->requires_rows = true;
+    query->can_skip_reads = columns.empty() && can_skip_reads(*query);
+    compiled.result_columns = std::move(columns);
+    scope.code->body.push_back(
+        {program::RunQuery{.query = std::move(query), .is_top_level = true}});
+  }
+  declare_parameters(scope, compiled);
+}
+
+std::shared_ptr<const Program> build_program(const program::Catalog& catalog,
+                                             std::string_view text) {
+  const ParseTree tree(std::string(text), 1);
+  const Node statement = tree.get_root();
+  auto compiled = std::make_shared<Program>();
+  const auto code = std::make_shared<program::Code>();
+  Scope scope{.catalog = catalog,
+              .pool = code->pool,
+              .code = code.get(),
+              .is_client_text = true,
+              .infers_parameters = statement.get_type() != "DoStmt"};
+  if (statement.get_type() == "DoStmt") {
+    compile_routine_options(scope, statement["args"]);
+  } else if (statement.get_type() == "CallStmt") {
+    compile_top_level_call(scope, statement, *compiled);
+  } else {
+    compile_top_level_query(scope, statement, *compiled);
+  }
+  compiled->code = code;
+  compiled->can_write = scope.can_write;
+  compiled->is_read_only = !scope.can_write && !scope.can_trigger;
+  for (const Program* callee : scope.inline_callees) {
+    inherit_effects(*compiled, *callee);
+  }
+  return compiled;
+}
+
+const Query& get_plain_insert(const Program& compiled) {
+  const auto* const statement = std::get_if<program::RunQuery>(&compiled.code->body.front().node);
+  if (statement == nullptr || statement->query->kind != program::QueryKind::kInsert ||
+      statement->query->conflict_action != program::ConflictAction::kFail ||
+      !statement->query->outputs.empty()) {
+    throw_error(0, "expected INSERT ... VALUES without ON CONFLICT or RETURNING");
+  }
+  return *statement->query;
+}
+
+}  // namespace
+
+Compiled<Program> compile_statement(const program::Catalog& catalog, std::string_view statement) {
+  return catch_compile_error([&] { return build_program(catalog, statement); });
+}
+
+std::variant<InsertRows, Error> evaluate_insert_rows(const program::Catalog& catalog,
+                                                     std::string_view statement,
+                                                     const Row& arguments, WallTime now) {
+  return catch_compile_error([&] {
+    const std::shared_ptr<const Program> compiled = build_program(catalog, statement);
+    const Query& query = get_plain_insert(*compiled);
+    const program::ExecutionContext context{.catalog = &catalog, .started_at = now};
+    program::Execution execution;
+    execution.context = &context;
+    execution.variables = bind_arguments(execution, *compiled, arguments);
+    InsertRows insert{query.scan.table};
+    for (const ExpressionList& values : query.rows) {
+      insert.rows.push_back(
+          program::to_row({evaluate_list(execution, values, nullptr), values.size()}));
+      if (execution.error) {
+        throw CompileError{*execution.error};
+      }
+    }
+    return insert;
+  });
+}
+
+}  // namespace firmdb::sql

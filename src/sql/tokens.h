@@ -1,0 +1,48 @@
+// PostgreSQL's lexer. The functions throw CompileError.
+#pragma once
+
+#include <pg_query.h>
+
+#include <span>
+#include <vector>
+
+#include "sql/compile_error.h"
+
+namespace firmdb::sql {
+
+enum class TokenKind : std::uint8_t { kWord, kInteger, kString, kOther };
+
+using Words = std::initializer_list<std::string_view>;
+
+struct Token {
+  /// Points into the scanned text.
+  std::string_view text;
+  Position position = 0;
+  TokenKind kind = TokenKind::kOther;
+  /// Follows "." or AS, where a keyword is an ordinary name.
+  bool is_label = false;
+
+  /// Whether this is the upper-case keyword or punctuation `expected`, in any letter case.
+  [[nodiscard]] bool is_keyword(std::string_view expected) const;
+  [[nodiscard]] bool is_any_keyword(Words candidates) const;
+};
+
+using Tokens = std::span<const Token>;
+
+/// Omits comments. `position` is that of the first byte of `text`.
+std::vector<Token> scan_tokens(std::string_view text, Position position);
+
+/// Like scan_tokens() at position 1, but skips a byte order mark.
+std::vector<Token> scan_script(std::string_view script);
+
+/// Returns the nonempty statements, without their semicolons.
+std::vector<Tokens> split_statements(Tokens tokens);
+
+/// Returns the text from the first to the last of `tokens`, which is not empty.
+std::string_view get_source_text(Tokens tokens);
+
+/// Converts an error of libpg_query about `text`, which starts at `position`.
+[[noreturn]] void throw_library_error(const PgQueryError& error, std::string_view text,
+                                      Position position);
+
+}  // namespace firmdb::sql
