@@ -1,0 +1,78 @@
+/* The commit protocol of docs/commit-protocol.md. checks.txt sets the bounds:
+ * TERMS (2 or 3), ATTEMPTS (1 or 2), PARTICIPANTS (1 or 2), MAX_BALLOT (0 to 5; 0 means that there
+ * are no witnesses), IS_CHILD and COLLECTS (whether witnesses and participants collect garbage). */
+
+#define HAS_WITNESSES (MAX_BALLOT > 0)
+
+mtype = {
+  /* Mutations. */
+  propose_before_logged, abort_after_proposal, home_ignores_promise, revoke_without_witness,
+  serve_before_catch_up, ignore_inherited_attempt, leader_forgets_answer,
+  client_accepts_earlier_term, child_precedes_parent_record, earlier_term_answers_forgotten,
+  forgotten_before_logged, forget_unacknowledged, acknowledge_without_logging,
+  participant_times_out, no_tombstone, no_horizon, witness_ignores_promise,
+  witnesses_ignore_ballot_0, two_partners, learn_despite_promise, witness_forgets_before_home,
+  no_witness_recovery, no_home_ballot,
+  /* Cases. */
+  deposed_leader_aborts, accepted_fenced_and_silent, prepare_follows_abort, retry_races_attempt,
+  parent_lost_after_child_started, decision_collected_while_paused,
+  witnesses_abort_collected_commit
+};
+
+#include "common.pml"
+#include "commit/state.pml"
+#include "commit/home_log.pml"
+#include "commit/coordinator.pml"
+#include "commit/requester.pml"
+#include "commit/participant.pml"
+#include "commit/ballots.pml"
+#include "commit/progress.pml"
+
+#define LEADER_STEPS(t) \
+  STEP(send_request, t) STEP(run_parent, t, COMMIT) STEP(run_parent, t, ABORT) \
+  STEP(start_child_early, t) STEP(start_attempt, t) STEP(propose_commit, t) \
+  STEP(abort_attempt, t) STEP(answer_abort, t) STEP(receive_abort, t) \
+  STEP(answer_forgotten, t, 0) STEP(answer_forgotten, t, (ATTEMPTS - 1))
+
+#define PARTICIPANT_STEPS(a, p) \
+  STEP(vote_yes, a, p) STEP(log_decision, a, p, COMMIT) STEP(log_decision, a, p, ABORT) \
+  STEP(acknowledge_unlogged, a, p)
+
+#define WITNESS_STEPS(a, w) \
+  STEP(receive_proposal, a, w, 0) STEP(receive_proposal, a, w, 1) \
+  STEP(start_ballot, a, HOME, w, 0, MAX_BALLOT) STEP(forget_at_witness, a, w) \
+  STEP(join_ballot, a, w, 2) STEP(join_ballot, a, w, 3) \
+  STEP(join_ballot, a, w, 4) STEP(join_ballot, a, w, 5)
+
+#define ATTEMPT_STEPS(a) \
+  STEP(accept_commit, a) STEP(revoke_attempt, a) STEP(forget_at_home, a) \
+  STEP(request_recovery, a) STEP(start_ballot, a, W1, W2, 0, MAX_BALLOT) \
+  STEP(learn_at_home, a, COMMIT) STEP(learn_at_home, a, ABORT) \
+  STEP(learn_at_witness, a, COMMIT) STEP(learn_at_witness, a, ABORT) \
+  WITNESS_STEPS(a, W1) WITNESS_STEPS(a, W2) PARTICIPANT_STEPS(a, 0)
+
+active proctype system() {
+  do
+  STEP(begin_term) STEP(apply_record) STEP(elect_leader) STEP(pass_horizon, 0)
+  LEADER_STEPS(0)
+  LEADER_STEPS(1)
+  ATTEMPT_STEPS(0)
+#if TERMS > 2
+  LEADER_STEPS(2)
+#endif
+#if ATTEMPTS > 1
+  ATTEMPT_STEPS(1)
+#endif
+#if PARTICIPANTS > 1
+  STEP(pass_horizon, 1) PARTICIPANT_STEPS(0, 1)
+#endif
+#if ATTEMPTS > 1 && PARTICIPANTS > 1
+  PARTICIPANT_STEPS(1, 1)
+#endif
+  :: atomic { d_step { HAS_WITNESSES -> check_progress(HOME) }; break }
+  :: atomic { d_step { check_progress(W1) }; break }
+  :: atomic { d_step { HAS_WITNESSES -> check_progress(W2) }; break }
+  od;
+end_of_search:
+  false
+}

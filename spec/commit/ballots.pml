@@ -1,0 +1,93 @@
+/* The witnesses, and the ballots above 1. Home owns the odd ones and W1 the even ones. */
+
+#define OWNER_OF(ballot) ((ballot) % 2 == 1 -> HOME : W1)
+#define NEXT_BALLOT(owner, floor) \
+  (MAX(floor, 1) + (OWNER_OF(MAX(floor, 1) + 1) == owner -> 1 : 2))
+
+hidden byte new_ballot;
+hidden byte highest;
+
+inline send_report(a, w) {
+  if
+  :: attempt[a].decider[w].is_chosen ->
+    ADD(attempt[a].sent.witness_decisions, VALUE_OF(attempt[a].decider[w].accepted))
+  :: else ->
+    WHEN(attempt[a].decider[w].accepted != 0,
+      ADD(attempt[a].sent.reports[w], attempt[a].decider[w].accepted))
+  fi
+}
+
+/* Ballot 0 proposes commit and ballot 1 abort. A missed deadline is the same as a lost message. */
+#define can_receive_proposal(a, w, ballot) \
+  (HAS(attempt[a].sent.proposals, ballot) && (ballot == 1 || !HAS(expired_witnesses, w)))
+inline receive_proposal(a, w, ballot) {
+  WHEN(!attempt[a].decider[w].is_chosen &&
+       (ballot >= attempt[a].decider[w].promised || MUTATED(witness_ignores_promise)),
+    attempt[a].decider[w].promised = MAX(attempt[a].decider[w].promised, ballot);
+    attempt[a].decider[w].accepted = ACCEPTANCE(ballot, (ballot == 0 -> COMMIT : ABORT)));
+  send_report(a, w)
+}
+
+#define MAY_LEAD(a, owner) \
+  (owner == HOME -> IS_READY && attempt[a].decider[HOME].promised > 0 && !MUTATED(no_home_ballot) \
+                  : attempt[a].sent.recover && !attempt[a].decider[W1].is_chosen)
+#define BALLOT_ABOVE(a, owner, floor) \
+  NEXT_BALLOT(owner, MAX(attempt[a].decider[owner].promised, floor))
+
+#define can_start_ballot(a, owner, partner, floor, limit) \
+  (MAY_LEAD(a, owner) && BALLOT_ABOVE(a, owner, floor) <= limit)
+inline start_ballot(a, owner, partner, floor, limit) {
+  new_ballot = BALLOT_ABOVE(a, owner, floor);
+  attempt[a].decider[owner].promised = new_ballot;
+  attempt[a].sent.join_acceptance[new_ballot] = attempt[a].decider[owner].accepted;
+  attempt[a].sent.join_partners[new_ballot] =
+    (owner == HOME && MUTATED(two_partners) -> BIT(W1) | BIT(W2) : BIT(partner))
+}
+
+#define can_join_ballot(a, w, ballot) HAS(attempt[a].sent.join_partners[ballot], w)
+inline join_ballot(a, w, ballot) {
+  WHEN(!attempt[a].decider[w].is_chosen && ballot > attempt[a].decider[w].promised,
+    highest = MAX(attempt[a].decider[w].accepted, attempt[a].sent.join_acceptance[ballot]);
+    WHEN(highest == ACCEPTANCE(0, COMMIT) &&
+         (OWNER_OF(ballot) == HOME || MUTATED(witnesses_ignore_ballot_0)),
+      highest = 0);
+    attempt[a].decider[w].promised = ballot;
+    attempt[a].decider[w].accepted =
+      ACCEPTANCE(ballot, (highest == 0 -> ABORT : VALUE_OF(highest))));
+  send_report(a, w)
+}
+
+#define COMPLETES_BALLOT(a, owner, ballot, value) \
+  (ballot > 0 && OWNER_OF(ballot) == owner && \
+   HAS((owner == HOME -> attempt[a].sent.reports[W1] : 0) | attempt[a].sent.reports[W2], \
+       ACCEPTANCE(ballot, value)))
+
+#define can_learn_at_home(a, value) \
+  (IS_READY && IS_UNDECIDED(a) && \
+   (HAS(attempt[a].sent.witness_decisions, value) || \
+    COMPLETES_BALLOT(a, HOME, attempt[a].decider[HOME].promised, value)))
+inline learn_at_home(a, value) {
+  choose_at_home(a, value)
+}
+
+#define can_learn_at_witness(a, value) \
+  (!attempt[a].decider[W1].is_chosen && \
+   (COMPLETES_BALLOT(a, W1, attempt[a].decider[W1].promised, value) || \
+    (MUTATED(learn_despite_promise) && COMPLETES_BALLOT(a, W1, 2, value))))
+inline learn_at_witness(a, value) {
+  attempt[a].decider[W1].promised = 0;
+  attempt[a].decider[W1].accepted = ACCEPTANCE(0, value);
+  attempt[a].decider[W1].is_chosen = true;
+  send_report(a, W1);
+  REACH(accepted_fenced_and_silent,
+        IS_UNDECIDED(a) && attempt[a].decider[HOME].promised == 0 &&
+        attempt[a].sent.reports[W1] == 0 && HAS(attempt[a].sent.reports[W2], ACCEPTANCE(0, COMMIT)))
+}
+
+#define can_forget_at_witness(a, w) \
+  (COLLECTS && (attempt[a].decider[w].promised != 0 || attempt[a].decider[w].accepted != 0) && \
+   (attempt[a].sent.forgotten || MUTATED(witness_forgets_before_home)))
+inline forget_at_witness(a, w) {
+  ADD(expired_witnesses, w);
+  clear_decider(a, w)
+}

@@ -1,0 +1,78 @@
+/* What a leader of home does, whether it is current or deposed. Every timeout may fire at once. */
+
+#define OWN(t) attempt[leader[t].own_attempt]
+#define IS_SERVING(t) (leader[t].state == idle && leader[t].has_request && !KNOWS_COMMIT(t))
+#define KNOWS_COMMIT(t) (t >= first_term_with_commit)
+
+#define can_start_attempt(t) (IS_SERVING(t) && attempt_count < ATTEMPTS)
+inline start_attempt(t) {
+  leader[t].state = voting;
+  leader[t].own_attempt = attempt_count;
+  OWN(t).term = t;
+  OWN(t).sent.prepare = true;
+  append_record(t, attempt_record, attempt_count);
+  attempt_count++
+}
+
+#define can_propose_commit(t) \
+  (leader[t].state == voting && OWN(t).sent.votes == ALL_PARTICIPANTS && \
+   (HAS(leader[t].recorded_attempts, leader[t].own_attempt) || MUTATED(propose_before_logged)))
+inline propose_commit(t) {
+  leader[t].state = proposed;
+  if
+  :: HAS_WITNESSES -> ADD(OWN(t).sent.proposals, 0)
+  :: else -> append_record(t, commit_record, leader[t].own_attempt)
+  fi
+}
+
+/* A no vote, or the control point. A participant treats the abort like "forgotten". */
+#define can_abort_attempt(t) \
+  (leader[t].state == voting || (leader[t].state == proposed && MUTATED(abort_after_proposal)))
+inline abort_attempt(t) {
+  check_outcome(leader[t].own_attempt, ABORT);
+  OWN(t).sent.forgotten = true;
+  append_record(t, forget_record, leader[t].own_attempt);
+  leader[t].state = idle;
+  leader[t].own_attempt = 0
+}
+
+/* An abort or a refusal. The leader remembers it, so that a duplicate request starts nothing. */
+#define can_answer_abort(t) IS_SERVING(t)
+inline answer_abort(t) {
+  leader[t].has_sent_abort = true;
+  WHEN(!MUTATED(leader_forgets_answer), leader[t].state = answered);
+  WHEN(IS_CHILD, append_record(t, child_abort_record, 0))
+}
+
+#define can_answer_forgotten(t, a) \
+  (leader[t].state != 0 && a < attempt_count && !attempt[a].sent.forgotten && \
+   (t >= attempt[a].term || MUTATED(earlier_term_answers_forgotten)) && \
+   !HAS(leader[t].recorded_attempts, a) && \
+   (leader[t].state != voting || leader[t].own_attempt != a || \
+    MUTATED(forgotten_before_logged)))
+inline answer_forgotten(t, a) {
+  attempt[a].sent.forgotten = true
+}
+
+/* The remaining steps only append, so a deposed leader that takes them has no effect. */
+
+#define can_accept_commit(a) \
+  (CURRENT.state == proposed && CURRENT.own_attempt == a && !(log_tail??[commit_record, a]) && \
+   HAS(attempt[a].sent.reports[W1] | attempt[a].sent.reports[W2], ACCEPTANCE(0, COMMIT)))
+inline accept_commit(a) {
+  log_tail!commit_record, a
+}
+
+#define can_revoke_attempt(a) \
+  ((CURRENT.state == proposed || CURRENT.state == inherited) && CURRENT.own_attempt == a && \
+   attempt[a].decider[HOME].promised == 0 && !(log_tail??[revoke_record, a]))
+inline revoke_attempt(a) {
+  log_tail!revoke_record, a
+}
+
+#define can_forget_at_home(a) \
+  (IS_READY && attempt[a].decider[HOME].is_chosen && !(log_tail??[forget_record, a]) && \
+   (attempt[a].sent.acknowledgements == ALL_PARTICIPANTS || MUTATED(forget_unacknowledged)))
+inline forget_at_home(a) {
+  log_tail!forget_record, a
+}

@@ -1,0 +1,81 @@
+/* P2: from any reachable state, if one decider falls silent, every message in transit is lost and
+ * new ones arrive, one round of timeouts resolves every intent. */
+
+hidden byte settled;
+hidden byte slot;
+hidden byte round_ballot;
+
+inline drop_messages(a) {
+  attempt[a].sent.recover = false;
+  attempt[a].sent.forgotten = false;
+  attempt[a].sent.votes = 0;
+  attempt[a].sent.acknowledgements = 0;
+  attempt[a].sent.proposals = 0;
+  attempt[a].sent.home_decisions = 0;
+  attempt[a].sent.witness_decisions = 0;
+  attempt[a].sent.reports[W1] = 0;
+  attempt[a].sent.reports[W2] = 0;
+  for (slot : 0 .. BALLOT_SLOTS - 1) {
+    attempt[a].sent.join_partners[slot] = 0;
+    attempt[a].sent.join_acceptance[slot] = 0
+  }
+}
+
+inline apply_all_records() {
+  do
+  :: can_apply_record() -> apply_record()
+  :: else -> break
+  od
+}
+
+/* The partner's rejection of an earlier ballot tells the owner its promise. */
+inline run_ballot(a, owner, partner) {
+  RUN(start_ballot, a, owner, partner, attempt[a].decider[partner].promised, BALLOT_SLOTS - 1);
+  round_ballot = attempt[a].decider[owner].promised;
+  RUN(join_ballot, a, partner, round_ballot)
+}
+
+inline settle_with_home(a, w) {
+  apply_all_records();
+  RUN(begin_term);
+  RUN(abort_attempt, current_term);
+  WHEN(IS_UNDECIDED(a) && CURRENT.state != idle, log_tail!revoke_record, a);
+  apply_all_records();
+  send_home_state(a);
+  RUN(receive_proposal, a, w, 1);
+  RUN(learn_at_home, a, ABORT);
+  run_ballot(a, HOME, w);
+  RUN(learn_at_home, a, ABORT);
+  RUN(learn_at_home, a, COMMIT);
+  assert(!IS_UNDECIDED(a));
+  RUN(answer_forgotten, current_term, a)
+}
+
+inline settle_without_home(a) {
+  RUN(request_recovery, a);
+  WHEN(attempt[a].sent.recover, send_report(a, W1));
+  run_ballot(a, W1, W2);
+  RUN(learn_at_witness, a, ABORT);
+  RUN(learn_at_witness, a, COMMIT)
+}
+
+inline check_progress(silent_site) {
+  for (settled : 0 .. ATTEMPTS - 1) {
+    drop_messages(settled);
+    if
+    :: silent_site == HOME -> settle_without_home(settled)
+    :: else -> settle_with_home(settled, (silent_site == W1 -> W2 : W1))
+    fi;
+    for (slot : 0 .. PARTICIPANTS - 1) {
+      RUN(log_decision, settled, slot, COMMIT);
+      RUN(log_decision, settled, slot, ABORT)
+    }
+    assert(attempt[settled].intents == 0);
+    /* Final states that differ only in these would multiply the stored states. */
+    drop_messages(settled);
+    for (slot : HOME .. W2) {
+      clear_decider(settled, slot)
+    }
+  }
+  skip
+}
