@@ -1,0 +1,101 @@
+#include "backup/backup_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "net/descriptor.h"
+#include "storage/frame.h"
+
+namespace firmdb::backup {
+namespace {
+
+/// "FIRMBKUP". Frame i has the salt kMagic + i, so a missing or reordered frame is invalid.
+constexpr std::uint64_t kMagic = 0x50554B424D524946;
+constexpr std::uint32_t kVersion = 1;
+constexpr std::size_t kMaxPayloadBytes = std::size_t{8} << 20U;
+
+void sync_path(const std::filesystem::path& path) {
+  const net::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string());
+  net::check_system_call(::fsync(file.get()) == 0, "sync " + path.string());
+}
+
+}  // namespace
+
+BackupWriter::BackupWriter(std::filesystem::path path, const BackupHeader& header)
+    : path_(std::move(path)),
+      temporary_path_(fmt::format("{}.{}.partial", path_.string(), ::getpid())) {
+  if (std::filesystem::exists(path_) && !std::filesystem::is_regular_file(path_)) {
+    throw std::runtime_error(fmt::format("{} is not a regular file", path_.string()));
+  }
+  // Only the owner may read it: it has every row and the password verifiers.
+  net::replace_file(temporary_path_, {}, S_IRUSR | S_IWUSR);
+  stream_.open(temporary_path_, std::ios::binary);
+  write_frame(encode_bytes(kVersion));
+  write_frame(encode_bytes(header));
+}
+
+BackupWriter::~BackupWriter() { ::unlink(temporary_path_.c_str()); }
+
+void BackupWriter::write_batch(const RowBatch& batch) { write_frame(encode_bytes(batch)); }
+
+void BackupWriter::commit_file() {
+  write_frame({});
+  sync_path(temporary_path_);
+  std::filesystem::rename(temporary_path_, path_);
+  sync_path(std::filesystem::absolute(path_).parent_path());
+}
+
+void BackupWriter::write_frame(ByteView payload) {
+  storage::AlignedBuffer frame;
+  storage::append_frame(frame, kMagic + frame_count_++, payload);
+  stream_ << storage::get_view(frame) << std::flush;
+  net::check_system_call(stream_.good(), "write " + temporary_path_.string());
+}
+
+template <typename Record>
+Record BackupReader::decode_record(ByteView payload) const {
+  std::optional<Record> record = decode_bytes<Record>(payload);
+  if (!record) {
+    throw std::runtime_error(fmt::format("frame {} of the backup is malformed", frame_count_ - 1));
+  }
+  return *std::move(record);
+}
+
+BackupReader::BackupReader(std::istream& stream) : stream_(stream) {
+  if (const auto version = decode_record<std::uint32_t>(read_frame()); version != kVersion) {
+    throw std::runtime_error(fmt::format(
+        "the backup has format version {}; this program reads version {}", version, kVersion));
+  }
+  header_ = decode_record<BackupHeader>(read_frame());
+}
+
+std::optional<RowBatch> BackupReader::read_batch() {
+  if (const ByteView payload = read_frame(); !payload.empty()) {
+    return decode_record<RowBatch>(payload);
+  }
+  if (stream_.peek() != std::istream::traits_type::eof()) {
+    throw std::runtime_error("the backup has data after its last frame");
+  }
+  return std::nullopt;
+}
+
+ByteView BackupReader::read_frame() {
+  frame_.assign(storage::kFrameHeaderBytes, '\0');
+  stream_.read(frame_.data(), storage::kFrameHeaderBytes);
+  const std::size_t payload_size = std::min(storage::peek_payload_size(frame_), kMaxPayloadBytes);
+  frame_.resize(storage::kFrameHeaderBytes + payload_size);
+  stream_.read(&frame_[storage::kFrameHeaderBytes], static_cast<std::streamsize>(payload_size));
+  const std::optional<ByteView> payload = storage::parse_frame(frame_, kMagic + frame_count_);
+  if (stream_ && payload) {
+    ++frame_count_;
+    return *payload;
+  }
+  if (frame_count_ == 0) {
+    throw std::runtime_error("the file is not a FirmDB backup");
+  }
+  throw std::runtime_error(
+      fmt::format("the backup is {} at frame {}", stream_ ? "corrupt" : "truncated", frame_count_));
+}
+
+}  // namespace firmdb::backup

@@ -1,0 +1,67 @@
+// The backup file (docs/formats/backup.md). Not thread-safe. Failures throw std::runtime_error.
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+#include <optional>
+
+#include "base/bytes.h"
+#include "firmdb/client_types.h"
+
+namespace firmdb::backup {
+
+// The field order of these structs is part of the format.
+
+struct BackupHeader {
+  SiteId site_count = 0;
+  Timestamp timestamp{};
+  CatalogSnapshot catalog;
+};
+
+/// Rows of one site.
+struct RowBatch {
+  std::string table;
+  std::vector<Row> rows;
+};
+
+/// Writes a temporary file, which the destructor deletes unless commit_file() has renamed it.
+class BackupWriter {
+ public:
+  BackupWriter(std::filesystem::path path, const BackupHeader& header);
+  ~BackupWriter();
+
+  void write_batch(const RowBatch& batch);
+  /// Makes the file durable under its final name, replacing any existing one.
+  void commit_file();
+
+ private:
+  void write_frame(ByteView payload);
+
+  std::filesystem::path path_;
+  std::filesystem::path temporary_path_;
+  std::ofstream stream_;
+  std::uint64_t frame_count_ = 0;
+};
+
+class BackupReader {
+ public:
+  /// `stream` must outlive the reader.
+  explicit BackupReader(std::istream& stream);
+
+  [[nodiscard]] const BackupHeader& get_header() const { return header_; }
+  /// Returns nullopt at the end of a complete backup.
+  std::optional<RowBatch> read_batch();
+
+ private:
+  /// The payload is valid until the next call.
+  ByteView read_frame();
+  template <typename Record>
+  Record decode_record(ByteView payload) const;
+
+  std::istream& stream_;
+  Bytes frame_;
+  std::uint64_t frame_count_ = 0;
+  BackupHeader header_;
+};
+
+}  // namespace firmdb::backup

@@ -1,0 +1,96 @@
+#include <fmt/format.h>
+
+#include "backup/backup.h"
+#include "backup/row_loader.h"
+#include "client/definitions.h"
+#include "net/descriptor.h"
+#include "session/sql_error.h"
+#include "sql/compiler.h"
+
+namespace firmdb::backup {
+namespace {
+
+/// Reads the rest of the backup, which verifies every checksum.
+std::uint64_t count_rows(BackupReader reader) {
+  std::uint64_t row_count = 0;
+  while (const std::optional<RowBatch> batch = reader.read_batch()) {
+    row_count += batch->rows.size();
+  }
+  return row_count;
+}
+
+void check_target_cluster(Client& client, const BackupHeader& header) {
+  if (client.get_site_count() < header.site_count) {
+    throw std::runtime_error(fmt::format("the backup has {} sites, but the cluster has only {}",
+                                         header.site_count, client.get_site_count()));
+  }
+  const CatalogSnapshot catalog = session::get_or_throw(BlockingClient(client).fetch_catalog());
+  if (!catalog.definitions.empty()) {
+    throw std::runtime_error(
+        fmt::format("the cluster is not empty: it defines {}; restore into a new cluster",
+                    catalog.definitions.front().name));
+  }
+}
+
+struct RestoreScripts {
+  std::string before_rows;
+  std::string after_rows;
+};
+
+RestoreScripts make_scripts(const CatalogSnapshot& catalog) {
+  using Kind = CatalogDefinition::Kind;
+  RestoreScripts scripts;
+  // In dependency order. Ids are not: CREATE OR REPLACE and GRANT can refer to newer objects.
+  for (const Kind kind : {Kind::kTable, Kind::kProcedure, Kind::kRule, Kind::kRole}) {
+    for (const CatalogDefinition& definition : catalog.definitions) {
+      if (definition.kind == kind) {
+        (kind == Kind::kTable ? scripts.before_rows : scripts.after_rows) +=
+            definition.sql + "\n;\n";
+      }
+    }
+  }
+  const auto compiled =
+      session::get_or_throw(sql::compile_catalog(client::to_catalog_source(catalog)));
+  for (const auto& rule : compiled->rules) {
+    if (!rule->is_enabled) {
+      scripts.after_rows += fmt::format("ALTER TABLE {} DISABLE RULE {};\n",
+                                        quote_identifier(compiled->find_table(rule->table)->name),
+                                        quote_identifier(rule->name));
+    }
+  }
+  return scripts;
+}
+
+void apply_script(Client& client, const std::string& script) {
+  if (!script.empty()) {
+    session::get_or_throw(BlockingClient(client).apply_definitions(script));
+  }
+}
+
+}  // namespace
+
+BackupSummary restore_backup(Client& client, const std::filesystem::path& path) {
+  std::ifstream stream(path, std::ios::binary);
+  net::check_system_call(stream.is_open(), "open " + path.string());
+  const std::uint64_t row_count = count_rows(BackupReader(stream));
+  BackupReader reader(stream.seekg(0));
+  const BackupHeader& header = reader.get_header();
+  const RestoreScripts scripts = make_scripts(header.catalog);
+  check_target_cluster(client, header);
+
+  apply_script(client, scripts.before_rows);
+  try {
+    RowLoader loader(client);
+    while (const std::optional<RowBatch> batch = reader.read_batch()) {
+      loader.load_batch(*batch);
+    }
+    loader.wait_for_commits();
+    apply_script(client, scripts.after_rows);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format(
+        "{}; the restore is incomplete: drop its tables before you repeat it", error.what()));
+  }
+  return {header.timestamp, header.catalog.definitions.size(), row_count};
+}
+
+}  // namespace firmdb::backup

@@ -1,0 +1,91 @@
+#include "backup/row_loader.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "client/row_size.h"
+
+namespace firmdb::backup {
+namespace {
+
+constexpr std::size_t kMaxConcurrentInserts = 16;
+constexpr std::size_t kMaxInsertValues = 1024;
+constexpr std::size_t kMaxInsertBytes = std::size_t{128} << 10U;
+constexpr int kMaxAttempts = 20;
+constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
+constexpr TransactionOptions kInsertOptions{.timeout = std::chrono::seconds(10)};
+
+/// ON CONFLICT makes it safe to repeat the statement after an unknown outcome.
+std::string format_insert(const std::string& table, std::size_t column_count,
+                          std::size_t value_count) {
+  std::string text = fmt::format("INSERT INTO {} VALUES ($1", quote_identifier(table));
+  for (std::size_t index = 1; index < value_count; ++index) {
+    text += fmt::format("{}${}", index % column_count == 0 ? "), (" : ", ", index + 1);
+  }
+  return text + ") ON CONFLICT DO NOTHING";
+}
+
+bool is_retryable(const Decision& decision) {
+  const Reason reason = decision.error.reason;
+  return decision.status == Status::kOutcomeUnknown || reason == Reason::kDeadlineMissed ||
+         reason == Reason::kOverload || reason == Reason::kSiteUnreachable ||
+         reason == Reason::kConflict;
+}
+
+}  // namespace
+
+std::string quote_identifier(const std::string& name) {
+  return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
+}
+
+void RowLoader::load_batch(const RowBatch& batch) {
+  Row values;
+  std::size_t byte_count = 0;
+  for (const Row& row : batch.rows) {
+    if (row.empty() || row.size() != batch.rows.front().size()) {
+      throw std::runtime_error(fmt::format("a row of {} has {} columns", batch.table, row.size()));
+    }
+    values.insert(values.end(), row.begin(), row.end());
+    byte_count += client::get_max_encoded_size(row);
+    if (values.size() >= kMaxInsertValues || byte_count >= kMaxInsertBytes ||
+        &row == &batch.rows.back()) {
+      std::string statement = format_insert(batch.table, row.size(), values.size());
+      start_insert({std::move(statement), std::exchange(values, {})});
+      byte_count = 0;
+    }
+  }
+}
+
+void RowLoader::wait_for_commits() {
+  while (!inserts_.empty()) {
+    finish_oldest_insert();
+  }
+}
+
+void RowLoader::start_insert(Insert insert) {
+  if (inserts_.size() == kMaxConcurrentInserts) {
+    finish_oldest_insert();
+  }
+  client_.execute_sql(insert.statement, insert.parameters, kInsertOptions,
+                      insert.result.get_callback());
+  inserts_.push_back(std::move(insert));
+}
+
+void RowLoader::finish_oldest_insert() {
+  Insert& insert = inserts_.front();
+  Decision decision = insert.result.wait_for_result().decision;
+  for (int attempt = 1; attempt < kMaxAttempts && is_retryable(decision); ++attempt) {
+    std::this_thread::sleep_for(attempt * kRetryDelay);
+    const BlockingClient client(client_);
+    decision = client.execute_sql(insert.statement, insert.parameters, kInsertOptions).decision;
+  }
+  if (decision.status != Status::kCommitted) {
+    throw std::runtime_error(fmt::format("cannot insert rows: {}: {}",
+                                         to_string(decision.error.reason), decision.error.message));
+  }
+  inserts_.pop_front();
+}
+
+}  // namespace firmdb::backup

@@ -1,0 +1,1 @@
+firmdb_add_test(backup firmdb_backup firmdb_test_support)
