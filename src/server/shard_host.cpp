@@ -21,6 +21,11 @@ std::string make_warning_key(std::string warning) {
 
 }  // namespace
 
+ShardHost::ShardHost(const Components& components)
+    : components_(components),
+      // A normal recovery ends before the first check, so it logs no warning.
+      next_status_time_(components.endpoint.read_clocks().monotonic + kStatusInterval) {}
+
 void ShardHost::begin_shutdown(bool has_followers) {
   const bool needs_handover = has_followers && components_.shard.is_leader();
   components_.log.write_info("stopping", {{"handover", needs_handover}});

@@ -26,7 +26,7 @@ class ShardHost final : public Actor {
     const net::LinkEmulation* emulation;
   };
 
-  explicit ShardHost(const Components& components) : components_(components) {}
+  explicit ShardHost(const Components& components);
 
   /// With `has_followers`, a leader hands over before the endpoint stops.
   void begin_shutdown(bool has_followers);

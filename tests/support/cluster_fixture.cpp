@@ -24,18 +24,6 @@ bool is_transient(Reason reason) {
          reason == Reason::kLeaderChanged || reason == Reason::kNoEffect;
 }
 
-Decision resolve_outcome(const BlockingClient& client, TransactionResult result) {
-  require_condition("the outcome is known", [&] {
-    if (result.decision.status == Status::kOutcomeUnknown) {
-      if (const auto outcome = client.get_outcome(result.id); outcome.index() == 0) {
-        result.decision = std::get<Outcome>(outcome).decision;
-      }
-    }
-    return result.decision.status != Status::kOutcomeUnknown;
-  });
-  return result.decision;
-}
-
 }  // namespace
 
 config::ClusterConfig make_test_config(SiteId site_count, ReplicaIndex replica_count,
@@ -86,13 +74,30 @@ void ClusterFixture::apply_definitions(const std::string& script) {
   launcher::unwrap_result(BlockingClient(get_client()).apply_definitions(script));
 }
 
+Decision ClusterFixture::resolve_outcome(const TransactionResult& result) {
+  Decision decision = result.decision;
+  const bool is_known = wait_until([&] {
+    if (decision.status == Status::kOutcomeUnknown) {
+      const auto reply = BlockingClient(get_client(result.id.get_home())).get_outcome(result.id);
+      if (const auto* outcome = std::get_if<Outcome>(&reply)) {
+        decision = outcome->decision;
+      }
+    }
+    return decision.status != Status::kOutcomeUnknown;
+  });
+  if (!is_known) {
+    throw std::runtime_error(fmt::format("the outcome of {} stays unknown: {}",
+                                         to_string(result.id), to_string(decision.error.reason)));
+  }
+  return decision;
+}
+
 std::vector<Row> ClusterFixture::commit_statement(const std::string& statement,
                                                   const Row& parameters, SiteId home_site) {
   const BlockingClient client(get_client(home_site));
   Decision decision;
   const bool is_final = wait_until([&] {
-    decision =
-        resolve_outcome(client, client.execute_sql(statement, parameters, kTransactionOptions));
+    decision = resolve_outcome(client.execute_sql(statement, parameters, kTransactionOptions));
     return !is_transient(decision.error.reason);
   });
   if (!is_final || decision.status != Status::kCommitted) {
@@ -130,6 +135,21 @@ void ClusterFixture::wait_until_caught_up(NodeId node) {
     return status != nullptr && status->role != "recovering" &&
            status->applied_index >= leader.applied_index;
   });
+}
+
+double ClusterFixture::read_metric(NodeId node, std::string_view name_part) {
+  const NodeStatus status = launcher::unwrap_result(
+      BlockingClient(get_client(node.site)).get_node_status(node.site, node.replica));
+  for (const NodeStatus::Metric& metric : status.metrics) {
+    if (metric.name.find(name_part) != std::string::npos) {
+      return metric.value;
+    }
+  }
+  throw std::runtime_error(fmt::format("no metric name contains {}", name_part));
+}
+
+bool ClusterFixture::wait_for_log_text(NodeId node, std::string_view text) {
+  return wait_until([&] { return read_node_log(node).find(text) != std::string::npos; });
 }
 
 std::string ClusterFixture::read_node_log(NodeId node) {

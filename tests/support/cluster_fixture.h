@@ -35,6 +35,8 @@ class ClusterFixture : public ::testing::Test {
   void close_clients() { clients_.clear(); }
 
   void apply_definitions(const std::string& script);
+  /// Replaces Status::kOutcomeUnknown by the decision that the home site reports.
+  Decision resolve_outcome(const TransactionResult& result);
   /// Repeats the transaction until it commits, which it does exactly once, and returns its rows.
   std::vector<Row> commit_statement(const std::string& statement, const Row& parameters = {},
                                     SiteId home_site = 0);
@@ -46,6 +48,9 @@ class ClusterFixture : public ::testing::Test {
   NodeId wait_for_leader(SiteId site);
   /// Waits until `node` has applied everything that its site's leader has applied now.
   void wait_until_caught_up(NodeId node);
+  /// Returns the first metric whose name contains `name_part`.
+  double read_metric(NodeId node, std::string_view name_part);
+  [[nodiscard]] bool wait_for_log_text(NodeId node, std::string_view text);
   std::string read_node_log(NodeId node);
 
  private:

@@ -1,0 +1,1 @@
+firmdb_add_test(cli firmdb_cli firmdb_test_support)

@@ -1,0 +1,117 @@
+// Tests `firmdb up`, `firmdb node` and `firmdb credentials` as programs.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include <csignal>
+
+#include "config/cluster_config.h"
+#include "launcher/child_process.h"
+#include "launcher/port_allocator.h"
+#include "launcher/resource_usage.h"
+#include "tests/support/command.h"
+#include "tests/support/temporary_directory.h"
+
+namespace firmdb::test_support {
+namespace {
+
+using ::testing::HasSubstr;
+using Arguments = std::vector<std::string>;
+
+class SupervisorTest : public ::testing::Test {
+ protected:
+  [[nodiscard]] Arguments add_cluster_option(Arguments arguments) const {
+    arguments.insert(arguments.end(), {"--cluster", cluster_file_});
+    return arguments;
+  }
+
+  CommandResult run_command(Arguments arguments) {
+    return run_firmdb(add_cluster_option(std::move(arguments)));
+  }
+
+  void start_supervisor(Arguments arguments) {
+    std::filesystem::remove(output_file_);
+    supervisor_.emplace(launcher::ChildOptions{
+        get_firmdb_program(), add_cluster_option(std::move(arguments)), output_file_});
+  }
+
+  void start_up_command() {
+    start_supervisor({"up", "--sites=1", "--replicas=1", "--first-port=0", "--gateway-port=0",
+                      "--dashboard-port=0"});
+    ASSERT_TRUE(
+        wait_until([&] { return read_file(output_file_).find("Ready.") != std::string::npos; }));
+  }
+
+  void stop_supervisor() {
+    supervisor_->send_signal(SIGINT);
+    ASSERT_TRUE(wait_until([&] { return supervisor_->has_exited(); }));
+    EXPECT_EQ(supervisor_->get_exit_code(), 0) << supervisor_->describe_exit();
+  }
+
+  [[nodiscard]] pid_t read_first_node_pid() const {
+    const std::string log = read_file(directory_.get_path() / "data/logs/node-0.0.log");
+    return nlohmann::json::parse(log.substr(0, log.find('\n'))).at("pid");
+  }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path cluster_file_ = directory_.get_path() / "cluster.toml";
+  std::filesystem::path output_file_ = directory_.get_path() / "output";
+  std::optional<launcher::ChildProcess> supervisor_;
+};
+
+TEST_F(SupervisorTest, UpKeepsDataAcrossARestart) {
+  const Arguments create_table{
+      "sql", "--command", "CREATE TABLE t (site integer PRIMARY KEY) WITH (site_column = site)"};
+  start_up_command();
+  EXPECT_EQ(run_command(create_table).exit_code, 0);
+  stop_supervisor();
+
+  EXPECT_THAT(run_command({"up", "--sites=2"}).output, HasSubstr("exists and differs"));
+  start_up_command();
+  EXPECT_THAT(run_command(create_table).output, HasSubstr("already exists"));
+}
+
+TEST_F(SupervisorTest, UpRestartsAKilledNode) {
+  start_up_command();
+  ::kill(read_first_node_pid(), SIGKILL);
+  EXPECT_TRUE(wait_until([&] { return run_command({"status"}).exit_code == 0; }));
+  EXPECT_THAT(read_file(output_file_), HasSubstr("node 0.0 was terminated by signal 9"));
+}
+
+TEST_F(SupervisorTest, PausedNodeDoesNotOutliveAKilledSupervisor) {
+  start_up_command();
+  const pid_t node_pid = read_first_node_pid();
+  ::kill(node_pid, SIGSTOP);
+  ASSERT_GT(launcher::measure_process(node_pid).resident_bytes, 0U);
+  supervisor_->send_signal(SIGKILL);
+  EXPECT_TRUE(wait_until([&] { return launcher::measure_process(node_pid).resident_bytes == 0; }));
+}
+
+TEST_F(SupervisorTest, NodesOfAHostStartOnlyWithCredentials) {
+  launcher::PortAllocator ports;
+  write_file(cluster_file_,
+             fmt::format("[[sites]]\nreplicas = ['localhost:{}', 'localhost:{}', 'localhost:{}']",
+                         ports.allocate_port(), ports.allocate_port(), ports.allocate_port()));
+  const CommandResult refusal = run_command({"node", "--node=0.0"});
+  EXPECT_EQ(refusal.exit_code, 1);
+  EXPECT_THAT(refusal.output, HasSubstr("credentials"));
+
+  EXPECT_EQ(run_command({"credentials", "init"}).exit_code, 0);
+  EXPECT_THAT(run_command({"credentials", "issue", "--role=feed"}).output,
+              HasSubstr("role-feed.pem"));
+  start_supervisor({"node", "--host=LocalHost"});
+  EXPECT_TRUE(wait_until([&] { return run_command({"status"}).exit_code == 0; }));
+  stop_supervisor();
+}
+
+TEST_F(SupervisorTest, InvalidArgumentsNameTheCause) {
+  EXPECT_THAT(run_command({"up"}).output, HasSubstr("cluster.toml: No such file or directory"));
+  write_file(cluster_file_, "local.sites = 1");
+  EXPECT_THAT(run_command({"node", "--node=1.0"}).output, HasSubstr("has no node 1.0"));
+  EXPECT_THAT(run_command({"node", "--node=1"}).output, HasSubstr("expected SITE.REPLICA"));
+  EXPECT_THAT(run_command({"node", "--host=other"}).output, HasSubstr("has the host \"other\""));
+  EXPECT_EQ(run_command({"node"}).exit_code, 2);
+}
+
+}  // namespace
+}  // namespace firmdb::test_support

@@ -1,0 +1,120 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "launcher/unwrap_result.h"
+#include "tests/cluster/transfer_fixture.h"
+
+namespace firmdb::test_support {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr const char* kAuditDefinitions = R"(
+CREATE ROLE auditor LOGIN PASSWORD 'example';
+CREATE TABLE "Mixed ""Case""" (site integer, id bigint, flag boolean, ratio double precision,
+    note text DEFAULT 'none', at timestamptz, span interval, PRIMARY KEY (site, id))
+    WITH (site_column = site);
+CREATE TABLE audit (site integer PRIMARY KEY, firing_count bigint) WITH (site_column = site);
+CREATE TABLE sample (site integer PRIMARY KEY, at timestamptz)
+    WITH (site_column = site, time_column = at, valid_for = '1s');
+CREATE PROCEDURE count_firing() LANGUAGE plpgsql AS $$
+BEGIN UPDATE audit SET firing_count = firing_count + 1 WHERE site = 0; END $$;
+CREATE RULE on_audit AS ON INSERT TO audit
+    DO ALSO SELECT trigger_transaction(count_firing(), coupling => 'immediate');
+CREATE RULE disabled AS ON INSERT TO "Mixed ""Case"""
+    DO ALSO SELECT trigger_transaction(count_firing(), coupling => 'immediate');
+ALTER TABLE "Mixed ""Case""" DISABLE RULE disabled;
+GRANT SELECT ON audit TO auditor;
+ALTER ROLE auditor SET max_criticality = 3;
+ALTER ROLE admin PASSWORD 'example';
+)";
+
+class BackupTest : public TransferFixture {
+ protected:
+  [[nodiscard]] std::string get_backup_file() const { return get_directory() / "backup"; }
+
+  void run_successfully(const std::string& command) {
+    const CommandResult result = run_cluster_command({command, get_backup_file()});
+    EXPECT_EQ(result.exit_code, 0) << result.output;
+  }
+
+  std::set<std::pair<std::string, bool>> list_definitions() {
+    const CatalogSnapshot catalog =
+        launcher::unwrap_result(BlockingClient(get_client()).fetch_catalog());
+    std::set<std::pair<std::string, bool>> definitions;
+    for (const CatalogDefinition& definition : catalog.definitions) {
+      definitions.emplace(definition.sql, definition.is_enabled);
+    }
+    return definitions;
+  }
+};
+
+TEST_F(BackupTest, SnapshotUnderLoadIsAtomicAndHasEveryEarlierCommit) {
+  start_loaded_cluster(make_test_config(3, 1));
+  stop_loads();
+  const std::vector<TransferRecord> earlier_records = get_records();
+  start_loads();
+  // These rows make the backup read several pages between the balances and the receipts.
+  for (int batch = 0; batch < 60; ++batch) {
+    std::string statement = "INSERT INTO account VALUES ";
+    for (int row = 0; row < 500; ++row) {
+      statement +=
+          fmt::format("{}({}, {}, 0)", row > 0 ? "," : "", batch % 3, 500 * (batch + 1) + row);
+    }
+    commit_statement(statement);
+  }
+  run_successfully("backup");
+  verify_transfers();
+
+  start_cluster(make_test_config(3, 3));
+  run_successfully("restore");
+  EXPECT_EQ(query_integer("SELECT count(*) FROM account"), 30'000 + 3 * kAccountsPerSite);
+  const std::set<std::int64_t> restored = verify_atomicity();
+  for (const auto& [number, result] : earlier_records) {
+    EXPECT_TRUE(result.decision.status != Status::kCommitted || restored.contains(number))
+        << number;
+  }
+}
+
+TEST_F(BackupTest, RestoresEveryTypeAndDefinitionWithoutFiringRules) {
+  start_cluster(make_test_config(2, 1));
+  apply_definitions(kAuditDefinitions);
+  commit_statement("INSERT INTO audit VALUES (0, 0)");
+  commit_statement(R"(INSERT INTO "Mixed ""Case""" VALUES (1, 2, NULL, NULL, NULL, NULL, NULL),
+      (0, -9223372036854775807, true, 0.1, 'it''s; --', '2030-01-02 03:04:05.678901+00', '90 s'))");
+  const std::string query = R"(SELECT * FROM "Mixed ""Case""" ORDER BY id)";
+  const std::vector<Row> expected_rows = commit_statement(query);
+  const auto expected_definitions = list_definitions();
+  run_successfully("backup");
+
+  start_cluster(make_test_config(2, 1));
+  run_successfully("restore");
+  EXPECT_EQ(commit_statement(query), expected_rows);
+  EXPECT_EQ(list_definitions(), expected_definitions);
+  EXPECT_EQ(query_integer("SELECT firing_count FROM audit WHERE site = 0"), 1);
+  commit_statement("INSERT INTO audit VALUES (1, 0)");
+  EXPECT_EQ(query_integer("SELECT firing_count FROM audit WHERE site = 0"), 2);
+}
+
+TEST_F(BackupTest, RefusedRestoreChangesNothing) {
+  const auto expect_refusal = [&](const std::string& cause) {
+    const CommandResult result = run_cluster_command({"restore", get_backup_file()});
+    EXPECT_EQ(result.exit_code, 1);
+    EXPECT_THAT(result.output, HasSubstr(cause));
+  };
+  start_cluster(make_test_config(2, 1));
+  apply_definitions(kAuditDefinitions);
+  run_successfully("backup");
+  expect_refusal("the cluster is not empty");
+
+  start_cluster(make_test_config(1, 1));
+  expect_refusal("the backup has 2 sites, but the cluster has only 1");
+  start_cluster(make_test_config(2, 1));
+  std::filesystem::resize_file(get_backup_file(),
+                               std::filesystem::file_size(get_backup_file()) - 1);
+  expect_refusal("the backup is truncated");
+  EXPECT_THAT(list_definitions(), ::testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace firmdb::test_support

@@ -1,0 +1,124 @@
+#include "config/cluster_config.h"
+
+#include <gmock/gmock.h>
+
+namespace firmdb::config {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::SizeIs;
+using ::testing::ThrowsMessage;
+
+constexpr std::string_view kFullFile = R"(
+name = "larkspur"
+credentials_directory = "../keys"
+data_directory = '/var/lib/a "b"'
+[engine]
+max_clock_error_ms = 0.5
+use_intents = false
+scheduling_policy = "FIFO"
+[replication]
+checkpoint_log_bytes = 65_536
+[process]
+time_slice_ms = 1
+[[sites]]
+replicas = ["A.example:7000", { address = "[::1]:7001", location = 2 }, ":7002"]
+neighbors = [2, 1]
+[[sites]]
+replicas = ["b:7000"]
+rtt_ms = [9, 0]
+[[sites]]
+id = 2
+replicas = ["c:7000"]
+rtt_ms = [4, 4.5, 0]
+)";
+
+ClusterConfig parse_text(std::string_view text) {
+  return parse_cluster_config(text, "/etc/firmdb/cluster.toml");
+}
+
+void expect_full_file_values(const ClusterConfig& config) {
+  EXPECT_EQ(config.name, "larkspur");
+  EXPECT_EQ(config.credentials_directory, "/etc/keys");
+  EXPECT_EQ(config.get_node_directory({0, 2}), "/var/lib/a \"b\"/node-0.2");
+  EXPECT_EQ(config.replication.max_clock_error, Duration(500));
+  EXPECT_FALSE(config.engine.use_intents);
+  EXPECT_EQ(config.engine.scheduling_policy, SchedulingPolicy::kFifo);
+  EXPECT_EQ(config.replication.checkpoint_log_bytes, 65'536U);
+  EXPECT_EQ(config.process.time_slice, Duration(1000));
+  EXPECT_EQ(config.get_replica({0, 0}).address, (Address{"a.example", 7000}));
+  EXPECT_EQ(config.get_replica({0, 1}).address, (Address{"::1", 7001}));
+  EXPECT_EQ(config.get_replica({0, 2}).address, (Address{"127.0.0.1", 7002}));
+
+  const Topology topology = derive_topology(config);
+  EXPECT_THAT(topology[0].replica_locations, ElementsAre(0, 2, 0));
+  EXPECT_THAT(topology[0].neighbors, ElementsAre(2, 1));
+  EXPECT_THAT(topology[1].neighbors, ElementsAre(2, 0));
+  EXPECT_THAT(topology[2].neighbors, ElementsAre(0, 1));
+}
+
+TEST(ClusterConfigTest, ReadsEveryKindOfKey) { expect_full_file_values(parse_text(kFullFile)); }
+
+TEST(ClusterConfigTest, FormattingPreservesEveryValue) {
+  expect_full_file_values(parse_text(format_cluster_config(parse_text(kFullFile))));
+}
+
+TEST(ClusterConfigTest, NearestSitesPlacementBreaksTiesToTheLowerIndex) {
+  const ClusterConfig config = parse_text(R"(
+      local = { sites = 12, replicas = 5, placement = "nearest_sites", first_port = 9000 }
+      [network]
+      rtt_grid = { columns = 4, base_ms = 2, column_ms = 2.6, row_ms = 2.6 }
+      loss_ratio = 0.00001)");
+  EXPECT_THAT(derive_topology(config)[5].replica_locations, ElementsAre(5, 1, 4, 6, 9));
+  EXPECT_EQ(config.get_replica({11, 4}).address, (Address{"127.0.0.1", 9059}));
+  EXPECT_DOUBLE_EQ(config.network->rtt_ms[0][11], 15);
+  EXPECT_EQ(parse_text(format_cluster_config(config)).network, config.network);
+}
+
+TEST(ClusterConfigTest, NeighborCountDoesNotGrowWithTheCluster) {
+  EXPECT_THAT(derive_topology(make_local_config({16}))[3].neighbors, SizeIs(15));
+  EXPECT_THAT(derive_topology(make_local_config({96}))[50].neighbors,
+              ElementsAre(49, 51, 48, 52, 47, 53, 46, 54, 45, 55, 44, 56));
+}
+
+TEST(ClusterConfigTest, AcceptsByteOrderMarkAndCrlf) {
+  EXPECT_THAT(parse_text("\xEF\xBB\xBF[local]\r\n\r\nsites = 2\r\n").list_nodes(), SizeIs(6));
+}
+
+TEST(ClusterConfigTest, ErrorsNameTheLineAndTheCause) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"", ":1: missing key sites"},
+      {"[local\n", "cluster.toml:1: "},
+      {"\n[locale]\nsites = 1", ":2: unknown key locale; did you mean local?"},
+      {"[local]\nsite = 1", ":2: missing key local.sites; is local.site a misspelling"},
+      {"[local]\nsites = 1\nReplicas = 3",
+       ":3: unknown key local.Replicas; did you mean replicas?"},
+      {"[local]\nsites = 1\ncolor = 3", "the keys are sites, replicas, placement, first_port"},
+      {"[local]\nsites = '3'", ":2: local.sites must be an integer from 1 to 4096, not '3'"},
+      {"[local]\nsites = 1\nreplicas = 2", ":3: local.replicas must specify 1, 3 or 5 replicas"},
+      {"local = { sites = 2, placement = 'nearest_sites' }", "requires at least 3 sites"},
+      {"local = { sites = 2, first_port = 65531 }", "from 1 to 65530"},
+      {"[engine]\nmax_clock_error = 2", "did you mean max_clock_error_ms?"},
+      {"[engine]\nmax_clock_error_ms = nan", ":2: engine.max_clock_error_ms must be a number"},
+      {"[replication]\nheartbeat_interval_ms = 400", "must be less than min_election_timeout_ms"},
+      {"[replication]\nmax_election_timeout_ms = 1", "must be greater than min_election_timeout"},
+      {"[sites]\nreplicas = ['a:1']", ":1: sites must be an array, not a table"},
+      {"[[sites]]\nreplicas = ['a']", ":2: sites[0].replicas[0] must be \"host:port\""},
+      {"[[sites]]\nreplicas = ['0.0.0.0:1']", "that peers can reach"},
+      {"[[sites]]\nreplicas = ['a:1', 'b:1',\n'A:1']", ":3: sites[0].replicas[2] repeats"},
+      {"[[sites]]\nreplicas = [{ address = 'a:1', location = 1 }]", "from 0 to 0, not 1"},
+      {"[[sites]]\nreplicas = ['a:1']\nneighbors = [0]", "the site itself"},
+      {"[[sites]]\nid = 1\n[[sites]]\nid = 0", ":2: sites[0].id must be 0"},
+      {"local.sites = 1\n[[sites]]", "cannot be combined with [[sites]]"},
+      {"local.sites = 2\nnetwork.rtt_ms = [[0, 1]]", "must have 2 elements, not 1"},
+      {"local.sites = 2\nnetwork.rtt_ms = [[0, 1], [2, 0]]", "network.rtt_ms[1][0] is 2, but"},
+  };
+  for (const auto& test_case : cases) {
+    EXPECT_THAT([&] { parse_text(test_case.first); },
+                ThrowsMessage<ConfigError>(HasSubstr(test_case.second)));
+  }
+}
+
+}  // namespace
+}  // namespace firmdb::config

@@ -1,0 +1,1 @@
+firmdb_add_test(launcher firmdb_test_support)

@@ -1,0 +1,1 @@
+firmdb_add_test(server firmdb_server firmdb_test_support)
