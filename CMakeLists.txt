@@ -1,6 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(FirmDB VERSION 0.1.0 LANGUAGES CXX)
 
+include(GNUInstallDirs)
 include(cmake/Options.cmake)
 include(cmake/Targets.cmake)
 
@@ -10,6 +11,9 @@ find_package(fmt REQUIRED)
 find_package(Threads REQUIRED)
 
 firmdb_add_subdirectories(src/* sim bench python)
+firmdb_enable_lto(firmdb firmdb-bench)
+include(cmake/Install.cmake)
+
 if(FIRMDB_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

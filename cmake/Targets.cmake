@@ -31,3 +31,10 @@ function(firmdb_add_test name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST)
 endfunction()
+
+# Links the given targets with link-time optimization, if it is available.
+function(firmdb_enable_lto)
+  foreach(target ${ARGN})
+    target_link_options(${target} PRIVATE ${FIRMDB_LTO_FLAGS})
+  endforeach()
+endfunction()
