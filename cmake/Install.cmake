@@ -17,7 +17,7 @@ target_include_directories(firmdb_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_S
 target_link_libraries(firmdb_shared PRIVATE firmdb_client)
 target_link_options(firmdb_shared PRIVATE LINKER:--version-script=${exported_symbols})
 
-install(TARGETS firmdb firmdb-bench firmdb-sim)
+install(TARGETS firmdb firmdb-bench firmdb-check)
 install(TARGETS firmdb_shared EXPORT FirmDB INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/firmdb TYPE INCLUDE)
 
