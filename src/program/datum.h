@@ -87,6 +87,9 @@ inline bool is_in_range(Type type, std::int64_t value) {
   }
 }
 
+/// An upper bound: a tag, a varint and the text.
+inline std::size_t get_max_encoded_bytes(Datum datum) { return 11 + std::size_t{datum.text_bytes}; }
+
 /// The result points into `value`.
 Datum to_datum(const Value& value);
 /// A datum that is not known becomes NULL.

@@ -66,6 +66,14 @@ struct Execution {
     return !error;
   }
 
+  void charge_result_bytes(std::size_t byte_count) {
+    result_bytes += byte_count;
+    if (result_bytes > kMaxResultBytes) {
+      set_error(Reason::kLimitExceeded, "result exceeds {} bytes, including the readings used",
+                kMaxResultBytes);
+    }
+  }
+
   bool charge_bytes(std::size_t byte_count) { return charge_steps(1 + byte_count / kBytesPerStep); }
 };
 

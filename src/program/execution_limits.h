@@ -13,6 +13,8 @@ inline constexpr std::size_t kBytesPerStep = 64;
 inline constexpr std::size_t kMaxMemoryBytes = std::size_t{64} << 20U;
 inline constexpr std::size_t kMaxCallDepth = 16;
 inline constexpr std::size_t kMaxRowBytes = std::size_t{64} << 10U;
+inline constexpr std::size_t kMaxReadRequestBytes = std::size_t{3} << 20U;
+/// The result rows and Effects::readings together.
 inline constexpr std::size_t kMaxResultBytes = std::size_t{3} << 20U;
 /// The arguments of all children but immediate ones.
 inline constexpr std::size_t kMaxTriggerBytes = std::size_t{512} << 10U;

@@ -48,6 +48,7 @@ ExecutionResult run_execution(const ExecutionContext& context, ReadSource& sourc
   RowStore store(execution, source);
   execution.store = &store;
   body(execution);
+  finalize_readings(execution);
   if (store.has_pending_reads()) {
     // An error is not final yet: the missing rows may cause an earlier one, or avoid it.
     outcome.status = ExecutionStatus::kNeedsRows;
@@ -56,16 +57,12 @@ ExecutionResult run_execution(const ExecutionContext& context, ReadSource& sourc
                std::move(execution.awaited_reading)};
   } else {
     FIRMDB_ASSERT(!execution.is_suspended);
-    remove_duplicate_readings(effects.readings);
   }
   return outcome;
 }
 
-}  // namespace
-
-ExecutionResult execute_program(const Program& program, const Row& arguments,
-                                const ExecutionContext& context, ReadSource& source,
-                                Effects& effects) {
+ExecutionResult run_program(const Program& program, const Row& arguments,
+                            const ExecutionContext& context, ReadSource& source, Effects& effects) {
   return run_execution(context, source, effects, [&](Execution& execution) {
     execution.can_defer_selects = program.can_write;
     check_privileges(execution, *program.code);
@@ -85,6 +82,27 @@ ExecutionResult execute_program(const Program& program, const Row& arguments,
       execution.result->columns = program.result_columns;
     }
   });
+}
+
+}  // namespace
+
+ExecutionResult execute_program(const Program& program, const Row& arguments,
+                                const ExecutionContext& context, ReadSource& source,
+                                Effects& effects) {
+  // Empty, except in an interactive transaction.
+  Effects initial_effects = context.use_intents && program.can_write ? effects : Effects{};
+  const std::size_t guard_count = effects.guards.size();
+  ExecutionResult outcome = run_program(program, arguments, context, source, effects);
+  if (outcome.status == ExecutionStatus::kFailed && effects.guards.size() > guard_count &&
+      outcome.error.reason != Reason::kLimitExceeded) {
+    // The error was reached by assuming guards that may not hold. An exact run finds the first
+    // error.
+    ExecutionContext exact_context = context;
+    exact_context.use_intents = false;
+    effects = std::move(initial_effects);
+    outcome = run_program(program, arguments, exact_context, source, effects);
+  }
+  return outcome;
 }
 
 ExecutionResult execute_deferred(const ExecutionContext& context, ReadSource& source,

@@ -5,9 +5,6 @@
 namespace firmdb::program {
 namespace {
 
-/// Approximates the encoding of a value without its text.
-constexpr std::size_t kCellBytes = 9;
-
 bool can_run_lazily(const Execution& execution, const RunQuery& statement) {
   if (!statement.query->can_skip_reads || !execution.context->use_intents) {
     return false;
@@ -42,11 +39,9 @@ void assign_targets(Execution& execution, const RunQuery& statement, const Query
 void append_result_row(Execution& execution, std::span<Datum> cells) {
   resolve_cells(execution, cells);
   for (const Datum cell : cells) {
-    execution.result_bytes += kCellBytes + cell.text_bytes;
+    execution.charge_result_bytes(get_max_encoded_bytes(cell));
   }
-  if (execution.result_bytes > kMaxResultBytes) {
-    execution.set_error(Reason::kLimitExceeded, "result exceeds {} bytes", kMaxResultBytes);
-  } else {
+  if (!execution.error) {
     execution.result->rows.push_back(to_row(cells));
   }
 }

@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kInitialCapacity = 8;
 constexpr std::size_t kMaxPairwiseCount = 32;
 constexpr std::size_t kStepsPerReading = 4;
+/// The encoding of a ReadingUse without its table name and key values.
+constexpr std::size_t kFixedFieldBytes = 26;
 
 auto get_identity(const ReadingUse& use) {
   return std::tie(use.version, use.sampled_at, use.key, use.table);
@@ -80,10 +82,18 @@ void check_sample_spread(Execution& execution, std::span<const ReadingUse> readi
   }
 }
 
-void remove_duplicate_readings(std::vector<ReadingUse>& readings) {
+void finalize_readings(Execution& execution) {
+  std::vector<ReadingUse>& readings = execution.effects->readings;
   if (readings.size() > kMaxPairwiseCount || has_duplicates(readings)) {
     std::ranges::sort(readings, {}, get_identity);
     readings.erase(std::ranges::unique(readings, {}, get_identity).begin(), readings.end());
+  }
+  for (const ReadingUse& use : readings) {
+    std::size_t byte_count = kFixedFieldBytes + use.table.size();
+    for (const Value& value : use.key) {
+      byte_count += get_max_encoded_bytes(to_datum(value));
+    }
+    execution.charge_result_bytes(byte_count);
   }
 }
 

@@ -12,7 +12,7 @@ bool use_reading(Execution& execution, const Scan& scan, const RowView& row);
 void check_sample_spread(Execution& execution, std::span<const ReadingUse> readings,
                          Duration max_spread);
 
-/// Leaves one entry for each sample, in unspecified order.
-void remove_duplicate_readings(std::vector<ReadingUse>& readings);
+/// Leaves one entry for each sample, in unspecified order, and charges them to the result size.
+void finalize_readings(Execution& execution);
 
 }  // namespace firmdb::program

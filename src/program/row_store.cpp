@@ -88,6 +88,11 @@ RowHandle& RowStore::get_handle(const Table& table, SiteId site, ByteView key) {
 }
 
 const std::vector<StoredRow>* RowStore::fetch_rows(const ReadRequest& request) {
+  request_bytes_ += kOverheadBytes + request.range.begin.size() + request.range.end.size();
+  if (request_bytes_ > kMaxReadRequestBytes) {
+    execution_.set_error(Reason::kLimitExceeded, "read requests exceed {} bytes",
+                         kMaxReadRequestBytes);
+  }
   if (execution_.error) {
     return nullptr;
   }
@@ -111,7 +116,15 @@ Datum* RowStore::decode_row(const Table& table, ByteView row, ColumnMask columns
 
 bool RowStore::read_rows(const Table& table, const ReadRequest& request, ColumnMask columns,
                          RowList& rows) {
-  const std::vector<StoredRow>* const stored_rows = fetch_rows(request);
+  const std::vector<StoredRow>* stored_rows = nullptr;
+  if (table.kind == TableKind::kDurable && request.range.is_point()) {
+    // Once a row is read for update, later reads repeat that request instead of adding one.
+    RowHandle& row = get_handle(table, request.site, request.range.begin);
+    row.is_for_update = row.is_for_update || request.is_for_update;
+    stored_rows = read_committed_row(row);
+  } else {
+    stored_rows = fetch_rows(request);
+  }
   if (stored_rows == nullptr || absl::c_linear_search(unknown_tables_, &table) ||
       !execution_.charge_steps(stored_rows->size() * (1 + table.columns.size() / 8))) {
     return false;

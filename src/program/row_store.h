@@ -10,7 +10,7 @@ struct RowHandle {
   const Table* table = nullptr;
   ByteView key;
   SiteId site = 0;
-  /// An UPDATE names the row, so reading it takes a write lock.
+  /// A statement has intended to write the row, so every read of it is for update.
   bool is_for_update = false;
   /// The last INSERT ... ON CONFLICT that wrote the row, identified by its starting step.
   std::size_t upsert_step = 0;
@@ -71,6 +71,7 @@ class RowStore {
   absl::InlinedVector<const Table*, 4> written_tables_;
   absl::InlinedVector<const Table*, 4> unknown_tables_;
   std::size_t written_bytes_ = 0;
+  std::size_t request_bytes_ = 0;
   bool has_pending_reads_ = false;
 };
 

@@ -62,7 +62,9 @@ long double take_microseconds(std::string_view& text) {
     const long double minutes = take_sexagesimal_field(text);
     const long double seconds = take_sexagesimal_field(text);
     const bool is_integral = number == std::floor(number) && minutes == std::floor(minutes);
-    return is_integral ? ((number * 60 + minutes) * 60 + seconds) * kSecondMicroseconds : NAN;
+    return is_integral
+               ? (number * 60 + minutes) * 60 * kSecondMicroseconds + seconds * kSecondMicroseconds
+               : NAN;
   }
   take_span(text, " ");
   if (text.empty()) {

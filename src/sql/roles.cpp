@@ -1,12 +1,12 @@
 #include "sql/roles.h"
 
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_replace.h>
 
 #include <set>
 
 #include "sql/scope.h"
 #include "sql/scram.h"
+#include "sql/script.h"
 
 namespace firmdb::sql {
 namespace {
@@ -28,10 +28,6 @@ constexpr Privilege kPrivileges[] = {
     {"delete", DefinitionKind::kTable, &Role::deletable_tables},
     {"execute", DefinitionKind::kProcedure, &Role::executable_procedures},
 };
-
-std::string quote_identifier(const std::string& name) {
-  return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
-}
 
 /// An absent `list` means ALL.
 std::vector<program::PrivilegeSet> get_privileges(const Node& list, DefinitionKind kind) {

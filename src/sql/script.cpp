@@ -1,6 +1,7 @@
 #include "sql/script.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <nlohmann/json.hpp>
 
@@ -105,6 +106,10 @@ std::variant<std::vector<Statement>, Error> split_script(std::string_view script
                            classify_statement);
     return statements;
   });
+}
+
+std::string quote_identifier(std::string_view name) {
+  return '"' + absl::StrReplaceAll(std::string(name), {{"\"", "\"\""}}) + '"';
 }
 
 std::variant<nlohmann::json, Error> parse_statement_tree(std::string_view statement) {

@@ -73,6 +73,9 @@ std::variant<std::vector<Statement>, Error> split_script(std::string_view script
 /// Returns libpg_query's tree of one statement, such as {"SelectStmt": {...}}.
 std::variant<nlohmann::json, Error> parse_statement_tree(std::string_view statement);
 
+/// Returns `name` as a quoted SQL identifier.
+std::string quote_identifier(std::string_view name);
+
 struct InsertRows {
   /// Owned by the catalog.
   const program::Table* table = nullptr;

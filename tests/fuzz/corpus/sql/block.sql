@@ -1,0 +1,1 @@
+DO $$ DECLARE v bigint; k int := 1; e record; BEGIN FOR e IN SELECT * FROM t WHERE site = 0 LOOP UPDATE t SET n = n + 1 WHERE site = 1 AND id = e.id RETURNING n INTO v; IF NOT FOUND OR v * 2 > 5 THEN RAISE 'x %', k; END IF; END LOOP; CALL p(k); DELETE FROM t; END $$

@@ -1,0 +1,1 @@
+CREATE TABLE a (site int PRIMARY KEY, b text DEFAULT 'x' CHECK (b LIKE 'x%')) WITH (site_column = site); CREATE RULE w AS ON UPDATE TO r WHERE NEW.id = 1 DO SELECT trigger_transaction(p(1), repeat => '1s'); ALTER TABLE t DISABLE RULE u; DROP RULE u ON t

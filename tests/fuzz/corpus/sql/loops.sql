@@ -1,0 +1,1 @@
+CREATE PROCEDURE q(OUT v bigint) AS $$ BEGIN <<l>> FOR i IN 1..3 LOOP SELECT sum(n) INTO v FROM t WHERE site = 0 AND id IN (1, i); CASE v WHEN 1, 2 THEN EXIT l; ELSE PERFORM trigger_transaction(p(1), site => 1); END CASE; END LOOP; END $$

@@ -1,0 +1,102 @@
+#include <gmock/gmock.h>
+
+#include "sql/scram.h"
+#include "tests/sql/test_database.h"
+
+namespace firmdb::sql {
+namespace {
+
+using testing::HasSubstr;
+
+class DefinitionsTest : public testing::Test {
+ public:
+  std::string apply_script(std::string_view script) {
+    return database.apply_script(script).message;
+  }
+
+  Reason run_as_operator(std::string_view statement) {
+    database.context.role = database.catalog->find_role("Op\"1");
+    return database.run_transaction(statement).outcome.error.reason;
+  }
+
+  TestDatabase database{R"(
+      CREATE TABLE t (site int PRIMARY KEY, n int) WITH (site_column = site);
+      CREATE PROCEDURE p() LANGUAGE plpgsql AS $$ BEGIN
+        DELETE FROM t; PERFORM trigger_transaction(p(), criticality => 15); END $$;
+      CREATE RULE r AS ON INSERT TO t DO SELECT trigger_transaction(p(), criticality => 15);
+      CREATE ROLE "Op""1" LOGIN PASSWORD 'secret'; ALTER ROLE "Op""1" SET max_criticality = 4)"};
+};
+
+TEST_F(DefinitionsTest, DropFailsWhileAnObjectDependsOnIt) {
+  EXPECT_THAT(apply_script("DROP TABLE t"), HasSubstr("procedure p depends on"));
+  EXPECT_THAT(apply_script("DROP PROCEDURE p"), HasSubstr("rule r depends on"));
+  EXPECT_EQ(
+      apply_script(
+          "DROP TABLE t; DROP PROCEDURE p; DROP TABLE IF EXISTS t; DROP RULE IF EXISTS r ON t"),
+      "");
+  EXPECT_TRUE(database.catalog->rules.empty());
+  EXPECT_EQ(database.catalog->source.version, 2);
+}
+
+TEST_F(DefinitionsTest, ReplaceKeepsTheIdAndRecreationDoesNot) {
+  const auto before = database.catalog;
+  EXPECT_THAT(apply_script("CREATE PROCEDURE p() AS 'BEGIN END'"), HasSubstr("already exists"));
+  EXPECT_EQ(
+      apply_script(
+          R"(GRANT ALL ON t TO "Op""1"; CREATE OR REPLACE PROCEDURE p() AS 'BEGIN END'; DROP TABLE t;
+      CREATE TABLE t (site int PRIMARY KEY) WITH (site_column = site); CREATE TABLE IF NOT EXISTS t ())"),
+      "");
+  EXPECT_EQ(database.catalog->find_procedure("p")->id, before->find_procedure("p")->id);
+  EXPECT_GE(database.catalog->find_table("t")->id, before->source.next_id);
+  EXPECT_EQ(run_as_operator("SELECT * FROM t"), Reason::kPermissionDenied);
+}
+
+TEST_F(DefinitionsTest, StoresOnlyThePasswordVerifier) {
+  const std::string verifier = database.catalog->find_role("Op\"1")->password_verifier;
+  EXPECT_TRUE(is_scram_verifier(verifier));
+  EXPECT_THAT(database.catalog->source.definitions.back().sql, testing::Not(HasSubstr("secret")));
+  EXPECT_EQ(apply_script("ALTER ROLE admin PASSWORD 'it''s'"), "");
+  EXPECT_EQ(database.catalog->find_role("Op\"1")->password_verifier, verifier);
+  EXPECT_TRUE(is_scram_verifier(database.catalog->find_role("admin")->password_verifier));
+  EXPECT_NE(apply_script("DROP ROLE admin"), "");
+  EXPECT_NE(apply_script("ALTER ROLE admin NOSUPERUSER"), "");
+  EXPECT_EQ(apply_script(R"(DROP ROLE "Op""1")"), "");
+  EXPECT_EQ(database.catalog->roles.size(), 1);
+}
+
+TEST_F(DefinitionsTest, EachStatementNeedsItsPrivilege) {
+  const std::pair<const char*, std::string> cases[] = {
+      {"SELECT count(*) FROM t", "SELECT ON t"},
+      {"SELECT * FROM firmdb_locks", "SELECT ON firmdb_locks"},
+      {"SELECT * FROM t FOR UPDATE", "UPDATE ON t"},
+      {"INSERT INTO t VALUES (0)", "INSERT ON t"},
+      {"INSERT INTO t VALUES (0) ON CONFLICT (site) DO UPDATE SET n = 1", "UPDATE ON t"},
+      {"UPDATE t SET n = 1 RETURNING *", "SELECT ON t"},
+      {"DO 'BEGIN DELETE FROM t; END'", "DELETE ON t"},
+      {"CALL p()", "EXECUTE ON PROCEDURE p"},
+      {"SELECT trigger_transaction(p())", "EXECUTE ON PROCEDURE p"},
+  };
+  for (const auto& [statement, privilege] : cases) {
+    EXPECT_EQ(
+        apply_script(
+            R"(GRANT ALL ON t, firmdb_locks TO "Op""1"; GRANT ALL ON PROCEDURE p TO "Op""1")"),
+        "");
+    EXPECT_EQ(run_as_operator(statement), Reason::kNone) << statement;
+    EXPECT_EQ(apply_script("REVOKE " + privilege + R"( FROM "Op""1")"), "");
+    EXPECT_EQ(run_as_operator(statement), Reason::kPermissionDenied) << statement;
+  }
+}
+
+TEST_F(DefinitionsTest, CeilingAppliesToTheClientsTextButNotToProcedures) {
+  EXPECT_EQ(apply_script(R"(GRANT EXECUTE ON PROCEDURE p TO "Op""1")"), "");
+  EXPECT_EQ(run_as_operator("CALL p()"), Reason::kNone);
+  EXPECT_EQ(run_as_operator("SELECT trigger_transaction(p(), criticality => 4)"), Reason::kNone);
+  EXPECT_EQ(run_as_operator("SELECT trigger_transaction(p(), criticality => 5)"),
+            Reason::kPermissionDenied);
+  EXPECT_EQ(run_as_operator("DO $$ BEGIN PERFORM trigger_transaction(p(), criticality => 5, "
+                            "coupling => 'immediate'); END $$"),
+            Reason::kPermissionDenied);
+}
+
+}  // namespace
+}  // namespace firmdb::sql

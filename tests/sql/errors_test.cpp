@@ -1,0 +1,111 @@
+// In each case, '^' marks the expected position of the error.
+#include <gmock/gmock.h>
+
+#include "tests/sql/test_database.h"
+
+namespace firmdb::sql {
+namespace {
+
+void expect_error(std::string text, const char* message) {
+  TestDatabase database(R"(CREATE TABLE t (site int PRIMARY KEY, n int) WITH (site_column = site);
+      CREATE TABLE r (site int PRIMARY KEY, at timestamptz) WITH (site_column = site, time_column = at, valid_for = '1s');
+      CREATE PROCEDURE p() LANGUAGE plpgsql AS 'BEGIN END')");
+  SCOPED_TRACE(text);
+  const std::size_t offset = text.find('^');
+  text.erase(offset, 1);
+  const Error error = text.find("CREATE") != std::string::npos
+                          ? database.apply_script(text)
+                          : database.run_transaction(text).outcome.error;
+  EXPECT_THAT(error.message, testing::HasSubstr(message));
+  EXPECT_EQ(error.position, offset + 1);
+}
+
+TEST(ErrorsTest, RejectsInvalidQueries) {
+  expect_error("SELECT 'é' FROM ^FROM", "syntax error");
+  expect_error("SELECT * FROM ^missing", "does not exist");
+  expect_error("SELECT ^missing FROM t", "does not exist");
+  expect_error("SELECT * FROM t, ^r", "join");
+  expect_error("^SELECT DISTINCT n FROM t", "DISTINCT");
+  expect_error("^SELECT 1 UNION SELECT 2", "UNION");
+  expect_error("SELECT ^(SELECT 1)", "subquery");
+  expect_error("SELECT sum(n) OVER ^() FROM t", "window");
+  expect_error("SELECT ^n, count(*) FROM t", "GROUP BY");
+  expect_error("SELECT n FROM t WHERE ^sum(n) > 0", "not allowed");
+  expect_error("SELECT n ^+ true FROM t", "integer + boolean");
+  expect_error("SELECT 1::^numeric", "not supported");
+  expect_error("SELECT 1 + ^'x'", "invalid input syntax");
+  expect_error("SELECT * FROM r WHERE NOT ^is_fresh(at)", "AND");
+  expect_error("UPDATE t SET ^site = 1", "primary key");
+  expect_error("DELETE FROM ^r", "reading table");
+  expect_error("DELETE FROM ^firmdb_locks", "read-only");
+  expect_error("CALL ^p(1)", "takes 0 arguments");
+  expect_error("^SELECT 1; SELECT 2", "one statement");
+  expect_error("^SELECT '\xFF'", "UTF-8");
+  expect_error("SELECT trigger_transaction(p(), coupling => ^'detached')",
+               "only if its parent does");
+}
+
+TEST(ErrorsTest, LocatesErrorsInsideBodies) {
+  expect_error("DO $body$ BEGIN IF ^x THEN END IF; END $body$", "\"x\" does not exist");
+  expect_error("DO $$ DECLARE n int; BEGIN SELECT 1 INTO n FROM t WHERE ^n = 1; END $$",
+               "ambiguous");
+  expect_error("DO $$ DECLARE n ^money; BEGIN END $$", "not supported");
+  expect_error("DO $$ DECLARE n CONSTANT int := 1; BEGIN ^n := 2; END $$", "assignable");
+  expect_error("DO $$ BEGIN ^SELECT 1; END $$", "no destination");
+  expect_error("DO $$ BEGIN NULL; ^EXCEPTION WHEN others THEN NULL; END $$",
+               "EXCEPTION is not supported");
+  expect_error("DO $$ BEGIN RAISE ^NOTICE 'x'; END $$", "only RAISE EXCEPTION");
+  expect_error("DO $$ BEGIN LOOP END ^IF; END $$", "expected \"LOOP\"");
+  expect_error("DROP TABLE t;\r\nCREATE PROCEDURE q() AS $$ BEGIN\r\n PERFORM 1 FROM ^t; END $$",
+               "does not exist");
+}
+
+TEST(ErrorsTest, RejectsInvalidDefinitions) {
+  expect_error("CREATE TABLE ^u (site int PRIMARY KEY)", "site_column");
+  expect_error("CREATE TABLE u (site int PRIMARY KEY, n int ^UNIQUE)", "UNIQUE");
+  expect_error("CREATE TABLE u (site int, n int PRIMARY KEY) WITH (site_column = ^site)",
+               "PRIMARY KEY");
+  expect_error("CREATE TABLE u (site int PRIMARY KEY) WITH (^site_colum = site)",
+               "site_colum is not");
+  expect_error("^CREATE INDEX ON t (n)", "CREATE INDEX");
+  expect_error("^CREATE RULE a AS ON INSERT TO t DO INSTEAD NOTHING", "INSTEAD");
+  expect_error(
+      "CREATE RULE a AS ON UPDATE TO r WHERE ^OLD.site = 1 DO SELECT trigger_transaction(p())",
+      "old.site");
+  expect_error(
+      "CREATE RULE a AS ON UPDATE TO r DO SELECT ^trigger_transaction(p(), coupling => "
+      "'immediate')",
+      "durable");
+  expect_error("CREATE RULE a AS ON UPDATE TO firmdb_timer DO SELECT ^trigger_transaction(p())",
+               "repeat");
+}
+
+std::string repeat_text(std::string_view text, int count) {
+  std::string repeated;
+  while (count-- > 0) {
+    repeated += text;
+  }
+  return repeated;
+}
+
+TEST(ErrorsTest, RefusesOversizedAndDeeplyNestedText) {
+  TestDatabase database;
+  for (const std::string& statement : {
+           "SELECT 1" + repeat_text("+1", 50'000),
+           "SELECT 1" + repeat_text("+t.and", 20'000),
+           "SELECT 1, 2" + repeat_text(" UNION SELECT 1, 2", 20'000),
+           "SELECT " + repeat_text("(", 20'000),
+           "SELECT " + repeat_text("CASE WHEN a AND ", 20'000),
+           "SELECT " + repeat_text("nullif(", 40) + "$1" + repeat_text(", 1)", 40),
+           "SELECT '" + repeat_text("x", 1 << 20) + "'",
+           "DO '" + repeat_text("BEGIN ", 20'000) + "'",
+       }) {
+    EXPECT_EQ(database.run_transaction(statement).outcome.error.reason, Reason::kLimitExceeded)
+        << statement.substr(0, 40);
+  }
+  EXPECT_EQ(database.run_query("SELECT $1" + repeat_text("+1", 490), {0}), "490");
+  EXPECT_EQ(database.run_query("SELECT " + repeat_text("NOT ", 990) + "$1", {true}), "t");
+}
+
+}  // namespace
+}  // namespace firmdb::sql

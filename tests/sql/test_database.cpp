@@ -1,0 +1,188 @@
+#include "tests/sql/test_database.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "base/codec.h"
+#include "program/value_text.h"
+
+namespace firmdb::sql {
+namespace {
+
+using program::AssignmentKind;
+using program::ExecutionStatus;
+using program::ReadRequest;
+using program::StoredRow;
+using program::WriteKind;
+
+/// Answers a request only in the run after the one that first made it.
+class DelayedSource : public program::ReadSource {
+ public:
+  DelayedSource(const TestDatabase::Rows& rows, std::vector<ReadRequest>& requests)
+      : rows_(rows), requests_(requests) {}
+
+  const std::vector<StoredRow>* read_rows(const ReadRequest& request) override {
+    const auto [entry, is_new] = answers_.try_emplace(encode_bytes(request));
+    if (is_new) {
+      requests_.push_back(request);
+    }
+    return entry->second ? &*entry->second : nullptr;
+  }
+
+  void answer_requests() {
+    for (const ReadRequest& request : requests_) {
+      std::vector<StoredRow>& answer = answers_[encode_bytes(request)].emplace();
+      for (auto row = rows_.lower_bound({request.site, request.range.begin});
+           row != rows_.end() && row->first.first == request.site &&
+           request.range.contains(row->first.second) &&
+           (request.row_limit == 0 || answer.size() < request.row_limit);
+           ++row) {
+        answer.push_back({encode_bytes(row->second), Timestamp{7}});
+      }
+    }
+  }
+
+ private:
+  const TestDatabase::Rows& rows_;
+  std::vector<ReadRequest>& requests_;
+  std::map<Bytes, std::optional<std::vector<StoredRow>>> answers_;
+};
+
+/// Returns nullopt if a row is missing or a cell is NULL.
+std::optional<bool> evaluate_guard(const TestDatabase::Rows& rows, const program::Guard& guard) {
+  EXPECT_FALSE(guard.terms.empty());
+  __int128_t sum = guard.constant;
+  for (const program::GuardTerm& term : guard.terms) {
+    const auto row = rows.find({term.site, term.key});
+    if (row == rows.end() || (term.coefficient != 0 && row->second[term.column] == Value())) {
+      return std::nullopt;
+    }
+    if (term.coefficient != 0) {
+      sum += __int128_t{term.coefficient} * std::get<std::int64_t>(row->second[term.column]);
+    }
+  }
+  return sum >= 0;
+}
+
+/// Returns false on overflow.
+bool try_assign(const program::Assignment& assignment, Value& cell) {
+  const AssignmentKind kind = assignment.kind;
+  if (kind == AssignmentKind::kSet || (kind >= AssignmentKind::kMin && cell == Value())) {
+    cell = assignment.operand;
+  } else if (kind >= AssignmentKind::kMin) {
+    cell = kind == AssignmentKind::kMin ? std::min(cell, assignment.operand)
+                                        : std::max(cell, assignment.operand);
+  } else if (auto* number = std::get_if<std::int64_t>(&cell)) {
+    return !__builtin_add_overflow(*number, std::get<std::int64_t>(assignment.operand), number) &&
+           (kind != AssignmentKind::kAdd16 || std::in_range<std::int16_t>(*number)) &&
+           (kind != AssignmentKind::kAdd32 || std::in_range<std::int32_t>(*number));
+  }
+  return true;
+}
+
+}  // namespace
+
+std::string Transaction::to_string() const {
+  if (outcome.status == ExecutionStatus::kFailed) {
+    return "ERROR: " + outcome.error.message;
+  }
+  std::vector<std::string> lines;
+  for (const Row& row : outcome.result.rows) {
+    std::vector<std::string> cells;
+    std::ranges::transform(row, std::back_inserter(cells), program::format_value);
+    lines.push_back(fmt::format("{}", fmt::join(cells, "|")));
+  }
+  return fmt::format("{}", fmt::join(lines, "; "));
+}
+
+TestDatabase::TestDatabase(std::string_view script)
+    : catalog(std::get<0>(compile_catalog({}))),
+      context{.site_count = kTestSiteCount, .started_at = kTestTime, .fresh_after = kTestTime} {
+  const Error error = apply_script(script);
+  EXPECT_EQ(error.message, "") << "at position " << error.position;
+}
+
+Error TestDatabase::apply_script(std::string_view script) {
+  const auto applied = apply_definitions(*catalog, script);
+  if (const auto* error = std::get_if<Error>(&applied)) {
+    return *error;
+  }
+  // As at every site but the first, the catalog is compiled from its stored form.
+  catalog = std::get<0>(compile_catalog(std::get<0>(applied)->source));
+  return {};
+}
+
+Transaction TestDatabase::run_statement(std::string_view statement, const Row& arguments,
+                                        const program::Effects& effects) {
+  const auto compiled = compile_statement(*catalog, statement);
+  if (const auto* error = std::get_if<Error>(&compiled)) {
+    return {{ExecutionStatus::kFailed, *error}};
+  }
+  programs_.push_back(std::get<0>(compiled));
+  context.catalog = catalog.get();
+  Transaction transaction;
+  for (DelayedSource source(rows, transaction.reads);; ++transaction.round_count) {
+    transaction.effects = effects;
+    transaction.outcome =
+        execute_program(*programs_.back(), arguments, context, source, transaction.effects);
+    if (transaction.outcome.status != ExecutionStatus::kNeedsRows) {
+      return transaction;
+    }
+    source.answer_requests();
+  }
+}
+
+Transaction TestDatabase::run_transaction(std::string_view statement, const Row& arguments) {
+  Transaction transaction = run_statement(statement, arguments);
+  if (transaction.outcome.status == ExecutionStatus::kCompleted && !try_commit(transaction)) {
+    EXPECT_TRUE(std::exchange(context.use_intents, false));
+    transaction = run_statement(statement, arguments);
+    transaction.was_rerun = true;
+    context.use_intents = true;
+    EXPECT_TRUE(transaction.outcome.status == ExecutionStatus::kFailed || try_commit(transaction));
+  }
+  return transaction;
+}
+
+bool TestDatabase::try_commit(Transaction& transaction) {
+  for (const program::GuardedError& guarded : transaction.effects.guards) {
+    const std::optional<bool> holds = evaluate_guard(rows, guarded.guard);
+    if (holds != true) {
+      transaction.outcome = {ExecutionStatus::kFailed,
+                             {guarded.reason, std::string(guarded.message)}};
+      return holds.has_value();
+    }
+  }
+  Rows next = rows;
+  for (const program::Write& write : transaction.effects.writes) {
+    const std::pair key(write.site, write.key);
+    if (write.kind == WriteKind::kPut) {
+      next[key] = decode_bytes<Row>(write.row).value();
+    } else if (write.kind == WriteKind::kDelete) {
+      next.erase(key);
+    }
+    for (const program::Assignment& assignment : write.assignments) {
+      if (next.contains(key) && !try_assign(assignment, next[key][assignment.column])) {
+        return false;
+      }
+    }
+  }
+  rows = std::move(next);
+  return true;
+}
+
+void TestDatabase::put_row(std::string_view table_name, Row row) {
+  const program::Table& table = *catalog->find_table(table_name);
+  ASSERT_EQ(validate_row(table, row).value_or(Error{}).message, "");
+  rows[{std::get<std::int64_t>(row[table.site_column]), make_row_key(table, row)}] = row;
+}
+
+std::string read_source_file(const std::string& path) {
+  const std::ifstream file(std::string(FIRMDB_SOURCE_DIRECTORY "/") + path);
+  EXPECT_TRUE(file.is_open()) << path;
+  return (std::ostringstream() << file.rdbuf()).str();
+}
+
+}  // namespace firmdb::sql
