@@ -34,6 +34,7 @@ constexpr auto kReplicaTunables = std::to_array<Tunable<ReplicaOptions>>({
     {"min_election_timeout_ms", &ReplicaOptions::min_election_timeout},
     {"max_election_timeout_ms", &ReplicaOptions::max_election_timeout},
     {"disk_stall_timeout_ms", &ReplicaOptions::disk_stall_timeout},
+    {"leader_sync_interval_ms", &ReplicaOptions::leader_sync_interval},
     {"catch_up_bytes_per_second", &ReplicaOptions::catch_up_bytes_per_second},
     {"max_cached_log_bytes", &ReplicaOptions::max_cached_log_bytes},
     {"checkpoint_log_bytes", &ReplicaOptions::checkpoint_log_bytes},
