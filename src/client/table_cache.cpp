@@ -45,8 +45,8 @@ void TableCache::update_tables(const program::CatalogSource& source) {
   for (const program::Definition& definition : source.definitions) {
     if (definition.kind == program::DefinitionKind::kTable) {
       CachedTable& cached = previous[definition.id];
-      tables_[definition.id] =
-          cached.definition.sql == definition.sql ? std::move(cached) : CachedTable{definition};
+      const bool has_valid_route = cached.route && cached.definition.sql == definition.sql;
+      tables_[definition.id] = has_valid_route ? std::move(cached) : CachedTable{definition};
       ids_by_name_[definition.name] = definition.id;
     }
   }

@@ -43,7 +43,8 @@ bool matches_pattern(const std::string& query, const std::string& column, const 
 
 const Table& get_described_table(const std::string& query, const Catalog& catalog) {
   program::TableId id = 0;
-  if (!absl::SimpleAtoi(find_between(query, "id = '", "'").value_or(""), &id) ||
+  const std::string condition = find_between(query, "\nWHERE ", "\n").value_or("");
+  if (!absl::SimpleAtoi(find_between(condition, "= '", "'").value_or(""), &id) ||
       catalog.find_table(id) == nullptr) {
     throw session::SqlError(session::sqlstate::kUndefinedTable,
                             fmt::format("no table has OID {}", id));
