@@ -51,7 +51,8 @@ leader for 31 s. The cost is a slower failover until the timeout has decayed.
 
 One of the first 10,000 random seeds failed, on progress. A follower with a full write queue dropped
 entries, the leader saw no message acknowledged in full and backed off, and catch-up became slower than
-the load. The follower now buffers those messages, which the send window already bounds.
+the load. The follower now buffers those messages, which the send window already bounds. The next
+40,000 seeds passed.
 
 I planted 16 single-line bugs. The 200 default seeds caught 6 of them, and the whole suite caught 13. The
 other three (a floor that is never lowered, compaction of the checkpoint's last entry, and chunks from two

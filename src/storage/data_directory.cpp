@@ -41,9 +41,10 @@ File open_data_directory(const FileLogStoreOptions& options) {
   if (!directory.try_lock()) {
     throw std::runtime_error("it is locked by another process");
   }
-  const std::string expected = fmt::format(
-      "FirmDB format {}, cluster \"{}\", site {}, replica {}", kFormatVersion,
-      absl::Utf8SafeCEscape(options.cluster_name), options.node.site, options.node.replica);
+  const std::string expected =
+      fmt::format("FirmDB format {}, cluster \"{}\", site {}, replica {}, replica count {}",
+                  kFormatVersion, absl::Utf8SafeCEscape(options.cluster_name), options.node.site,
+                  options.node.replica, options.replica_count);
   const path identity_path = directory_path / "IDENTITY";
   if (!std::filesystem::exists(identity_path)) {
     write_identity(identity_path, expected);

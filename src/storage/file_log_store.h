@@ -17,7 +17,7 @@ namespace firmdb::storage {
 struct FileLogStoreOptions {
   /// Created if it is missing, and locked while the store is open.
   std::string directory;
-  /// `cluster_name` and `node` are recorded in a new directory and must match an existing one.
+  /// The next three fields are recorded in a new directory and must match an existing one.
   std::string cluster_name;
   NodeId node;
   /// With 1, a corrupt directory is an error, because no peer has another copy. Otherwise the

@@ -21,7 +21,9 @@ class Environment final : public Network, public LogStore, public StateMachine {
       last_token = append->token;
     }
   }
-  [[nodiscard]] std::optional<Duration> get_round_trip(PeerId) const override { return {}; }
+  [[nodiscard]] std::optional<Duration> get_round_trip(PeerId) const override {
+    return Duration(200);
+  }
   [[nodiscard]] std::size_t get_backlog_bytes(PeerId) const override { return 0; }
 
   RecoveredLog take_recovered_log() override { return {}; }

@@ -26,9 +26,10 @@ class TranscriptTest : public testing::Test {
   }
 
   /// Forgets the earlier output, delivers a message and runs for `duration`.
-  void receive_message(ReplicaIndex from, std::uint32_t term, MessageBody body,
+  template <typename Body>
+  void receive_message(ReplicaIndex from, std::uint32_t term, const Body& body,
                        Duration duration = kAfterSync) {
-    const Message message{{.term = Term{term}, .restart_epoch = 1}, std::move(body)};
+    const Message message{{.term = Term{term}, .restart_epoch = 1}, body};
     shard_.deliver_message({from, 0, encode_bytes(message)});
     sent_.clear();
     shard_.scheduler.run_for(duration);

@@ -33,14 +33,19 @@ TEST_F(CheckpointTest, UnfinishedCheckpointLeavesThePreviousOne) {
   EXPECT_EQ(read_chunk(0), "previous");
 }
 
-TEST_F(CheckpointTest, CorruptCheckpointIsDiscardedOnlyIfPeersExist) {
+TEST_F(CheckpointTest, OnlyReplicaRefusesACorruptCheckpoint) {
+  options_.replica_count = 1;
+  reopen_store();
+  write_checkpoint(10, {"only chunk"});
+  corrupt_text("only chunk");
+  EXPECT_THAT(try_reopen(), HasSubstr("a.checkpoint"));
+}
+
+TEST_F(CheckpointTest, CorruptCheckpointIsDiscardedIfPeersExist) {
   for (const ByteView corrupted : {"second chunk", "FIRM_CKP"}) {
     reopen_store();
     write_checkpoint(10, {"first chunk", "second chunk"});
     corrupt_text(corrupted);
-    options_.replica_count = 1;
-    EXPECT_THAT(try_reopen(), HasSubstr("a.checkpoint"));
-    options_.replica_count = 3;
     reopen_store();
     EXPECT_THAT(store_->get_recovery_warning(), HasSubstr("a.checkpoint"));
     EXPECT_EQ(store_->poll_progress().checkpoint.chunk_count, 0);

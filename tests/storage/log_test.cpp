@@ -167,6 +167,9 @@ TEST_F(LogTest, RefusesALockedOrForeignDirectory) {
   options_.node.replica = 2;
   EXPECT_THAT(try_reopen(), testing::AllOf(HasSubstr("site 4, replica 1"), HasSubstr("replica 2")));
   options_.node.replica = 1;
+  options_.replica_count = 5;
+  EXPECT_THAT(try_reopen(), HasSubstr("replica count 3"));
+  options_.replica_count = 3;
   options_.cluster_name = "other";
   EXPECT_THAT(try_reopen(), HasSubstr("cluster \"grid\""));
 }
