@@ -6,6 +6,7 @@
 #include "net/descriptor.h"
 #include "session/sql_error.h"
 #include "sql/compiler.h"
+#include "sql/script.h"
 
 namespace firmdb::backup {
 namespace {
@@ -53,9 +54,10 @@ RestoreScripts make_scripts(const CatalogSnapshot& catalog) {
       session::get_or_throw(sql::compile_catalog(client::to_catalog_source(catalog)));
   for (const auto& rule : compiled->rules) {
     if (!rule->is_enabled) {
-      scripts.after_rows += fmt::format("ALTER TABLE {} DISABLE RULE {};\n",
-                                        quote_identifier(compiled->find_table(rule->table)->name),
-                                        quote_identifier(rule->name));
+      scripts.after_rows +=
+          fmt::format("ALTER TABLE {} DISABLE RULE {};\n",
+                      sql::quote_identifier(compiled->find_table(rule->table)->name),
+                      sql::quote_identifier(rule->name));
     }
   }
   return scripts;

@@ -1,11 +1,11 @@
 #include "backup/row_loader.h"
 
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <thread>
 
 #include "client/row_size.h"
+#include "sql/script.h"
 
 namespace firmdb::backup {
 namespace {
@@ -20,7 +20,7 @@ constexpr TransactionOptions kInsertOptions{.timeout = std::chrono::seconds(10)}
 /// ON CONFLICT makes it safe to repeat the statement after an unknown outcome.
 std::string format_insert(const std::string& table, std::size_t column_count,
                           std::size_t value_count) {
-  std::string text = fmt::format("INSERT INTO {} VALUES ($1", quote_identifier(table));
+  std::string text = fmt::format("INSERT INTO {} VALUES ($1", sql::quote_identifier(table));
   for (std::size_t index = 1; index < value_count; ++index) {
     text += fmt::format("{}${}", index % column_count == 0 ? "), (" : ", ", index + 1);
   }
@@ -35,10 +35,6 @@ bool is_retryable(const Decision& decision) {
 }
 
 }  // namespace
-
-std::string quote_identifier(const std::string& name) {
-  return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
-}
 
 void RowLoader::load_batch(const RowBatch& batch) {
   Row values;

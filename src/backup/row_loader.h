@@ -9,8 +9,6 @@
 
 namespace firmdb::backup {
 
-std::string quote_identifier(const std::string& name);
-
 class RowLoader {
  public:
   explicit RowLoader(Client& client) : client_(client) {}
