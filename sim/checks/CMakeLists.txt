@@ -1,0 +1,1 @@
+firmdb_add_library(sim_checks firmdb_sim_faults firmdb_sim_workloads)

@@ -1,0 +1,77 @@
+#include "sim/checks/checks.h"
+
+namespace firmdb::sim {
+namespace {
+
+bool has_effect(const TransactionRecord& record) {
+  return !record.changes.empty() || (record.streamed != nullptr && record.commit != nullptr);
+}
+
+void check_reason(Findings& findings, TransactionId id, const Decision& decision) {
+  const Reason reason = decision.error.reason;
+  findings.expect(reason != Reason::kInvalidRequest && reason != Reason::kPermissionDenied &&
+                      reason != Reason::kDataError &&
+                      (reason == Reason::kNone) == (decision.status == Status::kCommitted),
+                  "answer.reason", "{} is valid, but ended with {}", id, decision);
+}
+
+void check_answer(const Audit& audit, const TransactionRecord& record, const Decision& answer) {
+  Findings& findings = audit.findings;
+  if (answer.status == Status::kOutcomeUnknown) {
+    return;
+  }
+  check_reason(findings, record.id, answer);
+  if (answer.status == Status::kCommitted) {
+    findings.expect(answer.timestamp == record.commit->timestamp, "P1.one_commit",
+                    "{} was answered with {}, but recorded with {}", record.id, answer.timestamp,
+                    record.commit->timestamp);
+  } else {
+    findings.expect(!has_effect(record), "P1.abort_is_final", "{} committed, but was answered {}",
+                    record.id, answer);
+  }
+}
+
+void check_resolution(const Audit& audit, const TransactionRecord& record,
+                      const Decision& resolution) {
+  const bool is_retention_small =
+      audit.options.engine.outcome_retention_bytes < EngineOptions{}.outcome_retention_bytes;
+  if (resolution.error.reason == Reason::kNotRetained && is_retention_small) {
+    return;
+  }
+  audit.findings.expect(resolution.status != Status::kOutcomeUnknown, "P2.resolved_after_repair",
+                        "get_outcome({}) returned {}", record.id, resolution);
+  if (has_effect(record)) {
+    audit.findings.expect(
+        resolution.status == Status::kCommitted && resolution.timestamp == record.commit->timestamp,
+        "P1.commit_is_final", "{} committed, but get_outcome returned {}", record.id, resolution);
+  }
+}
+
+}  // namespace
+
+void check_atomicity(const Audit& audit) {
+  Findings& findings = audit.findings;
+  for (const auto& [id, record] : audit.transactions) {
+    if (record.commit != nullptr || audit.is_history_complete()) {
+      for (const Change* change : record.changes) {
+        findings.expect(record.commit != nullptr && record.commit->timestamp == change->timestamp,
+                        "P1.change_is_committed", "no commit matches {}", *change);
+      }
+    }
+    if (record.streamed != nullptr) {
+      check_reason(findings, id, record.streamed->record.decision);
+    }
+    if (id.is_from_client() && record.commit != nullptr) {
+      findings.expect(record.client != nullptr && record.client->is_commit_requested,
+                      "P1.commit_was_requested", "{} committed without a request", id);
+    }
+    if (record.client != nullptr && record.client->answer.value) {
+      check_answer(audit, record, *record.client->answer.value);
+    }
+    if (record.client != nullptr && record.client->resolution) {
+      check_resolution(audit, record, *record.client->resolution);
+    }
+  }
+}
+
+}  // namespace firmdb::sim

@@ -1,0 +1,78 @@
+#include "sim/checks/audit.h"
+
+#include <algorithm>
+
+#include "sim/faults/fault_injector.h"
+
+namespace firmdb::sim {
+
+std::vector<Step> TransactionRecord::list_steps() const {
+  if (client != nullptr) {
+    return client->steps;
+  }
+  const TransactionInfo& info = streamed->record.info;
+  return {{&get_operation(info.procedure), Arguments::from_row(info.arguments)}};
+}
+
+Audit::Audit(const History& recorded_history, const FaultLog& fault_log,
+             const ClusterOptions& cluster_options, Findings& output)
+    : history(recorded_history), faults(fault_log), options(cluster_options), findings(output) {
+  const auto get_record = [this](TransactionId id) -> TransactionRecord& {
+    return transactions.try_emplace(id, TransactionRecord{id}).first->second;
+  };
+  const auto add_decision = [](TransactionRecord& record, const Decision& decision) {
+    if (record.commit == nullptr && decision.status == Status::kCommitted) {
+      record.commit = &decision;
+    }
+  };
+  for (const Subscription& subscription : history.subscriptions) {
+    for (const auto& entry : subscription.outcomes.entries) {
+      const TransactionInfo& info = entry.record.info;
+      TransactionRecord& record = get_record(info.id);
+      findings.expect(record.streamed == nullptr && info.id.get_home() == subscription.site,
+                      "P4.one_outcome", "{} has a second outcome record", info.id);
+      record.streamed = &entry;
+      add_decision(record, entry.record.decision);
+      if (info.parent) {
+        get_record(*info.parent).children.push_back(&entry.record);
+      }
+    }
+    for (const auto& entry : subscription.changes.entries) {
+      get_record(entry.record.transaction).changes.push_back(&entry.record);
+    }
+  }
+  for (const ClientTransaction& transaction : history.transactions) {
+    TransactionRecord& record = get_record(transaction.id);
+    record.client = &transaction;
+    for (const auto* decision : {&transaction.answer.value, &transaction.resolution}) {
+      if (*decision) {
+        add_decision(record, **decision);
+      }
+    }
+  }
+  for (const TransactionId& id : history.load_transactions) {
+    transactions.erase(id);
+  }
+}
+
+bool Audit::is_history_complete() const {
+  return std::ranges::all_of(history.subscriptions, [](const Subscription& subscription) {
+    return subscription.outcomes.missed_count == 0 && subscription.changes.missed_count == 0;
+  });
+}
+
+bool Audit::are_clocks_correct(WallTime time) const {
+  std::map<SiteId, std::set<ReplicaIndex>> stepped_replicas;
+  for (const FaultRecord* fault : faults.list_faults({kStartTime, time})) {
+    if (fault->name == kClockStepFault) {
+      for (const NodeId node : fault->nodes) {
+        stepped_replicas[node.site].insert(node.replica);
+      }
+    }
+  }
+  return std::ranges::all_of(stepped_replicas, [this](const auto& shard) {
+    return 2 * shard.second.size() < options.replica_count;
+  });
+}
+
+}  // namespace firmdb::sim

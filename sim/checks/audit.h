@@ -1,0 +1,78 @@
+// The input and output that all checks share.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "sim/faults/fault_log.h"
+#include "sim/runtime/cluster.h"
+#include "sim/runtime/value_format.h"
+#include "sim/workloads/history.h"
+
+namespace firmdb::sim {
+
+struct Violation {
+  /// A stable name, such as "P1.lost_commit".
+  std::string check;
+  std::string description;
+};
+
+struct Findings {
+  std::vector<Violation> violations;
+  /// How often each check applied, so that a check that never does is visible.
+  std::map<std::string_view, std::uint64_t> check_counts;
+
+  /// Counts one application of `check`. Unless `condition` holds, records a violation whose
+  /// description is `format` with the format_value() of each argument. Returns `condition`.
+  template <typename... Arguments>
+  bool expect(bool condition, std::string_view check, std::string_view format,
+              const Arguments&... arguments) {
+    ++check_counts[check];
+    if (!condition) {
+      violations.push_back(
+          {std::string(check), fmt::format(fmt::runtime(format), format_value(arguments)...)});
+    }
+    return condition;
+  }
+};
+
+/// Everything known about one client or triggered transaction.
+struct TransactionRecord {
+  TransactionId id;
+  const ClientTransaction* client = nullptr;
+  /// The record on the home site's outcome stream.
+  const StreamHistory<Outcome>::Entry* streamed = nullptr;
+  /// The first report of a commit: the stream, the answer or get_outcome. nullptr if there is none.
+  const Decision* commit = nullptr;
+  std::vector<const Change*> changes;
+  std::vector<const Outcome*> children;
+
+  /// The statements of a client transaction, or the one call of a triggered one.
+  [[nodiscard]] std::vector<Step> list_steps() const;
+};
+
+struct Audit {
+  /// Indexes `recorded_history`, and reports a transaction that has two outcome records.
+  Audit(const History& recorded_history, const FaultLog& fault_log,
+        const ClusterOptions& cluster_options, Findings& output);
+
+  /// False if a subscriber missed records, so that checks of absence and the replay do not apply.
+  [[nodiscard]] bool is_history_complete() const;
+  /// True if a majority of every shard's clocks has been correct until `time`.
+  [[nodiscard]] bool are_clocks_correct(WallTime time) const;
+  /// True if the clocks have been correct until `time` and the links lose no messages at random.
+  /// Repeated losses delay a message without bound.
+  [[nodiscard]] bool is_timing_bounded(WallTime time) const {
+    return options.links.loss_ratio == 0 && are_clocks_correct(time);
+  }
+
+  const History& history;
+  const FaultLog& faults;
+  const ClusterOptions& options;
+  Findings& findings;
+  /// Every id that appears in the history, except for the initial load.
+  std::map<TransactionId, TransactionRecord> transactions;
+};
+
+}  // namespace firmdb::sim

@@ -1,0 +1,31 @@
+// Checks of a finished history. Each adds its violations to `audit.findings`.
+#pragma once
+
+#include "sim/checks/audit.h"
+
+namespace firmdb::sim {
+
+/// P1: all reports about a transaction agree, and only committed transactions changed rows.
+void check_atomicity(const Audit& audit);
+/// P2: answers and outcome records arrive in time, whenever the faults permit.
+void check_timeliness(const Audit& audit);
+/// P1, P3 and P4: a replay in the serial order reproduces every result, change, guard failure and
+/// child, and the final rows.
+void check_serializability(const Audit& audit);
+/// P3: every reading used was published, current in the serial order, and fresh.
+void check_readings(const Audit& audit);
+/// P4: children commit only after their parents, and rules fire as their repeat policy states.
+void check_triggers(const Audit& audit);
+/// P5: within an overload burst, higher criticalities are not refused more than lower ones.
+void check_shedding_order(const Audit& audit);
+/// All subscribers see the same records, and the changes of a row are in serial order.
+void check_streams(const Audit& audit);
+
+inline void check_history(const Audit& audit) {
+  for (const auto check : {check_atomicity, check_serializability, check_readings, check_triggers,
+                           check_streams, check_timeliness, check_shedding_order}) {
+    check(audit);
+  }
+}
+
+}  // namespace firmdb::sim

@@ -1,0 +1,50 @@
+#include <algorithm>
+
+#include "sim/checks/checks.h"
+
+namespace firmdb::sim {
+namespace {
+
+template <typename Record>
+void compare_streams(Findings& findings, const StreamHistory<Record>& reference,
+                     const StreamHistory<Record>& stream) {
+  using Entry = typename StreamHistory<Record>::Entry;
+  for (const Entry& entry : stream.entries) {
+    const auto other =
+        std::ranges::lower_bound(reference.entries, entry.sequence, {}, &Entry::sequence);
+    if (other != reference.entries.end() && other->sequence == entry.sequence) {
+      findings.expect(encode_bytes(other->record) == encode_bytes(entry.record), "stream.agreement",
+                      "record {} is both {} and {}", entry.sequence, other->record, entry.record);
+    }
+  }
+}
+
+void check_order(Findings& findings, const Subscription& subscription) {
+  findings.expect(!subscription.outcomes.is_broken && !subscription.changes.is_broken,
+                  "stream.continuity", "a stream of site {} skipped or repeated a sequence number",
+                  subscription.site);
+  std::map<TableKey, std::pair<Timestamp, TransactionId>> last_positions;
+  for (const auto& entry : subscription.changes.entries) {
+    const Change& change = entry.record;
+    const std::pair position(change.timestamp, change.transaction);
+    auto& last_position = last_positions[{change.table, get_row_key(change.row)}];
+    findings.expect(std::exchange(last_position, position) < position, "stream.row_order",
+                    "{} is out of serial order", change);
+  }
+}
+
+}  // namespace
+
+void check_streams(const Audit& audit) {
+  for (const Subscription& subscription : audit.history.subscriptions) {
+    check_order(audit.findings, subscription);
+  }
+  for (const Subscription& subscription : audit.history.lagging_subscriptions) {
+    const Subscription& reference = audit.history.subscriptions.at(subscription.site);
+    check_order(audit.findings, subscription);
+    compare_streams(audit.findings, reference.outcomes, subscription.outcomes);
+    compare_streams(audit.findings, reference.changes, subscription.changes);
+  }
+}
+
+}  // namespace firmdb::sim

@@ -1,0 +1,127 @@
+#include <algorithm>
+
+#include "sim/checks/checks.h"
+#include "sim/model/schema.h"
+
+namespace firmdb::sim {
+namespace {
+
+/// The firings of one rule for one sensor, by sample time.
+using Firings = std::map<WallTime, const TransactionRecord*>;
+
+bool is_committed(const Outcome* outcome) { return outcome->decision.status == Status::kCommitted; }
+
+void check_family(const Audit& audit, const TransactionRecord& parent) {
+  Findings& findings = audit.findings;
+  for (const Outcome* child : parent.children) {
+    if (!is_committed(child) || (parent.commit == nullptr && !audit.is_history_complete()) ||
+        !findings.expect(parent.commit != nullptr, "P4.parent_committed",
+                         "{} committed without its parent", child->info)) {
+      continue;
+    }
+    findings.expect(parent.commit->timestamp < child->decision.timestamp, "P4.parent_is_first",
+                    "{} is not serialized after its parent at {}", *child,
+                    parent.commit->timestamp);
+  }
+  if (parent.streamed != nullptr &&
+      parent.streamed->record.info.procedure == "trigger_contingency") {
+    findings.expect(std::ranges::count_if(parent.children, is_committed) <= 1,
+                    "P4.contingency_is_exclusive", "both children of {} committed", parent.id);
+  }
+}
+
+/// True if the site cannot have seen the condition end between the two firings.
+bool is_same_episode(const SensorHistory& samples, const Firings::value_type& earlier,
+                     const Firings::value_type& later) {
+  constexpr Duration kMaxClockError = 60ms;
+  const bool may_have_expired =
+      later.second->streamed->received_at + kMaxClockError >= earlier.first + kSensorValidity;
+  return !may_have_expired &&
+         std::all_of(samples.lower_bound(earlier.first), samples.upper_bound(later.first),
+                     [](const auto& sample) { return sample.second.level >= kAlarmLevel; });
+}
+
+void check_repeats(const Audit& audit, RowKey sensor, const SensorHistory& samples,
+                   const Firings& firings) {
+  const auto policy = static_cast<AlarmPolicy>(sensor.id);
+  const Firings::value_type* previous = nullptr;
+  std::set<std::uint32_t> committed_positions;
+  for (const auto& firing : firings) {
+    const TransactionRecord& record = *firing.second;
+    const bool is_repeat = previous != nullptr && is_same_episode(samples, *previous, firing) &&
+                           audit.are_clocks_correct(record.streamed->received_at);
+    if (policy == AlarmPolicy::kOnce) {
+      audit.findings.expect(!is_repeat, "P4.repeat_once", "{} repeats in an episode", record.id);
+    } else if (policy == AlarmPolicy::kInterval && is_repeat) {
+      audit.findings.expect(firing.first - previous->first >= kRepeatInterval, "P4.repeat_interval",
+                            "{} repeats after {}", record.id, firing.first - previous->first);
+    }
+    if (!is_repeat) {
+      committed_positions.clear();
+    }
+    for (const Outcome* child : record.children) {
+      if (policy == AlarmPolicy::kUntilCommitted && is_committed(child)) {
+        audit.findings.expect(committed_positions.insert(child->info.position).second,
+                              "P4.repeat_until_committed", "{} committed twice in an episode",
+                              child->info);
+      }
+    }
+    previous = &firing;
+  }
+}
+
+/// An accepted alarm sample that follows an accepted normal one fires, and no normal sample does.
+void check_edges(const Audit& audit, RowKey sensor, const SensorHistory& samples,
+                 const Firings& firings) {
+  bool is_armed = true;
+  for (const auto& [sampled_at, sample] : samples) {
+    const bool is_alarm = sample.level >= kAlarmLevel;
+    const bool is_accepted = sample.get_acceptance_time().has_value();
+    if (!is_alarm || (is_armed && is_accepted && audit.is_history_complete())) {
+      audit.findings.expect(firings.contains(sampled_at) == is_alarm, "P4.rule_fires_on_edge",
+                            "{}: wrong firing count for level {} at {}", sensor, sample.level,
+                            sampled_at);
+    }
+    is_armed = !is_alarm && (is_armed || is_accepted);
+  }
+}
+
+Firings collect_firings(const Audit& audit, std::string_view rule, RowKey sensor) {
+  Firings firings;
+  for (const auto& entry : audit.history.subscriptions.at(sensor.site).outcomes.entries) {
+    const Outcome& outcome = entry.record;
+    if (outcome.info.rule == rule && outcome.firing_reading) {
+      const TransactionRecord* record = &audit.transactions.at(outcome.info.id);
+      audit.findings.expect(firings.emplace(outcome.firing_reading->sampled_at, record).second,
+                            "P4.sample_fires_once", "a sample fired twice: {}", outcome);
+    }
+  }
+  return firings;
+}
+
+}  // namespace
+
+void check_triggers(const Audit& audit) {
+  for (const auto& [id, record] : audit.transactions) {
+    check_family(audit, record);
+  }
+  for (const auto& [sensor, samples] : audit.history.sensors) {
+    const auto policy = static_cast<AlarmPolicy>(sensor.id);
+    const Firings firings = collect_firings(audit, get_alarm_rule(policy), sensor);
+    check_edges(audit, sensor, samples, firings);
+    check_repeats(audit, sensor, samples, firings);
+    if (policy != AlarmPolicy::kOnce) {
+      continue;
+    }
+    for (const auto& [sampled_at, record] : collect_firings(audit, kExpiryRule, sensor)) {
+      const WallTime received_at = record->streamed->received_at;
+      const Duration tolerance = 2 * audit.options.engine.max_clock_error;
+      audit.findings.expect(received_at + tolerance >= sampled_at + kSensorValidity ||
+                                !audit.are_clocks_correct(received_at),
+                            "P4.expiry_is_not_early", "{} fired before the reading expired",
+                            record->id);
+    }
+  }
+}
+
+}  // namespace firmdb::sim

@@ -1,0 +1,1 @@
+firmdb_add_library(sim_faults firmdb_sim_runtime)

@@ -1,0 +1,175 @@
+#include "sim/faults/fault_injector.h"
+
+#include <absl/algorithm/container.h>
+
+namespace firmdb::sim {
+
+void FaultInjector::pause_nodes(const Nodes& nodes, Duration duration) {
+  inject_node_fault(
+      "pause", nodes, duration, [](Node& node) { node.get_process().pause(); },
+      [](Node& node) { node.get_process().resume(); });
+}
+
+void FaultInjector::kill_nodes(const Nodes& nodes, Duration duration) {
+  stop_nodes("kill", nodes, false, duration);
+}
+
+void FaultInjector::cut_power(const Nodes& nodes, Duration duration) {
+  stop_nodes("power_loss", nodes, true, duration);
+}
+
+void FaultInjector::replace_disk(Node& node, DiskImage image, Duration duration) {
+  stop_nodes(image.term == replication::Term{} ? "empty_disk" : "old_disk", {&node}, true,
+             duration);
+  node.get_disk().set_image(std::move(image));
+}
+
+void FaultInjector::fail_disk(Node& node, Duration duration) {
+  inject_node_fault(
+      "failed_disk", {&node}, duration, [](Node& target) { target.get_disk().inject_failure(); },
+      [this](Node& target) {
+        target.crash();
+        target.get_disk().crash(false);
+        if (stop_counts_[target.get_id()] == 0) {
+          target.start();
+        }
+      });
+}
+
+void FaultInjector::slow_disks(const Nodes& nodes, Duration extra_sync_delay, Duration duration) {
+  inject_node_fault(
+      "slow_disk", nodes, duration,
+      [=](Node& node) { node.get_disk().add_sync_delay(extra_sync_delay); },
+      [=](Node& node) { node.get_disk().add_sync_delay(-extra_sync_delay); });
+}
+
+void FaultInjector::slow_cpus(const Nodes& nodes, Duration extra_work_cost, Duration duration) {
+  inject_node_fault(
+      "slow_cpu", nodes, duration,
+      [=](Node& node) { node.get_process().add_work_cost(extra_work_cost); },
+      [=](Node& node) { node.get_process().add_work_cost(-extra_work_cost); });
+}
+
+void FaultInjector::pause_periodically(Node& node, Duration pause_duration, Duration run_duration,
+                                       Duration duration) {
+  log_fault("periodic_pause", {&node}, duration + pause_duration);
+  Scheduler& scheduler = cluster_.get_scheduler();
+  for (Duration delay{}; delay < duration; delay += pause_duration + run_duration) {
+    scheduler.schedule_after(delay, [&node] { node.get_process().pause(); });
+    scheduler.schedule_after(delay + pause_duration, [&node] { node.get_process().resume(); });
+  }
+}
+
+void FaultInjector::step_clocks(const Nodes& nodes, Duration step, Duration duration) {
+  cluster_.get_world().trace.print_event("fault parameter: clock step of {} us", step.count());
+  inject_node_fault(
+      kClockStepFault, nodes, duration,
+      [=](Node& node) { node.get_process().step_wall_clock(step); },
+      [=](Node& node) { node.get_process().step_wall_clock(-step); });
+}
+
+void FaultInjector::isolate_node(Node& node, Direction direction, bool includes_clients,
+                                 Duration duration) {
+  log_fault(direction == Direction::kBoth ? "node_partition" : "one_way_node_partition", {&node},
+            duration);
+  const LinkFault partition =
+      make_partition([id = node.get_id()](const Host& host) { return host.node == id; }, direction);
+  inject_link_fault({[=](const Host& sender, const Host& receiver) {
+                      return (includes_clients || (sender.node && receiver.node)) &&
+                             partition.matches(sender, receiver);
+                    }},
+                    duration);
+}
+
+void FaultInjector::isolate_from_replicas(Node& node, Duration duration) {
+  log_fault("replica_partition", {&node}, duration);
+  inject_link_fault({[id = node.get_id()](const Host& sender, const Host& receiver) {
+                      return sender.node && receiver.node &&
+                             sender.node->site == receiver.node->site &&
+                             (sender.node == id || receiver.node == id);
+                    }},
+                    duration);
+}
+
+void FaultInjector::isolate_sites(const std::vector<SiteId>& locations, Direction direction,
+                                  Duration duration) {
+  log_fault(direction == Direction::kBoth ? "site_partition" : "one_way_site_partition", {},
+            duration, locations);
+  const auto is_inside = [locations](const Host& host) {
+    return absl::c_linear_search(locations, host.location);
+  };
+  inject_link_fault(make_partition(is_inside, direction), duration);
+}
+
+void FaultInjector::degrade_link(SiteId first, SiteId second, double loss_ratio,
+                                 Duration max_extra_delay, Duration duration) {
+  log_fault("degraded_link", {}, duration + max_extra_delay, {first, second});
+  const auto matches = [=](const Host& sender, const Host& receiver) {
+    return std::minmax(sender.location, receiver.location) == std::minmax(first, second);
+  };
+  inject_link_fault({matches, loss_ratio, max_extra_delay}, duration);
+}
+
+void FaultInjector::transfer_leadership(Node& node) {
+  if (node.is_running_leader()) {
+    log_fault("leadership_transfer", {&node}, {});
+    node.get_shard().transfer_leadership(std::nullopt);
+    node.get_process().request_poll();
+  }
+}
+
+void FaultInjector::reset_sessions(Node& node) {
+  log_fault("session_reset", {&node}, {});
+  node.get_endpoint().reset_sessions();
+}
+
+void FaultInjector::log_fault(std::string_view name, const Nodes& nodes, Duration duration,
+                              std::vector<SiteId> locations) {
+  const WallTime now = cluster_.get_time();
+  FaultRecord record{name, now, now + duration + kRecoveryAllowance, {}, std::move(locations)};
+  Nodes affected_nodes = nodes;
+  for (const SiteId location : record.locations) {
+    absl::c_copy(cluster_.list_nodes_at(location), std::back_inserter(affected_nodes));
+  }
+  std::string node_names;
+  for (Node* node : affected_nodes) {
+    record.nodes.push_back(node->get_id());
+    node_names += " " + node->get_endpoint().get_name() + (node->is_running_leader() ? "*" : "");
+  }
+  cluster_.get_world().trace.print_event("fault {} until {}:{}", name, format_time(now + duration),
+                                         node_names);
+  repair_time_ = std::max(repair_time_, now + duration);
+  log_.add_record(std::move(record));
+}
+
+void FaultInjector::inject_node_fault(std::string_view name, const Nodes& nodes, Duration duration,
+                                      const NodeAction& inject, const NodeAction& repair) {
+  log_fault(name, nodes, duration);
+  for (Node* node : nodes) {
+    inject(*node);
+    cluster_.get_scheduler().schedule_after(duration, [node, repair] { repair(*node); });
+  }
+}
+
+void FaultInjector::inject_link_fault(LinkFault fault, Duration duration) {
+  Links& links = cluster_.get_world().links;
+  const Links::FaultId id = links.add_fault(std::move(fault));
+  cluster_.get_scheduler().schedule_after(duration, [&links, id] { links.remove_fault(id); });
+}
+
+void FaultInjector::stop_nodes(std::string_view name, const Nodes& nodes, bool is_power_loss,
+                               Duration duration) {
+  inject_node_fault(
+      name, nodes, duration,
+      [this, is_power_loss](Node& node) {
+        ++stop_counts_[node.get_id()];
+        node.crash(is_power_loss);
+      },
+      [this](Node& node) {
+        if (--stop_counts_[node.get_id()] == 0) {
+          node.start();
+        }
+      });
+}
+
+}  // namespace firmdb::sim

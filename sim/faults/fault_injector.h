@@ -1,0 +1,70 @@
+// Injects faults that repair themselves after a duration, and logs them. Faults may overlap.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "sim/faults/fault_log.h"
+#include "sim/runtime/cluster.h"
+
+namespace firmdb::sim {
+
+/// A repaired node counts as faulty for this long, while it reconnects and catches up.
+inline constexpr Duration kRecoveryAllowance = 250ms;
+inline constexpr std::string_view kClockStepFault = "clock_step";
+
+/// Must not be called from inside an actor.
+class FaultInjector {
+ public:
+  using Nodes = std::vector<Node*>;
+
+  explicit FaultInjector(Cluster& cluster)
+      : cluster_(cluster), log_(cluster.get_options().replica_count) {}
+
+  void pause_nodes(const Nodes& nodes, Duration duration);
+  void kill_nodes(const Nodes& nodes, Duration duration);
+  void cut_power(const Nodes& nodes, Duration duration);
+  /// Restarts `node` on `image`: an empty disk or an old copy.
+  void replace_disk(Node& node, DiskImage image, Duration duration);
+  /// The repair restarts the node.
+  void fail_disk(Node& node, Duration duration);
+  void slow_disks(const Nodes& nodes, Duration extra_sync_delay, Duration duration);
+  void slow_cpus(const Nodes& nodes, Duration extra_work_cost, Duration duration);
+  /// Alternately pauses `node` for `pause_duration` and runs it for `run_duration`.
+  void pause_periodically(Node& node, Duration pause_duration, Duration run_duration,
+                          Duration duration);
+  void step_clocks(const Nodes& nodes, Duration step, Duration duration);
+  /// Cuts `node` off from the other nodes, and from clients if `includes_clients`.
+  void isolate_node(Node& node, Direction direction, bool includes_clients, Duration duration);
+  /// Cuts `node` off from the other replicas of its shard only.
+  void isolate_from_replicas(Node& node, Duration duration);
+  /// Cuts the nodes and clients at `locations` off from all others.
+  void isolate_sites(const std::vector<SiteId>& locations, Direction direction, Duration duration);
+  /// Impairs both directions between two sites.
+  void degrade_link(SiteId first, SiteId second, double loss_ratio, Duration max_extra_delay,
+                    Duration duration);
+  void transfer_leadership(Node& node);
+  void reset_sessions(Node& node);
+
+  [[nodiscard]] const FaultLog& get_log() const { return log_; }
+  /// The time by which every fault so far is repaired.
+  [[nodiscard]] WallTime get_repair_time() const { return repair_time_; }
+
+ private:
+  using NodeAction = std::function<void(Node&)>;
+
+  void log_fault(std::string_view name, const Nodes& nodes, Duration duration,
+                 std::vector<SiteId> locations = {});
+  void inject_node_fault(std::string_view name, const Nodes& nodes, Duration duration,
+                         const NodeAction& inject, const NodeAction& repair);
+  void inject_link_fault(LinkFault fault, Duration duration);
+  void stop_nodes(std::string_view name, const Nodes& nodes, bool is_power_loss, Duration duration);
+
+  Cluster& cluster_;
+  FaultLog log_;
+  /// Number of unrepaired faults that keep each node stopped.
+  std::map<NodeId, int> stop_counts_;
+  WallTime repair_time_;
+};
+
+}  // namespace firmdb::sim

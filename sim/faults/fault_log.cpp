@@ -1,0 +1,45 @@
+#include "sim/faults/fault_log.h"
+
+#include <absl/algorithm/container.h>
+
+namespace firmdb::sim {
+
+bool FaultLog::is_node_faulty(NodeId node, TimeWindow window) const {
+  return absl::c_any_of(list_faults(window), [&](const FaultRecord* fault) {
+    return absl::c_linear_search(fault->nodes, node);
+  });
+}
+
+bool FaultLog::has_healthy_majority(SiteId site, TimeWindow window) const {
+  // A restarted replica needs its peers to recover, so it stays faulty through overlapping faults.
+  const auto is_replica = [site](NodeId node) { return node.site == site; };
+  std::for_each(records_.rbegin(), records_.rend(), [&](const FaultRecord& record) {
+    if (record.end >= window.begin && absl::c_any_of(record.nodes, is_replica)) {
+      window.begin = std::min(window.begin, record.begin);
+    }
+  });
+  int faulty_count = 0;
+  for (ReplicaIndex replica = 0; replica < replica_count_; ++replica) {
+    faulty_count += is_node_faulty({site, replica}, window) ? 1 : 0;
+  }
+  return 2 * faulty_count < replica_count_;
+}
+
+bool FaultLog::is_site_available(SiteId site, TimeWindow window) const {
+  return has_healthy_majority(site, window) &&
+         absl::c_none_of(list_faults(window), [&](const FaultRecord* fault) {
+           return absl::c_linear_search(fault->locations, site);
+         });
+}
+
+std::vector<const FaultRecord*> FaultLog::list_faults(TimeWindow window) const {
+  std::vector<const FaultRecord*> faults;
+  for (const FaultRecord& record : records_) {
+    if (record.begin <= window.end && window.begin <= record.end) {
+      faults.push_back(&record);
+    }
+  }
+  return faults;
+}
+
+}  // namespace firmdb::sim

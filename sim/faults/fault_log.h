@@ -1,0 +1,45 @@
+// The injected faults, from which the checkers derive when the timing promises apply.
+#pragma once
+
+#include <deque>
+#include <string_view>
+#include <vector>
+
+#include "base/actor.h"
+
+namespace firmdb::sim {
+
+struct FaultRecord {
+  std::string_view name;
+  WallTime begin;
+  /// When the fault is repaired, plus the time that the nodes are allowed for recovery.
+  WallTime end;
+  std::vector<NodeId> nodes;
+  /// Sites that are stopped or cut off together with their clients.
+  std::vector<SiteId> locations;
+};
+
+struct TimeWindow {
+  WallTime begin;
+  WallTime end;
+};
+
+class FaultLog {
+ public:
+  explicit FaultLog(ReplicaIndex replica_count) : replica_count_(replica_count) {}
+
+  void add_record(FaultRecord record) { records_.push_back(std::move(record)); }
+
+  [[nodiscard]] bool is_node_faulty(NodeId node, TimeWindow window) const;
+  /// True if a majority of the shard of `site` has no fault throughout `window`.
+  [[nodiscard]] bool has_healthy_majority(SiteId site, TimeWindow window) const;
+  /// True if the shard has a healthy majority and the site's clients can reach it.
+  [[nodiscard]] bool is_site_available(SiteId site, TimeWindow window) const;
+  [[nodiscard]] std::vector<const FaultRecord*> list_faults(TimeWindow window) const;
+
+ private:
+  ReplicaIndex replica_count_;
+  std::deque<FaultRecord> records_;
+};
+
+}  // namespace firmdb::sim

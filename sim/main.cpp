@@ -1,0 +1,96 @@
+// firmdb-sim: seeded fault simulation. docs/simulator.md is its manual.
+#include <CLI/CLI.hpp>
+
+#include <thread>
+
+#include "sim/seed_runner.h"
+
+namespace firmdb::sim {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+constexpr std::size_t kMaxPrintedViolations = 3;
+
+struct CommandOptions {
+  std::string seeds;
+  unsigned job_count = std::max(1U, std::thread::hardware_concurrency());
+  std::int64_t duration_ms = kDefaultLoadDuration / 1ms;
+  std::size_t max_failure_count = 1;
+  bool is_tracing = false;
+  bool prints_hashes = false;
+};
+
+void print_result(const CommandOptions& options, std::uint64_t seed,
+                  const SimulationResult& result) {
+  if (options.prints_hashes) {
+    fmt::print("seed {}: trace hash {:016x}\n", seed, result.trace_hash);
+  }
+  const std::size_t count = std::min(result.violations.size(), kMaxPrintedViolations);
+  for (const Violation& violation : std::span(result.violations).first(count)) {
+    fmt::print("seed {}: {}: {}\n", seed, violation.check, violation.description);
+  }
+}
+
+int run_seed_range(const CommandOptions& options) {
+  const std::optional<SeedRange> seeds = parse_seed_range(options.seeds);
+  if (!seeds) {
+    fmt::print(stderr, "--seeds must be SEED or FIRST..LAST with FIRST <= LAST, not \"{}\"\n",
+               options.seeds);
+    return kUsageExitCode;
+  }
+  Counters counters;
+  std::uint64_t seed_count = 0;
+  std::set<std::uint64_t> failed_seeds;
+  const auto run_seed = [&](std::uint64_t seed) {
+    Scenario scenario = draw_scenario(seed, options.duration_ms * 1ms);
+    scenario.cluster.is_tracing = options.is_tracing;
+    return Simulation(scenario).run();
+  };
+  const auto on_result = [&](std::uint64_t seed, const SimulationResult& result) {
+    print_result(options, seed, result);
+    ++seed_count;
+    for (const auto& [name, count] : result.counters) {
+      counters[name] += count;
+    }
+    if (!result.violations.empty()) {
+      failed_seeds.insert(seed);
+    }
+    return failed_seeds.size() < options.max_failure_count;
+  };
+  run_seeds({*seeds, options.is_tracing ? 1 : options.job_count,
+             std::chrono::seconds(60 + options.duration_ms / 20), run_seed, on_result});
+
+  for (const auto& [name, count] : counters) {
+    fmt::print("{:>14} {}\n", count, name);
+  }
+  if (failed_seeds.empty()) {
+    fmt::print("{} seeds passed\n", seed_count);
+    return 0;
+  }
+  fmt::print(
+      "{} of {} seeds failed; reproduce with: firmdb-sim --seeds {} --duration-ms {} --trace\n",
+      failed_seeds.size(), seed_count, *failed_seeds.begin(), options.duration_ms);
+  return 1;
+}
+
+}  // namespace
+}  // namespace firmdb::sim
+
+int main(int argc, char** argv) {
+  firmdb::sim::CommandOptions options;
+  CLI::App app("Runs FirmDB under simulated faults and checks its promises.");
+  app.add_option("--seeds", options.seeds, "SEED or FIRST..LAST")->required();
+  app.add_option("--jobs", options.job_count, "Number of processes")->check(CLI::Range(1, 1'000));
+  app.add_option("--duration-ms", options.duration_ms, "Simulated time under load for each seed")
+      ->check(CLI::Range(1, 3'600'000))
+      ->capture_default_str();
+  app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  app.add_flag("--trace", options.is_tracing, "Print every message and fault");
+  app.add_flag("--hashes", options.prints_hashes, "Print the trace hash of each seed");
+  CLI11_PARSE(app, argc, argv);
+  // Output must not be lost in the buffer of a process that aborts.
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  return firmdb::sim::run_seed_range(options);
+}

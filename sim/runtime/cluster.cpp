@@ -1,0 +1,88 @@
+#include "sim/runtime/cluster.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace firmdb::sim {
+namespace {
+
+SiteTopology make_site_topology(const ClusterOptions& options, SiteId site) {
+  std::vector<SiteId> sites(options.site_count);
+  std::iota(sites.begin(), sites.end(), SiteId{0});
+  std::ranges::sort(sites, {}, [&](SiteId other) {
+    return std::tuple(other != site, options.links.get_round_trip(site, other), other);
+  });
+  SiteTopology topology;
+  for (ReplicaIndex replica = 0; replica < options.replica_count; ++replica) {
+    topology.replica_locations.push_back(
+        options.placement == Placement::kSameSite ? site : sites.at(replica));
+  }
+  sites.resize(std::min(sites.size(), options.neighbor_count + 1));
+  topology.neighbors.assign(sites.begin() + 1, sites.end());
+  return topology;
+}
+
+}  // namespace
+
+Cluster::Cluster(const ClusterOptions& options)
+    : options_(options), world_(options.seed, options.links, options.is_tracing) {
+  for (SiteId site = 0; site < options.site_count; ++site) {
+    world_.topology.push_back(make_site_topology(options, site));
+    for (ReplicaIndex replica = 0; replica < options.replica_count; ++replica) {
+      const shard::ShardOptions shard_options{
+          .node = {site, replica}, .engine = options.engine, .replication = options.replication};
+      nodes_.emplace_back(world_, shard_options, options.sync_delay);
+    }
+  }
+  for (Node& node : nodes_) {
+    node.get_process().step_wall_clock(
+        world_.random.draw_duration(-options.max_clock_offset, options.max_clock_offset));
+    node.start();
+  }
+}
+
+ClientProcess& Cluster::add_client(SiteId home, std::string role) {
+  return clients_.emplace_back(world_, home, std::move(role));
+}
+
+Node* Cluster::find_leader(SiteId site) {
+  Node* leader = nullptr;
+  const auto get_applied_index = [](const Node* node) {
+    return node->get_shard().get_status().applied_index;
+  };
+  for (Node* node : list_replicas(site)) {
+    if (node->is_running_leader() &&
+        (leader == nullptr || get_applied_index(node) > get_applied_index(leader))) {
+      leader = node;
+    }
+  }
+  return leader;
+}
+
+std::vector<Node*> Cluster::list_replicas(SiteId site) {
+  std::vector<Node*> replicas(options_.replica_count);
+  for (ReplicaIndex replica = 0; replica < options_.replica_count; ++replica) {
+    replicas[replica] = &get_node({site, replica});
+  }
+  return replicas;
+}
+
+std::vector<Node*> Cluster::list_nodes_at(SiteId location) {
+  std::vector<Node*> nodes;
+  for (Node& node : nodes_) {
+    if (node.get_location() == location) {
+      nodes.push_back(&node);
+    }
+  }
+  return nodes;
+}
+
+Counters Cluster::collect_counters() const {
+  Counters counters;
+  for (const Node& node : nodes_) {
+    node.add_counters(counters);
+  }
+  return counters;
+}
+
+}  // namespace firmdb::sim

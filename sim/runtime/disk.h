@@ -1,0 +1,95 @@
+// An in-memory replication::LogStore with sync delays and crash semantics. It asserts the
+// preconditions that the interface states.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "replication/log_store.h"
+#include "sim/runtime/process.h"
+
+namespace firmdb::sim {
+
+/// The durable contents of a disk.
+struct DiskImage {
+  struct Entry {
+    replication::Term term{};
+    Bytes payload;
+  };
+  struct Checkpoint {
+    replication::CheckpointInfo info;
+    std::vector<Bytes> chunks;
+  };
+
+  replication::Term term{};
+  std::uint64_t first_index = 0;
+  std::deque<Entry> entries;
+  Checkpoint checkpoint;
+};
+
+class Disk final : public replication::LogStore {
+ public:
+  /// Completions are events of `process`, so stopping it cancels them.
+  Disk(Process& process, Random& random, Duration sync_delay)
+      : process_(process), random_(random), sync_delay_(sync_delay) {}
+
+  /// Call after the process stops. Keeps a prefix of the unsynced writes, which is usually empty if
+  /// `is_power_loss`, and clears a failure.
+  void crash(bool is_power_loss);
+  /// Nothing more becomes durable until the next crash().
+  void inject_failure();
+  /// `delay` may be negative.
+  void add_sync_delay(Duration delay) { sync_delay_ += delay; }
+  [[nodiscard]] const DiskImage& get_image() const { return image_; }
+  /// Requires a stopped process.
+  void set_image(DiskImage image) { image_ = std::move(image); }
+
+  replication::RecoveredLog take_recovered_log() override;
+  replication::StoreProgress poll_progress() override;
+  [[nodiscard]] std::string get_failure() const override { return "injected I/O error"; }
+  replication::WriteSequence write_term(replication::Term term) override;
+  replication::WriteSequence append_entry(replication::LogPosition position,
+                                          ByteView payload) override;
+  replication::WriteSequence clear_log() override;
+  void flush_writes() override;
+  void compact_log(replication::LogIndex last_index) override;
+  void begin_checkpoint(replication::LogPosition position) override;
+  void write_checkpoint_chunk(ByteView chunk) override;
+  void finish_checkpoint() override;
+  std::optional<ByteView> read_entry(ReplicaIndex reader,
+                                     replication::LogPosition position) override;
+  std::optional<ByteView> read_checkpoint_chunk(ReplicaIndex reader,
+                                                std::uint64_t chunk_index) override;
+
+ private:
+  using Write = std::function<void(DiskImage&)>;
+
+  /// What a crash discards.
+  struct VolatileState {
+    std::deque<Write> unsynced_writes;
+    replication::WriteSequence durable_sequence = 0;
+    replication::WriteSequence flushed_sequence = 0;
+    std::uint64_t compacted_index = 0;
+    DiskImage::Checkpoint next_checkpoint;
+    bool is_checkpoint_finishing = false;
+    bool can_write_chunk = true;
+    bool is_syncing = false;
+    bool has_failed = false;
+  };
+
+  replication::WriteSequence queue_write(Write write);
+  void start_sync();
+  /// Runs `completion` after about one sync delay, unless the disk fails first.
+  void schedule_completion(std::function<void()> completion);
+  void remove_entries_through(std::uint64_t last_index);
+  bool draw_read_miss();
+
+  Process& process_;
+  Random& random_;
+  Duration sync_delay_;
+  DiskImage image_;
+  VolatileState state_;
+};
+
+}  // namespace firmdb::sim

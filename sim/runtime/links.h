@@ -1,0 +1,80 @@
+// Delays, losses and partitions between simulated hosts.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/actor.h"
+#include "sim/runtime/random.h"
+#include "sim/runtime/scheduler.h"
+
+namespace firmdb::sim {
+
+/// Sites lie on a grid, in row-major order.
+struct LinkOptions {
+  int column_count = 3;
+  /// Round trip between two sites: the base, plus one step for each row and column between them.
+  Duration base_round_trip = 6ms;
+  Duration step_round_trip = 2ms;
+  Duration local_round_trip = 200us;
+  /// Mean of the exponential extra delay between sites, which is capped at four times the mean.
+  Duration mean_jitter{};
+  /// Applies between sites.
+  double loss_ratio = 0;
+  double duplicate_ratio = 0;
+  /// Share of messages that are delayed by up to one more one-way delay, so that others overtake.
+  double reorder_ratio = 0;
+
+  [[nodiscard]] Duration get_round_trip(SiteId from, SiteId to) const;
+};
+
+struct Host {
+  SiteId location = 0;
+  /// nullopt for a client.
+  std::optional<NodeId> node;
+};
+
+/// A temporary impairment of some directed links.
+struct LinkFault {
+  std::function<bool(const Host& sender, const Host& receiver)> matches;
+  double loss_ratio = 1;
+  /// Each message is delayed by a uniform share of this.
+  Duration max_extra_delay{};
+};
+
+class Links {
+ public:
+  using FaultId = std::uint64_t;
+
+  struct Transmission {
+    Duration delay{};
+    /// Later messages of the session may arrive first.
+    bool is_reordered = false;
+  };
+
+  Links(const LinkOptions& options, Random& random) : options_(options), random_(random) {}
+
+  FaultId add_fault(LinkFault fault);
+  void remove_fault(FaultId id) { faults_.erase(id); }
+
+  /// Returns nullopt if the message is lost.
+  std::optional<Transmission> draw_transmission(const Host& sender, const Host& receiver);
+  bool draw_duplicate() { return random_.draw_boolean(options_.duplicate_ratio); }
+  [[nodiscard]] const LinkOptions& get_options() const { return options_; }
+
+ private:
+  LinkOptions options_;
+  Random& random_;
+  std::map<FaultId, LinkFault> faults_;
+  FaultId next_fault_id_ = 0;
+};
+
+enum class Direction : std::uint8_t { kBoth, kOutgoing, kIncoming };
+
+/// Drops the messages between the hosts that satisfy `is_inside` and all others.
+LinkFault make_partition(std::function<bool(const Host&)> is_inside,
+                         Direction direction = Direction::kBoth);
+
+}  // namespace firmdb::sim

@@ -1,0 +1,34 @@
+#include "sim/runtime/message_format.h"
+
+#include "protocol/client_messages.h"
+#include "replication/messages.h"
+#include "sim/runtime/value_format.h"
+#include "site/messages.h"
+
+namespace firmdb::sim {
+
+std::string format_message(ByteView message, bool is_from_node) {
+  switch (static_cast<Channel>(message.front())) {
+    case Channel::kReplication:
+      return format_value(decode_bytes<replication::Message>(message));
+    case Channel::kSite:
+      return format_value(decode_bytes<site::Envelope>(message));
+    default:
+      return is_from_node
+                 ? format_value(decode_bytes<protocol::Envelope<protocol::Reply>>(message))
+                 : format_value(decode_bytes<protocol::Envelope<protocol::Request>>(message));
+  }
+}
+
+std::uint8_t get_site_message_type(ByteView message) {
+  struct Prefix {
+    Channel channel{};
+    replication::Term term{};
+    std::uint8_t type = 0;
+  } prefix;
+  ByteReader reader(message);
+  decode_from(reader, prefix);
+  return prefix.type;
+}
+
+}  // namespace firmdb::sim

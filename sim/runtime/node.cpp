@@ -1,0 +1,65 @@
+#include "sim/runtime/node.h"
+
+namespace firmdb::sim {
+namespace {
+
+void add_counter_metrics(const shard::Shard& shard, Counters& counters) {
+  for (const protocol::Metric& metric : shard.get_status().metrics) {
+    if (!metric.name.ends_with("_total")) {
+      continue;
+    }
+    std::string name = metric.name;
+    for (const protocol::Metric::Label& label : metric.labels) {
+      if (label.name != "criticality") {
+        name += ":" + label.value;
+      }
+    }
+    counters[name] += static_cast<std::uint64_t>(metric.value);
+  }
+}
+
+}  // namespace
+
+Node::Node(World& world, shard::ShardOptions options, Duration sync_delay)
+    : world_(world),
+      options_(std::move(options)),
+      process_(world.scheduler, world.random),
+      endpoint_(world, process_,
+                {world.topology[get_id().site].replica_locations[get_id().replica], get_id()},
+                "node"),
+      disk_(process_, world.random, sync_delay) {}
+
+void Node::start() {
+  if (shard_) {
+    return;
+  }
+  world_.trace.print_event("{} starts", endpoint_.get_name());
+  shard::ShardOptions options = options_;
+  options.topology = world_.topology;
+  options.random_seed = world_.random.draw_bits();
+  shard_ = shard::create_shard(std::move(options), endpoint_, disk_, process_);
+  process_.start(*shard_, [this] { return shard_->get_work_count(); });
+}
+
+void Node::crash(bool is_power_loss) {
+  if (!shard_) {
+    return;
+  }
+  world_.trace.print_event("{} crashes", endpoint_.get_name());
+  add_counter_metrics(*shard_, counters_before_restart_);
+  process_.stop();
+  shard_.reset();
+  endpoint_.discard_sessions();
+  disk_.crash(is_power_loss);
+}
+
+void Node::add_counters(Counters& counters) const {
+  for (const auto& [name, count] : counters_before_restart_) {
+    counters[name] += count;
+  }
+  if (shard_) {
+    add_counter_metrics(*shard_, counters);
+  }
+}
+
+}  // namespace firmdb::sim

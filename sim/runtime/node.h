@@ -1,0 +1,51 @@
+// One simulated machine that runs a real shard replica.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "shard/shard.h"
+#include "sim/runtime/disk.h"
+#include "sim/runtime/endpoint.h"
+
+namespace firmdb::sim {
+
+/// Event counts by name.
+using Counters = std::map<std::string, std::uint64_t>;
+
+class Node {
+ public:
+  /// `options.topology` and `options.random_seed` are taken from `world` at each start.
+  Node(World& world, shard::ShardOptions options, Duration sync_delay);
+
+  /// Starts the replica on the current disk. Does nothing if it is started.
+  void start();
+  /// Does nothing if the replica is stopped.
+  void crash(bool is_power_loss = false);
+
+  /// Adds the replica's counter metrics, summed over its restarts, to `counters`.
+  void add_counters(Counters& counters) const;
+
+  [[nodiscard]] NodeId get_id() const { return options_.node; }
+  [[nodiscard]] SiteId get_location() const { return endpoint_.get_host().location; }
+  [[nodiscard]] bool is_running_leader() const {
+    return process_.is_running() && shard_->is_leader();
+  }
+  /// Requires a started replica.
+  [[nodiscard]] shard::Shard& get_shard() const { return *shard_; }
+  Process& get_process() { return process_; }
+  Endpoint& get_endpoint() { return endpoint_; }
+  Disk& get_disk() { return disk_; }
+
+ private:
+  World& world_;
+  shard::ShardOptions options_;
+  Process process_;
+  Endpoint endpoint_;
+  Disk disk_;
+  std::unique_ptr<shard::Shard> shard_;
+  Counters counters_before_restart_;
+};
+
+}  // namespace firmdb::sim

@@ -1,0 +1,109 @@
+#include "sim/scenario.h"
+
+namespace firmdb::sim {
+namespace {
+
+LinkOptions draw_links(Random& random) {
+  return {.column_count = random.draw_choice({2, 3, 7}),
+          .base_round_trip = random.draw_duration(1ms, 8ms),
+          .step_round_trip = random.draw_duration({}, 3ms),
+          .local_round_trip = random.draw_duration(100us, 500us),
+          .mean_jitter = random.draw_choice<Duration>({0us, 50us, 300us}),
+          .loss_ratio = random.draw_choice({0.0, 0.0, 0.0, 0.002, 0.03}),
+          .duplicate_ratio = random.draw_choice({0.0, 0.0, 0.01, 0.1}),
+          .reorder_ratio = random.draw_choice({0.0, 0.0, 0.0, 0.02, 0.2})};
+}
+
+replication::ReplicaOptions draw_replica_options(Random& random) {
+  replication::ReplicaOptions options;
+  if (random.draw_boolean(0.7)) {
+    options.checkpoint_log_bytes = random.draw_integer(500, 20'000);
+    options.checkpoint_size_multiple = 0;
+    options.checkpoint_chunk_interval = random.draw_choice<Duration>({1ms, 5ms});
+  }
+  if (random.draw_boolean(0.3)) {
+    options.max_cached_log_bytes = random.draw_integer(1, 10'000);
+    options.max_append_bytes = random.draw_integer(100, 5'000);
+    options.max_apply_bytes = random.draw_integer(100, 5'000);
+  }
+  return options;
+}
+
+ClusterOptions draw_cluster(Random& random) {
+  ClusterOptions options;
+  options.seed = random.draw_bits();
+  options.site_count = random.draw_choice<SiteId>({1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 6, 7});
+  options.replica_count = random.draw_choice<ReplicaIndex>({1, 1, 3, 3, 3, 3, 3, 5});
+  if (options.site_count >= options.replica_count && random.draw_boolean(0.25)) {
+    options.placement = Placement::kNearestSites;
+  }
+  options.neighbor_count = random.draw_integer(2, 4);
+  options.links = draw_links(random);
+  options.sync_delay = random.draw_duration(100us, 2ms);
+  options.max_clock_offset = random.draw_choice<Duration>({0ms, 1ms, 2ms});
+  options.engine.use_intents = random.draw_boolean(0.8);
+  if (random.draw_boolean(0.2)) {
+    options.engine.outcome_retention_bytes = random.draw_integer(4'000, 40'000);
+    options.engine.change_retention_bytes = random.draw_integer(4'000, 40'000);
+  }
+  options.replication = draw_replica_options(random);
+  return options;
+}
+
+/// A non-empty random subset of `elements`.
+template <typename T>
+std::vector<T> draw_subset(Random& random, const std::vector<T>& elements) {
+  const double share = random.draw_choice({0.1, 0.3, 0.6, 1.0});
+  std::vector<T> subset{random.draw_element(elements)};
+  std::ranges::copy_if(elements, std::back_inserter(subset),
+                       [&](const T&) { return random.draw_boolean(share); });
+  return subset;
+}
+
+TransactionWorkloadOptions draw_transactions(Random& random) {
+  std::vector<const Operation*> operations;
+  for (const Operation& operation : list_operations()) {
+    operations.push_back(&operation);
+  }
+  return {.operations = draw_subset(random, operations),
+          .keys_per_site = random.draw_choice({3, 3, 5, 10}),
+          .mean_interval = random.draw_duration(1500us, 8ms),
+          .min_timeout = random.draw_choice<Duration>({5ms, 60ms}),
+          .max_timeout = random.draw_choice<Duration>({100ms, 300ms}),
+          .local_key_ratio = random.draw_choice({0.0, 0.3, 0.7}),
+          .interactive_ratio = random.draw_choice({0.0, 0.1, 0.4})};
+}
+
+FaultGeneratorOptions draw_faults(Random& random) {
+  if (random.draw_boolean(0.05)) {
+    return {};
+  }
+  std::vector<FaultKind> kinds;
+  for (int kind = 0; kind <= static_cast<int>(FaultKind::kMaxValue); ++kind) {
+    kinds.push_back(static_cast<FaultKind>(kind));
+  }
+  return {.kinds = draw_subset(random, kinds),
+          .mean_interval = random.draw_choice<Duration>({60ms, 150ms, 300ms}),
+          .max_duration = random.draw_choice<Duration>({60ms, 200ms, 400ms})};
+}
+
+}  // namespace
+
+Scenario draw_scenario(std::uint64_t seed, Duration load_duration) {
+  Random random(seed);
+  const auto scale = static_cast<int>(std::max<std::int64_t>(1, load_duration / 1s));
+  Scenario scenario{draw_cluster(random), load_duration, draw_transactions(random)};
+  if (random.draw_boolean(0.6)) {
+    scenario.sensors = {.mean_interval = random.draw_duration(25ms, 90ms),
+                        .alarm_ratio = random.draw_choice({0.05, 0.3}),
+                        .silence_ratio = random.draw_choice({0.0, 0.05}),
+                        .feed_fault_ratio = random.draw_choice({0.0, 0.1})};
+  }
+  scenario.definition_count = scale * random.draw_choice({0, 0, 1, 2});
+  scenario.burst_count = random.draw_boolean(0.15) ? scale : 0;
+  scenario.has_lagging_subscriber = random.draw_boolean(0.3);
+  scenario.faults = draw_faults(random);
+  return scenario;
+}
+
+}  // namespace firmdb::sim

@@ -1,0 +1,31 @@
+// Draws a topology, options, workloads and faults from a seed.
+#pragma once
+
+#include <string>
+
+#include "sim/faults/fault_generator.h"
+#include "sim/workloads/sensor_workload.h"
+#include "sim/workloads/transaction_workload.h"
+
+namespace firmdb::sim {
+
+inline constexpr Duration kDefaultLoadDuration = 800ms;
+
+struct Scenario {
+  ClusterOptions cluster;
+  /// Time during which the workloads run and faults begin.
+  Duration load_duration = kDefaultLoadDuration;
+  TransactionWorkloadOptions transactions;
+  /// nullopt: no readings.
+  std::optional<SensorWorkloadOptions> sensors;
+  int definition_count = 0;
+  int burst_count = 0;
+  bool has_lagging_subscriber = false;
+  FaultGeneratorOptions faults;
+};
+
+/// Each seed enables a random subset of the operations and fault kinds, because a run with all of
+/// them rarely reaches the states that a few of them lead to.
+Scenario draw_scenario(std::uint64_t seed, Duration load_duration = kDefaultLoadDuration);
+
+}  // namespace firmdb::sim

@@ -1,0 +1,129 @@
+#include "sim/simulation.h"
+
+#include "sim/checks/checks.h"
+#include "sim/model/schema.h"
+#include "sim/workloads/definition_workload.h"
+#include "sim/workloads/subscriber.h"
+
+namespace firmdb::sim {
+namespace {
+
+using client::ClientCore;
+
+constexpr Duration kProgressTimeout = 5s;
+
+std::vector<ClientProcess*> add_clients(Cluster& cluster) {
+  std::vector<ClientProcess*> clients(cluster.get_site_count());
+  for (SiteId site = 0; site < cluster.get_site_count(); ++site) {
+    clients[site] = &cluster.add_client(site);
+  }
+  return clients;
+}
+
+}  // namespace
+
+Simulation::Simulation(const Scenario& scenario)
+    : scenario_(scenario),
+      cluster_(scenario.cluster),
+      clients_(add_clients(cluster_)),
+      injector_(cluster_),
+      fault_generator_(cluster_, injector_, scenario.faults),
+      lock_monitor_(cluster_),
+      transactions_(cluster_, clients_, scenario.transactions, history_) {}
+
+SimulationResult Simulation::run() {
+  if (scenario_.cluster.is_tracing) {
+    cluster_.get_world().trace.print_event("{}", format_value(scenario_.cluster));
+  }
+  if (load_database()) {
+    start_workloads(cluster_.get_time() + scenario_.load_duration);
+    cluster_.get_scheduler().run_for(scenario_.load_duration);
+    if (drain_work() && probe_sites() && wait_for_replicas() && resolve_outcomes() &&
+        scan_final_rows()) {
+      const Audit audit(history_, injector_.get_log(), scenario_.cluster, findings_);
+      check_history(audit);
+      check_overdue_locks(audit, lock_monitor_.get_overdue_locks());
+    }
+  }
+  SimulationResult result{std::move(findings_.violations), cluster_.collect_counters(),
+                          cluster_.get_world().trace.get_hash()};
+  for (const auto& [check, count] : findings_.check_counts) {
+    result.counters[fmt::format("check:{}", check)] = count;
+  }
+  for (const FaultRecord* fault : get_fault_log().list_faults({kStartTime, WallTime::max()})) {
+    ++result.counters[fmt::format("fault:{}", fault->name)];
+  }
+  return result;
+}
+
+bool Simulation::load_database() {
+  history_.initial_database =
+      make_initial_database(cluster_.get_site_count(), scenario_.transactions.keys_per_site);
+  if (!apply_script(make_schema_script(cluster_.get_site_count()))) {
+    return false;
+  }
+  return std::ranges::all_of(clients_, [this](ClientProcess* client) {
+    history_.subscriptions.push_back({client->get_home()});
+    follow_streams(cluster_, *client, history_.subscriptions.back());
+    return expect_progress("progress.initial_load", [&] {
+      const auto result = client->run_request<TransactionResult>(
+          &ClientCore::execute_sql, client->create_ticket({}),
+          make_insert_statement(history_.initial_database, client->get_home()), Row{});
+      history_.load_transactions.insert(result.id);
+      return result.decision.status == Status::kCommitted;
+    });
+  });
+}
+
+void Simulation::start_workloads(WallTime end_time) {
+  cluster_.get_world().trace.print_event("load until {}", format_time(end_time));
+  transactions_.start(end_time);
+  for (ClientProcess* client : clients_) {
+    for (std::int64_t id = 0; scenario_.sensors && id < kSensorsPerSite; ++id) {
+      const RowKey sensor{client->get_home(), id};
+      sensors_.emplace_back(cluster_, *client, sensor, *scenario_.sensors, history_)
+          .start(end_time);
+    }
+  }
+  for (int index = 0; index < scenario_.definition_count; ++index) {
+    schedule_definition(cluster_, *clients_[cluster_.draw_site()], end_time, history_);
+  }
+  for (int index = 0; index < scenario_.burst_count; ++index) {
+    schedule_burst(end_time);
+  }
+  if (scenario_.has_lagging_subscriber) {
+    start_lagging_subscriber(cluster_, end_time, history_);
+  }
+  fault_generator_.start(end_time);
+  lock_monitor_.start();
+}
+
+void Simulation::schedule_burst(WallTime end_time) {
+  Random& random = cluster_.get_random();
+  const Duration delay = random.draw_duration({}, end_time - cluster_.get_time());
+  cluster_.get_scheduler().schedule_after(delay, [this, &random] {
+    // A slow leader is overloaded by a burst that is cheap to simulate.
+    const SiteId site = cluster_.draw_site();
+    injector_.slow_cpus(cluster_.list_replicas(site), random.draw_duration(10us, 150us), 100ms);
+    transactions_.submit_burst(site, static_cast<int>(random.draw_integer(90, 300)));
+  });
+}
+
+bool Simulation::expect_progress(std::string_view check, const std::function<bool()>& condition) {
+  const WallTime start_time = cluster_.get_time();
+  bool holds = condition();
+  while (!holds && cluster_.get_time() < start_time + kProgressTimeout) {
+    cluster_.get_scheduler().run_for(10ms);
+    holds = condition();
+  }
+  return findings_.expect(holds, check, "no progress since {}", start_time);
+}
+
+bool Simulation::apply_script(const std::string& script) {
+  const auto result = clients_.front()->run_request<Result<DefinitionResult>>(
+      &ClientCore::apply_definitions, script);
+  return findings_.expect(std::holds_alternative<DefinitionResult>(result), "progress.definitions",
+                          "{}", result);
+}
+
+}  // namespace firmdb::sim

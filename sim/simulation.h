@@ -1,0 +1,54 @@
+// Runs one scenario: setup, load with faults, repair, and all checks.
+#pragma once
+
+#include "sim/checks/lock_monitor.h"
+#include "sim/scenario.h"
+
+namespace firmdb::sim {
+
+struct SimulationResult {
+  std::vector<Violation> violations;
+  /// Engine metrics, injected faults and applied checks.
+  Counters counters;
+  std::uint64_t trace_hash = 0;
+};
+
+class Simulation {
+ public:
+  explicit Simulation(const Scenario& scenario);
+
+  /// Call once.
+  SimulationResult run();
+
+  [[nodiscard]] const History& get_history() const { return history_; }
+  [[nodiscard]] const FaultLog& get_fault_log() const { return injector_.get_log(); }
+
+ private:
+  // A step that returns false has recorded a progress violation.
+  bool load_database();
+  void start_workloads(WallTime end_time);
+  void schedule_burst(WallTime end_time);
+  bool drain_work();
+  bool resolve_outcomes();
+  bool probe_sites();
+  bool scan_final_rows();
+  bool wait_for_replicas();
+
+  /// Runs the simulation until `condition` holds, which must happen within kProgressTimeout.
+  bool expect_progress(std::string_view check, const std::function<bool()>& condition);
+  bool apply_script(const std::string& script);
+
+  Scenario scenario_;
+  History history_;
+  Findings findings_;
+  Cluster cluster_;
+  /// One for each site.
+  std::vector<ClientProcess*> clients_;
+  FaultInjector injector_;
+  FaultGenerator fault_generator_;
+  LockMonitor lock_monitor_;
+  TransactionWorkload transactions_;
+  std::deque<SensorWorkload> sensors_;
+};
+
+}  // namespace firmdb::sim

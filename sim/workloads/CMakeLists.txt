@@ -1,0 +1,1 @@
+firmdb_add_library(sim_workloads firmdb_sim_model firmdb_sim_runtime)

@@ -1,0 +1,99 @@
+// Everything that the clients sent and saw, with true times. Workloads write it; checkers read it.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "firmdb/client_types.h"
+#include "sim/model/operations.h"
+#include "sim/runtime/client_process.h"
+
+namespace firmdb::sim {
+
+struct Step {
+  const Operation* operation = nullptr;
+  Arguments arguments;
+  /// Set if a client received it.
+  std::optional<ResultSet> result;
+};
+
+struct ClientTransaction {
+  TransactionId id;
+  Criticality criticality = 0;
+  WallTime submitted_at;
+  WallTime deadline;
+  /// The statements that were sent.
+  std::vector<Step> steps;
+  bool is_interactive = false;
+  /// False for an interactive transaction that was rolled back, abandoned or aborted early.
+  bool is_commit_requested = true;
+  /// The latest commit timestamp that the client had been answered with at submission.
+  Timestamp session_timestamp{};
+  /// Transactions of one overload burst share a number, and differ only in criticality.
+  std::optional<int> burst;
+  Completion<Decision> answer;
+  /// The reply to get_outcome after repair.
+  std::optional<Decision> resolution;
+};
+
+struct Sample {
+  std::int64_t level = 0;
+  /// One for each time that the sample was published.
+  std::vector<Future<PublishResult>> publications;
+
+  /// The true time at which a site first reported the sample as accepted.
+  [[nodiscard]] std::optional<WallTime> get_acceptance_time() const {
+    for (const Future<PublishResult>& publication : publications) {
+      if (publication->value && publication->value->accepted_count > 0) {
+        return publication->completed_at;
+      }
+    }
+    return std::nullopt;
+  }
+};
+
+/// By sample time.
+using SensorHistory = std::map<WallTime, Sample>;
+
+template <typename Record>
+struct StreamHistory {
+  struct Entry {
+    std::uint64_t sequence = 0;
+    WallTime received_at;
+    Record record;
+  };
+
+  std::vector<Entry> entries;
+  std::uint64_t missed_count = 0;
+  /// A record or gap did not start at the next sequence number, or the subscription failed.
+  bool is_broken = false;
+
+  [[nodiscard]] std::uint64_t get_next_sequence() const { return entries.size() + missed_count; }
+};
+
+/// What one subscriber received from both streams of a site.
+struct Subscription {
+  SiteId site = 0;
+  StreamHistory<Outcome> outcomes;
+  StreamHistory<Change> changes;
+};
+
+struct History {
+  Database initial_database;
+  /// The transactions that inserted `initial_database`.
+  std::set<TransactionId> load_transactions;
+  std::deque<ClientTransaction> transactions;
+  std::map<RowKey, SensorHistory> sensors;
+  /// One for each site, from a subscriber at that site.
+  std::deque<Subscription> subscriptions;
+  /// From subscribers that are remote and sometimes paused.
+  std::deque<Subscription> lagging_subscriptions;
+  std::vector<Future<Result<DefinitionResult>>> definitions;
+  /// The rows scanned after repair.
+  std::map<TableKey, Row> final_rows;
+};
+
+}  // namespace firmdb::sim
