@@ -116,8 +116,7 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event) {
   context_.node.metrics.increment(site::Counter::kRuleFirings);
   ++context_.node.rule_statistics[rule.id].firing_count;
   if (error) {
-    context_.log.append_record(state::FinishRecord{
-        firing.id, {.error = std::move(*error), .decided_at = context_.node.now.wall}});
+    coordinator_.abort_firing(firing, std::move(*error));
   } else if (firing.id.get_home() == context_.get_site()) {
     coordinator_.start_firing(firing);
   }

@@ -78,6 +78,9 @@ void Leader::on_ballot_logged(const state::BallotRecord& record,
 }
 
 void Leader::on_attempt_chosen(const state::HomeAttempt& attempt) {
+  if (coordinator_.has_released(attempt.record.header.id)) {
+    return;
+  }
   settler_.on_attempt_chosen(attempt);
   coordinator_.on_attempt_chosen(attempt);
 }

@@ -79,6 +79,10 @@ void Coordinator::start_firing(const state::Firing& firing) {
   submit_transaction(add_firing(firing, decode_info(firing)));
 }
 
+void Coordinator::abort_firing(const state::Firing& firing, Error error) {
+  abort_transaction(add_firing(firing, decode_info(firing)), std::move(error));
+}
+
 // Invariant (P4): a child of a parent without participants follows the parent's FinishRecord in the
 // log. A child of any other parent stays in kVoting until on_firing_logged().
 void Coordinator::start_parallel_children(Transaction& parent,

@@ -27,6 +27,13 @@ class Coordinator {
 
   /// Starts a firing that is logged, or whose record is appended.
   void start_firing(const state::Firing& firing);
+  /// Records such a firing as aborted without running it.
+  void abort_firing(const state::Firing& firing, Error error);
+  /// Whether this leader has aborted the attempt by itself. Recovery may choose abort for it in a
+  /// record that precedes its ForgetRecord.
+  [[nodiscard]] bool has_released(const AttemptId& id) const {
+    return id.term == context_.term && find_attempt(id) == nullptr;
+  }
 
   [[nodiscard]] Transaction* find_transaction(const TransactionId& id) const {
     return transactions_.find(id);
