@@ -5,7 +5,7 @@ the thread that also runs transactions. Everything must be encrypted, and a loss
 round trip and delay nothing else.
 
 All figures are from a 32-vCPU AMD EPYC virtual machine with OpenSSL 3.0, while compilers ran on it
-(load average 13 to 31), so absolute times are pessimistic and vary. Compared variants ran
+(load average 13 to 34), so absolute times are pessimistic and vary. Compared variants ran
 alternately. The programs are the targets `net_layer_benchmark` and `net_load_benchmark`.
 
 ## Protocol
@@ -31,17 +31,17 @@ Sender and receiver together, on one thread, with warm caches:
 
 | Layer | Measured | Floor |
 |---|---|---|
-| Message of 20 to 150 bytes, 100 in a datagram | 42 ns (glibc malloc: 74) | Two copies, an estimated 10 ns |
-| The same, 18 in a datagram, 4 priorities | 70 ns (136) | |
-| The same, alone | 275 ns (495) | |
+| Message of 20 to 150 bytes, 100 in a datagram | 41 to 68 ns (glibc malloc: 61 to 103) | Two copies, an estimated 10 ns |
+| The same, 18 in a datagram, 4 priorities | 68 to 120 ns (115 to 183) | |
+| The same, alone | 269 to 524 ns (438 to 801) | |
 | DTLS record of 100, 1,400, 16,384 bytes | 0.9 to 1.6, 2.9 to 3.3, 14 to 18 us | 0.1, 1.4, 16 us at the 2.0 GB/s of `openssl speed` |
 | Loopback datagram of those sizes, no wake-up | 3.9, 4.0, 5.0 us | The same |
 
-So each end pays about 35 ns a message at the design load with mimalloc, which the server links.
+So each end pays 34 to 60 ns a message at the design load with mimalloc, which the server links.
 Reading the monotonic clock took another 34 ns, so up to 16 messages of a datagram share one
 reading, and a check of the coarse clock detects a pause between them.
 
-At the design load these figures add up to about 0.25 of a core: 0.04 for messages, 0.12 for
+At the design load the lower figures add up to about 0.25 of a core: 0.04 for messages, 0.12 for
 encryption and 0.08 for 37,000 datagrams. The loop actually used 0.83 to 0.85, its load generator
 included. My guess had been that encryption would dominate. In the profile it was 16%, and the kernel
 was 51%, with 22% in `_raw_spin_unlock_irqrestore`. I read that as the interrupt that wakes the
@@ -69,8 +69,8 @@ The transport and the generator still take about half of a core at that load, tw
 With 1,400-byte datagrams, 300,000 requests/s and 50 MB/s of log, `UDP_SEGMENT` lowered the loop's
 CPU time from 941, 950, 960 to 862, 874, 877 ms a second. It is on. The gain is small because only
 the log makes long runs for one peer. Before offload and the send thread, the full design load
-overloaded the loop at this datagram size and a fifth of the requests got no answer; that case has
-not been measured again. Use jumbo frames within a site if possible.
+overloaded the loop at this datagram size and a fifth of the requests got no answer. With both, it
+takes 777 to 858 ms a second and answers every request. Use jumbo frames within a site if possible.
 
 ## Linger
 
@@ -104,9 +104,9 @@ share a link fairly with TCP.
 ## Handshakes
 
 A handshake's public-key operations cannot be split into 200 us steps, so handshakes run on their own
-thread. One endpoint connected to 35 peers in 87 ms. The loop sends the responder's last flight only
-after it has authorized and installed the session, so the initiator's first record never finds it
-missing.
+thread. One endpoint connected to 35 peers in 87 ms, and to 70 in 152 ms. The loop sends the
+responder's last flight only after it has authorized and installed the session, so the initiator's
+first record never finds it missing.
 
 ## Link emulation
 
