@@ -42,9 +42,10 @@ struct ExecParameters {
   ::_exit(kExecFailureExitCode);
 }
 
-/// fork() would copy the page tables and stall every thread of a large load generator.
+/// fork() would copy the page tables and stall every thread of a large load generator, and
+/// posix_spawn() cannot set the pipe's owner or the CPUs before the program starts.
 [[gnu::noinline]] pid_t spawn_child(const ExecParameters& parameters) {
-  const pid_t pid = ::vfork();
+  const pid_t pid = ::vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid == 0) {
     exec_child(parameters);  // NOLINT(clang-analyzer-unix.Vfork): Linux permits system calls here.
   }

@@ -29,13 +29,12 @@ StatusProbe::StatusProbe(const std::filesystem::path& cluster_file, std::string 
                                              .request_timeout = timeout}))) {}
 
 std::vector<NodeReport> StatusProbe::query_nodes(const std::vector<NodeId>& nodes) const {
-  std::vector<Future<NodeReport>> futures(nodes.size());
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const NodeId node = nodes[index];
+  std::vector<Future<NodeReport>> futures;
+  for (const NodeId node : nodes) {
     client_->get_node_status(
         node.site, node.replica,
         [node, sent_at = read_wall_clock(),
-         callback = futures[index].get_callback()](Result<NodeStatus>&& status) {
+         callback = futures.emplace_back().get_callback()](Result<NodeStatus>&& status) {
           callback({node, std::move(status), sent_at, read_wall_clock()});
         });
   }
