@@ -81,8 +81,8 @@ void CatalogService::compile_change(const Caller& caller, const protocol::Define
   changes_.push_back({request.change_id, result});
   compute_in_background(
       background_,
-      [catalog = caller.catalog, script = request.script] {
-        return sql::apply_definitions(*catalog, script);
+      [catalog = caller.catalog, script = request.script, compiler = compiler_] {
+        return compiler.apply_definitions(*catalog, script);
       },
       [result](sql::Compiled<program::Catalog> compiled) { *result = std::move(compiled); });
 }

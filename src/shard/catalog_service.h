@@ -11,10 +11,12 @@ namespace firmdb::shard {
 
 class CatalogService {
  public:
-  CatalogService(site::LeaderContext& context, ClientLink& link, BackgroundExecutor& background)
+  CatalogService(site::LeaderContext& context, ClientLink& link, BackgroundExecutor& background,
+                 CatalogCompiler compiler)
       : context_(context),
         link_(link),
         background_(background),
+        compiler_(compiler),
         appended_version_(context.state.catalog->source.version) {}
 
   Handling handle_define(const Caller& caller, const protocol::Define& request);
@@ -40,6 +42,7 @@ class CatalogService {
   site::LeaderContext& context_;
   ClientLink& link_;
   BackgroundExecutor& background_;
+  CatalogCompiler compiler_;
   program::CatalogVersion appended_version_;
   /// Newest last. A failed script stays, so that its retransmission cannot succeed.
   std::deque<Change> changes_;

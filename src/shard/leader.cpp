@@ -28,7 +28,7 @@ Leader::Leader(const LeaderDependencies& dependencies, state::Term term)
                return catalog_ ? read_system_table(context_, *catalog_, get_locks(), range)
                                : std::vector<program::StoredRow>();
              }),
-      catalog_service_(context_, link_, dependencies.background) {
+      catalog_service_(context_, link_, dependencies.background, programs_.get_compiler()) {
   adopt_compiled_catalog();
 }
 

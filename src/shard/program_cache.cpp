@@ -16,7 +16,8 @@ void ProgramCache::compile_catalog(const std::shared_ptr<const state::CatalogRec
   is_compiling_catalog_ = true;
   submitted_version_ = record->source.version;
   compute_in_background(
-      background_, [record] { return sql::compile_catalog(record->source); },
+      background_,
+      [record, compiler = compiler_] { return compiler.compile_catalog(record->source); },
       [this](sql::Compiled<program::Catalog> result) {
         is_compiling_catalog_ = false;
         ++completion_count_;

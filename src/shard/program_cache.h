@@ -5,7 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/actor.h"
-#include "sql/compiler.h"
+#include "shard/catalog_compiler.h"
 #include "state/records.h"
 #include "txn/catalog_cache.h"
 
@@ -13,7 +13,8 @@ namespace firmdb::shard {
 
 class ProgramCache {
  public:
-  explicit ProgramCache(BackgroundExecutor& background) : background_(background) {}
+  ProgramCache(BackgroundExecutor& background, CatalogCompiler compiler)
+      : background_(background), compiler_(compiler) {}
 
   /// Starts to compile `record` unless it is compiled or a compilation is running.
   void compile_catalog(const std::shared_ptr<const state::CatalogRecord>& record);
@@ -22,6 +23,7 @@ class ProgramCache {
   const sql::Compiled<program::Program>* find_statement(const txn::CatalogPointer& catalog,
                                                         const std::string& text);
 
+  [[nodiscard]] CatalogCompiler get_compiler() const { return compiler_; }
   [[nodiscard]] const txn::CatalogCache& get_catalogs() const { return catalogs_; }
   /// Grows with each finished compilation.
   [[nodiscard]] std::uint64_t get_completion_count() const { return completion_count_; }
@@ -32,6 +34,7 @@ class ProgramCache {
   using StatementKey = std::pair<program::CatalogVersion, std::string>;
 
   BackgroundExecutor& background_;
+  CatalogCompiler compiler_;
   txn::CatalogCache catalogs_;
   std::optional<program::CatalogVersion> submitted_version_;
   bool is_compiling_catalog_ = false;

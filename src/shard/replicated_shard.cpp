@@ -25,6 +25,7 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
       background_(background),
       extend_status_(std::move(options.extend_status)),
       state_(std::make_unique<state::ShardState>(node_.id.site, node_.options)),
+      programs_(background, options.compiler),
       replica_(node_.id,
                static_cast<ReplicaIndex>(node_.topology[node_.id.site].replica_locations.size()),
                make_replica_options(options), options.random_seed, network, log_store, *this) {}

@@ -64,7 +64,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   std::unique_ptr<state::ShardState> state_;
   std::optional<state::SnapshotWriter> snapshot_;
   site::SiteRouter router_{node_};
-  ProgramCache programs_{background_};
+  ProgramCache programs_;
   absl::btree_map<PeerId, Connection> connections_;
   replication::Replica replica_;
   std::unique_ptr<Leader> leader_;

@@ -9,6 +9,7 @@
 #include "protocol/client_messages.h"
 #include "replication/log_store.h"
 #include "replication/replica_options.h"
+#include "shard/catalog_compiler.h"
 
 namespace firmdb::shard {
 
@@ -21,6 +22,7 @@ struct ShardOptions {
   std::uint64_t random_seed = 0;
   /// If set, adds the runtime's metrics and warnings to each reply to GetStatus.
   std::function<void(protocol::StatusReply&)> extend_status;
+  CatalogCompiler compiler;
 };
 
 /// A lock or an undecided intent.
