@@ -32,11 +32,19 @@ Coordinator::Coordinator(site::LeaderContext& context, const CatalogCache& catal
   // Invariant: a transaction has at most one undecided attempt in the state, because the record
   // that ends an attempt precedes the next attempt's.
   context_.state.home_attempts.visit_all([&](const state::HomeAttempt& attempt) {
-    if (attempt.decider.is_chosen) {
-      return;
-    }
     const state::AttemptHeader& header = attempt.record.header;
     const state::Firing* firing = context_.state.firings.find(header.transaction);
+    if (attempt.decider.is_chosen) {
+      settler_.on_attempt_chosen(attempt);
+      return;
+    }
+    if (firing == nullptr && !header.transaction.is_from_client()) {
+      // The child of an undecided parent cannot have been proposed.
+      settler_.drop_attempt(header, attempt.record.participants);
+      return;
+    }
+    context_.node.metrics.increment(Counter::kInheritedAttempts);
+    settler_.revoke_attempt(header);
     Transaction& transaction = firing != nullptr
                                    ? add_firing(*firing, decode_info(*firing))
                                    : add_client_transaction(header.transaction, header.criticality);
@@ -216,10 +224,7 @@ void Coordinator::release_attempt(Transaction& transaction) {
   }
   release_locks(attempt);
   if (attempt.has_participants) {
-    for (const SiteProgress& progress : attempt.sites) {
-      context_.send_completion(progress.site, site::Resolve{{header.id, header.deadline}});
-    }
-    context_.log.append_record(state::ForgetRecord{{header.id}});
+    settler_.drop_attempt(header, attempt.list_participants());
   }
   for (const TransactionId& id : attempt.early_children) {
     Transaction& child = *transactions_.find(id);

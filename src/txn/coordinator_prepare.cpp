@@ -59,10 +59,8 @@ void Coordinator::begin_commit(Transaction& transaction) {
     return;
   }
   attempt.has_participants = true;
-  state::AttemptRecord record{attempt.header, {}, std::move(attempt.completion)};
-  for (const SiteProgress& progress : attempt.sites) {
-    record.participants.push_back(progress.site);
-  }
+  const state::AttemptRecord record{attempt.header, attempt.list_participants(),
+                                    std::move(attempt.completion)};
   context_.log.append_record(record);
   send_requests(transaction, std::nullopt, false);
   if (transaction.parent_sequence == 0) {

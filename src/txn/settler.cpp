@@ -18,15 +18,12 @@ bool contains_site(const state::SiteList& sites, SiteId site) {
 
 }  // namespace
 
-Settler::Settler(site::LeaderContext& context) : context_(context) {
-  context_.state.home_attempts.visit_all([&](const HomeAttempt& attempt) {
-    if (attempt.decider.is_chosen) {
-      on_attempt_chosen(attempt);
-    } else {
-      context_.node.metrics.increment(site::Counter::kInheritedAttempts);
-      revoke_attempt(attempt.record.header);
-    }
-  });
+void Settler::drop_attempt(const state::AttemptHeader& header,
+                           const state::SiteList& participants) {
+  for (const SiteId participant : participants) {
+    context_.send_completion(participant, site::Resolve{{header.id, header.deadline}});
+  }
+  context_.log.append_record(state::ForgetRecord{{header.id}});
 }
 
 void Settler::append_step(const state::AttemptHeader& header, BallotStep step,

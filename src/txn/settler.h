@@ -9,8 +9,10 @@ namespace firmdb::txn {
 
 class Settler {
  public:
-  /// Takes over the attempts of earlier terms, revoking the undecided ones.
-  explicit Settler(site::LeaderContext& context);
+  explicit Settler(site::LeaderContext& context) : context_(context) {}
+
+  /// Aborts and forgets an attempt that no leader has proposed or ever will.
+  void drop_attempt(const state::AttemptHeader& header, const state::SiteList& participants);
 
   /// Starts to abort an attempt that may have been proposed. It can still end in commit.
   void revoke_attempt(const state::AttemptHeader& header);

@@ -68,6 +68,16 @@ struct Attempt {
   bool is_logged = false;
   bool are_guards_promised = true;
 
+  [[nodiscard]] state::SiteList list_participants() const {
+    state::SiteList participants;
+    for (const SiteProgress& progress : sites) {
+      if (!progress.work.empty()) {
+        participants.push_back(progress.site);
+      }
+    }
+    return participants;
+  }
+
   SiteProgress* find_site(SiteId site) {
     const auto found = std::ranges::find(sites, site, &SiteProgress::site);
     return found == sites.end() ? nullptr : &*found;
