@@ -120,3 +120,6 @@ datagram that reaches an idle process.
 
 - The timer of a chunk that had just been declared lost kept running from its first transmission,
   so each loss was retransmitted twice. A simulated test that counts retransmissions showed it.
+- Starting 36 real nodes logged 11 failed handshakes, one with "bad signature". A retransmitted
+  ClientHello that arrived just after its handshake had finished started it again. The ids of
+  finished handshakes are now remembered for a second.

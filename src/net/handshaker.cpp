@@ -31,7 +31,7 @@ void Handshaker::start_handshake(SessionId id, const SocketAddress& address, Nod
 }
 
 void Handshaker::cancel_handshake(SessionId id) {
-  thread_.post_task([this, id] { handshakes_.erase(id); });
+  thread_.post_task([this, id] { remove_handshake(id); });
 }
 
 void Handshaker::receive_datagram(const SocketAddress& source, const Envelope& envelope,
@@ -48,9 +48,11 @@ void Handshaker::receive_datagram(const SocketAddress& source, const Envelope& e
 }
 
 void Handshaker::handle_datagram(const SocketAddress& source, Envelope envelope, ByteView body) {
-  const auto found = handshakes_.find(SessionId{envelope.session});
+  const SessionId id = envelope.session;
+  const auto found = handshakes_.find(id);
   if (found == handshakes_.end()) {
-    if (envelope.type == DatagramType::kHandshakeRequest && context_.options.node) {
+    if (envelope.type == DatagramType::kHandshakeRequest && context_.options.node &&
+        !removed_ids_.contains(id)) {
       accept_handshake(source, envelope, body);
     }
   } else if (Handshake& handshake = found->second; handshake.result.address == source) {
@@ -132,7 +134,12 @@ void Handshaker::start_timer(SessionId id) {
       return;
     }
     if (read_monotonic_clock() - found->second.last_received > kSilenceTimeout) {
-      finish_handshake(found->second, "no answer");
+      // An initiator that cancels just falls silent, which is no error of the responder.
+      if (found->second.result.callee) {
+        finish_handshake(found->second, "no answer");
+      } else {
+        remove_handshake(id);
+      }
       return;
     }
     advance_handshake(found->second, {});
@@ -142,12 +149,19 @@ void Handshaker::start_timer(SessionId id) {
 
 void Handshaker::finish_handshake(Handshake& handshake, std::string error) {
   const auto result = std::make_shared<HandshakeResult>(std::move(handshake.result));
-  handshakes_.erase(result->id);
+  remove_handshake(result->id);
   if (!error.empty()) {
     result->error = std::move(error);
     result->dtls.reset();
   }
   context_.poller.post_function([this, result] { on_result_(*result); });
+}
+
+void Handshaker::remove_handshake(SessionId id) {
+  if (handshakes_.erase(id) > 0) {
+    removed_ids_.insert(id);
+    thread_.post_delayed_task(kSilenceTimeout, [this, id] { removed_ids_.erase(id); });
+  }
 }
 
 void Handshaker::send_flight(const Handshake& handshake) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "net/loop_context.h"
 #include "net/task_thread.h"
@@ -50,14 +51,17 @@ class Handshaker {
   void start_timer(SessionId id);
   /// An empty `error` means success. Destroys `handshake`.
   void finish_handshake(Handshake& handshake, std::string error);
+  void remove_handshake(SessionId id);
   void send_flight(const Handshake& handshake) const;
   [[nodiscard]] std::unique_ptr<DtlsSession> create_session() const;
 
   LoopContext& context_;
   const std::function<void(HandshakeResult&)> on_result_;
   std::atomic<std::size_t> backlog_count_ = 0;
-  /// Only thread_ uses it.
+  /// Only thread_ uses these two.
   std::map<SessionId, Handshake> handshakes_;
+  /// Recently removed, so that a late copy of a ClientHello does not start its handshake again.
+  std::set<SessionId> removed_ids_;
   TaskThread thread_{"firmdb-dtls"};
 };
 

@@ -24,6 +24,8 @@ class Relay {
 
   /// From now on, forwards only data: each datagram twice, after a reset and corrupt copies.
   void start_corrupting() { is_corrupting_ = true; }
+  /// From now on, follows each handshake request with a copy of all requests so far.
+  void start_repeating() { is_repeating_ = true; }
   [[nodiscard]] std::uint16_t get_port() const { return socket_.get_address().get_port(); }
 
   void forward_datagrams() {
@@ -35,6 +37,12 @@ class Relay {
       const Envelope envelope = parse_envelope(datagram.bytes).value();
       if (!is_corrupting_) {
         send_bytes(destination, datagram.bytes);
+        if (is_repeating_ && envelope.type == DatagramType::kHandshakeRequest) {
+          requests_.emplace_back(datagram.bytes);
+          for (const Bytes& request : requests_) {
+            send_bytes(destination, request);
+          }
+        }
       } else if (envelope.type == DatagramType::kData) {
         socket_.send_datagram(destination,
                               {.type = DatagramType::kReset, .session = envelope.session}, {});
@@ -66,6 +74,8 @@ class Relay {
   SocketAddress node_;
   SocketAddress client_;
   bool is_corrupting_ = false;
+  bool is_repeating_ = false;
+  std::vector<Bytes> requests_;
 };
 
 TEST_F(SecurityTest, NodeRejectsAClientOfAnotherAuthority) {
@@ -166,6 +176,22 @@ TEST_F(SecurityTest, CorruptReplayedAndResetDatagramsDoNotDisturbASession) {
   EXPECT_THAT(node.disconnected_peers, IsEmpty());
   EXPECT_THAT(client.disconnected_peers, IsEmpty());
   EXPECT_GT(node.endpoint.get_counters().datagrams_rejected, 100);
+}
+
+TEST_F(SecurityTest, RepeatedRequestsDoNotRestartAFinishedHandshake) {
+  TestProcess& node = start_node(kFirstNode);
+  Relay relay(node.options.listen_address);
+  relay.start_repeating();
+  EndpointOptions options = make_client_options(node);
+  options.directory[0].address.port = relay.get_port();
+  start_process(options).endpoint.send_message(to_peer_id(kFirstNode), "relayed", kReliable);
+  ASSERT_TRUE(run_until([&] {
+    relay.forward_datagrams();
+    return !node.messages.empty();
+  }));
+  // This handshake finishes after the node has processed all the copies.
+  expect_delivery(start_process(make_client_options(node)), node, "direct");
+  EXPECT_EQ(node.errors, "");
 }
 
 TEST_F(SecurityTest, NodeServesClientsAfterRandomAndOversizedDatagrams) {
