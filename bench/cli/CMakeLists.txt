@@ -4,7 +4,3 @@ firmdb_add_library(bench_cli firmdb_driver firmdb_report OpenSSL::SSL)
 
 add_executable(firmdb-bench main.cpp)
 target_link_libraries(firmdb-bench PRIVATE firmdb_bench_cli CLI11::CLI11)
-if(NOT FIRMDB_SANITIZERS)
-  find_package(mimalloc REQUIRED)
-  target_link_libraries(firmdb-bench PRIVATE mimalloc)
-endif()

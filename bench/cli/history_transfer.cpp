@@ -58,6 +58,8 @@ asio::ssl::context make_tls_context(const std::filesystem::path& cluster_file) {
   context.use_private_key(asio::buffer(credentials.identity_pem), asio::ssl::context::pem);
   context.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
   context.set_verify_callback(asio::ssl::host_name_verification(kAdministratorRole));
+  // Role certificates are issued for clients, and here the TLS server presents one too.
+  SSL_CTX_set_purpose(context.native_handle(), X509_PURPOSE_SSL_CLIENT);
   return context;
 }
 

@@ -10,6 +10,7 @@
 #include "bench/driver/node_monitor.h"
 #include "bench/driver/site_driver.h"
 #include "bench/record/parallel.h"
+#include "server/process_tuning.h"
 
 namespace firmdb::bench {
 namespace {
@@ -18,6 +19,8 @@ using std::chrono::milliseconds;
 
 /// Time for the drivers to subscribe, between the end of the set-up and the start of warm-up.
 constexpr Duration kStartDelay = milliseconds(200);
+/// Lets a generator thread that wakes on a shared CPU preempt other processes.
+constexpr Duration kTimeSlice = std::chrono::microseconds(200);
 constexpr Duration kSampleInterval = milliseconds(500);
 /// The counters of a progress line.
 constexpr std::array kProgressCounters{
@@ -38,7 +41,7 @@ class Runner {
                           options.cluster_file.empty() ? workload_.cluster.max_server_cores : 0)) {}
 
   checker::History perform_run() {
-    const std::vector<PlannedProbe> probes = plan_lock_probes(trace_);
+    const ProbePlan probes = plan_lock_probes(trace_);
     if (options_.cluster_file.empty()) {
       start_cluster();
     }
@@ -93,6 +96,7 @@ class Runner {
       sites.push_back(static_cast<SiteId>(site));
     }
     const ScopedAffinity affinity(cpus_.generator_cpus);
+    server::set_time_slice(kTimeSlice);
     std::vector<std::shared_ptr<IoThread>> threads(std::min<std::size_t>(
         sites.size(),
         options_.thread_count > 0 ? options_.thread_count : cpus_.generator_thread_count));

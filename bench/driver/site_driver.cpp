@@ -50,11 +50,17 @@ SiteDriver::~SiteDriver() {
   connection_.client.reset();
 }
 
-void SiteDriver::start_run(const std::vector<PlannedProbe>& probes) {
+void SiteDriver::start_run(const ProbePlan& plan) {
   start_recording(context_);
   run_on_io_thread([&] {
     load_.start_load();
-    for (const PlannedProbe& planned : probes) {
+    for (const PlannedAudit& audit : plan.audits) {
+      if (audit.site == context_.site) {
+        context_.schedule_task(audit.interval.begin,
+                               [this, audit] { submit_audit(audit.interval); });
+      }
+    }
+    for (const PlannedProbe& planned : plan.probes) {
       if (planned.key.site == context_.site) {
         context_.schedule_task(planned.interval.begin, [this, planned] {
           submit_probe({{}, planned.interval, planned.key.index, planned.key.index, true}, {});
@@ -153,6 +159,21 @@ void SiteDriver::submit_probe(ProbeRecord probe, Callback<AnswerRecord> callback
           callback(AnswerRecord(probe.answer));
         }
       });
+}
+
+void SiteDriver::submit_audit(Interval interval) {
+  const auto record_audit = [this, time = interval.begin](const TransactionResult& result) {
+    if (result.decision.status == Status::kCommitted) {
+      context_.catch_failure("the count of overdue locks", [&] {
+        const auto count = std::get<std::int64_t>(result.decision.result.rows.at(0).at(0));
+        context_.record.lock_audits.push_back({time, static_cast<std::uint32_t>(count)});
+      });
+    }
+  };
+  context_.client.execute_sql(
+      "SELECT count(*) FROM firmdb_locks WHERE site = $1 AND deadline < $2",
+      {std::int64_t{context_.site}, context_.clock.get_epoch() + interval.begin - kAnswerGrace},
+      context_.make_options(interval, kMaxCriticality), record_audit);
 }
 
 std::optional<TransactionId> SiteDriver::probe_all_keys() {

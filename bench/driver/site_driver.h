@@ -24,8 +24,8 @@ class SiteDriver {
   SiteDriver& operator=(const SiteDriver&) = delete;
   ~SiteDriver();
 
-  /// Starts recording, and schedules the load and those of `probes` that are for this site.
-  void start_run(const std::vector<PlannedProbe>& probes);
+  /// Starts recording, and schedules the load and this site's part of `plan`.
+  void start_run(const ProbePlan& plan);
   /// Probes every key, drains the streams and reads the final rows. Call after get_quiet_time().
   SiteRecord finish_run();
 
@@ -39,6 +39,7 @@ class SiteDriver {
   bool wait_until(const std::function<bool()>& condition, Duration deadline) const;
   /// Thread-safe. `callback` receives the answer after it is recorded.
   void submit_probe(ProbeRecord probe, Callback<AnswerRecord> callback);
+  void submit_audit(Interval interval);
   /// Returns the id of the last probe, or nullopt if a probe failed conclusively.
   std::optional<TransactionId> probe_all_keys();
   [[nodiscard]] std::vector<KeyState> scan_keys() const;

@@ -106,6 +106,13 @@ struct ProbeRecord {
   bool is_conclusive = false;
 };
 
+/// A query of firmdb_locks during a fault, at a site that reaches every deciding quorum.
+struct LockAudit {
+  Duration time{};
+  /// Locks whose holder's deadline was more than kAnswerGrace before the query.
+  std::uint32_t overdue_count = 0;
+};
+
 struct UsageSample {
   Duration time{};
   std::uint64_t resident_bytes = 0;
@@ -136,6 +143,7 @@ struct SiteRecord {
   std::vector<SubmittedRecord> background;
   std::vector<KeyRead> background_reads;
   std::vector<ProbeRecord> probes;
+  std::vector<LockAudit> lock_audits;
   /// What get_outcome() later returned for the transactions answered with outcome_unknown.
   std::vector<AnswerRecord> resolutions;
   std::vector<ReadingRecord> readings;

@@ -21,19 +21,12 @@ bool can_decide(const Trace& trace, const Eligibility& eligibility, SiteId site,
          eligibility.count_unreachable_sites(site, interval) <= tolerated_count;
 }
 
-}  // namespace
-
-std::vector<PlannedProbe> plan_lock_probes(const Trace& trace) {
-  const std::vector<Fault>& faults = trace.workload.faults;
-  if (faults.empty()) {
-    return {};
-  }
-  const Eligibility eligibility(trace);
+std::vector<PlannedProbe> plan_probes(const Trace& trace, const Eligibility& eligibility) {
   absl::btree_map<KeyId, std::vector<Interval>> candidates;
   absl::btree_map<std::tuple<const Fault*, SiteId, std::int64_t>, int> counts;
   for_each_key_user(trace, [&](const KeyUser& user) {
     const Duration start = user.interval.end + kAnswerGrace;
-    for (const Fault& fault : faults) {
+    for (const Fault& fault : trace.workload.faults) {
       if (user.interval.end < fault.start || start + kProbeTimeout > fault.end ||
           absl::c_none_of(user.keys, [&](KeyId key) { return fault.has_site(key.site); })) {
         continue;
@@ -65,6 +58,33 @@ std::vector<PlannedProbe> plan_lock_probes(const Trace& trace) {
     }
   }
   return probes;
+}
+
+/// Listing locks occupies the site's thread, so the interval between audits doubles.
+std::vector<PlannedAudit> plan_audits(const Trace& trace, const Eligibility& eligibility) {
+  std::vector<PlannedAudit> audits;
+  for (const Fault& fault : trace.workload.faults) {
+    for (Duration offset = kProbePeriod; fault.start + offset < fault.end; offset *= 2) {
+      const Interval interval{fault.start + offset, fault.start + offset + kProbeTimeout};
+      for (SiteId site = 0; site < trace.workload.cluster.site_count; ++site) {
+        if (can_decide(trace, eligibility, site, interval) &&
+            eligibility.count_unreachable_sites(site, interval) > 0) {
+          audits.push_back({site, interval});
+        }
+      }
+    }
+  }
+  return audits;
+}
+
+}  // namespace
+
+ProbePlan plan_lock_probes(const Trace& trace) {
+  if (trace.workload.faults.empty()) {
+    return {};
+  }
+  const Eligibility eligibility(trace);
+  return {plan_probes(trace, eligibility), plan_audits(trace, eligibility)};
 }
 
 }  // namespace firmdb::bench

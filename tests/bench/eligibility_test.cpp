@@ -86,10 +86,12 @@ TEST(EligibilityTest, ExcludesSensorsWithoutAFreshSample) {
 }
 
 TEST(ProbePlanTest, ProbesOnlyUnusedKeysAtRunningSitesDuringTheFault) {
-  EXPECT_TRUE(plan_lock_probes(make_test_trace()).empty());
+  EXPECT_TRUE(plan_lock_probes(make_test_trace()).probes.empty());
   const Trace trace =
       make_test_trace({make_fault_override("kind = 'pause', sites = [1], target = 'all'")});
-  const std::vector<PlannedProbe> probes = plan_lock_probes(trace);
+  const auto [probes, audits] = plan_lock_probes(trace);
+  EXPECT_EQ(std::ranges::count(audits, 0, &PlannedAudit::site), 4);
+  EXPECT_EQ(std::ranges::count(audits, 1, &PlannedAudit::site), 0);
   EXPECT_GT(probes.size(), 50);
   for (const PlannedProbe& probe : probes) {
     ASSERT_NE(probe.key.site, 1);

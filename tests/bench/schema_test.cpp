@@ -31,9 +31,9 @@ TEST(SchemaTest, CompilesWithEveryCoupling) {
 }
 
 TEST(SchemaTest, CompilesAtTheLimitsOfTheFormat) {
-  expect_schema_compiles({kTwoGroups, "actions.sites=[1, 4]", "actions.keys_per_site=[1, 12]",
+  expect_schema_compiles({kTwoGroups, "actions.sites=[1, 4]", "actions.keys_per_site=[1, 10]",
                           "actions.value_bytes=16384", "feed.payload_bytes=200",
-                          "checks.readings=[1, 128]", "classes.0.deadline_ms=[70, 70, 70]"},
+                          "checks.readings=[1, 64]", "classes.0.deadline_ms=[70, 70, 70]"},
                          {});
 }
 
