@@ -42,6 +42,7 @@ struct Execution {
   std::size_t inline_child_count = 0;
   std::size_t result_bytes = 0;
   std::size_t trigger_bytes = 0;
+  std::size_t guard_bytes = 0;
   Arena arena;
 
   template <typename... Arguments>

@@ -25,6 +25,6 @@ inline constexpr std::size_t kMaxInlineChildren = 8192;
 inline constexpr std::size_t kMaxWrittenBytes = std::size_t{1} << 20U;
 inline constexpr std::size_t kMaxTriggers = 256;
 /// Further conditions are evaluated by exact reads.
-inline constexpr std::size_t kMaxGuards = 1024;
+inline constexpr std::size_t kMaxGuardBytes = std::size_t{256} << 10U;
 
 }  // namespace firmdb::program

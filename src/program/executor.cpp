@@ -1,6 +1,7 @@
 #include "program/executor.h"
 
 #include "base/assert.h"
+#include "program/guards.h"
 #include "program/interpreter.h"
 #include "program/queries.h"
 #include "program/readings.h"
@@ -37,6 +38,25 @@ void run_deferred_children(Execution& execution) {
   }
 }
 
+bool has_assumptions(const Effects& effects) {
+  const auto is_relative = [](const Assignment& assignment) {
+    return assignment.kind != AssignmentKind::kSet;
+  };
+  return !effects.guards.empty() || std::ranges::any_of(effects.writes, [&](const Write& write) {
+    return std::ranges::any_of(write.assignments, is_relative);
+  });
+}
+
+/// Counts the earlier statements of an interactive transaction toward its limits.
+void charge_earlier_effects(Execution& execution) {
+  for (const GuardedError& guarded : execution.effects->guards) {
+    execution.guard_bytes += estimate_guard_bytes(guarded.guard);
+  }
+  for (const Trigger& trigger : execution.effects->triggers) {
+    execution.trigger_bytes += encode_bytes(trigger).size();
+  }
+}
+
 template <typename Body>
 ExecutionResult run_execution(const ExecutionContext& context, ReadSource& source, Effects& effects,
                               Body body) {
@@ -47,6 +67,7 @@ ExecutionResult run_execution(const ExecutionContext& context, ReadSource& sourc
   execution.result = &outcome.result;
   RowStore store(execution, source);
   execution.store = &store;
+  charge_earlier_effects(execution);
   body(execution);
   finalize_readings(execution);
   if (store.has_pending_reads()) {
@@ -89,14 +110,14 @@ ExecutionResult run_program(const Program& program, const Row& arguments,
 ExecutionResult execute_program(const Program& program, const Row& arguments,
                                 const ExecutionContext& context, ReadSource& source,
                                 Effects& effects) {
+  const bool can_assume = context.use_intents && program.can_write;
   // Empty, except in an interactive transaction.
-  Effects initial_effects = context.use_intents && program.can_write ? effects : Effects{};
-  const std::size_t guard_count = effects.guards.size();
+  Effects initial_effects = can_assume ? effects : Effects{};
+
   ExecutionResult outcome = run_program(program, arguments, context, source, effects);
-  if (outcome.status == ExecutionStatus::kFailed && effects.guards.size() > guard_count &&
+  if (outcome.status == ExecutionStatus::kFailed && can_assume && has_assumptions(effects) &&
       outcome.error.reason != Reason::kLimitExceeded) {
-    // The error was reached by assuming guards that may not hold. An exact run finds the first
-    // error.
+    // The error was reached under assumptions that may not hold. An exact run finds the first one.
     ExecutionContext exact_context = context;
     exact_context.use_intents = false;
     effects = std::move(initial_effects);

@@ -122,15 +122,28 @@ bool add_guards(Execution& execution, Datum condition, bool expected, Reason rea
   const std::size_t first_index = guards.size();
   guards.reserve(kInitialGuardCapacity);
   execution.step_count += condition.symbol->node_count;
-  if (first_index >= kMaxGuards || !add_condition(guards, *condition.symbol, expected)) {
-    guards.resize(first_index);
-    return false;
-  }
+  const bool is_linear = add_condition(guards, *condition.symbol, expected);
+  std::size_t byte_count = execution.guard_bytes;
   for (GuardedError& added : std::span(guards).subspan(first_index)) {
     added.reason = reason;
     added.message = message;
+    byte_count += estimate_guard_bytes(added.guard);
   }
+  if (!is_linear || byte_count > kMaxGuardBytes) {
+    guards.resize(first_index);
+    return false;
+  }
+  execution.guard_bytes = byte_count;
   return true;
+}
+
+std::size_t estimate_guard_bytes(const Guard& guard) {
+  constexpr std::size_t kFixedFieldBytes = 16;
+  std::size_t byte_count = kFixedFieldBytes;
+  for (const GuardTerm& term : guard.terms) {
+    byte_count += kFixedFieldBytes + term.key.size();
+  }
+  return byte_count;
 }
 
 bool add_guards(Execution& execution, Datum condition, bool expected, const Raise& raise) {

@@ -14,4 +14,7 @@ bool add_guards(Execution& execution, Datum condition, bool expected, Reason rea
 /// The same, for a transaction that otherwise executes `raise`.
 bool add_guards(Execution& execution, Datum condition, bool expected, const Raise& raise);
 
+/// An upper bound on the encoding of `guard`.
+std::size_t estimate_guard_bytes(const Guard& guard);
+
 }  // namespace firmdb::program

@@ -43,6 +43,12 @@ Datum* get_lazy_cells(Execution& execution, RowHandle& row, ColumnMask columns) 
 /// Changes `next` so that it alone has the effect of `earlier` followed by `next`.
 bool compose_assignments(Execution& execution, const Assignment& earlier, Type type,
                          Assignment& next) {
+  // A site checks only the final value for overflow, so an earlier sum must not be undone.
+  if (earlier.kind >= AssignmentKind::kAdd16 && earlier.kind <= AssignmentKind::kAdd64 &&
+      (next.kind != earlier.kind ||
+       (to_datum(earlier.operand).integer < 0) != (to_datum(next.operand).integer < 0))) {
+    return false;
+  }
   if (next.kind == AssignmentKind::kSet) {
     return true;
   }

@@ -51,8 +51,10 @@ class Modification {
       return set_duplicate_error("ON CONFLICT DO UPDATE cannot affect a row a second time", row);
     }
     RowList existing;
-    const bool is_blind =
-        query_.conflict_action == ConflictAction::kReplace && table_.rules.empty();
+    const Write* const write = execution_.store->find_write(row);
+    const bool is_blind = query_.conflict_action == ConflictAction::kReplace &&
+                          table_.rules.empty() &&
+                          (write == nullptr || write->kind != WriteKind::kUpdate);
     if (!is_blind && !execution_.store->read_rows(table_, {row.site, {Key(row.key), {}}, 0, true},
                                                   kAllColumns, existing)) {
       return false;

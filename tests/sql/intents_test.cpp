@@ -103,6 +103,24 @@ TEST_F(IntentsTest, ValuesThatDecideBranchesAreReadInOneRound) {
   EXPECT_EQ(transaction.reads.size(), 2);
 }
 
+TEST_F(IntentsTest, LaterUpdateDoesNotHideAnOverflow) {
+  for (const char* value : {"balance - 9", "0", "NULL"}) {
+    const std::string block = fmt::format(R"(DO $$ BEGIN
+        UPDATE account SET balance = balance + 9223372036854775807 WHERE site = 0 AND id = 1;
+        UPDATE account SET balance = {} WHERE site = 0 AND id = 1; END $$)",
+                                          value);
+    EXPECT_EQ(database.run_query(block), "ERROR: bigint out of range") << value;
+  }
+}
+
+TEST_F(IntentsTest, ConditionsPastTheGuardLimitAreRead) {
+  const Transaction transaction = database.run_transaction(
+      "DO $$ BEGIN FOR i IN 1..2000 LOOP CALL guarded_update(1, 0, ''); END LOOP; END $$");
+  EXPECT_EQ(transaction.to_string(), "");
+  EXPECT_EQ(transaction.reads.size(), 4);
+  EXPECT_LT(transaction.effects.guards.size(), 8000);
+}
+
 TEST_F(IntentsTest, GuardMessageIncludesKnownArguments) {
   const Transaction transaction = database.run_transaction(R"(DO $$ DECLARE n int := 11; BEGIN
       UPDATE account SET used = used + n WHERE site = 0 AND id = 1 AND used + n <= lim;

@@ -147,14 +147,6 @@ Transaction TestDatabase::run_transaction(std::string_view statement, const Row&
 }
 
 bool TestDatabase::try_commit(Transaction& transaction) {
-  for (const program::GuardedError& guarded : transaction.effects.guards) {
-    const std::optional<bool> holds = evaluate_guard(rows, guarded.guard);
-    if (holds != true) {
-      transaction.outcome = {ExecutionStatus::kFailed,
-                             {guarded.reason, std::string(guarded.message)}};
-      return holds.has_value();
-    }
-  }
   Rows next = rows;
   for (const program::Write& write : transaction.effects.writes) {
     const std::pair key(write.site, write.key);
@@ -167,6 +159,15 @@ bool TestDatabase::try_commit(Transaction& transaction) {
       if (next.contains(key) && !try_assign(assignment, next[key][assignment.column])) {
         return false;
       }
+    }
+  }
+  // A guard's verdict presumes that no addition overflows, which the loop above has confirmed.
+  for (const program::GuardedError& guarded : transaction.effects.guards) {
+    const std::optional<bool> holds = evaluate_guard(rows, guarded.guard);
+    if (holds != true) {
+      transaction.outcome = {ExecutionStatus::kFailed,
+                             {guarded.reason, std::string(guarded.message)}};
+      return holds.has_value();
     }
   }
   rows = std::move(next);
