@@ -1,6 +1,7 @@
 #include "program/executor.h"
 
 #include "base/assert.h"
+#include "base/codec.h"
 #include "program/guards.h"
 #include "program/interpreter.h"
 #include "program/queries.h"
