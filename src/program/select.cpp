@@ -86,7 +86,8 @@ bool add_group(Execution& execution, const Query& query, std::span<const RowView
 }
 
 bool group_rows(Execution& execution, const Query& query, RowList& rows) {
-  RowList members = std::exchange(rows, {});
+  RowList members(rows.begin(), rows.end());
+  rows.clear();
   if (query.group_keys.empty()) {
     return add_group(execution, query, members, rows);
   }

@@ -62,6 +62,10 @@ const Expression* make_scaled_round(Scope& scope, Position position,
 /// Binds the functions that kFunctions cannot describe, or returns nullptr.
 const Expression* try_bind_polymorphic(Scope& scope, const Node& node, std::string_view name,
                                        const ExpressionList& arguments) {
+  if (name == "version" && arguments.empty()) {
+    return make_constant(scope, Type::kText, program::make_text("PostgreSQL 15.0 (FirmDB)"),
+                         node.get_position());
+  }
   if (name == "abs" && arguments.size() == 1) {
     const Type type = is_number_type(arguments[0]->type) ? arguments[0]->type : Type::kDouble;
     return make_operation(scope, kAbs, type, {coerce_expression(scope, arguments[0], type)});

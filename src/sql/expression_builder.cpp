@@ -12,8 +12,12 @@ using program::is_integer_type;
 /// Folding repeat() must not make a small statement large.
 constexpr std::uint32_t kMaxFoldedBytes = 4096;
 
-Expression* add_node(Scope& scope, Expression node) {
-  return &scope.pool.nodes.emplace_front(std::move(node));
+Expression* add_node(Scope& scope, Operation operation, Type type, Position position) {
+  Expression& node = scope.pool.nodes.emplace_front();
+  node.operation = operation;
+  node.type = type;
+  node.position = position;
+  return &node;
 }
 
 /// An expression that fails is left to fail when, and if, it is evaluated.
@@ -63,27 +67,28 @@ Expression* make_constant(Scope& scope, Type type, program::Datum value, Positio
   if (value.kind == program::DatumKind::kText) {
     value = program::make_text(scope.pool.texts.emplace_front(value.get_text()));
   }
-  return add_node(scope, {.type = type, .constant = value, .position = position});
+  Expression* const node = add_node(scope, Operation::kConstant, type, position);
+  node->constant = value;
+  return node;
 }
 
 Expression* make_variable(Scope& scope, Type type, Slot slot, Position position) {
   scope.used_slots.push_back(slot);
-  return add_node(
-      scope,
-      {.operation = Operation::kVariable, .type = type, .index = slot, .position = position});
+  Expression* const node = add_node(scope, Operation::kVariable, type, position);
+  node->index = slot;
+  return node;
 }
 
 Expression* make_column(Scope& scope, Type type, std::size_t cell_index, Position position) {
   scope.has_column_reference = true;
-  return add_node(scope, {.operation = Operation::kColumn,
-                          .type = type,
-                          .index = static_cast<std::uint32_t>(cell_index),
-                          .columns = program::get_column_bit(cell_index),
-                          .position = position});
+  Expression* const node = add_node(scope, Operation::kColumn, type, position);
+  node->index = cell_index;
+  node->columns = program::get_column_bit(cell_index);
+  return node;
 }
 
 Expression* make_operation(Scope& scope, Operation operation, Type type, ExpressionList operands) {
-  Expression node{.operation = operation, .type = type, .position = operands.front()->position};
+  Expression& node = *add_node(scope, operation, type, operands.front()->position);
   bool is_constant = true;
   bool has_binary_double = false;
   std::size_t node_count = 1;
@@ -99,11 +104,10 @@ Expression* make_operation(Scope& scope, Operation operation, Type type, Express
   node.node_count = node_count;
   node.is_numeric = node.is_numeric && !has_binary_double && is_number_type(type);
   node.operands = std::move(operands);
-  Expression* const added = add_node(scope, std::move(node));
   const bool is_costly =
       operation == Operation::kLike ||
-      (operation == Operation::kRepeat && added->operands[1]->constant.integer > kMaxFoldedBytes);
-  return is_constant && !is_costly ? fold_constant(scope, added) : added;
+      (operation == Operation::kRepeat && node.operands[1]->constant.integer > kMaxFoldedBytes);
+  return is_constant && !is_costly ? fold_constant(scope, &node) : &node;
 }
 
 const Expression* coerce_expression(Scope& scope, const Expression* expression, Type type,

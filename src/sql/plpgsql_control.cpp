@@ -143,7 +143,8 @@ Conditional PlpgsqlCompiler::compile_case() {
   if (cursor_.accept_keyword("ELSE")) {
     conditional.otherwise = compile_statements();
   } else {
-    conditional.otherwise.push_back({program::Raise{{"case not found"}}});
+    conditional.otherwise.emplace_back().node.emplace<program::Raise>().fragments = {
+        "case not found"};
   }
   cursor_.expect_keyword("END");
   cursor_.expect_keyword("CASE");

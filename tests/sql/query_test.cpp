@@ -43,6 +43,7 @@ TEST_F(QueryTest, SelectsSortsAndAggregates) {
       {"SELECT id FROM t WHERE site = 99 OR site = NULL", ""},
       {"SELECT 1 WHERE false", ""},
       {"SELECT count(*)", "1"},
+      {"SELECT version() LIKE 'PostgreSQL 15%'", "t"},
   };
   for (const auto& [query, expected] : cases) {
     EXPECT_EQ(database.run_query(query), expected) << query;
