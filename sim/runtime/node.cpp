@@ -1,5 +1,7 @@
 #include "sim/runtime/node.h"
 
+#include "sim/runtime/catalog_memo.h"
+
 namespace firmdb::sim {
 namespace {
 
@@ -36,6 +38,7 @@ void Node::start() {
   world_.trace.print_event("{} starts", endpoint_.get_name());
   shard::ShardOptions options = options_;
   options.topology = world_.topology;
+  options.compiler = get_memoizing_compiler();
   options.random_seed = world_.random.draw_bits();
   shard_ = shard::create_shard(std::move(options), endpoint_, disk_, process_);
   process_.start(*shard_, [this] { return shard_->get_work_count(); });
