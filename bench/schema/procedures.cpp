@@ -105,15 +105,17 @@ class ProcedureWriter {
     std::string parameters =
         "p_id integer, p_amount bigint" + repeat_pattern(", k# bigint", 0, count);
     if (shape.has_children) {
-      parameters += ", p_class integer";
-      body += "    CALL fire_children(p_id, p_class);\n";
+      parameters += ", p_site integer, p_class integer";
+      body += "    CALL fire_children(p_id, p_site, p_class);\n";
     }
     return format_procedure(shape.get_name(), parameters, declarations, body);
   }
 
-  /// A loop that triggers the action of each row of `query`. `class_index` is an SQL
-  /// expression over the row `entry`, and `timing` lists the arguments that place the child.
-  [[nodiscard]] std::string make_dispatch(std::string_view query, std::string_view class_index,
+  /// A loop that triggers the action of each row of `query`. `origin` and `class_index` are SQL
+  /// expressions over the row `entry`, and `timing` lists the arguments that place the child. A
+  /// parent receives its origin because current_site() is the check's under inline coupling.
+  [[nodiscard]] std::string make_dispatch(std::string_view query, std::string_view origin,
+                                          std::string_view class_index,
                                           std::string_view timing) const {
     std::string arguments = fmt::format("coupling => '{}'", to_string(options_.coupling));
     if (!is_inline(options_.coupling)) {
@@ -131,7 +133,7 @@ class ProcedureWriter {
           branches.empty() ? "IF" : "ELSIF",
           get_shape_code(shape.kind, shape.key_count, shape.has_children), shape.get_name(),
           repeat_pattern(", entry.k#", 0, shape.key_count),
-          shape.has_children ? fmt::format(", {}", class_index) : "", arguments);
+          shape.has_children ? fmt::format(", {}, {}", origin, class_index) : "", arguments);
     }
     return fmt::format("    FOR entry IN {} LOOP\n{}        END IF;\n    END LOOP;\n", query,
                        branches);
@@ -139,9 +141,9 @@ class ProcedureWriter {
 
   [[nodiscard]] std::string make_child_dispatch() const {
     return format_procedure(
-        "fire_children", "p_id integer, p_class integer", "    entry record;\n",
-        make_dispatch("SELECT * FROM child_plan WHERE site = current_site() AND parent = p_id",
-                      "greatest(p_class - entry.escalation, 0)",
+        "fire_children", "p_id integer, p_site integer, p_class integer", "    entry record;\n",
+        make_dispatch("SELECT * FROM child_plan WHERE site = p_site AND parent = p_id",
+                      "entry.origin", "greatest(p_class - entry.escalation, 0)",
                       fmt::format("site => entry.origin, extension => '{}us'",
                                   workload_.cascade.deadline_extension.count())));
   }
@@ -187,7 +189,8 @@ class ProcedureWriter {
             repeat_pattern(
                 "    IF inputs.s# IS NOT NULL THEN " + make_read("inputs.s#") + " END IF;\n",
                 readings.min, readings.max) +
-            make_dispatch("SELECT * FROM action_plan " + filter, "p_class", deadline) +
+            make_dispatch("SELECT * FROM action_plan " + filter, "entry.site", "p_class",
+                          deadline) +
             "    IF inputs.rolls_back THEN RAISE EXCEPTION 'rolled back'; END IF;\n");
   }
 

@@ -18,11 +18,14 @@ toml::node* find_child(toml::node& parent, const std::string& key) {
 
 /// Returns a table whose only key is "value".
 toml::table parse_value(const std::string& text) {
-  try {
-    return toml::parse("value = " + text, std::string_view("command line"));
-  } catch (const toml::parse_error&) {
-    return toml::table{{"value", text}};
+  for (const std::string& literal : {text, "'''" + text + "'''"}) {
+    try {
+      return toml::parse("value = " + literal, std::string_view("command line"));
+    } catch (const toml::parse_error&) {
+      continue;
+    }
   }
+  throw config::ConfigError(fmt::format("override value {} is not valid TOML", text));
 }
 
 void apply_override(toml::table& root, const std::string& assignment) {
@@ -40,7 +43,8 @@ void apply_override(toml::table& root, const std::string& assignment) {
   }
   toml::table holder = parse_value(assignment.substr(separator + 1));
   if (toml::table* const table = parent->as_table()) {
-    table->insert_or_assign(keys.back(), std::move(*holder.get("value")));
+    toml::key key(keys.back(), holder.get("value")->source());
+    table->insert_or_assign(std::move(key), std::move(*holder.get("value")));
   } else {
     toml::array& array = *parent->as_array();
     array.replace(array.cbegin() + std::stol(keys.back()), std::move(*holder.get("value")));

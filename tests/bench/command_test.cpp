@@ -58,6 +58,13 @@ TEST_F(CommandTest, RunsThroughARestartAndFailsAnUnmetThreshold) {
   EXPECT_EQ(checker::read_histories(history).at(0).fault_intervals.size(), 1);
 }
 
+TEST_F(CommandTest, FindsThePlansOfGrandchildrenUnderImmediateCoupling) {
+  arguments.overrides.emplace_back("keys.limit=1000");
+  arguments.options.schema.coupling = Coupling::kImmediate;
+  execute_run(arguments, log);
+  expect_safe_run();
+}
+
 TEST_F(CommandTest, MergesTwoGeneratorsOnARunningCluster) {
   start_cluster(test_support::make_test_config(4, 1));
   const std::filesystem::path cluster_file = get_cluster().get_cluster_file();
