@@ -5,6 +5,13 @@ namespace firmdb::checker {
 void check_probes(const Context& context) {
   const bench::Workload& workload = context.trace.workload;
   for (const bench::SiteRecord& record : context.history.sites) {
+    for (const bench::LockAudit& audit : record.lock_audits) {
+      if (audit.overdue_count > 0) {
+        context.violations.add_violation(ViolationKind::kLockRelease,
+                                         "site {} held {} overdue locks at {} us", record.site,
+                                         audit.overdue_count, audit.time.count());
+      }
+    }
     std::vector<bool> is_probed(workload.keys.per_site);
     for (const bench::ProbeRecord& probe : record.probes) {
       const bool is_committed = probe.answer.status == Status::kCommitted;

@@ -23,6 +23,7 @@ void expect_read_error(const std::string& text, const std::string& expected) {
 
 TEST_F(CheckerTest, FilePreservesEveryRun) {
   history.clock_tolerance = 3ms;
+  get_site().lock_audits = {{1ms, 2}};
   history.fault_intervals = {{1ms, 2ms}};
   history.epoch = WallTime(1'800'000'000s);
   std::stringstream file;

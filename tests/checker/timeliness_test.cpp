@@ -35,6 +35,12 @@ TEST_F(CheckerTest, RejectsBlockedProbe) {
   expect_violation("lock_release: the write to keys 0 to 0 of site 0 .* was aborted");
 }
 
+TEST_F(CheckerTest, RejectsOverdueLocks) {
+  get_site().lock_audits = {{1ms, 0}, {2ms, 3}};
+  EXPECT_THAT(list_violations(),
+              testing::ElementsAre("lock_release: site 0 held 3 overdue locks at 2000 us"));
+}
+
 TEST_F(CheckerTest, RejectsUnprobedKeys) {
   get_site().probes[0].first_key = 2;
   expect_violation("lock_release: 2 keys of site 0 were not written after the run");

@@ -1,0 +1,48 @@
+# Modelling the commit protocol and intents
+
+## Problem
+
+The commit protocol is Paxos with two shortcuts (ballot 1 has no first phase, and ballots with home
+ignore ballot 0), unlogged aborts and garbage collection. It had been reviewed on paper only. The
+check had to be exhaustive and still fit in about three minutes.
+
+## Choices
+
+- **Messages are sets that only grow**, not channels. Loss, duplication and reordering then cost no
+  states. One attempt with five ballots has 1.3 million states. Channels were not tried.
+- **One process of atomic steps.** Partial-order reduction has nothing to reduce, but each step is
+  also an inline that the progress check can call.
+- **Progress is a safety assertion.** With arbitrary timeouts, two ballot owners can preempt each other
+  forever, so an LTL "eventually decided" is false for any Paxos. Instead a deterministic repair round
+  runs from every reachable state, for each silent decider. The mutations `no_witness_recovery` and
+  `no_home_ballot` show that it can fail.
+- **Several small searches instead of one product.** These did not fit:
+
+| Bounds | Stopped at |
+|---|---|
+| Two attempts with ballot 2 | 3.6 million states, 45 s |
+| Garbage collection with ballot 4 | 6.0 million, 45 s |
+| Three terms, two attempts, two participants, no witnesses | 6.0 million, 45 s |
+| Three transfers with a leader change | 18 million, 3,000 MiB |
+| Three transfers with a clock jump and values 0 to 3 | 15 million, 60 s |
+
+## Findings
+
+Neither model has a counterexample. Writing the commit model exposed conditions that the first
+description of the protocol did not state. Each was found by reading, and then confirmed to be
+necessary by a mutation.
+
+| Condition | Without it | Mutation |
+|---|---|---|
+| A leader remembers its unlogged aborts and refusals | A duplicate request commits after the client accepted the abort | `leader_forgets_answer` |
+| A participant acknowledges a decision only from its log | A deposed leader acknowledges, home forgets, and the real leader aborts a commit | `acknowledge_without_logging` |
+| "No record" includes attempts that are only in memory | A participant aborts an attempt that then commits | `forgotten_before_logged` |
+| A new leader first applies an entry of its term | An earlier term's attempt appears later, and nobody settles it | `serve_before_catch_up` |
+
+Agreement among the deciders does not survive garbage collection: witnesses that forgot a commit can
+later choose abort (`witnesses_abort_collected_commit`). The property is therefore stated over the
+decisions that sites act on, and no site may assert that all announced decisions agree.
+
+In the intent model, recording the commit timestamp during validation looked like an optimization.
+Without it, two transfers that prepared in opposite order wait for each other until a timeout
+(`timestamp_not_recorded`).
