@@ -39,7 +39,8 @@ struct TransactionResult {
 /// The four counts add up to the number of rows published.
 struct PublishResult {
   std::uint64_t accepted_count = 0;
-  /// Duplicate, reordered or already expired rows.
+  /// Duplicate, reordered or already expired rows. After a failover, this includes the rows that
+  /// the previous leader had stored.
   std::uint64_t ignored_count = 0;
   /// Invalid or future-stamped rows, and rows that were refused.
   std::uint64_t rejected_count = 0;

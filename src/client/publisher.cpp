@@ -2,28 +2,57 @@
 
 #include <fmt/format.h>
 
+#include <list>
+
 #include "client/row_size.h"
 
 namespace firmdb::client {
 namespace {
 
 constexpr std::size_t kMaxBatchBytes = protocol::kMaxRequestBytes / 4;
+/// For one operation and site. More would occupy the leader for longer than an election timeout:
+/// journal/client-library.md.
+constexpr std::size_t kMaxBatchesInFlight = 4;
 /// Leaves time for a reply when a table's valid_for is shorter than a round trip.
 constexpr Duration kMinPublishTimeout = std::chrono::milliseconds(200);
 
 }  // namespace
 
 struct Publisher::Operation {
+  struct Batch {
+    std::vector<Row> rows;
+    std::size_t byte_count = 0;
+  };
+
   std::string table;
   std::vector<Row> rows;
   Callback<PublishResult> callback;
   MonotonicTime started_at;
   PublishResult result;
+  ReadingRoute route;
+  absl::btree_map<SiteId, std::list<Batch>> unsent_batches;
   std::size_t outstanding_batch_count = 0;
 
   void keep_first_error(std::optional<Error> error) {
     if (!result.error) {
       result.error = std::move(error);
+    }
+  }
+
+  void add_row(SiteId site, Row row) {
+    std::list<Batch>& batches = unsent_batches[site];
+    const std::size_t row_bytes = get_max_encoded_size(row);
+    if (batches.empty() || batches.back().rows.size() == protocol::kMaxPublishRows ||
+        batches.back().byte_count + row_bytes > kMaxBatchBytes) {
+      batches.emplace_back();
+    }
+    batches.back().byte_count += row_bytes;
+    batches.back().rows.push_back(std::move(row));
+  }
+
+  void reject_unsent_batches(SiteId site) {
+    for (const Batch& batch : std::exchange(unsent_batches.at(site), {})) {
+      result.rejected_count += batch.rows.size();
     }
   }
 
@@ -101,52 +130,53 @@ Result<SiteId> Publisher::find_row_site(const Row& row, const ReadingRoute& rout
 }
 
 void Publisher::route_rows(const std::shared_ptr<Operation>& operation, const ReadingRoute& route) {
-  struct Batch {
-    std::vector<Row> rows;
-    std::size_t byte_count = 0;
-  };
-  absl::btree_map<SiteId, Batch> batches;
+  operation->route = route;
   for (Row& row : std::exchange(operation->rows, {})) {
     Result<SiteId> site = find_row_site(row, route);
     if (auto* error = std::get_if<Error>(&site)) {
       ++operation->result.rejected_count;
       operation->keep_first_error(std::move(*error));
-      continue;
+    } else {
+      operation->add_row(std::get<SiteId>(site), std::move(row));
     }
-    Batch& batch = batches[std::get<SiteId>(site)];
-    const std::size_t row_bytes = get_max_encoded_size(row);
-    if (batch.rows.size() == protocol::kMaxPublishRows ||
-        (!batch.rows.empty() && batch.byte_count + row_bytes > kMaxBatchBytes)) {
-      send_batch(operation, route, std::get<SiteId>(site), std::exchange(batch, {}).rows);
+  }
+  for (const auto& [site, batches] : operation->unsent_batches) {
+    for (std::size_t index = 0; index < kMaxBatchesInFlight; ++index) {
+      send_next_batch(operation, site);
     }
-    batch.byte_count += row_bytes;
-    batch.rows.push_back(std::move(row));
   }
-  for (auto& [site, batch] : batches) {
-    send_batch(operation, route, site, std::move(batch.rows));
-  }
-  if (batches.empty()) {
+  if (operation->unsent_batches.empty()) {
     context_.defer_callback(std::move(operation->callback), std::move(operation->result));
   }
 }
 
-void Publisher::send_batch(const std::shared_ptr<Operation>& operation, const ReadingRoute& route,
-                           SiteId site, std::vector<Row> rows) {
+void Publisher::send_next_batch(const std::shared_ptr<Operation>& operation, SiteId site) {
+  auto& batches = operation->unsent_batches.at(site);
+  if (batches.empty()) {
+    return;
+  }
   // A sample is not newer than its publication, so it has expired valid_for after that.
-  const Duration lifetime = std::min(std::max(route.valid_for, kMinPublishTimeout),
+  const Duration lifetime = std::min(std::max(operation->route.valid_for, kMinPublishTimeout),
                                      context_.get_options().request_timeout);
-  const std::size_t row_count = rows.size();
+  const std::size_t row_count = batches.front().rows.size();
   ++operation->outstanding_batch_count;
   requests_.submit_request<protocol::PublishReply>(
       {.site = site,
        .priority = kCompletionPriority,
        .timeout = operation->started_at + lifetime - context_.get_time()},
-      protocol::Publish{.min_catalog_version = route.catalog_version,
+      protocol::Publish{.min_catalog_version = operation->route.catalog_version,
                         .table = operation->table,
-                        .rows = std::move(rows)},
-      [operation, row_count](Result<protocol::PublishReply> response) {
+                        .rows = std::move(batches.front().rows)},
+      [this, operation, site, row_count](Result<protocol::PublishReply> response) {
+        // Only an oversized batch fails for a reason that does not apply to the unsent ones.
+        if (const auto* error = std::get_if<Error>(&response);
+            error != nullptr && error->reason != Reason::kLimitExceeded) {
+          operation->reject_unsent_batches(site);
+        }
+        send_next_batch(operation, site);
         operation->finish_batch(row_count, std::move(response));
       });
+  batches.pop_front();
 }
 
 }  // namespace firmdb::client

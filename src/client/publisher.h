@@ -18,8 +18,7 @@ class Publisher {
   void wait_for_route(const std::shared_ptr<Operation>& operation);
   void route_rows(const std::shared_ptr<Operation>& operation, const ReadingRoute& route);
   [[nodiscard]] Result<SiteId> find_row_site(const Row& row, const ReadingRoute& route) const;
-  void send_batch(const std::shared_ptr<Operation>& operation, const ReadingRoute& route,
-                  SiteId site, std::vector<Row> rows);
+  void send_next_batch(const std::shared_ptr<Operation>& operation, SiteId site);
   void reject_all_rows(Operation& operation, Error error);
 
   Context& context_;

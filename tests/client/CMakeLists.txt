@@ -1,1 +1,1 @@
-firmdb_add_test(client firmdb_client)
+firmdb_add_test(client firmdb_client firmdb_test_support)

@@ -61,6 +61,18 @@ TEST_F(RequestTest, RowsAreSplitBySiteAndBatchSize) {
   EXPECT_THAT(results_[0].error->message, HasSubstr("site 99"));
 }
 
+TEST_F(RequestTest, LargePublicationHasFourBatchesInFlight) {
+  publish_to_sites(std::vector<std::int64_t>(7 * protocol::kMaxPublishRows, kHome));
+  const auto requests = take_requests<Publish>();
+  ASSERT_THAT(requests, SizeIs(4));
+  deliver_reply({kHome, 0}, 1,
+                protocol::PublishReply{requests[0].message.request_id, protocol::kMaxPublishRows});
+  EXPECT_THAT(take_requests<Publish>(), SizeIs(1));
+  core_->close(now_);
+  EXPECT_EQ(results_.at(0).unacknowledged_count, 4 * protocol::kMaxPublishRows);
+  EXPECT_EQ(results_.at(0).rejected_count, 2 * protocol::kMaxPublishRows);
+}
+
 TEST_F(RequestTest, NewLeaderReceivesUnexpiredReadingsOldestFirst) {
   publish_to_sites({kHome});
   advance_time(490ms);
