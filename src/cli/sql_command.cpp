@@ -77,7 +77,7 @@ void add_sql_command(CLI::App& app) {
   };
   add_source_option("-c,--command", false, "Run this text; may be repeated")->type_name("SQL");
   add_source_option("-f,--file", true, "Run this file; may be repeated")
-      ->check((CLI::ExistingFile | CLI::IsMember({"-"})).description(""))
+      ->check([](const std::string& path) { return path == "-" ? "" : CLI::ExistingFile(path); })
       ->type_name("FILE");
   command.add_flag("--csv", arguments->is_csv, "Print rows as CSV, and no command tags");
   command.callback([arguments] { run_sql_command(*arguments); });

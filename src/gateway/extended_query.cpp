@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "gateway/parameter_casts.h"
+
 namespace firmdb::gateway {
 
 using session::get_or_throw;
@@ -35,11 +37,26 @@ void ExtendedQuery::handle_parse(MessageReader payload) {
     prepared.statement = std::move(statements.front());
     prepared.description = session_.describe_statement(*prepared.statement);
   }
-  std::vector<Type>& types = prepared.description.parameter_types;
-  types.resize(std::max(types.size(), prepared.declared_oids.size()), Type::kText);
-  prepared.declared_oids.resize(types.size());
+  resolve_parameter_types(prepared);
   statements_.insert(name, std::move(prepared), byte_count);
   stream_.write_message('1');
+}
+
+void ExtendedQuery::resolve_parameter_types(PreparedStatement& prepared) {
+  std::vector<Type>& types = prepared.description.parameter_types;
+  prepared.declared_oids.resize(std::max(types.size(), prepared.declared_oids.size()));
+  types.resize(prepared.declared_oids.size(), Type::kText);
+  if (!prepared.statement || prepared.statement->kind != sql::StatementKind::kQuery) {
+    return;
+  }
+  std::string text = add_parameter_casts(prepared.statement->text, prepared.declared_oids, types);
+  if (text != prepared.statement->text) {
+    // Positions in the rewritten text would not match the client's.
+    current_sql_.clear();
+    prepared.statement->text = std::move(text);
+    prepared.description = session_.describe_statement(*prepared.statement);
+    types.resize(prepared.declared_oids.size(), Type::kText);
+  }
 }
 
 void ExtendedQuery::handle_bind(MessageReader payload) {

@@ -45,6 +45,8 @@ class ExtendedQuery {
   };
   class PortalWriter;
 
+  void resolve_parameter_types(PreparedStatement& prepared);
+
   MessageStream& stream_;
   session::Session& session_;
   NamedObjects<PreparedStatement> statements_{"prepared statement",

@@ -128,8 +128,9 @@ Rows describe_primary_key(const std::string& query, const Catalog& catalog) {
 Rows describe_checks(const std::string& query, const Catalog& catalog) {
   const Table& table = get_described_table(query, catalog);
   Rows rows;
-  for (const auto& [name, clause] : find_constraints(catalog, table).checks) {
-    rows.push_back({name.empty() ? table.name + "_check" : name, clause});
+  for (const auto& [name, column, clause] : find_constraints(catalog, table).checks) {
+    const std::string subject = column.empty() ? table.name : table.name + "_" + column;
+    rows.push_back({name.empty() ? subject + "_check" : name, clause});
   }
   return rows;
 }

@@ -34,7 +34,7 @@ void add_constraints(const json& constraints, const std::string& column, std::st
     if (constraint.value("contype", "") == "CONSTR_DEFAULT") {
       result.defaults[column] = extract_clause(text.substr(start), name_token_count + 1);
     } else if (constraint.value("contype", "") == "CONSTR_CHECK") {
-      result.checks.emplace_back(name, extract_clause(text.substr(start), name_token_count));
+      result.checks.push_back({name, column, extract_clause(text.substr(start), name_token_count)});
     }
     text = text.substr(0, start);
   }

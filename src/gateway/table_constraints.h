@@ -8,10 +8,16 @@
 namespace firmdb::gateway {
 
 struct TableConstraints {
+  /// `name` and `column` may be empty.
+  struct Check {
+    std::string name;
+    std::string column;
+    std::string clause;
+  };
+
   /// Expressions by column name.
   std::map<std::string, std::string> defaults;
-  /// Pairs of a name, which may be empty, and "CHECK (...)".
-  std::vector<std::pair<std::string, std::string>> checks;
+  std::vector<Check> checks;
 };
 
 /// `definition` is the SQL of a table in a compiled catalog.

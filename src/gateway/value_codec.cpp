@@ -152,6 +152,11 @@ Value parse_text(Type type, std::string_view text) {
 
 Oid get_type_oid(Type type) { return get_wire_type(type).oid; }
 
+std::optional<Type> find_fixed_size_type(Oid oid) {
+  const auto* found = std::ranges::find(kWireTypes, oid, &WireType::oid);
+  return found != kWireTypes.end() && found->size > 0 ? std::optional(found->type) : std::nullopt;
+}
+
 std::int16_t get_type_size(Type type) { return get_wire_type(type).size; }
 
 void append_field(std::string& output, const Value& value, Type type, Format format) {

@@ -12,6 +12,8 @@ using Oid = std::uint32_t;
 enum class Format : std::uint16_t { kText, kBinary };
 
 Oid get_type_oid(Type type);
+/// nullopt for strings, numerics and unknown types.
+std::optional<Type> find_fixed_size_type(Oid oid);
 /// -1 for a variable size.
 std::int16_t get_type_size(Type type);
 

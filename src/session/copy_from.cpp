@@ -1,6 +1,5 @@
 #include "session/copy_from.h"
 
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <deque>
@@ -17,10 +16,6 @@ constexpr std::size_t kMaxBatchValues = 1024;
 constexpr std::size_t kMaxBatchBytes = std::size_t{128} << 10U;
 constexpr std::size_t kMaxConcurrentBatches = 8;
 constexpr std::size_t kPublishRowCount = 4096;
-
-std::string quote_identifier(const std::string& name) {
-  return "\"" + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + "\"";
-}
 
 }  // namespace
 
@@ -113,9 +108,9 @@ const std::string& CopyLoader::get_insert_statement(std::size_t row_count) {
   }
   std::vector<std::string> names;
   for (const program::ColumnIndex column : reader_.get_columns()) {
-    names.push_back(quote_identifier(table_.columns[column].name));
+    names.push_back(sql::quote_identifier(table_.columns[column].name));
   }
-  statement_ = fmt::format("INSERT INTO {} ({}) VALUES ($1", quote_identifier(table_.name),
+  statement_ = fmt::format("INSERT INTO {} ({}) VALUES ($1", sql::quote_identifier(table_.name),
                            fmt::join(names, ","));
   for (std::size_t index = 1; index < row_count * names.size(); ++index) {
     statement_ += fmt::format("{}${}", index % names.size() == 0 ? "),(" : ",", index + 1);

@@ -83,7 +83,8 @@ void CopyRowReader::check_field_count() const {
 
 Value CopyRowReader::parse_field(std::size_t index) {
   const program::Column& column = table_.columns[columns_[index]];
-  if (!fields_[index]) {
+  // Some programs quote every field, so an empty one is NULL where it cannot be text.
+  if (!fields_[index] || (fields_[index]->empty() && column.type != Type::kText)) {
     return Null{};
   }
   auto parsed = program::parse_value(column.type, *fields_[index]);

@@ -10,6 +10,12 @@ namespace {
 
 using sql::StatementKind;
 
+SqlError make_unsupported_error() {
+  SqlError error(sqlstate::kFeatureNotSupported, "this kind of statement is not supported");
+  error.position = 1;
+  return error;
+}
+
 std::string format_query_tag(const std::string& command, const ResultSet& result) {
   if (command == "SELECT") {
     return fmt::format("SELECT {}", result.rows.size());
@@ -104,7 +110,7 @@ void Session::dispatch_statement(const sql::Statement& statement, Row parameters
       result = {describe_statement(statement).columns, {{settings_.get_value(statement.name)}}};
       break;
     default:
-      throw SqlError(sqlstate::kFeatureNotSupported, fmt::format("{} is not supported", tag));
+      throw make_unsupported_error();
   }
   frontend.send_result(std::move(tag), std::move(result));
 }

@@ -26,6 +26,10 @@ class PsycopgTest(GatewayTestCase):
                 query = "SELECT * FROM sample WHERE site = 1 AND id = %s"
                 self.assertEqual(connection.execute(query, [key], binary=binary).fetchall(), [row])
 
+    def test_declared_parameter_types_override_inferred_ones(self) -> None:
+        cursor = self.connect().execute("SELECT %s, %s + %s, 3 * %s, '$1'", [1, 1, 2.5, 0.5])
+        self.assertEqual(cursor.fetchall(), [(1, 3.5, 1.5, "$1")])
+
     def test_default_transaction_mode(self) -> None:
         connection = self.connect(autocommit=False)
         connection.execute("CREATE TABLE bus (site int PRIMARY KEY) WITH (site_column = site)")

@@ -1,0 +1,46 @@
+#include "gateway/parameter_casts.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "program/operators.h"
+#include "program/value_text.h"
+#include "sql/tokens.h"
+
+namespace firmdb::gateway {
+namespace {
+
+bool needs_cast(Type declared, Type inferred) {
+  const bool is_widening = program::is_integer_type(declared) &&
+                           (program::is_integer_type(inferred) || inferred == Type::kDouble);
+  return declared != inferred && !is_widening;
+}
+
+}  // namespace
+
+std::string add_parameter_casts(const std::string& text, const std::vector<Oid>& declared_oids,
+                                const std::vector<Type>& inferred_types) {
+  std::map<std::string, Type, std::less<>> casts;
+  for (std::size_t index = 0; index < declared_oids.size(); ++index) {
+    const std::optional<Type> declared = find_fixed_size_type(declared_oids[index]);
+    if (declared && needs_cast(*declared, inferred_types[index])) {
+      casts[fmt::format("${}", index + 1)] = *declared;
+    }
+  }
+  if (casts.empty()) {
+    return text;
+  }
+  std::string result;
+  const char* copied_end = text.data();
+  for (const sql::Token& token : sql::scan_tokens(text, 1)) {
+    if (const auto cast = casts.find(token.text); cast != casts.end()) {
+      result.append(copied_end, token.text.begin());
+      result += fmt::format("({}::{})", token.text, program::get_type_name(cast->second));
+      copied_end = token.text.end();
+    }
+  }
+  return result + copied_end;
+}
+
+}  // namespace firmdb::gateway

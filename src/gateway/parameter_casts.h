@@ -1,0 +1,14 @@
+// Makes a statement use the parameter types that the client declared. Nodes receive only SQL text
+// and infer the types, so `load_kw * $1` would otherwise require an integer.
+#pragma once
+
+#include "gateway/value_codec.h"
+
+namespace firmdb::gateway {
+
+/// Adds a cast to each parameter whose declared type does not convert to its inferred type without
+/// loss. `text` must be valid SQL. Both vectors have one entry for each parameter.
+std::string add_parameter_casts(const std::string& text, const std::vector<Oid>& declared_oids,
+                                const std::vector<Type>& inferred_types);
+
+}  // namespace firmdb::gateway
