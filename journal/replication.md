@@ -47,6 +47,14 @@ missing acknowledgement: an idle follower answers only every second heartbeat.
 With each replica running for 3 ms and then stopping for an exponential 15 ms, the backoff kept one
 leader for 31 s. The cost is a slower failover until the timeout has decayed.
 
+Real contention is burstier than that test. With 36 nodes under load beside other jobs (load average 37
+to 74 on 32 vCPUs), the first version made 67 handovers in its first 13 s: a starved leader always found a
+follower that had not stalled in the last few milliseconds. A successor must now have been free of
+contention for 2 s and of starvation for 30 s. Three runs then made 7, 4 and 2 handovers. The background
+load was not controlled, and the first version ran once. Those runs still had 34 to 46 false elections
+over 12 shards while the timeouts rose to a median of 28 to 44 ms. A faster backoff would reduce them and
+slow real failovers; I did not try it.
+
 ## What the tests found
 
 One of the first 10,000 random seeds failed, on progress. A follower with a full write queue dropped

@@ -13,6 +13,9 @@ constexpr double kSilenceBackoff = 0.25;
 constexpr int kStallLeakDivisor = 5;
 /// How long a slow write counts against the disk.
 constexpr Duration kDiskPenalty = std::chrono::seconds(1);
+constexpr Duration kContentionPenalty = std::chrono::seconds(2);
+/// Long, because the cause may be the leader's load, which a handover only moves.
+constexpr Duration kStarvationPenalty = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -30,6 +33,11 @@ void HealthMonitor::advance_time(MonotonicTime now) {
     elapsed = std::min(elapsed, options_.heartbeat_interval);
     recent_stall_time_ += std::min(lateness, options_.min_election_timeout);
     record_silence(lateness);
+    if (recent_stall_time_ > 2 * options_.stall_threshold) {
+      cpu_contended_until_ =
+          std::max(cpu_contended_until_,
+                   running_time_ + (is_cpu_starved() ? kStarvationPenalty : kContentionPenalty));
+    }
   }
   const Duration leaked = (running_time_ + elapsed).time_since_epoch() / kStallLeakDivisor -
                           running_time_.time_since_epoch() / kStallLeakDivisor;
@@ -81,10 +89,6 @@ Duration HealthMonitor::get_silence_timeout() const {
 
 bool HealthMonitor::is_cpu_starved() const {
   return recent_stall_time_ > 2 * options_.min_election_timeout;
-}
-
-bool HealthMonitor::has_headroom() const {
-  return recent_stall_time_ == Duration::zero() && running_time_ >= disk_slow_until_;
 }
 
 }  // namespace firmdb::replication

@@ -32,8 +32,10 @@ class HealthMonitor {
   /// The process has recently been stalled for more than about a fifth of the time.
   [[nodiscard]] bool is_cpu_starved() const;
   [[nodiscard]] bool is_disk_stalled() const { return running_time_ < disk_stalled_until_; }
-  /// Far from both conditions, so that a problem that all replicas share causes no handover.
-  [[nodiscard]] bool has_headroom() const;
+  /// Milder and longer-lasting forms of the two conditions. They disqualify a successor, so that a
+  /// problem that all replicas share causes no handover.
+  [[nodiscard]] bool is_cpu_contended() const { return running_time_ < cpu_contended_until_; }
+  [[nodiscard]] bool is_disk_slow() const { return running_time_ < disk_slow_until_; }
 
  private:
   void adjust_backoff(double change);
@@ -49,6 +51,7 @@ class HealthMonitor {
   double backoff_level_ = 0;
   WriteSequence watched_write_ = 0;
   RunningTime watched_since_;
+  RunningTime cpu_contended_until_;
   RunningTime disk_slow_until_;
   RunningTime disk_stalled_until_;
 };

@@ -76,7 +76,9 @@ enum class Readiness : std::uint8_t {
   /// Up to date, but its clock, disk or CPU has recently had a problem.
   kImpaired,
   kHealthy,
-  kMaxValue = kHealthy,
+  /// Healthy, and without any sign of CPU contention.
+  kUncontended,
+  kMaxValue = kUncontended,
 };
 
 /// A follower's whole state, so any acknowledgement replaces all earlier ones.

@@ -112,7 +112,10 @@ void ReplicaCore::consider_handover(Leader& leader) {
   if (now < transfer_request_.expiry) {
     successor = leader.find_successor(transfer_request_.target, Readiness::kImpaired);
   } else if (now >= next_health_handover_ && is_impaired()) {
-    successor = leader.find_successor(std::nullopt, Readiness::kHealthy);
+    const bool is_only_starved =
+        !context_.health.is_disk_stalled() && !site_clock_.is_local_clock_wrong(now_);
+    successor = leader.find_successor(
+        std::nullopt, is_only_starved ? Readiness::kUncontended : Readiness::kHealthy);
     if (successor) {
       next_health_handover_ = now + context_.options.min_handover_interval;
     }
@@ -174,8 +177,10 @@ Readiness ReplicaCore::get_readiness() const {
   if (!recovery_.is_caught_up() || applier_.has_backlog()) {
     return Readiness::kLagging;
   }
-  return !is_impaired() && context_.health.has_headroom() ? Readiness::kHealthy
-                                                          : Readiness::kImpaired;
+  if (is_impaired() || context_.health.is_disk_slow()) {
+    return Readiness::kImpaired;
+  }
+  return context_.health.is_cpu_contended() ? Readiness::kHealthy : Readiness::kUncontended;
 }
 
 bool ReplicaCore::is_impaired() const {

@@ -179,6 +179,16 @@ TEST_F(StabilityTest, TimeoutRisesOnSaturatedCoresAndDecays) {
   EXPECT_LE(shard_.wait_for_failover(leader), 15ms);
 }
 
+TEST_F(StabilityTest, ContentionThatHitsTheLeaderHardestDoesNotRotateLeadership) {
+  for (Machine& machine : shard_.machines) {
+    pause_repeatedly(
+        shard_, machine, [&] { return machine.node->is_serving() ? 3ms : 200ms; },
+        [] { return 8ms; });
+  }
+  shard_.scheduler.run_for(20s);
+  EXPECT_EQ(shard_.checker.get_leader_count(), 1);
+}
+
 TEST_F(StabilityTest, MessageRateIsMinimal) {
   std::size_t message_count = 0;
   shard_.should_drop = [&](const auto& /*message*/, const auto& /*body*/) {
