@@ -129,12 +129,11 @@ class Comparison:
     def print_ratios(self) -> None:
         print(f"\nHighest storm rate with {MIN_ON_TIME_RATIO:.0%} of all actions on time:")
         systems = [system for system in FIRST_RATES if system in self._results]
+        if self._arguments.only and len(systems) > 1:
+            print(f"(only {self._arguments.only} was measured now; the other rates are cached)")
         for keys in KEY_EXPONENTS:
             rates = {system: self._results[system][keys]["rate"] for system in systems}
-            parts = [
-                f"{system} {rate:,}/s{'' if self._arguments.only in (None, system) else ' (cached)'}"
-                for system, rate in rates.items()
-            ]
+            parts = [f"{system} {rate:,}/s" for system, rate in rates.items()]
             if "firmdb" in rates and rates.get("postgresql"):
                 parts.append(f"ratio {rates['firmdb'] / rates['postgresql']:.1f}")
             print(f"{keys} keys: {', '.join(parts)}")

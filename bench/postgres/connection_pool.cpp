@@ -2,13 +2,16 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+
 namespace firmdb::postgres {
 namespace {
 
 constexpr std::string_view kCheckViolation = "23514";
-constexpr std::string_view kLockNotAvailable = "55P03";
-/// A lock timeout that fires just as the lock is granted can be reported as a cancellation.
-constexpr std::string_view kQueryCanceled = "57014";
+/// A lock timeout; one that fired just as the lock was granted and is reported as a cancellation;
+/// and a full table of prepared transactions.
+constexpr std::array<std::string_view, 3> kRetryableCodes{"55P03", "57014", "53200"};
 
 }  // namespace
 
@@ -51,10 +54,10 @@ bool Connection::take_result(QueryResult& result) {
     return false;
   }
   if (PQresultStatus(rows.get()) == PGRES_FATAL_ERROR) {
-    const char* const code = PQresultErrorField(rows.get(), PG_DIAG_SQLSTATE);
-    require_success(code != nullptr && (code == kCheckViolation || code == kLockNotAvailable ||
-                                        code == kQueryCanceled));
-    result.status = code == kCheckViolation ? QueryStatus::kCheckViolated : QueryStatus::kTimedOut;
+    const char* const field = PQresultErrorField(rows.get(), PG_DIAG_SQLSTATE);
+    const std::string_view code = field == nullptr ? "" : field;
+    require_success(code == kCheckViolation || std::ranges::count(kRetryableCodes, code) > 0);
+    result.status = code == kCheckViolation ? QueryStatus::kCheckViolated : QueryStatus::kRetryable;
   }
   for (int row = 0; row < PQntuples(rows.get()); ++row) {
     result.total += std::stoll(PQgetvalue(rows.get(), row, 0));
@@ -87,7 +90,7 @@ void ConnectionPool::start_queries() {
   while (!idle_slots_.empty() && !waiting_queries_.empty()) {
     Query query = std::move(waiting_queries_.extract(waiting_queries_.begin()).mapped());
     if (query.deadline < Clock::now()) {
-      query.on_result({QueryStatus::kTimedOut});
+      query.on_result({QueryStatus::kRetryable});
     } else {
       start_query(*idle_slots_.back(), std::move(query));
       idle_slots_.pop_back();

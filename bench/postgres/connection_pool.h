@@ -17,7 +17,7 @@ namespace firmdb::postgres {
 
 using Clock = std::chrono::steady_clock;
 
-enum class QueryStatus : std::uint8_t { kSucceeded, kTimedOut, kCheckViolated };
+enum class QueryStatus : std::uint8_t { kSucceeded, kRetryable, kCheckViolated };
 
 struct QueryResult {
   QueryStatus status = QueryStatus::kSucceeded;
@@ -50,7 +50,7 @@ struct Query {
   std::string sql;
   /// Waiting queries start by ascending class, then by deadline.
   std::uint8_t class_index = 0;
-  /// A query that is still waiting at this time ends with kTimedOut.
+  /// A query that is still waiting at this time ends with kRetryable.
   Clock::time_point deadline = Clock::time_point::max();
   std::function<void(QueryResult)> on_result;
 };

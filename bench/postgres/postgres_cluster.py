@@ -41,7 +41,7 @@ class PostgresCluster(ExitStack):
         password_file.write_text(self.environment["PGPASSWORD"], encoding="ascii")
         password_file.chmod(0o644)  # Its directory is private to the servers' user.
         initdb = [str(self._program_directory / "initdb"), "--no-sync", "--no-locale"]
-        self._run_command(initdb + ["--auth=md5", "--pwfile=password", "-U", "bench", "template"])
+        self._run_command([*initdb, "--auth=md5", "--pwfile=password", "-U", "bench", "template"])
         shutil.copyfile(SETTINGS_FILE, self._directory / "template" / "postgresql.conf")
         for port in ports:
             primary = f"host=127.0.0.1 port={port} user=bench dbname=postgres sslmode=disable"
@@ -83,7 +83,9 @@ class PostgresCluster(ExitStack):
         query = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'"
         command = [str(self._program_directory / "psql"), "-XAtc", query, primary]
         deadline = time.monotonic() + START_TIMEOUT_S
-        while time.monotonic() < deadline and all(server.poll() is None for server in self._servers):
+        while time.monotonic() < deadline and all(
+            server.poll() is None for server in self._servers
+        ):
             result = subprocess.run(command, env=self.environment, capture_output=True, check=False)
             if result.returncode == 0 and int(result.stdout) == expected_count:
                 return

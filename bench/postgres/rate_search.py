@@ -5,6 +5,8 @@ from collections.abc import Callable
 
 MIN_RATE = 50
 RESOLUTION = 1.06
+# One stall of the machine would otherwise cap the result of the whole search.
+MAX_RUNS_PER_RATE = 2
 
 
 def find_highest_rate(is_sustained: Callable[[int], bool], first_rate: int, max_rate: int) -> int:
@@ -15,7 +17,7 @@ def find_highest_rate(is_sustained: Callable[[int], bool], first_rate: int, max_
     passed_rate, failed_rate = 0, math.inf
     rate = first_rate
     while rate >= MIN_RATE and passed_rate < max_rate and failed_rate > passed_rate * RESOLUTION:
-        if is_sustained(rate):
+        if any(is_sustained(rate) for _ in range(MAX_RUNS_PER_RATE)):
             passed_rate = rate
         else:
             failed_rate = rate

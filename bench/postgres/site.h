@@ -9,13 +9,13 @@ namespace firmdb::postgres {
 /// journal/postgresql-comparison.md has the measurements behind the defaults.
 struct Tuning {
   /// Connections of each site that prepare transactions.
-  std::size_t pool_size = 48;
+  std::size_t pool_size = 96;
   /// Each attempt draws its lock_timeout from half to one and a half times this, so that a
   /// deadlock between sites usually aborts only one of its transactions.
   double lock_timeout_ms = 30;
   /// Delays the prepare of a nearer site by this share of the difference in round trips.
   /// 0: all are sent together. 0.5: they arrive together. 1: their votes arrive together.
-  double stagger_ratio = 0.5;
+  double stagger_ratio = 1;
 };
 
 class Site {
