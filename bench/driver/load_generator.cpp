@@ -27,7 +27,7 @@ void LoadGenerator::send_due_work() {
   publish_readings(now);
   const std::vector<Duration>& check_times = trace_.sites[context_.site].check_times;
   for (; next_check_ < check_times.size() && check_times[next_check_] <= now; ++next_check_) {
-    submit_check(next_check_, check_times[next_check_], 0);
+    start_check(next_check_);
   }
   const std::vector<BackgroundTransaction>& background = trace_.background;
   for (; next_background_ < background.size() && background[next_background_].start <= now;
@@ -84,44 +84,58 @@ void LoadGenerator::record_acknowledgement(Duration sent_at, const PublishResult
   last_acknowledged_at_ = gap.end;
 }
 
-void LoadGenerator::submit_check(std::uint32_t index, Duration start, std::uint16_t retry_count) {
-  const SensorList sensors = draw_check_readings(trace_, context_.site, index);
-  Row arguments;
-  arguments.reserve(sensors.size() + 1);
-  for (const SensorIndex sensor : sensors) {
-    arguments.emplace_back(encode_sensor(trace_, sensor));
+void LoadGenerator::start_check(std::uint32_t index) {
+  if (free_checks_.empty()) {
+    free_checks_.push_back(&checks_.emplace_back());
   }
-  arguments.emplace_back(Null{});
+  PendingCheck& check = *free_checks_.back();
+  free_checks_.pop_back();
+  const SensorList sensors = draw_check_readings(trace_, context_.site, index);
+  check.attempt = {.start = trace_.sites[context_.site].check_times[index], .subject = index};
+  check.procedure = get_check_procedure(sensors.size());
+  check.arguments.clear();
+  for (const SensorIndex sensor : sensors) {
+    check.arguments.emplace_back(encode_sensor(trace_, sensor));
+  }
+  check.arguments.emplace_back(Null{});
+  submit_check(check);
+}
+
+void LoadGenerator::submit_check(PendingCheck& check) {
+  const Duration start = check.attempt.start;
   TransactionOptions options =
       context_.make_options({start, start + trace_.workload.checks.deadline}, kCheckCriticality);
   options.is_read_only = true;
   context_.client.call_procedure(
-      get_check_procedure(sensors.size()), std::move(arguments), options,
-      [this, index, start, retry_count](const TransactionResult& result) {
-        record_check({.start = start, .subject = index, .retry_count = retry_count}, result);
-      });
+      check.procedure, check.arguments, options,
+      [this, &check](const TransactionResult& result) { record_check(check, result); });
   context_.record_send_lag(context_.clock.get_time() - start);
 }
 
-void LoadGenerator::record_check(SubmittedRecord check, const TransactionResult& result) {
-  check.answer = context_.record_answer(result.id, result.decision);
-  const CheckSpec& spec = trace_.workload.checks;
-  if (check.answer.status == Status::kCommitted) {
-    ++context_.progress.committed_check_count;
+void LoadGenerator::record_check(PendingCheck& check, const TransactionResult& result) {
+  SubmittedRecord& attempt = check.attempt;
+  attempt.answer = context_.record_answer(result.id, result.decision);
+  const bool is_committed = attempt.answer.status == Status::kCommitted;
+  if (is_committed) {
     context_.catch_failure("the result of a check", [&] {
-      check.total = std::get<std::int64_t>(result.decision.result.rows.at(0).at(0));
+      attempt.total = std::get<std::int64_t>(result.decision.result.rows.at(0).at(0));
     });
-  } else {
-    ++context_.progress.failed_check_count;
-    if (check.retry_count < spec.max_retries) {
-      const Duration start = check.answer.answered_at + spec.retry_delay;
-      context_.schedule_task(start,
-                             [this, start, index = check.subject, count = check.retry_count] {
-                               submit_check(index, start, count + 1);
-                             });
-    }
   }
-  context_.record.checks.push_back(check);
+  ++(is_committed ? context_.progress.committed_check_count : context_.progress.failed_check_count);
+  context_.record.checks.push_back(attempt);
+
+  const CheckSpec& spec = trace_.workload.checks;
+  if (is_committed || attempt.retry_count == spec.max_retries) {
+    free_checks_.push_back(&check);
+    return;
+  }
+  ++attempt.retry_count;
+  attempt.start = attempt.answer.answered_at + spec.retry_delay;
+  if (spec.retry_delay == Duration{}) {
+    submit_check(check);
+  } else {
+    context_.schedule_task(attempt.start, [this, &check] { submit_check(check); });
+  }
 }
 
 }  // namespace firmdb::bench

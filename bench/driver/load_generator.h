@@ -1,6 +1,8 @@
 // Sends one site's readings, read-only checks and background transactions, open loop.
 #pragma once
 
+#include <deque>
+
 #include "bench/driver/site_context.h"
 #include "bench/workload/feed.h"
 
@@ -15,11 +17,19 @@ class LoadGenerator {
   void start_load();
 
  private:
+  /// Kept across retries, which then cost no random draws.
+  struct PendingCheck {
+    SubmittedRecord attempt;
+    std::string procedure;
+    Row arguments;
+  };
+
   void send_due_work();
   void publish_readings(Duration now);
   void record_acknowledgement(Duration sent_at, const PublishResult& result);
-  void submit_check(std::uint32_t index, Duration start, std::uint16_t retry_count);
-  void record_check(SubmittedRecord check, const TransactionResult& result);
+  void start_check(std::uint32_t index);
+  void submit_check(PendingCheck& check);
+  void record_check(PendingCheck& check, const TransactionResult& result);
 
   SiteContext& context_;
   const Trace& trace_;
@@ -29,6 +39,9 @@ class LoadGenerator {
   Duration last_acknowledged_at_ = Duration::min();
   /// Send time of the first batch since then that was not acknowledged.
   Duration first_lost_at_ = Duration::max();
+  /// A pool with stable addresses, bounded by the number of outstanding checks.
+  std::deque<PendingCheck> checks_;
+  std::vector<PendingCheck*> free_checks_;
   std::uint32_t next_check_ = 0;
   std::uint32_t next_background_ = 0;
 };

@@ -42,10 +42,15 @@ class Runner {
 
   checker::History perform_run() {
     const ProbePlan probes = plan_lock_probes(trace_);
+    const std::vector<SiteId> sites = list_own_sites();
+    RunRecord records(sites.size());
+    run_in_parallel(sites.size(), [&](std::size_t index) {
+      records[index] = allocate_record(trace_, sites[index]);
+    });
     if (options_.cluster_file.empty()) {
       start_cluster();
     }
-    std::vector<SiteConnection> connections = connect_sites();
+    std::vector<SiteConnection> connections = connect_sites(sites);
     load_database(connections);
     if (options_.start_time && get_wall_time() + kStartDelay > *options_.start_time) {
       throw std::runtime_error(
@@ -56,7 +61,8 @@ class Runner {
                          workload_.warmup);
     drivers_.resize(connections.size());
     run_concurrently(drivers_.size(), [&](std::size_t index) {
-      drivers_[index] = std::make_unique<SiteDriver>(trace_, clock, std::move(connections[index]));
+      drivers_[index] = std::make_unique<SiteDriver>(trace_, clock, std::move(connections[index]),
+                                                     std::move(records[index]));
       drivers_[index]->start_run(probes);
     });
     return observe_run(clock);
@@ -89,12 +95,16 @@ class Runner {
     cluster.wait_until_ready();
   }
 
-  std::vector<SiteConnection> connect_sites() {
+  [[nodiscard]] std::vector<SiteId> list_own_sites() const {
     std::vector<SiteId> sites;
     for (std::size_t site = options_.generator_index; site < trace_.sites.size();
          site += options_.generator_count) {
       sites.push_back(static_cast<SiteId>(site));
     }
+    return sites;
+  }
+
+  std::vector<SiteConnection> connect_sites(const std::vector<SiteId>& sites) {
     const ScopedAffinity affinity(cpus_.generator_cpus);
     server::set_time_slice(kTimeSlice);
     std::vector<std::shared_ptr<IoThread>> threads(std::min<std::size_t>(

@@ -36,14 +36,16 @@ Duration get_quiet_time(const Trace& trace) {
   return time + 2 * kAnswerGrace;
 }
 
-SiteDriver::SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection connection)
+SiteDriver::SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection connection,
+                       SiteRecord record)
     : connection_(std::move(connection)),
-      context_{trace, clock, connection_.client->get_home_site(), *connection_.client,
-               *connection_.io_thread},
-      load_(context_) {
-  context_.record.site = context_.site;
-  reserve_record();
-}
+      context_{trace,
+               clock,
+               connection_.client->get_home_site(),
+               *connection_.client,
+               *connection_.io_thread,
+               std::move(record)},
+      load_(context_) {}
 
 SiteDriver::~SiteDriver() {
   run_on_io_thread([this] { context_.cancel_tasks(); });
@@ -97,35 +99,6 @@ SiteRecord SiteDriver::finish_run() {
   }
   record.final_rows = std::move(final_rows);
   return record;
-}
-
-// A reallocation would copy hundreds of megabytes on the I/O thread. Unused capacity is never
-// touched, so it takes no physical memory.
-void SiteDriver::reserve_record() {
-  constexpr std::size_t kProbeChangeCount = 1'000'000;
-  const Trace& trace = context_.trace;
-  std::size_t event_count = 0;
-  std::size_t action_count = 0;
-  std::size_t change_count = kProbeChangeCount + trace.workload.keys.per_site +
-                             trace.background.size() * trace.workload.background.keys_per_site.max;
-  for (const Sensor& sensor : trace.sensors) {
-    event_count += sensor.site == context_.site ? sensor.events.size() : 0;
-  }
-  for (const Action& action : trace.actions) {
-    const std::size_t count =
-        trace.sensors[trace.rules[action.rule].readings.front()].events.size();
-    action_count += action.origin == context_.site ? count : 0;
-    change_count += count * std::ranges::count(action.keys, context_.site, &KeyId::site);
-  }
-  const CheckSpec& checks = trace.workload.checks;
-  const std::size_t check_count = trace.sites[context_.site].check_times.size();
-  constexpr std::uint32_t kMaxReservedRetries = 7;
-  SiteRecord& record = context_.record;
-  record.firing_checks.reserve(event_count);
-  record.actions.reserve(action_count);
-  record.changes.reserve(change_count);
-  record.checks.reserve(check_count * (1 + std::min(checks.max_retries, kMaxReservedRetries)));
-  record.readings.reserve((check_count + event_count) * checks.readings.max);
 }
 
 void SiteDriver::run_on_io_thread(const std::function<void()>& task) const {

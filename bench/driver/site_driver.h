@@ -18,8 +18,9 @@ Duration get_quiet_time(const Trace& trace);
 /// Its methods block, must not be called on the I/O thread, and throw std::runtime_error.
 class SiteDriver {
  public:
-  /// `trace` must outlive the driver.
-  SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection connection);
+  /// `trace` must outlive the driver. `record` comes from allocate_record().
+  SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection connection,
+             SiteRecord record);
   SiteDriver(const SiteDriver&) = delete;
   SiteDriver& operator=(const SiteDriver&) = delete;
   ~SiteDriver();
@@ -33,7 +34,6 @@ class SiteDriver {
   [[nodiscard]] Client& get_client() const { return *connection_.client; }
 
  private:
-  void reserve_record();
   void run_on_io_thread(const std::function<void()>& task) const;
   /// Polls `condition` on the I/O thread. Returns false if it does not hold by `deadline`.
   bool wait_until(const std::function<bool()>& condition, Duration deadline) const;

@@ -164,6 +164,10 @@ struct SiteRecord {
   std::uint64_t missed_record_count = 0;
 };
 
+/// Returns an empty record whose large lists have room for the whole run, with their pages mapped,
+/// so that recording causes no reallocation or page fault on an I/O thread.
+SiteRecord allocate_record(const Trace& trace, SiteId site);
+
 inline constexpr Duration kSendLagResolution = std::chrono::microseconds(50);
 
 /// Indexed by SiteId.

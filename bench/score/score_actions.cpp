@@ -136,6 +136,10 @@ class ActionScorer {
   }
 
   void add_stages(const Event& event, const FiredRecord& check, const FiredRecord& action) {
+    // A decision that a later leader made has no timeline.
+    if (check.attempt_count == 0 || action.attempt_count == 0) {
+      return;
+    }
     const Duration check_start = check.event_time + Duration(check.stages.started_us);
     const Duration action_start = action.event_time + Duration(action.stages.started_us);
     // A stage that did not run has offset 0, so it takes the previous stage's offset.

@@ -86,6 +86,8 @@ class WeightedIndex {
 
  private:
   std::vector<double> cumulative_;
+  /// Entry n is the index drawn by the fraction n / guide_.size(), so a search takes a few steps.
+  std::vector<std::uint32_t> guide_;
 };
 
 /// Zipf popularity over the items [0, item_count), with shuffled ranks.
