@@ -81,7 +81,7 @@ std::vector<Outage> list_outages(const bench::Trace& trace, const History& histo
   }
 
   std::vector<Outage> outages;
-  std::optional<Duration> began_at;
+  Duration began_at = Duration::max();
   bool needs_restart = false;
   for (const Duration time : boundaries) {
     FaultState state{trace};
@@ -91,13 +91,12 @@ std::vector<Outage> list_outages(const bench::Trace& trace, const History& histo
       }
     }
     if (!state.can_decide(origin)) {
-      began_at = began_at.value_or(time);
+      began_at = std::min(began_at, time);
       needs_restart |= std::ranges::any_of(state.active_faults, restarts_processes);
-    } else if (began_at) {
+    } else if (began_at < time) {
       outages.push_back(
-          {{*began_at, needs_restart ? find_restart_end(history.sites[origin], time) : time},
-           time});
-      began_at.reset();
+          {{began_at, needs_restart ? find_restart_end(history.sites[origin], time) : time}, time});
+      began_at = Duration::max();
       needs_restart = false;
     }
   }

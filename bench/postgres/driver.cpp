@@ -196,10 +196,11 @@ class Driver {
   void release_sites(const TransactionPointer& transaction, std::string_view verb) {
     const Query query{.sql = fmt::format("{} PREPARED '{}'", verb, transaction->global_id),
                       .on_result = [run_guard = transaction->run_guard](QueryResult) {}};
-    for (const SiteId site : std::exchange(transaction->prepared_sites, {})) {
+    for (const SiteId site : transaction->prepared_sites) {
       send_message(transaction->origin, site,
                    [=, this] { sites_[site]->get_release_pool().submit_query(query); });
     }
+    transaction->prepared_sites.clear();
   }
 
   void complete_commit(const TransactionPointer& transaction) {
