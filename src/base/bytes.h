@@ -15,6 +15,8 @@ static_assert(std::endian::native == std::endian::little, "the formats are littl
 using Bytes = std::string;
 using ByteView = std::string_view;
 
+inline constexpr std::size_t kMaxVarintBytes = 10;
+
 /// Append-only buffer. clear() keeps the allocation, so a reused writer does not allocate.
 class ByteWriter {
  public:
@@ -51,7 +53,6 @@ class ByteWriter {
   void clear() { size_ = 0; }
 
  private:
-  static constexpr std::size_t kMaxVarintBytes = 10;
   static constexpr std::size_t kMinCapacityBytes = 240;
 
   char* reserve_tail(std::size_t byte_count) {
@@ -75,17 +76,13 @@ class ByteReader {
     return bytes.empty() ? 0 : static_cast<std::uint8_t>(bytes.front());
   }
 
-  std::uint64_t read_varint() {
-    std::uint64_t value = 0;
-    for (unsigned shift = 0; shift < 64; shift += 7) {
-      const std::uint64_t byte = read_byte();
-      value |= (byte & 0x7FU) << shift;
-      if (byte < 0x80U) {
-        return value;
-      }
+  [[gnu::always_inline]] std::uint64_t read_varint() {
+    if (remaining_.empty() || static_cast<std::uint8_t>(remaining_.front()) >= 0x80U) {
+      return read_long_varint();
     }
-    set_failed();
-    return 0;
+    const auto value = static_cast<std::uint8_t>(remaining_.front());
+    remaining_.remove_prefix(1);
+    return value;
   }
 
   std::uint64_t read_fixed64() {
@@ -101,7 +98,7 @@ class ByteReader {
       set_failed();
       return {};
     }
-    const ByteView bytes(remaining_.data(), byte_count);
+    const ByteView bytes = remaining_.substr(0, byte_count);
     remaining_.remove_prefix(byte_count);
     return bytes;
   }
@@ -116,6 +113,21 @@ class ByteReader {
   [[nodiscard]] bool is_at_end() const { return remaining_.empty(); }
 
  private:
+  std::uint64_t read_long_varint() {
+    const ByteView bytes = remaining_.substr(0, kMaxVarintBytes);
+    std::uint64_t value = 0;
+    for (std::size_t index = 0; index < bytes.size(); ++index) {
+      const std::uint64_t byte = static_cast<std::uint8_t>(bytes[index]);
+      value |= (byte & 0x7FU) << (7 * index);
+      if (byte < 0x80U) {
+        remaining_.remove_prefix(index + 1);
+        return value;
+      }
+    }
+    set_failed();
+    return 0;
+  }
+
   ByteView remaining_;
   bool has_failed_ = false;
 };

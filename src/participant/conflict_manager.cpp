@@ -35,7 +35,7 @@ bool ConflictManager::check_active(const AttemptHeader& header) {
     reject_attempt(header.id, Cause::kDeadlinePassed, header.criticality);
     return false;
   }
-  return context_.state.attempt_tombstones.find(header.deadline, header.id) == nullptr;
+  return !context_.state.attempt_tombstones.contains(header.id);
 }
 
 void ConflictManager::reject_attempt(const AttemptId& attempt, Cause cause,

@@ -9,18 +9,16 @@ constexpr std::size_t kMaxBlockers = 64;
 
 /// Returns an empty row if there is none.
 program::StoredRow read_row(RangeRead& read, const state::RowEntry& entry) {
-  program::StoredRow result;
-  if (const state::Version* version = entry.find_version(read.reader.position.first)) {
-    result = {version->row, version->timestamp};
-    read.has_unlogged_reading |= &entry.versions.back() - version < entry.unlogged_count;
-  }
+  const auto [version, newer_count] = read.store.find_version(entry, read.reader.position.first);
+  program::StoredRow result{Bytes(version.row), version.timestamp};
+  read.has_unlogged_reading |= newer_count < entry.unlogged_count;
   for (const state::Intent& intent : entry.intents) {
     if (!read.reader.may_follow(intent)) {
       continue;
     }
     if (intent.owner->is_committed) {
       ByteWriter scratch;
-      result = {state::apply_operation(result.row, *intent.operation, scratch),
+      result = {Bytes(state::apply_operation(result.row, *intent.operation, scratch)),
                 intent.owner->vote.timestamp};
     } else if (read.blockers.size() < kMaxBlockers) {
       read.blockers.push_back(&intent.owner->vote.header);
@@ -45,6 +43,9 @@ void RangeRead::read_range(const program::KeyRange& range, std::uint32_t row_lim
     failure = site::Cause::kTableDropped;
   } else if (reader.position.first < store.get_oldest_readable()) {
     failure = site::Cause::kConflict;
+  }
+  if (failure) {
+    return;
   }
   newest_write = {};
   const std::size_t first_row_count = row_count;

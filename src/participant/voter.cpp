@@ -137,7 +137,7 @@ const PreparedAttempt* Voter::find_undecided(const AttemptId& id) const {
 void Voter::handle_resolve(const site::Resolve& message) {
   const state::ResolveRecord& resolution = message.resolution;
   // The tombstone takes effect now, so that a late prepare cannot follow the record in the log.
-  context_.state.attempt_tombstones.insert(resolution.deadline, resolution.attempt);
+  context_.state.attempt_tombstones.insert(resolution.attempt, resolution.deadline);
   context_.log.observe_timestamp(resolution.commit_timestamp.value_or(Timestamp{}));
   if (message.needs_acknowledgement || find_undecided(resolution.attempt) != nullptr) {
     context_.log.append_record(resolution);

@@ -53,6 +53,18 @@ void Witness::handle_recover(SiteId sender, const site::Recover& request) {
       context_.router.get_round_trip(partner) + (3 * context_.log.get_latency()) + 2ms;
   recovery.ballot_count = std::min(recovery.ballot_count + 1, kMaxBackoffFactor);
   recovery.next_ballot_at = now + (ballot_time * (recovery.ballot_count + 1));
+  // An unanswered ballot is repeated, not raised: a new one would preempt the ballot of home, which
+  // is the only one that can finish while the partner is silent.
+  const state::WitnessedAttempt* attempt = context_.state.witnessed_attempts.find(header.id);
+  if (attempt != nullptr && !attempt->decider.is_chosen &&
+      attempt->decider.promised == recovery.started_ballot &&
+      recovery.started_ballot >= recovery.highest_ballot) {
+    context_.send_completion(partner,
+                             site::BallotMessage{header.id, header.deadline, kMaxCriticality,
+                                                 BallotStep::kJoin, attempt->decider},
+                             kMaxCriticality);
+    return;
+  }
   context_.node.metrics.increment(site::Counter::kWitnessBallots);
   context_.log.append_record(state::BallotRecord{
       {header.id, header.deadline, kMaxCriticality, BallotStep::kStart, {recovery.highest_ballot}},
@@ -70,6 +82,9 @@ void Witness::on_ballot_logged(const state::BallotRecord& record,
     context_.send_completion(is_own_ballot ? reply.attempt.home : record.partner, reply,
                              reply.criticality);
   } else if (record.request.step == BallotStep::kStart) {
+    if (const auto recovery = recoveries_.find(reply.attempt); recovery != recoveries_.end()) {
+      recovery->second.started_ballot = decider.promised;
+    }
     reply.step = BallotStep::kJoin;
     context_.send_completion(record.partner, reply, reply.criticality);
   }

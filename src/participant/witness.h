@@ -23,6 +23,7 @@ class Witness {
   struct Recovery {
     state::SiteList requesters;
     state::Ballot highest_ballot = 0;
+    std::optional<state::Ballot> started_ballot;
     MonotonicTime next_ballot_at;
     unsigned ballot_count = 0;
   };

@@ -33,7 +33,8 @@ state::RowEpisodes* EpisodeTracker::find_episodes(ByteView key) {
     }
   }
   const auto entry = appended_.find(absl::string_view(key.data(), key.size()));
-  return entry != appended_.end() ? &entry->second.row : context_.state.episodes.find(key);
+  return entry != appended_.end() ? &entry->second.row
+                                  : context_.state.episodes.find(program::Key(key));
 }
 
 void EpisodeTracker::append_record(const state::EpisodeRecord& record) {

@@ -48,6 +48,7 @@ void HandoffService::handle_handoff(SiteId source, site::Handoff& message) {
     context_.node.metrics.increment(site::Counter::kMalformedMessages);
     return;
   }
+  context_.node.metrics.increment(site::Counter::kHandoffs);
   const site::HandoffLogged reply{firing.id};
   context_.log.observe_timestamp(message.clock);
   context_.log.append_record(state::HandoffRecord{source, std::move(message.firing)});

@@ -52,7 +52,7 @@ bool ReadingIngest::ingest_row(const program::Catalog& catalog, const program::T
   }
   const program::Key key = make_row_key(table, row);
   state::RowEntry& entry = context_.state.rows.find_or_insert_row(key);
-  if (!entry.versions.empty() && entry.versions.back().expires_at >= expires_at) {
+  if (entry.expires_at >= expires_at) {
     return false;
   }
   // Invariant: a logged reading has had its rules evaluated, because a retransmission is ignored.
@@ -82,8 +82,7 @@ void ReadingIngest::notify_waiter(const state::AttemptId& attempt) {
 
 void ReadingIngest::handle_await(const site::AwaitReading& request) {
   const state::RowEntry* entry = context_.state.rows.find_row(request.key);
-  if (entry != nullptr && !entry->versions.empty() &&
-      entry->versions.back().expires_at > request.expires_at) {
+  if (entry != nullptr && entry->expires_at > request.expires_at) {
     notify_waiter(request.attempt);
   } else if (context_.node.is_plausible_deadline(request.deadline) &&
              waiters_.emplace(request.key, request.attempt).second) {

@@ -50,8 +50,8 @@ void TimeRules::watch_stored_readings() {
       range.begin = key;
       return false;
     }
-    if (!row.versions.empty()) {
-      watch_reading(table, key, row.versions.back().expires_at);
+    if (!row.row.empty()) {
+      watch_reading(table, key, row.expires_at);
     }
     return true;
   });
@@ -62,7 +62,7 @@ void TimeRules::watch_stored_readings() {
 
 void TimeRules::raise_expiry_event(WatchedReading& watched) {
   const state::RowEntry* entry = context_.state.rows.find_row(watched.key);
-  if (entry == nullptr || entry->versions.back().expires_at != watched.expires_at) {
+  if (entry == nullptr || entry->expires_at != watched.expires_at) {
     return;
   }
   const Instant now = context_.node.now;
@@ -72,8 +72,8 @@ void TimeRules::raise_expiry_event(WatchedReading& watched) {
     return;
   }
   const Row row = *decode_bytes<Row>(entry->get_latest_row());
-  episodes_.handle_event({*catalog_, table, RuleEvent::kExpiry, watched.key, row, now.wall,
-                          entry->versions.back().timestamp});
+  episodes_.handle_event(
+      {*catalog_, table, RuleEvent::kExpiry, watched.key, row, now.wall, entry->timestamp});
   expiries_.add_timer(now.monotonic + expiry_intervals_[table.id], std::move(watched));
 }
 

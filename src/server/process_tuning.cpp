@@ -42,6 +42,11 @@ void prefault_heap([[maybe_unused]] std::size_t byte_count) {
 #ifdef FIRMDB_USE_MIMALLOC
   constexpr std::size_t kBlockBytes = std::size_t{64} << 10U;
   mi_option_disable(mi_option_allow_decommit);
+  // The heap's first segment exists already and ignores allow_decommit, but it obeys the delay.
+  mi_option_set(mi_option_decommit_delay,
+                std::chrono::milliseconds(std::chrono::years(100)).count());
+  // Without reserved huge pages, mimalloc asks for transparent ones.
+  mi_option_enable(mi_option_large_os_pages);
   std::vector<void*> blocks(byte_count / kBlockBytes);
   for (void*& block : blocks) {
     block = std::memset(mi_new(kBlockBytes), 0, kBlockBytes);

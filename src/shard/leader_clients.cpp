@@ -25,6 +25,12 @@ program::CatalogVersion get_min_catalog_version(const protocol::Request& request
       request);
 }
 
+/// Such a request is refused with any catalog, and its answer must not wait for a newer one.
+bool is_overdue(const protocol::Request& request, WallTime now) {
+  const auto* execute = std::get_if<protocol::Execute>(&request);
+  return execute != nullptr && execute->id.get_client_deadline() <= now;
+}
+
 }  // namespace
 
 void Leader::adopt_compiled_catalog() {
@@ -38,7 +44,8 @@ void Leader::adopt_compiled_catalog() {
 
 Handling Leader::dispatch_request(PeerId peer, const std::string& role,
                                   protocol::Request& request) {
-  if (!catalog_ || catalog_->source.version < get_min_catalog_version(request)) {
+  if (!catalog_ || (catalog_->source.version < get_min_catalog_version(request) &&
+                    !is_overdue(request, context_.node.now.wall))) {
     return Handling::kDeferred;
   }
   static const program::Role kUnknownRole;

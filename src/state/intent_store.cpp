@@ -98,6 +98,8 @@ void IntentStore::apply_resolution(const ResolveRecord& record) {
   if (attempt == nullptr || attempt->is_committed || !attempt->is_logged) {
     return;
   }
+  prefetch_bytes(attempt->vote.work.data(), attempt->vote.work.size());
+  prefetch_object(*attempt->rows.front());
   if (record.commit_timestamp) {
     commit_attempt(*attempt, *record.commit_timestamp);
   } else {
@@ -139,7 +141,7 @@ void IntentStore::apply_ready_intents(RowEntry& row) {
 void IntentStore::apply_write(RowEntry& row, const Intent& intent) {
   const Vote& vote = intent.owner->vote;
   const ByteView old_row = row.get_latest_row();
-  Bytes new_row = apply_operation(old_row, *intent.operation, scratch_);
+  const ByteView new_row = apply_operation(old_row, *intent.operation, row_scratch_);
   if (old_row.empty() && new_row.empty()) {
     return;
   }
@@ -149,10 +151,10 @@ void IntentStore::apply_write(RowEntry& row, const Intent& intent) {
                                              .timestamp = vote.timestamp,
                                              .deadline = vote.header.deadline,
                                              .is_delete = new_row.empty(),
-                                             .row = new_row.empty() ? old_row : ByteView(new_row)});
+                                             .row = new_row.empty() ? old_row : new_row});
   changes_.append_record(scratch_.get_view());
   changes_.evict_block();
-  rows_.add_version(row, {.timestamp = vote.timestamp, .row = std::move(new_row)});
+  rows_.add_version(row, {.timestamp = vote.timestamp, .row = new_row});
 }
 
 }  // namespace firmdb::state

@@ -67,6 +67,7 @@ class IntentStore {
   Map attempts_;
   std::deque<PreparedAttempt*> unlogged_attempts_;
   ByteWriter scratch_;
+  ByteWriter row_scratch_;
 };
 
 }  // namespace firmdb::state

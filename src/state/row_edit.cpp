@@ -39,9 +39,9 @@ std::optional<std::int64_t> read_integer(ByteView row, program::ColumnIndex colu
   return result;
 }
 
-Bytes apply_operation(ByteView row, const RowOperation& operation, ByteWriter& scratch) {
+ByteView apply_operation(ByteView row, const RowOperation& operation, ByteWriter& scratch) {
   if (operation.kind == program::WriteKind::kPut) {
-    return Bytes(operation.payload);
+    return operation.payload;
   }
   if (operation.kind == program::WriteKind::kDelete || row.empty()) {
     return {};
@@ -54,7 +54,7 @@ Bytes apply_operation(ByteView row, const RowOperation& operation, ByteWriter& s
       values[assignment.column] = evaluate_assignment(values[assignment.column], assignment);
     }
   });
-  return Bytes(encode_temporary(values, scratch));
+  return encode_temporary(values, scratch);
 }
 
 }  // namespace firmdb::state

@@ -37,7 +37,8 @@ void visit_encoded(ByteView sequence, Visitor visit) {
 /// Returns nullopt if `row` is empty or the column does not hold an integer.
 std::optional<std::int64_t> read_integer(ByteView row, program::ColumnIndex column);
 
-/// Returns `row` after the write `operation`. An empty row is an absent one.
-Bytes apply_operation(ByteView row, const RowOperation& operation, ByteWriter& scratch);
+/// Returns `row` after the write `operation`. An empty row is an absent one. The result points into
+/// `scratch` or `operation`, and `row` must not point into `scratch`.
+ByteView apply_operation(ByteView row, const RowOperation& operation, ByteWriter& scratch);
 
 }  // namespace firmdb::state

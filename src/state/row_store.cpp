@@ -5,37 +5,54 @@
 namespace firmdb::state {
 namespace {
 
-constexpr std::size_t kCollectedSlotsPerCall = 8;
+constexpr std::size_t kCollectedSlotsPerCall = 2;
 
 }  // namespace
 
-const Version* RowEntry::find_version(Timestamp timestamp) const {
-  if (!versions.empty() && versions.back().timestamp <= timestamp) {
-    return &versions.back();
-  }
-  const auto next = std::ranges::upper_bound(versions, timestamp, {}, &Version::timestamp);
-  return next == versions.begin() ? nullptr : &*std::prev(next);
+void RowEntry::set_latest(const Version& version) {
+  timestamp = version.timestamp;
+  expires_at = version.expires_at;
+  previous = version.previous;
+  row.resize(version.row.size());
+  version.row.copy(row.data(), row.size());
 }
 
 RowEntry& RowStore::find_or_insert_row(ByteView key) {
-  if (RowEntry* row = rows_.find(key)) {
+  if (RowEntry* row = point_index_.find(key)) {
     return *row;
   }
   RowEntry& row = rows_.insert(key);
-  ordered_rows_.emplace(Map::get_key(row), &row);
+  point_index_.insert(&row);
+  ++new_row_count_;
   return row;
 }
 
-void RowStore::add_version(RowEntry& row, Version version) {
-  rows_.prepare_update(row);
-  if (row.versions.size() == row.versions.capacity()) {
-    trim_versions(row);
+std::pair<Version, std::uint32_t> RowStore::find_version(const RowEntry& row,
+                                                         Timestamp timestamp) const {
+  Version version = row.get_latest();
+  std::uint32_t newer_count = 0;
+  for (; version.timestamp > timestamp; ++newer_count) {
+    version = old_versions_.get_version(version.previous);
   }
-  row.versions.push_back(std::move(version));
+  return {version, newer_count};
+}
+
+Version RowStore::get_latest_logged(const RowEntry& row) const {
+  Version version = row.get_latest();
+  for (std::uint32_t count = 0; count < row.unlogged_count; ++count) {
+    version = old_versions_.get_version(version.previous);
+  }
+  return version;
+}
+
+void RowStore::add_version(RowEntry& row, const StoredVersion& version) {
+  rows_.prepare_update(row);
+  row.set_latest({version.timestamp, version.expires_at,
+                  old_versions_.add_version(row.get_latest(), version.timestamp), version.row});
 }
 
 void RowStore::add_unlogged_reading(RowEntry& row, const ReadingRecord& record) {
-  add_version(row, {record.timestamp, record.expires_at, Bytes(record.row)});
+  add_version(row, {record.timestamp, record.expires_at, record.row});
   ++row.unlogged_count;
   unlogged_readings_.push_back(&row);
 }
@@ -52,16 +69,20 @@ void RowStore::apply_reading(const ReadingRecord& record) {
 
 void RowStore::discard_unlogged_readings() {
   for (RowEntry* row : unlogged_readings_) {
-    row->versions.pop_back();
-    --row->unlogged_count;
+    if (row->unlogged_count > 0) {
+      row->set_latest(get_latest_logged(*row));
+      row->unlogged_count = 0;
+    }
   }
   unlogged_readings_.clear();
 }
 
 void RowStore::collect_garbage(Timestamp oldest_readable) {
   oldest_readable_ = std::max(oldest_readable_, oldest_readable);
-  collection_cursor_ = rows_.visit_slots(collection_cursor_, kCollectedSlotsPerCall,
-                                         [&](RowEntry& row) { collect_row(row); });
+  old_versions_.drop_versions(oldest_readable_);
+  collection_cursor_ = rows_.visit_slots(
+      collection_cursor_, kCollectedSlotsPerCall * (1 + std::exchange(new_row_count_, 0)),
+      [&](RowEntry& row) { collect_row(row); });
 }
 
 void RowStore::finish_restore(Timestamp ceiling) {
@@ -69,32 +90,17 @@ void RowStore::finish_restore(Timestamp ceiling) {
   newest_freed_delete_ = ceiling;
 }
 
-void RowStore::trim_versions(RowEntry& row) const {
-  if (row.versions.size() <= row.unlogged_count + 1) {
-    return;
-  }
-  const auto first_newer =
-      std::ranges::upper_bound(row.versions.begin() + 1, row.versions.end() - row.unlogged_count,
-                               oldest_readable_, {}, &Version::timestamp);
-  row.versions.erase(row.versions.begin(), std::prev(first_newer));
-}
-
 void RowStore::collect_row(RowEntry& row) {
-  trim_versions(row);
-  if (row.versions.capacity() > 8 * (row.versions.size() + 1)) {
-    row.versions.shrink_to_fit();
-  }
   if (!row.intents.empty() || row.unlogged_count > 0) {
     return;
   }
   const ByteView key = Map::get_key(row);
-  const Timestamp last_write = row.versions.empty() ? Timestamp{} : row.versions.back().timestamp;
-  if (row.get_latest_row().empty() && last_write <= oldest_readable_) {
-    newest_freed_delete_ = std::max(newest_freed_delete_, last_write);
+  if (row.row.empty() && row.timestamp <= oldest_readable_) {
+    newest_freed_delete_ = std::max(newest_freed_delete_, row.timestamp);
   } else if (!is_table_dropped(key)) {
     return;
   }
-  ordered_rows_.erase(key);
+  point_index_.erase(&row);
   rows_.erase(row);
 }
 

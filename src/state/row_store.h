@@ -1,23 +1,23 @@
 // A site's multi-version rows, durable and reading alike, indexed for point and range access.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <vector>
 
+#include "state/hash_index.h"
 #include "state/records.h"
 #include "state/stable_map.h"
+#include "state/version_log.h"
 
 namespace firmdb::state {
 
-struct Version {
+/// The field order is part of the snapshot format.
+struct StoredVersion {
   Timestamp timestamp{};
-  /// Readings only.
   WallTime expires_at;
-  /// Empty for a deleted row.
-  program::EncodedRow row;
+  ByteView row;
 };
 
 struct PreparedAttempt;
@@ -27,27 +27,31 @@ struct Intent {
   const RowOperation* operation = nullptr;
 };
 
+/// Holds the latest version inline, so that a typical access touches one piece of memory.
 struct RowEntry {
-  /// Oldest first.
-  std::vector<Version> versions;
+  /// Timestamp{} if the row has no version.
+  Timestamp timestamp{};
+  WallTime expires_at;
+  VersionAddress previous;
+  absl::InlinedVector<char, 96> row;
   /// Undecided intents, and committed ones that an undecided one may precede. Ordered by the
   /// owner's (timestamp, transaction id); all of them follow the last version.
   absl::InlinedVector<Intent, 2> intents;
   /// On a leader, the number of trailing versions whose ReadingRecord is not applied yet.
   std::uint32_t unlogged_count = 0;
 
-  /// Returns the newest version at or below `timestamp`.
-  [[nodiscard]] const Version* find_version(Timestamp timestamp) const;
-  [[nodiscard]] ByteView get_latest_row() const {
-    return versions.empty() ? ByteView() : versions.back().row;
+  [[nodiscard]] ByteView get_latest_row() const { return {row.data(), row.size()}; }
+  [[nodiscard]] Version get_latest() const {
+    return {timestamp, expires_at, previous, get_latest_row()};
   }
+  void set_latest(const Version& version);
 };
 
 class RowStore {
  public:
   using Map = StableMap<program::Key, RowEntry, ByteView>;
 
-  [[nodiscard]] const RowEntry* find_row(ByteView key) const { return rows_.find(key); }
+  [[nodiscard]] const RowEntry* find_row(ByteView key) const { return point_index_.find(key); }
   RowEntry& find_or_insert_row(ByteView key);
 
   /// Calls `visit(const RowEntry&)` in key order until it returns false.
@@ -59,13 +63,18 @@ class RowStore {
       }
       return;
     }
-    auto entry = ordered_rows_.lower_bound(ByteView(range.begin));
-    while (entry != ordered_rows_.end() && entry->first < range.end && visit(*entry->second)) {
+    auto entry = rows_.get_index().lower_bound(ByteView(range.begin));
+    while (entry != rows_.get_index().end() && entry->first < range.end && visit(*entry->second)) {
       ++entry;
     }
   }
 
-  void add_version(RowEntry& row, Version version);
+  /// Returns the newest version at or below `timestamp`, which must be readable, and the number of
+  /// newer ones.
+  [[nodiscard]] std::pair<Version, std::uint32_t> find_version(const RowEntry& row,
+                                                               Timestamp timestamp) const;
+  [[nodiscard]] Version get_latest_logged(const RowEntry& row) const;
+  void add_version(RowEntry& row, const StoredVersion& version);
 
   /// Leader only: makes a reading visible when its record is appended. A result that depends on it
   /// must not leave the node until the record is applied.
@@ -87,15 +96,21 @@ class RowStore {
   Map& get_map() { return rows_; }
 
  private:
-  void trim_versions(RowEntry& row) const;
+  struct KeyOf {
+    ByteView operator()(const RowEntry& row) const { return Map::get_key(row); }
+  };
+
   void collect_row(RowEntry& row);
 
   Map rows_;
-  absl::btree_map<ByteView, RowEntry*, std::less<>> ordered_rows_;
+  HashIndex<RowEntry, KeyOf> point_index_;
+  VersionLog old_versions_;
   std::deque<RowEntry*> unlogged_readings_;
   Timestamp oldest_readable_{};
   Timestamp newest_freed_delete_{};
   std::size_t collection_cursor_ = 0;
+  /// Rows added since the last collection, which keeps pace with them.
+  std::size_t new_row_count_ = 0;
   program::TableId next_table_id_ = program::kFirstDefinitionId;
   absl::flat_hash_set<program::TableId> table_ids_;
 };

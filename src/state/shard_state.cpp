@@ -23,7 +23,7 @@ class RecordApplier {
   void operator()(const ReadingRecord& record) { state_.rows.apply_reading(record); }
 
   void operator()(const EpisodeRecord& record) {
-    RowEpisodes& row = state_.episodes.find_or_insert(record.key);
+    RowEpisodes& row = state_.episodes.find_or_insert(program::Key(record.key));
     row.apply_record(record);
     if (row.episodes.empty()) {
       state_.episodes.erase(row);
@@ -37,7 +37,7 @@ class RecordApplier {
   }
 
   void operator()(const ResolveRecord& record) {
-    state_.attempt_tombstones.insert(record.deadline, record.attempt);
+    state_.attempt_tombstones.insert(record.attempt, record.deadline);
     state_.intents.apply_resolution(record);
     observer_.on_attempt_resolved(record.attempt);
   }

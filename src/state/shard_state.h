@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/engine_options.h"
+#include "state/attempt_tombstones.h"
 #include "state/episodes.h"
 #include "state/intent_store.h"
 #include "state/outcome_store.h"
@@ -71,12 +72,12 @@ struct ShardState {
   RecordRing changes;
   IntentStore intents{rows, changes};
   /// The attempts whose outcome this participant knows. Only leaders consult it.
-  ExpiringMap<AttemptId> attempt_tombstones;
+  AttemptTombstones attempt_tombstones;
   StableMap<AttemptId, HomeAttempt> home_attempts;
   StableMap<AttemptId, WitnessedAttempt> witnessed_attempts;
   /// Firings without an outcome, and those not yet handed to their home.
   StableMap<TransactionId, Firing> firings;
-  StableMap<program::Key, RowEpisodes, ByteView> episodes;
+  StableMap<program::Key, RowEpisodes> episodes;
   absl::btree_map<SiteId, HandoffChannel> handoff_channels;
   OutcomeStore outcomes;
 };

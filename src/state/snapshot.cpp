@@ -22,10 +22,9 @@ struct VoteItem {
   std::vector<std::uint32_t> applied_indexes;
 };
 
-template <typename Key>
 struct TombstoneItem {
   WallTime deadline;
-  std::vector<Key> keys;
+  std::vector<TransactionId> keys;
 };
 
 struct BlockItem {
@@ -33,12 +32,12 @@ struct BlockItem {
   RecordBlock block;
 };
 
-using RowItem = MapItem<program::Key, Version>;
+using RowItem = MapItem<program::Key, StoredVersion>;
 using AnyItem =
     std::variant<ClockItem, CatalogRecord, RowItem, VoteItem, MapItem<AttemptId, HomeAttempt>,
                  MapItem<AttemptId, WitnessedAttempt>, MapItem<TransactionId, Firing>,
                  MapItem<program::Key, RowEpisodes>, MapItem<SiteId, HandoffChannel>,
-                 TombstoneItem<AttemptId>, TombstoneItem<TransactionId>, BlockItem>;
+                 MapItem<AttemptId, AttemptTombstones::Group>, TombstoneItem, BlockItem>;
 
 }  // namespace snapshot_items
 
@@ -67,8 +66,8 @@ struct ItemLoader {
     state.outcomes.newest_evicted_deadline = item.newest_evicted_deadline;
   }
   void operator()(CatalogRecord& item) const { state.set_catalog(std::move(item)); }
-  void operator()(RowItem& item) const {
-    state.rows.add_version(state.rows.find_or_insert_row(item.key), std::move(item.value));
+  void operator()(const RowItem& item) const {
+    state.rows.add_version(state.rows.find_or_insert_row(item.key), item.value);
   }
   void operator()(VoteItem& item) const {
     PreparedAttempt* attempt =
@@ -97,23 +96,18 @@ struct ItemLoader {
   void operator()(MapItem<SiteId, HandoffChannel>& item) const {
     state.handoff_channels[item.key] = std::move(item.value);
   }
-  void operator()(const TombstoneItem<AttemptId>& item) const {
-    load_tombstones(item, state.attempt_tombstones);
+  void operator()(const MapItem<AttemptId, AttemptTombstones::Group>& item) const {
+    state.attempt_tombstones.merge_group(item.key, item.value);
   }
-  void operator()(const TombstoneItem<TransactionId>& item) const {
-    load_tombstones(item, state.outcomes.client_tombstones);
+  void operator()(const TombstoneItem& item) const {
+    for (const TransactionId& id : item.keys) {
+      state.outcomes.client_tombstones.insert(item.deadline, id);
+    }
   }
   void operator()(BlockItem& item) const {
     RecordRing& ring = item.is_outcomes ? state.outcomes.records : state.changes;
     if (!ring.restore_block(std::move(item.block))) {
       reader.set_failed();
-    }
-  }
-
-  template <typename Key>
-  static void load_tombstones(const TombstoneItem<Key>& item, ExpiringMap<Key>& tombstones) {
-    for (const Key& key : item.keys) {
-      tombstones.insert(item.deadline, key);
     }
   }
 };
@@ -138,8 +132,7 @@ void SnapshotWriter::add_map(Map& map, Saver save) {
 
 // Tombstones are saved as they are when the writer reaches them. One that is added or dropped
 // meanwhile is added or dropped again by the log entries that a replica applies before it leads.
-template <typename Key>
-void SnapshotWriter::add_tombstones(const ExpiringMap<Key>& tombstones) {
+void SnapshotWriter::add_tombstones(const ExpiringMap<TransactionId>& tombstones) {
   const auto& buckets = tombstones.get_buckets();
   if (buckets.empty()) {
     return;
@@ -151,7 +144,7 @@ void SnapshotWriter::add_tombstones(const ExpiringMap<Key>& tombstones) {
           return false;
         }
         cursor = bucket->first;
-        TombstoneItem<Key> item{cursor};
+        TombstoneItem item{cursor};
         for (const auto& entry : bucket->second) {
           item.keys.push_back(entry.first);
         }
@@ -182,17 +175,18 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   for (const auto& [site, channel] : state.handoff_channels) {
     save_entry(site, channel);
   }
-  add_tombstones(state.attempt_tombstones);
+  for (const auto& [id, group] : state.attempt_tombstones.get_groups()) {
+    save_entry(id, group);
+  }
   add_tombstones(state.outcomes.client_tombstones);
   add_map(state.intents.get_map(), [this](const AttemptId&, const PreparedAttempt& attempt) {
     if (attempt.is_logged) {
       add_item(make_vote_item(attempt));
     }
   });
-  add_map(state.rows.get_map(), [save_entry](const program::Key& key, const RowEntry& row) {
-    const std::size_t logged_count = row.versions.size() - row.unlogged_count;
-    if (logged_count > 0 && !row.versions[logged_count - 1].row.empty()) {
-      save_entry(key, row.versions[logged_count - 1]);
+  add_map(state.rows.get_map(), [save_entry, &state](const program::Key& key, const RowEntry& row) {
+    if (const Version version = state.rows.get_latest_logged(row); !version.row.empty()) {
+      save_entry(key, StoredVersion{version.timestamp, version.expires_at, version.row});
     }
   });
   add_map(state.home_attempts, save_entry);

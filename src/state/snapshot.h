@@ -26,8 +26,7 @@ class SnapshotWriter {
   void add_item(const Item& item);
   template <typename Map, typename Saver>
   void add_map(Map& map, Saver save);
-  template <typename Key>
-  void add_tombstones(const ExpiringMap<Key>& tombstones);
+  void add_tombstones(const ExpiringMap<TransactionId>& tombstones);
   void add_ring(const RecordRing& ring, bool is_outcomes);
 
   ByteWriter open_chunk_;

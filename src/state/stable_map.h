@@ -1,28 +1,32 @@
-// A hash map with stable addresses, deterministic iteration, incremental growth and copy-on-write
-// snapshots. Not thread-safe.
+// An ordered map with stable addresses and copy-on-write snapshots. Not thread-safe.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-#include <absl/hash/hash.h>
+#include <absl/container/btree_map.h>
 
-#include <array>
 #include <deque>
 #include <functional>
 #include <memory>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace firmdb::state {
 
+/// Most keys are consecutive ids, for which a B-tree stays in the cache and a hash table does not.
 /// `KeyView` is the lookup type, to which `Key` converts.
 template <typename Key, typename Mapped, typename KeyView = Key>
 class StableMap {
  public:
+  using Index = absl::btree_map<KeyView, Mapped*, std::less<>>;
+
   /// While a snapshot is open, call prepare_update() before changing a value that it includes.
   [[nodiscard]] Mapped* find(const KeyView& key) const {
-    const std::size_t hash = Hash()(key);
-    const Partition& partition = partitions_[get_partition_index(hash)];
-    const auto found = partition.find(key, hash);
-    return found == partition.end() ? nullptr : *found;
+    const auto found = index_.find(key);
+    if (found == index_.end()) {
+      return nullptr;
+    }
+    prefetch_object(*found->second);
+    return found->second;
   }
 
   Mapped* find_for_update(const KeyView& key) {
@@ -41,10 +45,10 @@ class StableMap {
     Node* node = free_nodes_.back();
     free_nodes_.pop_back();
     node->node_key = key;
-    node->node_hash = Hash()(key);
+
     node->saved_epoch = epoch_;
     node->is_used = true;
-    partitions_[get_partition_index(node->node_hash)].insert(node);
+    index_.emplace(node->node_key, node);
     return *node;
   }
 
@@ -56,7 +60,7 @@ class StableMap {
   void erase(Mapped& value) {
     prepare_update(value);
     Node* node = static_cast<Node*>(&value);
-    partitions_[get_partition_index(node->node_hash)].erase(node);
+    index_.erase(KeyView(node->node_key));
     std::destroy_at(node);
     free_nodes_.push_back(std::construct_at(node));
   }
@@ -66,6 +70,7 @@ class StableMap {
     return static_cast<const Node&>(value).node_key;
   }
 
+  [[nodiscard]] const Index& get_index() const { return index_; }
   [[nodiscard]] std::size_t size() const { return nodes_.size() - free_nodes_.size(); }
   [[nodiscard]] std::size_t get_slot_count() const { return nodes_.size(); }
 
@@ -119,29 +124,13 @@ class StableMap {
  private:
   struct NodeHeader {
     Key node_key{};
-    std::size_t node_hash = 0;
+
     std::uint32_t saved_epoch = 0;
     bool is_used = false;
   };
   struct Node : NodeHeader, Mapped {};
 
-  struct Hash {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    std::size_t operator()(const KeyView& key) const { return absl::Hash<KeyView>()(key); }
-    std::size_t operator()(const Node* node) const { return node->node_hash; }
-  };
-  struct Equal {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    bool operator()(const Node* left, const Node* right) const { return left == right; }
-    bool operator()(const Node* node, const KeyView& key) const { return node->node_key == key; }
-  };
-  using Partition = absl::flat_hash_set<Node*, Hash, Equal>;
-
-  /// One rehash moves only one partition.
-  static constexpr unsigned kPartitionBits = 6;
-  static std::size_t get_partition_index(std::size_t hash) { return hash >> (64 - kPartitionBits); }
-
-  std::array<Partition, 1U << kPartitionBits> partitions_;
+  Index index_;
   std::deque<Node> nodes_;
   std::vector<Node*> free_nodes_;
   std::function<void(const Key&, const Mapped&)> save_;

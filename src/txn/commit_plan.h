@@ -26,10 +26,17 @@ struct CommitTiming {
   Duration recovery_lead{};
   /// The time from the control point to the deadline.
   Duration control_lead{};
+  /// The time from the control point to the logged decision.
+  Duration decide_time{};
 };
 
 /// `round_trip` is the longest to any participant.
 CommitTiming estimate_timing(const site::LeaderContext& context, Duration round_trip,
                              const state::SiteList& witnesses);
+
+/// The control lead with which every child in `triggers` has a recorded outcome within kAnswerGrace
+/// after its parent's deadline. `decide_time` is CommitTiming::decide_time.
+Duration estimate_child_lead(const site::LeaderContext& context,
+                             const std::vector<program::Trigger>& triggers, Duration decide_time);
 
 }  // namespace firmdb::txn

@@ -82,7 +82,10 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
     round_trip = std::max(round_trip, context_.router.get_round_trip(progress.site));
     attempt.header.witnesses = context_.router.get_witnesses();
   }
-  const CommitTiming timing = estimate_timing(context_, round_trip, attempt.header.witnesses);
+  CommitTiming timing = estimate_timing(context_, round_trip, attempt.header.witnesses);
+  timing.control_lead =
+      std::max(timing.control_lead,
+               estimate_child_lead(context_, attempt.effects.triggers, timing.decide_time));
   const Duration needed_time = timing.vote_time + timing.control_lead;
   const WallTime deadline =
       std::min(attempt.header.deadline,

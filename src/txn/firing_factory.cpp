@@ -21,13 +21,21 @@ TransactionId FiringFactory::allocate_id(SiteId home) {
   return {(leader << kSiteBits) | home, ++id_count_};
 }
 
+// A child that may not reach its site in time stays here, where it gets its outcome on time.
+SiteId FiringFactory::select_home(SiteId requested_site, WallTime deadline) {
+  constexpr Duration kFirstContactTime = std::chrono::milliseconds(100);
+  if (requested_site == context_.get_site() || !context_.router.is_reachable(requested_site)) {
+    return context_.get_site();
+  }
+  const bool has_session = context_.router.prepare_contact(requested_site);
+  return has_session || deadline - context_.node.now.wall > kFirstContactTime ? requested_site
+                                                                              : context_.get_site();
+}
+
 state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Trigger trigger,
                                          std::uint32_t position) {
-  // A child for an unreachable site stays here, where it gets its outcome on time.
-  const SiteId home = trigger.site && context_.router.is_reachable(*trigger.site)
-                          ? *trigger.site
-                          : context_.get_site();
   const auto [deadline, deadline_source] = derive_deadline(origin, trigger);
+  const SiteId home = select_home(trigger.site.value_or(context_.get_site()), deadline);
   state::Description description{
       {.id = allocate_id(home),
        .deadline = deadline,

@@ -33,6 +33,7 @@ class FiringFactory {
 
  private:
   TransactionId allocate_id(SiteId home);
+  SiteId select_home(SiteId requested_site, WallTime deadline);
 
   site::LeaderContext& context_;
   std::uint64_t id_count_ = 0;

@@ -32,9 +32,21 @@ void Settler::append_step(const state::AttemptHeader& header, BallotStep step,
       state::BallotRecord{{header.id, header.deadline, header.criticality, step, input}, partner});
 }
 
+void Settler::start_ballot(const state::AttemptHeader& header, const Settlement& settlement,
+                           SiteId witness) {
+  context_.node.metrics.increment(site::Counter::kHomeBallots);
+  append_step(header, BallotStep::kStart, {settlement.highest_ballot}, witness);
+}
+
 void Settler::revoke_attempt(const state::AttemptHeader& header) {
   context_.node.metrics.increment(site::Counter::kRevocations);
-  settlements_.find_or_insert(header.id);
+  Settlement& settlement = settlements_.find_or_insert(header.id);
+  settlement.is_revoking = true;
+  if (settlement.rejecting_witness) {
+    // That witness would reject kRevokeBallot too, one round trip later.
+    start_ballot(header, settlement, *settlement.rejecting_witness);
+    return;
+  }
   append_step(header, BallotStep::kAccept, {.accepted = state::Acceptance{state::kRevokeBallot}},
               context_.get_site());
 }
@@ -84,11 +96,15 @@ void Settler::handle_report(SiteId witness, const site::BallotMessage& report) {
     append_step(attempt->record.header, BallotStep::kLearn, other, witness);
     return;
   }
-  Settlement* settlement = settlements_.find(report.attempt);
-  if (settlement != nullptr && other.promised > std::max(own_ballot, settlement->highest_ballot)) {
-    settlement->highest_ballot = other.promised;
-    context_.node.metrics.increment(site::Counter::kHomeBallots);
-    append_step(attempt->record.header, BallotStep::kStart, {other.promised}, witness);
+  Settlement& settlement = settlements_.find_or_insert(report.attempt);
+  if (other.promised <= std::max(own_ballot, settlement.highest_ballot)) {
+    return;
+  }
+  settlement.highest_ballot = other.promised;
+  if (settlement.is_revoking) {
+    start_ballot(attempt->record.header, settlement, witness);
+  } else {
+    settlement.rejecting_witness = witness;
   }
 }
 
@@ -154,8 +170,7 @@ void Settler::retry_settlement(const HomeAttempt& attempt, Settlement& settlemen
       send_ballot(attempt, BallotStep::kAccept, site);
     } else if (attempt.decider.promised > state::kRevokeBallot &&
                site == sites[settlement.retry_count % sites.size()]) {
-      context_.node.metrics.increment(site::Counter::kHomeBallots);
-      append_step(header, BallotStep::kStart, {settlement.highest_ballot}, site);
+      start_ballot(header, settlement, site);
     }
   }
 }

@@ -34,10 +34,15 @@ class Settler {
     /// Once the outcome is chosen: the participants that have not acknowledged it.
     state::SiteList unacknowledged;
     state::Ballot highest_ballot = state::kRevokeBallot;
+    /// The witness that reported `highest_ballot` before the revocation started.
+    std::optional<SiteId> rejecting_witness;
+    bool is_revoking = false;
     unsigned retry_count = 0;
     MonotonicTime retry_at;
   };
 
+  void start_ballot(const state::AttemptHeader& header, const Settlement& settlement,
+                    SiteId witness);
   void forget_attempt(const state::AttemptId& id);
   void retry_settlement(const state::HomeAttempt& attempt, Settlement& settlement);
   void schedule_retry(const state::HomeAttempt& attempt, Settlement& settlement);

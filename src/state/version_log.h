@@ -1,0 +1,74 @@
+// The superseded versions of all rows, in the order in which they were superseded. Writing them
+// sequentially and dropping them in blocks costs no allocation and no cache miss per version.
+#pragma once
+
+#include <deque>
+
+#include "base/codec.h"
+
+namespace firmdb::state {
+
+struct VersionAddress {
+  /// 0: there is no such version.
+  std::uint64_t block = 0;
+  std::uint32_t offset = 0;
+};
+
+/// The default is the absent row that precedes a row's first version.
+struct Version {
+  Timestamp timestamp{};
+  /// Readings only.
+  WallTime expires_at;
+  VersionAddress previous;
+  /// Empty for an absent row. Valid until the store changes.
+  ByteView row;
+};
+
+class VersionLog {
+ public:
+  VersionAddress add_version(const Version& version, Timestamp superseded_at) {
+    const ByteView encoded = encode_temporary(version, scratch_);
+    if (blocks_.empty() || blocks_.back().data.size() + encoded.size() > kBlockBytes) {
+      blocks_.emplace_back().data.reserve(kBlockBytes);
+    }
+    Block& block = blocks_.back();
+    const VersionAddress address{first_block_ + blocks_.size() - 1,
+                                 static_cast<std::uint32_t>(block.data.size())};
+    block.data.append(encoded);
+    block.superseded_at = std::max(block.superseded_at, superseded_at);
+    return address;
+  }
+
+  /// Requires that the version was superseded above every timestamp passed to drop_versions().
+  [[nodiscard]] Version get_version(const VersionAddress& address) const {
+    Version version;
+    if (address.block != 0) {
+      ByteReader reader(
+          ByteView(blocks_.at(address.block - first_block_).data).substr(address.offset));
+      decode_from(reader, version);
+    }
+    return version;
+  }
+
+  void drop_versions(Timestamp oldest_readable) {
+    while (!blocks_.empty() && blocks_.front().superseded_at <= oldest_readable) {
+      blocks_.pop_front();
+      ++first_block_;
+    }
+  }
+
+ private:
+  static constexpr std::size_t kBlockBytes = std::size_t{56} << 10U;
+
+  struct Block {
+    Bytes data;
+    /// The latest timestamp at which one of its versions was superseded.
+    Timestamp superseded_at{};
+  };
+
+  std::deque<Block> blocks_;
+  std::uint64_t first_block_ = 1;
+  ByteWriter scratch_;
+};
+
+}  // namespace firmdb::state
