@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
+
 #include "session/utf8.h"
 
 namespace firmdb::gateway {

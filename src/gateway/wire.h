@@ -3,7 +3,6 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include <cstring>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -44,7 +43,7 @@ class MessageReader {
   template <typename Integer>
   Integer read_integer() {
     Integer value = 0;
-    std::memcpy(&value, read_bytes(sizeof value).data(), sizeof value);
+    read_bytes(sizeof value).copy(reinterpret_cast<char*>(&value), sizeof value);
     return boost::endian::big_to_native(value);
   }
   std::string_view read_bytes(std::size_t byte_count);

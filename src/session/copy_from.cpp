@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/codec.h"
 #include "client/row_size.h"
 #include "program/executor.h"
 #include "program/value_text.h"
@@ -46,16 +47,29 @@ struct CopyLoader::Progress {
 
 CopyLoader::CopyLoader(Client& client, const program::Table& table, const sql::CopyOptions& options,
                        std::string_view data)
-    : client_(client), table_(table), reader_(data, table, options) {
-  CopyRowReader checker = reader_;
-  for (Row values; checker.read_row(values);) {
-    check_row(values, checker.get_line_number());
+    : client_(client), table_(table) {
+  CopyRowReader reader(data, table, options);
+  columns_ = reader.get_columns();
+  for (Row values; reader.read_row(values);) {
+    parsed_rows_.write_varint(reader.get_line_number());
+    encode_to(parsed_rows_, values);
+    check_row(values, reader.get_line_number());
   }
+  unread_rows_ = ByteReader(parsed_rows_.get_view());
+}
+
+std::optional<std::size_t> CopyLoader::read_row(Row& values) {
+  if (unread_rows_.is_at_end()) {
+    return std::nullopt;
+  }
+  const std::size_t line_number = unread_rows_.read_varint();
+  decode_from(unread_rows_, values);
+  return line_number;
 }
 
 void CopyLoader::check_row(Row& values, std::size_t line_number) const {
   for (std::size_t index = 0; index < values.size(); ++index) {
-    const program::ColumnIndex column = reader_.get_columns()[index];
+    const program::ColumnIndex column = columns_[index];
     if (table_.columns[column].is_not_null && std::holds_alternative<Null>(values[index])) {
       throw_copy_error(line_number,
                        fmt::format("column \"{}\" must not be NULL", table_.columns[column].name));
@@ -75,14 +89,12 @@ void CopyLoader::check_row(Row& values, std::size_t line_number) const {
   }
 }
 
-bool CopyLoader::has_all_columns() const {
-  return reader_.get_columns().size() == table_.columns.size();
-}
+bool CopyLoader::has_all_columns() const { return columns_.size() == table_.columns.size(); }
 
 Row CopyLoader::to_table_order(Row& values) const {
   Row row(values.size());
   for (std::size_t index = 0; index < values.size(); ++index) {
-    row[reader_.get_columns()[index]] = std::move(values[index]);
+    row[columns_[index]] = std::move(values[index]);
   }
   return row;
 }
@@ -90,9 +102,10 @@ Row CopyLoader::to_table_order(Row& values) const {
 std::optional<CopyLoader::Batch> CopyLoader::read_batch() {
   Batch batch;
   Row values;
-  for (std::size_t byte_count = 0; batch.parameters.size() < kMaxBatchValues &&
-                                   byte_count < kMaxBatchBytes && reader_.read_row(values);) {
-    batch.last_line = reader_.get_line_number();
+  std::size_t byte_count = 0;
+  while (batch.parameters.size() < kMaxBatchValues && byte_count < kMaxBatchBytes &&
+         !unread_rows_.is_at_end()) {
+    batch.last_line = read_row(values).value();
     if (batch.row_count++ == 0) {
       batch.first_line = batch.last_line;
     }
@@ -107,7 +120,8 @@ const std::string& CopyLoader::get_insert_statement(std::size_t row_count) {
     return statement_;
   }
   std::vector<std::string> names;
-  for (const program::ColumnIndex column : reader_.get_columns()) {
+  names.reserve(columns_.size());
+  for (const program::ColumnIndex column : columns_) {
     names.push_back(sql::quote_identifier(table_.columns[column].name));
   }
   statement_ = fmt::format("INSERT INTO {} ({}) VALUES ($1", sql::quote_identifier(table_.name),
@@ -168,7 +182,7 @@ std::uint64_t CopyLoader::publish_rows(
     return row_count;
   }
   std::vector<Row> rows;
-  for (Row values; reader_.read_row(values);) {
+  for (Row values; read_row(values);) {
     rows.push_back(to_table_order(values));
     if (rows.size() == kPublishRowCount) {
       row_count += publish(std::exchange(rows, {}));

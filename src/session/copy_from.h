@@ -1,6 +1,7 @@
 // COPY FROM STDIN. Methods block, and throw SqlError.
 #pragma once
 
+#include "base/bytes.h"
 #include "firmdb/blocking.h"
 #include "session/copy_rows.h"
 
@@ -8,9 +9,11 @@ namespace firmdb::session {
 
 class CopyLoader {
  public:
-  /// Checks every row of `data` and writes nothing. The arguments must outlive the loader.
+  /// Parses and checks every row, and writes nothing. `client` and `table` must outlive the loader.
   CopyLoader(Client& client, const program::Table& table, const sql::CopyOptions& options,
              std::string_view data);
+  CopyLoader(const CopyLoader&) = delete;
+  CopyLoader& operator=(const CopyLoader&) = delete;
 
   /// Call one of the following three, once. Each returns the number of rows stored.
   std::uint64_t insert_in_transaction(Transaction& transaction);
@@ -34,12 +37,17 @@ class CopyLoader {
   [[nodiscard]] bool has_all_columns() const;
   /// Requires has_all_columns().
   [[nodiscard]] Row to_table_order(Row& values) const;
+  /// Returns the line number, or nullopt after the last row.
+  std::optional<std::size_t> read_row(Row& values);
   std::optional<Batch> read_batch();
   const std::string& get_insert_statement(std::size_t row_count);
 
   Client& client_;
   const program::Table& table_;
-  CopyRowReader reader_;
+  std::vector<program::ColumnIndex> columns_;
+  /// The line number and values of each row. Encoded, they take about as much memory as their text.
+  ByteWriter parsed_rows_;
+  ByteReader unread_rows_{{}};
   std::string statement_;
   std::size_t statement_row_count_ = 0;
 };
