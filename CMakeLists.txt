@@ -9,6 +9,7 @@ find_package(absl REQUIRED)
 find_package(Boost 1.81 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(Threads REQUIRED)
+include(cmake/PrecompiledHeaders.cmake)
 
 firmdb_add_subdirectories(src/* sim bench python)
 firmdb_enable_lto(firmdb firmdb-bench)

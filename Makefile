@@ -10,7 +10,9 @@ build: ## Build the optimized programs in build/bin/
 	@scripts/install-packages.sh build
 	@scripts/build.sh $(BUILD_DIR) all -DFIRMDB_BUILD_TESTS=OFF
 
-demo: build ## Run a storm on a cluster sized to this machine
+demo: ## Run a storm on a cluster sized to this machine
+	@scripts/install-packages.sh build
+	@scripts/build.sh $(BUILD_DIR) 'firmdb firmdb-bench' -DFIRMDB_BUILD_TESTS=OFF
 	@scripts/demo.sh $(BUILD_DIR)/bin bench/workloads
 
 test: ## Run the tests; CTEST_ARGS='-R regex' selects some

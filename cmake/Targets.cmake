@@ -19,6 +19,7 @@ function(firmdb_add_library name)
   target_include_directories(firmdb_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include
                              ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(firmdb_${name} PUBLIC ${ARGN})
+  firmdb_reuse_headers(firmdb_${name} library)
   set_property(GLOBAL APPEND PROPERTY FIRMDB_LIBRARIES firmdb_${name})
 endfunction()
 
@@ -29,7 +30,11 @@ function(firmdb_add_test name)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST)
+  # -fPIC matches the precompiled header.
+  target_compile_options(${name}_test PRIVATE -fno-lto -fPIC)
+  firmdb_reuse_headers(${name}_test test)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 120)
 endfunction()
 
 # Links the given targets with link-time optimization, if it is available.

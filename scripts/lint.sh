@@ -26,7 +26,7 @@ if ! command -v ruff >/dev/null; then
   micromamba create --yes --quiet --prefix "$build_directory/ruff" --channel conda-forge ruff
 fi
 # The target build.ninja only configures, which writes compile_commands.json.
-scripts/build.sh "$build_directory" build.ninja
+scripts/build.sh "$build_directory" build.ninja -DFIRMDB_PRECOMPILE_HEADERS=OFF
 
 check_files '*.cpp *.h' clang-format-19 --dry-run --Werror
 check_files '*.py *.pyi' ruff format --check
