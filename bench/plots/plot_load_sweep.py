@@ -11,8 +11,8 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
-from matplotlib.figure import Figure  # type: ignore[import]
-from matplotlib.ticker import EngFormatter  # type: ignore[import]
+from matplotlib.figure import Figure
+from matplotlib.ticker import EngFormatter
 
 # A run that misses its [pass] table exits with 1 and still has a report.
 REPORTED_EXIT_CODES = (0, 1)
