@@ -1,0 +1,41 @@
+# Client library
+
+## One core for the simulator and for applications
+
+Promise P2 ends at the client: it must answer by deadline + 20 ms when the site does not, and it must
+not accept an answer that a later leader can contradict. So the client's logic is an Actor without
+I/O, which the simulator drives, and the threaded client only queues commands for it.
+
+- **Wrong guess.** The first version accepted a commit from any term and filtered only aborts. But a
+  call can commit without writing in the old term and write in the new one, and the caller would have
+  seen the wrong result. Now every answer from a term before the last one addressed is ignored.
+- **A smaller unknown window.** When the leader has not replied between two Hellos, the client holds
+  new transactions back, so they end as refused. Only those sent in the first 50 to 100 ms of a
+  site's silence can end as unknown.
+- **Catalog versions.** Requiring the highest version seen anywhere would make an isolated home site
+  wait for DDL that it cannot receive. Only the home site's version and the client's own DDL count.
+- **Site time.** A reply bounds the clock offset to an interval one round trip wide. The fastest recent
+  sample sets the estimate; a slow one moves it only as far as its interval proves necessary. A paused
+  reply therefore changes nothing, and a clock step is followed after one sample.
+
+CPU time of the core alone, over a million items with 2,000 calls outstanding and a network that
+discards messages, three runs on a busy machine: 1.00, 1.09 and 1.21 us a call (including encoding
+the test's answer), and 0.30, 0.30 and 0.34 us an outcome record.
+
+## Large publications caused elections
+
+The timing script found it by checking row counts: only 96,191 of 100,000 readings were reported as
+accepted. Three publications of 100,000 rows, each sent as 196 messages at once, took a site from term
+1 to term 8. The leader ingested the whole burst before it sent a heartbeat; the client then resent
+the burst to the next leader, which counted the stored rows as ignored (99,201 in the worst case).
+
+| Option | Result |
+|---|---|
+| Send every batch at once | 3.0 to 4.6 us a row, 7 terms in 3 publications |
+| One window for all of a client's publications | Not built: an urgent reading would queue behind a bulk load |
+| Four batches in flight for each call and site (chosen) | 2.9 to 3.3 us a row from Python; all row counts exact in the next nine runs of the script |
+
+The window does not remove the problem. On a machine with a load average above 30, 6 of 18 COPY
+statements of 200,000 readings still reported ignored rows; in a separate check, every such shortfall
+came with a term change. Many concurrent calls also bypass the window. The bound belongs in the node's
+ingest as well.
