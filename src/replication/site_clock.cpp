@@ -31,7 +31,7 @@ void SiteClock::send_probes(Instant now, bool is_urgent) {
 void SiteClock::on_probe(ReplicaIndex peer, const Probe& probe) {
   PeerClock& clock = peer_clocks_[peer];
   if (clock.sample && has_stepped(clock.sample->peer_clock_base, probe.clock_base)) {
-    clock = {};
+    clock = {.has_replied = true};
   }
 }
 
@@ -48,8 +48,15 @@ bool SiteClock::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply, Insta
   context_.record_round_trip(peer, now.monotonic - sent_at);
   const Duration error = (now.monotonic - sent_at) / 2;
   const Duration offset = get_clock_base({sent_at + error, reply.wall_time});
-  record_sample(peer_clocks_[peer], {offset, error, reply.clock_base, context_.get_time()},
+  PeerClock& clock = peer_clocks_[peer];
+  record_sample(clock, {offset, error, reply.clock_base, context_.get_time()},
                 context_.get_round_trip(peer));
+  if (!std::exchange(clock.has_replied, true) && !clock.sample) {
+    // A delayed reply can complete the recovery while site time is still only the local clock. Its
+    // error interval corrects a wrong local clock and leaves a correct one unchanged.
+    clock.sample = {std::clamp(get_site_offset(now), offset - error, offset + error), 2 * error,
+                    reply.clock_base, context_.get_time()};
+  }
   update_bounds(now);
   return true;
 }
@@ -75,8 +82,12 @@ void SiteClock::record_sample(PeerClock& clock, const Sample& sample, Duration r
   }
 }
 
+Duration SiteClock::get_site_offset(Instant now) const {
+  return get_clock_base({now.monotonic, get_site_time(now)});
+}
+
 void SiteClock::update_bounds(Instant now) {
-  const Duration site_offset = get_clock_base({now.monotonic, get_site_time(now)});
+  const Duration site_offset = get_site_offset(now);
   const RunningTime oldest_valid =
       context_.get_time() - kSampleLifetimeProbes * context_.options.clock_probe_interval;
   std::vector<Duration> offsets;

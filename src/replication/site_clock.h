@@ -35,9 +35,11 @@ class SiteClock {
   struct PeerClock {
     std::optional<Sample> sample;
     RunningTime next_probe;
+    bool has_replied = false;
   };
 
   void record_sample(PeerClock& clock, const Sample& sample, Duration round_trip);
+  [[nodiscard]] Duration get_site_offset(Instant now) const;
   void update_bounds(Instant now);
   [[nodiscard]] bool has_stepped(Duration old_base, Duration new_base) const;
 
