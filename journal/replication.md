@@ -15,8 +15,8 @@ node cannot tell.
 
 - **Catch up from the leader, then vote.** It cannot restart a whole shard, because nobody may vote.
 - **A second protocol for whole-shard restarts.** The rare path would get little testing.
-- **Chosen: a floor.** The node learns the greatest log position of enough peers and votes as if it had
-  that log. One rule covers one restart, all restarts and the first start. A majority of 2f+1 can miss f
+- **Chosen: a floor.** The node learns the greatest log position of enough peers and votes once its log
+  reaches it. One rule covers one restart, all restarts and the first start. A majority of 2f+1 can miss f
   respondents, and up to f unverified ones may be damaged, so f + 1 + min(f, unverified) must answer. For
   three replicas that is all of them. The old-disk test shows that nothing less is safe.
 
@@ -31,6 +31,37 @@ it also handles a follower whose log went backwards.
 
 The floor can be an uncommitted entry that existed only in a leader's memory. If that leader restarts,
 nobody reaches the floor, so later sets of replies may lower it.
+
+## Catching up before voting
+
+The first version voted as soon as it knew the floor, for any candidate that reached it. That loses no
+entry, but the promise is that a node catches up *before* it votes. A new invariant reads the voter's disk
+at every vote, pre-vote and candidacy, and requires every entry committed before its restart. That
+version violated it in 142 of the 200 default seeds.
+
+Without those votes, a whole-shard restart with unequal logs has no majority, so logs must be copied
+without a leader. Two ways to select the source:
+
+- **From the probe replies.** It needs rules for stale replies and for peers that reply but cannot serve.
+- **Chosen: from the vote requests.** A copy is useful only if somebody campaigns, and a request proves
+  that its sender is caught up, running and without a leader. It also carries the position to copy.
+
+A copy is equivalent to a delayed append from the leader that wrote its target. The target is above the
+receiver's last position, so it replaces nothing that the receiver helped to commit. One assumption of
+the follower did not carry over: a leader has every committed entry, but a stale candidate can be above
+the floor and still conflict with an entry committed after the restart. The follower now compares the
+predecessor's term for each entry, even at the commit index.
+
+The cost: if the leader fails, or needs this replica for its majority, while the replica is recovering,
+the shard waits for the catch-up. Commits had to wait for that before, too.
+
+Reading the module again found three more holes, each of which now has a transcript test:
+
+| Hole | Fix |
+|---|---|
+| A replica was caught up before the learned term was durable. After a crash it counted as intact, although it had forgotten a term in which it had voted. | Caught up requires a durable term. |
+| Replies had to be within 200 ms of each other, because the bound on damaged disks holds at one instant. That made safety depend on a clock: of five replicas, A replies from an empty disk and catches up, then B is wiped and replies. | An unverified peer counts only if it was heard before, and probed after, the last epoch change. |
+| Delayed probe replies completed the recovery but were rejected as clock samples, so a replica could lead with only its own clock. In the test, site time was wrong by an hour. | The first reply's error interval clamps site time. |
 
 ## Failure detection
 

@@ -1,5 +1,5 @@
 // Writes checkpoints to the store, one chunk per poll: snapshots of the local state machine, and
-// checkpoints received from the leader, which take precedence.
+// checkpoints received from a peer, which take precedence.
 #pragma once
 
 #include "replication/applier.h"
@@ -19,7 +19,7 @@ class Checkpointer {
 
   /// The checkpoint of `chunk` must be above the commit index.
   void receive_chunk(const CheckpointChunk& chunk);
-  /// Required when the term changes, because two leaders' checkpoints can differ at one position.
+  /// Required when the sender changes, because two senders' checkpoints can differ at one position.
   void cancel_transfer() { transfer_.reset(); }
   /// The index of the checkpoint being received, or 0, and the number of its stored chunks.
   [[nodiscard]] std::pair<LogIndex, std::uint64_t> get_transfer_progress() const;

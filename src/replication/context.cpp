@@ -63,7 +63,7 @@ bool Context::observe_restart_epoch(ReplicaIndex peer, std::uint64_t epoch) {
 
 void Context::observe_incarnation(ReplicaIndex peer, std::uint64_t incarnation) {
   if (std::exchange(peer_incarnations_[peer], incarnation) != incarnation) {
-    restart_epoch_ = draw_nonce();
+    change_restart_epoch();
   }
 }
 

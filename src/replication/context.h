@@ -24,6 +24,7 @@ struct Counters {
   std::uint64_t truncations = 0;
   std::uint64_t checkpoints_written = 0;
   std::uint64_t checkpoints_received = 0;
+  std::uint64_t log_copies = 0;
   std::uint64_t proposed_bytes = 0;
   std::uint64_t sent_messages = 0;
   std::uint64_t malformed_messages = 0;
@@ -38,9 +39,11 @@ class Context {
 
   template <typename Body>
   void send_message(ReplicaIndex peer, const Body& body,
-                    const SendOptions& send_options = kControlSend) {
+                    const SendOptions& send_options = kControlSend, CopyId copy_id = kNoCopy) {
     buffer_.clear();
-    encode_to(buffer_, MessageHeader{.term = log.get_term(), .restart_epoch = restart_epoch_});
+    encode_to(
+        buffer_,
+        MessageHeader{.term = log.get_term(), .restart_epoch = restart_epoch_, .copy_id = copy_id});
     encode_alternative<MessageBody>(buffer_, body);
     network_.send_message(to_peer_id({site_, peer}), buffer_.get_view(), send_options);
     ++counters.sent_messages;
@@ -64,6 +67,8 @@ class Context {
   bool observe_restart_epoch(ReplicaIndex peer, std::uint64_t epoch);
   /// Changes this replica's restart epoch if `incarnation` is new.
   void observe_incarnation(ReplicaIndex peer, std::uint64_t incarnation);
+  /// Makes the peers discard this replica's earlier votes and acknowledgements.
+  void change_restart_epoch() { restart_epoch_ = draw_nonce(); }
 
   /// Uniform from 0 to bound - 1.
   std::uint64_t draw_random(std::uint64_t bound) { return random_() % bound; }

@@ -8,12 +8,10 @@ constexpr SendOptions kVoteSend{
 
 }  // namespace
 
-Election::Election(Context& context, const Recovery& recovery)
-    : context_(context),
-      recovery_(recovery),
-      last_leader_(static_cast<ReplicaIndex>(context.peers.size())) {}
+Election::Election(Context& context)
+    : context_(context), last_leader_(static_cast<ReplicaIndex>(context.peers.size())) {}
 
-void Election::on_recovered() {
+void Election::on_floor_learned() {
   voted_for_ = context_.self;
   timer_start_ = context_.get_time();
   last_contact_ = context_.get_time();
@@ -45,21 +43,25 @@ void Election::on_vote_request(ReplicaIndex candidate, const VoteRequest& reques
   if (request.is_pre_vote) {
     on_pre_vote_request(candidate, request);
   } else if (voted_for_.value_or(candidate) == candidate &&
-             request.last_position >= recovery_.get_vote_threshold()) {
+             request.last_position >= context_.log.get_last_position()) {
     voted_for_ = candidate;
     unsent_grant_ = request.token;
     pre_vote_.reset();
   }
 }
 
-void Election::on_pre_vote_request(ReplicaIndex candidate, const VoteRequest& request) {
-  const RunningTime now = context_.get_time();
+bool Election::is_leader_silent() const {
   const Duration min_silence =
       context_.options.min_election_timeout * 2 / 3 + context_.get_max_round_trip();
-  if (now - last_contact_ < min_silence || !context_.log.is_term_durable()) {
+  return context_.get_time() - last_contact_ >= min_silence;
+}
+
+void Election::on_pre_vote_request(ReplicaIndex candidate, const VoteRequest& request) {
+  const RunningTime now = context_.get_time();
+  if (!is_leader_silent() || !context_.log.is_term_durable()) {
     return;
   }
-  const LogPosition threshold = recovery_.get_vote_threshold();
+  const LogPosition threshold = context_.log.get_last_position();
   if (request.last_position < threshold) {
     const bool is_only_alternative = context_.quorum_size == 2 && last_leader_ != context_.self;
     must_replace_candidate_ = !is_candidate() && (!is_impaired_ || is_only_alternative);
@@ -109,7 +111,7 @@ Election::Outcome Election::poll() {
     // The voters' disks are probably as slow, and a new term would restart their writes.
     timer_start_ = std::max(timer_start_, context_.get_time());
   }
-  if (recovery_.is_caught_up() && is_term_durable &&
+  if (is_term_durable &&
       (std::exchange(must_replace_candidate_, false) || context_.check_deadline(get_deadline()))) {
     pre_vote_ = open_ballot();
     ++context_.counters.pre_votes;

@@ -1,20 +1,20 @@
-// Failure detection, voting and candidacy of a replica that does not lead.
+// Failure detection, voting and candidacy of a replica that is caught up and does not lead.
 //
 // Write-before-send: a vote, including the candidate's own, counts only once its term is durable.
 #pragma once
 
 #include <bitset>
 
-#include "replication/recovery.h"
+#include "replication/context.h"
 
 namespace firmdb::replication {
 
 class Election {
  public:
-  Election(Context& context, const Recovery& recovery);
+  explicit Election(Context& context);
 
   /// Uses up the vote of the current term, which an earlier incarnation may have cast.
-  void on_recovered();
+  void on_floor_learned();
   void on_term_changed();
   /// Restarts the election timer. `leader` is this replica when it steps down.
   void on_leader_contact(ReplicaIndex leader);
@@ -31,6 +31,8 @@ class Election {
   void start_vote();
 
   [[nodiscard]] bool is_candidate() const { return pre_vote_ || vote_; }
+  /// No leader has been heard for long enough to support a candidate.
+  [[nodiscard]] bool is_leader_silent() const;
 
  private:
   struct Ballot {
@@ -48,7 +50,6 @@ class Election {
   [[nodiscard]] Duration get_stagger_interval() const;
 
   Context& context_;
-  const Recovery& recovery_;
   std::optional<ReplicaIndex> voted_for_;
   /// The token of a granted request whose reply waits for the term to be durable.
   std::optional<Token> unsent_grant_;

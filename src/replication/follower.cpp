@@ -2,10 +2,12 @@
 
 namespace firmdb::replication {
 
-Follower::Follower(Context& context, Checkpointer& checkpointer, ReplicaIndex leader)
+Follower::Follower(Context& context, Checkpointer& checkpointer, ReplicaIndex leader,
+                   CopyId copy_id)
     : context_(context),
       checkpointer_(checkpointer),
       leader_(leader),
+      copy_id_(copy_id),
       matched_index_(context.log.get_commit_index()),
       match_bound_(context.log.get_last_index()),
       early_appends_(context.options.max_in_flight_bytes) {}
@@ -47,8 +49,13 @@ void Follower::accept_entries(const Append& append) {
        ++offset) {
     const EntryView& entry = append.entries[offset];
     const LogPosition position{entry.term, matched_index_ + 1};
-    if (entry.term > log.get_term() || entry.term < log.get_position(matched_index_).term) {
+    const Term previous_term = offset == 0 ? append.previous.term : append.entries[offset - 1].term;
+    if (entry.term > log.get_term() || entry.term < previous_term) {
       ++context_.counters.malformed_messages;
+      return;
+    }
+    // matched_index_ includes the committed entries. A leader has them; a copy's source may not.
+    if (previous_term != log.get_position(matched_index_).term) {
       return;
     }
     if (!log.contains_position(position)) {
@@ -103,6 +110,7 @@ void Follower::send_ack(Readiness readiness) {
   const bool has_news =
       ack.durable_index > std::max(last_ack_.durable_index, leader_commit_index_) ||
       ack.chunk_count != last_ack_.chunk_count ||
+      (last_ack_.readiness == Readiness::kRecovering && readiness != Readiness::kRecovering) ||
       unacknowledged_bytes_ > context_.options.max_in_flight_bytes / 8;
   if (!has_news && !is_ack_due_) {
     return;
@@ -111,7 +119,7 @@ void Follower::send_ack(Readiness readiness) {
     ack.rewind_hint =
         log.get_position(std::clamp(match_bound_, matched_index_, log.get_last_index()));
   }
-  context_.send_message(leader_, ack);
+  context_.send_message(leader_, ack, kControlSend, copy_id_);
   last_ack_ = ack;
   last_ack_time_ = context_.get_time();
   unacknowledged_bytes_ = 0;

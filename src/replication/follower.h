@@ -1,4 +1,4 @@
-// The receiving end of replication, for one leader in one term.
+// The receiving end of replication, for one leader in one term or for one copy (log_copy.h).
 //
 // Write-before-send: Ack::durable_index covers only entries that the store has reported durable.
 #pragma once
@@ -9,7 +9,9 @@ namespace firmdb::replication {
 
 class Follower {
  public:
-  Follower(Context& context, Checkpointer& checkpointer, ReplicaIndex leader);
+  /// With a `copy_id`, `leader` is the source of that copy.
+  Follower(Context& context, Checkpointer& checkpointer, ReplicaIndex leader,
+           CopyId copy_id = kNoCopy);
 
   void on_append(const Append& append);
   void on_checkpoint_chunk(const CheckpointChunk& chunk);
@@ -31,6 +33,7 @@ class Follower {
   Context& context_;
   Checkpointer& checkpointer_;
   ReplicaIndex leader_;
+  CopyId copy_id_;
   /// The log equals the leader's up to matched_index_, and differs or ends after match_bound_.
   LogIndex matched_index_;
   LogIndex match_bound_;

@@ -13,20 +13,26 @@ Duration get_transfer_time(std::size_t byte_count, std::size_t bytes_per_second)
 
 }  // namespace
 
-FollowerStream::FollowerStream(Context& context, ReplicaIndex peer)
+FollowerStream::FollowerStream(Context& context, ReplicaIndex peer, CopyId copy_id)
     : context_(context),
       peer_(peer),
+      copy_id_(copy_id),
       last_contact_(context.get_time()),
+      last_voter_contact_(last_contact_),
       start_index_(context.log.get_last_index()),
       sent_index_(start_index_) {}
 
 void FollowerStream::on_ack(const Ack& ack) {
   const EntryLog& log = context_.log;
   if (ack.matched_index > log.get_last_index() || ack.durable_index > ack.matched_index) {
-    ++context_.counters.malformed_messages;
+    // Unlike a leader, a copy's source can have truncated entries that it sent.
+    context_.counters.malformed_messages += copy_id_ == kNoCopy ? 1 : 0;
     return;
   }
   last_contact_ = context_.get_time();
+  if (ack.readiness != Readiness::kRecovering) {
+    last_voter_contact_ = last_contact_;
+  }
   if (!context_.is_token_valid(ack.token) || ack.sequence <= ack_.sequence) {
     return;
   }
@@ -46,6 +52,11 @@ void FollowerStream::on_ack(const Ack& ack) {
       (ack.matched_index < start_index_ || is_retransmission_due())) {
     rewind_to(std::max(ack.matched_index, log.find_match_bound(*ack.rewind_hint)));
   }
+}
+
+const Ack& FollowerStream::get_voter_ack() const {
+  static constexpr Ack kEmptyAck{.readiness = Readiness::kRecovering};
+  return ack_.readiness == Readiness::kRecovering ? kEmptyAck : ack_;
 }
 
 void FollowerStream::discard_ack() {
@@ -152,7 +163,7 @@ std::size_t FollowerStream::send_chunk(Priority priority) {
   }
   const std::size_t cost = get_entry_cost(*data);
   context_.send_message(peer_, CheckpointChunk{transfer_->checkpoint, transfer_->sent_count, *data},
-                        get_data_options(priority, cost));
+                        get_data_options(priority, cost), copy_id_);
   window_.record_send(++transfer_->sent_count, cost, context_.get_time());
   return cost;
 }
@@ -160,7 +171,7 @@ std::size_t FollowerStream::send_chunk(Priority priority) {
 void FollowerStream::send_append(Append& append, const SendOptions& options) {
   append.token = sent_token_ = context_.get_token();
   append.previous = context_.log.get_position(sent_index_);
-  context_.send_message(peer_, append, options);
+  context_.send_message(peer_, append, options, copy_id_);
   if (options.priority != kCatchUpPriority) {
     last_send_ = context_.get_time();
   }

@@ -1,4 +1,5 @@
-// The leader's pipelined stream of entries, or of checkpoint chunks, to one follower.
+// The pipelined stream of entries, or of checkpoint chunks, to one follower. The sender is the
+// leader or the source of a copy (log_copy.h).
 #pragma once
 
 #include "replication/context.h"
@@ -8,8 +9,8 @@ namespace firmdb::replication {
 
 class FollowerStream {
  public:
-  /// Assumes that the follower has the leader's present log.
-  FollowerStream(Context& context, ReplicaIndex peer);
+  /// Assumes that the follower has the sender's present log.
+  FollowerStream(Context& context, ReplicaIndex peer, CopyId copy_id = kNoCopy);
 
   void on_ack(const Ack& ack);
   /// Forgets the last acknowledgement, because the follower may have lost what it reported.
@@ -19,8 +20,10 @@ class FollowerStream {
   void send_messages(const Append& heartbeat, std::size_t proposed_bytes, bool can_throttle);
 
   [[nodiscard]] ReplicaIndex get_peer() const { return peer_; }
-  [[nodiscard]] const Ack& get_ack() const { return ack_; }
-  [[nodiscard]] RunningTime get_last_contact() const { return last_contact_; }
+  [[nodiscard]] CopyId get_copy_id() const { return copy_id_; }
+  /// What counts toward a majority. Both ignore the acknowledgements of a recovering follower.
+  [[nodiscard]] const Ack& get_voter_ack() const;
+  [[nodiscard]] RunningTime get_voter_contact() const { return last_voter_contact_; }
   [[nodiscard]] bool is_responsive() const;
   /// Committed entries remain to be sent.
   [[nodiscard]] bool is_catching_up() const;
@@ -44,8 +47,10 @@ class FollowerStream {
 
   Context& context_;
   ReplicaIndex peer_;
+  CopyId copy_id_;
   Ack ack_;
   RunningTime last_contact_;
+  RunningTime last_voter_contact_;
   /// The follower was assumed to match up to start_index_ when start_token_ was issued.
   LogIndex start_index_;
   Token start_token_ = 0;

@@ -50,7 +50,7 @@ void Leader::discard_acks() {
 }
 
 void Leader::confirm_round() {
-  const auto get_token = [](const FollowerStream& stream) { return stream.get_ack().token; };
+  const auto get_token = [](const FollowerStream& stream) { return stream.get_voter_ack().token; };
   if (rounds_.confirmed != rounds_.started &&
       get_quorum_value(context_.get_token(), get_token) >= round_token_) {
     rounds_.confirmed = rounds_.started;
@@ -60,9 +60,9 @@ void Leader::confirm_round() {
 
 void Leader::advance_commit_index() {
   EntryLog& log = context_.log;
-  const LogIndex durable_index =
-      get_quorum_value(log.get_durable_index(),
-                       [](const FollowerStream& stream) { return stream.get_ack().durable_index; });
+  const LogIndex durable_index = get_quorum_value(
+      log.get_durable_index(),
+      [](const FollowerStream& stream) { return stream.get_voter_ack().durable_index; });
   // An entry of an earlier term can be on a majority and still be replaced.
   if (durable_index >= first_index_) {
     log.raise_commit_index(durable_index);
@@ -110,7 +110,7 @@ void Leader::flush_writes() {
 
 std::size_t Leader::count_current_followers() const {
   return std::count_if(streams_.begin(), streams_.end(), [&](const FollowerStream& stream) {
-    return is_contact_recent(stream.get_last_contact()) && !stream.is_catching_up();
+    return is_contact_recent(stream.get_voter_contact()) && !stream.is_catching_up();
   });
 }
 
@@ -119,10 +119,10 @@ std::optional<ReplicaIndex> Leader::find_successor(std::optional<ReplicaIndex> t
   std::optional<ReplicaIndex> successor;
   std::pair best_score(min_readiness, LogIndex{});
   for (const FollowerStream& stream : streams_) {
-    const std::pair score(stream.get_ack().readiness, stream.get_ack().durable_index);
+    const std::pair score(stream.get_voter_ack().readiness, stream.get_voter_ack().durable_index);
     if (target.value_or(stream.get_peer()) == stream.get_peer() && score > best_score &&
-        is_contact_recent(stream.get_last_contact()) && !stream.is_catching_up() &&
-        stream.get_ack().durable_index >= first_index_) {
+        is_contact_recent(stream.get_voter_contact()) && !stream.is_catching_up() &&
+        stream.get_voter_ack().durable_index >= first_index_) {
       successor = stream.get_peer();
       best_score = score;
     }
@@ -152,7 +152,7 @@ bool Leader::is_serving_catch_up() const {
 
 RunningTime Leader::get_quorum_contact() const {
   return get_quorum_value(context_.get_time(),
-                          [](const FollowerStream& stream) { return stream.get_last_contact(); });
+                          [](const FollowerStream& stream) { return stream.get_voter_contact(); });
 }
 
 bool Leader::is_contact_recent(RunningTime contact) const {

@@ -26,7 +26,8 @@ struct ProbeReply {
   WallTime wall_time;
   Duration clock_base{};
   LogPosition last_position;
-  /// The sender's log has every committed entry that any of its incarnations acknowledged.
+  /// The sender's disk has every committed entry that any of its incarnations acknowledged, and
+  /// the term of every election that they helped to win.
   bool is_caught_up = false;
 };
 
@@ -72,6 +73,8 @@ struct CheckpointChunk {
 
 /// How well a follower could lead, in ascending order.
 enum class Readiness : std::uint8_t {
+  /// Not caught up since its restart. It counts toward no majority.
+  kRecovering,
   kLagging,
   /// Up to date, but its clock, disk or CPU has recently had a problem.
   kImpaired,
@@ -98,14 +101,26 @@ struct Ack {
   Readiness readiness = Readiness::kLagging;
 };
 
+/// A recovering replica without a leader asks a peer to stream its log, as a leader would.
+struct CopyRequest {
+  /// The peer streams only while its log has this entry, which determines all earlier ones.
+  LogPosition target;
+};
+
 using MessageBody = std::variant<Probe, ProbeReply, VoteRequest, VoteGrant, TermNotice, Append,
-                                 CheckpointChunk, Ack>;
+                                 CheckpointChunk, Ack, CopyRequest>;
+
+/// A random number that identifies one copy of a log between two replicas that do not lead.
+enum class CopyId : std::uint64_t {};
+inline constexpr CopyId kNoCopy{};
 
 struct MessageHeader {
   Channel channel = Channel::kReplication;
   Term term{};
   /// A random number that changes when the sender restarts or learns that a peer has restarted.
   std::uint64_t restart_epoch = 0;
+  /// Set in a CopyRequest and in the Append, CheckpointChunk and Ack messages of that copy.
+  CopyId copy_id = kNoCopy;
 };
 
 struct Message {

@@ -9,17 +9,18 @@ Recovery::Recovery(const Context& context) : context_(context) {
 }
 
 void Recovery::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply) {
-  if (is_caught_up_) {
+  if (is_caught_up_ ||
+      (peer_states_[peer] && reply.probe.sent_at < peer_states_[peer]->probed_at)) {
     return;
   }
   peer_states_[peer] = {reply.probe.sent_at, reply.last_position, reply.is_caught_up};
-  // The bound on damaged replicas holds at one time, so the replies must be close together.
-  const Duration max_spread = 2 * context_.options.clock_probe_interval;
   std::size_t respondent_count = 1;
   std::size_t unverified_count = 1;
   LogPosition greatest;
   for (const std::optional<PeerState>& state : peer_states_) {
-    if (state && std::chrono::abs(state->probed_at - reply.probe.sent_at) <= max_spread) {
+    // The bound on damaged replicas holds at one instant. An unverified respondent therefore counts
+    // only if its incarnation was running at last_epoch_change_: heard before it, and probed after.
+    if (state && (state->is_caught_up || state->probed_at > last_epoch_change_)) {
       ++respondent_count;
       unverified_count += state->is_caught_up ? 0 : 1;
       greatest = std::max(greatest, state->last_position);
@@ -36,12 +37,8 @@ void Recovery::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply) {
 
 void Recovery::check_progress() {
   const EntryLog& log = context_.log;
-  is_caught_up_ = is_caught_up_ || (floor_ && log.get_position(log.get_durable_index()) >= *floor_);
-}
-
-LogPosition Recovery::get_vote_threshold() const {
-  const LogPosition last_position = context_.log.get_last_position();
-  return is_caught_up_ ? last_position : std::max(last_position, *floor_);
+  is_caught_up_ = is_caught_up_ || (log.is_term_durable() &&
+                                    reaches_floor(log.get_position(log.get_durable_index())));
 }
 
 }  // namespace firmdb::replication

@@ -15,15 +15,22 @@ class Recovery {
 
   /// `reply` must answer a probe of this incarnation.
   void on_probe_reply(ReplicaIndex peer, const ProbeReply& reply);
-  /// Compares the durable log with the floor.
+  /// A peer's restart epoch changed at `now`.
+  void on_epoch_changed(MonotonicTime now) { last_epoch_change_ = now; }
+  /// Compares the durable term and log with what the peers reported.
   void check_progress();
 
   /// Until then the replica only exchanges probes.
   [[nodiscard]] bool has_floor() const { return floor_.has_value(); }
-  /// Until then the replica is not a candidate.
+  /// Until then the replica does not vote or campaign, and counts toward no majority.
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
-  /// The least log position that this replica may vote for. Requires has_floor().
-  [[nodiscard]] LogPosition get_vote_threshold() const;
+  [[nodiscard]] bool reaches_floor(LogPosition position) const {
+    return floor_ && position >= *floor_;
+  }
+  /// The log is below the floor, even with the entries that are not yet durable.
+  [[nodiscard]] bool needs_entries() const {
+    return !is_caught_up_ && !reaches_floor(context_.log.get_last_position());
+  }
 
  private:
   struct PeerState {
@@ -34,6 +41,7 @@ class Recovery {
 
   const Context& context_;
   PerReplica<std::optional<PeerState>> peer_states_{};
+  MonotonicTime last_epoch_change_ = MonotonicTime::min();
   std::optional<LogPosition> floor_;
   bool is_caught_up_ = false;
 };

@@ -16,9 +16,10 @@ ReplicaCore::ReplicaCore(NodeId node, ReplicaIndex replica_count, const ReplicaO
       state_machine_(state_machine),
       site_clock_(context_),
       recovery_(context_),
-      election_(context_, recovery_),
+      election_(context_),
       applier_(context_, state_machine),
-      checkpointer_(context_, state_machine, applier_) {}
+      checkpointer_(context_, state_machine, applier_),
+      copy_sender_(context_) {}
 
 MonotonicTime ReplicaCore::poll(Instant now) {
   now_ = now;
@@ -40,6 +41,7 @@ void ReplicaCore::run_steps() {
   }
   recovery_.check_progress();
   site_clock_.send_probes(now_, !recovery_.has_floor());
+  poll_copies();
   if (auto* follower = std::get_if<Follower>(&role_)) {
     follower->poll(get_readiness());
     if (follower->is_successor() && recovery_.is_caught_up()) {
@@ -59,7 +61,7 @@ void ReplicaCore::run_steps() {
     enter_failed_state("the state machine rejected a checkpoint chunk");
     return;
   }
-  checkpointer_.poll(leader != nullptr && leader->is_serving_catch_up());
+  checkpointer_.poll(leader != nullptr ? leader->is_serving_catch_up() : copy_sender_.has_copies());
   if (leader != nullptr) {
     poll_leader(*leader);
   }
@@ -76,8 +78,21 @@ void ReplicaCore::flush_writes() {
   }
 }
 
+void ReplicaCore::poll_copies() {
+  if (auto* receiver = std::get_if<CopyReceiver>(&role_)) {
+    if (!recovery_.needs_entries() || receiver->has_timed_out()) {
+      leave_role();
+    } else {
+      receiver->poll();
+    }
+  }
+  if (copy_sender_.has_copies()) {
+    copy_sender_.send_messages(!election_.is_leader_silent());
+  }
+}
+
 void ReplicaCore::poll_election() {
-  if (!recovery_.has_floor() || std::holds_alternative<Leader>(role_)) {
+  if (!recovery_.is_caught_up() || std::holds_alternative<Leader>(role_)) {
     return;
   }
   election_.set_impaired(is_impaired() || applier_.has_backlog());
@@ -85,6 +100,7 @@ void ReplicaCore::poll_election() {
   if (outcome == Election::Outcome::kWonPreVote) {
     start_election();
   } else if (outcome == Election::Outcome::kWonVote) {
+    copy_sender_.cancel_copies();
     role_.emplace<Leader>(context_, rounds_);
   }
 }
@@ -139,6 +155,7 @@ void ReplicaCore::transfer_leadership(std::optional<ReplicaIndex> target) {
 
 void ReplicaCore::enter_term(Term term) {
   leave_role();
+  copy_sender_.cancel_copies();
   context_.log.set_term(term);
   election_.on_term_changed();
   if (recovery_.has_floor()) {
@@ -174,7 +191,10 @@ void ReplicaCore::enter_failed_state(std::string cause) {
 }
 
 Readiness ReplicaCore::get_readiness() const {
-  if (!recovery_.is_caught_up() || applier_.has_backlog()) {
+  if (!recovery_.is_caught_up()) {
+    return Readiness::kRecovering;
+  }
+  if (applier_.has_backlog()) {
     return Readiness::kLagging;
   }
   if (is_impaired() || context_.health.is_disk_slow()) {

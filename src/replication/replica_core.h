@@ -4,6 +4,8 @@
 #include "replication/election.h"
 #include "replication/follower.h"
 #include "replication/leader.h"
+#include "replication/log_copy.h"
+#include "replication/recovery.h"
 #include "replication/replica.h"
 #include "replication/site_clock.h"
 
@@ -45,9 +47,15 @@ class ReplicaCore {
   void handle_message(ReplicaIndex from, const Append& append);
   void handle_message(ReplicaIndex from, const CheckpointChunk& chunk);
   void handle_message(ReplicaIndex from, const Ack& ack);
+  void handle_message(ReplicaIndex from, const CopyRequest& request);
+  void handle_copy_message(ReplicaIndex from, const Message& message);
+  void handle_epoch_change(ReplicaIndex peer);
+  /// Starts to copy the log of `candidate`, which ends at `target`, if it is the best source known.
+  void consider_copy(ReplicaIndex candidate, LogPosition target);
 
   void run_steps();
   void flush_writes();
+  void poll_copies();
   void poll_election();
   void poll_leader(Leader& leader);
   void consider_handover(Leader& leader);
@@ -68,8 +76,9 @@ class ReplicaCore {
   Election election_;
   Applier applier_;
   Checkpointer checkpointer_;
+  CopySender copy_sender_;
   ConfirmationRounds rounds_;
-  std::variant<Leaderless, Follower, Leader, Failed> role_;
+  std::variant<Leaderless, CopyReceiver, Follower, Leader, Failed> role_;
   /// Between on_leadership_gained() and on_leadership_lost().
   bool is_serving_ = false;
   TransferRequest transfer_request_;

@@ -16,23 +16,57 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
   now_ = now;
   context_.health.advance_time(now.monotonic);
   if (context_.observe_restart_epoch(from, message->header.restart_epoch)) {
-    election_.discard_grants();
-    if (auto* leader = std::get_if<Leader>(&role_)) {
-      leader->discard_acks();
-    }
+    handle_epoch_change(from);
   }
   if (message->header.term > get_term()) {
     enter_term(message->header.term);
   }
   const MessageBody& body = message->body;
   const bool is_stale = message->header.term < get_term();
-  if (std::holds_alternative<Probe>(body) || std::holds_alternative<ProbeReply>(body) ||
-      (!is_stale && recovery_.has_floor())) {
+  if (!is_stale && message->header.copy_id != kNoCopy) {
+    handle_copy_message(from, *message);
+  } else if (std::holds_alternative<Probe>(body) || std::holds_alternative<ProbeReply>(body) ||
+             (!is_stale && recovery_.has_floor())) {
     std::visit([&](const auto& content) { handle_message(from, content); }, body);
   } else if (is_stale &&
              (std::holds_alternative<Append>(body) || std::holds_alternative<VoteRequest>(body))) {
     context_.send_message(from, TermNotice{});
   }
+}
+
+void ReplicaCore::handle_epoch_change(ReplicaIndex peer) {
+  recovery_.on_epoch_changed(now_.monotonic);
+  election_.discard_grants();
+  if (auto* leader = std::get_if<Leader>(&role_)) {
+    leader->discard_acks();
+  }
+  // Two incarnations of a source can have different checkpoints at one position.
+  const auto* receiver = std::get_if<CopyReceiver>(&role_);
+  if (receiver != nullptr && receiver->get_source() == peer) {
+    leave_role();
+  }
+}
+
+void ReplicaCore::handle_copy_message(ReplicaIndex from, const Message& message) {
+  if (auto* receiver = std::get_if<CopyReceiver>(&role_)) {
+    receiver->on_message(message);
+  } else if (recovery_.is_caught_up() && !std::holds_alternative<Leader>(role_)) {
+    copy_sender_.on_message(from, message);
+  }
+}
+
+void ReplicaCore::consider_copy(ReplicaIndex candidate, LogPosition target) {
+  const auto* receiver = std::get_if<CopyReceiver>(&role_);
+  if (!recovery_.needs_entries() || !recovery_.reaches_floor(target) ||
+      !election_.is_leader_silent() || (receiver != nullptr && target <= receiver->get_target())) {
+    return;
+  }
+  if (std::holds_alternative<Follower>(role_)) {
+    // If the leader returns, it must not rely on what this replica has acknowledged so far.
+    context_.change_restart_epoch();
+  }
+  leave_role();
+  role_.emplace<CopyReceiver>(context_, checkpointer_, candidate, target);
 }
 
 void ReplicaCore::handle_message(ReplicaIndex from, const Probe& probe) {
@@ -52,12 +86,14 @@ void ReplicaCore::handle_message(ReplicaIndex from, const ProbeReply& reply) {
   const bool had_floor = recovery_.has_floor();
   recovery_.on_probe_reply(from, reply);
   if (!had_floor && recovery_.has_floor()) {
-    election_.on_recovered();
+    election_.on_floor_learned();
   }
 }
 
 void ReplicaCore::handle_message(ReplicaIndex from, const VoteRequest& request) {
-  if (!std::holds_alternative<Leader>(role_)) {
+  if (!recovery_.is_caught_up()) {
+    consider_copy(from, request.last_position);
+  } else if (!std::holds_alternative<Leader>(role_)) {
     election_.on_vote_request(from, request);
   }
 }
@@ -69,6 +105,12 @@ void ReplicaCore::handle_message(ReplicaIndex from, const VoteGrant& grant) {
 void ReplicaCore::handle_message(ReplicaIndex /*from*/, const TermNotice& /*notice*/) {}
 
 void ReplicaCore::handle_message(ReplicaIndex from, const Append& append) {
+  if (std::holds_alternative<CopyReceiver>(role_)) {
+    if (!append.has_quorum) {
+      return;  // This leader sends no entries.
+    }
+    leave_role();
+  }
   const bool is_new_leader = std::holds_alternative<Leaderless>(role_);
   if (is_new_leader) {
     role_.emplace<Follower>(context_, checkpointer_, from);
@@ -93,6 +135,10 @@ void ReplicaCore::handle_message(ReplicaIndex from, const Ack& ack) {
   if (auto* leader = std::get_if<Leader>(&role_)) {
     leader->on_ack(from, ack);
   }
+}
+
+void ReplicaCore::handle_message(ReplicaIndex /*from*/, const CopyRequest& /*request*/) {
+  ++context_.counters.malformed_messages;  // Its header has no copy_id.
 }
 
 }  // namespace firmdb::replication

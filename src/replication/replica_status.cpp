@@ -74,6 +74,7 @@ ReplicaStatus ReplicaCore::get_status() const {
            {"log_truncations", counters.truncations},
            {"checkpoints_written", counters.checkpoints_written},
            {"checkpoints_received", counters.checkpoints_received},
+           {"log_copies", counters.log_copies},
            {"proposed_bytes", counters.proposed_bytes},
            {"replication_messages_sent", counters.sent_messages},
            {"replication_messages_malformed", counters.malformed_messages}}};

@@ -22,6 +22,10 @@ struct AppliedState {
   std::uint64_t hash = 0;
 };
 
+inline AppliedState get_next_state(const AppliedState& state, ByteView entry) {
+  return {state.entry_count + 1, state.hash * 31 + std::hash<ByteView>()(entry)};
+}
+
 class HistoryChecker {
  public:
   /// Election safety. `process_id` differs between restarts.
@@ -57,6 +61,9 @@ class HistoryChecker {
         "a leader serves without an entry committed in an earlier term");
   }
 
+  [[nodiscard]] bool is_committed(const AppliedState& state) const {
+    return state.entry_count < states_.size() && states_[state.entry_count].first == state.hash;
+  }
   [[nodiscard]] std::uint64_t get_commit_count() const { return states_.size() - 1; }
   [[nodiscard]] Term get_last_led_term() const { return leaders_.rbegin()->first; }
   [[nodiscard]] std::size_t get_leader_count() const { return leaders_.size(); }

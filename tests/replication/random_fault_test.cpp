@@ -175,8 +175,9 @@ TEST(RandomFaultTest, StaysSafeAndMakesProgressAfterRepair) {
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     EXPECT_NO_THROW(run_seed(seed, totals)) << "seed " << seed;
   }
-  for (const char* name : {"commits_during_faults", "handovers", "step_downs", "log_truncations",
-                           "replication_rewinds", "checkpoints_written", "checkpoints_received"}) {
+  for (const char* name :
+       {"commits_during_faults", "handovers", "step_downs", "log_truncations",
+        "replication_rewinds", "checkpoints_written", "checkpoints_received", "log_copies"}) {
     EXPECT_GT(totals[name], 0) << name;
     std::cout << name << ": " << totals[name] << "\n";
   }

@@ -57,6 +57,33 @@ TEST(RecoveryTest, WholeShardRestartsWithAMinorityOfEmptyDisks) {
   }
 }
 
+TEST(RecoveryTest, WholeShardRestartsFromTheOnlyCurrentLogWithoutALeader) {
+  for (const bool has_checkpoint : {false, true}) {
+    TestShard shard({.replica = {.checkpoint_log_bytes = has_checkpoint ? 5000U : 5000000U}});
+    Machine& current = shard.wait_until_stable();
+    Machine& wiped = shard.get_peer(current, 1);
+    shard.get_peer(current, 2).crash_node();
+    shard.scheduler.run_for(200ms);
+    current.crash_node();
+    wiped.crash_node();
+    wiped.disk.set_image({});
+    shard.should_drop = [](const TestShard::SentMessage& /*message*/, const MessageBody& body) {
+      return std::holds_alternative<VoteGrant>(body);
+    };
+    std::ranges::for_each(shard.machines, &Machine::start_node);
+    shard.wait_until([&] { return wiped.get_role() != "recovering"; });
+    EXPECT_EQ(shard.checker.get_leader_count(), 1);
+    EXPECT_EQ(wiped.node->get_counter("last_index"), current.node->get_counter("last_index"));
+    EXPECT_EQ(wiped.node->get_counter("checkpoints_received"), has_checkpoint ? 1 : 0);
+
+    // The copies are complete, so the shard no longer needs their source.
+    shard.scheduler.run_for(50ms);
+    current.crash_node();
+    shard.should_drop = nullptr;
+    EXPECT_GT(shard.wait_until_stable().node->get_applied_count(), 190);
+  }
+}
+
 TEST(RecoveryTest, AcknowledgementOfAWipedReplicaDoesNotCompleteALaterQuorum) {
   TestShard shard({.replica_count = 5,
                    .replica = {.min_election_timeout = 1s},

@@ -52,7 +52,7 @@ void TestNode::apply_entry(ByteView entry) {
                    "a leader applied an entry that is not its next proposal");
     unapplied_proposals_.pop_front();
   }
-  state_ = {state_.entry_count + 1, state_.hash * 31 + std::hash<ByteView>()(entry)};
+  state_ = get_next_state(state_, entry);
   checker_.record_state(state_, replica_.get_term());
 }
 

@@ -13,6 +13,8 @@ Machine::Machine(TestShard& shard, ReplicaIndex replica_index)
 void Machine::start_node() {
   if (!node) {
     const TestShardOptions& options = shard_.options;
+    commit_count_at_start_ = shard_.checker.get_commit_count();
+    has_sent_voter_ack_ = false;
     node.emplace(index, options.replica_count, options.replica, shard_.random.draw_bits(),
                  static_cast<Network&>(*this), disk, options.load, shard_.checker);
     process.start(*node, [] { return 0; });
@@ -29,12 +31,38 @@ void Machine::crash_node() {
 
 std::string_view Machine::get_role() const { return node ? node->get_status().role : "stopped"; }
 
+void Machine::check_caught_up() const {
+  const sim::DiskImage& image = disk.get_image();
+  AppliedState state;
+  if (!image.checkpoint.chunks.empty()) {
+    state = decode_bytes<SnapshotChunk>(image.checkpoint.chunks.front()).value().state;
+  }
+  for (std::uint64_t log_index = to_number(image.checkpoint.info.position.index) + 1;
+       state.entry_count < commit_count_at_start_ && log_index >= image.first_index &&
+       log_index < image.first_index + image.entries.size();
+       ++log_index) {
+    const Bytes& payload = image.entries[log_index - image.first_index].payload;
+    state = payload.empty() ? state : get_next_state(state, payload);
+  }
+  check_property(state.entry_count >= commit_count_at_start_ && shard_.checker.is_committed(state),
+                 "a replica joined a quorum without an entry committed before its restart");
+}
+
 void Machine::send_message(PeerId peer, ByteView message, const SendOptions& /*options*/) {
   const SentMessage sent{index, to_node_id(peer).replica, Bytes(message)};
   const Message decoded = decode_bytes<Message>(message).value();
   if (const auto* append = std::get_if<Append>(&decoded.body)) {
-    shard_.checker.record_leader(decoded.header.term, node->get_process_id());
+    if (decoded.header.copy_id == kNoCopy) {
+      shard_.checker.record_leader(decoded.header.term, node->get_process_id());
+    }
     shard_.checker.record_append(*append);
+  }
+  const auto* ack = std::get_if<Ack>(&decoded.body);
+  const bool is_first_voter_ack = ack != nullptr && ack->readiness != Readiness::kRecovering &&
+                                  !std::exchange(has_sent_voter_ack_, true);
+  if (is_first_voter_ack || std::holds_alternative<VoteGrant>(decoded.body) ||
+      std::holds_alternative<VoteRequest>(decoded.body)) {
+    check_caught_up();
   }
   if (shard_.cut_links.contains({sent.from, sent.to}) ||
       (shard_.should_drop && shard_.should_drop(sent, decoded.body))) {

@@ -44,8 +44,12 @@ class TestShard {
     void send_message(PeerId peer, ByteView message, const SendOptions& options) override;
     [[nodiscard]] std::optional<Duration> get_round_trip(PeerId peer) const override;
     [[nodiscard]] std::size_t get_backlog_bytes(PeerId /*peer*/) const override { return 0; }
+    /// Throws unless the disk has every entry that was committed before the node started.
+    void check_caught_up() const;
 
     TestShard& shard_;
+    std::uint64_t commit_count_at_start_ = 0;
+    bool has_sent_voter_ack_ = false;
   };
 
   struct SentMessage {

@@ -1,79 +1,11 @@
-// One real replica, with index 0, against scripted messages from its two peers.
+// Transcripts of voting, replication and checkpoint transfer.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "tests/replication/test_shard.h"
+#include "tests/replication/transcript_fixture.h"
 
 namespace firmdb::replication {
 namespace {
-
-LogPosition make_position(std::uint32_t term, std::uint64_t index) {
-  return {Term{term}, LogIndex{index}};
-}
-
-class TranscriptTest : public testing::Test {
- protected:
-  static constexpr Duration kBeforeSync = 100us;
-  static constexpr Duration kAfterSync = 2ms;
-
-  TranscriptTest() {
-    shard_.machines[1].crash_node();
-    shard_.machines[2].crash_node();
-    shard_.should_drop = [this](const TestShard::SentMessage& message, const auto& /*body*/) {
-      sent_.push_back(message);
-      return true;
-    };
-  }
-
-  /// Forgets the earlier output, delivers a message and runs for `duration`.
-  template <typename Body>
-  void receive_message(ReplicaIndex from, std::uint32_t term, const Body& body,
-                       Duration duration = kAfterSync) {
-    const Message message{{.term = Term{term}, .restart_epoch = 1}, body};
-    shard_.deliver_message({from, 0, encode_bytes(message)});
-    sent_.clear();
-    shard_.scheduler.run_for(duration);
-  }
-
-  /// The last message of type Body to `peer`.
-  template <typename Body>
-  std::optional<Body> find_sent(ReplicaIndex peer) {
-    std::optional<Body> found;
-    for (const TestShard::SentMessage& message : sent_) {
-      const MessageBody body = decode_bytes<Message>(message.encoded)->body;
-      if (message.to == peer && std::holds_alternative<Body>(body)) {
-        found = std::get<Body>(body);
-      }
-    }
-    return found;
-  }
-
-  Probe wait_for_probe() {
-    sent_.clear();
-    shard_.wait_until([&] { return find_sent<Probe>(1).has_value(); });
-    return *find_sent<Probe>(1);
-  }
-
-  void answer_probe(const Probe& probe, std::uint32_t term, LogPosition last_position = {}) {
-    for (const ReplicaIndex peer : {1, 2}) {
-      receive_message(peer, term,
-                      ProbeReply{probe, shard_.scheduler.get_time(), {}, last_position, true},
-                      kBeforeSync);
-    }
-  }
-
-  /// Replica 1 grants the pre-vote and the vote that follow `term`.
-  void win_election(std::uint32_t term) {
-    shard_.wait_until([&] { return find_sent<VoteRequest>(1).has_value(); });
-    receive_message(1, term, VoteGrant{find_sent<VoteRequest>(1)->token, true});
-    receive_message(1, term + 1, VoteGrant{find_sent<VoteRequest>(1).value().token, false});
-    ASSERT_EQ(machine_.get_role(), "leader");
-  }
-
-  TestShard shard_{{.load = {.proposal_interval = 0ms}}};
-  Machine& machine_ = shard_.machines[0];
-  std::deque<TestShard::SentMessage> sent_;
-};
 
 TEST_F(TranscriptTest, VotesOncePerTermAndOnlyAfterTheSync) {
   answer_probe(wait_for_probe(), 0);
@@ -82,27 +14,6 @@ TEST_F(TranscriptTest, VotesOncePerTermAndOnlyAfterTheSync) {
   receive_message(2, 1, VoteRequest{});
   EXPECT_TRUE(find_sent<VoteGrant>(1));
   EXPECT_FALSE(find_sent<VoteGrant>(2));
-}
-
-TEST_F(TranscriptTest, EmptyReplicaVotesOnlyAboveTheLearnedTermAndPosition) {
-  answer_probe(wait_for_probe(), 5, make_position(4, 10));
-  receive_message(1, 5, VoteRequest{.last_position = make_position(4, 10)});
-  EXPECT_FALSE(find_sent<VoteGrant>(1)) << "an earlier incarnation may have voted in term 5";
-  receive_message(1, 6, VoteRequest{.last_position = make_position(4, 9)});
-  EXPECT_FALSE(find_sent<VoteGrant>(1)) << "an earlier incarnation may have stored entry 10";
-  receive_message(2, 6, VoteRequest{.last_position = make_position(4, 10)}, 1s);
-  EXPECT_TRUE(find_sent<VoteGrant>(2));
-  EXPECT_FALSE(find_sent<VoteRequest>(2));
-}
-
-TEST_F(TranscriptTest, IgnoresRepliesToAnEarlierIncarnation) {
-  const std::uint64_t old_incarnation = wait_for_probe().incarnation;
-  machine_.crash_node();
-  machine_.start_node();
-  answer_probe({old_incarnation, wait_for_probe().sent_at}, 0);
-  receive_message(1, 1, Append{.token = 1});
-  EXPECT_FALSE(find_sent<Ack>(1));
-  EXPECT_EQ(machine_.get_role(), "recovering");
 }
 
 TEST_F(TranscriptTest, ReordersAppendsAndConfirmsBeforeTheSync) {
@@ -138,13 +49,6 @@ TEST_F(TranscriptTest, CommitsAnEarlierTermsEntryOnlyWithOneOfItsOwn) {
   receive_message(1, 2, Ack{token, 2, LogIndex{2}, LogIndex{2}});
   EXPECT_EQ(machine_.node->get_applied_count(), 1);
   EXPECT_TRUE(machine_.node->is_serving());
-}
-
-TEST_F(TranscriptTest, LowersTheFloorWhenNoPeerHasItsEntryAnyMore) {
-  answer_probe(wait_for_probe(), 1, make_position(1, 10));
-  answer_probe(wait_for_probe(), 1, make_position(1, 9));
-  receive_message(1, 2, VoteRequest{.last_position = make_position(1, 9)});
-  EXPECT_TRUE(find_sent<VoteGrant>(1));
 }
 
 TEST_F(TranscriptTest, DoesNotMixTheChunksOfTwoLeaders) {
