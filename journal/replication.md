@@ -37,7 +37,7 @@ nobody reaches the floor, so later sets of replies may lower it.
 The first version voted as soon as it knew the floor, for any candidate that reached it. That loses no
 entry, but the promise is that a node catches up *before* it votes. A new invariant reads the voter's disk
 at every vote, pre-vote and candidacy, and requires every entry committed before its restart. That
-version violated it in 142 of the 200 default seeds.
+version violated it in 14,155 of seeds 1 to 20,000. The present one passes them all.
 
 Without those votes, a whole-shard restart with unequal logs has no majority, so logs must be copied
 without a leader. Two ways to select the source:
