@@ -1,0 +1,1 @@
+firmdb_add_test(engine firmdb_sim_faults firmdb_sim_workloads)

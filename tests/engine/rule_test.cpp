@@ -1,0 +1,150 @@
+// Rule events, repeat policies, and the derivation of criticality and deadline.
+#include "tests/engine/engine_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::SizeIs;
+
+class RuleTest : public EngineTest {
+ public:
+  void define_overload_rule(std::string_view arguments) {
+    define(
+        fmt::format("CREATE OR REPLACE RULE overload AS ON UPDATE TO flow WHERE NEW.mw >= 1000 "
+                    "DO ALSO SELECT trigger_transaction({});",
+                    arguments));
+  }
+
+  /// Defines the procedure check_line, which makes one trigger_transaction call for each element.
+  void define_check(const std::vector<std::string>& arguments) {
+    define(
+        fmt::format("CREATE PROCEDURE check_line() LANGUAGE plpgsql AS $$ BEGIN "
+                    "PERFORM trigger_transaction({}); END $$;",
+                    fmt::join(arguments, "); PERFORM trigger_transaction(")));
+  }
+
+  /// Publishes one sample each 40 ms.
+  void publish_series(const std::vector<double>& values) {
+    for (const double mw : values) {
+      const WallTime next_time = cluster.get_time() + 40ms;
+      publish_flow(0, 0, mw);
+      run_until(next_time);
+    }
+  }
+};
+
+TEST_F(RuleTest, OnceFiresAtTheStartOfEachEpisodeEvenIfTheActionAborts) {
+  define_overload_rule("shed(0, 0, 1000), repeat => 'once'");
+  publish_series({500, 1100, 1200, 1300, 500, 1100, 1200});
+  EXPECT_THAT(list_outcomes("shed"), SizeIs(2));
+}
+
+TEST_F(RuleTest, IntervalRepeatsWhileTheConditionHolds) {
+  define_overload_rule("shed(0, 0, 1), repeat => '100ms'");
+  publish_series({1100, 1100, 1100, 1100, 1100, 1100, 1100, 500, 500, 500, 500});
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 3);
+}
+
+TEST_F(RuleTest, UntilCommittedRetriesOnlyTheFailedChild) {
+  define_check({"shed(0, 0, 10)", "shed(0, 1, 150)"});
+  define_overload_rule("check_line()");
+  publish_series({1100, 1100});
+  query_rows(0, "UPDATE feeder SET load_kw = 1000 WHERE site = 0 AND id = 1");
+  publish_series({1100, 1100, 1100});
+  EXPECT_THAT(list_outcomes("check_line"), SizeIs(3));
+  EXPECT_EQ(get_load(0, 0), 90);
+  EXPECT_EQ(get_load(0, 1), 850);
+}
+
+TEST_F(RuleTest, CriticalityComesFromTheDataAndIsInherited) {
+  define_check(
+      {"shed(0, 0, 1)", "shed(0, 0, 1), criticality => NULL", "shed(0, 0, 1), criticality => 99"});
+  define_overload_rule("check_line(), criticality => CASE WHEN NEW.mw >= 1500 THEN 12 ELSE 6 END");
+  publish_series({1100, 500, 1600});
+  std::map<std::uint32_t, std::vector<int>> criticalities;
+  for (const Outcome& outcome : list_outcomes("shed")) {
+    criticalities[outcome.info.position].push_back(outcome.info.criticality);
+  }
+  EXPECT_THAT(criticalities[0], ElementsAre(6, 12));
+  EXPECT_THAT(criticalities[1], ElementsAre(6, 12));
+  EXPECT_THAT(criticalities[2], ElementsAre(kMaxCriticality, kMaxCriticality));
+}
+
+TEST_F(RuleTest, ChildDeadlineIsTheLeastOfItsThreeTerms) {
+  define_check({"shed(0, 0, 1), deadline => '70ms'", "shed(0, 0, 1), extension => '30ms'",
+                "shed(0, 0, 1), extension => '1s'"});
+  define_overload_rule("check_line(), deadline => '100ms'");
+  const WallTime sampled_at = cluster.get_time() - 20ms;
+  publish_flow(0, 0, 1100, 20ms);
+  run_for(50ms);
+  std::map<std::uint32_t, std::pair<Duration, DeadlineSource>> deadlines;
+  for (const Outcome& outcome : list_outcomes("shed")) {
+    EXPECT_EQ(outcome.info.event_time, sampled_at);
+    deadlines[outcome.info.position] = {outcome.info.deadline - sampled_at,
+                                        outcome.info.deadline_source};
+  }
+  EXPECT_THAT(deadlines[0], testing::Pair(70ms, DeadlineSource::kDeclared));
+  EXPECT_THAT(deadlines[1], testing::Pair(130ms, DeadlineSource::kParent));
+  EXPECT_THAT(deadlines[2], testing::Pair(kValidity - kMaxClockError, DeadlineSource::kData));
+}
+
+TEST_F(RuleTest, OutcomeNamesItsRuleReadingAndParent) {
+  define_check({"shed_pair(0, 10)"});
+  define_overload_rule("check_line()");
+  const WallTime sampled_at = cluster.get_time();
+  publish_series({1100});
+  const Outcome action = fetch_outcome(get_only_outcome("shed_pair").info.id);
+  EXPECT_LT(action.decision.timeline.proposed, action.decision.timeline.control_point);
+  const Outcome check = fetch_outcome(action.info.parent.value());
+  EXPECT_EQ(check.info.rule, "overload");
+  EXPECT_EQ(check.firing_reading.value().key, (Row{0, 0}));
+  EXPECT_EQ(check.firing_reading.value().sampled_at, sampled_at);
+}
+
+TEST_F(RuleTest, ErrorInTheActionArgumentsIsRecorded) {
+  define_overload_rule("shed(0, 0, 1 / NEW.line)");
+  publish_series({1100});
+  EXPECT_THAT(get_only_outcome("shed").decision, is_aborted(Reason::kDataError));
+}
+
+TEST_F(RuleTest, ExpiryRuleFiresWhenASensorFallsSilent) {
+  define(R"(CREATE RULE silence AS ON DELETE TO flow DO ALSO
+            SELECT trigger_transaction(shed(OLD.site, OLD.line, 10));)");
+  publish_series(std::vector<double>(12, 500));
+  run_for(kValidity - 45ms);
+  EXPECT_THAT(list_outcomes("shed"), SizeIs(0));
+  run_for(10ms);
+  EXPECT_THAT(list_outcomes("shed"), SizeIs(1));
+  faults.kill_nodes({&get_leader(0)}, 100ms);
+  run_for(3 * kValidity);
+  EXPECT_EQ(get_load(0, 0), 90);
+}
+
+TEST_F(RuleTest, TimerRuleFiresOnceInEachPeriodAcrossAFailover) {
+  define(R"(CREATE RULE periodic AS ON UPDATE TO firmdb_timer WHERE NEW.site = 2 DO ALSO
+            SELECT trigger_transaction(shed(NEW.site, 0, 1), repeat => '100ms');)");
+  run_until(kStartTime + 2050ms);
+  const std::size_t initial_count = list_outcomes("shed").size();
+  faults.kill_nodes({&get_leader(2)}, 100ms);
+  run_for(1s);
+  EXPECT_THAT(list_outcomes("shed"), SizeIs(initial_count + 10));
+}
+
+TEST_F(RuleTest, RulesFireOnWritesOfDurableRows) {
+  define(R"(
+    CREATE TABLE outage (site integer PRIMARY KEY, kw bigint) WITH (site_column = site);
+    CREATE RULE started AS ON INSERT TO outage DO ALSO SELECT trigger_transaction(shed(0, 0, NEW.kw));
+    CREATE RULE changed AS ON UPDATE TO outage DO ALSO
+      SELECT trigger_transaction(shed(0, 1, NEW.kw - OLD.kw));
+    CREATE RULE ended AS ON DELETE TO outage DO ALSO SELECT trigger_transaction(shed(0, 2, OLD.kw));)");
+  query_rows(0, "INSERT INTO outage VALUES (3, 5)");
+  query_rows(0, "UPDATE outage SET kw = 12");
+  query_rows(0, "DELETE FROM outage");
+  run_for(50ms);
+  EXPECT_EQ(query_rows(0, "SELECT load_kw FROM feeder WHERE site = 0 ORDER BY id"),
+            (std::vector<Row>{{95}, {93}, {88}, {100}}));
+}
+
+}  // namespace
+}  // namespace firmdb::sim
