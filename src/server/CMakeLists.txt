@@ -7,5 +7,5 @@ firmdb_add_library(server firmdb_config firmdb_net firmdb_shard firmdb_storage
 if(NOT FIRMDB_SANITIZERS)
   find_package(mimalloc REQUIRED)
   target_link_libraries(firmdb_server PRIVATE mimalloc)
-  target_compile_definitions(firmdb_server PRIVATE FIRMDB_USE_MIMALLOC)
+  target_compile_definitions(firmdb_server PUBLIC FIRMDB_USE_MIMALLOC)
 endif()

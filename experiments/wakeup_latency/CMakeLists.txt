@@ -1,0 +1,2 @@
+add_executable(wakeup_latency EXCLUDE_FROM_ALL main.cpp)
+target_link_libraries(wakeup_latency PRIVATE firmdb_server)
