@@ -14,6 +14,7 @@ constexpr Duration kHorizonLag = kAnswerGrace + 5ms;
 constexpr Duration kVersionRetention = 1s;
 constexpr std::size_t kMaxRetainedSnapshots = 4096;
 constexpr Duration kInitialLatency = 1ms;
+constexpr Duration kLatencyWindow = 100ms;
 
 Timestamp to_timestamp(WallTime time) {
   return Timestamp{
@@ -85,8 +86,13 @@ void LogWriter::on_entry_applied() {
   unapplied_bytes_ -= entry.byte_count;
   ++applied_count_;
   // A running mean whose samples are capped, so that one pause or disk stall barely moves it.
-  const Duration sample = std::min(node_.now.monotonic - entry.sealed_at, latency_ + 2ms);
-  latency_ += (sample - latency_) / static_cast<int>(std::min<std::uint64_t>(applied_count_, 64));
+  // Sparse samples weigh more: an estimate that is too high refuses work and so causes few entries.
+  const MonotonicTime now = node_.now.monotonic;
+  const Duration sample =
+      std::min(now - entry.sealed_at, latency_ + std::max<Duration>(latency_, 2ms));
+  const Duration interval = now - std::exchange(last_applied_at_, now) + 1us;
+  const auto sample_count = std::clamp<std::uint64_t>(kLatencyWindow / interval, 4, 64);
+  latency_ += (sample - latency_) / static_cast<int>(std::min(applied_count_, sample_count));
 }
 
 Timestamp LogWriter::assign_timestamp() {

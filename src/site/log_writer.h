@@ -119,6 +119,7 @@ class LogWriter {
   std::size_t unapplied_bytes_ = 0;
   std::uint64_t applied_count_ = 0;
   Duration latency_;
+  MonotonicTime last_applied_at_;
   /// Two queues, so that a result that needs no disk never waits behind one that does.
   std::deque<HeldAction> awaiting_round_;
   std::deque<HeldAction> awaiting_entry_;
