@@ -1,0 +1,1 @@
+"""A black-box audit of a cluster of real processes under faults. See docs/promises.md."""

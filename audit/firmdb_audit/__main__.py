@@ -1,0 +1,80 @@
+"""Audits a local cluster under faults. Exits with 0 only if every run passes."""
+
+import argparse
+import dataclasses
+import json
+import secrets
+import shlex
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from firmdb_audit.faults import FAULT_KINDS
+from firmdb_audit.report import report_history
+from firmdb_audit.runner import RunOptions, record_history
+
+_PLACEMENTS = ("same_site", "nearest_sites")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="audit/run.sh", description=__doc__)
+    add_option = parser.add_argument
+    add_option("--server", type=Path, required=True, help="the firmdb program; run.sh sets it")
+    add_option("--sites", type=int, default=5, help="at least 3, and at least --replicas")
+    add_option("--replicas", type=int, nargs="+", choices=(3, 5), default=(3, 5))
+    add_option("--placements", nargs="+", choices=_PLACEMENTS, default=_PLACEMENTS)
+    add_option("--faults", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS)
+    add_option("--rounds", type=int, default=2, help="how often a run injects each fault")
+    add_option("--seed", type=int, help="default: a fresh seed for each run")
+    add_option("--first-port", type=int, help="first UDP port of the nodes; default: free ports")
+    add_option("--data-directory", help="parent of a run's directory, which a failed run keeps")
+    add_option("--safety-only", action="store_true", help="skip the timing checks")
+    add_option("--storm", default="", help="arguments of a concurrent `firmdb-bench run`, quoted")
+    arguments = parser.parse_args()
+    if arguments.sites < max(arguments.replicas):
+        parser.error(f"--sites {arguments.sites} is less than --replicas {max(arguments.replicas)}")
+    return arguments
+
+
+def run_audit(arguments: argparse.Namespace, replica_count: int, placement: str) -> bool:
+    seed = secrets.randbits(32) if arguments.seed is None else arguments.seed
+    directory = Path(tempfile.mkdtemp(prefix="firmdb-audit-", dir=arguments.data_directory))
+    print(
+        f"--sites {arguments.sites} --replicas {replica_count} --placements {placement} "
+        f"--seed {seed} in {directory}",
+        flush=True,
+    )
+    options = RunOptions(
+        server=arguments.server,
+        site_count=arguments.sites,
+        replica_count=replica_count,
+        placement=placement,
+        first_port=arguments.first_port,
+        faults=list(arguments.faults),
+        round_count=arguments.rounds,
+        storm_arguments=shlex.split(arguments.storm),
+    )
+    history = record_history(options, seed, directory.resolve())
+    has_passed = report_history(history, arguments.safety_only)
+    if has_passed:
+        shutil.rmtree(directory)
+    else:
+        (directory / "history.json").write_text(
+            json.dumps(dataclasses.asdict(history), default=str)
+        )
+    return has_passed
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    results = [
+        run_audit(arguments, replica_count, placement)
+        for replica_count in arguments.replicas
+        for placement in arguments.placements
+    ]
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

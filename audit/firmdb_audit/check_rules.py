@@ -1,0 +1,53 @@
+"""Checks P4. schema.sql defines the roles that the transactions of one episode have."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from firmdb_audit.history import History, Violation
+
+_CHILD_ROLES = ["contingency", "failing", "fallback", "primary", "remote"]
+_RECEIPTS_PER_COMMIT = 2
+
+
+def check_rule_effects(history: History) -> Iterator[Violation]:
+    episodes = defaultdict[str, Counter[str]](Counter)
+    for _, _, token in history.get_final_rows("audit_receipt"):
+        episode, _, role = token.partition(":")
+        if role:
+            episodes[episode][role] += 1
+    for episode, roles in episodes.items():
+        description = f"episode {episode} has the receipts {dict(roles)}"
+        if set(roles.values()) != {_RECEIPTS_PER_COMMIT}:
+            yield Violation("P4.partial_or_repeated_child", description)
+        if "parent" not in roles:
+            yield Violation("P4.child_without_parent", description)
+        elif "deferred" not in roles:
+            yield Violation("P4.parent_without_deferred_child", description)
+        if "primary" in roles and "contingency" in roles:
+            yield Violation("P4.contingency_with_primary", description)
+        if "failing" in roles:
+            yield Violation("P3.guard_broken", description)
+
+
+def check_rule_outcomes(history: History) -> Iterator[Violation]:
+    outcomes = [outcome for outcome in history.list_outcomes() if outcome.token]
+    receipt_ids = {row[1] for row in history.get_final_rows("audit_receipt")}
+    child_roles = defaultdict[str | None, list[str]](list)
+    for outcome in outcomes:
+        child_roles[outcome.parent_id].append(outcome.token.partition(":")[2])
+        has_receipt = f"{outcome.transaction_id} {outcome.token}" in receipt_ids
+        # A parent that repeats under until_committed commits without its writes.
+        may_lack_receipt = outcome.status != "committed" or outcome.parent_id is None
+        if (outcome.status != "committed") if has_receipt else not may_lack_receipt:
+            yield Violation("P4.wrong_outcome", str(outcome))
+    if any(stream.missed_count for stream in history.streams if stream.kind == "outcomes"):
+        return
+    firing_counts = Counter(outcome.token for outcome in outcomes)
+    once_tokens = {f"{episode}:parent" for episode in history.acknowledged_episodes}
+    for token in once_tokens:
+        if firing_counts[token] != 1:
+            yield Violation("P4.wrong_firing_count", f"{token} fired {firing_counts[token]} times")
+    for outcome in outcomes:
+        roles = sorted(child_roles[outcome.transaction_id])
+        if outcome.token in once_tokens and outcome.status == "committed" and roles != _CHILD_ROLES:
+            yield Violation("P4.missing_outcome", f"{outcome} has outcomes for {roles}")

@@ -1,0 +1,59 @@
+"""Checks that streams are complete, ordered, free of repeats and stable across a power loss."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+
+from firmdb_audit.history import STREAMED_TABLES, History, Row, StreamedChange, Violation
+
+
+def check_sequences(history: History) -> Iterator[Violation]:
+    for stream in history.streams + history.replayed_streams:
+        name = f"{stream.kind} of site {stream.site}"
+        delivered_count = len(stream.sequences) + stream.missed_count
+        if any(earlier >= later for earlier, later in pairwise(stream.sequences)):
+            yield Violation("stream.out_of_order", name)
+        elif not stream.is_filtered and max(stream.sequences, default=-1) >= delivered_count:
+            yield Violation("stream.unreported_gap", name)
+    for stream, replay in zip(history.streams, history.replayed_streams, strict=False):
+        replayed_records = dict(zip(replay.sequences, replay.records, strict=True))
+        for sequence, record in zip(stream.sequences, stream.records, strict=True):
+            if sequence >= replay.missed_count and replayed_records.get(sequence) != record:
+                yield Violation(
+                    "stream.changed_on_replay", f"{record} became {replayed_records.get(sequence)}"
+                )
+                break
+
+
+def check_outcome_stream(history: History) -> Iterator[Violation]:
+    statuses: dict[str | None, str] = {}
+    for outcome in history.list_outcomes():
+        if outcome.transaction_id in statuses:
+            yield Violation("stream.repeated_outcome", str(outcome))
+        statuses[outcome.transaction_id] = outcome.status
+    for operation in history.operations:
+        answer = operation.resolution or operation.status
+        reports = {answer, statuses.get(operation.transaction_id, answer)}
+        if "committed" in reports and reports & {"aborted", "refused"}:
+            yield Violation("stream.contradicts_answer", str(operation))
+
+
+def check_change_stream(history: History) -> Iterator[Violation]:
+    """Applying the changes in order gives the final tables."""
+    records = (record for stream in history.streams for record in stream.records)
+    changes = [record for record in records if isinstance(record, StreamedChange)]
+    counts = Counter((change.transaction_id, change.table, change.row[:2]) for change in changes)
+    for write, count in counts.items():
+        if count > 1:
+            yield Violation("stream.repeated_change", str(write))
+    complete_sites = {
+        stream.site
+        for stream in history.streams
+        if stream.kind == "changes" and stream.missed_count == 0
+    }
+    for table in STREAMED_TABLES:
+        latest = {change.row[:2]: change for change in changes if change.table == table}
+        rows: set[Row] = {change.row for change in latest.values() if not change.is_delete}
+        for row in rows.symmetric_difference(history.get_final_rows(table)):
+            if row[0] in complete_sites:
+                yield Violation("stream.differs_from_table", f"{table} {row}")

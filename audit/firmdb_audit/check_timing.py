@@ -1,0 +1,92 @@
+"""Checks P2's time bounds and P5's order. Unlike safety, these depend on the machine."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import pairwise
+from statistics import mean
+
+from firmdb_audit.history import History
+
+_GRACE_SECONDS = 0.02
+# A fault ends when its nodes report ready. Clients and other sites reconnect within this time.
+_RECONNECT_SECONDS = 0.5
+_COMMIT_SHARE_TOLERANCE = 0.1
+
+
+@dataclass
+class TimingFinding:
+    kind: str
+    description: str
+    excess_seconds: float = 0.0
+    # The most that one CPU's probe was stalled in total during the relevant interval.
+    stall_seconds: float = 0.0
+
+    def is_covered_by_stall(self) -> bool:
+        return self.stall_seconds >= self.excess_seconds > 0
+
+
+def _create_finding(
+    history: History, kind: str, subject: str, excess: float, start: float, end: float
+) -> TimingFinding:
+    stall_totals = defaultdict[str, float](float)
+    for stall in history.stalls:
+        if stall.started_at < end and stall.ended_at > start:
+            stall_totals[stall.description] += stall.measure_overlap(start, end)
+    faults = [fault.description for fault in history.faults if fault.measure_overlap(start, end)]
+    description = f"{subject} during {', '.join(faults) or 'no fault'}"
+    return TimingFinding(kind, description, excess, max(stall_totals.values(), default=0.0))
+
+
+def _list_isolated_sites(history: History, start: float, end: float) -> set[int]:
+    return {
+        site
+        for fault in history.faults
+        if fault.measure_overlap(start - _RECONNECT_SECONDS, end)
+        for site in fault.isolated_sites
+    }
+
+
+def check_answer_times(history: History) -> Iterator[TimingFinding]:
+    for operation in history.operations:
+        start, end = operation.started_at, operation.ended_at
+        deadline = max(start + operation.timeout, operation.commit_sent_at)
+        subject = f"{operation.kind} {operation.token} ({operation.status})"
+        if (excess := end - deadline - _GRACE_SECONDS) > 0:
+            yield _create_finding(history, "P2.late_answer", subject, excess, deadline, end)
+        if (
+            operation.status == "outcome_unknown"
+            and operation.client
+            and operation.home_site not in _list_isolated_sites(history, start, end)
+        ):
+            # The client gave up, so the excess is unknown. A stall of half the grace period, added
+            # to a failover, explains it.
+            yield _create_finding(
+                history, "P2.unknown_with_quorum", subject, _GRACE_SECONDS / 2, start, end
+            )
+
+
+def check_lock_times(history: History) -> Iterator[TimingFinding]:
+    for lock in history.overdue_locks:
+        start, end = lock.deadline, lock.seen_at
+        excess = end - start - _GRACE_SECONDS
+        if excess > 0 and lock.site not in _list_isolated_sites(history, start, end):
+            subject = f"{lock.transaction_id} at site {lock.site}"
+            yield _create_finding(
+                history, "P2.late_release", subject, excess, start - _GRACE_SECONDS, end
+            )
+
+
+def compute_overload_commit_shares(history: History) -> dict[int, float]:
+    """Return the committed share of the overload transactions, by ascending criticality."""
+    results = defaultdict[int, list[bool]](list)
+    for operation in history.operations:
+        if operation.kind == "consume_cpu":
+            results[operation.criticality].append(operation.status == "committed")
+    return {criticality: round(mean(results[criticality]), 3) for criticality in sorted(results)}
+
+
+def check_shedding_order(history: History) -> Iterator[TimingFinding]:
+    shares = compute_overload_commit_shares(history)
+    if any(lower > higher + _COMMIT_SHARE_TOLERANCE for lower, higher in pairwise(shares.values())):
+        yield TimingFinding("P5.wrong_shedding_order", f"commit shares by criticality: {shares}")

@@ -1,0 +1,198 @@
+"""Injects faults into a local cluster. Each one is repaired before its method returns."""
+
+import random
+import shutil
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+from firmdb_audit.history import History, Interval, Operation
+from firmdb_audit.sessions import NativeSession, Target
+from firmdb_local_cluster import LocalCluster, NodeId
+
+# Methods of FaultInjector. Each takes a site and returns the sites that it may leave without a
+# deciding quorum.
+FAULT_KINDS = (
+    "pause_minority",
+    "kill_minority",
+    "wipe_minority",
+    "restore_old_disk",
+    "pause_site",
+    "kill_site",
+    "partition_site",
+    "partition_one_way",
+    "step_clock",
+    "step_clock_and_restart",
+    "kill_cluster",
+    "overload_site",
+)
+
+_CLOCK_STEPS_MS = (50, -50, 8 * 3_600_000, -8 * 3_600_000)
+_OVERLOAD_CRITICALITIES = [0] * 24 + [7] * 24 + [14] * 4
+
+
+class FaultInjector:
+    def __init__(self, cluster: LocalCluster, target: Target, history: History) -> None:
+        self._cluster = cluster
+        self._processes = cluster.get_processes()
+        self._emulation = cluster.open_emulation()
+        self._target = target
+        self._history = history
+        self._generator = random.Random(target.seed)
+        self._sites = list(range(target.site_count))
+
+    def inject_faults(self, kinds: list[str], round_count: int) -> None:
+        """Inject each of `kinds` once a round, in random order and at random sites."""
+        for _ in range(round_count):
+            for kind in self._generator.sample(kinds, len(kinds)):
+                self._sleep_randomly()
+                site = self._generator.choice(self._sites)
+                started_at = time.time()
+                isolated_sites = getattr(self, kind)(site)
+                self._cluster.wait_until_ready()
+                self._history.faults.append(
+                    Interval(started_at, time.time(), f"{kind}({site})", isolated_sites)
+                )
+
+    def pause_minority(self, site: int) -> list[int]:
+        with self._pause_nodes(self._select_minority(site)):
+            self._sleep_randomly()
+        return []
+
+    def kill_minority(self, site: int) -> list[int]:
+        with self._kill_nodes(self._select_minority(site)):
+            self._sleep_randomly()
+        return []
+
+    def wipe_minority(self, site: int) -> list[int]:
+        nodes = self._select_minority(site)
+        with self._kill_nodes(nodes):
+            for node in nodes:
+                shutil.rmtree(self._get_directory(node))
+        return []
+
+    def restore_old_disk(self, site: int) -> list[int]:
+        """Commit on a bare majority, then leave only a majority that lacks those commits."""
+        leader, restored, *others = self._list_replicas(site)
+        lagging, current = others[len(others) // 2 :], others[: len(others) // 2]
+        directory = self._get_directory(restored)
+        with self._kill_nodes([restored]):
+            shutil.copytree(directory, directory + ".old")
+        self._cluster.wait_until_ready()
+        with self._kill_nodes(lagging):
+            self._sleep_randomly()
+            for node in (leader, *current):
+                self._processes.pause_node(node)
+            with self._kill_nodes([restored]):
+                shutil.rmtree(directory)
+                shutil.move(directory + ".old", directory)
+        with self._pause_nodes([leader, *current]):
+            time.sleep(1)
+        return [site]
+
+    def pause_site(self, site: int) -> list[int]:
+        with self._pause_nodes(self._list_nodes_at(site)):
+            self._sleep_randomly()
+        return [site]
+
+    def kill_site(self, site: int) -> list[int]:
+        with self._kill_nodes(self._list_nodes_at(site)):
+            self._sleep_randomly()
+        return [site]
+
+    def kill_cluster(self, _site: int) -> list[int]:
+        with self._kill_nodes(self._cluster.list_nodes()):
+            return self._sites
+
+    def partition_site(self, site: int) -> list[int]:
+        links = [(site, peer) for peer in self._sites if peer != site]
+        self._cut_links(links + [(peer, site) for _, peer in links])
+        return [site]
+
+    def partition_one_way(self, site: int) -> list[int]:
+        links = [(site, peer) for peer in self._sites if peer != site]
+        self._cut_links(self._generator.choice((links, [(peer, site) for _, peer in links])))
+        return [site]
+
+    def step_clock(self, site: int) -> list[int]:
+        with self._offset_clock(self._list_replicas(site)[0]):
+            self._sleep_randomly()
+        return []
+
+    def step_clock_and_restart(self, site: int) -> list[int]:
+        """Start a node with a wrong clock, then make it a candidate for leadership."""
+        leader, follower, *_ = self._list_replicas(site)
+        with self._offset_clock(follower):
+            self._processes.kill_nodes([follower])
+            self._processes.start_node(follower)
+            self._cluster.wait_until_ready()
+            with self._pause_nodes([leader]):
+                self._sleep_randomly()
+        return []
+
+    def overload_site(self, site: int) -> list[int]:
+        session = NativeSession(self._target, site)
+        end_time = time.time() + 1
+
+        def consume_cpu(criticality: int) -> None:
+            while (now := time.time()) < end_time:
+                operation = Operation("", "consume_cpu", "", site, criticality, 0.1, now, now, now)
+                with session.open_transaction(operation, is_interactive=False) as execute:
+                    execute("CALL audit_consume_cpu($1)", (20_000,))
+                self._history.operations.append(operation)
+                time.sleep(0.005)
+
+        with ThreadPoolExecutor(len(_OVERLOAD_CRITICALITIES)) as executor:
+            list(executor.map(consume_cpu, _OVERLOAD_CRITICALITIES))
+        return []
+
+    def _sleep_randomly(self) -> None:
+        time.sleep(self._generator.choice((0.03, 0.2, 0.5, 1.3)))
+
+    def _get_directory(self, node: NodeId) -> str:
+        return f"{self._target.cluster_file.parent}/data/node-{node.site}.{node.replica}"
+
+    def _list_replicas(self, site: int) -> list[NodeId]:
+        """Return the leader, if there is one, then the others in random order."""
+        nodes = [node for node in self._cluster.list_nodes() if node.site == site]
+        self._generator.shuffle(nodes)
+        leader_index = (self._cluster.find_leader(site) or nodes[0]).replica
+        return sorted(nodes, key=lambda node: node.replica != leader_index)
+
+    def _select_minority(self, site: int) -> list[NodeId]:
+        nodes = self._list_replicas(site)
+        return nodes[: len(nodes) // 2]
+
+    def _list_nodes_at(self, site: int) -> list[NodeId]:
+        nodes = self._cluster.list_nodes()
+        return [node for node in nodes if self._cluster.get_location(node) == site]
+
+    def _cut_links(self, links: list[tuple[int, int]]) -> None:
+        for link in links:
+            self._emulation.set_partitioned(*link, True)
+        self._sleep_randomly()
+        for link in links:
+            self._emulation.set_partitioned(*link, False)
+
+    @contextmanager
+    def _pause_nodes(self, nodes: list[NodeId]) -> Iterator[None]:
+        for node in nodes:
+            self._processes.pause_node(node)
+        yield
+        for node in nodes:
+            self._processes.resume_node(node)
+
+    @contextmanager
+    def _kill_nodes(self, nodes: list[NodeId]) -> Iterator[None]:
+        self._history.failures += [crash.description for crash in self._processes.collect_exits()]
+        self._processes.kill_nodes(nodes)
+        yield
+        for node in nodes:
+            self._processes.start_node(node)
+
+    @contextmanager
+    def _offset_clock(self, node: NodeId) -> Iterator[None]:
+        self._emulation.set_clock_offset(node, self._generator.choice(_CLOCK_STEPS_MS))
+        yield
+        self._emulation.set_clock_offset(node, 0)

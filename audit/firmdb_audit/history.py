@@ -1,0 +1,128 @@
+"""What the audit records. Times are seconds on this machine's wall clock, which no fault moves."""
+
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, TypeAlias
+
+VALID_FOR_SECONDS = 0.4
+INITIAL_BALANCE = 50
+STREAMED_TABLES = ("audit_list", "audit_account", "audit_receipt")
+
+Row: TypeAlias = tuple[Any, ...]
+
+
+class Violation(NamedTuple):
+    kind: str
+    description: str
+
+
+@dataclass
+class Operation:
+    """One client transaction. `token` is unique, and is the value that it writes."""
+
+    token: str
+    kind: str
+    client: str = ""
+    home_site: int = 0
+    criticality: int = 0
+    timeout: float = 1.0
+    started_at: float = 0.0
+    # The client sent nothing that could commit before this time.
+    commit_sent_at: float = 0.0
+    # An upper bound of the time from which `timeout` counts.
+    first_reply_at: float = 0.0
+    ended_at: float = 0.0
+    status: str = "committed"
+    reason: str = ""
+    transaction_id: str | None = None
+    # What get_outcome reported after outcome_unknown: a status, or "not_retained".
+    resolution: str | None = None
+    # Pairs of a list id and the tokens that it had.
+    list_reads: list[tuple[int, list[str]]] = field(default_factory=list)
+    appended_ids: list[int] = field(default_factory=list)
+    # Rows of (site, account, amount).
+    balance_changes: list[Row] = field(default_factory=list)
+    balances: list[Row] = field(default_factory=list)
+    sample_times: list[float] = field(default_factory=list)
+    sensor_count: int = 0
+
+
+@dataclass
+class StreamedOutcome:
+    transaction_id: str
+    status: str
+    parent_id: str | None = None
+    # For a triggered transaction, "site/sensor/episode:role".
+    token: str = ""
+
+
+@dataclass
+class StreamedChange:
+    transaction_id: str
+    table: str
+    is_delete: bool
+    row: Row
+
+
+@dataclass
+class StreamLog:
+    """One subscription from sequence 0."""
+
+    site: int
+    kind: str
+    sequences: list[int] = field(default_factory=list)
+    records: list[StreamedOutcome | StreamedChange] = field(default_factory=list)
+    missed_count: int = 0
+    is_filtered: bool = False
+
+
+@dataclass
+class Interval:
+    started_at: float
+    ended_at: float
+    description: str = ""
+    # For a fault, the sites whose clients may reach no deciding quorum.
+    isolated_sites: list[int] = field(default_factory=list)
+
+    def measure_overlap(self, start: float, end: float) -> float:
+        return max(0.0, min(end, self.ended_at) - max(start, self.started_at))
+
+
+@dataclass
+class OverdueLock:
+    site: int
+    transaction_id: str
+    deadline: float
+    # The start of the query that found the lock.
+    seen_at: float
+
+
+@dataclass
+class History:
+    operations: list[Operation] = field(default_factory=list)
+    overdue_locks: list[OverdueLock] = field(default_factory=list)
+    # "site/sensor/episode" of each episode of the `once` rule with an acknowledged sample.
+    acknowledged_episodes: list[str] = field(default_factory=list)
+    streams: list[StreamLog] = field(default_factory=list)
+    faults: list[Interval] = field(default_factory=list)
+    stalls: list[Interval] = field(default_factory=list)
+    failures: list[str] = field(default_factory=list)
+    # The remaining fields are read after a last power loss of every node.
+    replayed_streams: list[StreamLog] = field(default_factory=list)
+    final_rows: dict[str, list[Row]] = field(default_factory=dict)
+    # For the token of each DDL script, whether each site has each of its objects.
+    final_definitions: dict[str, list[bool]] = field(default_factory=dict)
+
+    def add_records(self, other: "History") -> None:
+        for name, records in vars(other).items():
+            if isinstance(records, list):
+                getattr(self, name).extend(records)
+
+    def get_final_rows(self, table: str) -> list[Row]:
+        return self.final_rows.get(table, [])
+
+    def list_committed(self) -> list[Operation]:
+        return [operation for operation in self.operations if operation.status == "committed"]
+
+    def list_outcomes(self) -> list[StreamedOutcome]:
+        records = (record for stream in self.streams for record in stream.records)
+        return [record for record in records if isinstance(record, StreamedOutcome)]

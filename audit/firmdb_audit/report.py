@@ -1,0 +1,93 @@
+"""Runs every check on a history and prints the result."""
+
+from collections import Counter
+
+from firmdb_audit import check_rules, check_streams, check_timing, check_transactions
+from firmdb_audit.history import History, Violation
+
+_SAFETY_CHECKS = (
+    check_transactions.check_atomicity,
+    check_transactions.check_serializability,
+    check_transactions.check_balances,
+    check_transactions.check_commit_times,
+    check_rules.check_rule_effects,
+    check_rules.check_rule_outcomes,
+    check_streams.check_sequences,
+    check_streams.check_outcome_stream,
+    check_streams.check_change_stream,
+)
+_TIMING_CHECKS = (
+    check_timing.check_answer_times,
+    check_timing.check_lock_times,
+    check_timing.check_shedding_order,
+)
+
+
+def find_violations(history: History) -> list[Violation]:
+    violations = [violation for check in _SAFETY_CHECKS for violation in check(history)]
+    violations += [Violation("node.crash", failure) for failure in history.failures]
+    violations += [
+        Violation("P2.lock_never_released", str(row))
+        for row in history.get_final_rows("firmdb_locks")
+    ]
+    violations += [
+        Violation("audit.invalid_request", str(operation))
+        for operation in history.operations
+        if operation.reason == "invalid_request"
+    ]
+    if not any(operation.appended_ids for operation in history.list_committed()):
+        violations.append(Violation("audit.no_progress", "no list update committed"))
+    return violations
+
+
+def find_timing_findings(history: History) -> list[check_timing.TimingFinding]:
+    return [finding for check in _TIMING_CHECKS for finding in check(history)]
+
+
+def _print_coverage(history: History) -> None:
+    rows = [(operation.kind, operation.status) for operation in history.operations]
+    rows += [
+        ("get_outcome", operation.resolution)
+        for operation in history.operations
+        if operation.resolution
+    ]
+    rows += [
+        (f"triggered {outcome.token.partition(':')[2]}", outcome.status)
+        for outcome in history.list_outcomes()
+        if outcome.token
+    ]
+    counts = sorted(Counter(rows).items())
+    for kind in sorted({kind for kind, _ in rows}):
+        cells = (f"{count} {status}" for (name, status), count in counts if name == kind)
+        print(f"  {kind:<24}{', '.join(cells)}")
+    record_count = sum(len(stream.records) for stream in history.streams)
+    missed_count = sum(stream.missed_count for stream in history.streams)
+    print(f"  {record_count} stream records, {missed_count} reported as missed")
+    print(f"  overload commit shares: {check_timing.compute_overload_commit_shares(history)}")
+    longest_stall = max((stall.ended_at - stall.started_at for stall in history.stalls), default=0)
+    print(f"  {len(history.stalls)} machine stalls, the longest {longest_stall * 1e3:.0f} ms")
+
+
+def report_history(history: History, is_safety_only: bool) -> bool:
+    """Print the findings. Return whether the run passed."""
+    violations = find_violations(history)
+    findings = [] if is_safety_only else find_timing_findings(history)
+    for finding in findings:
+        print(
+            f"  {'stall' if finding.is_covered_by_stall() else 'TIMING'} {finding.kind}: "
+            f"{finding.description}: excess {finding.excess_seconds * 1e3:.1f} ms, "
+            f"machine stall {finding.stall_seconds * 1e3:.1f} ms"
+        )
+    for violation in violations:
+        print(f"  VIOLATION {violation.kind}: {violation.description}")
+    _print_coverage(history)
+    uncovered_count = sum(not finding.is_covered_by_stall() for finding in findings)
+    has_passed = not violations and uncovered_count == 0
+    timing = f"{len(findings)} timing findings, {uncovered_count} not covered by a stall"
+    print(
+        f"{'PASS' if has_passed else 'FAIL'}: {len(history.operations)} operations, "
+        f"{len(history.faults)} faults, {len(violations)} safety violations, "
+        f"{'timing not checked' if is_safety_only else timing}",
+        flush=True,
+    )
+    return has_passed

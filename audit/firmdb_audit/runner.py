@@ -1,0 +1,185 @@
+"""One audit run: starts a cluster, records a history under faults, and reads the final state."""
+
+import os
+import re
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import firmdb
+from firmdb_audit import workers
+from firmdb_audit.faults import FaultInjector
+from firmdb_audit.history import INITIAL_BALANCE, STREAMED_TABLES, VALID_FOR_SECONDS, History
+from firmdb_audit.sessions import Target
+from firmdb_audit.worker_group import Job, WorkerGroup
+from firmdb_local_cluster import LocalCluster
+
+# Longer than any deadline of the workload, plus the longest recovery retry interval.
+_SETTLE_SECONDS = 2
+_STORM_SETUP_SECONDS = 10
+
+
+@dataclass
+class RunOptions:
+    server: Path
+    site_count: int
+    replica_count: int
+    placement: str
+    first_port: int | None
+    faults: list[str]
+    round_count: int
+    storm_arguments: list[str]
+
+
+def record_history(options: RunOptions, seed: int, directory: Path) -> History:
+    """Raises RuntimeError if a node crashes or the cluster does not recover within 60 s."""
+    cluster_file = directory / "cluster.toml"
+    cluster_file.write_text(_format_cluster_file(options))
+    cluster = LocalCluster(str(cluster_file), str(options.server), options.first_port is None)
+    history = History()
+    with ExitStack() as stack:
+        stack.callback(cluster.get_processes().kill_nodes, cluster.list_nodes())
+        cluster.start_nodes()
+        cluster.wait_until_ready()
+        _create_schema(cluster_file, options)
+        gateway_port = stack.enter_context(_run_gateway(cluster_file, options))
+        target = Target(cluster_file, options.site_count, gateway_port, seed)
+        injector = FaultInjector(cluster, target, history)
+        stream_jobs = _list_stream_jobs(target, options)
+        probe_jobs: list[Job] = [(workers.measure_stalls, cpu) for cpu in os.sched_getaffinity(0)]
+        with WorkerGroup(stream_jobs + probe_jobs) as observers:
+            with WorkerGroup(_list_client_jobs(target)) as clients:
+                with _run_storm(cluster_file, options):
+                    injector.inject_faults(options.faults, options.round_count)
+                time.sleep(_SETTLE_SECONDS)
+                clients.collect_records(history)
+            time.sleep(_SETTLE_SECONDS)
+            _read_table(target, "firmdb_locks", history)
+            observers.collect_records(history)
+        injector.kill_cluster(0)
+        cluster.wait_until_ready()
+        _read_final_state(target, stream_jobs, history)
+    return history
+
+
+def _format_cluster_file(options: RunOptions) -> str:
+    # Without a storm, the default threshold would never start a checkpoint.
+    replication = "" if options.storm_arguments else "checkpoint_log_bytes = 131072"
+    return f"""
+        [local]
+        sites = {options.site_count}
+        replicas = {options.replica_count}
+        placement = "{options.placement}"
+        first_port = {options.first_port or 7400}
+        [network]
+        rtt_grid = {{ columns = 4, base_ms = 2.0, column_ms = 2.6, row_ms = 2.6 }}
+        local_rtt_ms = 0.2
+        jitter_mean_ms = 0.2
+        jitter_max_ms = 2.0
+        loss_ratio = 0.0001
+        [replication]
+        {replication}
+    """
+
+
+def _create_schema(cluster_file: Path, options: RunOptions) -> None:
+    script = (Path(__file__).parent / "schema.sql").read_text()
+    script = script.replace("SITE_COUNT", str(options.site_count))
+    with firmdb.Client(cluster_file, request_timeout=60) as client:
+        client.apply_definitions(script.replace("VALID_FOR", f"{VALID_FOR_SECONDS}s"))
+        for site in range(options.site_count):
+            client.execute_sql("INSERT INTO audit_zero VALUES ($1, 0)", [site], timeout=30)
+            client.execute_sql(
+                "INSERT INTO audit_account VALUES ($1, $1, $3), ($2, $1, $3)",
+                [site, (site + 1) % options.site_count, INITIAL_BALANCE],
+                timeout=30,
+            )
+    command = ["credentials", "issue", "--role", "audit_subscriber", "--cluster", str(cluster_file)]
+    subprocess.run([str(options.server), *command], check=True, stdout=subprocess.DEVNULL)
+
+
+@contextmanager
+def _run_gateway(cluster_file: Path, options: RunOptions) -> Iterator[int]:
+    command = [str(options.server), "gateway", "--cluster", str(cluster_file), "--port", "0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            port = re.search(r"port (\d+)", process.stdout.readline() if process.stdout else "")
+            if port is None:
+                raise RuntimeError("the gateway did not print its port")
+            yield int(port[1])
+        finally:
+            process.kill()
+
+
+@contextmanager
+def _run_storm(cluster_file: Path, options: RunOptions) -> Iterator[None]:
+    """Run firmdb-bench as load. It does not know of the faults, so its verdict is ignored."""
+    if not options.storm_arguments:
+        yield
+        return
+    start_time = int(time.time()) + _STORM_SETUP_SECONDS
+    command = [str(options.server.with_name("firmdb-bench")), "run", *options.storm_arguments]
+    command += ["--cluster", str(cluster_file), "--runs", "1", "--start-at", str(start_time)]
+    with subprocess.Popen(command) as process:
+        try:
+            time.sleep(_STORM_SETUP_SECONDS)
+            yield
+            if process.wait() not in (0, 1):
+                raise RuntimeError(f"firmdb-bench exited with code {process.returncode}")
+        finally:
+            process.kill()
+
+
+def _list_stream_jobs(target: Target, options: RunOptions) -> list[Job]:
+    role = "audit_subscriber" if options.storm_arguments else "admin"
+    return [
+        (workers.follow_stream, target, site, kind, role)
+        for site in range(target.site_count)
+        for kind in ("outcomes", "changes")
+    ]
+
+
+def _list_client_jobs(target: Target) -> list[Job]:
+    jobs: list[Job] = [(workers.apply_definitions, target)]
+    for site in range(target.site_count):
+        jobs.append((workers.publish_episodes, target, site))
+        for name in (f"cpp{site}a", f"cpp{site}b", f"pg{site}"):
+            jobs.append((workers.run_transactions, target, site, name))
+    return jobs
+
+
+def _read_table(target: Target, table: str, history: History) -> None:
+    with firmdb.Client(target.cluster_file, request_timeout=60) as client:
+        if table in STREAMED_TABLES:
+            history.final_rows[table] = list(client.scan_table(table))
+        else:
+            history.final_rows[table] = client.execute_sql(
+                f"SELECT * FROM {table}", timeout=30
+            ).rows
+
+
+def _has_table(client: firmdb.Client, table: str) -> bool:
+    try:
+        client.execute_sql(f"SELECT * FROM {table} WHERE site = current_site()", timeout=30)
+    except firmdb.InvalidRequestError:
+        return False
+    return True
+
+
+def _read_final_state(target: Target, stream_jobs: list[Job], history: History) -> None:
+    replay = History()
+    with WorkerGroup(stream_jobs) as subscribers:
+        subscribers.collect_records(replay)
+    history.replayed_streams = replay.streams
+    for table in STREAMED_TABLES:
+        _read_table(target, table, history)
+    clients = [firmdb.Client(target.cluster_file, site=site) for site in range(target.site_count)]
+    for operation in history.operations:
+        if operation.kind == "define_tables":
+            tables = workers.list_defined_tables(operation)
+            history.final_definitions[operation.token] = [
+                _has_table(client, table) for client in clients for table in tables
+            ]

@@ -1,0 +1,106 @@
+"""One interface over the C++ client and the PostgreSQL gateway."""
+
+import re
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Protocol, TypeAlias
+
+import psycopg
+
+import firmdb
+from firmdb_audit.history import Operation, Row
+
+# Takes a statement and the values of $1, $2, ..., each of which occurs once and in order.
+Execute: TypeAlias = Callable[[str, Row], list[Row]]
+
+
+@dataclass(frozen=True)
+class Target:
+    """The cluster under audit, as a worker process sees it."""
+
+    cluster_file: Path
+    site_count: int
+    gateway_port: int
+    seed: int
+
+
+class Session(Protocol):
+    def open_transaction(
+        self, operation: Operation, is_interactive: bool
+    ) -> AbstractContextManager[Execute]:
+        """Commit at the end of the block. A failure ends the block and is stored in `operation`."""
+
+
+class NativeSession:
+    def __init__(self, target: Target, site: int) -> None:
+        self._client = firmdb.Client(target.cluster_file, site=site)
+
+    @contextmanager
+    def open_transaction(self, operation: Operation, is_interactive: bool) -> Iterator[Execute]:
+        options: dict[str, Any] = {
+            "timeout": operation.timeout,
+            "criticality": operation.criticality,
+        }
+        try:
+            if is_interactive:
+                with self._client.begin_transaction(**options) as transaction:
+                    operation.transaction_id = transaction.transaction_id
+                    yield lambda text, values: transaction.execute_sql(text, values).rows
+            else:
+                yield lambda text, values: self._client.execute_sql(text, values, **options).rows
+        except firmdb.Error as error:
+            statuses = {
+                firmdb.OutcomeUnknownError: "outcome_unknown",
+                firmdb.RefusedError: "refused",
+            }
+            operation.status = statuses.get(type(error), "aborted")
+            operation.reason = error.reason
+            operation.transaction_id = error.transaction_id
+
+
+class GatewaySession:
+    def __init__(self, target: Target, site: int) -> None:
+        password_file = target.cluster_file.parent / "credentials" / "admin.password"
+        self._connection = psycopg.connect(
+            host="127.0.0.1",
+            port=target.gateway_port,
+            user="admin",
+            password=password_file.read_text().strip(),
+            dbname=f"site{site}",
+            autocommit=True,
+            prepare_threshold=None,
+        )
+
+    @contextmanager
+    def open_transaction(self, operation: Operation, is_interactive: bool) -> Iterator[Execute]:
+        self._execute_sql(
+            f"SET deadline = '{operation.timeout}s'; SET criticality = {operation.criticality}"
+            + ("; BEGIN" if is_interactive else "")
+        )
+        try:
+            yield self._execute_sql
+            if is_interactive:
+                self._execute_sql("COMMIT")
+        except psycopg.Error as error:
+            detail = re.search(
+                r"transaction (\S+): (\w+) \((\w*)\)", error.diag.message_detail or ""
+            )
+            if detail is None:
+                raise
+            operation.transaction_id, operation.status, operation.reason = detail.groups()
+            if is_interactive:
+                self._execute_sql("ROLLBACK")
+
+    def _execute_sql(self, statement: str, parameters: Row = ()) -> list[Row]:
+        cursor = self._connection.execute(
+            re.sub(r"\$\d+", "%s", statement).encode(), parameters or None
+        )
+        return cursor.fetchall() if cursor.description else []
+
+
+def open_session(target: Target, site: int, use_gateway: bool) -> Session:
+    if use_gateway:
+        return GatewaySession(target, site)
+    return NativeSession(target, site)

@@ -1,0 +1,173 @@
+"""Functions that each run in their own process until `should_stop`, and return their records."""
+
+import os
+import random
+import time
+import warnings
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from typing import Any, TypeAlias
+
+import firmdb
+from firmdb_audit.history import (
+    VALID_FOR_SECONDS,
+    History,
+    Interval,
+    Operation,
+    StreamedChange,
+    StreamedOutcome,
+    StreamLog,
+)
+from firmdb_audit.sessions import Target, open_session
+from firmdb_audit.transactions import TRANSACTION_KINDS, TransactionBody
+
+ShouldStop: TypeAlias = Callable[[], bool]
+
+_RESOLUTION_TIMEOUT_SECONDS = 90
+_PROBE_INTERVAL_SECONDS = 0.001
+_MIN_STALL_SECONDS = 0.001
+
+
+def run_transactions(should_stop: ShouldStop, target: Target, site: int, name: str) -> History:
+    history = History()
+    generator = random.Random(f"{target.seed}/{name}")
+    session = open_session(target, site, use_gateway=name.startswith("pg"))
+    outcome_client = firmdb.Client(target.cluster_file, site=site)
+    weights = [kind.weight for kind in TRANSACTION_KINDS]
+    with ThreadPoolExecutor(max_workers=1) as resolver:
+        while not should_stop():
+            (kind,) = generator.choices(TRANSACTION_KINDS, weights)
+            operation = Operation(
+                f"{name}_{len(history.operations)}", kind.run.__name__, name, site
+            )
+            operation.criticality = generator.choice((0, 5, 10, 15))
+            operation.timeout = generator.choice((0.08, 0.15, 0.3, 1.0))
+            history.operations.append(operation)
+            with session.open_transaction(operation, kind.is_interactive) as execute:
+                operation.started_at = time.time()
+                kind.run(TransactionBody(operation, execute, generator, target.site_count, history))
+                if kind.is_interactive:
+                    operation.commit_sent_at = time.time()
+            operation.ended_at = time.time()
+            if operation.status == "outcome_unknown":
+                resolver.submit(_resolve_outcome, outcome_client, operation)
+            time.sleep(generator.uniform(0, 0.01))
+    return history
+
+
+def _resolve_outcome(client: firmdb.Client, operation: Operation) -> None:
+    while time.time() < operation.ended_at + _RESOLUTION_TIMEOUT_SECONDS:
+        try:
+            outcome = client.get_outcome(operation.transaction_id or "")
+            if outcome.status != "outcome_unknown":
+                operation.resolution = outcome.status
+                return
+            reason = outcome.reason
+        except firmdb.Error as error:
+            reason = error.reason
+        if reason == "not_retained":
+            operation.resolution = reason
+            return
+        time.sleep(0.02)
+
+
+def publish_episodes(should_stop: ShouldStop, target: Target, site: int) -> History:
+    """Alternate episodes with normal samples. A phase ends only after an acknowledged sample."""
+    history = History()
+    generator = random.Random(f"{target.seed}/feed{site}")
+    client = firmdb.Client(target.cluster_file, site=site)
+
+    def publish_sample(value: int) -> bool:
+        while not should_stop():
+            time.sleep(generator.uniform(0.01, 0.08))
+            rows = [(site, sensor, value, datetime.now(UTC)) for sensor in (0, 1)]
+            try:
+                # The second copy of each row is a duplicate, which must not fire a rule.
+                if client.publish_readings("audit_sensor", rows * 2).accepted_count >= len(rows):
+                    return True
+            except firmdb.PublishError:
+                continue
+        return False
+
+    episode = 1
+    while publish_sample(0) and publish_sample(episode):
+        history.acknowledged_episodes.append(f"{site}/0/{episode}")
+        for _ in range(generator.randrange(5)):
+            publish_sample(episode)
+        if generator.random() < 0.05:
+            time.sleep(2 * VALID_FOR_SECONDS)
+        episode += 1
+    return history
+
+
+def apply_definitions(should_stop: ShouldStop, target: Target) -> History:
+    history = History()
+    warnings.simplefilter("ignore", RuntimeWarning)
+    client = firmdb.Client(target.cluster_file, site=1)
+    while not should_stop():
+        operation = Operation(f"ddl_{len(history.operations)}", "define_tables")
+        history.operations.append(operation)
+        try:
+            client.apply_definitions(
+                "".join(
+                    f"CREATE TABLE {table} (site integer PRIMARY KEY) WITH (site_column = site);"
+                    for table in list_defined_tables(operation)
+                )
+            )
+        except firmdb.Error as error:
+            is_unknown = isinstance(error, firmdb.OutcomeUnknownError)
+            operation.status = "outcome_unknown" if is_unknown else "aborted"
+            operation.reason = error.reason
+        time.sleep(0.7)
+    return history
+
+
+def list_defined_tables(operation: Operation) -> list[str]:
+    return [f"audit_{operation.token}_{index}" for index in range(2)]
+
+
+def follow_stream(
+    should_stop: ShouldStop, target: Target, site: int, kind: str, role: str
+) -> History:
+    """Read from sequence 0 until `should_stop` holds and the live stream is idle for a second."""
+    log = StreamLog(site, kind, is_filtered=role != "admin")
+    client = firmdb.Client(target.cluster_file, site=site, role=role, request_timeout=60)
+    stream: firmdb.Stream[Any] = getattr(client, f"follow_{kind}")(site, 0, raise_on_silence=False)
+    while True:
+        is_draining = should_stop() and stream.is_live
+        try:
+            record = stream.read_record(timeout=1)
+        except firmdb.StreamGapError as gap:
+            log.missed_count += gap.missed_count
+            continue
+        if record is not None:
+            log.sequences.append(record.sequence or 0)
+            log.records.append(_convert_record(record))
+        elif is_draining and stream.is_live:
+            return History(streams=[log])
+
+
+def _convert_record(record: firmdb.Outcome | firmdb.Change) -> StreamedOutcome | StreamedChange:
+    if isinstance(record, firmdb.Change):
+        return StreamedChange(record.transaction_id, record.table, record.is_delete, record.row)
+    token = ""
+    if record.parent_id:
+        token = str(record.arguments[-1])
+    elif record.rule:
+        token = "/".join(map(str, record.arguments)) + ":parent"
+    return StreamedOutcome(record.transaction_id, record.status, record.parent_id, token)
+
+
+def measure_stalls(should_stop: ShouldStop, cpu: int) -> History:
+    """Record each late wake-up of a process that only sleeps on `cpu`."""
+    history = History()
+    os.sched_setaffinity(0, {cpu})
+    woke_at = time.time()
+    while not should_stop():
+        due_at = woke_at + _PROBE_INTERVAL_SECONDS
+        time.sleep(_PROBE_INTERVAL_SECONDS)
+        woke_at = time.time()
+        if woke_at - due_at > _MIN_STALL_SECONDS:
+            history.stalls.append(Interval(due_at, woke_at, f"cpu {cpu}"))
+    return history

@@ -1,0 +1,73 @@
+// Python binding of launcher::LocalCluster. firmdb_local_cluster.pyi has the signatures.
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include "launcher/local_cluster.h"
+#include "net/link_emulation.h"
+
+namespace firmdb::audit {
+namespace {
+
+namespace py = pybind11;
+using launcher::LocalCluster;
+using launcher::NodeProcesses;
+using net::LinkEmulation;
+
+std::unique_ptr<LocalCluster> create_cluster(const std::string& cluster_file,
+                                             const std::string& executable, bool use_free_ports) {
+  config::ClusterConfig config = config::load_cluster_config(cluster_file);
+  for (auto& site : config.sites) {
+    for (config::ReplicaConfig& replica : site.replicas) {
+      replica.address.port = use_free_ports ? 0 : replica.address.port;
+    }
+  }
+  return std::make_unique<LocalCluster>(
+      launcher::LocalClusterOptions{cluster_file, std::move(config), executable});
+}
+
+void bind_fault_controls(py::module_& module) {
+  py::class_<launcher::NodeExit>(module, "NodeExit")
+      .def_readonly("description", &launcher::NodeExit::description);
+  py::class_<NodeProcesses>(module, "NodeProcesses")
+      .def("pause_node", &NodeProcesses::pause_node)
+      .def("resume_node", &NodeProcesses::resume_node)
+      .def("kill_nodes", &NodeProcesses::kill_nodes)
+      .def("start_node", &NodeProcesses::start_node)
+      .def("collect_exits", &NodeProcesses::collect_exits);
+  py::class_<LinkEmulation, std::shared_ptr<LinkEmulation>>(module, "LinkEmulation")
+      .def("set_partitioned", &LinkEmulation::set_partitioned)
+      .def("set_clock_offset", [](LinkEmulation& emulation, NodeId node, std::int64_t offset_ms) {
+        emulation.set_clock_offset(node, std::chrono::milliseconds(offset_ms));
+      });
+}
+
+void bind_cluster(py::module_& module) {
+  py::class_<LocalCluster>(module, "LocalCluster")
+      .def(py::init(&create_cluster))
+      .def("start_nodes", &LocalCluster::start_nodes)
+      .def("wait_until_ready", [](LocalCluster& cluster) { cluster.wait_until_ready(); })
+      .def("find_leader", &LocalCluster::find_leader)
+      .def("get_processes", &LocalCluster::get_processes,
+           py::return_value_policy::reference_internal)
+      .def("list_nodes",
+           [](const LocalCluster& cluster) { return cluster.get_config().list_nodes(); })
+      .def("get_location",
+           [](const LocalCluster& cluster, NodeId node) {
+             return cluster.get_config().get_replica(node).location;
+           })
+      .def("open_emulation", [](const LocalCluster& cluster) {
+        return LinkEmulation::open_file(cluster.get_config().get_emulation_file());
+      });
+}
+
+}  // namespace
+
+PYBIND11_MODULE(firmdb_local_cluster, module) {
+  py::class_<NodeId>(module, "NodeId")
+      .def_readonly("site", &NodeId::site)
+      .def_readonly("replica", &NodeId::replica);
+  bind_fault_controls(module);
+  bind_cluster(module);
+}
+
+}  // namespace firmdb::audit

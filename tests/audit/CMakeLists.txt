@@ -1,0 +1,13 @@
+set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "An interpreter that has psycopg 3")
+
+add_test(NAME audit.checker COMMAND ${Python_EXECUTABLE} -B -m unittest -v checker_test
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(audit.checker PROPERTIES ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/audit)
+
+if(TARGET firmdb_local_cluster)
+  add_test(NAME audit.safety_under_faults
+           COMMAND ${PROJECT_SOURCE_DIR}/audit/run.sh --sites 3 --replicas 3 --placements same_site
+                   --rounds 1 --safety-only)
+  set_tests_properties(audit.safety_under_faults PROPERTIES
+                       ENVIRONMENT BUILD_DIR=${CMAKE_BINARY_DIR} TIMEOUT 600 RUN_SERIAL ON)
+endif()

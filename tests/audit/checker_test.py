@@ -1,0 +1,248 @@
+"""Each test adds one defect to a correct history and expects the audit to name it."""
+
+import copy
+import unittest
+
+from firmdb_audit.history import (
+    History,
+    Interval,
+    Operation,
+    OverdueLock,
+    StreamedChange,
+    StreamedOutcome,
+    StreamLog,
+)
+from firmdb_audit.report import find_timing_findings, find_violations
+
+EPISODE = "0/0/1"
+
+
+def create_receipts(transaction_id, token):
+    return [(site, f"{transaction_id} {token}", token) for site in (0, 1)]
+
+
+def create_correct_history():
+    history = History(acknowledged_episodes=[EPISODE])
+    history.operations = [
+        Operation("a", "update", "first", appended_ids=[1, 2], list_reads=[(1, []), (3, [])]),
+        Operation("b", "update", "second", appended_ids=[3], list_reads=[(1, ["a"])]),
+        Operation("c", "scan", "third", list_reads=[(1, ["a"]), (2, ["a"])]),
+        Operation("t", "transfer", balance_changes=[(0, 0, -10), (1, 1, 10)]),
+    ]
+    outcomes = [StreamedOutcome("parent", "committed", None, f"{EPISODE}:parent")]
+    for role in ("primary", "remote", "fallback", "contingency", "failing"):
+        status = "aborted" if role in ("contingency", "failing") else "committed"
+        outcomes.append(StreamedOutcome(role, status, "parent", f"{EPISODE}:{role}"))
+    receipts = create_receipts("t", "t") + create_receipts("parent", f"{EPISODE}:deferred")
+    for outcome in outcomes[:4]:
+        receipts += create_receipts(outcome.transaction_id, outcome.token)
+    history.final_rows = {
+        "audit_list": [(0, 1, "a"), (1, 2, "a"), (0, 3, "b")],
+        "audit_account": [(0, 0, 40), (1, 1, 60)],
+        "audit_receipt": receipts,
+    }
+    changes = [
+        StreamedChange("id", table, False, row)
+        for table, rows in history.final_rows.items()
+        for row in rows
+    ]
+    for kind, records in (("outcomes", outcomes), ("changes", changes)):
+        history.streams.append(StreamLog(0, kind, list(range(len(records))), records))
+    history.replayed_streams = copy.deepcopy(history.streams)
+    return history
+
+
+class SafetyTest(unittest.TestCase):
+    def setUp(self):
+        self.history = create_correct_history()
+        self.assertEqual(find_violations(self.history), [])
+        self.first_writer, self.second_writer, self.reader, _ = self.history.operations
+        self.lists, self.accounts, self.receipts = self.history.final_rows.values()
+        self.outcomes, self.changes = self.history.streams
+
+    def assert_violation(self, kind):
+        self.assertIn(kind, [violation.kind for violation in find_violations(self.history)])
+
+    def remove_receipts(self, role):
+        self.receipts[:] = [row for row in self.receipts if row[2] != f"{EPISODE}:{role}"]
+
+    def append_record(self, stream, record):
+        stream.sequences.append(len(stream.sequences))
+        stream.records.append(record)
+
+    def test_commit_at_one_site_only(self):
+        del self.lists[1]
+        self.assert_violation("P1.partial_or_repeated_write")
+
+    def test_write_applied_twice(self):
+        self.lists[2] = (0, 3, "b b")
+        self.assert_violation("P1.partial_or_repeated_write")
+
+    def test_transfer_with_one_receipt(self):
+        del self.receipts[0]
+        self.assert_violation("P1.partial_or_repeated_write")
+
+    def test_partial_ddl_script(self):
+        self.history.operations.append(Operation("ddl", "define_tables"))
+        self.history.final_definitions["ddl"] = [True, False]
+        self.assert_violation("P1.partial_or_repeated_write")
+
+    def test_lost_commit(self):
+        del self.lists[2]
+        self.assert_violation("P1.lost_commit")
+
+    def test_get_outcome_denies_a_commit(self):
+        self.second_writer.status, self.second_writer.resolution = "outcome_unknown", "aborted"
+        self.assert_violation("P1.aborted_write_visible")
+
+    def test_transfer_applied_twice(self):
+        self.accounts[:] = [(0, 0, 30), (1, 1, 70)]
+        self.assert_violation("P1.wrong_balance")
+
+    def test_unresolved_outcome(self):
+        self.second_writer.status = "outcome_unknown"
+        self.assert_violation("P2.unresolved_outcome")
+
+    def test_commit_requested_after_deadline(self):
+        self.first_writer.commit_sent_at = 1.05
+        self.assert_violation("P2.commit_after_deadline")
+
+    def test_lock_after_repair(self):
+        self.history.final_rows["firmdb_locks"] = [(0, 0, "id")]
+        self.assert_violation("P2.lock_never_released")
+
+    def test_write_skew(self):
+        self.second_writer.list_reads = [(1, [])]
+        self.assert_violation("P3.dependency_cycle")
+
+    def test_scan_sees_one_of_two_inserts(self):
+        self.reader.list_reads[1] = (2, [])
+        self.assert_violation("P3.dependency_cycle")
+
+    def test_client_misses_its_own_commit(self):
+        self.reader.client, self.reader.list_reads = "first", [(1, [])]
+        self.assert_violation("P3.dependency_cycle")
+
+    def test_uncommitted_read(self):
+        self.reader.list_reads[0] = (1, ["a", "aborted"])
+        self.assert_violation("P3.uncommitted_read")
+
+    def test_sum_sees_half_a_transfer(self):
+        self.reader.balances = [(0, 0, 40), (1, 1, 50)]
+        self.assert_violation("P3.wrong_sum")
+
+    def test_negative_account(self):
+        self.reader.balances = [(0, 0, -1), (1, 1, 101)]
+        self.assert_violation("P3.guard_broken")
+
+    def test_stale_reading(self):
+        self.reader.sensor_count, self.reader.sample_times = 1, [-0.45]
+        self.assert_violation("P3.stale_reading")
+
+    def test_omitted_reading(self):
+        self.reader.sensor_count = 1
+        self.assert_violation("P3.omitted_reading")
+
+    def test_child_commits_twice(self):
+        self.receipts += create_receipts("retry", f"{EPISODE}:primary")
+        self.assert_violation("P4.partial_or_repeated_child")
+
+    def test_child_without_parent(self):
+        self.remove_receipts("parent")
+        self.assert_violation("P4.child_without_parent")
+
+    def test_parent_without_deferred_child(self):
+        self.remove_receipts("deferred")
+        self.assert_violation("P4.parent_without_deferred_child")
+
+    def test_contingency_with_primary(self):
+        self.receipts += create_receipts("other", f"{EPISODE}:contingency")
+        self.assert_violation("P4.contingency_with_primary")
+
+    def test_committed_child_without_effect(self):
+        self.remove_receipts("remote")
+        self.assert_violation("P4.wrong_outcome")
+
+    def test_aborted_child_with_effect(self):
+        self.outcomes.records[1].status = "aborted"
+        self.assert_violation("P4.wrong_outcome")
+
+    def test_episode_without_firing(self):
+        self.history.acknowledged_episodes.append("0/0/2")
+        self.assert_violation("P4.wrong_firing_count")
+
+    def test_episode_fires_twice(self):
+        self.append_record(
+            self.outcomes, StreamedOutcome("x", "aborted", None, f"{EPISODE}:parent")
+        )
+        self.assert_violation("P4.wrong_firing_count")
+
+    def test_child_without_outcome(self):
+        del self.outcomes.records[-1], self.outcomes.sequences[-1]
+        self.assert_violation("P4.missing_outcome")
+
+    def test_repeated_sequence(self):
+        self.changes.sequences[1] = 0
+        self.assert_violation("stream.out_of_order")
+
+    def test_unreported_gap(self):
+        self.changes.sequences[-1] += 1
+        self.assert_violation("stream.unreported_gap")
+
+    def test_stream_changes_after_power_loss(self):
+        self.history.replayed_streams[0].records.reverse()
+        self.assert_violation("stream.changed_on_replay")
+
+    def test_repeated_records(self):
+        for stream in self.history.streams:
+            self.append_record(stream, stream.records[-1])
+        self.assert_violation("stream.repeated_outcome")
+        self.assert_violation("stream.repeated_change")
+
+    def test_stream_contradicts_answer(self):
+        self.first_writer.transaction_id = "failing"
+        self.assert_violation("stream.contradicts_answer")
+
+    def test_row_without_change(self):
+        self.changes.records[0].is_delete = True
+        self.assert_violation("stream.differs_from_table")
+
+    def test_node_crash(self):
+        self.history.failures.append("node 0.1 was killed by signal 6")
+        self.assert_violation("node.crash")
+
+    def test_empty_history_does_not_pass(self):
+        self.history = History()
+        self.assert_violation("audit.no_progress")
+
+
+class TimingTest(unittest.TestCase):
+    def assert_findings(self, history, expected):
+        findings = find_timing_findings(history)
+        self.assertEqual([(each.kind, each.is_covered_by_stall()) for each in findings], expected)
+
+    def test_only_a_stall_after_the_deadline_covers_a_late_answer(self):
+        history = History([Operation("a", "scan", ended_at=1.019)], stalls=[Interval(0.5, 1.01)])
+        self.assert_findings(history, [])
+        history.operations[0].ended_at = 1.05
+        self.assert_findings(history, [("P2.late_answer", False)])
+        history.stalls.append(Interval(1.02, 1.045))
+        self.assert_findings(history, [("P2.late_answer", True)])
+
+    def test_outcome_unknown_needs_an_isolated_home_site(self):
+        operation = Operation("a", "scan", "client", ended_at=1.017, status="outcome_unknown")
+        history = History([operation], faults=[Interval(0.5, 2, "pause_site(1)", [1])])
+        self.assert_findings(history, [("P2.unknown_with_quorum", False)])
+        operation.home_site = 1
+        self.assert_findings(history, [])
+
+    def test_late_release(self):
+        history = History(
+            overdue_locks=[OverdueLock(0, "a", 1, 1.01), OverdueLock(0, "b", 1, 1.03)]
+        )
+        self.assert_findings(history, [("P2.late_release", False)])
+
+    def test_critical_work_is_shed_first(self):
+        history = History([Operation("", "consume_cpu", criticality=level) for level in (0, 7)])
+        history.operations[1].status = "refused"
+        self.assert_findings(history, [("P5.wrong_shedding_order", False)])
