@@ -33,7 +33,7 @@ the burst to the next leader, which counted the stored rows as ignored (99,201 i
 |---|---|
 | Send every batch at once | 3.0 to 4.6 us a row, 7 terms in 3 publications |
 | One window for all of a client's publications | Not built: an urgent reading would queue behind a bulk load |
-| Four batches in flight for each call and site (chosen) | 2.9 to 3.3 us a row from Python; all row counts exact in the next nine runs of the script |
+| Four batches in flight for each call and site (chosen) | 2.9 to 3.3 us a row from Python; all row counts exact in the next eight runs of the script |
 
 The window does not remove the problem. On a machine with a load average above 30, 6 of 18 COPY
 statements of 200,000 readings still reported ignored rows; in a separate check, every such shortfall

@@ -27,7 +27,7 @@ queries by their text, and any other use of `pg_catalog` is an error.
 ## Parameter types
 
 Nodes infer parameter types from the text. Trying psycopg by hand showed that this is not enough:
-`SELECT %s` returned the string '1', `%s + %s` wanted intervals, and `load_kw * %s` rejected 0.5.
+`SELECT %s` returned the string '1', `%s + %s` expected intervals, and `load_kw * %s` rejected 0.5.
 The gateway now adds a cast where the declared type does not fit the inferred one. Casting every
 parameter was rejected: psycopg declares smallint, integer or bigint by value, which would multiply
 the texts that each node compiles.

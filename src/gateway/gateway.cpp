@@ -94,7 +94,7 @@ class Gateway::Server {
         return;
       }
       try {
-        connections_.emplace_back(std::move(socket), services_);
+        connections_.emplace_front(std::move(socket), services_);
         sweep_connections();
       } catch (const std::system_error& thread_error) {
         spdlog::warn("starting a connection thread failed: {}", thread_error.what());
@@ -114,10 +114,10 @@ class Gateway::Server {
     connections_.remove_if([](const Connection& connection) { return connection.has_finished(); });
     const auto oldest_allowed = std::chrono::steady_clock::now() - kLoginTimeout;
     std::size_t login_count = 0;
-    for (auto next = connections_.rbegin(); next != connections_.rend(); ++next) {
-      if (!next->is_authenticated() && (++login_count > services_.max_session_count ||
-                                        next->get_accept_time() < oldest_allowed)) {
-        next->shut_down_socket();
+    for (const Connection& connection : connections_) {
+      if (!connection.is_authenticated() && (++login_count > services_.max_session_count ||
+                                             connection.get_accept_time() < oldest_allowed)) {
+        connection.shut_down_socket();
       }
     }
     if (!is_accepting_ && login_count <= 2 * services_.max_session_count) {
@@ -131,7 +131,7 @@ class Gateway::Server {
   const tcp::endpoint address_;
   asio::steady_timer timer_{io_};
   ConnectionServices services_;
-  /// Oldest first.
+  /// Newest first.
   std::list<Connection> connections_;
   bool is_accepting_ = false;
   std::thread thread_;

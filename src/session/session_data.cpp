@@ -11,8 +11,8 @@ namespace {
 void warn_of_ignored_readings(std::uint64_t ignored_count, Frontend& frontend) {
   if (ignored_count > 0) {
     frontend.send_warning(
-        fmt::format("{} readings were ignored: they had expired, or were not newer than the "
-                    "stored sample",
+        fmt::format("{} readings were ignored: they had expired, were not newer than the stored "
+                    "sample, or had been stored just before a leader change",
                     ignored_count));
   }
 }
