@@ -12,6 +12,10 @@ constexpr Duration kAcknowledgementDelay = 4ms;
 constexpr Duration kMinRecoveryInterval = 10ms;
 constexpr Duration kMaxRecoveryInterval = 250ms;
 
+WallTime get_recovery_time(const AttemptHeader& header) {
+  return header.deadline - std::clamp(header.recovery_lead, -kMaxTimeout, kMaxTimeout);
+}
+
 }  // namespace
 
 Voter::Voter(site::LeaderContext& context, ConflictManager& conflicts)
@@ -38,6 +42,11 @@ void Voter::serve_prepare(site::Prepare request) {
   if (!conflicts_.check_active(header)) {
     return;
   }
+  if (get_recovery_time(header) < context_.node.now.wall) {
+    // The control point has passed, and recovery could no longer release the intents in time.
+    conflicts_.reject_attempt(header.id, Cause::kDeadlinePassed, header.criticality);
+    return;
+  }
   context_.log.observe_timestamp(request.clock);
   PreparedAttempt* attempt = intents.add_attempt(
       {header, context_.log.assign_timestamp(), false, std::move(request.work)});
@@ -48,6 +57,7 @@ void Voter::serve_prepare(site::Prepare request) {
     }
     return;
   }
+  context_.node.charge_rows(attempt->rows.size(), attempt->vote.work.size());
   guards_.begin_for_any_position();
   if (check_guards(*attempt)) {
     Blockers blockers;
@@ -180,8 +190,10 @@ void Voter::handle_site_event(const site::SiteEvent& event) {
 }
 
 void Voter::schedule_recovery(const AttemptHeader& header) {
-  const Duration lead = std::clamp(header.recovery_lead, -kMaxTimeout, kMaxTimeout);
-  recovery_timers_.add_timer(context_.node.to_monotonic(header.deadline - lead), header.id);
+  recovery_timers_.add_timer(context_.node.to_monotonic(get_recovery_time(header)), header.id);
+  if (!header.witnesses.empty()) {
+    context_.router.prepare_contact(header.witnesses.front());
+  }
 }
 
 void Voter::request_recovery(const AttemptHeader& header) {

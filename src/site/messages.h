@@ -23,6 +23,8 @@ struct Heartbeat {
   Timestamp clock{};
   WallTime site_time;
   program::CatalogVersion catalog_version = 0;
+  /// For the sender's first witness: the second, with which recovery needs an open session.
+  std::optional<SiteId> recovery_partner;
 };
 
 enum class LockMode : std::uint8_t { kNone, kShared, kExclusive, kMaxValue = kExclusive };

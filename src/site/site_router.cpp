@@ -62,6 +62,14 @@ void SiteRouter::transmit_envelope(SiteId site, const SendOptions& options,
   }
 }
 
+bool SiteRouter::prepare_contact(SiteId site) {
+  if (site == node_.id.site || site >= peers_.size()) {
+    return site == node_.id.site;
+  }
+  mark_needed(site);
+  return peers_[site].term != state::Term{};
+}
+
 void SiteRouter::mark_needed(SiteId site) {
   peers_[site].needed_until = node_.now.monotonic + kContactLifetime;
   add_contact(site);
@@ -114,6 +122,9 @@ bool SiteRouter::observe_heartbeat(SiteId site, const Heartbeat& heartbeat) {
   const Duration silence = std::clamp(heartbeat.silence, Duration(), kContactLifetime);
   peer.last_exchange_at = node_.now.monotonic - silence;
   peer.admission_level = heartbeat.admission_level;
+  if (heartbeat.recovery_partner) {
+    prepare_contact(*heartbeat.recovery_partner);
+  }
   update_reachability(site);
   return true;
 }
@@ -158,6 +169,8 @@ void SiteRouter::send_heartbeat(SiteId site, Heartbeat& own) {
   peer.round_trip =
       node_.network.get_round_trip(to_peer_id({site, peer.leader})).value_or(peer.round_trip);
   own.is_needed = now < peer.needed_until;
+  const bool is_first_witness = !witnesses_.empty() && witnesses_.front() == site;
+  own.recovery_partner = is_first_witness ? std::optional(witnesses_.back()) : std::nullopt;
   own.silence = now - peer.last_heard_at;
   encode_envelope(own);
   const bool is_leading = own_term_ != state::Term{};

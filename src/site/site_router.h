@@ -54,10 +54,7 @@ class SiteRouter {
   [[nodiscard]] bool is_reachable(SiteId site) const;
   /// Makes `site` a contact. Returns false if it has not responded yet, so that a message to it
   /// may first need a handshake.
-  bool prepare_contact(SiteId site) {
-    mark_needed(site);
-    return peers_[site].term != state::Term{};
-  }
+  bool prepare_contact(SiteId site);
   /// How long an unreachable site has been silent; 0 for a reachable one.
   [[nodiscard]] Duration get_outage(SiteId site) const;
   [[nodiscard]] sched::AdmissionLevel get_admission_level(SiteId site) const {
