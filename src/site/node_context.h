@@ -35,6 +35,12 @@ struct NodeContext {
   /// By rule id.
   absl::btree_map<std::uint32_t, RuleStatistics> rule_statistics;
 
+  /// These count a large task as several typical ones, so that it ends the leader's poll.
+  void charge_steps(std::size_t step_count) { work_count += step_count / 512; }
+  void charge_rows(std::size_t row_count, std::size_t byte_count) {
+    work_count += (row_count / 64) + (byte_count / 16'384);
+  }
+
   [[nodiscard]] SiteId get_site_count() const { return static_cast<SiteId>(topology.size()); }
 
   [[nodiscard]] MonotonicTime to_monotonic(WallTime time) const {
