@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "sim/scale.h"
 #include "sim/seed_runner.h"
 
 namespace firmdb::sim {
@@ -13,11 +14,13 @@ constexpr std::size_t kMaxPrintedViolations = 3;
 
 struct CommandOptions {
   std::string seeds;
+  SiteId scale_site_count = 0;
   unsigned job_count = std::max(1U, std::thread::hardware_concurrency());
   std::int64_t duration_ms = kDefaultLoadDuration / 1ms;
   std::size_t max_failure_count = 1;
   bool is_tracing = false;
   bool prints_hashes = false;
+  bool is_timing_strict = false;
 };
 
 void print_result(const CommandOptions& options, std::uint64_t seed,
@@ -44,6 +47,7 @@ int run_seed_range(const CommandOptions& options) {
   const auto run_seed = [&](std::uint64_t seed) {
     Scenario scenario = draw_scenario(seed, options.duration_ms * 1ms);
     scenario.cluster.is_tracing = options.is_tracing;
+    scenario.is_timing_strict = options.is_timing_strict;
     return Simulation(scenario).run();
   };
   const auto on_result = [&](std::uint64_t seed, const SimulationResult& result) {
@@ -73,13 +77,33 @@ int run_seed_range(const CommandOptions& options) {
   return 1;
 }
 
+void print_traffic(std::string_view label, const TrafficReport& traffic) {
+  fmt::print(
+      "{}: {:.0f} messages/s per node (max {:.0f}), {:.1f} sessions (max {:.0f}), {:.1f}% "
+      "committed\n",
+      label, traffic.messages_per_second.mean, traffic.messages_per_second.max,
+      traffic.session_count.mean, traffic.session_count.max, 100 * traffic.commit_share);
+}
+
+void print_scale_report(const ScaleReport& report) {
+  fmt::print("catalog change: {} ms to reach every node, {} sessions at its client\n",
+             report.catalog_delay / 1ms, report.definer_session_count);
+  fmt::print("memory: {} KiB per node\n", report.memory_bytes_per_node >> 10U);
+  print_traffic("load between neighbors", report.neighbor_traffic);
+  print_traffic("after one query of all sites", report.traffic_after_global_query);
+}
+
 }  // namespace
 }  // namespace firmdb::sim
 
 int main(int argc, char** argv) {
   firmdb::sim::CommandOptions options;
   CLI::App app("Runs FirmDB under simulated faults and checks its promises.");
-  app.add_option("--seeds", options.seeds, "SEED or FIRST..LAST")->required();
+  CLI::App* mode = app.add_option_group("Mode")->require_option(1);
+  mode->add_option("--seeds", options.seeds, "SEED or FIRST..LAST");
+  mode->add_option("--scale", options.scale_site_count,
+                   "Report the cost per node of this many sites")
+      ->check(CLI::Range(2U, firmdb::kMaxSiteCount));
   app.add_option("--jobs", options.job_count, "Number of processes")->check(CLI::Range(1, 1'000));
   app.add_option("--duration-ms", options.duration_ms, "Simulated time under load for each seed")
       ->check(CLI::Range(1, 3'600'000))
@@ -89,7 +113,12 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_flag("--trace", options.is_tracing, "Print every message and fault");
   app.add_flag("--hashes", options.prints_hashes, "Print the trace hash of each seed");
+  app.add_flag("--strict-timing", options.is_timing_strict, "Also fail on the known misses of P2");
   CLI11_PARSE(app, argc, argv);
+  if (options.scale_site_count != 0) {
+    firmdb::sim::print_scale_report(firmdb::sim::measure_scale(options.scale_site_count));
+    return 0;
+  }
   // Output must not be lost in the buffer of a process that aborts.
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   return firmdb::sim::run_seed_range(options);

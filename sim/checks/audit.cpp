@@ -61,6 +61,28 @@ bool Audit::is_history_complete() const {
   });
 }
 
+// The control point reserves the time for one failover within a site: docs/simulator.md.
+void Audit::classify_last_miss(const std::vector<SiteId>& sites, TimeWindow window) const {
+  const auto has_faulty_replica = [&](SiteId site) {
+    return faults.count_faulty_replicas(site, window) > 0;
+  };
+  const std::vector active_faults = faults.list_faults(window);
+  Violation& miss = findings.violations.back();
+  if (options.placement == Placement::kNearestSites && options.replica_count > 1 &&
+      std::ranges::any_of(sites, has_faulty_replica)) {
+    miss.check = "P2.wide_area_failover";
+  } else if (active_faults.size() > 1) {
+    miss.check = "P2.overlapping_faults";
+  } else if (active_faults.size() == 1 && active_faults.front()->nodes.size() == 1 &&
+             active_faults.front()->name == kSlowCpuFault) {
+    miss.check = "P2.slow_leader";
+  } else {
+    return;
+  }
+  findings.known_misses.push_back(std::move(miss));
+  findings.violations.pop_back();
+}
+
 bool Audit::are_clocks_correct(WallTime time) const {
   std::map<SiteId, std::set<ReplicaIndex>> stepped_replicas;
   for (const FaultRecord* fault : faults.list_faults({kStartTime, time})) {

@@ -11,9 +11,10 @@ namespace {
 struct SerialEntry {
   const TransactionRecord* record = nullptr;
   const Decision* decision = nullptr;
+  bool follows_writers = false;
 
   [[nodiscard]] auto get_sort_key() const {
-    return std::tuple(decision->timestamp, record->changes.empty(), record->id);
+    return std::tuple(decision->timestamp, follows_writers, record->id);
   }
 };
 
@@ -39,10 +40,12 @@ std::vector<SerialEntry> sort_serially(const Audit& audit) {
       continue;
     }
     if (record.commit != nullptr) {
-      entries.push_back({&record, record.commit});
+      entries.push_back({&record, record.commit, record.changes.empty()});
     } else if (const Decision* failure = find_guard_failure(record); failure && !is_interactive) {
       // The statements of an interactive transaction share a snapshot only if it commits.
-      entries.push_back({&record, failure});
+      // A guard fails at the transaction's position as a writer, or on a snapshot.
+      entries.push_back({&record, failure, false});
+      entries.push_back({&record, failure, true});
     }
   }
   std::ranges::sort(entries, {}, &SerialEntry::get_sort_key);
@@ -81,12 +84,9 @@ void check_children(const Audit& audit, const TransactionRecord& record,
                     std::vector<ExpectedChild> expected_children) {
   Findings& findings = audit.findings;
   for (const Outcome* child : record.children) {
-    // A child whose site is unreachable runs at its parent's home.
+    // A child that cannot reach its site in time runs at its parent's home.
     const SiteId home = child->info.id.get_home();
-    const bool is_fallback_home =
-        home == record.id.get_home() &&
-        (audit.options.links.loss_ratio > 0 ||
-         !audit.faults.list_faults({kStartTime, WallTime::max()}).empty());
+    const bool is_fallback_home = home == record.id.get_home();
     const auto match = std::ranges::find_if(expected_children, [&](const ExpectedChild& expected) {
       return expected.procedure == child->info.procedure &&
              expected.arguments.to_row() == child->info.arguments &&
@@ -106,7 +106,8 @@ void check_children(const Audit& audit, const TransactionRecord& record,
                   "{} children of {} have no outcome", expected_children.size(), record.id);
 }
 
-void replay_transaction(const Audit& audit, const SerialEntry& entry, Database& database) {
+void replay_transaction(const Audit& audit, const SerialEntry& entry, Database& database,
+                        std::set<TransactionId>& verified_failures) {
   Findings& findings = audit.findings;
   const TransactionRecord& record = *entry.record;
   bool has_readings = true;
@@ -129,8 +130,11 @@ void replay_transaction(const Audit& audit, const SerialEntry& entry, Database& 
     run_child();
   }
   if (record.commit == nullptr) {
-    if (has_readings) {
-      findings.expect(transaction.failure == entry.decision->error.reason, "P3.guard_failure",
+    if (transaction.failure == entry.decision->error.reason) {
+      verified_failures.insert(record.id);
+    }
+    if (has_readings && entry.follows_writers) {
+      findings.expect(verified_failures.contains(record.id), "P3.guard_failure",
                       "{} ended with {}, expected reason {}", record.id, *entry.decision,
                       transaction.failure);
     }
@@ -153,8 +157,9 @@ void check_serializability(const Audit& audit) {
   Findings& findings = audit.findings;
   const std::size_t violation_count = findings.violations.size();
   Database database = audit.history.initial_database;
+  std::set<TransactionId> verified_failures;
   for (const SerialEntry& entry : sort_serially(audit)) {
-    replay_transaction(audit, entry, database);
+    replay_transaction(audit, entry, database, verified_failures);
     if (findings.violations.size() > violation_count) {
       return;
     }

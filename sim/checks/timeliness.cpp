@@ -22,23 +22,31 @@ void check_answer_time(const Audit& audit, const ClientTransaction& transaction)
                              transaction.deadline, answered_at)) {
     return;
   }
-  if (can_decide(audit, transaction.id.get_home(), {transaction.submitted_at, limit})) {
-    audit.findings.expect(answer->status != Status::kOutcomeUnknown, "P2.answer_is_known",
-                          "{} with deadline {} was answered outcome_unknown", transaction.id,
-                          transaction.deadline);
+  const SiteId home = transaction.id.get_home();
+  if (const TimeWindow window{transaction.submitted_at, limit}; can_decide(audit, home, window)) {
+    audit.expect_in_time(answer->status != Status::kOutcomeUnknown, {home}, window,
+                         "P2.answer_is_known", "{} with deadline {} was answered outcome_unknown",
+                         transaction.id, transaction.deadline);
   }
 }
 
 void check_outcome_time(const Audit& audit, const StreamHistory<Outcome>::Entry& entry) {
   const TransactionInfo& info = entry.record.info;
-  const TimeWindow window{info.event_time,
-                          info.deadline + kAnswerGrace + audit.options.max_clock_offset};
+  // A late reading or a parent with a later deadline can fire a child whose deadline has passed.
+  WallTime fired_at = entry.record.decision.timeline.started_at;
+  if (info.parent) {
+    const Decision* parent_commit = audit.transactions.at(*info.parent).commit;
+    fired_at = parent_commit != nullptr ? parent_commit->decided_at : fired_at;
+  }
+  const TimeWindow window{info.event_time, std::max(info.deadline, fired_at) + kAnswerGrace +
+                                               audit.options.max_clock_offset};
   // A remote child's home learns of it from the parent's home.
+  const SiteId home = info.id.get_home();
   const SiteId parent_home = info.parent.value_or(info.id).get_home();
-  if (can_decide(audit, info.id.get_home(), window) && can_decide(audit, parent_home, window)) {
-    audit.findings.expect(entry.received_at <= window.end, "P2.outcome_in_time",
-                          "{} with deadline {} was recorded at {}", info.id, info.deadline,
-                          entry.received_at);
+  if (can_decide(audit, home, window) && can_decide(audit, parent_home, window)) {
+    audit.expect_in_time(entry.received_at <= window.end, {home, parent_home}, window,
+                         "P2.outcome_in_time", "{} with deadline {} was recorded at {}", info.id,
+                         info.deadline, entry.received_at);
   }
 }
 

@@ -45,7 +45,7 @@ void FaultInjector::slow_disks(const Nodes& nodes, Duration extra_sync_delay, Du
 
 void FaultInjector::slow_cpus(const Nodes& nodes, Duration extra_work_cost, Duration duration) {
   inject_node_fault(
-      "slow_cpu", nodes, duration,
+      kSlowCpuFault, nodes, duration,
       [=](Node& node) { node.get_process().add_work_cost(extra_work_cost); },
       [=](Node& node) { node.get_process().add_work_cost(-extra_work_cost); });
 }
@@ -119,7 +119,8 @@ void FaultInjector::transfer_leadership(Node& node) {
 }
 
 void FaultInjector::reset_sessions(Node& node) {
-  log_fault("session_reset", {&node}, {});
+  // The messages in flight are lost without a failover, as in a short partition of the site.
+  log_fault("session_reset", {&node}, {}, {node.get_id().site});
   node.get_endpoint().reset_sessions();
 }
 

@@ -12,6 +12,7 @@ namespace firmdb::sim {
 /// A repaired node counts as faulty for this long, while it reconnects and catches up.
 inline constexpr Duration kRecoveryAllowance = 250ms;
 inline constexpr std::string_view kClockStepFault = "clock_step";
+inline constexpr std::string_view kSlowCpuFault = "slow_cpu";
 
 /// Must not be called from inside an actor.
 class FaultInjector {

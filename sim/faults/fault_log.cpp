@@ -10,7 +10,7 @@ bool FaultLog::is_node_faulty(NodeId node, TimeWindow window) const {
   });
 }
 
-bool FaultLog::has_healthy_majority(SiteId site, TimeWindow window) const {
+int FaultLog::count_faulty_replicas(SiteId site, TimeWindow window) const {
   // A restarted replica needs its peers to recover, so it stays faulty through overlapping faults.
   const auto is_replica = [site](NodeId node) { return node.site == site; };
   std::for_each(records_.rbegin(), records_.rend(), [&](const FaultRecord& record) {
@@ -22,14 +22,16 @@ bool FaultLog::has_healthy_majority(SiteId site, TimeWindow window) const {
   for (ReplicaIndex replica = 0; replica < replica_count_; ++replica) {
     faulty_count += is_node_faulty({site, replica}, window) ? 1 : 0;
   }
-  return 2 * faulty_count < replica_count_;
+  return faulty_count;
 }
 
 bool FaultLog::is_site_available(SiteId site, TimeWindow window) const {
-  return has_healthy_majority(site, window) &&
-         absl::c_none_of(list_faults(window), [&](const FaultRecord* fault) {
-           return absl::c_linear_search(fault->locations, site);
-         });
+  return 2 * count_faulty_replicas(site, window) < replica_count_ &&
+         absl::c_none_of(
+             list_faults(window),
+             [&](const FaultRecord* fault) {
+               return absl::c_linear_search(fault->locations, site);
+             });
 }
 
 std::vector<const FaultRecord*> FaultLog::list_faults(TimeWindow window) const {

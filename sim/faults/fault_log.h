@@ -31,9 +31,9 @@ class FaultLog {
   void add_record(FaultRecord record) { records_.push_back(std::move(record)); }
 
   [[nodiscard]] bool is_node_faulty(NodeId node, TimeWindow window) const;
-  /// True if a majority of the shard of `site` has no fault throughout `window`.
-  [[nodiscard]] bool has_healthy_majority(SiteId site, TimeWindow window) const;
-  /// True if the shard has a healthy majority and the site's clients can reach it.
+  [[nodiscard]] int count_faulty_replicas(SiteId site, TimeWindow window) const;
+  /// True if a majority of the shard has no fault throughout `window`, and the site's clients can
+  /// reach it.
   [[nodiscard]] bool is_site_available(SiteId site, TimeWindow window) const;
   [[nodiscard]] std::vector<const FaultRecord*> list_faults(TimeWindow window) const;
 

@@ -146,6 +146,23 @@ std::int64_t delete_item(ModelTransaction& transaction, const Arguments& argumen
   return arguments.amount;
 }
 
+constexpr std::string_view kTagIfStockedSql = R"(
+  SELECT amount INTO v_first FROM item WHERE {first};
+  IF v_first < p_amount THEN
+    RAISE EXCEPTION 'insufficient stock';
+  END IF;
+  UPDATE account SET tag = p_tag WHERE {second};)";
+
+/// A guard on a row that may not exist.
+std::int64_t tag_if_stocked(ModelTransaction& transaction, const Arguments& arguments) {
+  const auto& items = transaction.database.items;
+  transaction.fail_if(
+      items.contains(arguments.first) && items.at(arguments.first) < arguments.amount,
+      Reason::kRaisedException);
+  transaction.database.accounts.at(arguments.second).tag = arguments.tag;
+  return arguments.amount;
+}
+
 constexpr std::string_view kUpdateItemsSql = R"(
   UPDATE item SET amount = amount + 1 WHERE site = p_site1 AND id >= p_id1;
   UPDATE account SET tag = p_tag WHERE site = p_site1 AND id = 0;)";
@@ -219,6 +236,7 @@ constexpr Operation kOperations[] = {
     {"sum_accounts", kSumAccountsSql, sum_accounts, true, 0},
     {"insert_item", kInsertItemSql, insert_item},
     {"delete_item", kDeleteItemSql, delete_item},
+    {"tag_if_stocked", kTagIfStockedSql, tag_if_stocked},
     {"update_items", kUpdateItemsSql, update_items},
     {"count_items", kCountItemsSql, count_items, true},
     {"limit_items", kLimitItemsSql, limit_items},

@@ -116,8 +116,10 @@ TEST_F(FailoverTest, OldDiskDoesNotEraseACommit) {
 class SmallLogTest : public EngineTest {
  public:
   SmallLogTest()
-      : EngineTest(
-            [](ClusterOptions& options) { options.replication.checkpoint_log_bytes = 2'000; }) {}
+      : EngineTest([](ClusterOptions& options) {
+          options.replication.checkpoint_log_bytes = 2'000;
+          options.replication.max_cached_log_bytes = 2'000;
+        }) {}
 };
 
 TEST_F(SmallLogTest, EveryReplicaCanBeReplacedInTurn) {

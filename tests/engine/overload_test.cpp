@@ -1,0 +1,47 @@
+// Shedding under more load than the CPU can serve.
+#include "tests/engine/engine_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+using OverloadTest = EngineTest;
+
+TEST_F(OverloadTest, ShedsLowestCriticalityFirstAndRecovers) {
+  constexpr Duration kStormDuration = 500ms;
+  constexpr Duration kBatchInterval = 200us;
+  constexpr std::array<Criticality, 8> kMix{1, 1, 8, 1, 8, 1, 8, kMaxCriticality};
+  faults.slow_cpus(cluster.list_replicas(0), 4us, kStormDuration + 100ms);
+  std::map<Criticality, std::vector<Submission>> calls;
+  for (Duration elapsed{}; elapsed < kStormDuration; elapsed += kBatchInterval) {
+    for (const Criticality criticality : kMix) {
+      calls[criticality].push_back(
+          submit_call(0, "shed_pair", {elapsed / kBatchInterval % 4, -1}, {150ms, criticality}));
+    }
+    run_for(kBatchInterval);
+  }
+
+  std::map<Criticality, double> commit_shares;
+  std::int64_t total_commit_count = 0;
+  int unknown_count = 0;
+  for (const auto& [criticality, submissions] : calls) {
+    const auto commit_count = std::ranges::count_if(submissions, [&](const Submission& call) {
+      const Status status = wait_for_answer(call).status;
+      unknown_count += status == Status::kOutcomeUnknown ? 1 : 0;
+      return status == Status::kCommitted;
+    });
+    commit_shares[criticality] = static_cast<double>(commit_count) / submissions.size();
+    total_commit_count += commit_count;
+  }
+  EXPECT_EQ(unknown_count, 0);
+  EXPECT_EQ(commit_shares[kMaxCriticality], 1.0);
+  EXPECT_GT(commit_shares[8], commit_shares[1]);
+  EXPECT_LT(commit_shares[1], 0.5);
+
+  run_for(200ms);
+  EXPECT_EQ(query_rows(3, "SELECT sum(load_kw) FROM feeder WHERE site = 3"),
+            std::vector<Row>{{4 * kInitialLoad + total_commit_count}});
+  EXPECT_THAT(run_sql(0, "CALL shed_pair(0, 1)", {50ms, 0}), is_committed());
+}
+
+}  // namespace
+}  // namespace firmdb::sim

@@ -1,0 +1,7 @@
+firmdb_add_test(sim firmdb_sim)
+
+add_test(NAME sim.quick_seeds COMMAND firmdb-sim --seeds 1..200 --jobs 2)
+set_tests_properties(sim.quick_seeds PROPERTIES PROCESSORS 2 TIMEOUT 1200)
+
+add_test(NAME sim.determinism_across_processes
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/compare_hashes.sh $<TARGET_FILE:firmdb-sim> 1..20)
