@@ -35,7 +35,7 @@ if(FIRMDB_HAS_LLD)
 endif()
 # An object file then has both machine code and bitcode. Only firmdb_enable_lto() targets link the
 # bitcode, so the many test programs link quickly.
-if(FIRMDB_LTO AND FIRMDB_HAS_LLD AND NOT FIRMDB_SANITIZERS
+if(FIRMDB_LTO AND FIRMDB_HAS_LLD AND NOT FIRMDB_SANITIZERS AND NOT FIRMDB_FUZZ
    AND CMAKE_CXX_COMPILER_VERSION VERSION_GREATER_EQUAL 18)
   set(FIRMDB_LTO_FLAGS -flto=thin -ffat-lto-objects)
   add_compile_options(${FIRMDB_LTO_FLAGS})

@@ -15,6 +15,7 @@ if(FIRMDB_PRECOMPILE_HEADERS AND CMAKE_CXX_COMPILER_ID STREQUAL Clang)
     target_link_libraries(${kind}_headers PRIVATE Boost::headers fmt::fmt)
     target_precompile_headers(${kind}_headers PRIVATE ${common_headers})
   endforeach()
+  target_link_libraries(test_headers PRIVATE $<TARGET_NAME_IF_EXISTS:GTest::gmock>)
   target_precompile_headers(test_headers PRIVATE <gmock/gmock.h>)
 endif()
 

@@ -46,8 +46,8 @@ constexpr auto kProcessTunables = std::to_array<Tunable<ProcessOptions>>({
     {"prefault_heap_bytes", &ProcessOptions::prefault_heap_bytes},
 });
 
-constexpr std::initializer_list<std::string_view> kPolicyNames = {"criticality",
-                                                                  "earliest_deadline", "fifo"};
+const std::initializer_list<std::string_view> kPolicyNames = {"criticality", "earliest_deadline",
+                                                              "fifo"};
 
 void read_field(const TomlValue& value, Duration& field) {
   field = value.get_milliseconds(0.01, 60'000);
