@@ -10,7 +10,9 @@ void ReplicatedShard::on_connect(PeerId peer, std::string_view identity, Instant
 }
 
 void ReplicatedShard::on_disconnect(PeerId peer, Instant /*now*/) {
-  if (connections_.erase(peer) > 0 && leader_) {
+  if (is_node(peer)) {
+    router_.on_session_closed(to_node_id(peer).site);
+  } else if (connections_.erase(peer) > 0 && leader_) {
     leader_->remove_client(peer);
   }
 }

@@ -70,6 +70,13 @@ bool SiteRouter::prepare_contact(SiteId site) {
   return peers_[site].term != state::Term{};
 }
 
+void SiteRouter::on_session_closed(SiteId site) {
+  if (site < peers_.size() && peers_[site].is_contact) {
+    peers_[site].next_probe_at = {};
+    next_heartbeat_at_ = std::min(next_heartbeat_at_, node_.now.monotonic + kHeartbeatInterval);
+  }
+}
+
 void SiteRouter::mark_needed(SiteId site) {
   peers_[site].needed_until = node_.now.monotonic + kContactLifetime;
   add_contact(site);

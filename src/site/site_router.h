@@ -44,6 +44,8 @@ class SiteRouter {
   /// The encoded Message values that this site sent to itself. The caller consumes them.
   ByteWriter& get_local_messages() { return local_messages_; }
 
+  /// Reopens the sessions with the replicas of `site`, which a failover may need at any time.
+  void on_session_closed(SiteId site);
   /// Notes a message from a replica of a known site. Returns true if a leader should handle it.
   bool observe_envelope(NodeId sender, const Envelope& envelope);
   /// Sends the due heartbeats, with the site-wide fields of `own`. Returns when to call it again.
