@@ -70,14 +70,14 @@ ReplicaStatus ReplicaCore::get_status() const {
            {"elections", counters.elections},
            {"handovers", counters.handovers},
            {"step_downs", counters.step_downs},
-           {"replication_rewinds", counters.rewinds},
+           {"rewinds", counters.rewinds},
            {"log_truncations", counters.truncations},
            {"checkpoints_written", counters.checkpoints_written},
            {"checkpoints_received", counters.checkpoints_received},
            {"log_copies", counters.log_copies},
            {"proposed_bytes", counters.proposed_bytes},
-           {"replication_messages_sent", counters.sent_messages},
-           {"replication_messages_malformed", counters.malformed_messages}}};
+           {"messages_sent", counters.sent_messages},
+           {"messages_malformed", counters.malformed_messages}}};
 }
 
 }  // namespace firmdb::replication

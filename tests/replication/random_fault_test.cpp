@@ -176,12 +176,12 @@ TEST(RandomFaultTest, StaysSafeAndMakesProgressAfterRepair) {
     EXPECT_NO_THROW(run_seed(seed, totals)) << "seed " << seed;
   }
   for (const char* name :
-       {"commits_during_faults", "handovers", "step_downs", "log_truncations",
-        "replication_rewinds", "checkpoints_written", "checkpoints_received", "log_copies"}) {
+       {"commits_during_faults", "handovers", "step_downs", "log_truncations", "rewinds",
+        "checkpoints_written", "checkpoints_received", "log_copies"}) {
     EXPECT_GT(totals[name], 0) << name;
     std::cout << name << ": " << totals[name] << "\n";
   }
-  EXPECT_EQ(totals["replication_messages_malformed"], 0);
+  EXPECT_EQ(totals["messages_malformed"], 0);
 }
 
 }  // namespace

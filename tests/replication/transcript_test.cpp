@@ -84,7 +84,7 @@ TEST_F(TranscriptTest, CountsAndDropsMalformedMessages) {
   answer_probe(wait_for_probe(), 0);
   shard_.deliver_message({1, 0, Bytes("\0\xff", 2)});
   receive_message(1, 1, Append{.entries = {{Term{9}, "from a later term"}}});
-  EXPECT_EQ(machine_.node->get_counter("replication_messages_malformed"), 2);
+  EXPECT_EQ(machine_.node->get_counter("messages_malformed"), 2);
   EXPECT_EQ(machine_.node->get_counter("last_index"), 0);
 }
 
