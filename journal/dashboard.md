@@ -1,0 +1,31 @@
+# The dashboard and the grid example
+
+## Keeping monitoring off the deadline path
+
+A node has one event loop, so whatever it does for a viewer delays transactions. An HTTP server in each
+node was rejected without building it: scrapers and browsers would then set the node's load. The
+dashboard is a client process that polls each node twice a second and answers the page and `/metrics`
+from that copy. Its cost to a loaded node has not been measured.
+
+The poll's timeout equals its interval. A leader paused with SIGSTOP during `demo-small` (4 sites of 3
+replicas) appeared as unreachable in Chromium after 1.1 s.
+
+## Choosing an action to show
+
+Following the outcome streams would make each leader send every outcome again, exactly during a storm.
+Listening briefly finds nothing on a quiet cluster, which is the tutorial's case. The dashboard instead
+learns from the counters which site committed the most critical transaction, asks for the end of that
+site's stream, and reads the 64 records before it.
+
+## Wrong guesses
+
+- `scan_table` was to read `firmdb_rules` without a transaction, but it reads only stored rows. The
+  dashboard runs a query at criticality 0, which appears in its own charts.
+- The timeline's axis first extended to the latest deadline. In the first screenshot, a commit at 4 ms
+  under a 248 ms deadline had stages one pixel wide. The axis now fits the decisions.
+- Failure reasons first had no criticality label. The benchmark's deliberate `RAISE EXCEPTION` aborts
+  then showed the top class at 99.5% on time although it had missed nothing. With the label, the page
+  excludes the aborts that the application chose.
+- The grid example was to use SciPy. Debian 12's `python3-scipy` depends, through Pythran, on Boost
+  1.74's headers, which conflict with the Boost 1.81 that the build needs. `python3-cvxopt` provides
+  UMFPACK without that dependency.

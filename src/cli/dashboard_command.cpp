@@ -1,0 +1,51 @@
+// `firmdb dashboard`: serves the live page and the Prometheus metrics.
+#include <fmt/core.h>
+
+#include "cli/cluster_health.h"
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "dashboard/dashboard.h"
+#include "server/control_signals.h"
+
+namespace firmdb::cli {
+namespace {
+
+dashboard::HealthSummary summarize_health(const config::ClusterConfig& config,
+                                          const std::vector<launcher::NodeReport>& reports) {
+  Diagnosis diagnosis = diagnose_cluster(config, reports);
+  return {std::string(to_string(diagnosis.health)), std::move(diagnosis.problems)};
+}
+
+void run_dashboard_command(const dashboard::DashboardOptions& options) {
+  server::block_control_signals();
+  const dashboard::Dashboard dashboard(options);
+  fmt::print("Serving {0} and {0}metrics\n", dashboard.get_url());
+  std::fflush(stdout);
+  while (server::wait_for_control_signal(std::chrono::hours(1)) != server::ControlSignal::kStop) {
+  }
+}
+
+}  // namespace
+
+void add_dashboard_command(CLI::App& app) {
+  const auto options = std::make_shared<dashboard::DashboardOptions>();
+  options->monitor.summarize_health = summarize_health;
+  CLI::App& command =
+      *app.add_subcommand("dashboard", "Serve a live web page and Prometheus metrics");
+  command.footer(
+      "The page is read-only and has no login. Whoever can connect sees the arguments of the\n"
+      "transactions that --role may read.");
+  add_client_options(command, options->monitor.client);
+  command.add_option("--allow-host", options->http.allowed_hosts,
+                     "Host name that requests may use, besides localhost and IP addresses");
+  command.option_defaults()->always_capture_default();
+  command.add_option("--listen", options->http.listen_host, "IP address to listen on");
+  command.add_option("--port", options->http.port, "TCP port; 0 chooses a free one");
+  command
+      .add_option("--interval-ms", options->monitor.poll_interval_ms,
+                  "Time between polls of the nodes, and the timeout of each")
+      ->check(CLI::Range(100, 60'000));
+  command.callback([options] { run_dashboard_command(*options); });
+}
+
+}  // namespace firmdb::cli

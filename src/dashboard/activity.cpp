@@ -1,0 +1,91 @@
+#include "dashboard/activity.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+namespace firmdb::dashboard {
+namespace {
+
+using Metric = NodeStatus::Metric;
+
+std::string get_label(const Metric& metric, std::string_view name) {
+  const auto label = std::ranges::find(metric.labels, name, &Metric::Label::name);
+  return label != metric.labels.end() ? label->value : "";
+}
+
+std::string make_sample_key(const Metric& metric) {
+  std::string key = metric.name;
+  for (const Metric::Label& label : metric.labels) {
+    key += ' ' + label.value;
+  }
+  return key;
+}
+
+double ReadingActivity::* find_reading_field(std::string_view name) {
+  static const std::map<std::string_view, double ReadingActivity::*> kFields{
+      {"firmdb_readings_accepted_total", &ReadingActivity::accepted_count},
+      {"firmdb_readings_ignored_total", &ReadingActivity::ignored_count},
+      {"firmdb_readings_rejected_total", &ReadingActivity::rejected_count},
+      {"firmdb_reading_age_seconds_sum", &ReadingActivity::age_sum_seconds}};
+  const auto field = kFields.find(name);
+  return field != kFields.end() ? field->second : nullptr;
+}
+
+void add_increase(Activity& activity, SiteId site, const Metric& metric, double increase) {
+  const std::string label = get_label(metric, "criticality");
+  if (const auto field = find_reading_field(metric.name)) {
+    activity.readings.*field += increase;
+    activity.site_readings[site].*field += increase;
+  } else if (metric.name == "firmdb_transaction_failures_total") {
+    activity.classes[label].reason_counts[get_label(metric, "reason")] += increase;
+  } else if (metric.name == "firmdb_commit_slack_seconds_sum") {
+    activity.classes[label].slack_sum_seconds += increase;
+  } else if (metric.name == "firmdb_transactions_total") {
+    const std::string status = get_label(metric, "status");
+    activity.classes[label].status_counts[status] += increase;
+    std::optional<CommitLocation>& commit = activity.most_critical_commit;
+    unsigned criticality = 0;
+    if (status == to_string(Status::kCommitted) && absl::SimpleAtoi(label, &criticality) &&
+        (!commit || criticality > commit->criticality)) {
+      commit = {static_cast<Criticality>(criticality), site};
+    }
+  }
+}
+
+/// A restart resets all counters. A decreasing histogram sum does not prove one, because a reading
+/// stamped slightly in the future has a negative age.
+bool has_restarted(const NodeStatus& status, const std::map<std::string, double>& previous_values) {
+  return std::ranges::any_of(status.metrics, [&](const Metric& metric) {
+    const auto previous = previous_values.find(metric.name);
+    return metric.name == "process_cpu_seconds_total" && previous != previous_values.end() &&
+           metric.value < previous->second;
+  });
+}
+
+}  // namespace
+
+Activity ActivityTracker::measure_activity(const std::vector<launcher::NodeReport>& reports) {
+  Activity activity;
+  for (const launcher::NodeReport& report : reports) {
+    const auto* status = std::get_if<NodeStatus>(&report.status);
+    if (status == nullptr) {
+      continue;
+    }
+    const bool has_baseline = previous_values_.contains(report.node);
+    std::map<std::string, double>& values = previous_values_[report.node];
+    if (has_restarted(*status, values)) {
+      values.clear();
+    }
+    for (const Metric& metric : status->metrics) {
+      const double increase =
+          metric.value - std::exchange(values[make_sample_key(metric)], metric.value);
+      if (has_baseline && (increase > 0 || (increase < 0 && metric.name.ends_with("_sum")))) {
+        add_increase(activity, report.node.site, metric, increase);
+      }
+    }
+  }
+  return activity;
+}
+
+}  // namespace firmdb::dashboard

@@ -1,0 +1,52 @@
+// Turns the nodes' cumulative counters into the cluster's activity between two polls. It performs
+// no I/O and is not thread-safe.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "launcher/status_probe.h"
+
+namespace firmdb::dashboard {
+
+/// The transactions of one criticality.
+struct ClassActivity {
+  std::map<std::string, double> status_counts;
+  std::map<std::string, double> reason_counts;
+  double slack_sum_seconds = 0;
+};
+
+struct ReadingActivity {
+  double accepted_count = 0;
+  double ignored_count = 0;
+  double rejected_count = 0;
+  double age_sum_seconds = 0;
+};
+
+struct CommitLocation {
+  Criticality criticality = 0;
+  SiteId site = 0;
+};
+
+struct Activity {
+  /// Keyed by the criticality label.
+  std::map<std::string, ClassActivity> classes;
+  ReadingActivity readings;
+  std::map<SiteId, ReadingActivity> site_readings;
+  std::optional<CommitLocation> most_critical_commit;
+};
+
+class ActivityTracker {
+ public:
+  /// A node's first report only sets its baseline. The work of a node that missed polls is counted
+  /// when it answers again.
+  Activity measure_activity(const std::vector<launcher::NodeReport>& reports);
+
+ private:
+  /// Keyed by node, then by the sample's name and label values.
+  std::map<NodeId, std::map<std::string, double>> previous_values_;
+};
+
+}  // namespace firmdb::dashboard

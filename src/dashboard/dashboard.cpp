@@ -1,0 +1,87 @@
+#include "dashboard/dashboard.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "dashboard/prometheus.h"
+#include "dashboard/timeline.h"
+#include "launcher/unwrap_result.h"
+
+namespace firmdb::dashboard {
+namespace {
+
+constexpr auto kRequestTimeout = std::chrono::seconds(2);
+constexpr auto kMinSampleInterval = std::chrono::seconds(2);
+constexpr std::string_view kJsonType = "application/json";
+constexpr std::string_view kTimelinePrefix = "/api/timeline/";
+
+std::unique_ptr<Client> connect_client(ClientOptions options) {
+  options.connect_timeout = Duration::zero();
+  options.request_timeout = kRequestTimeout;
+  return launcher::unwrap_result(Client::connect(options));
+}
+
+HttpResponse serve_page_file(std::string_view path) {
+  static const std::map<std::string_view, std::string_view> kFiles{
+#include "page_files.inc"
+  };
+  static const std::map<std::string_view, std::string_view> kContentTypes{
+      {".html", "text/html; charset=utf-8"},
+      {".css", "text/css; charset=utf-8"},
+      {".js", "text/javascript; charset=utf-8"},
+      {".svg", "image/svg+xml"}};
+  const auto file = kFiles.find(path);
+  if (file == kFiles.end()) {
+    return {404, "unknown path; the page is at / and the metrics are at /metrics\n"};
+  }
+  return {200, std::string(file->second), kContentTypes.at(path.substr(path.rfind('.')))};
+}
+
+}  // namespace
+
+Dashboard::Dashboard(const DashboardOptions& options)
+    : client_(connect_client(options.monitor.client)),
+      monitor_(options.monitor, *client_),
+      server_(HttpServer::create(options.http,
+                                 [this](std::string_view path) { return handle_request(path); })) {}
+
+HttpResponse Dashboard::handle_request(std::string_view path) {
+  if (path == "/metrics") {
+    return {200, format_prometheus_metrics(monitor_.get_reports()),
+            "text/plain; version=0.0.4; charset=utf-8"};
+  }
+  if (path == "/api/state") {
+    return {200, monitor_.get_state(), kJsonType};
+  }
+  if (path.starts_with(kTimelinePrefix)) {
+    return serve_timeline(path.substr(kTimelinePrefix.size()));
+  }
+  return serve_page_file(path == "/" ? "/index.html" : path);
+}
+
+HttpResponse Dashboard::serve_timeline(std::string_view id_text) {
+  if (!lookup_slots_.try_acquire()) {
+    return {503, "too many timeline lookups are in progress"};
+  }
+  const absl::Cleanup release_slot = [this] { lookup_slots_.release(); };
+  const bool is_recent = id_text == "recent";
+  if (const auto id = is_recent ? find_recent_action() : parse_transaction_id(id_text)) {
+    return {200, fetch_timeline(*client_, *id), kJsonType};
+  }
+  if (is_recent) {
+    return {200, "null", kJsonType};
+  }
+  return {400, "a transaction id is two hexadecimal numbers joined by a hyphen"};
+}
+
+std::optional<TransactionId> Dashboard::find_recent_action() {
+  const std::lock_guard lock(sample_mutex_);
+  if (const auto now = std::chrono::steady_clock::now(); now >= next_sample_at_) {
+    next_sample_at_ = now + kMinSampleInterval;
+    if (const auto action = sample_recent_action(*client_, monitor_.get_sampling_site())) {
+      recent_action_ = action;
+    }
+  }
+  return recent_action_;
+}
+
+}  // namespace firmdb::dashboard

@@ -1,0 +1,44 @@
+// `firmdb dashboard`: the live page and the Prometheus endpoint (docs/monitoring.md). It is a
+// client of the cluster and writes nothing.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <semaphore>
+
+#include "dashboard/http_server.h"
+#include "dashboard/monitor.h"
+
+namespace firmdb::dashboard {
+
+struct DashboardOptions {
+  MonitorOptions monitor;
+  HttpOptions http;
+};
+
+/// Serves on its own threads until destruction. The cluster need not be running.
+class Dashboard {
+ public:
+  /// Throws std::runtime_error.
+  explicit Dashboard(const DashboardOptions& options);
+
+  [[nodiscard]] std::string get_url() const { return server_->get_url(); }
+
+ private:
+  HttpResponse handle_request(std::string_view path);
+  HttpResponse serve_timeline(std::string_view id_text);
+  std::optional<TransactionId> find_recent_action();
+
+  const std::unique_ptr<Client> client_;
+  Monitor monitor_;
+  /// A lookup blocks an HTTP thread. One thread stays free for the state and the metrics.
+  std::counting_semaphore<> lookup_slots_{HttpServer::kThreadCount - 1};
+
+  std::mutex sample_mutex_;
+  std::optional<TransactionId> recent_action_;
+  std::chrono::steady_clock::time_point next_sample_at_;
+
+  std::unique_ptr<HttpServer> server_;
+};
+
+}  // namespace firmdb::dashboard

@@ -1,0 +1,133 @@
+#include "dashboard/monitor.h"
+
+#include <condition_variable>
+
+namespace firmdb::dashboard {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassActivity, status_counts, reason_counts, slack_sum_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReadingActivity, accepted_count, ignored_count, rejected_count,
+                                   age_sum_seconds)
+
+namespace {
+
+/// After this time, a less critical commit may select the sampling site. Criticality 0, the default
+/// of interactive queries, never displaces a higher one.
+constexpr auto kCriticalCommitLifetime = std::chrono::seconds(10);
+
+Json describe_node(const config::ReplicaConfig& replica, const launcher::NodeReport& report) {
+  Json node = {{"name", config::format_node(report.node)},
+               {"address", config::format_address(replica.address)},
+               {"role", report.get_role()}};
+  if (const auto* status = std::get_if<NodeStatus>(&report.status)) {
+    node["term"] = status->term;
+    node["applied_index"] = status->applied_index;
+    for (const NodeStatus::Metric& metric : status->metrics) {
+      if (metric.name == "firmdb_admission_level") {
+        node["admission_level"] = metric.value;
+      }
+    }
+  }
+  return node;
+}
+
+}  // namespace
+
+Monitor::Monitor(MonitorOptions options, Client& client)
+    : options_(std::move(options)),
+      config_(config::load_cluster_config(options_.client.cluster_file)),
+      probe_(options_.client.cluster_file, options_.client.role,
+             std::chrono::milliseconds(options_.poll_interval_ms)),
+      rule_warnings_(client) {
+  poll_cluster();
+  thread_ = std::jthread([this](const std::stop_token& token) { run_polling_loop(token); });
+}
+
+std::string Monitor::get_state() const {
+  const std::lock_guard lock(mutex_);
+  return state_;
+}
+
+std::vector<launcher::NodeReport> Monitor::get_reports() const {
+  const std::lock_guard lock(mutex_);
+  return reports_;
+}
+
+SiteId Monitor::get_sampling_site() const {
+  const std::lock_guard lock(mutex_);
+  return critical_commit_.site;
+}
+
+void Monitor::run_polling_loop(const std::stop_token& stop_token) {
+  std::condition_variable_any stop_condition;
+  while (!stop_token.stop_requested()) {
+    const auto next_poll_at = Clock::now() + std::chrono::milliseconds(options_.poll_interval_ms);
+    poll_cluster();
+    std::unique_lock lock(mutex_);
+    stop_condition.wait_until(lock, stop_token, next_poll_at, [] { return false; });
+  }
+}
+
+void Monitor::poll_cluster() {
+  // Responsive nodes read their counters now, even if another node delays the end of the query.
+  const Clock::time_point previous_poll_at = std::exchange(polled_at_, Clock::now());
+  std::vector<launcher::NodeReport> reports = probe_.query_nodes(config_.list_nodes());
+  record_activity(tracker_.measure_activity(reports), polled_at_ - previous_poll_at);
+
+  HealthSummary summary = options_.summarize_health(config_, reports);
+  rule_warnings_.poll_next_site();
+  rule_warnings_.append_warnings(summary.problems);
+  std::string state = serialize_json({{"cluster", config_.name},
+                                      {"time_ms", history_.back()["time_ms"]},
+                                      {"poll_interval_ms", options_.poll_interval_ms},
+                                      {"health", summary.health},
+                                      {"warnings", summary.problems},
+                                      {"sites", describe_sites(reports)},
+                                      {"history", history_}});
+  const std::lock_guard lock(mutex_);
+  state_ = std::move(state);
+  reports_ = std::move(reports);
+}
+
+void Monitor::record_activity(const Activity& activity, Milliseconds duration) {
+  const auto make_interval = [&](const ReadingActivity& readings) {
+    return Json{{"time_ms", Milliseconds(polled_at_ - started_at_).count()},
+                {"duration_ms", duration.count()},
+                {"readings", readings}};
+  };
+  history_.emplace_back(make_interval(activity.readings))["classes"] = activity.classes;
+  if (history_.size() > kMaxHistorySize) {
+    history_.pop_front();
+  }
+  for (const auto& [site, readings] : activity.site_readings) {
+    if (readings.accepted_count > 0) {
+      latest_readings_[site] = make_interval(readings);
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  if (const std::optional<CommitLocation>& commit = activity.most_critical_commit;
+      commit &&
+      (commit->criticality >= critical_commit_.criticality ||
+       (commit->criticality > 0 && polled_at_ - critical_commit_at_ > kCriticalCommitLifetime))) {
+    critical_commit_ = *commit;
+    critical_commit_at_ = polled_at_;
+  }
+}
+
+Json Monitor::describe_sites(const std::vector<launcher::NodeReport>& reports) const {
+  Json sites = Json::array();
+  for (const launcher::NodeReport& report : reports) {
+    sites[report.node.site]["nodes"].push_back(
+        describe_node(config_.get_replica(report.node), report));
+  }
+  for (std::size_t site = 0; site < sites.size(); ++site) {
+    if (const auto leader = launcher::find_reported_leader(reports, static_cast<SiteId>(site))) {
+      sites[site]["leader"] = leader->replica;
+    }
+  }
+  for (const auto& [site, interval] : latest_readings_) {
+    sites[site]["latest_readings"] = interval;
+  }
+  return sites;
+}
+
+}  // namespace firmdb::dashboard

@@ -1,0 +1,74 @@
+// Polls every node on its own thread, so the load on the cluster does not depend on the number of
+// viewers. The public methods are thread-safe and do not wait for the cluster.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "config/cluster_config.h"
+#include "dashboard/activity.h"
+#include "dashboard/json.h"
+#include "dashboard/rule_warnings.h"
+
+namespace firmdb::dashboard {
+
+struct HealthSummary {
+  std::string health;
+  std::vector<std::string> problems;
+};
+
+struct MonitorOptions {
+  ClientOptions client;
+  /// Also the timeout after which a node is unreachable.
+  unsigned poll_interval_ms = 500;
+  std::function<HealthSummary(const config::ClusterConfig&,
+                              const std::vector<launcher::NodeReport>&)>
+      summarize_health;
+};
+
+class Monitor {
+ public:
+  static constexpr std::size_t kMaxHistorySize = 240;
+
+  /// Blocks for the first poll. `client` must outlive this object. Throws std::runtime_error.
+  Monitor(MonitorOptions options, Client& client);
+
+  /// The JSON document that the page renders.
+  [[nodiscard]] std::string get_state() const;
+  [[nodiscard]] std::vector<launcher::NodeReport> get_reports() const;
+  /// The site of the most critical recent commit.
+  [[nodiscard]] SiteId get_sampling_site() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void run_polling_loop(const std::stop_token& stop_token);
+  void poll_cluster();
+  void record_activity(const Activity& activity, Milliseconds duration);
+  [[nodiscard]] Json describe_sites(const std::vector<launcher::NodeReport>& reports) const;
+
+  const MonitorOptions options_;
+  const Clock::time_point started_at_ = Clock::now();
+
+  // Owned by the polling thread.
+  const config::ClusterConfig config_;
+  const launcher::StatusProbe probe_;
+  ActivityTracker tracker_;
+  RuleWarnings rule_warnings_;
+  std::deque<Json> history_;
+  Clock::time_point polled_at_ = started_at_;
+  /// For each site, its latest interval that had a reading.
+  std::map<SiteId, Json> latest_readings_;
+
+  mutable std::mutex mutex_;
+  std::string state_;
+  std::vector<launcher::NodeReport> reports_;
+  CommitLocation critical_commit_;
+  Clock::time_point critical_commit_at_;
+
+  std::jthread thread_;
+};
+
+}  // namespace firmdb::dashboard

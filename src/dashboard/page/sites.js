@@ -1,0 +1,53 @@
+// The site cards.
+import { createElement, formatNumber, replaceContent } from "./dom.js";
+import { summarizeReadings } from "./statistics.js";
+
+const FEED_SILENCE_MS = 3000;
+
+function createNode(node) {
+  const element = createElement("div", "node", createElement("b", "", node.name), node.role);
+  element.dataset.state = node.role;
+  element.title = node.address;
+  if (node.term !== undefined) {
+    element.title += `, term ${node.term}, applied index ${node.applied_index}`;
+  }
+  return element;
+}
+
+function createFreshness(interval, timeMs) {
+  if (!interval) {
+    return createElement("div", "muted", "no readings yet");
+  }
+  const silenceMs = timeMs - interval.time_ms;
+  if (silenceMs > FEED_SILENCE_MS) {
+    return createElement("div", "warning", `no reading for ${formatNumber(silenceMs / 1000)} s`);
+  }
+  const { rate, ageMs } = summarizeReadings([interval]);
+  const text = `${formatNumber(rate)} readings/s, ${formatNumber(ageMs, 1)} ms old`;
+  return createElement("div", "", text);
+}
+
+function createAdmission(leader) {
+  if (!leader) {
+    return createElement("div", "alarm", "no leader");
+  }
+  return leader.admission_level > 0
+    ? createElement("div", "warning", `shedding below criticality ${leader.admission_level}`)
+    : createElement("div", "muted", "admitting all classes");
+}
+
+export function renderSites(state) {
+  const cards = state.sites.map((site, index) => {
+    const leader = site.nodes[site.leader];
+    const term = createElement("small", "", leader ? `term ${leader.term}` : "");
+    return createElement(
+      "div",
+      "site",
+      createElement("h3", "", `Site ${index}`, term),
+      createElement("div", "nodes", ...site.nodes.map(createNode)),
+      createFreshness(site.latest_readings, state.time_ms),
+      createAdmission(leader),
+    );
+  });
+  replaceContent("sites", ...cards);
+}

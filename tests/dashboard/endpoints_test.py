@@ -1,0 +1,68 @@
+"""Tests /metrics and the limits of the HTTP server."""
+
+import re
+import socket
+from contextlib import closing
+from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
+
+from cluster_test_case import EXECUTABLE, TIMEOUT_SECONDS, run_program
+from dashboard_test_case import DashboardTestCase
+
+MANUAL = Path(__file__).parents[2] / "docs/monitoring.md"
+
+
+class EndpointsTest(DashboardTestCase):
+    def send_request(self, path: str, method: str = "GET", **options: Any) -> tuple[int, str]:
+        with closing(HTTPConnection("127.0.0.1", self.port, TIMEOUT_SECONDS)) as connection:
+            connection.request(method, path, **options)
+            response = connection.getresponse()
+            return response.status, response.read().decode()
+
+    def test_metrics_pass_promtool_and_match_the_manual(self) -> None:
+        self.execute_sql("INSERT INTO flow VALUES (1, 1, 1200, now())")
+        self.run_sql("--site=1", "-c", "INSERT INTO feeder VALUES (1, 1, -1, '')")
+        for sample in (
+            'firmdb_transactions_total{site="1",replica="0",criticality="12",status="committed"} 1',
+            'firmdb_node_is_leader{site="2",replica="0"} 1',
+            'reason="constraint_violation"} 1',
+        ):
+            text = self.wait_for_text(sample + "\n", lambda: self.send_request("/metrics")[1])
+        self.get_output(run_program("promtool", "check", "metrics", stdin=text))
+        exported = re.findall(r"(?m)^# HELP (\w+) (.*)\n# TYPE \w+ (\w+)", text)
+        documented = re.findall(r"(?m)^\| `(\w+)` \| (.*) \| (\w+) \|", MANUAL.read_text())
+        self.assertEqual(set(exported), set(documented))
+
+    def test_host_header_is_checked(self) -> None:
+        for host, expected in {
+            "localhost:80": 200,
+            "[::1]:80": 200,
+            "Control.Example": 200,
+            "other.example": 403,
+            "localhost.other.example": 403,
+            "": 403,
+        }.items():
+            with self.subTest(host=host):
+                self.assertEqual(self.send_request("/", headers={"Host": host})[0], expected)
+
+    def test_invalid_requests_are_rejected(self) -> None:
+        self.assertEqual(self.send_request("/", "POST")[0], 405)
+        self.assertEqual(self.send_request("/", headers={"Content-Length": "1"})[0], 400)
+        self.assertEqual(self.send_request("/", headers={"Cookie": "x" * 17_000})[0], 431)
+        self.assertEqual(self.send_request("/cluster.toml")[0], 404)
+        self.assertEqual(self.send_request("/api/timeline/xyz")[0], 400)
+
+    def test_idle_connections_do_not_block_others_and_time_out(self) -> None:
+        address = ("127.0.0.1", self.port)
+        for _ in range(16):
+            connection = self.enterContext(socket.create_connection(address, TIMEOUT_SECONDS))
+        self.assertEqual(self.send_request("/api/state")[0], 200)
+        self.assertEqual(connection.recv(1), b"")
+
+    def test_port_in_use_is_reported(self) -> None:
+        result = run_program(
+            EXECUTABLE, "dashboard", "-C", self.cluster_file, f"--port={self.port}"
+        )
+        self.assertEqual(result.returncode, 1)
+        self.assertIn(f"port {self.port}: Address already in use", result.stderr)
