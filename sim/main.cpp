@@ -68,7 +68,9 @@ int run_seed_range(const CommandOptions& options) {
     fmt::print("{:>14} {}\n", count, name);
   }
   if (failed_seeds.empty()) {
-    fmt::print("{} seeds passed\n", seed_count);
+    fmt::print(
+        "{} seeds passed; {} of them have known misses of P2 and fail with --strict-timing\n",
+        seed_count, counters[kKnownMissSeedCounter]);
     return 0;
   }
   fmt::print(

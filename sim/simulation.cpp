@@ -51,6 +51,7 @@ SimulationResult Simulation::run() {
     result.counters[fmt::format("check:{}", check)] = count;
   }
   for (const Violation& miss : findings_.known_misses) {
+    result.counters[kKnownMissSeedCounter] = 1;
     ++result.counters["known_miss:" + miss.check];
     if (scenario_.is_timing_strict) {
       result.violations.push_back(miss);

@@ -73,9 +73,8 @@ void Audit::classify_last_miss(const std::vector<SiteId>& sites, TimeWindow wind
     miss.check = "P2.wide_area_failover";
   } else if (active_faults.size() > 1) {
     miss.check = "P2.overlapping_faults";
-  } else if (active_faults.size() == 1 && active_faults.front()->nodes.size() == 1 &&
-             active_faults.front()->name == kSlowCpuFault) {
-    miss.check = "P2.slow_leader";
+  } else if (!active_faults.empty() && active_faults.front()->is_failover_slow) {
+    miss.check = "P2.slow_failover";
   } else {
     return;
   }

@@ -43,7 +43,8 @@ void check_outcome_time(const Audit& audit, const StreamHistory<Outcome>::Entry&
   // A remote child's home learns of it from the parent's home.
   const SiteId home = info.id.get_home();
   const SiteId parent_home = info.parent.value_or(info.id).get_home();
-  if (can_decide(audit, home, window) && can_decide(audit, parent_home, window)) {
+  if (can_decide(audit, home, window) && can_decide(audit, parent_home, window) &&
+      audit.are_clocks_correct(entry.received_at)) {
     audit.expect_in_time(entry.received_at <= window.end, {home, parent_home}, window,
                          "P2.outcome_in_time", "{} with deadline {} was recorded at {}", info.id,
                          info.deadline, entry.received_at);

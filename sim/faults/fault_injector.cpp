@@ -3,6 +3,11 @@
 #include <absl/algorithm/container.h>
 
 namespace firmdb::sim {
+namespace {
+
+constexpr std::string_view kSlowDiskFault = "slow_disk";
+
+}  // namespace
 
 void FaultInjector::pause_nodes(const Nodes& nodes, Duration duration) {
   inject_node_fault(
@@ -38,14 +43,14 @@ void FaultInjector::fail_disk(Node& node, Duration duration) {
 
 void FaultInjector::slow_disks(const Nodes& nodes, Duration extra_sync_delay, Duration duration) {
   inject_node_fault(
-      "slow_disk", nodes, duration,
+      kSlowDiskFault, nodes, duration,
       [=](Node& node) { node.get_disk().add_sync_delay(extra_sync_delay); },
       [=](Node& node) { node.get_disk().add_sync_delay(-extra_sync_delay); });
 }
 
 void FaultInjector::slow_cpus(const Nodes& nodes, Duration extra_work_cost, Duration duration) {
   inject_node_fault(
-      kSlowCpuFault, nodes, duration,
+      "slow_cpu", nodes, duration,
       [=](Node& node) { node.get_process().add_work_cost(extra_work_cost); },
       [=](Node& node) { node.get_process().add_work_cost(-extra_work_cost); });
 }
@@ -140,7 +145,21 @@ void FaultInjector::log_fault(std::string_view name, const Nodes& nodes, Duratio
   cluster_.get_world().trace.print_event("fault {} until {}:{}", name, format_time(now + duration),
                                          node_names);
   repair_time_ = std::max(repair_time_, now + duration);
-  log_.add_record(std::move(record));
+  FaultRecord& logged_record = log_.add_record(std::move(record));
+  // A leader with a wrong clock or a slow disk keeps serving.
+  if (nodes.size() == 1 && nodes.front()->is_running_leader() && name != kClockStepFault &&
+      name != kSlowDiskFault) {
+    watch_failover(*nodes.front(), duration, logged_record);
+  }
+}
+
+void FaultInjector::watch_failover(Node& leader, Duration duration, FaultRecord& record) {
+  cluster_.get_scheduler().schedule_after(kFailoverBudget, [this, &leader, duration, &record] {
+    record.is_failover_slow =
+        absl::c_none_of(cluster_.list_replicas(leader.get_id().site), [&](const Node* node) {
+          return node->is_running_leader() && (node != &leader || duration < kFailoverBudget);
+        });
+  });
 }
 
 void FaultInjector::inject_node_fault(std::string_view name, const Nodes& nodes, Duration duration,

@@ -12,7 +12,6 @@ namespace firmdb::sim {
 /// A repaired node counts as faulty for this long, while it reconnects and catches up.
 inline constexpr Duration kRecoveryAllowance = 250ms;
 inline constexpr std::string_view kClockStepFault = "clock_step";
-inline constexpr std::string_view kSlowCpuFault = "slow_cpu";
 
 /// Must not be called from inside an actor.
 class FaultInjector {
@@ -58,6 +57,7 @@ class FaultInjector {
                  std::vector<SiteId> locations = {});
   void inject_node_fault(std::string_view name, const Nodes& nodes, Duration duration,
                          const NodeAction& inject, const NodeAction& repair);
+  void watch_failover(Node& leader, Duration duration, FaultRecord& record);
   void inject_link_fault(LinkFault fault, Duration duration);
   void stop_nodes(std::string_view name, const Nodes& nodes, bool is_power_loss, Duration duration);
 

@@ -9,6 +9,9 @@
 
 namespace firmdb::sim {
 
+/// The failover time that the time limits of P2 are designed for.
+inline constexpr Duration kFailoverBudget = std::chrono::milliseconds(15);
+
 struct FaultRecord {
   std::string_view name;
   WallTime begin;
@@ -17,6 +20,8 @@ struct FaultRecord {
   std::vector<NodeId> nodes;
   /// Sites that are stopped or cut off together with their clients.
   std::vector<SiteId> locations;
+  /// The fault disabled a leader, and no replica had replaced it after kFailoverBudget.
+  bool is_failover_slow = false;
 };
 
 struct TimeWindow {
@@ -28,7 +33,8 @@ class FaultLog {
  public:
   explicit FaultLog(ReplicaIndex replica_count) : replica_count_(replica_count) {}
 
-  void add_record(FaultRecord record) { records_.push_back(std::move(record)); }
+  /// The reference stays valid as long as the log.
+  FaultRecord& add_record(FaultRecord record) { return records_.emplace_back(std::move(record)); }
 
   [[nodiscard]] bool is_node_faulty(NodeId node, TimeWindow window) const;
   [[nodiscard]] int count_faulty_replicas(SiteId site, TimeWindow window) const;
