@@ -28,8 +28,8 @@ class EchoClient final : public Client {
                          Callback<Result<ResultSet>> callback) override {
     callback(make_result(parameters));
   }
-  void commit_transaction(TransactionId) override { on_decision_({{}, {Status::kCommitted}}); }
-  void rollback_transaction(TransactionId) override { on_decision_({{}, {Status::kAborted}}); }
+  void commit_transaction(TransactionId) override { end_transaction(Status::kCommitted); }
+  void rollback_transaction(TransactionId) override { end_transaction(Status::kAborted); }
   void fetch_catalog(Callback<Result<CatalogSnapshot>> callback) override {
     callback(CatalogSnapshot{.next_id = program::kFirstDefinitionId});
   }
@@ -61,6 +61,12 @@ class EchoClient final : public Client {
   [[nodiscard]] std::uint64_t get_catalog_version() const override { return 0; }
 
  private:
+  void end_transaction(Status status) {
+    if (on_decision_) {
+      std::exchange(on_decision_, nullptr)({{}, {status}});
+    }
+  }
+
   static ResultSet make_result(const Row& parameters) {
     ResultSet result{.columns = {{"parameter"}}};
     for (const Value& value : parameters) {
