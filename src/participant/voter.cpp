@@ -42,8 +42,12 @@ void Voter::serve_prepare(site::Prepare request) {
   if (!conflicts_.check_active(header)) {
     return;
   }
-  if (get_recovery_time(header) < context_.node.now.wall) {
-    // The control point has passed, and recovery could no longer release the intents in time.
+  const bool needs_handshake =
+      !header.witnesses.empty() && !context_.router.prepare_contact(header.witnesses.front());
+  const Duration handshake_time =
+      needs_handshake ? 3 * context_.router.get_round_trip(header.id.home) : Duration();
+  if (get_recovery_time(header) < context_.node.now.wall + handshake_time) {
+    // Recovery could no longer release the intents in time.
     conflicts_.reject_attempt(header.id, Cause::kDeadlinePassed, header.criticality);
     return;
   }
@@ -191,9 +195,6 @@ void Voter::handle_site_event(const site::SiteEvent& event) {
 
 void Voter::schedule_recovery(const AttemptHeader& header) {
   recovery_timers_.add_timer(context_.node.to_monotonic(get_recovery_time(header)), header.id);
-  if (!header.witnesses.empty()) {
-    context_.router.prepare_contact(header.witnesses.front());
-  }
 }
 
 void Voter::request_recovery(const AttemptHeader& header) {

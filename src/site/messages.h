@@ -23,7 +23,7 @@ struct Heartbeat {
   Timestamp clock{};
   WallTime site_time;
   program::CatalogVersion catalog_version = 0;
-  /// For the sender's first witness: the second, with which recovery needs an open session.
+  /// The witness with which the receiver needs an open session to recover the sender's attempts.
   std::optional<SiteId> recovery_partner;
 };
 

@@ -176,8 +176,7 @@ void SiteRouter::send_heartbeat(SiteId site, Heartbeat& own) {
   peer.round_trip =
       node_.network.get_round_trip(to_peer_id({site, peer.leader})).value_or(peer.round_trip);
   own.is_needed = now < peer.needed_until;
-  const bool is_first_witness = !witnesses_.empty() && witnesses_.front() == site;
-  own.recovery_partner = is_first_witness ? std::optional(witnesses_.back()) : std::nullopt;
+  own.recovery_partner = find_recovery_partner(site);
   own.silence = now - peer.last_heard_at;
   encode_envelope(own);
   const bool is_leading = own_term_ != state::Term{};
@@ -191,6 +190,17 @@ void SiteRouter::send_heartbeat(SiteId site, Heartbeat& own) {
   if (is_leading) {
     update_reachability(site);
   }
+}
+
+std::optional<SiteId> SiteRouter::find_recovery_partner(SiteId site) const {
+  if (witnesses_.empty()) {
+    return std::nullopt;
+  }
+  if (site == witnesses_.front()) {
+    return witnesses_.back();
+  }
+  const bool is_neighbor = std::ranges::count(node_.topology[node_.id.site].neighbors, site) > 0;
+  return is_neighbor ? std::optional(witnesses_.front()) : std::nullopt;
 }
 
 void SiteRouter::select_witnesses() {

@@ -99,6 +99,7 @@ class SiteRouter {
   bool observe_heartbeat(SiteId site, const Heartbeat& heartbeat);
   void update_reachability(SiteId site);
   void send_heartbeat(SiteId site, Heartbeat& own);
+  [[nodiscard]] std::optional<SiteId> find_recovery_partner(SiteId site) const;
   void select_witnesses();
 
   NodeContext& node_;
