@@ -82,9 +82,13 @@ void ReadService::serve_read(const std::shared_ptr<const site::Read>& request) {
       read.read_range(item.range, item.row_limit, &rows);
     }
     if (read.failure) {
-      conflicts_.reject_attempt(header.id, *read.failure, header.criticality);
-      return;
+      break;
     }
+  }
+  context_.node.charge_rows(read.row_count, read.byte_count);
+  if (read.failure) {
+    conflicts_.reject_attempt(header.id, *read.failure, header.criticality);
+    return;
   }
   if (read.blockers.empty()) {
     send_reply(make_read_barrier(context_.log, read, context_.log.request_confirmation()),

@@ -80,6 +80,7 @@ ExecutionResult run_execution(const ExecutionContext& context, ReadSource& sourc
   } else {
     FIRMDB_ASSERT(!execution.is_suspended);
   }
+  outcome.step_count = execution.step_count;
   return outcome;
 }
 

@@ -105,6 +105,7 @@ struct ExecutionResult {
   /// Set for an expired reading or the oldest of too wide a spread, not for a missing one.
   std::optional<AwaitedReading> awaited_reading;
   ResultSet result;
+  std::size_t step_count = 0;
 };
 
 /// Checks privileges, coerces `arguments` (untrusted) and runs `program`, adding to `effects`.

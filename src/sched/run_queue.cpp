@@ -42,9 +42,17 @@ RunQueue::Task RunQueue::pop_task() {
   if (level.entries.empty()) {
     occupied_levels_ &= ~(1U << index);
   }
+  last_level_ = index;
   --size_;
   free_slots_.push_back(entry.slot);
   return std::exchange(tasks_[entry.slot], nullptr);
+}
+
+void RunQueue::pause_last_level(MonotonicTime time) {
+  if (policy_ == SchedulingPolicy::kCriticality && last_level_ < kMaxCriticality) {
+    paused_level_ = last_level_;
+    paused_until_ = time;
+  }
 }
 
 AdmissionLevel RunQueue::get_admission_level(MonotonicTime now) const {

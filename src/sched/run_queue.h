@@ -24,6 +24,16 @@ class RunQueue {
   /// Requires a non-empty queue.
   Task pop_task();
 
+  /// Until `time`, only tasks more critical than the one last popped are ready.
+  void pause_last_level(MonotonicTime time);
+  /// When the next task is ready; MonotonicTime::max() if there is none.
+  [[nodiscard]] MonotonicTime get_ready_time() const {
+    if (empty()) {
+      return MonotonicTime::max();
+    }
+    return (occupied_levels_ >> paused_level_) > 1 ? MonotonicTime::min() : paused_until_;
+  }
+
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] std::size_t size() const { return size_; }
 
@@ -52,6 +62,9 @@ class RunQueue {
   std::array<Level, kMaxCriticality + 1> levels_;
   /// Bit `i` is set if `levels_[i]` is not empty.
   std::uint32_t occupied_levels_ = 0;
+  unsigned last_level_ = 0;
+  unsigned paused_level_ = 0;
+  MonotonicTime paused_until_ = MonotonicTime::min();
   std::vector<Task> tasks_;
   std::vector<std::uint32_t> free_slots_;
   std::size_t size_ = 0;

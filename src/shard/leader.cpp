@@ -7,7 +7,11 @@
 namespace firmdb::shard {
 namespace {
 
-constexpr int kTasksPerPoll = 48;
+/// In units of NodeContext::work_count: one for a typical task.
+constexpr std::uint64_t kWorkPerPoll = 48;
+/// A poll with this much work ended in a task of a millisecond or more.
+constexpr std::uint64_t kLongPollWork = 256;
+constexpr Duration kMaxPause = std::chrono::milliseconds(50);
 /// New work stops while this much of the log is unapplied, which makes the run queue shed load.
 constexpr std::size_t kMaxLogBacklogBytes = std::size_t{2} << 20U;
 
@@ -118,8 +122,28 @@ void Leader::deliver_local_messages() {
   delivered_messages_.clear();
 }
 
-bool Leader::can_run_task() const {
-  return !context_.queue.empty() && context_.log.get_unapplied_bytes() < kMaxLogBacklogBytes;
+MonotonicTime Leader::get_next_task_time() const {
+  return context_.log.get_unapplied_bytes() < kMaxLogBacklogBytes ? context_.queue.get_ready_time()
+                                                                  : MonotonicTime::max();
+}
+
+// A task cannot be preempted. After a long one, more critical work has the thread to itself for as
+// long, so that it does not wait for another long task at each of its steps.
+void Leader::run_tasks() {
+  const MonotonicTime now = context_.node.now.monotonic;
+  if (const auto started_at = std::exchange(long_poll_started_at_, std::nullopt)) {
+    context_.queue.pause_last_level(now + std::min(now - *started_at, kMaxPause));
+  }
+  std::uint64_t& work_count = context_.node.work_count;
+  const std::uint64_t first_work_count = work_count;
+  while (work_count - first_work_count < kWorkPerPoll && get_next_task_time() <= now) {
+    context_.queue.pop_task()();
+    deliver_local_messages();
+    ++work_count;
+  }
+  if (work_count - first_work_count >= kLongPollWork) {
+    long_poll_started_at_ = now;
+  }
 }
 
 MonotonicTime Leader::poll() {
@@ -135,18 +159,16 @@ MonotonicTime Leader::poll() {
   const MonotonicTime retry_at = retry_deferred_requests();
   ingest_.expire_waiters();
   deliver_local_messages();
-  for (int count = 0; count < kTasksPerPoll && can_run_task(); ++count) {
-    context_.queue.pop_task()();
-    deliver_local_messages();
-    ++context_.node.work_count;
-  }
+  run_tasks();
   context_.log.run_passed_barriers();
   const MonotonicTime next_time = std::min(
       {heartbeat_at, retry_at, time_rules_.poll(), conflicts_.expire_locks(), voter_.poll(),
        witness_.poll(), handoffs_.poll(), coordinator_.poll(), settler_.poll(), streams_.poll()});
   context_.log.seal_entry();
-  return can_run_task() || !context_.router.get_local_messages().empty() ? now.monotonic
-                                                                         : next_time;
+  if (long_poll_started_at_ || !context_.router.get_local_messages().empty()) {
+    return now.monotonic;
+  }
+  return std::min(next_time, std::max(get_next_task_time(), now.monotonic));
 }
 
 void Leader::describe_load(protocol::StatusReply& status) const {

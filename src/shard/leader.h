@@ -71,7 +71,8 @@ class Leader final : public state::StateObserver {
   // leader.cpp
   void handle_site_events();
   void deliver_local_messages();
-  [[nodiscard]] bool can_run_task() const;
+  [[nodiscard]] MonotonicTime get_next_task_time() const;
+  void run_tasks();
 
   site::LeaderContext context_;
   ProgramCache& programs_;
@@ -102,6 +103,7 @@ class Leader final : public state::StateObserver {
 
   std::vector<DeferredRequest> deferred_requests_;
   std::size_t deferred_bytes_ = 0;
+  std::optional<MonotonicTime> long_poll_started_at_;
   MonotonicTime retry_deferred_at_;
   std::uint64_t seen_completion_count_ = 0;
   ByteWriter delivered_messages_;

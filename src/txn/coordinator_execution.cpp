@@ -69,6 +69,7 @@ program::ExecutionResult Coordinator::execute_step(Transaction& transaction) {
           ? execute_program(*transaction.program, transaction.info.arguments, execution, source,
                             effects)
           : execute_deferred(execution, source, effects);
+  context_.node.charge_steps(result.step_count);
   if (result.status != ExecutionStatus::kNeedsRows) {
     attempt.effects = std::move(effects);
   }
@@ -115,6 +116,12 @@ void Coordinator::run_transaction(Transaction& transaction) {
 }
 
 void Coordinator::request_rows(Transaction& transaction) {
+  if (transaction.attempt.reads.is_full()) {
+    abort_transaction(transaction,
+                      {Reason::kLimitExceeded,
+                       fmt::format("the transaction's reads exceed {} bytes", ReadSet::kMaxBytes)});
+    return;
+  }
   for (const SiteId site : transaction.attempt.reads.list_pending_sites()) {
     if (!check_site(transaction, site, transaction.info.depth == 0)) {
       return;

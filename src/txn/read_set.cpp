@@ -32,16 +32,24 @@ std::pair<ReadSet::Entry*, bool> ReadSet::find_or_add(const program::ReadRequest
   if (Entry* entry = find_entry(request)) {
     return {entry, false};
   }
+  byte_count_ += request.range.begin.size() + request.range.end.size();
   entries_.reserve(kMaxUnindexedEntries / 2);
   return {entries_.emplace_back(std::make_unique<Entry>(Entry{request})).get(), true};
+}
+
+void ReadSet::complete_entry(Entry& entry, Timestamp read_at) {
+  entry.read_at = read_at;
+  for (const program::StoredRow& row : entry.rows) {
+    byte_count_ += row.row.size();
+  }
 }
 
 void ReadSet::add_reply(SiteId site, site::ReadReply& reply) {
   for (site::ReadResult& result : reply.results) {
     Entry* entry = result.index < entries_.size() ? entries_[result.index].get() : nullptr;
     if (entry != nullptr && entry->request.site == site && !entry->read_at) {
-      entry->read_at = reply.read_at;
       entry->rows = std::move(result.rows);
+      complete_entry(*entry, reply.read_at);
     }
   }
 }
@@ -97,14 +105,18 @@ const std::vector<program::StoredRow>* AttemptReadSource::read_rows(
   const auto [entry, is_new] = reads_.find_or_add(request);
   if (is_new && (request.is_for_update || locks_all_reads_)) {
     entry->lock = request.is_for_update ? site::LockMode::kExclusive : site::LockMode::kShared;
-  } else if (is_new && request.site == context_.get_site() &&
+  } else if (is_new && request.site == context_.get_site() && !reads_.is_full() &&
              !participant::is_system_key(request.range.begin)) {
     participant::RangeRead read{context_.state.rows,
                                 participant::Reader::make_snapshot(attempt_, snapshot_)};
     read.read_range(request.range, request.row_limit, &entry->rows);
+    context_.node.charge_rows(read.row_count, read.byte_count);
     if (read.is_complete()) {
-      entry->read_at = snapshot_;
+      reads_.complete_entry(*entry, snapshot_);
       has_unlogged_reading_ |= read.has_unlogged_reading;
+    } else {
+      // The read service repeats the read, and these rows are not counted.
+      entry->rows = std::vector<program::StoredRow>();
     }
   }
   return entry->read_at ? &entry->rows : nullptr;

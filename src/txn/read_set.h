@@ -11,6 +11,8 @@ namespace firmdb::txn {
 
 class ReadSet {
  public:
+  static constexpr std::size_t kMaxBytes = std::size_t{32} << 20U;
+
   struct Entry {
     program::ReadRequest request;
     site::LockMode lock = site::LockMode::kNone;
@@ -21,10 +23,14 @@ class ReadSet {
 
   /// Returns the entry for `request` and whether it is new. Entries never move.
   std::pair<Entry*, bool> find_or_add(const program::ReadRequest& request);
+  /// Records that `entry` now has its rows.
+  void complete_entry(Entry& entry, Timestamp read_at);
   /// Stores the rows that `site` returned for entries that lack them.
   void add_reply(SiteId site, site::ReadReply& reply);
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
+  /// If true, no more rows may be read.
+  [[nodiscard]] bool is_full() const { return byte_count_ > kMaxBytes; }
   /// The sites of the entries that lack their rows.
   [[nodiscard]] state::SiteList list_pending_sites() const;
   [[nodiscard]] std::vector<site::ReadItem> list_pending_items(SiteId site) const;
@@ -41,6 +47,8 @@ class ReadSet {
   std::vector<std::unique_ptr<Entry>> entries_;
   /// By hash of the request; built only for a large set.
   std::unordered_multimap<std::size_t, Entry*> index_;
+  /// Of the keys and rows.
+  std::size_t byte_count_ = 0;
 };
 
 /// Serves one run of the executor. A snapshot read of the home site completes at once.
