@@ -7,6 +7,10 @@ using protocol::ExecuteMode;
 
 /// Beyond this many remembered answers, requests that could write are dropped unanswered.
 constexpr std::size_t kMaxUnloggedAnswers = 500'000;
+/// Only the newest large answers can be repeated. The others still keep their ids from running
+/// again.
+constexpr std::size_t kMaxSmallAnswerBytes = 512;
+constexpr std::size_t kMaxLargeAnswerTotalBytes = std::size_t{16} << 20U;
 
 }  // namespace
 
@@ -37,11 +41,26 @@ Handling TransactionService::handle_execute(const Caller& caller, protocol::Exec
   return start_transaction(caller, request, transaction);
 }
 
+void TransactionService::remember_answer(const TransactionId& id, ByteView answer) {
+  unlogged_answers_.insert(id.get_client_deadline(), id, Bytes(answer));
+  if (answer.size() > kMaxSmallAnswerBytes) {
+    large_answers_.emplace_back(id, answer.size());
+    large_answer_bytes_ += answer.size();
+  }
+  for (; large_answer_bytes_ > kMaxLargeAnswerTotalBytes; large_answers_.pop_front()) {
+    const auto& [oldest_id, byte_count] = large_answers_.front();
+    unlogged_answers_.clear_value(oldest_id.get_client_deadline(), oldest_id);
+    large_answer_bytes_ -= byte_count;
+  }
+}
+
 bool TransactionService::repeat_answer(PeerId peer, const TransactionId& id) {
   const WallTime deadline = id.get_client_deadline();
   const state::OutcomeStore& outcomes = context_.state.outcomes;
   if (const Bytes* answer = unlogged_answers_.find(deadline, id)) {
-    link_.send_encoded(peer, *answer);
+    if (!answer->empty()) {
+      link_.send_encoded(peer, *answer);
+    }
     return true;
   }
   if (outcomes.client_tombstones.find(deadline, id) == nullptr) {
@@ -167,7 +186,7 @@ void TransactionService::on_decision(const txn::Transaction& transaction, Decisi
   const ByteView answer = link_.encode_reply(protocol::Answer{info.id, std::move(decision)});
   // Running a read-only transaction again is harmless.
   if (!is_logged && (!client.is_read_only || client.is_interactive())) {
-    unlogged_answers_.insert(info.deadline, info.id, Bytes(answer));
+    remember_answer(info.id, answer);
   }
   link_.send_encoded(client.peer, answer,
                      client.is_read_only ? info.criticality : kCompletionPriority);

@@ -2,6 +2,8 @@
 // same answer as the first.
 #pragma once
 
+#include <deque>
+
 #include "shard/client_link.h"
 #include "shard/program_cache.h"
 #include "txn/coordinator.h"
@@ -29,6 +31,7 @@ class TransactionService final : public txn::ClientListener {
     std::optional<Error> error;
   };
 
+  void remember_answer(const TransactionId& id, ByteView answer);
   /// Returns true if the transaction has ended or may have.
   bool repeat_answer(PeerId peer, const TransactionId& id);
   /// Returns nullopt while the statement is being compiled.
@@ -43,8 +46,11 @@ class TransactionService final : public txn::ClientListener {
   ClientLink& link_;
   ProgramCache& programs_;
   txn::Coordinator& coordinator_;
-  /// The encoded answers that this term gave without a log record.
+  /// The encoded answers that this term gave without a log record. An evicted one is empty.
   state::ExpiringMap<TransactionId, Bytes> unlogged_answers_;
+  /// The ids and sizes of the large ones, oldest first.
+  std::deque<std::pair<TransactionId, std::size_t>> large_answers_;
+  std::size_t large_answer_bytes_ = 0;
 };
 
 }  // namespace firmdb::shard

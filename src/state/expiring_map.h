@@ -30,6 +30,14 @@ class ExpiringMap {
     return entry == bucket->second.end() ? nullptr : &entry->second;
   }
 
+  /// Does nothing if the entry has been dropped.
+  void clear_value(WallTime deadline, const Key& key) {
+    const auto bucket = buckets_.find(get_bucket_end(deadline));
+    if (bucket != buckets_.end() && bucket->second.erase(key) > 0) {
+      bucket->second.try_emplace(key);
+    }
+  }
+
   /// Keeps every entry whose deadline is after `horizon`.
   void drop_expired(WallTime horizon) {
     while (!buckets_.empty() && buckets_.begin()->first <= horizon) {
