@@ -89,7 +89,9 @@ class FaultInjector:
                 shutil.move(directory + ".old", directory)
         with self._pause_nodes([leader, *current]):
             time.sleep(1)
-        return [site]
+        # A shard that spans sites has no witnesses, so its participants lose their only decider.
+        spans_sites = self._cluster.get_location(leader) != self._cluster.get_location(restored)
+        return self._sites if spans_sites else [site]
 
     def pause_site(self, site: int) -> list[int]:
         with self._pause_nodes(self._list_nodes_at(site)):

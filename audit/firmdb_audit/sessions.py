@@ -15,6 +15,9 @@ from firmdb_audit.history import Operation, Row
 # Takes a statement and the values of $1, $2, ..., each of which occurs once and in order.
 Execute: TypeAlias = Callable[[str, Row], list[Row]]
 
+# The errors of a statement that could not be described, and so has no transaction id.
+_CATALOG_FETCH_SQLSTATES = ("57014", "58000")
+
 
 @dataclass(frozen=True)
 class Target:
@@ -87,9 +90,12 @@ class GatewaySession:
             detail = re.search(
                 r"transaction (\S+): (\w+) \((\w*)\)", error.diag.message_detail or ""
             )
-            if detail is None:
+            if detail is not None:
+                operation.transaction_id, operation.status, operation.reason = detail.groups()
+            elif error.sqlstate in _CATALOG_FETCH_SQLSTATES:
+                operation.status = "refused"
+            else:
                 raise
-            operation.transaction_id, operation.status, operation.reason = detail.groups()
             if is_interactive:
                 self._execute_sql("ROLLBACK")
 

@@ -22,8 +22,9 @@ class Future {
     return [promise = promise_](T&& result) { promise->set_value(std::move(result)); };
   }
 
-  [[nodiscard]] bool is_ready() const {
-    return future_.wait_for(Duration::zero()) == std::future_status::ready;
+  /// Waits at most `timeout` for the result.
+  [[nodiscard]] bool is_ready(Duration timeout = {}) const {
+    return future_.wait_for(timeout) == std::future_status::ready;
   }
 
   /// May be called once.

@@ -9,18 +9,24 @@
 
 namespace firmdb::session {
 
-CatalogPointer CatalogCache::get_catalog() {
+CatalogPointer CatalogCache::get_catalog(Timeout timeout) {
   {
     const std::lock_guard lock(mutex_);
     if (catalog_ && catalog_->source.version >= client_.get_catalog_version()) {
       return catalog_;
     }
   }
-  return fetch_catalog();
+  return fetch_catalog(timeout);
 }
 
-CatalogPointer CatalogCache::fetch_catalog() {
-  CatalogSnapshot snapshot = get_or_throw(BlockingClient(client_).fetch_catalog());
+CatalogPointer CatalogCache::fetch_catalog(Timeout timeout) {
+  Future<Result<CatalogSnapshot>> future;
+  client_.fetch_catalog(future.get_callback());
+  if (timeout && !future.is_ready(*timeout)) {
+    throw SqlError(Error{Reason::kDeadlineMissed,
+                         "the home site did not send its catalog before the deadline"});
+  }
+  CatalogSnapshot snapshot = get_or_throw(future.wait_for_result());
   const std::lock_guard lock(mutex_);
   if (!catalog_ || catalog_->source.version < snapshot.version) {
     catalog_ = get_or_throw(sql::compile_catalog(client::to_catalog_source(std::move(snapshot))));
@@ -28,10 +34,11 @@ CatalogPointer CatalogCache::fetch_catalog() {
   return catalog_;
 }
 
-std::shared_ptr<const program::Table> CatalogCache::get_table(std::string_view name) {
-  CatalogPointer catalog = get_catalog();
+std::shared_ptr<const program::Table> CatalogCache::get_table(std::string_view name,
+                                                              Timeout timeout) {
+  CatalogPointer catalog = get_catalog(timeout);
   if (catalog->find_table(name) == nullptr) {
-    catalog = fetch_catalog();
+    catalog = fetch_catalog(timeout);
   }
   const program::Table* table = catalog->find_table(name);
   if (table == nullptr) {

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "firmdb/client.h"
 #include "program/catalog.h"
@@ -13,16 +14,19 @@ using CatalogPointer = std::shared_ptr<const program::Catalog>;
 
 class CatalogCache {
  public:
+  /// Bounds one fetch. nullopt: the client's request_timeout.
+  using Timeout = std::optional<Duration>;
+
   /// `client` must outlive the cache.
   explicit CatalogCache(Client& client) : client_(client) {}
 
   /// Fetches only if the client has seen a newer version, so it may lack another client's DDL of
   /// the last Hello interval.
-  CatalogPointer get_catalog();
+  CatalogPointer get_catalog(Timeout timeout = {});
   /// Always asks the home site.
-  CatalogPointer fetch_catalog();
+  CatalogPointer fetch_catalog(Timeout timeout = {});
   /// Fetches if the cached catalog lacks `name`. The result keeps its catalog alive.
-  std::shared_ptr<const program::Table> get_table(std::string_view name);
+  std::shared_ptr<const program::Table> get_table(std::string_view name, Timeout timeout = {});
 
  private:
   Client& client_;

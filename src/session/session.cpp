@@ -148,6 +148,19 @@ void Session::execute_setting(const sql::Statement& statement, Frontend& fronten
   }
 }
 
+CatalogPointer Session::wait_for_catalog() {
+  const auto started_at = std::chrono::steady_clock::now();
+  CatalogPointer catalog = catalogs_.get_catalog(settings_.get_deadline());
+  catalog_wait_ += std::chrono::floor<Duration>(std::chrono::steady_clock::now() - started_at);
+  return catalog;
+}
+
+TransactionOptions Session::make_transaction_options(Duration default_deadline) {
+  TransactionOptions options = settings_.make_options(default_deadline);
+  options.timeout -= std::exchange(catalog_wait_, {});
+  return options;
+}
+
 StatementDescription Session::describe_statement(const sql::Statement& statement) {
   if (statement.kind == StatementKind::kShow) {
     return {.columns = {{statement.name, Type::kText}}};
@@ -158,10 +171,10 @@ StatementDescription Session::describe_statement(const sql::Statement& statement
   StatementDescription description;
   run_in_block([&] {
     check_no_pending_definitions();
-    CatalogPointer catalog = catalogs_.get_catalog();
+    CatalogPointer catalog = wait_for_catalog();
     auto compiled = sql::compile_statement(*catalog, statement.text);
     if (std::holds_alternative<Error>(compiled)) {
-      catalog = catalogs_.fetch_catalog();
+      catalog = catalogs_.fetch_catalog(settings_.get_deadline());
       compiled = sql::compile_statement(*catalog, statement.text);
     }
     const auto program = get_or_throw(std::move(compiled));

@@ -80,7 +80,7 @@ Transaction& Session::get_transaction() {
   FIRMDB_ASSERT(block_);
   check_no_pending_definitions();
   if (!block_->transaction) {
-    TransactionOptions options = settings_.make_options(kDefaultBlockDeadline);
+    TransactionOptions options = make_transaction_options(kDefaultBlockDeadline);
     options.is_read_only = block_->is_read_only;
     block_->transaction.emplace(client_, options);
   }

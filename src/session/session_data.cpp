@@ -23,8 +23,9 @@ ResultSet Session::execute_query(const sql::Statement& statement, Row parameters
                                  Frontend& frontend) {
   check_no_pending_definitions();
   if (!statement.insert_table.empty() &&
-      catalogs_.get_table(statement.insert_table)->kind == program::TableKind::kReading) {
-    const CatalogPointer catalog = catalogs_.get_catalog();
+      catalogs_.get_table(statement.insert_table, settings_.get_deadline())->kind ==
+          program::TableKind::kReading) {
+    const CatalogPointer catalog = catalogs_.get_catalog(settings_.get_deadline());
     sql::InsertRows insert = get_or_throw(
         sql::evaluate_insert_rows(*catalog, statement.text, parameters, client_.get_site_time()));
     std::uint64_t ignored_count = 0;
@@ -41,7 +42,7 @@ ResultSet Session::execute_query(const sql::Statement& statement, Row parameters
     return std::get<ResultSet>(std::move(result));
   }
   TransactionResult result = BlockingClient(client_).execute_sql(
-      statement.text, std::move(parameters), settings_.make_options(kDefaultStatementDeadline));
+      statement.text, std::move(parameters), make_transaction_options(kDefaultStatementDeadline));
   if (result.decision.status != Status::kCommitted) {
     throw SqlError(result.id, result.decision);
   }

@@ -20,6 +20,7 @@ class Settings {
   void reset_value(const std::string& name);
   [[nodiscard]] std::string get_value(const std::string& name) const;
 
+  [[nodiscard]] std::optional<Duration> get_deadline() const { return deadline_; }
   /// `default_deadline` applies unless `deadline` was set.
   [[nodiscard]] TransactionOptions make_options(Duration default_deadline) const {
     return {.timeout = deadline_.value_or(default_deadline), .criticality = criticality_};
