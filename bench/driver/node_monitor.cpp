@@ -5,21 +5,22 @@
 #include "firmdb/blocking.h"
 
 namespace firmdb::bench {
-namespace {
 
-void append_metric_sample(const NodeStatus& status, Duration time, NodeRecord& record) {
+void UsageSampler::append_sample(const NodeStatus& status, Duration time,
+                                 std::vector<UsageSample>& samples) {
   const std::optional<double> resident_bytes = find_metric(status, "process_resident_memory_bytes");
-  if (!resident_bytes || (!record.samples.empty() && record.samples.back().time > time)) {
+  if (!resident_bytes || (!samples.empty() && samples.back().time > time)) {
     return;
   }
   const double cpu_seconds = find_metric(status, "process_cpu_seconds_total").value_or(0);
   const double written_bytes = find_metric(status, "process_written_bytes_total").value_or(0);
-  record.samples.push_back({time, static_cast<std::uint64_t>(*resident_bytes),
-                            Duration(std::llround(cpu_seconds * 1e6)),
-                            static_cast<std::uint64_t>(written_bytes)});
+  if (cpu_seconds < std::exchange(last_cpu_seconds_, cpu_seconds)) {
+    before_restart_ = samples.back();
+  }
+  samples.push_back({time, static_cast<std::uint64_t>(*resident_bytes),
+                     before_restart_.cpu_time + Duration(std::llround(cpu_seconds * 1e6)),
+                     before_restart_.written_bytes + static_cast<std::uint64_t>(written_bytes)});
 }
-
-}  // namespace
 
 void NodeMonitor::add_site(Client& client, ReplicaIndex replica_count) {
   for (ReplicaIndex replica = 0; replica < replica_count; ++replica) {
@@ -42,17 +43,17 @@ void NodeMonitor::sample_nodes(Duration time) {
     if (!uses_metrics && !is_first) {
       continue;
     }
-    node->client->get_node_status(node->id.site, node->id.replica,
-                                  [=](const Result<NodeStatus>& result) {
-                                    const auto* const status = std::get_if<NodeStatus>(&result);
-                                    const std::scoped_lock lock(node->mutex);
-                                    if (status != nullptr && is_first) {
-                                      node->record.initial_status = *status;
-                                    }
-                                    if (status != nullptr && uses_metrics) {
-                                      append_metric_sample(*status, time, node->record);
-                                    }
-                                  });
+    node->client->get_node_status(
+        node->id.site, node->id.replica, [=](const Result<NodeStatus>& result) {
+          const auto* const status = std::get_if<NodeStatus>(&result);
+          const std::scoped_lock lock(node->mutex);
+          if (status != nullptr && is_first) {
+            node->record.initial_status = *status;
+          }
+          if (status != nullptr && uses_metrics) {
+            node->sampler.append_sample(*status, time, node->record.samples);
+          }
+        });
   }
 }
 

@@ -10,6 +10,17 @@
 
 namespace firmdb::bench {
 
+/// Converts one node's metrics, which start at 0 in each process, to cumulative samples.
+class UsageSampler {
+ public:
+  /// Ignores a status that is older than the last sample.
+  void append_sample(const NodeStatus& status, Duration time, std::vector<UsageSample>& samples);
+
+ private:
+  double last_cpu_seconds_ = 0;
+  UsageSample before_restart_;
+};
+
 /// Not thread-safe. The clients and the cluster must stay valid while its methods are called.
 class NodeMonitor {
  public:
@@ -31,6 +42,7 @@ class NodeMonitor {
     NodeId id;
     Client* client = nullptr;
     std::mutex mutex;
+    UsageSampler sampler;
     NodeRecord record;
   };
 

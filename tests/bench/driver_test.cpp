@@ -1,5 +1,6 @@
 #include "bench/driver/cpu_assignment.h"
 #include "bench/driver/emulated_faults.h"
+#include "bench/driver/node_monitor.h"
 #include "tests/bench/test_workload.h"
 
 namespace firmdb::bench {
@@ -12,6 +13,19 @@ TEST(CpuAssignmentTest, GivesTheGeneratorTheRemainingCpusOrSharesAll) {
   EXPECT_THAT(assign_cpus({2, 3, 5}, 2).generator_cpus, ElementsAre(5));
   EXPECT_THAT(assign_cpus({2, 3}, 8).generator_cpus, ElementsAre(2, 3));
   EXPECT_EQ(assign_cpus({2, 3}, 8).generator_thread_count, 1);
+}
+
+TEST(UsageSamplerTest, AccumulatesAcrossARestart) {
+  UsageSampler sampler;
+  std::vector<UsageSample> samples;
+  for (const double value : {3, 5, 1, 2}) {
+    const NodeStatus status{.metrics = {{.name = "process_resident_memory_bytes", .value = 1},
+                                        {.name = "process_cpu_seconds_total", .value = value},
+                                        {.name = "process_written_bytes_total", .value = value}}};
+    sampler.append_sample(status, std::ssize(samples) * 1s, samples);
+  }
+  EXPECT_EQ(samples.back().cpu_time, 7s);
+  EXPECT_EQ(samples.back().written_bytes, 7);
 }
 
 class EmulatedFaultsTest : public testing::Test {
