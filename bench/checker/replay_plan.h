@@ -47,4 +47,8 @@ ReplayPlan make_replay_plan(const Context& context);
 /// Replays the rows of one site and compares them with its reads, changes and final rows.
 void replay_site(const Context& context, SiteId site, std::vector<std::vector<Access>> accesses);
 
+/// Ignores `writer_time` of a row that was never written, which the workload does not define.
+bool are_equal(const bench::KeyState& left, const bench::KeyState& right);
+std::string format_row(const bench::KeyState& row);
+
 }  // namespace firmdb::checker

@@ -20,17 +20,6 @@ bool is_ordered_before(const Access& left, const Access& right) {
          std::tie(right.step->follows_writers, right.step->transaction->id, right.step->order);
 }
 
-/// The workload does not define `writer_time` of a row that was never written.
-bool are_equal(const KeyState& left, const KeyState& right) {
-  return left.used == right.used && left.balance == right.balance && left.writer == right.writer &&
-         (left.writer == bench::kInitialWriter || left.writer_time == right.writer_time);
-}
-
-std::string format_row(const KeyState& row) {
-  return fmt::format("(used {}, balance {}, writer {}, writer_time {} us)", row.used, row.balance,
-                     row.writer, row.writer_time.count());
-}
-
 /// Replays one row beside its change stream. After a mismatch it adopts the stream's row, so that
 /// one fault is reported once.
 class RowReplay {
@@ -163,6 +152,16 @@ class RowReplay {
 };
 
 }  // namespace
+
+bool are_equal(const KeyState& left, const KeyState& right) {
+  return left.used == right.used && left.balance == right.balance && left.writer == right.writer &&
+         (left.writer == bench::kInitialWriter || left.writer_time == right.writer_time);
+}
+
+std::string format_row(const KeyState& row) {
+  return fmt::format("(used {}, balance {}, writer {}, writer_time {} us)", row.used, row.balance,
+                     row.writer, row.writer_time.count());
+}
 
 void replay_site(const Context& context, SiteId site, std::vector<std::vector<Access>> accesses) {
   const bench::SiteRecord& record = context.history.sites[site];

@@ -118,6 +118,9 @@ int execute_merge(const MergeArguments& arguments, std::ostream& log) {
     parts.push_back(load_history(path));
   }
   checker::History history = checker::merge_histories(std::move(parts));
+  if (!arguments.merged_record_file.empty()) {
+    save_history(history, arguments.merged_record_file);
+  }
   const Trace trace = checker::regenerate_trace(history.source);
   reporter.add_run(trace, std::move(history));
   return reporter.print_summary();

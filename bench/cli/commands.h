@@ -37,9 +37,20 @@ struct MergeArguments {
   std::string listen_address;
   std::filesystem::path cluster_file;
   OutputArguments output;
+  /// If not empty, receives the record of all sites.
+  std::filesystem::path merged_record_file;
+};
+
+struct CheckRestoreArguments {
+  /// All sites of the run during which the backup was taken.
+  std::filesystem::path record_file;
+  std::filesystem::path backup_file;
+  /// The cluster into which the backup was restored.
+  std::filesystem::path cluster_file;
 };
 
 int execute_run(const RunArguments& arguments, std::ostream& log);
 int execute_merge(const MergeArguments& arguments, std::ostream& log);
+int execute_check_restore(const CheckRestoreArguments& arguments, std::ostream& log);
 
 }  // namespace firmdb::bench

@@ -126,6 +126,16 @@ void add_merge_options(CLI::App& command, MergeArguments& arguments) {
   source.add_option("--listen", arguments.listen_address, "Receive the records at HOST:PORT")
       ->needs(cluster);
   add_output_options(command, arguments.output);
+  command.add_option("--record", arguments.merged_record_file, "Write the merged record to a file");
+}
+
+void add_check_restore_options(CLI::App& command, CheckRestoreArguments& arguments) {
+  command.add_option("RECORD", arguments.record_file, "A file from --record, with all sites")
+      ->required();
+  command.add_option("--backup", arguments.backup_file, "The backup taken during that run")
+      ->required();
+  command.add_option("--cluster", arguments.cluster_file, "The restored cluster's file")
+      ->required();
 }
 
 int run_program(int argument_count, char** arguments) {
@@ -139,6 +149,10 @@ int run_program(int argument_count, char** arguments) {
       *program.add_subcommand("merge", "Score and check the records of several generators");
   add_run_options(run, run_arguments);
   add_merge_options(merge, merge_arguments);
+  CheckRestoreArguments restore_arguments;
+  CLI::App& check_restore =
+      *program.add_subcommand("check-restore", "Compare a restored cluster with a run's record");
+  add_check_restore_options(check_restore, restore_arguments);
   add_workload_options(*program.add_subcommand("schema", "Print a workload's SQL"), run_arguments);
   try {
     program.parse(argument_count, arguments);
@@ -150,6 +164,9 @@ int run_program(int argument_count, char** arguments) {
     }
     if (merge.parsed()) {
       return execute_merge(merge_arguments, std::cout);
+    }
+    if (check_restore.parsed()) {
+      return execute_check_restore(restore_arguments, std::cout);
     }
     std::cout << make_definitions(
         load_workload(run_arguments.workload_file, run_arguments.overrides),

@@ -119,4 +119,19 @@ void load_site_rows(Client& client, const Trace& trace) {
   }
 }
 
+std::vector<KeyState> scan_keys(Client& client, const Trace& trace, SiteId site, WallTime epoch) {
+  std::vector<KeyState> rows;
+  ScanRequest request{.site = site, .table = std::string(kKeyTable)};
+  do {
+    const ScanPage page = get_or_throw(BlockingClient(client).scan_table(request),
+                                       fmt::format("reading the keys of site {}", site));
+    for (const Row& row : page.rows) {
+      rows.push_back(decode_key_row(trace, row, epoch));
+    }
+    request.timestamp = page.timestamp;
+    request.start_key = page.next_key;
+  } while (!request.start_key.empty());
+  return rows;
+}
+
 }  // namespace firmdb::bench

@@ -1,9 +1,10 @@
-// Installs a workload's schema and rows. These functions block, and throw std::runtime_error.
+// Installs a workload's schema, and loads and reads its rows.
+// These functions block, and throw std::runtime_error.
 #pragma once
 
 #include <fmt/format.h>
 
-#include "bench/schema/schema.h"
+#include "bench/schema/rows.h"
 #include "firmdb/client.h"
 
 namespace firmdb::bench {
@@ -27,5 +28,7 @@ void wait_for_schema(Client& client, std::int64_t run_id, WallTime deadline);
 
 /// Inserts the keys and plans of the client's home site.
 void load_site_rows(Client& client, const Trace& trace);
+/// Reads the key table of `site` at one timestamp. `epoch` is the end of warm-up.
+std::vector<KeyState> scan_keys(Client& client, const Trace& trace, SiteId site, WallTime epoch);
 
 }  // namespace firmdb::bench

@@ -86,7 +86,8 @@ SiteRecord SiteDriver::finish_run() {
                     context_.site, to_string(*last_probe)));
   }
   wait_until([&] { return context_.unresolved_count == 0; }, deadline);
-  std::vector<KeyState> final_rows = scan_keys();
+  std::vector<KeyState> final_rows =
+      scan_keys(context_.client, context_.trace, context_.site, context_.clock.get_epoch());
   SiteRecord record;
   std::string failure;
   run_on_io_thread([&] {
@@ -171,21 +172,6 @@ std::optional<TransactionId> SiteDriver::probe_all_keys() {
     }
   }
   return last_probe;
-}
-
-std::vector<KeyState> SiteDriver::scan_keys() const {
-  std::vector<KeyState> rows;
-  ScanRequest request{.site = context_.site, .table = std::string(kKeyTable)};
-  do {
-    const ScanPage page = get_or_throw(BlockingClient(context_.client).scan_table(request),
-                                       fmt::format("reading the keys of site {}", context_.site));
-    for (const Row& row : page.rows) {
-      rows.push_back(decode_key_row(context_.trace, row, context_.clock.get_epoch()));
-    }
-    request.timestamp = page.timestamp;
-    request.start_key = page.next_key;
-  } while (!request.start_key.empty());
-  return rows;
 }
 
 }  // namespace firmdb::bench

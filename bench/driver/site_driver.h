@@ -42,7 +42,6 @@ class SiteDriver {
   void submit_audit(Interval interval);
   /// Returns the id of the last probe, or nullopt if a probe failed conclusively.
   std::optional<TransactionId> probe_all_keys();
-  [[nodiscard]] std::vector<KeyState> scan_keys() const;
 
   SiteConnection connection_;
   SiteContext context_;

@@ -121,6 +121,22 @@ TEST_F(CommandTest, LeavesAUsersTableAloneAndRefusesFaultsOnARunningCluster) {
               ThrowsMessage<WorkloadError>(HasSubstr("--external-faults")));
 }
 
+TEST_F(CommandTest, AcceptsARestoredClusterUntilOneOfItsRowsChanges) {
+  CheckRestoreArguments restore{get_directory() / "record", get_directory() / "backup"};
+  start_cluster(test_support::make_test_config(4, 1));
+  arguments.options.cluster_file = get_cluster().get_cluster_file();
+  arguments.record_file = restore.record_file;
+  execute_run(arguments, log);
+  ASSERT_EQ(run_cluster_command({"backup", restore.backup_file}).exit_code, 0);
+
+  start_cluster(test_support::make_test_config(4, 1));
+  ASSERT_EQ(run_cluster_command({"restore", restore.backup_file}).exit_code, 0);
+  restore.cluster_file = get_cluster().get_cluster_file();
+  EXPECT_EQ(execute_check_restore(restore, log), kExitPassed) << log.str();
+  commit_statement("UPDATE item SET used = 0 WHERE site = 1");
+  EXPECT_EQ(execute_check_restore(restore, log), kExitFailed) << log.str();
+}
+
 TEST_F(CommandTest, RejectsATruncatedRecord) {
   const std::filesystem::path path = get_directory() / "record";
   save_history({.sites = {{.published_count = 7}}}, path);
