@@ -6,8 +6,9 @@
 
 namespace firmdb {
 
+inline constexpr std::size_t kCacheLineBytes = 64;
+
 inline void prefetch_bytes(const void* data, std::size_t byte_count) {
-  constexpr std::size_t kCacheLineBytes = 64;
   for (std::size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) {
     __builtin_prefetch(static_cast<const char*>(data) + offset);
   }

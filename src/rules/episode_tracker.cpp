@@ -47,10 +47,10 @@ void EpisodeTracker::append_record(const state::EpisodeRecord& record) {
   appended_[append_order_.back().second] = {std::move(updated), applied};
 }
 
-void EpisodeTracker::handle_event(const RowEvent& event) {
+bool EpisodeTracker::handle_event(const RowEvent& event, bool may_have_episodes) {
   matching_rules_.clear();
   find_matching_rules(event.table, event.kind, event.row, matching_rules_);
-  if (const state::RowEpisodes* row = find_episodes(event.key)) {
+  if (const state::RowEpisodes* row = may_have_episodes ? find_episodes(event.key) : nullptr) {
     absl::InlinedVector<program::RuleId, 4> ended_rules;
     for (const state::Episode& episode : row->episodes) {
       if (std::ranges::count(matching_rules_, episode.rule, &Rule::id) == 0) {
@@ -67,6 +67,7 @@ void EpisodeTracker::handle_event(const RowEvent& event) {
       fire_rule(*rule, event);
     }
   }
+  return !matching_rules_.empty();
 }
 
 txn::FiringOrigin EpisodeTracker::make_origin(const Rule& rule, const RowEvent& event,

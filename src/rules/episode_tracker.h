@@ -30,7 +30,9 @@ class EpisodeTracker {
       : context_(context), firings_(firings), coordinator_(coordinator) {}
 
   /// Ends the row's episodes whose rule no longer holds, and fires the rules that are due.
-  void handle_event(const RowEvent& event);
+  /// `may_have_episodes` is false if the row is known to have none. Returns whether it may have one
+  /// now.
+  bool handle_event(const RowEvent& event, bool may_have_episodes = true);
 
  private:
   /// A row's episodes after the records that are appended but not applied.

@@ -3,8 +3,14 @@
 #include <fmt/format.h>
 
 namespace firmdb::rules {
+namespace {
 
 using site::Counter;
+
+/// Well above the backlog at which transactions stop, which reserves the rest for ingest.
+constexpr std::size_t kMaxIngestBacklogBytes = std::size_t{12} << 20U;
+
+}  // namespace
 
 std::optional<Error> ReadingIngest::check_row(const program::Table& table, Row& row) const {
   if (std::optional<Error> error = validate_row(table, row)) {
@@ -27,16 +33,28 @@ std::optional<Error> ReadingIngest::check_row(const program::Table& table, Row& 
 
 void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::Table& table,
                                 std::vector<Row>& rows, protocol::PublishReply& reply) {
+  valid_rows_.clear();
+  keys_.clear();
   for (Row& row : rows) {
     if (std::optional<Error> error = check_row(table, row)) {
       if (reply.rejected_count++ == 0) {
         reply.error = std::move(error);
       }
-    } else if (ingest_row(catalog, table, row)) {
-      ++reply.accepted_count;
     } else {
-      ++reply.ignored_count;
+      valid_rows_.push_back(&row);
+      keys_.push_back(make_row_key(table, row));
     }
+  }
+  context_.state.rows.prefetch_rows(keys_);
+  for (std::size_t index = 0; index < keys_.size(); ++index) {
+    // Checked for each row, because its firings can be far larger than the request.
+    if (context_.log.get_unapplied_bytes() > kMaxIngestBacklogBytes) {
+      reply.rejected_count += static_cast<std::uint32_t>(keys_.size() - index);
+      reply.error = {Reason::kOverload, "the site's log is backlogged"};
+      break;
+    }
+    const bool is_accepted = ingest_row(catalog, table, keys_[index], *valid_rows_[index]);
+    ++(is_accepted ? reply.accepted_count : reply.ignored_count);
   }
   context_.node.metrics.increment(Counter::kReadingsAccepted, reply.accepted_count);
   context_.node.metrics.increment(Counter::kReadingsIgnored, reply.ignored_count);
@@ -44,13 +62,13 @@ void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::
 }
 
 bool ReadingIngest::ingest_row(const program::Catalog& catalog, const program::Table& table,
-                               const Row& row) {
+                               const program::Key& key, const Row& row) {
   const WallTime sampled_at = std::get<WallTime>(row[table.time_column]);
   const WallTime expires_at = sampled_at + table.valid_for;
   if (expires_at <= context_.node.now.wall) {
     return false;
   }
-  const program::Key key = make_row_key(table, row);
+
   state::RowEntry& entry = context_.state.rows.find_or_insert_row(key);
   if (entry.expires_at >= expires_at) {
     return false;
@@ -62,8 +80,10 @@ bool ReadingIngest::ingest_row(const program::Catalog& catalog, const program::T
                                     expires_at};
   context_.state.rows.add_unlogged_reading(entry, record);
   context_.log.append_record(record);
-  episodes_.handle_event(
-      {catalog, table, program::RuleEvent::kReading, key, row, sampled_at, version});
+  const bool may_have_episodes = episodes_.handle_event(
+      {catalog, table, program::RuleEvent::kReading, key, row, sampled_at, version},
+      entry.episode_free_term != context_.term);
+  entry.episode_free_term = may_have_episodes ? state::Term{} : context_.term;
   time_rules_.watch_reading(table, key, expires_at);
   context_.node.metrics.count_reading_age(context_.node.now.wall - sampled_at);
   if (!waiters_.empty()) {

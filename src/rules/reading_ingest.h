@@ -22,12 +22,16 @@ class ReadingIngest {
  private:
   [[nodiscard]] std::optional<Error> check_row(const program::Table& table, Row& row) const;
   /// Returns false if the row is expired, or not newer than the stored sample.
-  bool ingest_row(const program::Catalog& catalog, const program::Table& table, const Row& row);
+  bool ingest_row(const program::Catalog& catalog, const program::Table& table,
+                  const program::Key& key, const Row& row);
   void notify_waiter(const state::AttemptId& attempt);
 
   site::LeaderContext& context_;
   EpisodeTracker& episodes_;
   TimeRules& time_rules_;
+  /// The valid rows of one request, and their keys.
+  std::vector<const Row*> valid_rows_;
+  std::vector<program::Key> keys_;
   using Waiter = std::pair<program::Key, state::AttemptId>;
   absl::btree_set<Waiter> waiters_;
   sched::TimerQueue<Waiter> waiter_expiries_;

@@ -6,8 +6,6 @@
 namespace firmdb::shard {
 namespace {
 
-/// Well above the backlog at which transactions stop, which reserves the rest for ingest.
-constexpr std::size_t kMaxIngestBacklogBytes = std::size_t{12} << 20U;
 constexpr std::uint32_t kScanRowsPerStep = 16;
 constexpr std::size_t kScanPageBytes = std::size_t{48} << 10U;
 
@@ -20,7 +18,7 @@ Error make_unknown_table_error(std::string_view kind, std::string_view name) {
 
 std::optional<Error> TableService::check_publish(const Caller& caller,
                                                  const protocol::Publish& request,
-                                                 const program::Table* table) const {
+                                                 const program::Table* table) {
   if (table == nullptr || table->kind != program::TableKind::kReading) {
     return make_unknown_table_error("reading table", request.table);
   }
@@ -30,9 +28,6 @@ std::optional<Error> TableService::check_publish(const Caller& caller,
   if (request.rows.size() > protocol::kMaxPublishRows) {
     return Error{Reason::kLimitExceeded,
                  fmt::format("a publish has at most {} rows", protocol::kMaxPublishRows)};
-  }
-  if (context_.log.get_unapplied_bytes() > kMaxIngestBacklogBytes) {
-    return Error{Reason::kOverload, "the site's log is backlogged"};
   }
   return std::nullopt;
 }

@@ -15,9 +15,9 @@ class TableService {
   Handling handle_scan(const Caller& caller, protocol::Scan& request);
 
  private:
-  [[nodiscard]] std::optional<Error> check_publish(const Caller& caller,
-                                                   const protocol::Publish& request,
-                                                   const program::Table* table) const;
+  [[nodiscard]] static std::optional<Error> check_publish(const Caller& caller,
+                                                          const protocol::Publish& request,
+                                                          const program::Table* table);
   std::optional<Error> check_scan(const Caller& caller, const protocol::Scan& request,
                                   const program::Table* table);
 

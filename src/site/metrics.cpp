@@ -45,7 +45,7 @@ void Metrics::count_outcome(const TransactionInfo& info, const state::Verdict& v
   if (verdict.status == Status::kCommitted) {
     commit_slack_[criticality].add_sample(info.deadline - verdict.decided_at);
   } else {
-    ++failure_reasons_[static_cast<std::size_t>(verdict.error.reason)];
+    ++failure_reasons_[criticality][static_cast<std::size_t>(verdict.error.reason)];
   }
 }
 
@@ -54,13 +54,6 @@ void Metrics::append_samples(std::vector<protocol::Metric>& samples) const {
     samples.push_back({fmt::format("firmdb_{}_total", kCounterNames[index]),
                        {},
                        static_cast<double>(counters_[index])});
-  }
-  for (std::size_t index = 0; index < failure_reasons_.size(); ++index) {
-    if (failure_reasons_[index] > 0) {
-      samples.push_back({"firmdb_transaction_failures_total",
-                         {{"reason", std::string(to_string(static_cast<Reason>(index)))}},
-                         static_cast<double>(failure_reasons_[index])});
-    }
   }
   for (std::size_t criticality = 0; criticality <= kMaxCriticality; ++criticality) {
     if (outcomes_[criticality] == Counts<Status>{}) {
@@ -72,6 +65,13 @@ void Metrics::append_samples(std::vector<protocol::Metric>& samples) const {
           {"firmdb_transactions_total",
            {label, {"status", std::string(to_string(status))}},
            static_cast<double>(outcomes_[criticality][static_cast<std::size_t>(status)])});
+    }
+    for (std::size_t index = 0; index < failure_reasons_[criticality].size(); ++index) {
+      if (const std::uint64_t count = failure_reasons_[criticality][index]; count > 0) {
+        samples.push_back({"firmdb_transaction_failures_total",
+                           {label, {"reason", std::string(to_string(static_cast<Reason>(index)))}},
+                           static_cast<double>(count)});
+      }
     }
     commit_slack_[criticality].append_samples("firmdb_commit_slack_seconds", {label}, samples);
   }

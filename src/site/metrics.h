@@ -63,7 +63,7 @@ class Metrics {
   using Counts = std::array<std::uint64_t, static_cast<std::size_t>(Enum::kMaxValue) + 1>;
 
   Counts<Counter> counters_{};
-  Counts<Reason> failure_reasons_{};
+  std::array<Counts<Reason>, kMaxCriticality + 1> failure_reasons_{};
   std::array<Counts<Status>, kMaxCriticality + 1> outcomes_{};
   std::array<Histogram, kMaxCriticality + 1> commit_slack_{};
   Histogram reading_age_;

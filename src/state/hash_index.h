@@ -23,10 +23,20 @@ class HashIndex {
     return found == partition.end() ? nullptr : *found;
   }
 
+  /// Each of these starts the cache misses that the next, and then find(), would wait for.
+  void prefetch_slot(ByteView key) const {
+    partitions_[Hash()(key) >> kPartitionShift].prefetch(key);
+  }
+  void prefetch_node(ByteView key) const {
+    const std::size_t hash = Hash()(key);
+    static_cast<void>(partitions_[hash >> kPartitionShift].find(FirstCandidate(), hash));
+  }
+
   void insert(Node* node) { partitions_[Hash()(node) >> kPartitionShift].insert(node); }
   void erase(Node* node) { partitions_[Hash()(node) >> kPartitionShift].erase(node); }
 
  private:
+  struct FirstCandidate {};
   struct Hash {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
     std::size_t operator()(ByteView key) const { return absl::Hash<ByteView>()(key); }
@@ -35,6 +45,10 @@ class HashIndex {
   struct Equal {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
     bool operator()(const Node* left, const Node* right) const { return left == right; }
+    bool operator()(const Node* node, FirstCandidate /*probe*/) const {
+      prefetch_object(*node);
+      return true;
+    }
     bool operator()(const Node* node, ByteView key) const {
       prefetch_object(*node);
       return KeyOf()(*node) == key;

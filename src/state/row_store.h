@@ -39,6 +39,8 @@ struct RowEntry {
   absl::InlinedVector<Intent, 2> intents;
   /// On a leader, the number of trailing versions whose ReadingRecord is not applied yet.
   std::uint32_t unlogged_count = 0;
+  /// Not replicated: the leader of this term knows that the row has no open episode.
+  Term episode_free_term{};
 
   [[nodiscard]] ByteView get_latest_row() const { return {row.data(), row.size()}; }
   [[nodiscard]] Version get_latest() const {
@@ -53,6 +55,17 @@ class RowStore {
 
   [[nodiscard]] const RowEntry* find_row(ByteView key) const { return point_index_.find(key); }
   RowEntry& find_or_insert_row(ByteView key);
+
+  /// Overlaps the cache misses of looking up `keys`.
+  template <typename Keys>
+  void prefetch_rows(const Keys& keys) const {
+    for (const ByteView key : keys) {
+      point_index_.prefetch_slot(key);
+    }
+    for (const ByteView key : keys) {
+      point_index_.prefetch_node(key);
+    }
+  }
 
   /// Calls `visit(const RowEntry&)` in key order until it returns false.
   template <typename Visitor>

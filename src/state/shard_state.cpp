@@ -6,6 +6,8 @@
 namespace firmdb::state {
 namespace {
 
+constexpr std::size_t kPrefetchedRecordCount = 16;
+
 class RecordApplier {
  public:
   RecordApplier(ShardState& state, StateObserver& observer) : state_(state), observer_(observer) {}
@@ -117,7 +119,10 @@ class RecordApplier {
       attempt->decider.is_chosen = true;
     }
     if (attempt->decider.is_chosen) {
-      complete_attempt(*attempt, {});
+      // The stages of an attempt that recovery decides are not logged.
+      complete_attempt(
+          *attempt,
+          {.started_at = attempt->decider.accepted->commit.value_or(CommitValue()).decided_at});
     } else {
       observer_.on_ballot_logged(record, attempt->decider);
     }
@@ -215,10 +220,19 @@ void ShardState::apply_entry(ByteView entry, StateObserver& observer) {
   RecordApplier applier(*this, observer);
   ByteReader reader(entry);
   while (!reader.is_at_end()) {
-    Record record;
-    decode_from(reader, record);
-    FIRMDB_ASSERT(!reader.has_failed());
-    std::visit(applier, record);
+    absl::InlinedVector<Record, kPrefetchedRecordCount> records;
+    absl::InlinedVector<ByteView, kPrefetchedRecordCount> keys;
+    while (!reader.is_at_end() && records.size() < kPrefetchedRecordCount) {
+      decode_from(reader, records.emplace_back());
+      FIRMDB_ASSERT(!reader.has_failed());
+      if (const auto* reading = std::get_if<ReadingRecord>(&records.back())) {
+        keys.push_back(reading->key);
+      }
+    }
+    rows.prefetch_rows(keys);
+    for (Record& record : records) {
+      std::visit(applier, record);
+    }
   }
 }
 

@@ -128,7 +128,7 @@ class StableMap {
     std::uint32_t saved_epoch = 0;
     bool is_used = false;
   };
-  struct Node : NodeHeader, Mapped {};
+  struct alignas(kCacheLineBytes) Node : NodeHeader, Mapped {};
 
   Index index_;
   std::deque<Node> nodes_;

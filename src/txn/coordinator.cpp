@@ -299,9 +299,11 @@ void Coordinator::on_catalog_compiled() {
 
 Transaction* Coordinator::find_attempt(const AttemptId& id) const {
   const auto found = attempts_.find(id.sequence);
-  return found != attempts_.end() && id.term == context_.term && id.home == context_.get_site()
-             ? found->second
-             : nullptr;
+  if (found == attempts_.end() || id.term != context_.term || id.home != context_.get_site()) {
+    return nullptr;
+  }
+  prefetch_object(*found->second);
+  return found->second;
 }
 
 }  // namespace firmdb::txn

@@ -146,7 +146,16 @@ void Coordinator::propose_commit(Transaction& transaction) {
       std::min(std::max(get_time() + (3 * reply_time / 2), header.deadline - header.recovery_lead),
                header.deadline);
   transaction.phase = Phase::kProposed;
-  send_requests(transaction, std::nullopt, false);
+  // One acceptance is enough, so with time to spare the second witness is asked only if the first
+  // is late.
+  if (header.criticality < kMaxCriticality &&
+      get_time() + (4 * reply_time) < transaction.control_point) {
+    send_requests(transaction, header.witnesses[header.id.sequence % 2], false);
+    transaction.resend_at = context_.node.now.monotonic + (2 * reply_time);
+    arm_timer(transaction);
+  } else {
+    send_requests(transaction, std::nullopt, false);
+  }
 }
 
 void Coordinator::handle_report(SiteId witness, const site::BallotMessage& report) {
