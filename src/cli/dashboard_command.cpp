@@ -19,7 +19,7 @@ dashboard::HealthSummary summarize_health(const config::ClusterConfig& config,
 void run_dashboard_command(const dashboard::DashboardOptions& options) {
   server::block_control_signals();
   const dashboard::Dashboard dashboard(options);
-  fmt::print("Serving {0} and {0}metrics\n", dashboard.get_url());
+  fmt::print("Listening on {0} and {0}metrics\n", dashboard.get_url());
   std::fflush(stdout);
   while (server::wait_for_control_signal(std::chrono::hours(1)) != server::ControlSignal::kStop) {
   }

@@ -2,7 +2,9 @@
 #include <fmt/format.h>
 
 #include <cstdio>
+#include <fstream>
 #include <list>
+#include <thread>
 
 #include "cli/commands.h"
 #include "cli/options.h"
@@ -14,7 +16,11 @@
 namespace firmdb::cli {
 namespace {
 
-/// A subcommand that runs beside the nodes and takes --cluster and --port.
+constexpr auto kServiceStartTimeout = std::chrono::seconds(30);
+constexpr auto kServicePollInterval = std::chrono::milliseconds(10);
+
+/// A subcommand that runs beside the nodes and takes --cluster and --port. Once it accepts
+/// connections, it prints a line that starts with "Listening".
 struct Service {
   std::string name;
   std::uint16_t port = 0;
@@ -55,12 +61,34 @@ std::optional<config::ClusterConfig> make_new_config(const UpArguments& argument
   return std::nullopt;
 }
 
-void start_service(Service& service, const launcher::LocalCluster& cluster) {
+bool has_listening_line(const std::filesystem::path& log_file, std::uintmax_t start_offset) {
+  std::ifstream log(log_file);
+  log.seekg(static_cast<std::streamoff>(start_offset));
+  for (std::string line; std::getline(log, line);) {
+    if (line.starts_with("Listening")) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// Returns false if the service exits, or does not listen within kServiceStartTimeout.
+bool start_service(Service& service, const launcher::LocalCluster& cluster) {
+  const std::filesystem::path log_file = cluster.get_log_directory() / (service.name + ".log");
+  const std::uintmax_t log_offset = exists(log_file) ? file_size(log_file) : 0;
   service.process = std::make_unique<launcher::ChildProcess>(launcher::ChildOptions{
       .arguments = {service.name, "--cluster", cluster.get_cluster_file(), "--port",
                     std::to_string(service.port)},
-      .output_file = cluster.get_log_directory() / (service.name + ".log"),
+      .output_file = log_file,
   });
+  const auto deadline = std::chrono::steady_clock::now() + kServiceStartTimeout;
+  while (!has_listening_line(log_file, log_offset)) {
+    if (service.process->has_exited() || std::chrono::steady_clock::now() > deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(kServicePollInterval);
+  }
+  return true;
 }
 
 void report_service_exits(std::list<Service>& services) {
@@ -87,10 +115,14 @@ void run_up_command(UpArguments& arguments) {
                                          : " --cluster " + arguments.cluster_file.string();
   fmt::print("  SQL         firmdb sql{0}\n  Health      firmdb status{0}\n", cluster_option);
   for (Service& service : arguments.services) {
-    if (service.port != 0) {
-      start_service(service, cluster);
+    if (service.port == 0) {
+      continue;
+    }
+    if (start_service(service, cluster)) {
       fmt::print(fmt::runtime(service.instructions), service.port,
                  cluster.get_config().credentials_directory.string());
+    } else {
+      fmt::print("  The {} is not listening on port {}; see its log\n", service.name, service.port);
     }
   }
   fmt::print("  Logs        {}\nReady. Ctrl-C stops the cluster and keeps its data.\n",

@@ -96,7 +96,7 @@ class BrowserTest(DashboardTestCase):
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             try:
                 assert process.stdout
-                self.browser.get(process.stdout.readline().split()[1])
+                self.browser.get(process.stdout.readline().split()[2])
                 self.wait_for_markup("#sites", "Site 2")
             finally:
                 process.terminate()

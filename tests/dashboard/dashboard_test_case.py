@@ -13,7 +13,7 @@ class DashboardTestCase(ClusterTestCase):
     def setUpClass(cls) -> None:
         super().setUpClass()
         options = ["--port", "0", "--allow-host", "control.example"]
-        match = cls.start_service(r"Serving http://127\.0\.0\.1:(\d+)/", "dashboard", *options)
+        match = cls.start_service(r"Listening on http://127\.0\.0\.1:(\d+)/", "dashboard", *options)
         cls.port = int(match[1])
 
     def wait_for_text(self, expected: str, get_text: Callable[[], str]) -> str:
