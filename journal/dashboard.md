@@ -24,8 +24,12 @@ site's stream, and reads the 64 records before it.
 - The timeline's axis first extended to the latest deadline. In the first screenshot, a commit at 4 ms
   under a 248 ms deadline had stages one pixel wide. The axis now fits the decisions.
 - Failure reasons first had no criticality label. The benchmark's deliberate `RAISE EXCEPTION` aborts
-  then showed the top class at 99.5% on time although it had missed nothing. With the label, the page
+  then showed the top class at 99.5% on time, with no missed deadline among the reasons. With the label, the page
   excludes the aborts that the application chose.
+- The grid example first estimated a rating for every unrated line. All four overloads in its first plot
+  of the 10,000-bus case were then on such lines. `RATE_A = 0` now means unlimited, as in MATPOWER, and
+  derating is an explicit option. As a check of the solver, its DC flows differ from the AC flows stored
+  in that case by a median of 0.86 MW (correlation 0.9997).
 - The grid example was to use SciPy. Debian 12's `python3-scipy` depends, through Pythran, on Boost
   1.74's headers, which conflict with the Boost 1.81 that the build needs. `python3-cvxopt` provides
   UMFPACK without that dependency.
