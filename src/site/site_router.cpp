@@ -222,6 +222,10 @@ bool SiteRouter::is_reachable(SiteId site) const {
   return site < peers_.size() && peers_[site].is_reachable;
 }
 
+bool SiteRouter::has_heard_recently(SiteId site) const {
+  return node_.now.monotonic - peers_[site].last_heard_at <= 2 * kHeartbeatInterval;
+}
+
 Duration SiteRouter::get_outage(SiteId site) const {
   const Peer& peer = peers_[site];
   return peer.is_reachable ? Duration() : node_.now.monotonic - peer.last_exchange_at;

@@ -57,6 +57,8 @@ class SiteRouter {
   /// Makes `site` a contact. Returns false if it has not responded yet, so that a message to it
   /// may first need a handshake.
   bool prepare_contact(SiteId site);
+  /// If false, a message to `site` may go to a former leader.
+  [[nodiscard]] bool has_heard_recently(SiteId site) const;
   /// How long an unreachable site has been silent; 0 for a reachable one.
   [[nodiscard]] Duration get_outage(SiteId site) const;
   [[nodiscard]] sched::AdmissionLevel get_admission_level(SiteId site) const {

@@ -135,21 +135,26 @@ CommitTiming estimate_timing(const site::LeaderContext& context, Duration round_
     recovery_time += (2 * nearer) + farther + (2 * log_time);
   }
   const Duration clock_error = context.node.options.max_clock_error;
-  const Duration recovery_lead = recovery_time - kAnswerGrace + clock_error;
+  // Recovery starts as soon as it cannot disturb a commit, even if a later start would suffice.
+  const Duration min_lead = witnesses.empty() ? decide_time : Duration();
+  const Duration recovery_lead = std::max(recovery_time - kAnswerGrace, min_lead) + clock_error;
   return {round_trip, recovery_lead, std::max(decide_time + clock_error, recovery_lead),
           decide_time};
 }
 
 Duration estimate_child_lead(const site::LeaderContext& context,
                              const std::vector<program::Trigger>& triggers, Duration decide_time) {
+  constexpr Duration kFailoverTime = std::chrono::milliseconds(15);
   Duration child_time{};
   for (const program::Trigger& trigger : triggers) {
     const SiteId home = trigger.site.value_or(context.get_site());
     // The outcome, a handoff and a contingency each take one log write, and one more is a margin.
     const int write_count =
         2 + (home != context.get_site() ? 1 : 0) + (trigger.contingency ? 1 : 0);
-    child_time = std::max(child_time, context.router.get_round_trip(home) +
-                                          (write_count * context.log.get_latency()));
+    const Duration handoff_time = home != context.get_site()
+                                      ? context.router.get_round_trip(home) + kFailoverTime
+                                      : Duration();
+    child_time = std::max(child_time, handoff_time + (write_count * context.log.get_latency()));
   }
   return decide_time + child_time - kAnswerGrace + context.node.options.max_clock_error;
 }

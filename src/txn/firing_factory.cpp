@@ -27,9 +27,10 @@ SiteId FiringFactory::select_home(SiteId requested_site, WallTime deadline) {
   if (requested_site == context_.get_site() || !context_.router.is_reachable(requested_site)) {
     return context_.get_site();
   }
-  const bool has_session = context_.router.prepare_contact(requested_site);
-  return has_session || deadline - context_.node.now.wall > kFirstContactTime ? requested_site
-                                                                              : context_.get_site();
+  const bool is_ready = context_.router.prepare_contact(requested_site) &&
+                        context_.router.has_heard_recently(requested_site);
+  return is_ready || deadline - context_.node.now.wall > kFirstContactTime ? requested_site
+                                                                           : context_.get_site();
 }
 
 state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Trigger trigger,
