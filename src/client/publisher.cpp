@@ -60,8 +60,11 @@ struct Publisher::Operation {
     if (auto* reply = std::get_if<protocol::PublishReply>(&response)) {
       result.accepted_count += reply->accepted_count;
       result.ignored_count += reply->ignored_count;
-      // A request that fails as a whole counts no rows.
-      result.rejected_count += row_count - reply->accepted_count - reply->ignored_count;
+      // A request that fails as a whole counts no rows. After an overload, a retransmitted copy may
+      // still store the rest.
+      const bool may_be_stored = reply->error && reply->error->reason == Reason::kOverload;
+      (may_be_stored ? result.unacknowledged_count : result.rejected_count) +=
+          row_count - reply->accepted_count - reply->ignored_count;
       keep_first_error(std::move(reply->error));
     } else {
       auto& error = std::get<Error>(response);
