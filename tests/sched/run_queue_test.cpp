@@ -27,6 +27,17 @@ TEST(RunQueue, OrdersTasksByPolicy) {
   EXPECT_EQ(get_run_order(SchedulingPolicy::kFifo), "abc");
 }
 
+TEST(RunQueue, PauseDoesNotDelayMoreCriticalTasks) {
+  RunQueue queue(SchedulingPolicy::kCriticality);
+  queue.push_task(3, {}, {}, [] {});
+  queue.push_task(3, {}, {}, [] {});
+  queue.pop_task();
+  queue.pause_last_level(MonotonicTime(5ms));
+  EXPECT_EQ(queue.get_ready_time(), MonotonicTime(5ms));
+  queue.push_task(4, {}, {}, [] {});
+  EXPECT_EQ(queue.get_ready_time(), MonotonicTime::min());
+}
+
 TEST(RestartBudget, DeniesLessCriticalWorkFirstAndRefills) {
   RestartBudget budget;
   while (budget.try_restart(0)) {

@@ -1,0 +1,49 @@
+# The independent audit
+
+## Problem
+
+The simulator and `firmdb-bench` replay transactions in the order of the server's commit timestamps,
+and their workloads have small transactions. An audit should share neither that trust nor that shape.
+
+## Design
+
+| Choice | Reason |
+|---|---|
+| Lists of unique tokens, and a cycle search | The final value of a list is its version order, so no timestamp is needed. Lists start absent and move between sites, which puts inserts and deletes under the range scans. |
+| Receipts at two sites for each transfer and child | Whether a transaction committed is a fact in the data, to compare with its answer, `get_outcome` and the stream. |
+| Python, one process for each client | psycopg and the C++ client share one workload. The price is a low rate, about 200 transactions/s; `--storm` adds load. |
+| A binding of `LocalCluster` | `firmdb up` restarts killed nodes, and the emulation file has a private layout. |
+
+## Findings
+
+All figures are single runs on 6 CPUs of a machine with a load average near 60, with 3 sites of 3
+replicas. The fault runs found no safety violation. The first four findings came from reading the
+engine and then sending legal requests near the limits.
+
+| Finding | Before | Fix | After |
+|---|---|---|---|
+| A poll ran 48 tasks of any size. 32 clients count 20,000 rows at criticality 0, while one writes two sites at criticality 15 with a 100 ms deadline. | 0 of 23 critical commits, 8 more terms in 3 s | Budget a poll by steps and rows. After a long task, run only more critical tasks for as long. | 186 of 186, no election |
+| The same with a procedure that reaches the step limit | 0 of 25 | | 131 of 131 |
+| The read set copied each overlapping range, with no total bound. 300 ranges of 1.8 MB: | 620 MiB resident | 32 MiB for each transaction | 85 MiB, `limit_exceeded` |
+| Unlogged answers were bounded in number only. 500 calls that return 480 KB: | 265 MiB resident | Keep 16 MiB of large answers, and only the ids of the rest | 61 MiB |
+| The ingest backlog was checked once for each request. 512 rows fire 20 rules with 60 KB arguments: | 3.6 GiB resident, no leader | Check it for each row | 140 MiB, `overload` |
+| Rows refused for overload were reported as rejected, but a retransmission stored 106 of 190. The previous fix's test found this. | A wrong count | Report them as unacknowledged | |
+| After DDL, the gateway fetched and compiled the catalog before a statement's deadline started. | Answers up to 595 ms late | The wait is bounded by the deadline and counts against it | |
+
+The poll budget and the pause were measured only together. The pause halves the throughput of long
+tasks on an otherwise idle site.
+
+## Not fixed
+
+- One run near the step limit holds the leader for 9 to 80 ms and can cause an election. The client then
+  sends it to the next leader. A fix needs an executor that can be suspended.
+- Statements are compiled in arrival order, four at a time, whatever their criticality.
+- The gateway does not mark a `SELECT` outside a `READ ONLY` block as read-only, so it can end as
+  `outcome_unknown` although it has no effect.
+
+## Wrong guesses
+
+- A DDL timeout does not reach Python as `AbortedError`; it is `OutcomeUnknownError`.
+- Many large firings of one reading do not overflow a log entry.
+- Locks that outlived their deadline by a second with `nearest_sites` were no defect. Such a home shard
+  has no witnesses, and `restore_old_disk` takes its majority away.
