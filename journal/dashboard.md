@@ -8,7 +8,7 @@ dashboard is a client process that polls each node twice a second and answers th
 from that copy. Its cost to a loaded node has not been measured.
 
 The poll's timeout equals its interval. A leader paused with SIGSTOP during `demo-small` (4 sites of 3
-replicas) appeared as unreachable in Chromium after 1.1 s.
+replicas) appeared as unreachable in Chromium after 1.1, 1.3 and 0.7 s in three runs.
 
 ## Choosing an action to show
 
