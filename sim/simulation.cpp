@@ -36,6 +36,8 @@ SimulationResult Simulation::run() {
     cluster_.get_world().trace.print_event("{}", format_value(scenario_.cluster));
   }
   if (load_database()) {
+    // Until every clock has passed the last insert, a snapshot may precede it.
+    cluster_.get_scheduler().run_for(2 * scenario_.cluster.max_clock_offset);
     start_workloads(cluster_.get_time() + scenario_.load_duration);
     cluster_.get_scheduler().run_for(scenario_.load_duration);
     if (drain_work() && probe_sites() && wait_for_replicas() && resolve_outcomes() &&

@@ -14,14 +14,15 @@ bool is_committed(const Outcome* outcome) { return outcome->decision.status == S
 void check_family(const Audit& audit, const TransactionRecord& parent) {
   Findings& findings = audit.findings;
   for (const Outcome* child : parent.children) {
-    if (!is_committed(child) || (parent.commit == nullptr && !audit.is_history_complete()) ||
-        !findings.expect(parent.commit != nullptr, "P4.parent_committed",
-                         "{} committed without its parent", child->info)) {
-      continue;
+    if (is_committed(child) && audit.is_history_complete()) {
+      findings.expect(parent.commit != nullptr, "P4.parent_committed",
+                      "{} committed without its parent", child->info);
     }
-    findings.expect(parent.commit->timestamp < child->decision.timestamp, "P4.parent_is_first",
-                    "{} is not serialized after its parent at {}", *child,
-                    parent.commit->timestamp);
+    if (is_committed(child) && parent.commit != nullptr) {
+      findings.expect(parent.commit->timestamp < child->decision.timestamp, "P4.parent_is_first",
+                      "{} is not serialized after its parent at {}", *child,
+                      parent.commit->timestamp);
+    }
   }
   if (parent.streamed != nullptr &&
       parent.streamed->record.info.procedure == "trigger_contingency") {
