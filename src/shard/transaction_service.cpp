@@ -183,6 +183,10 @@ void TransactionService::on_decision(const txn::Transaction& transaction, Decisi
                                      bool is_logged) {
   const TransactionInfo& info = transaction.info;
   const txn::ClientRequest& client = *transaction.client;
+  if (decision.status == Status::kRefused) {
+    // The refusal may be due to an outdated estimate, which only a log write corrects.
+    context_.log.refresh_latency();
+  }
   const ByteView answer = link_.encode_reply(protocol::Answer{info.id, std::move(decision)});
   // Running a read-only transaction again is harmless.
   if (!is_logged && (!client.is_read_only || client.is_interactive())) {

@@ -95,6 +95,12 @@ void LogWriter::on_entry_applied() {
   latency_ += (sample - latency_) / static_cast<int>(std::min(applied_count_, sample_count));
 }
 
+void LogWriter::refresh_latency() {
+  if (unapplied_entries_.empty() && node_.now.monotonic - last_applied_at_ > kLatencyWindow / 10) {
+    request_entry();
+  }
+}
+
 Timestamp LogWriter::assign_timestamp() {
   clock_ = std::max(add_ticks(clock_, 1), to_timestamp(node_.now.wall));
   return clock_;

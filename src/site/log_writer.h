@@ -85,6 +85,8 @@ class LogWriter {
 
   /// Typical time from appending a record to applying it.
   [[nodiscard]] Duration get_latency() const { return latency_; }
+  /// Requests an entry if get_latency() has had no sample lately.
+  void refresh_latency();
   [[nodiscard]] std::size_t get_unapplied_bytes() const { return unapplied_bytes_; }
 
  private:

@@ -80,6 +80,20 @@ TEST_F(SiteFaultTest, PowerLossOfEveryNodeKeepsAnAcknowledgedCommit) {
   EXPECT_EQ(get_load(0, 0), 90);
 }
 
+TEST_F(SiteFaultTest, ShortDeadlinesAreAdmittedAgainAfterADiskStall) {
+  faults.slow_disks(cluster.list_nodes_at(0), 100ms, 3s);
+  while (cluster.get_time() < faults.get_repair_time()) {
+    run_sql(0, "CALL shed(0, 0, -1)");
+  }
+  ASSERT_THAT(run_sql(0, "CALL shed(0, 0, -1)", {20ms}),
+              ends_with(Status::kRefused, Reason::kDeadlineMissed));
+  for (int index = 0; index < 20; ++index) {
+    submit_sql(0, "CALL shed(0, 0, -1)", {20ms});
+    run_for(25ms);
+  }
+  EXPECT_THAT(run_sql(0, "CALL shed(0, 0, -1)", {20ms}), is_committed());
+}
+
 class NearestSitesTest : public EngineTest {
  public:
   NearestSitesTest()
