@@ -4,6 +4,7 @@
 
 #include <ostream>
 
+#include "base/cpu_affinity.h"
 #include "bench/driver/cpu_assignment.h"
 #include "bench/driver/database_setup.h"
 #include "bench/driver/fault_injector.h"
@@ -37,7 +38,7 @@ class Runner {
         workload_(trace.workload),
         options_(options),
         log_(log),
-        cpus_(assign_cpus(launcher::list_allowed_cpus(),
+        cpus_(assign_cpus(list_allowed_cpus(),
                           options.cluster_file.empty() ? workload_.cluster.max_server_cores : 0)) {}
 
   checker::History perform_run() {

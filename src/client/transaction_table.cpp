@@ -17,6 +17,10 @@ constexpr Duration kExpiryDelay = kAnswerGrace - 3ms;
 /// After the deadline the answer exists, so a lost one is requested again at this interval.
 constexpr Duration kOverdueResendInterval = 6ms;
 
+/// After the home site refuses a criticality for overload, the client does so by itself for this
+/// long, so that retries cost the site nothing.
+constexpr Duration kSheddingPeriod = 10ms;
+
 TransactionResult make_result(TransactionId id, Status status, Error error) {
   return {id, {.status = status, .error = std::move(error)}};
 }
@@ -45,6 +49,9 @@ TransactionTable::Entry* TransactionTable::add_entry(const TransactionTicket& ti
                                                      Callback<TransactionResult> callback) {
   std::optional<Error> error = ticket.has_site_time ? check_ticket(ticket, context_.get_time())
                                                     : session_.make_unreachable_error();
+  if (!error && context_.get_time() < shedding_until_ && ticket.criticality <= shed_criticality_) {
+    error = {Reason::kOverload};
+  }
   if (!error) {
     error = context_.admit_operation(ticket.id.get_home());
   }
@@ -180,6 +187,13 @@ void TransactionTable::handle_answer(protocol::Term term, protocol::Answer& answ
   }
   if (answer.decision.status == Status::kCommitted) {
     last_commit_timestamp_ = std::max(last_commit_timestamp_, answer.decision.timestamp);
+  }
+  if (answer.decision.error.reason == Reason::kOverload &&
+      answer.decision.timeline.attempt_count == 0) {
+    const bool is_shedding = context_.get_time() < shedding_until_;
+    shed_criticality_ = std::max<Criticality>(found->second.ticket.criticality,
+                                              is_shedding ? shed_criticality_ : 0);
+    shedding_until_ = context_.get_time() + kSheddingPeriod;
   }
   const auto callback = std::move(found->second.callback);
   const auto statement_callback = std::move(found->second.statement_callback);

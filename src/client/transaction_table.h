@@ -65,6 +65,9 @@ class TransactionTable {
   Map entries_;
   TimerHeap<Map> timers_{entries_};
   Timestamp last_commit_timestamp_{};
+  /// Until `shedding_until_`, transactions up to this criticality are refused without being sent.
+  Criticality shed_criticality_ = 0;
+  MonotonicTime shedding_until_;
 };
 
 }  // namespace firmdb::client

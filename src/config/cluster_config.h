@@ -42,7 +42,8 @@ struct SiteConfig {
 /// The [process] table. journal/process-tuning.md has the measurements behind the defaults.
 struct ProcessOptions {
   Duration time_slice = std::chrono::microseconds(300);
-  std::size_t prefault_heap_bytes = std::size_t{32} << 20U;
+  std::size_t prefault_heap_bytes = std::size_t{80} << 20U;
+  bool pin_leaders = true;
 };
 
 struct ClusterConfig {

@@ -11,6 +11,8 @@
 #include <fstream>
 #include <thread>
 
+#include "base/cpu_affinity.h"
+
 namespace firmdb::launcher {
 namespace {
 
@@ -78,9 +80,7 @@ ChildProcess::ChildProcess(const ChildOptions& options) : output_file_(options.o
   // A reload request stays pending until the child is able to handle it.
   sigemptyset(&parameters.signal_mask);
   sigaddset(&parameters.signal_mask, SIGHUP);
-  for (const int cpu : options.cpus) {
-    CPU_SET(cpu, &parameters.cpus);
-  }
+  parameters.cpus = make_cpu_set(options.cpus);
   pid_ = spawn_child(parameters);
   net::check_system_call(pid_ > 0, "start " + words.front());
 }

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/cpu_affinity.h"
 #include "config/cluster_config.h"
 #include "launcher/child_process.h"
 

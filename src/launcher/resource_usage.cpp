@@ -48,16 +48,4 @@ std::uint64_t measure_disk_bytes(const std::filesystem::path& directory) {
   return byte_count;
 }
 
-std::vector<int> list_allowed_cpus() {
-  cpu_set_t allowed{};
-  ::sched_getaffinity(0, sizeof allowed, &allowed);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &allowed)) {
-      cpus.push_back(cpu);
-    }
-  }
-  return cpus;
-}
-
 }  // namespace firmdb::launcher

@@ -23,7 +23,5 @@ struct ResourceUsage {
 ResourceUsage measure_process(pid_t pid);
 /// Bytes allocated to the files under `directory`, such as ClusterConfig::get_node_directory().
 std::uint64_t measure_disk_bytes(const std::filesystem::path& directory);
-/// The CPUs that the calling thread may run on, in increasing order.
-std::vector<int> list_allowed_cpus();
 
 }  // namespace firmdb::launcher

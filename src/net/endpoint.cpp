@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 #include <sys/prctl.h>
 
+#include "net/iteration_pacer.h"
 #include "net/load_monitor.h"
 #include "net/transport.h"
 
@@ -16,8 +17,7 @@ constexpr Duration kPollSlice = std::chrono::microseconds(100);
 /// pause of this process does not look like the silence of its peers.
 constexpr Duration kMaxInputAge = std::chrono::microseconds(500);
 constexpr int kMaxReceiveBatchCount = 8;
-/// A loop that wakes this soon anyway does not also wake for a datagram.
-constexpr Duration kWakeCoalescing = std::chrono::microseconds(100);
+
 constexpr Duration kMaxMaintenanceInterval = std::chrono::seconds(1);
 constexpr unsigned long kTimerSlackNs = 10'000;
 
@@ -110,17 +110,32 @@ void Endpoint::run(Actor& actor) {
   LoopContext& context = loop_->context;
   ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
   LoadMonitor load(read_monotonic_clock());
-  while (true) {
+  IterationPacer pacer;
+  const auto wait_until = [&](MonotonicTime deadline, int socket) {
+    if (const auto blocked_time = context.poller.wait_until(deadline, socket)) {
+      load.add_blocked_time(*blocked_time);
+      ++context.counters.wakeups;
+    }
+    return read_monotonic_clock();
+  };
+  for (MonotonicTime start = read_monotonic_clock();;) {
+    const std::uint64_t received_count = context.counters.datagrams_received;
     const MonotonicTime deadline = loop_->run_iteration(actor);
     if (loop_->is_stopped) {
       break;
     }
-    loop_->transport.set_busy(load.update_state(context.now.monotonic));
-    const bool is_soon = deadline <= context.now.monotonic + kWakeCoalescing;
-    if (const auto blocked_time =
-            context.poller.wait_until(deadline, is_soon ? -1 : context.socket.get_descriptor())) {
-      load.add_blocked_time(*blocked_time);
-      ++context.counters.wakeups;
+    const MonotonicTime now = context.now.monotonic;
+    loop_->transport.set_busy(load.update_state(now));
+    // After a lone datagram the loop is nearly idle, and reacts to the next one at once.
+    const MonotonicTime paced_start = start + pacer.get_interval();
+    if (deadline > now && paced_start > now &&
+        (deadline <= paced_start || context.counters.datagrams_received > received_count + 1)) {
+      start = wait_until(paced_start, -1);
+      if (start >= paced_start) {
+        pacer.record_lateness(start - paced_start);
+      }
+    } else {
+      start = wait_until(deadline, context.socket.get_descriptor());
     }
   }
   loop_->transport.set_busy(false);

@@ -3,7 +3,7 @@
 namespace firmdb::sched {
 namespace {
 
-constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(15);
+constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(25);
 constexpr std::size_t kBaseCapacity = 16'384;
 constexpr std::size_t kCapacityPerCriticality = 2'048;
 

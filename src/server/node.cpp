@@ -7,6 +7,7 @@
 #include <random>
 #include <thread>
 
+#include "base/cpu_affinity.h"
 #include "config/endpoint_config.h"
 #include "server/config_watcher.h"
 #include "server/control_signals.h"
@@ -38,14 +39,16 @@ std::unique_ptr<storage::FileLogStore> open_log_store(const config::ClusterConfi
 /// signals and the cluster file.
 class Node {
  public:
-  Node(ConfigWatcher& watcher, const net::EndpointOptions& endpoint_options, const NodeLog& log)
+  Node(ConfigWatcher& watcher, const net::EndpointOptions& endpoint_options, const NodeLog& log,
+       const CpuPlacement& placement)
       : id_(*endpoint_options.node),
         watcher_(watcher),
         log_(log),
         endpoint_(endpoint_options),
         log_store_(open_log_store(watcher.get_config(), id_, endpoint_)),
         shard_(shard::create_shard(make_shard_options(), endpoint_, *log_store_, endpoint_)),
-        host_({id_, *shard_, endpoint_, *log_store_, log, endpoint_options.emulation.get()}) {
+        host_({id_, *shard_, endpoint_, *log_store_, log, endpoint_options.emulation.get(),
+               placement}) {
     endpoint_.set_error_handler([&log](std::string_view message) {
       log.write_warning("connection_failed", {{"message", message}});
     });
@@ -124,7 +127,9 @@ int run_node(const std::filesystem::path& cluster_file, NodeId node) {
     ConfigWatcher watcher(cluster_file, node);
     const config::ClusterConfig& config = watcher.get_config();
     set_time_slice(config.process.time_slice);
-    Node server(watcher, config::make_node_endpoint_options(config, node), log);
+    const CpuPlacement placement = plan_cpu_placement(config, node, list_allowed_cpus());
+    confine_threads(placement.shared_cpus);
+    Node server(watcher, config::make_node_endpoint_options(config, node), log, placement);
     prefault_heap(config.process.prefault_heap_bytes);
     log.write_info("started",
                    {{"cluster", config.name},

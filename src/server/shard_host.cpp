@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/cpu_affinity.h"
+
 namespace firmdb::server {
 namespace {
 
@@ -76,6 +78,8 @@ void ShardHost::check_leadership(MonotonicTime now) {
     return;
   }
   is_leader_ = !is_leader_;
+  set_allowed_cpus(is_leader_ ? components_.placement.leader_cpus
+                              : components_.placement.shared_cpus);
   components_.log.write_info(is_leader_ ? "leadership_gained" : "leadership_lost");
   if (stop_time_ != MonotonicTime::max()) {
     stop_time_ = std::min(stop_time_, now + kHandoverLinger);

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "net/endpoint.h"
+#include "server/cpu_placement.h"
 #include "server/node_log.h"
 #include "shard/shard.h"
 #include "storage/file_log_store.h"
@@ -24,6 +25,7 @@ class ShardHost final : public Actor {
     const NodeLog& log;
     /// May be nullptr.
     const net::LinkEmulation* emulation;
+    CpuPlacement placement;
   };
 
   explicit ShardHost(const Components& components);

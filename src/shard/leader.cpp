@@ -149,7 +149,8 @@ void Leader::run_tasks() {
 MonotonicTime Leader::poll() {
   const Instant now = context_.node.now;
   adopt_compiled_catalog();
-  context_.admission_level = context_.queue.get_admission_level(now.monotonic);
+  context_.admission_level = std::max(context_.queue.get_admission_level(now.monotonic),
+                                      context_.concurrency.update_admission_level(now.monotonic));
   const MonotonicTime heartbeat_at =
       context_.router.send_heartbeats({.admission_level = context_.admission_level,
                                        .clock = context_.log.get_clock(),
@@ -158,12 +159,14 @@ MonotonicTime Leader::poll() {
   handle_site_events();
   const MonotonicTime retry_at = retry_deferred_requests();
   ingest_.expire_waiters();
+  const MonotonicTime ingest_at = ingest_queued_publishes();
   deliver_local_messages();
   run_tasks();
   context_.log.run_passed_barriers();
-  const MonotonicTime next_time = std::min(
-      {heartbeat_at, retry_at, time_rules_.poll(), conflicts_.expire_locks(), voter_.poll(),
-       witness_.poll(), handoffs_.poll(), coordinator_.poll(), settler_.poll(), streams_.poll()});
+  const MonotonicTime next_time =
+      std::min({heartbeat_at, retry_at, ingest_at, time_rules_.poll(), conflicts_.expire_locks(),
+                voter_.poll(), witness_.poll(), handoffs_.poll(), coordinator_.poll(),
+                settler_.poll(), streams_.poll()});
   context_.log.seal_entry();
   if (long_poll_started_at_ || !context_.router.get_local_messages().empty()) {
     return now.monotonic;

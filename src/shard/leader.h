@@ -65,7 +65,10 @@ class Leader final : public state::StateObserver {
 
   // leader_clients.cpp
   Handling dispatch_request(PeerId peer, const std::string& role, protocol::Request& request);
+  void dispatch_or_defer(PeerId peer, const std::string& role, protocol::Request& request,
+                         std::size_t byte_count);
   MonotonicTime retry_deferred_requests();
+  MonotonicTime ingest_queued_publishes();
   void adopt_compiled_catalog();
 
   // leader.cpp
@@ -103,6 +106,10 @@ class Leader final : public state::StateObserver {
 
   std::vector<DeferredRequest> deferred_requests_;
   std::size_t deferred_bytes_ = 0;
+  /// Publish requests beyond one poll's share, oldest first.
+  std::deque<DeferredRequest> queued_publishes_;
+  std::size_t queued_publish_bytes_ = 0;
+  std::size_t published_bytes_since_poll_ = 0;
   std::optional<MonotonicTime> long_poll_started_at_;
   MonotonicTime retry_deferred_at_;
   std::uint64_t seen_completion_count_ = 0;

@@ -1,6 +1,7 @@
 // What a leader's components share. It and they are destroyed when the term ends.
 #pragma once
 
+#include "sched/concurrency_limit.h"
 #include "sched/run_queue.h"
 #include "site/log_writer.h"
 #include "site/site_router.h"
@@ -15,6 +16,7 @@ struct LeaderContext {
   const state::Term term;
   LogWriter log;
   sched::RunQueue queue;
+  sched::ConcurrencyLimit concurrency;
   /// Recomputed in each poll.
   sched::AdmissionLevel admission_level = 0;
   /// For encode_temporary().

@@ -41,6 +41,14 @@ struct NodeContext {
     work_count += (row_count / 64) + (byte_count / 16'384);
   }
 
+  /// Ignores rule 0.
+  void record_min_deadline(std::uint32_t rule, Duration min_deadline, bool is_infeasible) {
+    if (rule != 0) {
+      RuleStatistics& statistics = rule_statistics[rule];
+      statistics = {statistics.firing_count, min_deadline, is_infeasible};
+    }
+  }
+
   [[nodiscard]] SiteId get_site_count() const { return static_cast<SiteId>(topology.size()); }
 
   [[nodiscard]] MonotonicTime to_monotonic(WallTime time) const {

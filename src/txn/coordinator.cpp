@@ -65,6 +65,8 @@ Transaction& Coordinator::add_transaction(TransactionInfo info) {
   transaction.info = std::move(info);
   transaction.verdict.timeline.started_at = get_time();
   restart_budget_.add_transaction();
+  transaction.counted_criticality = std::min(transaction.info.criticality, kMaxCriticality);
+  context_.concurrency.add_transaction(transaction.counted_criticality);
   return transaction;
 }
 
@@ -231,7 +233,7 @@ void Coordinator::release_attempt(Transaction& transaction) {
     if (child.phase != Phase::kAwaitingParent) {
       release_attempt(child);
     }
-    transactions_.erase(child);
+    discard_transaction(child);
   }
   attempt.completion = {};
 }
@@ -286,6 +288,11 @@ void Coordinator::on_outcome_logged(const TransactionId& id, ByteView outcome) {
 
 void Coordinator::erase_transaction(Transaction& transaction) {
   context_.node.metrics.count_outcome(transaction.info, transaction.verdict);
+  discard_transaction(transaction);
+}
+
+void Coordinator::discard_transaction(Transaction& transaction) {
+  context_.concurrency.remove_transaction(transaction.counted_criticality);
   transactions_.erase(transaction);
 }
 

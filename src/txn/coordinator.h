@@ -78,6 +78,8 @@ class Coordinator {
   void finish_transaction(Transaction& transaction, Status status, Error error);
   void record_outcome(Transaction& transaction);
   void erase_transaction(Transaction& transaction);
+  /// Erases a transaction that has no outcome.
+  void discard_transaction(Transaction& transaction);
   [[nodiscard]] Transaction* find_attempt(const AttemptId& id) const;
 
   // coordinator_timers.cpp

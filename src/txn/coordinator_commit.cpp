@@ -164,6 +164,11 @@ void Coordinator::handle_report(SiteId witness, const site::BallotMessage& repor
     Transaction* transaction = find_attempt(report.attempt);
     if (transaction != nullptr && transaction->phase == Phase::kProposed &&
         get_time() <= transaction->attempt.header.deadline) {
+      if (context_.node.options.scheduling_policy == SchedulingPolicy::kCriticality) {
+        context_.concurrency.add_delay_sample(get_age(*transaction) -
+                                              transaction->verdict.timeline.proposed -
+                                              context_.router.get_round_trip(witness));
+      }
       accept_commit(*transaction);
     }
   }
@@ -197,7 +202,7 @@ void Coordinator::on_attempt_chosen(const state::HomeAttempt& chosen) {
   transaction.attempt.has_participants = false;
   transaction.phase = Phase::kIdle;
   if (transaction.info.id.is_from_client() && !transaction.client) {
-    transactions_.erase(transaction);
+    discard_transaction(transaction);
   } else if (transaction.attempt.error) {
     abort_transaction(transaction, *transaction.attempt.error);
   } else if (is_inherited) {

@@ -92,10 +92,8 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
                info.event_time + attempt.effects.inline_deadline.value_or(2 * kMaxTimeout));
   const Duration min_deadline = get_time() + needed_time - info.event_time;
   const bool is_infeasible = get_time() + needed_time > deadline;
-  if (transaction.lineage.root_rule != 0 && !attempt.sites.empty()) {
-    site::RuleStatistics& statistics = context_.node.rule_statistics[transaction.lineage.root_rule];
-    statistics.min_deadline = min_deadline;
-    statistics.is_infeasible = is_infeasible;
+  if (is_infeasible || !attempt.sites.empty()) {
+    context_.node.record_min_deadline(transaction.lineage.root_rule, min_deadline, is_infeasible);
   }
   if (is_infeasible) {
     refuse_transaction(transaction,

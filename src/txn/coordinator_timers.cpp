@@ -18,6 +18,11 @@ void Coordinator::set_control_point(Transaction& transaction, WallTime deadline,
   transaction.control_point = deadline - lead;
   Timeline& timeline = transaction.verdict.timeline;
   timeline.control_point = transaction.control_point - timeline.started_at;
+  if (timeline.control_point <= Duration()) {
+    context_.node.record_min_deadline(transaction.lineage.root_rule,
+                                      timeline.started_at + lead - transaction.info.event_time,
+                                      true);
+  }
   arm_timer(transaction);
 }
 

@@ -100,6 +100,8 @@ struct ClientRequest {
 struct Transaction {
   Phase phase = Phase::kIdle;
   TransactionInfo info;
+  /// The criticality at which the concurrency limit counts the transaction.
+  Criticality counted_criticality = 0;
   state::Lineage lineage;
   std::optional<state::EpisodeLink> episode;
   Duration contingency_reserve{};

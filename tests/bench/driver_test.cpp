@@ -9,8 +9,8 @@ namespace {
 using testing::ElementsAre;
 
 TEST(CpuAssignmentTest, GivesTheGeneratorTheRemainingCpusOrSharesAll) {
-  EXPECT_THAT(assign_cpus({2, 3, 5}, 2).server_cpus, ElementsAre(2, 3));
-  EXPECT_THAT(assign_cpus({2, 3, 5}, 2).generator_cpus, ElementsAre(5));
+  EXPECT_THAT(assign_cpus({2, 3, 5}, 2).server_cpus, ElementsAre(3, 5));
+  EXPECT_THAT(assign_cpus({2, 3, 5}, 2).generator_cpus, ElementsAre(2));
   EXPECT_THAT(assign_cpus({2, 3}, 8).generator_cpus, ElementsAre(2, 3));
   EXPECT_EQ(assign_cpus({2, 3}, 8).generator_thread_count, 1);
 }

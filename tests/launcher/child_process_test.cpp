@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/cpu_affinity.h"
 #include "launcher/resource_usage.h"
 #include "tests/support/command.h"
 #include "tests/support/temporary_directory.h"

@@ -1,0 +1,58 @@
+#include "sched/concurrency_limit.h"
+
+#include <numeric>
+
+namespace firmdb::sched {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kWindow = 12ms;
+constexpr Duration kMaxExtraDelay = 5ms;
+/// A failover or a disk stall delays the samples of fewer consecutive windows than this.
+constexpr int kSlowWindowCount = 3;
+constexpr Duration kBaseRisePerWindow = 2us;
+
+}  // namespace
+
+void ConcurrencyLimit::add_delay_sample(Duration delay) {
+  base_delay_ = std::min(base_delay_.value_or(delay), std::max(delay, Duration()));
+  // Capped, so that a few retransmitted ballots do not make the window slow.
+  window_delay_ += std::min(delay, 3 * (*base_delay_ + kMaxExtraDelay));
+  ++window_sample_count_;
+}
+
+void ConcurrencyLimit::adjust_limit() {
+  // With group commit, a typical log write takes about twice as long as the fastest.
+  const bool is_slow = window_sample_count_ > 0 &&
+                       window_delay_ / window_sample_count_ > (2 * *base_delay_) + kMaxExtraDelay;
+  slow_window_count_ = is_slow ? slow_window_count_ + 1 : 0;
+  if (slow_window_count_ >= kSlowWindowCount) {
+    const std::size_t open_count = std::reduce(open_counts_.begin(), open_counts_.end());
+    limit_ = std::max(std::min(limit_, open_count) * 7 / 8, kMinLimit);
+  } else if (!is_slow) {
+    limit_ = std::min(limit_ + (limit_ / 16), kMaxLimit);
+  }
+  if (base_delay_) {
+    *base_delay_ += kBaseRisePerWindow;
+  }
+  window_delay_ = {};
+  window_sample_count_ = 0;
+}
+
+AdmissionLevel ConcurrencyLimit::update_admission_level(MonotonicTime now) {
+  if (now >= window_end_) {
+    window_end_ = now + kWindow;
+    adjust_limit();
+  }
+  std::size_t open_count = open_counts_[kMaxCriticality];
+  for (AdmissionLevel level = kMaxCriticality; level > 0; --level) {
+    open_count += open_counts_[level - 1];
+    if (open_count >= limit_) {
+      return level;
+    }
+  }
+  return 0;
+}
+
+}  // namespace firmdb::sched

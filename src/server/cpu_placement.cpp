@@ -1,0 +1,24 @@
+#include "server/cpu_placement.h"
+
+#include <algorithm>
+
+namespace firmdb::server {
+
+CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node,
+                                const std::vector<int>& allowed_cpus) {
+  const std::string& host = config.get_replica(node).address.host;
+  const auto is_on_host = [&](const auto& site) {
+    return std::ranges::any_of(site.replicas,
+                               [&](const auto& replica) { return replica.address.host == host; });
+  };
+  const auto site_count = std::ranges::count_if(config.sites, is_on_host);
+  if (!config.process.pin_leaders || site_count < 2 || std::ssize(allowed_cpus) < 2 * site_count) {
+    return {};
+  }
+  const auto site_index =
+      std::count_if(config.sites.begin(), config.sites.begin() + node.site, is_on_host);
+  return {{*(allowed_cpus.begin() + site_index)},
+          {allowed_cpus.begin() + site_count, allowed_cpus.end()}};
+}
+
+}  // namespace firmdb::server

@@ -1,0 +1,33 @@
+#include "server/cpu_placement.h"
+
+#include <gmock/gmock.h>
+
+namespace firmdb::server {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+config::ClusterConfig make_config(const std::vector<std::string>& hosts) {
+  config::ClusterConfig config;
+  for (const std::string& host : hosts) {
+    config.sites.emplace_back().replicas.emplace_back().address.host = host;
+  }
+  return config;
+}
+
+TEST(CpuPlacement, ReservesOneCpuForEachSiteOnTheHost) {
+  const CpuPlacement placement =
+      plan_cpu_placement(make_config({"a", "b", "a"}), {2, 0}, {4, 5, 6, 7});
+  EXPECT_THAT(placement.leader_cpus, ElementsAre(5));
+  EXPECT_THAT(placement.shared_cpus, ElementsAre(6, 7));
+}
+
+TEST(CpuPlacement, LeavesALoneSiteOrASmallMachineToTheKernel) {
+  const config::ClusterConfig config = make_config({"a", "b", "a"});
+  EXPECT_THAT(plan_cpu_placement(config, {1, 0}, {0, 1, 2, 3}).leader_cpus, IsEmpty());
+  EXPECT_THAT(plan_cpu_placement(config, {0, 0}, {0, 1, 2}).leader_cpus, IsEmpty());
+}
+
+}  // namespace
+}  // namespace firmdb::server
