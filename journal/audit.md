@@ -28,7 +28,7 @@ engine and then sending legal requests near the limits.
 | Unlogged answers were bounded in number only. 500 calls that return 480 KB: | 265 MiB resident | Keep 16 MiB of large answers, and only the ids of the rest | 61 MiB |
 | The ingest backlog was checked once for each request. 512 rows fire 20 rules with 60 KB arguments: | 3.6 GiB resident, no leader | Check it for each row | 140 MiB, `overload` |
 | Rows refused for overload were reported as rejected, but a retransmission stored 106 of 190. The previous fix's test found this. | A wrong count | Report them as unacknowledged | |
-| After DDL, the gateway fetched and compiled the catalog before a statement's deadline started. | Answers up to 595 ms late | The wait is bounded by the deadline and counts against it | |
+| After DDL, the gateway fetched and compiled the catalog before a statement's deadline started. | Answers up to 595 ms late | Compile on another thread. The deadline bounds the wait and includes it; the statement then fails on time | |
 
 The poll budget and the pause were measured only together. The pause halves the throughput of long
 tasks on an otherwise idle site.

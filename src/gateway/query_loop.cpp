@@ -118,7 +118,7 @@ void QueryLoop::execute_as_transaction(const std::string& script,
 }
 
 void QueryLoop::write_ready_for_query() {
-  session_.reset_catalog_wait();
+  session_.reset_description_time();
   const BlockState state = session_.get_block_state();
   if (state == BlockState::kIdle) {
     extended_.close_portals();

@@ -8,30 +8,54 @@
 #include "sql/compiler.h"
 
 namespace firmdb::session {
+namespace {
+
+[[noreturn]] void throw_timeout_error() {
+  throw SqlError(Error{Reason::kDeadlineMissed, "could not load the catalog before the deadline"});
+}
+
+CatalogPointer wait_for_compilation(const std::shared_future<Result<CatalogPointer>>& catalog,
+                                    CatalogCache::Timeout timeout) {
+  if (timeout && catalog.wait_for(*timeout) != std::future_status::ready) {
+    throw_timeout_error();
+  }
+  return get_or_throw(catalog.get());
+}
+
+}  // namespace
 
 CatalogPointer CatalogCache::get_catalog(Timeout timeout) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (catalog_ && catalog_->source.version >= client_.get_catalog_version()) {
-      return catalog_;
-    }
-  }
-  return fetch_catalog(timeout);
+  std::unique_lock lock(mutex_);
+  const auto catalog = catalog_;
+  const bool is_current = catalog.valid() && version_ >= client_.get_catalog_version();
+  lock.unlock();
+  return is_current ? wait_for_compilation(catalog, timeout) : fetch_catalog(timeout);
 }
 
 CatalogPointer CatalogCache::fetch_catalog(Timeout timeout) {
+  const auto started_at = std::chrono::steady_clock::now();
   Future<Result<CatalogSnapshot>> future;
   client_.fetch_catalog(future.get_callback());
-  if (timeout && !future.is_ready(*timeout)) {
-    throw SqlError(Error{Reason::kDeadlineMissed,
-                         "the home site did not send its catalog before the deadline"});
+  if (timeout) {
+    if (!future.is_ready(*timeout)) {
+      throw_timeout_error();
+    }
+    *timeout -= std::chrono::floor<Duration>(std::chrono::steady_clock::now() - started_at);
   }
-  CatalogSnapshot snapshot = get_or_throw(future.wait_for_result());
-  const std::lock_guard lock(mutex_);
-  if (!catalog_ || catalog_->source.version < snapshot.version) {
-    catalog_ = get_or_throw(sql::compile_catalog(client::to_catalog_source(std::move(snapshot))));
+  auto source = client::to_catalog_source(get_or_throw(future.wait_for_result()));
+  std::unique_lock lock(mutex_);
+  if (!catalog_.valid() || version_ < source.version) {
+    version_ = source.version;
+    auto compile = [source = std::move(source), previous = catalog_]() mutable {
+      // Releasing the previous compilation waits for it, which the caller must not.
+      previous = {};
+      return sql::compile_catalog(source);
+    };
+    catalog_ = std::async(std::launch::async, std::move(compile));
   }
-  return catalog_;
+  const auto catalog = catalog_;
+  lock.unlock();
+  return wait_for_compilation(catalog, timeout);
 }
 
 std::shared_ptr<const program::Table> CatalogCache::get_table(std::string_view name,

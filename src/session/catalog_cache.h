@@ -1,6 +1,7 @@
 // A locally compiled copy of the cluster's catalog. Thread-safe. Methods block, and throw SqlError.
 #pragma once
 
+#include <future>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -14,7 +15,7 @@ using CatalogPointer = std::shared_ptr<const program::Catalog>;
 
 class CatalogCache {
  public:
-  /// Bounds one fetch. nullopt: the client's request_timeout.
+  /// Bounds one fetch and compilation. nullopt: the client's request_timeout.
   using Timeout = std::optional<Duration>;
 
   /// `client` must outlive the cache.
@@ -31,7 +32,9 @@ class CatalogCache {
  private:
   Client& client_;
   std::mutex mutex_;
-  CatalogPointer catalog_;
+  /// Compiled on its own thread, so that callers can time out.
+  std::shared_future<Result<CatalogPointer>> catalog_;
+  program::CatalogVersion version_ = 0;
 };
 
 }  // namespace firmdb::session

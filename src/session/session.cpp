@@ -148,16 +148,9 @@ void Session::execute_setting(const sql::Statement& statement, Frontend& fronten
   }
 }
 
-CatalogPointer Session::wait_for_catalog() {
-  const auto started_at = std::chrono::steady_clock::now();
-  CatalogPointer catalog = catalogs_.get_catalog(settings_.get_deadline());
-  catalog_wait_ += std::chrono::floor<Duration>(std::chrono::steady_clock::now() - started_at);
-  return catalog;
-}
-
 TransactionOptions Session::make_transaction_options(Duration default_deadline) {
   TransactionOptions options = settings_.make_options(default_deadline);
-  options.timeout -= std::exchange(catalog_wait_, {});
+  options.timeout -= std::exchange(description_time_, {});
   return options;
 }
 
@@ -168,10 +161,11 @@ StatementDescription Session::describe_statement(const sql::Statement& statement
   if (statement.kind != StatementKind::kQuery) {
     return {};
   }
+  const auto started_at = std::chrono::steady_clock::now();
   StatementDescription description;
   run_in_block([&] {
     check_no_pending_definitions();
-    CatalogPointer catalog = wait_for_catalog();
+    CatalogPointer catalog = catalogs_.get_catalog(settings_.get_deadline());
     auto compiled = sql::compile_statement(*catalog, statement.text);
     if (std::holds_alternative<Error>(compiled)) {
       catalog = catalogs_.fetch_catalog(settings_.get_deadline());
@@ -180,6 +174,7 @@ StatementDescription Session::describe_statement(const sql::Statement& statement
     const auto program = get_or_throw(std::move(compiled));
     description = {program->parameter_types, program->result_columns, catalog->source.version};
   });
+  description_time_ += std::chrono::floor<Duration>(std::chrono::steady_clock::now() - started_at);
   return description;
 }
 

@@ -36,9 +36,9 @@ class Session {
   /// Throws if DDL has changed the result types of `statement` since `description` was made.
   void check_description(const sql::Statement& statement, StatementDescription& description);
 
-  /// The time spent waiting for the catalog counts against the next transaction's deadline, unless
+  /// The time spent in describe_statement() counts against the next transaction's deadline, unless
   /// this is called first because the client has had its reply.
-  void reset_catalog_wait() { catalog_wait_ = {}; }
+  void reset_description_time() { description_time_ = {}; }
 
   /// BEGIN, COMMIT and ROLLBACK without their results. A block ends even if commit_block() throws.
   void begin_block(bool is_read_only);
@@ -79,7 +79,6 @@ class Session {
   /// Returns the number of accepted rows and adds the ignored ones to `ignored_count`.
   std::uint64_t publish_rows(const std::string& table, std::vector<Row> rows,
                              std::uint64_t& ignored_count);
-  CatalogPointer wait_for_catalog();
   TransactionOptions make_transaction_options(Duration default_deadline);
   Transaction& get_transaction();
   void check_writable() const;
@@ -88,7 +87,7 @@ class Session {
   Client& client_;
   CatalogCache& catalogs_;
   Settings settings_;
-  Duration catalog_wait_{};
+  Duration description_time_{};
   std::unique_ptr<Block> block_;
 };
 
