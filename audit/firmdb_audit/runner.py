@@ -45,8 +45,11 @@ def record_history(options: RunOptions, seed: int, directory: Path) -> History:
         cluster.start_nodes()
         cluster.wait_until_ready()
         _create_schema(cluster_file, options)
-        gateway_port = stack.enter_context(_run_gateway(cluster_file, options))
-        target = Target(cluster_file, options.site_count, gateway_port, seed)
+        gateway_ports = [
+            stack.enter_context(_run_gateway(cluster_file, options, site))
+            for site in range(options.site_count)
+        ]
+        target = Target(cluster_file, options.site_count, gateway_ports, seed)
         injector = FaultInjector(cluster, target, history)
         stream_jobs = _list_stream_jobs(target, options)
         probe_jobs: list[Job] = [(workers.measure_stalls, cpu) for cpu in os.sched_getaffinity(0)]
@@ -102,8 +105,9 @@ def _create_schema(cluster_file: Path, options: RunOptions) -> None:
 
 
 @contextmanager
-def _run_gateway(cluster_file: Path, options: RunOptions) -> Iterator[int]:
+def _run_gateway(cluster_file: Path, options: RunOptions, site: int) -> Iterator[int]:
     command = [str(options.server), "gateway", "--cluster", str(cluster_file), "--port", "0"]
+    command += ["--site", str(site)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             port = re.search(r"port (\d+)", process.stdout.readline() if process.stdout else "")
@@ -122,13 +126,14 @@ def _run_storm(cluster_file: Path, options: RunOptions) -> Iterator[None]:
         return
     start_time = int(time.time()) + _STORM_SETUP_SECONDS
     command = [str(options.server.with_name("firmdb-bench")), "run", *options.storm_arguments]
-    command += ["--cluster", str(cluster_file), "--runs", "1", "--start-at", str(start_time)]
+    command += ["--cluster", str(cluster_file), "--start-at", str(start_time)]
     with subprocess.Popen(command) as process:
         try:
             time.sleep(_STORM_SETUP_SECONDS)
+            if process.poll() is not None:
+                raise RuntimeError(f"firmdb-bench exited in its set-up, code {process.returncode}")
             yield
-            if process.wait() not in (0, 1):
-                raise RuntimeError(f"firmdb-bench exited with code {process.returncode}")
+            process.wait()
         finally:
             process.kill()
 

@@ -25,7 +25,7 @@ class Target:
 
     cluster_file: Path
     site_count: int
-    gateway_port: int
+    gateway_ports: list[int]
     seed: int
 
 
@@ -68,7 +68,7 @@ class GatewaySession:
         password_file = target.cluster_file.parent / "credentials" / "admin.password"
         self._connection = psycopg.connect(
             host="127.0.0.1",
-            port=target.gateway_port,
+            port=target.gateway_ports[site],
             user="admin",
             password=password_file.read_text().strip(),
             dbname=f"site{site}",
