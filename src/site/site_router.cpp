@@ -208,8 +208,12 @@ void SiteRouter::select_witnesses() {
   if (contacts_.size() < 2 || survives_site_loss(node_.topology[node_.id.site].replica_locations)) {
     return;
   }
+  // A witness is announced to the neighbors, which contact it. If any contact could become one,
+  // sites with similar round trips would form a full mesh.
+  const std::vector<SiteId>& neighbors = node_.topology[node_.id.site].neighbors;
   std::ranges::partial_sort(contacts_, contacts_.begin() + 2, {}, [&](SiteId site) {
-    return std::tuple(!peers_[site].is_reachable, peers_[site].round_trip, site);
+    return std::tuple(!peers_[site].is_reachable, std::ranges::count(neighbors, site) == 0,
+                      peers_[site].round_trip, site);
   });
   witnesses_.assign(contacts_.begin(), contacts_.begin() + 2);
 }
