@@ -61,7 +61,7 @@ bool Audit::is_history_complete() const {
   });
 }
 
-// The control point reserves the time for one failover within a site: docs/simulator.md.
+// docs/simulator.md describes the known misses.
 void Audit::classify_last_miss(const std::vector<SiteId>& sites, TimeWindow window) const {
   const auto has_faulty_replica = [&](SiteId site) {
     return faults.count_faulty_replicas(site, window) > 0;
