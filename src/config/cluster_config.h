@@ -44,6 +44,7 @@ struct ProcessOptions {
   Duration time_slice = std::chrono::microseconds(300);
   std::size_t prefault_heap_bytes = std::size_t{80} << 20U;
   bool pin_leaders = true;
+  std::size_t preallocated_log_bytes = std::size_t{56} << 20U;
 };
 
 struct ClusterConfig {

@@ -44,6 +44,7 @@ constexpr auto kReplicaTunables = std::to_array<Tunable<ReplicaOptions>>({
 constexpr auto kProcessTunables = std::to_array<Tunable<ProcessOptions>>({
     {"time_slice_ms", &ProcessOptions::time_slice},
     {"prefault_heap_bytes", &ProcessOptions::prefault_heap_bytes},
+    {"preallocated_log_bytes", &ProcessOptions::preallocated_log_bytes},
     {"pin_leaders", &ProcessOptions::pin_leaders},
 });
 

@@ -12,7 +12,7 @@ namespace firmdb::net {
 namespace {
 
 /// How long a saturated Actor runs between system calls.
-constexpr Duration kPollSlice = std::chrono::microseconds(100);
+constexpr Duration kPollSlice = std::chrono::microseconds(400);
 /// If the socket was read longer ago than this, it is read again before Actor::poll, so that a
 /// pause of this process does not look like the silence of its peers.
 constexpr Duration kMaxInputAge = std::chrono::microseconds(500);

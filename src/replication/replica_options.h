@@ -23,9 +23,8 @@ struct ReplicaOptions {
   /// A leader whose disk is this far behind the commit index hands over.
   Duration disk_stall_timeout = std::chrono::milliseconds(50);
   /// While its followers alone form a prompt majority, a leader syncs only this often. With 36
-  /// nodes
-  /// on one disk, 20 ms lowers the commit latency by about 15%. It is off because a commit then
-  /// waits for the slowest follower; set it only if the replicas share a disk:
+  /// nodes on one disk, 20 ms lowers the commit latency by about 15%. It is off because a commit
+  /// then waits for the slowest follower; the server sets it if the replicas share a host:
   /// journal/log-storage.md.
   Duration leader_sync_interval{};
   /// Least time between two handovers that one replica starts because of its own health.
@@ -55,7 +54,7 @@ struct ReplicaOptions {
   std::size_t checkpoint_log_bytes = std::size_t{32} << 20U;
   std::size_t checkpoint_size_multiple = 2;
   /// Least time between two chunks of a checkpoint.
-  Duration checkpoint_chunk_interval = std::chrono::milliseconds(1);
+  Duration checkpoint_chunk_interval = std::chrono::milliseconds(3);
 };
 
 }  // namespace firmdb::replication

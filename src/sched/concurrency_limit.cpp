@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kWindow = 12ms;
-constexpr Duration kMaxExtraDelay = 5ms;
+constexpr Duration kMaxExtraDelay = 7ms;
 /// A failover or a disk stall delays the samples of fewer consecutive windows than this.
 constexpr int kSlowWindowCount = 3;
 constexpr Duration kBaseRisePerWindow = 2us;

@@ -9,6 +9,7 @@
 
 #include "base/cpu_affinity.h"
 #include "config/endpoint_config.h"
+#include "server/block_cache.h"
 #include "server/config_watcher.h"
 #include "server/control_signals.h"
 #include "server/process_tuning.h"
@@ -28,11 +29,25 @@ std::unique_ptr<storage::FileLogStore> open_log_store(const config::ClusterConfi
       .node = node,
       .replica_count = static_cast<ReplicaIndex>(config.sites[node.site].replicas.size()),
       .wake_event_loop = [&endpoint] { endpoint.wake(); },
+      .initial_spare_bytes = config.process.preallocated_log_bytes,
   });
   if (const auto* message = std::get_if<std::string>(&result)) {
     throw std::runtime_error(*message);
   }
   return std::get<0>(std::move(result));
+}
+
+replication::ReplicaOptions make_replica_options(const config::ClusterConfig& config, NodeId node) {
+  constexpr Duration kSharedDiskSyncInterval = std::chrono::milliseconds(20);
+  const bool shares_host =
+      std::ranges::all_of(config.sites[node.site].replicas, [&](const auto& replica) {
+        return replica.address.host == config.get_replica(node).address.host;
+      });
+  replication::ReplicaOptions options = config.replication;
+  if (shares_host && options.leader_sync_interval == Duration()) {
+    options.leader_sync_interval = kSharedDiskSyncInterval;
+  }
+  return options;
 }
 
 /// Owns a node's components. The calling thread runs the shard, and a control thread handles
@@ -72,7 +87,7 @@ class Node {
     return {.node = id_,
             .topology = config::derive_topology(config),
             .engine = config.engine,
-            .replication = config.replication,
+            .replication = make_replica_options(config, id_),
             .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy),
             .extend_status = [this](protocol::StatusReply& status) {
               append_runtime_metrics(endpoint_, *log_store_, status.metrics);
@@ -131,6 +146,7 @@ int run_node(const std::filesystem::path& cluster_file, NodeId node) {
     confine_threads(placement.shared_cpus);
     Node server(watcher, config::make_node_endpoint_options(config, node), log, placement);
     prefault_heap(config.process.prefault_heap_bytes);
+    enable_block_cache();
     log.write_info("started",
                    {{"cluster", config.name},
                     {"address", config::format_address(config.get_replica(node).address)},

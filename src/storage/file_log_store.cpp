@@ -72,6 +72,7 @@ class DirectoryStore final : public FileLogStore {
     directory_.sync_contents();
     recovered_log_ = std::move(log_scan.log);
     checkpoints_.emplace(options.directory, std::move(checkpoint_scan.latest), background_);
+    segments_.create_initial_spares(options.initial_spare_bytes);
     writer_.emplace(std::move(log_scan.tail), segments_, signals_, options.min_sync_interval);
   }
 

@@ -26,6 +26,8 @@ struct FileLogStoreOptions {
   /// Called on the store's threads when an operation completes. It must make the event loop poll
   /// the replica, and stay callable until the store is destroyed.
   std::function<void()> wake_event_loop;
+  /// Opening a directory without a log first writes this many bytes of spare segments.
+  std::size_t initial_spare_bytes = 0;
   /// Size of a preallocated log segment: a multiple of 4096.
   std::size_t segment_bytes = std::size_t{4} << 20U;
   /// Least time between the starts of two log syncs. It lowers the sync rate but did not lower the

@@ -77,6 +77,14 @@ void SegmentSet::request_spare(std::size_t byte_count) {
   }
 }
 
+void SegmentSet::create_initial_spares(std::size_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  while (segments_.empty() && spares_.size() * segment_bytes_ < byte_count) {
+    spares_.push_back(create_file());
+    File::open_direct(spares_.back()).write_durably_at(0, AlignedBuffer(segment_bytes_, 0));
+  }
+}
+
 void SegmentSet::extend_next_spare() {
   const std::size_t offset = preallocated_bytes_;
   if (offset == 0) {

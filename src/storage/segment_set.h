@@ -28,6 +28,8 @@ class SegmentSet {
   void add_spare(const std::filesystem::path& path);
   /// If there is no spare, preallocates the next one until it has `byte_count` bytes.
   void request_spare(std::size_t byte_count);
+  /// Blocks while it preallocates spares of `byte_count` bytes in all, if there is no segment yet.
+  void create_initial_spares(std::size_t byte_count);
   [[nodiscard]] bool has_spare() const;
   /// Returns a spare or, if there is none, creates an empty file. Blocks in that case.
   std::filesystem::path take_unused_file();

@@ -138,7 +138,9 @@ CommitTiming estimate_timing(const site::LeaderContext& context, Duration round_
   // Recovery starts as soon as it cannot disturb a commit, even if a later start would suffice.
   const Duration min_lead = witnesses.empty() ? decide_time : Duration();
   const Duration recovery_lead = std::max(recovery_time - kAnswerGrace, min_lead) + clock_error;
-  return {round_trip, recovery_lead, std::max(decide_time + clock_error, recovery_lead),
+  // Recovery needs one log write before it reaches the second witness, so a proposal may start
+  // that much later.
+  return {round_trip, recovery_lead, std::max(decide_time + clock_error, recovery_lead - log_time),
           decide_time};
 }
 

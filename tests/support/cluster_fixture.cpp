@@ -31,6 +31,7 @@ config::ClusterConfig make_test_config(SiteId site_count, ReplicaIndex replica_c
   config::ClusterConfig config =
       config::make_local_config({site_count, replica_count, placement, 0});
   config.process.pin_leaders = false;
+  config.process.preallocated_log_bytes = std::size_t{4} << 20U;
   config.process.prefault_heap_bytes = std::size_t{1} << 20U;
   return config;
 }
