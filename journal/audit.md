@@ -17,17 +17,18 @@ and their workloads have small transactions. An audit should share neither that 
 ## Findings
 
 All figures are single runs on 6 CPUs of a machine with a load average near 60, with 3 sites of 3
-replicas. The fault runs found no safety violation. The first four findings came from reading the
+replicas. The fault runs found no safety violation. The findings about long tasks and memory came from reading the
 engine and then sending legal requests near the limits.
 
 | Finding | Before | Fix | After |
 |---|---|---|---|
 | A poll ran 48 tasks of any size. 32 clients count 20,000 rows at criticality 0, while one writes two sites at criticality 15 with a 100 ms deadline. | 0 of 23 critical commits, 8 more terms in 3 s | Budget a poll by steps and rows. After a long task, run only more critical tasks for as long. | 186 of 186, no election |
 | The same with a procedure that reaches the step limit | 0 of 25 | | 131 of 131 |
+| One run near the step limit held the leader for 9 to 80 ms. One client repeats such a run for 3 s: | 4 more terms, with the fix above | After 65,536 steps, repeat the run on the background thread | No election |
 | The read set copied each overlapping range, with no total bound. 300 ranges of 1.8 MB: | 620 MiB resident | 32 MiB for each transaction | 85 MiB, `limit_exceeded` |
 | Unlogged answers were bounded in number only. 500 calls that return 480 KB: | 265 MiB resident | Keep 16 MiB of large answers, and only the ids of the rest | 61 MiB |
 | The ingest backlog was checked once for each request. 512 rows fire 20 rules with 60 KB arguments: | 3.6 GiB resident, no leader | Check it for each row | 140 MiB, `overload` |
-| Rows refused for overload were reported as rejected, but a retransmission stored 106 of 190. The previous fix's test found this. | A wrong count | Report them as unacknowledged | |
+| Rows refused for overload were reported as rejected, although a retransmission can store them. The previous fix's test found this. | A wrong count | Report them as unacknowledged | |
 | After DDL, the gateway fetched and compiled the catalog before a statement's deadline started. | Answers up to 595 ms late | Compile on another thread. The deadline bounds the wait and includes it; the statement then fails on time | |
 
 The poll budget and the pause were measured only together. The pause halves the throughput of long
@@ -35,9 +36,12 @@ tasks on an otherwise idle site.
 
 ## Not fixed
 
-- One run near the step limit holds the leader for 9 to 80 ms and can cause an election. The client then
-  sends it to the next leader. A fix needs an executor that can be suspended.
-- Statements are compiled in arrival order, four at a time, whatever their criticality.
+- A transaction that inserts 19,000 rows caused elections at its home and its participant, and so does a
+  publish that fills the log. Locking, voting, ingest and applying a record are not divided into steps.
+- A background run cannot read local rows. A long program with more than four dependent local reads
+  would be repeated for each, so it returns to the leader's thread.
+- Statements are compiled in arrival order, four at a time, whatever their criticality. They share
+  their thread with long runs.
 - The gateway does not mark a `SELECT` outside a `READ ONLY` block as read-only, so it can end as
   `outcome_unknown` although it has no effect.
 

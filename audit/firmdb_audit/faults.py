@@ -141,7 +141,7 @@ class FaultInjector:
             while (now := time.time()) < end_time:
                 operation = Operation("", "consume_cpu", "", site, criticality, 0.1, now, now, now)
                 with session.open_transaction(operation, is_interactive=False) as execute:
-                    execute("CALL audit_consume_cpu($1)", (20_000,))
+                    execute("CALL audit_consume_cpu($1)", (20_000 if criticality else 200_000,))
                 self._history.operations.append(operation)
                 time.sleep(0.005)
 

@@ -98,7 +98,7 @@ Datum evaluate_operation(Execution& execution, const Expression& expression, con
   if (expression.operation < Operation::kIsNull) {
     return evaluate_special_form(execution, expression, row);
   }
-  if (++execution.step_count > kMaxSteps && !execution.charge_steps(0)) [[unlikely]] {
+  if (++execution.step_count > execution.max_steps && !execution.charge_steps(0)) [[unlikely]] {
     return make_unknown();
   }
   const ExpressionList& operands = expression.operands;

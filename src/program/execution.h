@@ -38,6 +38,7 @@ struct Execution {
   /// Whether SELECT may yield symbolic values. A program that cannot write gains nothing by it.
   bool can_defer_selects = false;
   std::size_t step_count = 0;
+  std::size_t max_steps = kMaxSteps;
   std::size_t call_depth = 0;
   std::size_t inline_child_count = 0;
   std::size_t result_bytes = 0;
@@ -58,8 +59,8 @@ struct Execution {
   /// Returns false if the run has failed or exceeds its step or memory limit.
   bool charge_steps(std::size_t count) {
     step_count += count;
-    if (step_count > kMaxSteps) [[unlikely]] {
-      set_error(Reason::kLimitExceeded, "execution exceeds the limit of {} steps", kMaxSteps);
+    if (step_count > max_steps) [[unlikely]] {
+      set_error(Reason::kLimitExceeded, "execution exceeds the limit of {} steps", max_steps);
     } else if (arena.get_allocated_bytes() > kMaxMemoryBytes) [[unlikely]] {
       set_error(Reason::kLimitExceeded, "execution exceeds the memory limit of {} bytes",
                 kMaxMemoryBytes);

@@ -64,6 +64,7 @@ ExecutionResult run_execution(const ExecutionContext& context, ReadSource& sourc
   ExecutionResult outcome;
   Execution execution;
   execution.context = &context;
+  execution.max_steps = context.max_steps;
   execution.effects = &effects;
   execution.result = &outcome.result;
   RowStore store(execution, source);

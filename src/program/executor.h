@@ -8,6 +8,7 @@
 
 #include "firmdb/outcome.h"
 #include "program/catalog.h"
+#include "program/execution_limits.h"
 #include "program/operations.h"
 
 namespace firmdb::program {
@@ -87,6 +88,8 @@ struct ExecutionContext {
   bool use_intents = true;
   /// False for a statement of an interactive transaction: deferred children stay in Effects.
   bool is_final = true;
+  /// A run whose ExecutionResult::step_count exceeds this was cut short.
+  std::size_t max_steps = kMaxSteps;
 };
 
 enum class ExecutionStatus : std::uint8_t { kCompleted, kNeedsRows, kFailed };

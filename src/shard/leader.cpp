@@ -21,6 +21,7 @@ Leader::Leader(const LeaderDependencies& dependencies, state::Term term)
     : context_{dependencies.node,
                dependencies.state,
                dependencies.router,
+               dependencies.background,
                term,
                site::LogWriter(dependencies.node, dependencies.log, dependencies.state.clock),
                sched::RunQueue(dependencies.node.options.scheduling_policy)},

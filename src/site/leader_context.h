@@ -13,6 +13,7 @@ struct LeaderContext {
   NodeContext& node;
   state::ShardState& state;
   SiteRouter& router;
+  BackgroundExecutor& background;
   const state::Term term;
   LogWriter log;
   sched::RunQueue queue;

@@ -2,6 +2,8 @@
 // term. A call that takes a Transaction may end it, so the caller must not use it afterwards.
 #pragma once
 
+#include <set>
+
 #include "sched/restart_budget.h"
 #include "txn/firing_factory.h"
 #include "txn/settler.h"
@@ -94,9 +96,18 @@ class Coordinator {
   void run_transaction(Transaction& transaction);
   bool resolve_program(Transaction& transaction);
   void begin_attempt(Transaction& transaction);
-  program::ExecutionResult execute_step(Transaction& transaction);
+  [[nodiscard]] program::ExecutionContext make_execution_context(
+      const Transaction& transaction) const;
+  /// Returns nullopt if the run is too long for this thread.
+  std::optional<program::ExecutionResult> execute_step(Transaction& transaction);
   void request_rows(Transaction& transaction);
   void await_sample(Transaction& transaction, Error error, program::AwaitedReading reading);
+
+  // coordinator_background.cpp
+  struct BackgroundRun;
+  void queue_background_run(Transaction& transaction);
+  void start_next_background_run();
+  void finish_background_run(BackgroundRun& run);
 
   // coordinator_prepare.cpp
   void begin_commit(Transaction& transaction);
@@ -133,6 +144,11 @@ class Coordinator {
   sched::TimerQueue<Transaction*> timers_;
   sched::RestartBudget restart_budget_;
   ByteWriter payloads_;
+  /// The attempts that wait for the background thread, by negated criticality and deadline.
+  std::set<std::tuple<int, WallTime, AttemptId>> background_queue_;
+  bool is_background_busy_ = false;
+  /// A background run's completion holds it weakly, because it can outlive the term.
+  std::shared_ptr<Coordinator*> handle_ = std::make_shared<Coordinator*>(this);
 };
 
 }  // namespace firmdb::txn

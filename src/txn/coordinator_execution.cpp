@@ -9,6 +9,16 @@ using program::ExecutionStatus;
 using protocol::ExecuteMode;
 using site::Counter;
 
+namespace {
+
+/// About a millisecond.
+constexpr std::size_t kMaxInlineSteps = 65'536;
+/// A background run cannot read the home site's rows, so a chain of dependent local reads would
+/// repeat it once for each. After this many repeats the program runs inline instead.
+constexpr std::uint8_t kMaxLocalMisses = 4;
+
+}  // namespace
+
 bool Coordinator::resolve_program(Transaction& transaction) {
   const program::CatalogVersion version = transaction.lineage.catalog_version;
   if (!catalogs_.has_reached(version)) {
@@ -45,23 +55,34 @@ void Coordinator::begin_attempt(Transaction& transaction) {
   context_.node.metrics.increment(Counter::kAttempts);
 }
 
-program::ExecutionResult Coordinator::execute_step(Transaction& transaction) {
-  Attempt& attempt = transaction.attempt;
+program::ExecutionContext Coordinator::make_execution_context(
+    const Transaction& transaction) const {
   const bool is_interactive = transaction.is_interactive();
-  const program::ExecutionContext execution{
-      .catalog = transaction.catalog.get(),
-      .role = transaction.client ? transaction.client->role : nullptr,
-      .transaction = &transaction.info,
-      .site_count = context_.node.get_site_count(),
-      .started_at = transaction.verdict.timeline.started_at,
-      .fresh_after =
-          get_time() + context_.node.options.max_clock_error + transaction.freshness_margin,
-      .use_intents = context_.node.options.use_intents && !is_interactive &&
-                     !transaction.needs_exact_reads && !transaction.is_recheck() &&
-                     transaction.program->can_write,
-      .is_final = !is_interactive || transaction.client->mode == ExecuteMode::kCommit};
+  return {.catalog = transaction.catalog.get(),
+          .role = transaction.client ? transaction.client->role : nullptr,
+          .transaction = &transaction.info,
+          .site_count = context_.node.get_site_count(),
+          .started_at = transaction.verdict.timeline.started_at,
+          .fresh_after =
+              get_time() + context_.node.options.max_clock_error + transaction.freshness_margin,
+          .use_intents = context_.node.options.use_intents && !is_interactive &&
+                         !transaction.needs_exact_reads && !transaction.is_recheck() &&
+                         transaction.program->can_write,
+          .is_final = !is_interactive || transaction.client->mode == ExecuteMode::kCommit};
+}
+
+std::optional<program::ExecutionResult> Coordinator::execute_step(Transaction& transaction) {
+  Attempt& attempt = transaction.attempt;
+  if (const auto finished = std::move(attempt.background_result)) {
+    return std::move(*finished);
+  }
+  program::ExecutionContext execution = make_execution_context(transaction);
+  const bool can_use_background = attempt.local_miss_count < kMaxLocalMisses;
+  if (can_use_background) {
+    execution.max_steps = kMaxInlineSteps;
+  }
   AttemptReadSource source(context_, attempt.reads, attempt.header.id, attempt.snapshot,
-                           is_interactive || transaction.locks_all_reads);
+                           transaction.is_interactive() || transaction.locks_all_reads);
   // Only a finished run may change the effects of the earlier statements.
   program::Effects effects = attempt.effects;
   program::ExecutionResult result =
@@ -70,11 +91,15 @@ program::ExecutionResult Coordinator::execute_step(Transaction& transaction) {
                             effects)
           : execute_deferred(execution, source, effects);
   context_.node.charge_steps(result.step_count);
-  if (result.status != ExecutionStatus::kNeedsRows) {
-    attempt.effects = std::move(effects);
-  }
   if (source.has_unlogged_reading() && transaction.client) {
     attempt.barrier.entry_count = context_.log.get_appended_entry_count();
+  }
+  if (can_use_background && result.step_count > kMaxInlineSteps) {
+    return std::nullopt;
+  }
+  if (result.status != ExecutionStatus::kNeedsRows) {
+    attempt.effects = std::move(effects);
+    attempt.local_miss_count = 0;
   }
   return result;
 }
@@ -91,7 +116,12 @@ void Coordinator::run_transaction(Transaction& transaction) {
   if (attempt.header.id.sequence == 0) {
     begin_attempt(transaction);
   }
-  program::ExecutionResult result = execute_step(transaction);
+  std::optional<program::ExecutionResult> run = execute_step(transaction);
+  if (!run) {
+    queue_background_run(transaction);
+    return;
+  }
+  program::ExecutionResult& result = *run;
   attempt.result = std::move(result.result);
   const bool has_effects = !attempt.effects.writes.empty() || !attempt.effects.triggers.empty();
   if (result.status == ExecutionStatus::kNeedsRows) {

@@ -28,13 +28,26 @@ ReadSet::Entry* ReadSet::find_entry(const program::ReadRequest& request) {
   return found == last ? nullptr : found->second;
 }
 
-std::pair<ReadSet::Entry*, bool> ReadSet::find_or_add(const program::ReadRequest& request) {
+std::pair<ReadSet::Entry*, bool> ReadSet::find_or_add(const program::ReadRequest& request,
+                                                      bool locks_all_reads) {
   if (Entry* entry = find_entry(request)) {
     return {entry, false};
   }
   byte_count_ += request.range.begin.size() + request.range.end.size();
   entries_.reserve(kMaxUnindexedEntries / 2);
-  return {entries_.emplace_back(std::make_unique<Entry>(Entry{request})).get(), true};
+  Entry& entry = *entries_.emplace_back(std::make_unique<Entry>(Entry{request}));
+  if (request.is_for_update || locks_all_reads) {
+    entry.lock = request.is_for_update ? site::LockMode::kExclusive : site::LockMode::kShared;
+  }
+  return {&entry, true};
+}
+
+ReadSet ReadSet::copy_without_rows() const {
+  ReadSet copy;
+  for (const auto& entry : entries_) {
+    copy.entries_.push_back(std::make_unique<Entry>(Entry{entry->request, entry->lock}));
+  }
+  return copy;
 }
 
 void ReadSet::complete_entry(Entry& entry, Timestamp read_at) {
@@ -102,11 +115,9 @@ std::vector<site::ValidatedRead> ReadSet::list_completed_reads(SiteId site) cons
 
 const std::vector<program::StoredRow>* AttemptReadSource::read_rows(
     const program::ReadRequest& request) {
-  const auto [entry, is_new] = reads_.find_or_add(request);
-  if (is_new && (request.is_for_update || locks_all_reads_)) {
-    entry->lock = request.is_for_update ? site::LockMode::kExclusive : site::LockMode::kShared;
-  } else if (is_new && request.site == context_.get_site() && !reads_.is_full() &&
-             !participant::is_system_key(request.range.begin)) {
+  const auto [entry, is_new] = reads_.find_or_add(request, locks_all_reads_);
+  if (is_new && entry->lock == site::LockMode::kNone && request.site == context_.get_site() &&
+      !reads_.is_full() && !participant::is_system_key(request.range.begin)) {
     participant::RangeRead read{context_.state.rows,
                                 participant::Reader::make_snapshot(attempt_, snapshot_)};
     read.read_range(request.range, request.row_limit, &entry->rows);

@@ -22,11 +22,13 @@ class ReadSet {
   };
 
   /// Returns the entry for `request` and whether it is new. Entries never move.
-  std::pair<Entry*, bool> find_or_add(const program::ReadRequest& request);
+  std::pair<Entry*, bool> find_or_add(const program::ReadRequest& request, bool locks_all_reads);
   /// Records that `entry` now has its rows.
   void complete_entry(Entry& entry, Timestamp read_at);
   /// Stores the rows that `site` returned for entries that lack them.
   void add_reply(SiteId site, site::ReadReply& reply);
+
+  [[nodiscard]] ReadSet copy_without_rows() const;
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   /// If true, no more rows may be read.

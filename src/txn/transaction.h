@@ -13,6 +13,8 @@ enum class Phase : std::uint8_t {
   kIdle,
   kQueued,
   kAwaitingCatalog,
+  /// Its run is on the background thread, or waits for it.
+  kRunningInBackground,
   kReading,
   /// Forced wait for a reading's next sample.
   kAwaitingSample,
@@ -55,6 +57,10 @@ struct Attempt {
   site::Barrier barrier;
   program::Effects effects;
   ResultSet result;
+  /// The result of a background run, until the transaction's next task takes it.
+  std::unique_ptr<program::ExecutionResult> background_result;
+  /// Consecutive background runs that lacked rows of the home site.
+  std::uint8_t local_miss_count = 0;
   /// The program's error, reported once the reads that led to it are validated.
   std::optional<Error> error;
   std::optional<program::AwaitedReading> awaited_reading;

@@ -4,14 +4,50 @@
 namespace firmdb::sim {
 namespace {
 
-using LargeRequestTest = EngineTest;
+class LargeRequestTest : public EngineTest {
+ public:
+  LargeRequestTest() {
+    define(R"(CREATE PROCEDURE consume_cpu() LANGUAGE plpgsql AS $$
+              DECLARE total bigint := 0;
+              BEGIN FOR step IN 1..150000 LOOP total := total + step; END LOOP; END $$)");
+  }
+};
+
+TEST_F(LargeRequestTest, LongRunCausesNoElection) {
+  const std::uint64_t leadership_count = get_counter("leaderships");
+  faults.slow_cpus(cluster.list_replicas(0), 30us, 1s);
+  EXPECT_THAT(run_sql(0, "DO $$ BEGIN CALL consume_cpu(); CALL shed_pair(0, 1); END $$"),
+              is_committed());
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 1);
+  EXPECT_EQ(get_counter("leaderships"), leadership_count);
+}
+
+TEST_F(LargeRequestTest, LongRunFinishesAChainOfDependentReads) {
+  EXPECT_THAT(run_sql(0, R"(DO $$ DECLARE kw bigint; BEGIN
+                CALL consume_cpu();
+                FOR step IN 4..2000 LOOP
+                  PERFORM id FROM feeder WHERE site = 0 AND id = step;
+                  EXIT WHEN FOUND;
+                END LOOP;
+                SELECT load_kw INTO kw FROM feeder WHERE site = 2 AND id = 0;
+                CALL shed(3, 0, kw / 4);
+              END $$)",
+                      {300ms}),
+              is_committed());
+  EXPECT_EQ(get_load(3, 0), kInitialLoad * 3 / 4);
+}
+
+TEST_F(LargeRequestTest, LongStatementKeepsTheEffectsOfEarlierOnes) {
+  const Submission transaction = begin_transaction(0);
+  run_statement(transaction, "CALL shed(3, 0, 1)");
+  run_statement(transaction, "DO $$ BEGIN CALL shed(3, 0, 2); CALL consume_cpu(); END $$");
+  EXPECT_THAT(commit_transaction(transaction), is_committed());
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 3);
+}
 
 TEST_F(LargeRequestTest, QueuedLongProceduresDoNotStarveCriticalWork) {
-  define(R"(CREATE PROCEDURE consume_cpu() LANGUAGE plpgsql AS $$
-            DECLARE total bigint := 0;
-            BEGIN FOR step IN 1..150000 LOOP total := total + step; END LOOP; END $$)");
   const std::uint64_t leadership_count = get_counter("leaderships");
-  faults.slow_cpus(cluster.list_replicas(0), 1us, 1s);
+  faults.slow_cpus(cluster.list_replicas(0), 10us, 1s);
   for (int count = 0; count < 300; ++count) {
     submit_call(0, "consume_cpu", {}, {2s, 0});
   }
@@ -47,11 +83,13 @@ TEST_F(LargeRequestTest, PublishStopsWhenItsFiringsFillTheLog) {
   }
   const auto result =
       clients[0]->run_request<PublishResult>(&client::ClientCore::publish_readings, "flow", rows);
-  EXPECT_GT(result.unacknowledged_count, 100);
-  EXPECT_EQ(result.error.value_or(Error{}).reason, Reason::kOverload);
+  EXPECT_GT(get_counter("readings_rejected"), 100);
+  // A retransmission can store those rows, so the client must not report them as rejected.
+  EXPECT_EQ(result.rejected_count, 0);
   run_for(2s);
-  EXPECT_GE(get_counter("rule_firings"), result.accepted_count);
-  EXPECT_LE(get_counter("rule_firings"), rows.size() - result.rejected_count);
+  const std::size_t firing_count = list_outcomes("ignore_text").size();
+  EXPECT_GE(firing_count, rows.size() - result.unacknowledged_count);
+  EXPECT_LE(firing_count, rows.size());
   EXPECT_EQ(publish_flow(0, 0, 2.0).accepted_count, 1);
 }
 
