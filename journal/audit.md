@@ -34,6 +34,12 @@ engine and then sending legal requests near the limits.
 The poll budget and the pause were measured only together. The pause halves the throughput of long
 tasks on an otherwise idle site.
 
+After the fixes, `audit/run.sh --rounds 1` (23,041 operations, 48 faults) found no safety violation and
+47 timing findings. No stall covered five of them: three gateway answers 0.5 to 8.3 ms late, and two
+`outcome_unknown` answers with `nearest_sites`. With read validation removed from the server, the audit
+reported lost updates within 294 operations. With the inline budget at 20 steps, which sends most runs to
+the background thread, 600 simulator seeds pass.
+
 ## Not fixed
 
 - A transaction that inserts 19,000 rows caused elections at its home and its participant, and so does a
