@@ -65,7 +65,7 @@ seeds a stream gap prevented the replay. The limit of deadline + 20 ms was misse
 | Failover with `nearest_sites` | 7,624 | known miss |
 | Overlapping faults | 720 | known miss |
 | One failover within a site that took over 15 ms | 34 | known miss |
-| Lock released a few milliseconds late: seeds 16356, 19651, 56241 and 78871 | 6 | failure |
+| Lock seen 1.0 to 2.7 ms late: seeds 16356, 19651, 56241 and 78871 | 6 | failure |
 
 The 2,457 seeds with known misses break P2 as it is written. I introduced those three classes after
 seeing them fail, so that the default run can reveal other bugs; `--strict-timing` fails on them. An
