@@ -64,7 +64,8 @@ class SiteRouter {
   [[nodiscard]] sched::AdmissionLevel get_admission_level(SiteId site) const {
     return peers_[site].admission_level;
   }
-  /// The two nearest sites, reachable ones first; none if this shard survives losing any one site.
+  /// The two nearest neighbors, or other contacts in place of unreachable ones; none if this shard
+  /// survives losing any one site.
   [[nodiscard]] const state::SiteList& get_witnesses() const { return witnesses_; }
   void describe_peers(protocol::StatusReply& status) const;
 

@@ -1,0 +1,1 @@
+firmdb_add_test(site firmdb_site)
