@@ -22,9 +22,9 @@ class IterationPacer {
   }
 
  private:
-  static constexpr Duration kMinInterval = std::chrono::microseconds(350);
-  static constexpr Duration kMaxInterval = std::chrono::microseconds(1500);
-  static constexpr int kLatenessFactor = 6;
+  static constexpr Duration kMinInterval = std::chrono::microseconds(300);
+  static constexpr Duration kMaxInterval = std::chrono::microseconds(1000);
+  static constexpr int kLatenessFactor = 2;
 
   Duration mean_lateness_{};
 };

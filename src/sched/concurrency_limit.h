@@ -22,7 +22,7 @@ class ConcurrencyLimit {
   AdmissionLevel update_admission_level(MonotonicTime now);
 
  private:
-  static constexpr std::size_t kMinLimit = 48;
+  static constexpr std::size_t kMinLimit = 128;
   static constexpr std::size_t kMaxLimit = 32'768;
 
   void adjust_limit();
