@@ -50,7 +50,9 @@ void EpisodeTracker::append_record(const state::EpisodeRecord& record) {
 bool EpisodeTracker::handle_event(const RowEvent& event, bool may_have_episodes) {
   matching_rules_.clear();
   find_matching_rules(event.table, event.kind, event.row, matching_rules_);
-  if (const state::RowEpisodes* row = may_have_episodes ? find_episodes(event.key) : nullptr) {
+  // An expiry changes no column, so every condition that held for the row still holds.
+  const bool may_end_episodes = may_have_episodes && event.kind != program::RuleEvent::kExpiry;
+  if (const state::RowEpisodes* row = may_end_episodes ? find_episodes(event.key) : nullptr) {
     absl::InlinedVector<program::RuleId, 4> ended_rules;
     for (const state::Episode& episode : row->episodes) {
       if (std::ranges::count(matching_rules_, episode.rule, &Rule::id) == 0) {

@@ -30,8 +30,8 @@ class EpisodeTracker {
       : context_(context), firings_(firings), coordinator_(coordinator) {}
 
   /// Ends the row's episodes whose rule no longer holds, and fires the rules that are due.
-  /// `may_have_episodes` is false if the row is known to have none. Returns whether it may have one
-  /// now.
+  /// `may_have_episodes` is false if the row is known to have none. Returns whether any rule
+  /// matches `event`, and so has an open episode.
   bool handle_event(const RowEvent& event, bool may_have_episodes = true);
 
  private:

@@ -72,8 +72,10 @@ void TimeRules::raise_expiry_event(WatchedReading& watched) {
     return;
   }
   const Row row = *decode_bytes<Row>(entry->get_latest_row());
-  episodes_.handle_event(
-      {*catalog_, table, RuleEvent::kExpiry, watched.key, row, now.wall, entry->timestamp});
+  if (episodes_.handle_event(
+          {*catalog_, table, RuleEvent::kExpiry, watched.key, row, now.wall, entry->timestamp})) {
+    context_.state.rows.find_or_insert_row(watched.key).episode_free_term = {};
+  }
   expiries_.add_timer(now.monotonic + expiry_intervals_[table.id], std::move(watched));
 }
 

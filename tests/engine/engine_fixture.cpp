@@ -141,9 +141,13 @@ Decision EngineTest::commit_transaction(const Submission& transaction) {
   return wait_for_answer(transaction);
 }
 
-PublishResult EngineTest::publish_flow(SiteId site, int line, double mw, Duration age) {
+Future<PublishResult> EngineTest::submit_flow(SiteId site, int line, double mw, Duration age) {
   const std::vector<Row> rows{{std::int64_t{site}, line, mw, cluster.get_time() - age}};
-  return clients[site]->run_request<PublishResult>(&ClientCore::publish_readings, "flow", rows);
+  return clients[site]->start_request<PublishResult>(&ClientCore::publish_readings, "flow", rows);
+}
+
+PublishResult EngineTest::publish_flow(SiteId site, int line, double mw, Duration age) {
+  return clients[site]->wait_for(submit_flow(site, line, mw, age));
 }
 
 std::vector<Outcome> EngineTest::list_outcomes(std::string_view procedure) const {

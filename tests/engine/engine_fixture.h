@@ -74,6 +74,7 @@ class EngineTest : public testing::Test {
   Decision commit_transaction(const Submission& transaction);
 
   /// The sample time is `age` ago.
+  Future<PublishResult> submit_flow(SiteId site, int line, double mw, Duration age = {});
   PublishResult publish_flow(SiteId site, int line, double mw, Duration age = {});
   /// The streamed outcomes of `procedure`, by home site and then in stream order.
   [[nodiscard]] std::vector<Outcome> list_outcomes(std::string_view procedure) const;

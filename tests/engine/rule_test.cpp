@@ -121,6 +121,39 @@ TEST_F(RuleTest, ExpiryRuleFiresWhenASensorFallsSilent) {
   EXPECT_EQ(get_load(0, 0), 90);
 }
 
+TEST_F(RuleTest, ExpiryRuleFiresAgainAfterANewSampleExpires) {
+  define(R"(CREATE RULE silence AS ON DELETE TO flow DO ALSO
+            SELECT trigger_transaction(shed(0, 0, 1));)");
+  for (std::size_t expiry_count = 1; expiry_count <= 3; ++expiry_count) {
+    publish_series({500, 500});
+    run_for(3 * kValidity);
+    EXPECT_THAT(list_outcomes("shed"), SizeIs(expiry_count));
+  }
+}
+
+TEST_F(RuleTest, ExpiryRuleDoesNotEndTheEpisodeOfAnotherRule) {
+  define_overload_rule("shed(0, 0, 1), repeat => 'once'");
+  define(R"(CREATE RULE silence AS ON DELETE TO flow DO ALSO
+            SELECT trigger_transaction(shed(0, 1, 1));)");
+  publish_series({1100});
+  run_for(2 * kValidity);
+  publish_series({1100});
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+  EXPECT_EQ(get_load(0, 1), kInitialLoad - 1);
+}
+
+TEST_F(RuleTest, SamplesResentAfterAFailoverKeepTheirEpisodes) {
+  define_overload_rule("shed(0, 0, 1), repeat => 'once'");
+  publish_series({500});
+  faults.kill_nodes({&get_leader(0)}, 100ms);
+  for (const double mw : {1100.0, 500.0, 1100.0, 500.0}) {
+    submit_flow(0, 0, mw);
+    run_for(2ms);
+  }
+  run_for(200ms);
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 2);
+}
+
 TEST_F(RuleTest, TimerRuleFiresOnceInEachPeriodAcrossAFailover) {
   define(R"(CREATE RULE periodic AS ON UPDATE TO firmdb_timer WHERE NEW.site = 2 DO ALSO
             SELECT trigger_transaction(shed(NEW.site, 0, 1), repeat => '100ms');)");
