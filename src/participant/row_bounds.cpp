@@ -1,5 +1,7 @@
 #include "participant/row_bounds.h"
 
+#include "program/execution_limits.h"
+
 namespace firmdb::participant {
 namespace {
 
@@ -49,6 +51,9 @@ void RowBounds::add_stored_value(program::ColumnIndex index, const state::ValueV
   } else {
     column.may_be_null = true;
   }
+  if (const auto* text = std::get_if<ByteView>(&value)) {
+    column.max_text_bytes = std::max(column.max_text_bytes, text->size());
+  }
 }
 
 void RowBounds::add_stored_row(ByteView row) {
@@ -86,6 +91,14 @@ bool RowBounds::may_overflow() const {
            (column.highest_stored + column.additions.high > column.type_max ||
             column.lowest_stored + column.additions.low < -column.type_max - 1);
   });
+}
+
+bool RowBounds::may_exceed_size_limit() const {
+  std::size_t byte_count = 0;
+  for (const Column& column : columns_) {
+    byte_count += program::kBytesPerColumn + column.max_text_bytes;
+  }
+  return byte_count > program::kMaxRowBytes;
 }
 
 std::optional<Interval> RowBounds::get_interval(program::ColumnIndex column,

@@ -27,6 +27,8 @@ class RowBounds {
 
   [[nodiscard]] bool may_be_absent() const { return may_be_absent_; }
   [[nodiscard]] bool may_overflow() const;
+  /// Compares with program::kMaxRowBytes. Exact if no operation was added.
+  [[nodiscard]] bool may_exceed_size_limit() const;
   /// Returns nullopt if the column may hold no integer. The additions of `excluded`, an added
   /// operation or nullptr, are left out.
   [[nodiscard]] std::optional<Interval> get_interval(program::ColumnIndex column,
@@ -38,6 +40,7 @@ class RowBounds {
     std::int64_t lowest_stored = std::numeric_limits<std::int64_t>::max();
     std::int64_t highest_stored = std::numeric_limits<std::int64_t>::min();
     std::int64_t type_max = std::numeric_limits<std::int64_t>::max();
+    std::size_t max_text_bytes = 0;
     bool may_be_null = false;
   };
 

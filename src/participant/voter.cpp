@@ -16,6 +16,13 @@ WallTime get_recovery_time(const AttemptHeader& header) {
   return header.deadline - std::clamp(header.recovery_lead, -kMaxTimeout, kMaxTimeout);
 }
 
+bool exceeds_size_limit(const state::RowEntry& row, const state::RowOperation& operation,
+                        ByteWriter& scratch) {
+  RowBounds bounds;
+  bounds.reset(state::apply_operation(row.get_latest_row(), operation, scratch));
+  return bounds.may_exceed_size_limit();
+}
+
 }  // namespace
 
 Voter::Voter(site::LeaderContext& context, ConflictManager& conflicts)
@@ -118,17 +125,22 @@ std::optional<Cause> Voter::check_writes(const PreparedAttempt& attempt, Blocker
     if (!operation.kind) {
       continue;
     }
-    const bool may_overflow = guards_.get_bounds(row).may_overflow();
+    const RowBounds& bounds = guards_.get_bounds(row);
+    const bool may_overflow = bounds.may_overflow();
+    const bool may_be_oversized = bounds.may_exceed_size_limit();
     for (const state::Intent& intent : row.intents) {
       // Invariant (escrow): no intent is added that could make a promised share negative.
       const PreparedAttempt& other = *intent.owner;
       if (&other != &attempt && !other.is_committed &&
-          (may_overflow || (other.vote.is_promised && !other.validated_timestamp &&
-                            !guards_.are_shares_safe(other)))) {
+          (may_overflow || may_be_oversized ||
+           (other.vote.is_promised && !other.validated_timestamp &&
+            !guards_.are_shares_safe(other)))) {
         blockers.push_back(&other.vote.header);
       }
     }
-    if (may_overflow && blockers.empty()) {
+    if (blockers.empty() &&
+        (may_overflow ||
+         (may_be_oversized && exceeds_size_limit(row, operation, context_.scratch)))) {
       return Cause::kNeedsExactRead;
     }
     conflicts_.clear_lock_conflicts(header, operation.key, {}, LockMode::kExclusive, blockers);

@@ -10,7 +10,7 @@ namespace firmdb::program {
 bool check_constraints(Execution& execution, const Table& table, const Datum* cells) {
   std::size_t byte_count = 0;
   for (std::size_t index = 0; index < table.columns.size(); ++index) {
-    byte_count += sizeof(std::int64_t) + cells[index].text_bytes;
+    byte_count += kBytesPerColumn + cells[index].text_bytes;
     if (cells[index].is_null() && table.columns[index].is_not_null) {
       execution.set_error(
           Reason::kConstraintViolation,

@@ -13,6 +13,8 @@ inline constexpr std::size_t kBytesPerStep = 64;
 inline constexpr std::size_t kMaxMemoryBytes = std::size_t{64} << 20U;
 inline constexpr std::size_t kMaxCallDepth = 16;
 inline constexpr std::size_t kMaxRowBytes = std::size_t{64} << 10U;
+/// What each column adds to a row's size, besides its text.
+inline constexpr std::size_t kBytesPerColumn = sizeof(std::int64_t);
 inline constexpr std::size_t kMaxReadRequestBytes = std::size_t{3} << 20U;
 /// The result rows and Effects::readings together.
 inline constexpr std::size_t kMaxResultBytes = std::size_t{3} << 20U;

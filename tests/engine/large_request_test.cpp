@@ -45,6 +45,23 @@ TEST_F(LargeRequestTest, LongStatementKeepsTheEffectsOfEarlierOnes) {
   EXPECT_EQ(get_load(3, 0), kInitialLoad - 3);
 }
 
+TEST_F(LargeRequestTest, IntentsDoNotGrowARowPastTheSizeLimit) {
+  define(
+      "CREATE TABLE note (site int PRIMARY KEY, a text, b text, c text) WITH (site_column=site)");
+  const std::string large_text(50'000, 'x');
+  const std::string small_text(10'000, 'y');
+  query_rows(0, fmt::format("INSERT INTO note VALUES (3, '{}', '', '')", large_text));
+  const Submission first =
+      submit_sql(0, fmt::format("UPDATE note SET b = '{}' WHERE site = 3", small_text), {500ms});
+  run_for(2ms);
+  const Submission second =
+      submit_sql(1, fmt::format("UPDATE note SET c = '{}' WHERE site = 3", small_text), {500ms});
+  EXPECT_THAT((std::vector{wait_for_answer(first), wait_for_answer(second)}),
+              testing::UnorderedElementsAre(is_committed(), is_aborted(Reason::kLimitExceeded)));
+  query_rows(0, "UPDATE note SET a = '', b = a, c = '' WHERE site = 3");
+  EXPECT_EQ(query_rows(0, "SELECT length(b) FROM note"), std::vector<Row>{{50'000}});
+}
+
 TEST_F(LargeRequestTest, QueuedLongProceduresDoNotStarveCriticalWork) {
   const std::uint64_t leadership_count = get_counter("leaderships");
   faults.slow_cpus(cluster.list_replicas(0), 10us, 1s);
