@@ -41,8 +41,10 @@ ResultSet Session::execute_query(const sql::Statement& statement, Row parameters
     }
     return std::get<ResultSet>(std::move(result));
   }
-  TransactionResult result = BlockingClient(client_).execute_sql(
-      statement.text, std::move(parameters), make_transaction_options(kDefaultStatementDeadline));
+  TransactionOptions options = make_transaction_options(kDefaultStatementDeadline);
+  options.is_read_only = statement.is_read_only;
+  TransactionResult result =
+      BlockingClient(client_).execute_sql(statement.text, std::move(parameters), options);
   if (result.decision.status != Status::kCommitted) {
     throw SqlError(result.id, result.decision);
   }

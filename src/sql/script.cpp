@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "sql/binder.h"
 #include "sql/copy_options.h"
 
 namespace firmdb::sql {
@@ -86,6 +87,10 @@ Statement classify_statement(Tokens tokens) {
   }
   if (node.get_type() == "InsertStmt") {
     statement.insert_table = node["relation"]["relname"].get_text();
+  } else if (node.get_type() == "SelectStmt") {
+    statement.is_read_only = std::ranges::none_of(
+        node["targetList"].get_items(),
+        [](const Node& target) { return is_call_of(target["val"], "trigger_transaction"); });
   } else if (node.get_type().starts_with("Variable")) {
     describe_setting(node, statement);
   } else if (statement.kind == kBegin) {

@@ -60,6 +60,7 @@ struct Statement {
   std::string value;
   bool is_local = false;
   /// kBegin: READ ONLY. Isolation levels are accepted, since serializable satisfies them all.
+  /// kQuery: a SELECT that does not call trigger_transaction().
   bool is_read_only = false;
   /// kQuery: the target table of an INSERT.
   std::string insert_table;

@@ -21,5 +21,28 @@ TEST_F(SessionDeadlineTest, DeadlineBoundsTheWaitForTheCatalog) {
       testing::ThrowsMessage<session::SqlError>(testing::HasSubstr("catalog before the deadline")));
 }
 
+class MockFrontend : public session::Frontend {
+ public:
+  MOCK_METHOD(void, send_result, (std::string, ResultSet), (override));
+  MOCK_METHOD(void, send_warning, (const std::string&), (override));
+  MOCK_METHOD(std::string, read_copy_data, (std::size_t), (override));
+  MOCK_METHOD(void, begin_copy_output, (std::size_t), (override));
+  MOCK_METHOD(void, write_copy_row, (std::string_view), (override));
+};
+
+TEST_F(SessionDeadlineTest, UnansweredSelectHasAKnownOutcome) {
+  start_cluster(make_test_config(1, 1));
+  session::CatalogCache catalogs(get_client());
+  catalogs.fetch_catalog();
+  session::Session sql_session(get_client(), catalogs);
+  sql_session.get_settings().set_value("deadline", "500ms");
+  get_processes().pause_node({0, 0});
+  const auto statements = session::get_or_throw(sql::split_script("SELECT 1"));
+  testing::StrictMock<MockFrontend> frontend;
+  EXPECT_THAT([&] { sql_session.execute_statement(statements.front(), {}, frontend); },
+              testing::Throws<session::SqlError>(testing::Field(
+                  &session::SqlError::status, testing::Ne(Status::kOutcomeUnknown))));
+}
+
 }  // namespace
 }  // namespace firmdb::test_support

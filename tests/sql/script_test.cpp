@@ -26,6 +26,8 @@ TEST(ScriptTest, ClassifiesStatements) {
   EXPECT_EQ(classify_text("GRANT SELECT ON t TO r").command_tag, "GRANT");
   EXPECT_EQ(classify_text("DROP RULE r ON t").kind, StatementKind::kDefinition);
   EXPECT_TRUE(classify_text("BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY").is_read_only);
+  EXPECT_TRUE(classify_text("SELECT count(*), 1 FROM t").is_read_only);
+  EXPECT_FALSE(classify_text("SELECT trigger_transaction(p())").is_read_only);
   EXPECT_EQ(classify_text("END").kind, StatementKind::kCommit);
   EXPECT_EQ(classify_text("COMMIT AND CHAIN").kind, StatementKind::kOther);
   EXPECT_EQ(classify_text("ROLLBACK TO s").kind, StatementKind::kOther);
