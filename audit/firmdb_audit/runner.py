@@ -83,6 +83,8 @@ def _format_cluster_file(options: RunOptions) -> str:
         jitter_mean_ms = 0.2
         jitter_max_ms = 2.0
         loss_ratio = 0.0001
+        [process]
+        pin_leaders = false  # The audit's clients and probes use every CPU.
         [replication]
         {replication}
     """

@@ -121,6 +121,10 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Its firings must not end the episodes of the other rules.
+CREATE RULE audit_expiry AS ON DELETE TO audit_sensor
+DO ALSO SELECT trigger_transaction(audit_consume_cpu(1));
+
 -- This role's streams omit the records of a concurrent benchmark.
 CREATE ROLE audit_subscriber;
 GRANT SELECT ON audit_list, audit_account, audit_receipt, audit_zero TO audit_subscriber;

@@ -93,10 +93,10 @@ def publish_episodes(should_stop: ShouldStop, target: Target, site: int) -> Hist
     episode = 1
     while publish_sample(0) and publish_sample(episode):
         history.acknowledged_episodes.append(f"{site}/0/{episode}")
-        for _ in range(generator.randrange(5)):
-            publish_sample(episode)
         if generator.random() < 0.05:
             time.sleep(2 * VALID_FOR_SECONDS)
+        for _ in range(generator.randrange(5)):
+            publish_sample(episode)
         episode += 1
     return history
 
@@ -155,7 +155,8 @@ def _convert_record(record: firmdb.Outcome | firmdb.Change) -> StreamedOutcome |
     if record.parent_id:
         token = str(record.arguments[-1])
     elif record.rule:
-        token = "/".join(map(str, record.arguments)) + ":parent"
+        role = ":expiry" if record.rule == "audit_expiry" else ":parent"
+        token = "/".join(map(str, record.arguments)) + role
     return StreamedOutcome(record.transaction_id, record.status, record.parent_id, token)
 
 
