@@ -4,6 +4,7 @@ namespace firmdb::shard {
 namespace {
 
 constexpr std::size_t kTypicalRecordBytes = 128;
+constexpr int kMaxReplicaPolls = 8;
 
 replication::ReplicaOptions make_replica_options(const ShardOptions& options) {
   replication::ReplicaOptions replica_options = options.replication;
@@ -70,7 +71,13 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
 
 MonotonicTime ReplicatedShard::poll(Instant now) {
   set_time(now);
-  const MonotonicTime replica_time = replica_.poll(now);
+  MonotonicTime replica_time = replica_.poll(now);
+  // Applying entries finishes transactions of every criticality, so it must outpace the new work
+  // that one poll of a saturated leader appends.
+  for (int count = 1; count < kMaxReplicaPolls && leader_ && replica_time <= now.monotonic;
+       ++count) {
+    replica_time = replica_.poll(now);
+  }
   programs_.compile_catalog(state_->catalog);
   if (!leader_) {
     return std::min(replica_time, router_.send_heartbeats({}));

@@ -6,7 +6,7 @@ namespace {
 using protocol::StreamKind;
 
 constexpr std::size_t kMaxSubscriptions = 256;
-constexpr std::size_t kMaxBatchBytes = std::size_t{14} << 10U;
+constexpr std::size_t kMaxBatchBytes = std::size_t{60} << 10U;
 constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 20U;
 
 bool can_read_record(const program::Role& role, const program::Catalog& catalog, StreamKind kind,
