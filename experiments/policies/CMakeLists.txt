@@ -1,0 +1,7 @@
+# The measurements in journal/intents.md and journal/active-model.md. compare.py builds the program.
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+add_executable(simulate_storm EXCLUDE_FROM_ALL main.cpp storm_simulation.cpp)
+target_link_libraries(simulate_storm PRIVATE firmdb_schema firmdb_score firmdb_sim_runtime
+                                             CLI11::CLI11 nlohmann_json::nlohmann_json)
