@@ -19,7 +19,8 @@ from firmdb_local_cluster import LocalCluster
 
 # Longer than any deadline of the workload, plus the longest recovery retry interval.
 _SETTLE_SECONDS = 2
-_STORM_SETUP_SECONDS = 10
+# firmdb-bench prints the header of its progress table when its load starts.
+_STORM_PROGRESS_HEADER = "time_s"
 
 
 @dataclass
@@ -120,22 +121,28 @@ def _run_gateway(cluster_file: Path, options: RunOptions, site: int) -> Iterator
             process.kill()
 
 
+def _wait_for_storm_start(output_lines: Iterator[str]) -> None:
+    for line in output_lines:
+        print(line, end="", flush=True)
+        if line.lstrip().startswith(_STORM_PROGRESS_HEADER):
+            return
+    raise RuntimeError("firmdb-bench exited before its load started")
+
+
 @contextmanager
 def _run_storm(cluster_file: Path, options: RunOptions) -> Iterator[None]:
     """Run firmdb-bench as load. It does not know of the faults, so its verdict is ignored."""
     if not options.storm_arguments:
         yield
         return
-    start_time = int(time.time()) + _STORM_SETUP_SECONDS
     command = [str(options.server.with_name("firmdb-bench")), "run", *options.storm_arguments]
-    command += ["--cluster", str(cluster_file), "--start-at", str(start_time)]
-    with subprocess.Popen(command) as process:
+    command += ["--cluster", str(cluster_file)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
-            time.sleep(_STORM_SETUP_SECONDS)
-            if process.poll() is not None:
-                raise RuntimeError(f"firmdb-bench exited in its set-up, code {process.returncode}")
+            output_lines = iter(process.stdout or ())
+            _wait_for_storm_start(output_lines)
             yield
-            process.wait()
+            print("".join(output_lines), end="")
         finally:
             process.kill()
 

@@ -170,7 +170,7 @@ class Runner {
   }
 
   void follow_progress(const RunClock& clock, NodeMonitor& monitor) {
-    log_ << "  time_s  readings/s    checks/s    failed/s   actions/s    failed/s\n";
+    log_ << "  time_s  readings/s    checks/s    failed/s   actions/s    failed/s\n" << std::flush;
     const Duration end = get_quiet_time(trace_);
     for (Duration time = -workload_.warmup / kSampleInterval * kSampleInterval; time < end;
          time += kSampleInterval) {
