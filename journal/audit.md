@@ -40,6 +40,22 @@ After the fixes, `audit/run.sh --rounds 1` (23,041 operations, 48 faults) found 
 reported lost updates within 294 operations. With the inline budget at 20 steps, which sends most runs to
 the background thread, 600 simulator seeds pass.
 
+## Second review
+
+A second reading covered the row store, snapshots, rule episodes, queued publishes, client-side shedding,
+the block cache and background runs. Each fix has a regression test.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| An expiry rule fired only for a sensor's first silence under each leader. | Ingest caches that a row has no episode, and an expiry opened one without clearing that. | Clear it |
+| With an expiry rule on the table, a `once` rule fired twice in one episode. | An expiry ended the episodes of all reading rules. | Only a sample ends them. The audit's schema now has an expiry rule. |
+| Two intents of 10 KB on a row of 50 KB both committed, although the limit is 64 KiB. | An intent checked only its own values. | The vote bounds the row's size over all undecided intents. |
+| A single `SELECT` could end as `outcome_unknown`. | Only a `READ ONLY` block was sent as read-only. | Also any `SELECT` but one of `trigger_transaction` |
+| `--storm` ran without load and reported no error. | On a busy machine the benchmark missed its fixed start time. | Wait for its load to start |
+
+An intermediate overflow in an intent or guard needed no fix: the arithmetic is exact, and the vote checks
+the stored value against its type.
+
 ## Not fixed
 
 - A transaction that inserts 19,000 rows caused elections at its home and its participant, and so does a
@@ -48,8 +64,9 @@ the background thread, 600 simulator seeds pass.
   would be repeated for each, so it returns to the leader's thread.
 - Statements are compiled in arrival order, four at a time, whatever their criticality. They share
   their thread with long runs.
-- The gateway does not mark a `SELECT` outside a `READ ONLY` block as read-only, so it can end as
-  `outcome_unknown` although it has no effect.
+- Publishes are unordered. If an event sample's request is lost or dropped and the next sample arrives
+  first, the event sample is ignored and fires nothing. Ordering them would make every sensor of a
+  client wait for one retransmission. Samples resent after a failover keep their order.
 
 ## Wrong guesses
 
