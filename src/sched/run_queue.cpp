@@ -4,6 +4,9 @@ namespace firmdb::sched {
 namespace {
 
 constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(25);
+/// The top class is refused only if its backlog is also this long, which a pause alone cannot
+/// cause.
+constexpr std::size_t kMaxTopBacklog = 512;
 constexpr std::size_t kBaseCapacity = 16'384;
 constexpr std::size_t kCapacityPerCriticality = 2'048;
 
@@ -60,8 +63,10 @@ AdmissionLevel RunQueue::get_admission_level(MonotonicTime now) const {
        --level) {
     const Level& below = levels_[level - 1];
     if (!below.entries.empty() && now - below.waiting_since > kMaxQueueDelay) {
-      return policy_ == SchedulingPolicy::kCriticality ? std::min(level, kMaxCriticality)
-                                                       : kMaxCriticality + 1;
+      if (policy_ != SchedulingPolicy::kCriticality) {
+        return kMaxCriticality + 1;
+      }
+      return below.entries.size() > kMaxTopBacklog ? level : std::min(level, kMaxCriticality);
     }
   }
   return 0;

@@ -152,11 +152,11 @@ MonotonicTime Leader::poll() {
   adopt_compiled_catalog();
   context_.admission_level = std::max(context_.queue.get_admission_level(now.monotonic),
                                       context_.concurrency.update_admission_level(now.monotonic));
-  const MonotonicTime heartbeat_at =
-      context_.router.send_heartbeats({.admission_level = context_.admission_level,
-                                       .clock = context_.log.get_clock(),
-                                       .site_time = now.wall,
-                                       .catalog_version = context_.state.catalog->source.version});
+  const MonotonicTime heartbeat_at = context_.router.send_heartbeats(
+      {.admission_level = std::min(context_.admission_level, kMaxCriticality),
+       .clock = context_.log.get_clock(),
+       .site_time = now.wall,
+       .catalog_version = context_.state.catalog->source.version});
   handle_site_events();
   const MonotonicTime retry_at = retry_deferred_requests();
   ingest_.expire_waiters();

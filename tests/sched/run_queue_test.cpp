@@ -38,6 +38,19 @@ TEST(RunQueue, PauseDoesNotDelayMoreCriticalTasks) {
   EXPECT_EQ(queue.get_ready_time(), MonotonicTime::min());
 }
 
+TEST(RunQueue, RefusesTheTopClassOnlyBehindALongAndOldBacklog) {
+  RunQueue queue(SchedulingPolicy::kCriticality);
+  queue.push_task(4, {}, {}, [] {});
+  EXPECT_EQ(queue.get_admission_level(MonotonicTime(30ms)), 5);
+  queue.push_task(kMaxCriticality, {}, {}, [] {});
+  EXPECT_EQ(queue.get_admission_level(MonotonicTime(30ms)), kMaxCriticality);
+  for (int count = 0; count < 600; ++count) {
+    queue.push_task(kMaxCriticality, {}, {}, [] {});
+  }
+  EXPECT_EQ(queue.get_admission_level(MonotonicTime(10ms)), 0);
+  EXPECT_EQ(queue.get_admission_level(MonotonicTime(30ms)), kMaxCriticality + 1);
+}
+
 TEST(RestartBudget, DeniesLessCriticalWorkFirstAndRefills) {
   RestartBudget budget;
   while (budget.try_restart(0)) {
