@@ -14,21 +14,6 @@ namespace {
 
 using Metric = NodeStatus::Metric;
 
-struct Renaming {
-  std::string_view reported_name;
-  std::string_view exported_name;
-  double divisor = 1;
-};
-
-/// Nodes report every replication statistic as a counter. Prometheus reserves _total for counters
-/// and requires base units.
-constexpr auto kRenamings = std::to_array<Renaming>({
-    {"firmdb_replication_commit_index_total", "firmdb_replication_commit_index"},
-    {"firmdb_replication_last_index_total", "firmdb_replication_last_index"},
-    {"firmdb_replication_checkpoint_index_total", "firmdb_replication_checkpoint_index"},
-    {"firmdb_replication_election_timeout_us_total", "firmdb_replication_election_timeout_seconds",
-     1e6},
-});
 constexpr std::array<std::string_view, 2> kHistograms{"firmdb_commit_slack_seconds",
                                                       "firmdb_reading_age_seconds"};
 
@@ -38,13 +23,6 @@ std::vector<Metric> list_node_metrics(const launcher::NodeReport& report) {
     return {{.name = "firmdb_node_up", .value = 0}};
   }
   std::vector<Metric> metrics = status->metrics;
-  for (Metric& metric : metrics) {
-    const auto* renaming = std::ranges::find(kRenamings, metric.name, &Renaming::reported_name);
-    if (renaming != kRenamings.end()) {
-      metric.name = renaming->exported_name;
-      metric.value /= renaming->divisor;
-    }
-  }
   const auto add_gauge = [&](const char* name, auto value) {
     metrics.push_back({.name = name, .value = static_cast<double>(value)});
   };

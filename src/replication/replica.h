@@ -20,8 +20,13 @@ namespace firmdb::replication {
 struct ReplicaStatus {
   /// "recovering", "follower", "candidate", "leader" or "failed".
   std::string_view role;
+  LogIndex checkpoint_index{};
   LogIndex applied_index{};
+  LogIndex commit_index{};
+  LogIndex last_index{};
+  Duration election_timeout{};
   std::vector<std::string> warnings;
+  /// Event counts since the replica started.
   std::vector<std::pair<std::string_view, std::uint64_t>> counters;
 };
 

@@ -59,25 +59,25 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
 ReplicaStatus ReplicaCore::get_status() const {
   const EntryLog& log = context_.log;
   const Counters& counters = context_.counters;
-  return {get_role_name(),
-          applier_.get_applied_index(),
-          list_warnings(),
-          {{"commit_index", to_number(log.get_commit_index())},
-           {"last_index", to_number(log.get_last_index())},
-           {"checkpoint_index", to_number(log.get_progress().checkpoint.position.index)},
-           {"election_timeout_us", context_.get_election_timeout().count()},
-           {"pre_votes", counters.pre_votes},
-           {"elections", counters.elections},
-           {"handovers", counters.handovers},
-           {"step_downs", counters.step_downs},
-           {"rewinds", counters.rewinds},
-           {"log_truncations", counters.truncations},
-           {"checkpoints_written", counters.checkpoints_written},
-           {"checkpoints_received", counters.checkpoints_received},
-           {"log_copies", counters.log_copies},
-           {"proposed_bytes", counters.proposed_bytes},
-           {"messages_sent", counters.sent_messages},
-           {"messages_malformed", counters.malformed_messages}}};
+  return {.role = get_role_name(),
+          .checkpoint_index = log.get_progress().checkpoint.position.index,
+          .applied_index = applier_.get_applied_index(),
+          .commit_index = log.get_commit_index(),
+          .last_index = log.get_last_index(),
+          .election_timeout = context_.get_election_timeout(),
+          .warnings = list_warnings(),
+          .counters = {{"pre_votes", counters.pre_votes},
+                       {"elections", counters.elections},
+                       {"handovers", counters.handovers},
+                       {"step_downs", counters.step_downs},
+                       {"rewinds", counters.rewinds},
+                       {"log_truncations", counters.truncations},
+                       {"checkpoints_written", counters.checkpoints_written},
+                       {"checkpoints_received", counters.checkpoints_received},
+                       {"log_copies", counters.log_copies},
+                       {"proposed_bytes", counters.proposed_bytes},
+                       {"messages_sent", counters.sent_messages},
+                       {"messages_malformed", counters.malformed_messages}}};
 }
 
 }  // namespace firmdb::replication

@@ -12,13 +12,18 @@ protocol::StatusReply ReplicatedShard::get_status() const {
   if (const std::optional<Error>& error = programs_.get_catalog_error()) {
     status.warnings.push_back("the catalog does not compile: " + error->message);
   }
-  const auto add_sample = [&](std::string name, std::uint64_t value) {
+  const auto add_sample = [&](std::string name, auto value) {
     status.metrics.push_back({std::move(name), {}, static_cast<double>(value)});
   };
   node_.metrics.append_samples(status.metrics);
   for (const auto& [name, value] : replica.counters) {
     add_sample(fmt::format("firmdb_replication_{}_total", name), value);
   }
+  add_sample("firmdb_replication_checkpoint_index", replica.checkpoint_index);
+  add_sample("firmdb_replication_commit_index", replica.commit_index);
+  add_sample("firmdb_replication_last_index", replica.last_index);
+  add_sample("firmdb_replication_election_timeout_seconds",
+             std::chrono::duration<double>(replica.election_timeout).count());
   add_sample("firmdb_rows", state_->rows.get_map().size());
   add_sample("firmdb_prepared_attempts", state_->intents.get_map().size());
   add_sample("firmdb_home_attempts", state_->home_attempts.size());

@@ -73,7 +73,7 @@ TEST(RecoveryTest, WholeShardRestartsFromTheOnlyCurrentLogWithoutALeader) {
     std::ranges::for_each(shard.machines, &Machine::start_node);
     shard.wait_until([&] { return wiped.get_role() != "recovering"; });
     EXPECT_EQ(shard.checker.get_leader_count(), 1);
-    EXPECT_EQ(wiped.node->get_counter("last_index"), current.node->get_counter("last_index"));
+    EXPECT_EQ(wiped.node->get_status().last_index, current.node->get_status().last_index);
     EXPECT_EQ(wiped.node->get_counter("checkpoints_received"), has_checkpoint ? 1 : 0);
 
     // The copies are complete, so the shard no longer needs their source.
@@ -108,7 +108,7 @@ TEST(RecoveryTest, AcknowledgementOfAWipedReplicaDoesNotCompleteALaterQuorum) {
 
   shard.cut_links.erase({leader.index, late.index});
   shard.scheduler.run_for(500ms);
-  ASSERT_EQ(late.node->get_counter("last_index"), leader.node->get_counter("last_index"));
+  ASSERT_EQ(late.node->get_status().last_index, leader.node->get_status().last_index);
   EXPECT_EQ(shard.checker.get_commit_count(), 0);
 
   shard.cut_links.clear();

@@ -19,7 +19,7 @@ class RecoveryTranscriptTest : public TranscriptTest {
   }
 
   [[nodiscard]] std::uint64_t get_last_index() const {
-    return machine_.node->get_counter("last_index");
+    return static_cast<std::uint64_t>(machine_.node->get_status().last_index);
   }
 };
 
@@ -196,7 +196,7 @@ TEST_F(RecoveryTranscriptTest, LeaderCountsARecoveringFollowerTowardNoMajority) 
     receive_message(2, 1, ack);
   }
   EXPECT_LT(replica.get_confirmed_round(), round);
-  EXPECT_EQ(machine_.node->get_counter("commit_index"), 1);
+  EXPECT_EQ(machine_.node->get_status().commit_index, LogIndex{1});
   EXPECT_EQ(machine_.node->get_counter("step_downs"), 1);
 }
 

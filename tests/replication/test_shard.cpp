@@ -131,9 +131,10 @@ void TestShard::wait_until(const std::function<bool()>& condition) {
   }
   std::string description = "no progress";
   for (const Machine& machine : machines) {
-    description +=
-        fmt::format("\nreplica {}: {} {}", machine.index, machine.get_role(),
-                    (machine.node ? machine.node->get_status() : ReplicaStatus{}).counters);
+    const ReplicaStatus status = machine.node ? machine.node->get_status() : ReplicaStatus{};
+    description += fmt::format(
+        "\nreplica {}: {}, commit_index {}, last_index {}, {}", machine.index, machine.get_role(),
+        fmt::underlying(status.commit_index), fmt::underlying(status.last_index), status.counters);
   }
   throw std::logic_error(description);
 }

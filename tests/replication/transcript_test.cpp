@@ -70,10 +70,10 @@ TEST_F(TranscriptTest, DiscardsADivergentLogThatOutlivesAReceivedCheckpoint) {
     receive_message(1, 1, Append{.entries = {{Term{1}, "a"}, {Term{1}, "b"}, {Term{1}, "c"}}});
     receive_message(2, 2, Append{});
     receive_message(2, 2, CheckpointChunk{{make_position(2, 2), 1}, 0, chunk}, kBeforeSync);
-    shard_.wait_until([&] { return machine_.node->get_counter("checkpoint_index") == 2; });
+    shard_.wait_until([&] { return machine_.node->get_status().checkpoint_index == LogIndex{2}; });
     machine_.crash_node();
     machine_.start_node();
-    EXPECT_EQ(machine_.node->get_counter("last_index"), 2);
+    EXPECT_EQ(machine_.node->get_status().last_index, LogIndex{2});
     machine_.crash_node();
     machine_.disk.set_image({});
     machine_.start_node();
@@ -85,7 +85,7 @@ TEST_F(TranscriptTest, CountsAndDropsMalformedMessages) {
   shard_.deliver_message({1, 0, Bytes("\0\xff", 2)});
   receive_message(1, 1, Append{.entries = {{Term{9}, "from a later term"}}});
   EXPECT_EQ(machine_.node->get_counter("messages_malformed"), 2);
-  EXPECT_EQ(machine_.node->get_counter("last_index"), 0);
+  EXPECT_EQ(machine_.node->get_status().last_index, LogIndex{0});
 }
 
 }  // namespace
