@@ -59,6 +59,8 @@ void add_local_cluster_options(CLI::App& command, TestClusterOptions& options,
         command.add_option("--engine", options.engine_overrides, "Set an [engine] key: key=value"),
         command.add_option("--replication", options.replication_overrides,
                            "Set a [replication] key: key=value"),
+        command.add_option("--process", options.process_overrides,
+                           "Set a [process] key: key=value"),
         command.add_option("--server", options.executable,
                            "The firmdb program (default: the one beside firmdb-bench)")}) {
     option->excludes(cluster)->allow_extra_args(false);

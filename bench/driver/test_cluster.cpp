@@ -22,6 +22,9 @@ config::ClusterConfig make_config(const Workload& workload, const TestClusterOpt
   read_overridden_toml(
       "", "--replication", options.replication_overrides,
       [&](config::TomlTable& table) { config.replication = config::read_replica_options(table); });
+  read_overridden_toml("", "--process", options.process_overrides, [&](config::TomlTable& table) {
+    config.process = config::read_process_options(table);
+  });
   return config;
 }
 

@@ -13,9 +13,10 @@ struct TestClusterOptions {
   std::filesystem::path parent_directory = "/var/tmp";
   /// Leave that directory, with the nodes' logs, after the run.
   bool keeps_data = false;
-  /// "key=value" entries of the cluster file's [engine] and [replication] tables.
+  /// "key=value" entries of the cluster file's [engine], [replication] and [process] tables.
   std::vector<std::string> engine_overrides;
   std::vector<std::string> replication_overrides;
+  std::vector<std::string> process_overrides;
   /// The `firmdb` program. Empty: the one beside the running program.
   std::filesystem::path executable;
 };

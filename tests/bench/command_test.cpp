@@ -28,8 +28,11 @@ class CommandTest : public test_support::ClusterFixture {
         "phases.3.start_ms=1400", "cascade.probability=0.3", "keys.limit=5"};
     arguments.storm_scale = 0.1;
     arguments.output.report_file = get_directory() / "report.json";
-    arguments.options.test_cluster = {.parent_directory = get_directory(),
-                                      .executable = test_support::get_firmdb_program()};
+    arguments.options.test_cluster = {
+        .parent_directory = get_directory(),
+        .process_overrides = {"pin_leaders=false", "preallocated_log_bytes=4194304",
+                              "prefault_heap_bytes=1048576"},
+        .executable = test_support::get_firmdb_program()};
   }
 
   void expect_safe_run() const {

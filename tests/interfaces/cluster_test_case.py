@@ -1,5 +1,6 @@
 """Runs a cluster and a gateway for each test class. $FIRMDB_EXECUTABLE is the firmdb program."""
 
+import ipaddress
 import os
 import re
 import subprocess
@@ -32,6 +33,18 @@ DO ALSO SELECT trigger_transaction(add_load(NEW.site, NEW.line, 1),
 """
 
 
+def format_cluster_file() -> str:
+    # Concurrent test programs use different loopback addresses, so their ports cannot collide.
+    host = ipaddress.IPv4Address("127.64.0.0") + os.getpid()
+    sites = "".join(f'[[sites]]\nreplicas = ["{host}:{7400 + site}"]\n' for site in range(3))
+    return f"""{sites}
+        [process]
+        pin_leaders = false
+        preallocated_log_bytes = 4194304
+        prefault_heap_bytes = 1048576
+    """
+
+
 def run_program(*arguments: str | Path, stdin: str = "") -> subprocess.CompletedProcess[str]:
     return subprocess.run(
         arguments,
@@ -53,8 +66,8 @@ class ClusterTestCase(unittest.TestCase):
     def setUpClass(cls) -> None:
         cls.directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         cls.cluster_file = cls.directory / "cluster.toml"
-        options = "--sites 3 --replicas 1 --first-port 0 --gateway-port 0 --dashboard-port 0"
-        cls.start_service("Ready", "up", *options.split())
+        cls.cluster_file.write_text(format_cluster_file())
+        cls.start_service("Ready", "up", "--gateway-port=0", "--dashboard-port=0")
         result = cls.run_sql("-c", SCHEMA)
         assert result.returncode == 0, result.stderr
 
