@@ -39,9 +39,8 @@ test_installation() {
   PYTHONPATH=$prefix/lib/python3/dist-packages /usr/bin/python3 consumer/read_row.py "$cluster_file"
   stop_cluster
 
-  # The verdict depends on the machine's load, so the demo only has to reach its summary.
-  DEMO_SIZE=small "$prefix/bin/firmdb-demo" | tee "$prefix-demo.log" || true
-  tail -n 1 "$prefix-demo.log" | grep -q 'demo-small: [01] of 1 runs passed'
+  DEMO_SIZE=small "$prefix/bin/firmdb-demo" | tee "$prefix-demo.log"
+  grep -q 'demo-small: [01] of 1 runs passed' "$prefix-demo.log"
 }
 
 cmake --install "$build_directory" --prefix "$PWD/installed" >/dev/null
