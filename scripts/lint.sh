@@ -23,7 +23,7 @@ if ! command -v ruff >/dev/null; then
     echo "lint.sh needs ruff, or micromamba to install it, on PATH" >&2
     exit 1
   fi
-  micromamba create --yes --quiet --prefix "$build_directory/ruff" --channel conda-forge ruff
+  micromamba create --yes --quiet --prefix "$build_directory/ruff" --channel conda-forge ruff=0.16
 fi
 # The target build.ninja only configures, which writes compile_commands.json.
 scripts/build.sh "$build_directory" build.ninja -DFIRMDB_PRECOMPILE_HEADERS=OFF

@@ -53,7 +53,9 @@ Latencies measure_shard(const std::string& directory, const Bytes& payload,
       for (const auto& store : stores) {
         store->append_entry({replication::Term{1}, replication::LogIndex(count + 1)}, payload);
         store->flush_writes();
-if (should_recycle && count % 50 == 0) { store->compact_log(replication::LogIndex(count)); }
+        if (should_recycle && count % 50 == 0) {
+          store->compact_log(replication::LogIndex(count));
+        }
       }
     }
     std::array<std::uint64_t, 3> durable{};
@@ -78,6 +80,8 @@ int main(int argc, char** argv) {
   const std::array intervals{interval, interval, Duration(std::stol(argv[4]))};
   firmdb::experiments::print_percentiles(
       fmt::format("{}", fmt::join(argv + 2, argv + argc, " ")), 12, [&](int index) {
-        return firmdb::experiments::measure_shard(fmt::format("{}/{}", argv[1], index), payload, intervals, std::string_view(argv[5]) == "recycle");
+        return firmdb::experiments::measure_shard(fmt::format("{}/{}", argv[1], index), payload,
+                                                  intervals,
+                                                  std::string_view(argv[5]) == "recycle");
       });
 }

@@ -42,7 +42,7 @@ const sql::Compiled<program::Program>* ProgramCache::find_statement(
   }
   compute_in_background(
       background_, [catalog, text] { return sql::compile_statement(*catalog, text); },
-      [this, key](sql::Compiled<program::Program> result) {
+      [this, key](sql::Compiled<program::Program>&& result) {
         // The newest entries stay, so that the requests that wait for them find them.
         while (statement_order_.size() > kMaxCompilingStatements &&
                (statement_order_.size() >= kMaxCachedStatements ||

@@ -17,6 +17,7 @@ class ExpiringMap {
   /// Keyed by the latest deadline that each bucket covers.
   using Buckets = absl::btree_map<WallTime, absl::flat_hash_map<Key, Mapped>>;
 
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): try_emplace() moves from `value`.
   void insert(WallTime deadline, const Key& key, Mapped value = {}) {
     size_ += buckets_[get_bucket_end(deadline)].try_emplace(key, std::move(value)).second ? 1 : 0;
   }
