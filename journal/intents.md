@@ -1,0 +1,98 @@
+# Intents, locks or arrival-time timestamps
+
+## Problem
+
+A storm sends many actions to the same few rows. Under two-phase locking a row is locked from the read
+until the decision arrives, which is several wide-area round trips, so it serves some tens of actions a
+second. At Zipf 0.99 over 3,333 keys, the hottest row takes 11% of its site's writes: some hundreds
+in a burst of 200 ms.
+
+## Design
+
+- An update that needs no read is an intent, and any number of intents share a row.
+- A site promises exactly its share of a guard. Promising more would block later intents sooner, so
+  this leaves the most slack.
+- A guard without a promise is decided in the validation round, at the commit timestamp. The
+  transaction does not abort and re-read. This cannot deadlock, because a validation waits only for
+  earlier timestamps.
+- Locks are advisory. Validation gives safety, so locks need no log write and no failover.
+
+Rejected on paper, without a measurement: promising half of the surplus, two-sided promises, and
+logged shared locks.
+
+## Method
+
+```sh
+experiments/policies/compare.py /var/tmp/policies --comparisons concurrency
+```
+
+`simulate_storm` runs the benchmark's trace and SQL on the simulator, so all times are simulated and
+do not depend on the machine. The figures are from commit 7489c10, seeds 1 to 3.
+
+| Part | Setting |
+|---|---|
+| Cluster | 12 sites x 3 replicas, round trips of 4.6 to 15 ms, clock offsets within 0.5 ms, sync delay 0.5 ms |
+| Network | Exponential jitter with a mean of 0.2 ms, capped at 0.8 ms (the benchmark caps it at 2 ms); 0.01% of messages lost |
+| Load | 200,000 readings/s, 30,000 read-only checks/s, and about 10,000 actions in 200 ms, each on 3 or 4 sites. No background transactions |
+| CPU | 1 us for each unit of work, however many intents a row holds. This favors intents on hot rows |
+| Tight guards | `limit = 400`, `initial_balance = 40`. One burst hardly reaches these at Zipf 0.6, so "tighter" uses 20 and 10 |
+
+A class's column is its on-time commits over its offered direct actions, without those whose check
+rolls back by design. "Guard failures" are on-time aborts by a guard. Latency runs from the sensor
+timestamp to the outcome at the client, **over on-time commits only**, which flatters a variant that
+misses many. Cells are means, with the range over the seeds in parentheses. The histories of these
+runs are not checked for safety.
+
+| Variant | Mechanism |
+|---|---|
+| Intents | The default. The commit timestamp is the largest proposal |
+| 2PL-HP | `use_intents = false`: a locking read, then a write. The higher rank preempts |
+| Arrival + margin | Intents with `arrival_timestamps.patch`, after Natto and Tiga. Home fixes the timestamp at the predicted arrival at the farthest participant plus the margin. A participant holds the prepare until its clock reaches that, and votes no if it is late |
+
+## Results
+
+| Scenario | Variant | Emergency % | Severe % | Major % | Minor % | All % | Guard failures % | p50 ms | p99 ms | Emergency p99 ms | Restarts |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Zipf 0.6 | Intents | 100 | 100 | 100 | 100 | 100 | 0.00 | 25.1 | 30.9 (30.8-30.9) | 30.6 | 0 |
+|  | 2PL-HP | 99.18 (98.78-99.45) | 88.37 | 70.69 | 51.29 | 69.09 (68.09-69.65) | 0.00 | 49.5 | 254.9 (253.6-257.0) | 142.5 | 5,087 |
+|  | Arrival + 1 ms | 100 | 100 | 100 | 100 | 100 | 0.00 | 25.9 | 33.1 (32.4-34.3) | 32.2 | 185 |
+|  | Arrival + 2 ms | 100 | 100 | 100 | 100 | 100 | 0.00 | 26.9 | 32.8 (32.8-32.8) | 32.6 | 4 |
+| Zipf 0.99 | Intents | 100 | 100 | 100 | 100 | 100 | 0.00 | 25.1 | 30.8 (30.8-30.9) | 30.5 | 0 |
+|  | 2PL-HP | 46.72 (43.38-49.89) | 18.45 | 9.41 | 5.91 | 13.45 (12.96-14.06) | 0.00 | 57.8 | 271.9 (269.6-274.8) | 255.3 | 3,873 |
+|  | Arrival + 1 ms | 100 | 100 | 100 | 100 | 100 | 0.00 | 25.9 | 32.8 (32.2-33.9) | 32.4 | 185 |
+|  | Arrival + 2 ms | 100 | 100 | 100 | 100 | 100 | 0.00 | 26.9 | 32.7 (32.7-32.8) | 32.6 | 3 |
+| Tight guards | Intents | 100 | 100 | 99.99 | 99.98 | 99.99 (99.98-100) | 0.00 | 25.1 | 30.9 (30.9-31.1) | 30.6 | 22 |
+|  | 2PL-HP | 99.32 (98.98-99.56) | 88.29 | 70.59 | 51.24 | 69.03 (68.00-69.77) | 0.00 | 49.5 | 254.1 (253.2-255.4) | 140.8 | 5,109 |
+|  | Arrival + 1 ms | 100 | 100 | 100 | 99.99 | 100 (99.99-100) | 0.00 | 25.9 | 33.1 (32.8-33.8) | 33.9 | 175 |
+|  | Arrival + 2 ms | 100 | 100 | 100 | 99.99 | 100 (99.99-100) | 0.00 | 26.9 | 32.9 (32.8-33.0) | 32.8 | 5 |
+| Tighter guards | Intents | 89.08 (87.99-90.73) | 88.86 | 88.52 | 88.11 | 88.46 (88.41-88.50) | 11.44 | 25.2 | 38.2 (37.7-38.8) | 36.9 | 341 |
+|  | 2PL-HP | 94.99 (94.15-95.52) | 85.40 | 68.43 | 49.88 | 66.84 (65.92-67.67) | 4.43 | 48.8 | 253.6 (251.2-256.3) | 133.3 | 5,096 |
+|  | Arrival + 1 ms | 89.01 (87.70-90.94) | 88.84 | 88.51 | 88.21 | 88.48 (88.42-88.52) | 11.52 | 26.1 | 39.5 (38.8-40.2) | 38.2 | 240 |
+|  | Arrival + 2 ms | 88.95 (87.70-90.73) | 88.74 | 88.50 | 88.29 | 88.49 (88.45-88.51) | 11.51 | 27.0 | 38.8 (38.0-39.6) | 37.2 | 41 |
+| Tight guards, Zipf 0.99 | Intents | 94.30 (93.65-95.21) | 92.90 | 92.35 | 91.67 | 92.37 (92.10-92.86) | 7.38 | 25.4 | 97.6 (86.8-103.9) | 52.7 | 1,715 |
+|  | 2PL-HP | 46.55 (43.38-49.89) | 18.39 | 9.41 | 5.94 | 13.44 (12.96-14.09) | 0.00 | 58.0 | 272.4 (270.7-274.6) | 256.9 | 3,886 |
+|  | Arrival + 1 ms | 93.88 (93.36-94.91) | 92.56 | 92.32 | 91.91 | 92.36 (92.04-92.89) | 7.56 | 26.2 | 79.9 (69.4-89.9) | 47.5 | 1,049 |
+|  | Arrival + 2 ms | 93.86 (92.97-95.11) | 92.61 | 92.21 | 92.04 | 92.38 (92.08-92.83) | 7.59 | 27.1 | 65.2 (64.7-65.8) | 49.9 | 581 |
+
+- **2PL-HP loses 31% of the burst at Zipf 0.6 and 87% at Zipf 0.99.** Skew alone costs intents
+  nothing: no restart, and the same latency.
+- **Arrival timestamps cost about their margin when guards have slack:** 0.9 or 1.8 ms at p50, and
+  2 ms at p99. A margin of 1 ms is too small for this jitter and skew, and restarts about 185
+  transactions.
+- **Arrival timestamps win when hot rows are at their bounds.** With tight guards at Zipf 0.99, a
+  margin of 2 ms cuts restarts from 1,715 to 581 and p99 from 98 to 65 ms. The share with neither a
+  commit nor a guard failure on time falls from 0.25% to 0.03%. The likely cause is that all sites see
+  conflicting prepares in one order. The commit share is the same, and the emergency p99 ranges overlap.
+- **2PL-HP commits more emergency actions under the tighter guards:** 95.0% against 89.1%. Intents
+  give a scarce balance to whoever comes first, so guards fail equally in all classes. Under 2PL-HP
+  half of the minor actions never commit, and so do not consume it.
+
+## Choice
+
+Intents with the largest proposal stay the default. They are the fastest at p50 in every scenario, commit
+as much as arrival timestamps within 0.02 points, and have no margin that must track clock error and jitter.
+
+The patch understates the published designs. It keeps promises and the validation round, although a
+fixed order could decide more guards at the vote, and it does not reorder held prepares by priority.
+Holding only the prepares whose rows are near a bound might gain the tail without the margin's cost;
+that was not tried.
