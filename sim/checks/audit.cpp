@@ -63,17 +63,25 @@ bool Audit::is_history_complete() const {
 
 // docs/simulator.md describes the known misses.
 void Audit::classify_last_miss(const std::vector<SiteId>& sites, TimeWindow window) const {
-  const auto has_faulty_replica = [&](SiteId site) {
-    return faults.count_faulty_replicas(site, window) > 0;
+  const auto count_used_sites = [&](const std::set<SiteId>& fault_sites) {
+    return std::ranges::count_if(fault_sites,
+                                 [&](SiteId site) { return std::ranges::count(sites, site) > 0; });
   };
-  const std::vector active_faults = faults.list_faults(window);
   Violation& miss = findings.violations.back();
-  if (options.placement == Placement::kNearestSites && options.replica_count > 1 &&
-      std::ranges::any_of(sites, has_faulty_replica)) {
-    miss.check = "P2.wide_area_failover";
-  } else if (active_faults.size() > 1) {
-    miss.check = "P2.overlapping_faults";
-  } else if (!active_faults.empty() && active_faults.front()->is_failover_slow) {
+  // A fault that was repaired longer than this before the time limit explains no miss.
+  const Duration max_effect_time = options.placement == Placement::kSameSite ? 60ms : 150ms;
+  std::int64_t leader_fault_count = 0;
+  bool is_failover_slow = false;
+  for (const FaultRecord* fault : faults.list_faults(window)) {
+    if (fault->end - kRecoveryAllowance + max_effect_time >= window.end) {
+      leader_fault_count += count_used_sites(fault->leader_sites);
+      is_failover_slow = is_failover_slow || count_used_sites(fault->slow_failover_sites) > 0;
+    }
+    miss.description += fmt::format("; {} at {}", fault->name, format_time(fault->begin));
+  }
+  if (leader_fault_count > 1) {
+    miss.check = "P2.several_leader_faults";
+  } else if (is_failover_slow) {
     miss.check = "P2.slow_failover";
   } else {
     return;

@@ -7,6 +7,27 @@ namespace {
 
 constexpr Duration kSampleInterval = 3ms;
 
+/// A reading or a contingency can make a lock's deadline earlier than its transaction's. P2 refers
+/// to the latter, but the earlier one is checked unless a wide-area failover may have delayed it.
+WallTime find_checked_deadline(const Audit& audit, const OverdueLock& overdue) {
+  const shard::HeldLock& lock = overdue.lock;
+  const auto has_leader_fault = [](const FaultRecord* fault) {
+    return !fault->leader_sites.empty();
+  };
+  if (audit.options.placement == Placement::kSameSite || audit.options.replica_count == 1 ||
+      std::ranges::none_of(audit.faults.list_faults({lock.deadline, overdue.observed_at}),
+                           has_leader_fault)) {
+    return lock.deadline;
+  }
+  if (lock.transaction.is_from_client()) {
+    return lock.transaction.get_client_deadline();
+  }
+  const auto found = audit.transactions.find(lock.transaction);
+  return found != audit.transactions.end() && found->second.streamed != nullptr
+             ? found->second.streamed->record.info.deadline
+             : lock.deadline;
+}
+
 }  // namespace
 
 void LockMonitor::start() {
@@ -33,7 +54,10 @@ void check_overdue_locks(const Audit& audit, const std::vector<OverdueLock>& ove
     };
     std::vector<SiteId> deciders = overdue.lock.witnesses;
     deciders.push_back(overdue.lock.transaction.get_home());
+    const WallTime limit =
+        find_checked_deadline(audit, overdue) + kAnswerGrace + audit.options.max_clock_offset;
     const bool is_excused =
+        overdue.observed_at <= limit ||
         2 * std::ranges::count_if(deciders, is_available) <= std::ssize(deciders) ||
         !is_available(overdue.node.site) || audit.faults.is_node_faulty(overdue.node, window) ||
         !audit.is_timing_bounded(window.end);

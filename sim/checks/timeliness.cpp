@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "sim/checks/checks.h"
 
 namespace firmdb::sim {
@@ -14,6 +16,15 @@ bool can_decide(const Audit& audit, SiteId home, TimeWindow window) {
          unavailable_count <= max_unavailable_count && audit.is_timing_bounded(window.end);
 }
 
+/// `homes` and every site that one of them may have chosen as a witness.
+std::vector<SiteId> list_possible_deciders(const Audit& audit, std::vector<SiteId> homes) {
+  if (audit.options.placement == Placement::kSameSite || audit.options.replica_count == 1) {
+    homes.resize(audit.options.site_count);
+    std::iota(homes.begin(), homes.end(), SiteId{0});
+  }
+  return homes;
+}
+
 void check_answer_time(const Audit& audit, const ClientTransaction& transaction) {
   const WallTime limit = transaction.deadline + kAnswerGrace;
   const auto& [answer, answered_at] = transaction.answer;
@@ -24,9 +35,10 @@ void check_answer_time(const Audit& audit, const ClientTransaction& transaction)
   }
   const SiteId home = transaction.id.get_home();
   if (const TimeWindow window{transaction.submitted_at, limit}; can_decide(audit, home, window)) {
-    audit.expect_in_time(answer->status != Status::kOutcomeUnknown, {home}, window,
-                         "P2.answer_is_known", "{} with deadline {} was answered outcome_unknown",
-                         transaction.id, transaction.deadline);
+    audit.expect_in_time(answer->status != Status::kOutcomeUnknown,
+                         list_possible_deciders(audit, {home}), window, "P2.answer_is_known",
+                         "{} with deadline {} was answered outcome_unknown", transaction.id,
+                         transaction.deadline);
   }
 }
 
@@ -45,7 +57,8 @@ void check_outcome_time(const Audit& audit, const StreamHistory<Outcome>::Entry&
   const SiteId parent_home = info.parent.value_or(info.id).get_home();
   if (can_decide(audit, home, window) && can_decide(audit, parent_home, window) &&
       audit.are_clocks_correct(entry.received_at)) {
-    audit.expect_in_time(entry.received_at <= window.end, {home, parent_home}, window,
+    audit.expect_in_time(entry.received_at <= window.end,
+                         list_possible_deciders(audit, {home, parent_home}), window,
                          "P2.outcome_in_time", "{} with deadline {} was recorded at {}", info.id,
                          info.deadline, entry.received_at);
   }

@@ -146,19 +146,58 @@ void FaultInjector::log_fault(std::string_view name, const Nodes& nodes, Duratio
                                          node_names);
   repair_time_ = std::max(repair_time_, now + duration);
   FaultRecord& logged_record = log_.add_record(std::move(record));
-  // A leader with a wrong clock or a slow disk keeps serving.
-  if (nodes.size() == 1 && nodes.front()->is_running_leader() && name != kClockStepFault &&
-      name != kSlowDiskFault) {
-    watch_failover(*nodes.front(), duration, logged_record);
+  // A leader with a wrong clock keeps serving.
+  if (name != kClockStepFault) {
+    for (Node* node : affected_nodes) {
+      watch_failover(*node, now + duration, logged_record);
+    }
   }
 }
 
-void FaultInjector::watch_failover(Node& leader, Duration duration, FaultRecord& record) {
-  cluster_.get_scheduler().schedule_after(kFailoverBudget, [this, &leader, duration, &record] {
-    record.is_failover_slow =
-        absl::c_none_of(cluster_.list_replicas(leader.get_id().site), [&](const Node* node) {
-          return node->is_running_leader() && (node != &leader || duration < kFailoverBudget);
-        });
+Duration FaultInjector::get_failover_budget(SiteId site) const {
+  const Nodes replicas = cluster_.list_replicas(site);
+  Duration max_round_trip{};
+  for (Node* first : replicas) {
+    for (Node* second : replicas) {
+      if (first->get_location() != second->get_location()) {
+        max_round_trip =
+            std::max(max_round_trip, cluster_.get_options().links.get_round_trip(
+                                         first->get_location(), second->get_location()));
+      }
+    }
+  }
+  return kFailoverBudget + ((replicas.size() == 3 ? 5 : 6) * max_round_trip);
+}
+
+void FaultInjector::watch_failover(Node& node, WallTime repair_time, FaultRecord& record) {
+  Scheduler& scheduler = cluster_.get_scheduler();
+  if (!node.is_running_leader()) {
+    // A faulty follower can still be elected.
+    if (cluster_.get_time() + 1ms < repair_time) {
+      scheduler.schedule_after(
+          1ms, [=, this, &node, &record] { watch_failover(node, repair_time, record); });
+    }
+    return;
+  }
+  const SiteId site = node.get_id().site;
+  record.leader_sites.insert(site);
+  // A leader with a slow disk commits through its followers.
+  if (record.name == kSlowDiskFault) {
+    return;
+  }
+  scheduler.schedule_after(get_failover_budget(site), [=, this, &node, &record] {
+    const Nodes replicas = cluster_.list_replicas(site);
+    const auto is_affected = [&](const Node* replica) {
+      return absl::c_linear_search(record.nodes, replica->get_id());
+    };
+    const auto is_healthy_leader = [&](const Node* replica) {
+      return replica->is_running_leader() &&
+             (replica != &node || repair_time < cluster_.get_time());
+    };
+    if (2 * absl::c_count_if(replicas, is_affected) < std::ssize(replicas) &&
+        absl::c_none_of(replicas, is_healthy_leader)) {
+      record.slow_failover_sites.insert(site);
+    }
   });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -9,7 +10,7 @@
 
 namespace firmdb::sim {
 
-/// The failover time that the time limits of P2 are designed for.
+/// The failover time that the time limits of P2 are designed for, without wide-area round trips.
 inline constexpr Duration kFailoverBudget = std::chrono::milliseconds(15);
 
 struct FaultRecord {
@@ -20,8 +21,10 @@ struct FaultRecord {
   std::vector<NodeId> nodes;
   /// Sites that are stopped or cut off together with their clients.
   std::vector<SiteId> locations;
-  /// The fault disabled a leader, and no replica had replaced it after kFailoverBudget.
-  bool is_failover_slow = false;
+  /// The shards that one of `nodes` led during the fault.
+  std::set<SiteId> leader_sites;
+  /// Those of `leader_sites` in which no replica replaced that leader within the failover budget.
+  std::set<SiteId> slow_failover_sites;
 };
 
 struct TimeWindow {

@@ -46,6 +46,9 @@ bool SiteSession::handle_leader_info(ReplicaIndex replica, protocol::Term term,
     }
     return is_newly_accepted;
   }
+  if (term >= leader_term_) {
+    min_timeout_ = std::clamp(info.min_timeout, Duration(), kMaxTimeout);
+  }
   if (term < leader_term_ || (term == leader_term_ && leader_)) {
     return is_newly_accepted;
   }

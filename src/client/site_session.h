@@ -41,6 +41,8 @@ class SiteSession {
   [[nodiscard]] std::size_t get_replica_count() const { return replicas_.size(); }
   /// To the latest known leader; 0 if unknown.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  /// LeaderInfo::min_timeout of the latest known leader.
+  [[nodiscard]] Duration get_min_timeout() const { return min_timeout_; }
   /// Set while the leader or a majority of the replicas rejects this client's Hello.
   [[nodiscard]] const std::optional<Error>& get_rejection() const { return rejection_; }
   /// The error for a request that could not be sent.
@@ -71,6 +73,7 @@ class SiteSession {
   MonotonicTime next_hello_time_ = MonotonicTime::min();
   Duration search_interval_;
   Duration round_trip_{};
+  Duration min_timeout_{};
   std::optional<Error> rejection_;
 };
 

@@ -25,7 +25,8 @@ TransactionResult make_result(TransactionId id, Status status, Error error) {
   return {id, {.status = status, .error = std::move(error)}};
 }
 
-std::optional<Error> check_ticket(const TransactionTicket& ticket, MonotonicTime now) {
+std::optional<Error> check_ticket(const TransactionTicket& ticket, MonotonicTime now,
+                                  Duration min_timeout) {
   if (ticket.criticality > kMaxCriticality) {
     return Error{Reason::kInvalidRequest, fmt::format("criticality {} is outside 0 to {}",
                                                       ticket.criticality, kMaxCriticality)};
@@ -37,6 +38,11 @@ std::optional<Error> check_ticket(const TransactionTicket& ticket, MonotonicTime
   if (ticket.deadline <= now) {
     return Error{Reason::kDeadlineMissed, "the deadline passed before the transaction started"};
   }
+  if (ticket.deadline <= now + min_timeout) {
+    return Error{Reason::kDeadlineMissed,
+                 fmt::format("the deadline is within the {} ms reserved for a failover of site {}",
+                             min_timeout / 1ms, ticket.id.get_home())};
+  }
   return std::nullopt;
 }
 
@@ -47,8 +53,9 @@ TransactionTable::TransactionTable(Context& context)
 
 TransactionTable::Entry* TransactionTable::add_entry(const TransactionTicket& ticket,
                                                      Callback<TransactionResult> callback) {
-  std::optional<Error> error = ticket.has_site_time ? check_ticket(ticket, context_.get_time())
-                                                    : session_.make_unreachable_error();
+  std::optional<Error> error =
+      ticket.has_site_time ? check_ticket(ticket, context_.get_time(), session_.get_min_timeout())
+                           : session_.make_unreachable_error();
   if (!error && context_.get_time() < shedding_until_ && ticket.criticality <= shed_criticality_) {
     error = {Reason::kOverload};
   }
@@ -150,8 +157,9 @@ void TransactionTable::send_request(Entry& entry) {
   const MonotonicTime now = context_.get_time();
   const bool is_commit_request =
       entry.mode != ExecuteMode::kStatement && entry.mode != ExecuteMode::kRollback;
-  // After the deadline a request can only ask for the result of an earlier one.
-  if (entry.request.empty() || (now >= entry.ticket.deadline && !entry.may_commit)) {
+  // With less than min_timeout left, a request can only ask for the result of an earlier one.
+  if (entry.request.empty() ||
+      (now + session_.get_min_timeout() >= entry.ticket.deadline && !entry.may_commit)) {
     return;
   }
   const SendOptions options{.priority = entry.mode == ExecuteMode::kRollback

@@ -27,11 +27,20 @@ bool exceeds_size_limit(const state::RowEntry& row, const state::RowOperation& o
 
 Voter::Voter(site::LeaderContext& context, ConflictManager& conflicts)
     : context_(context), conflicts_(conflicts) {
+  // Home does not resend an abort that the previous leader failed to log.
+  absl::btree_map<SiteId, site::Inquire> inquiries;
   context_.state.intents.get_map().visit_all([&](PreparedAttempt& attempt) {
     // This term's clock may be below a timestamp that the node learned in an earlier term.
     attempt.validated_timestamp.reset();
-    schedule_recovery(attempt.vote.header);
+    const AttemptHeader& header = attempt.vote.header;
+    schedule_recovery(header);
+    if (!attempt.is_committed) {
+      inquiries[header.id.home].attempts.push_back(header.id);
+    }
   });
+  for (const auto& [home, inquiry] : inquiries) {
+    context_.send_completion(home, inquiry);
+  }
 }
 
 sched::RunQueue::Task Voter::make_prepare_task(site::Prepare request) {

@@ -47,6 +47,9 @@ struct LeaderInfo {
   program::CatalogVersion catalog_version = 0;
   /// Set if the Hello was rejected.
   std::optional<Error> error;
+  /// A request to commit with less time left cannot succeed, and a failover could delay its answer
+  /// beyond kAnswerGrace. The client does not send it.
+  Duration min_timeout{};
 };
 
 /// At most kMaxPublishRows rows, all of the addressed site. Answered by PublishReply.

@@ -50,9 +50,11 @@ class Context {
   }
   [[nodiscard]] std::size_t get_backlog_bytes(ReplicaIndex peer) const;
 
-  void record_round_trip(ReplicaIndex peer, Duration sample);
+  void record_round_trip(ReplicaIndex peer, Duration sample, Duration peer_max_round_trip);
   [[nodiscard]] Duration get_round_trip(ReplicaIndex peer) const;
   [[nodiscard]] Duration get_max_round_trip() const { return max_round_trip_; }
+  /// The longest round trip between any two replicas.
+  [[nodiscard]] Duration get_shard_round_trip() const { return shard_round_trip_; }
   /// Includes the backoff.
   [[nodiscard]] Duration get_election_timeout() const;
 
@@ -102,6 +104,8 @@ class Context {
   PerReplica<std::uint64_t> peer_incarnations_{};
   PerReplica<std::optional<Duration>> round_trips_{};
   Duration max_round_trip_{};
+  PerReplica<Duration> peer_max_round_trips_{};
+  Duration shard_round_trip_{};
 };
 
 }  // namespace firmdb::replication

@@ -29,6 +29,8 @@ struct ProbeReply {
   /// The sender's disk has every committed entry that any of its incarnations acknowledged, and
   /// the term of every election that they helped to win.
   bool is_caught_up = false;
+  /// The sender's longest round trip to a peer.
+  Duration max_round_trip{};
 };
 
 /// A pre-vote asks about the term after the sender's and changes no durable state.

@@ -36,6 +36,8 @@ WallTime Replica::get_site_time(Instant now) const {
   return core_->get_site_clock().get_site_time(now);
 }
 
+Duration Replica::get_shard_round_trip() const { return core_->get_shard_round_trip(); }
+
 Term Replica::get_term() const { return core_->get_term(); }
 
 std::optional<ReplicaIndex> Replica::get_leader() const { return core_->get_leader(); }

@@ -57,6 +57,8 @@ class Replica : public ReplicatedLog {
   /// The median of the replicas' wall clocks. It is not monotonic: it may move within the range of
   /// the correct clocks.
   [[nodiscard]] WallTime get_site_time(Instant now) const;
+  /// The longest measured round trip between any two replicas.
+  [[nodiscard]] Duration get_shard_round_trip() const;
   [[nodiscard]] Term get_term() const;
   /// The leader of the current term, if known. It may not be serving yet.
   [[nodiscard]] std::optional<ReplicaIndex> get_leader() const;

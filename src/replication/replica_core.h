@@ -23,6 +23,7 @@ class ReplicaCore {
   void transfer_leadership(std::optional<ReplicaIndex> target);
 
   [[nodiscard]] ConfirmationRounds& get_rounds() { return rounds_; }
+  [[nodiscard]] Duration get_shard_round_trip() const { return context_.get_shard_round_trip(); }
   [[nodiscard]] const SiteClock& get_site_clock() const { return site_clock_; }
   [[nodiscard]] Term get_term() const { return context_.log.get_term(); }
   [[nodiscard]] std::optional<ReplicaIndex> get_leader() const;

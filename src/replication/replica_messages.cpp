@@ -76,7 +76,7 @@ void ReplicaCore::handle_message(ReplicaIndex from, const Probe& probe) {
   site_clock_.on_probe(from, probe);
   context_.send_message(
       from, ProbeReply{probe, now_.wall, get_clock_base(now_), context_.log.get_last_position(),
-                       recovery_.is_caught_up()});
+                       recovery_.is_caught_up(), context_.get_max_round_trip()});
 }
 
 void ReplicaCore::handle_message(ReplicaIndex from, const ProbeReply& reply) {

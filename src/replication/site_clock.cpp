@@ -45,7 +45,7 @@ bool SiteClock::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply, Insta
       !is_in_range(reply.wall_time.time_since_epoch())) {
     return false;
   }
-  context_.record_round_trip(peer, now.monotonic - sent_at);
+  context_.record_round_trip(peer, now.monotonic - sent_at, reply.max_round_trip);
   const Duration error = (now.monotonic - sent_at) / 2;
   const Duration offset = get_clock_base({sent_at + error, reply.wall_time});
   PeerClock& clock = peer_clocks_[peer];

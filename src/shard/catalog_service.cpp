@@ -19,7 +19,10 @@ std::vector<std::string> CatalogService::list_deadline_warnings(
   const txn::CommitTiming timing = txn::estimate_timing(
       context_, witnesses.empty() ? Duration() : context_.router.get_round_trip(witnesses.front()),
       witnesses);
-  const Duration min_deadline = timing.vote_time + timing.control_lead;
+  const Duration min_deadline =
+      timing.vote_time +
+      std::max(timing.control_lead,
+               txn::estimate_failover_lead(timing, {context_, context_.get_site()}));
   std::vector<std::string> warnings;
   for (const auto& rule : catalog.rules) {
     if (rule->constant_deadline && *rule->constant_deadline < min_deadline &&

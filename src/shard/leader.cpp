@@ -7,9 +7,7 @@
 namespace firmdb::shard {
 namespace {
 
-/// In units of NodeContext::work_count: one for a typical task.
-constexpr std::uint64_t kWorkPerPoll = 48;
-/// A poll with this much work ended in a task of a millisecond or more.
+/// A poll with this much NodeContext::work_count ended in a task of a millisecond or more.
 constexpr std::uint64_t kLongPollWork = 256;
 constexpr Duration kMaxPause = std::chrono::milliseconds(50);
 /// New work stops while this much of the log is unapplied, which makes the run queue shed load.
@@ -137,11 +135,13 @@ void Leader::run_tasks() {
   }
   std::uint64_t& work_count = context_.node.work_count;
   const std::uint64_t first_work_count = work_count;
-  while (work_count - first_work_count < kWorkPerPoll && get_next_task_time() <= now) {
+  const std::uint64_t work_limit = poll_budget_.begin_poll(now, work_count);
+  while (work_count - first_work_count < work_limit && get_next_task_time() <= now) {
     context_.queue.pop_task()();
     deliver_local_messages();
     ++work_count;
   }
+  poll_budget_.end_poll(get_next_task_time() <= now);
   if (work_count - first_work_count >= kLongPollWork) {
     long_poll_started_at_ = now;
   }

@@ -6,6 +6,7 @@
 #include "participant/voter.h"
 #include "participant/witness.h"
 #include "rules/handoff_service.h"
+#include "sched/poll_budget.h"
 #include "shard/catalog_service.h"
 #include "shard/stream_service.h"
 #include "shard/table_service.h"
@@ -111,6 +112,7 @@ class Leader final : public state::StateObserver {
   std::size_t queued_publish_bytes_ = 0;
   std::size_t published_bytes_since_poll_ = 0;
   std::optional<MonotonicTime> long_poll_started_at_;
+  sched::PollBudget poll_budget_;
   MonotonicTime retry_deferred_at_;
   std::uint64_t seen_completion_count_ = 0;
   ByteWriter delivered_messages_;

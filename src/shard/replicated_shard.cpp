@@ -78,6 +78,7 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
        ++count) {
     replica_time = replica_.poll(now);
   }
+  node_.replica_round_trip = replica_.get_shard_round_trip();
   programs_.compile_catalog(state_->catalog);
   if (!leader_) {
     return std::min(replica_time, router_.send_heartbeats({}));

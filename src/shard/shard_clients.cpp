@@ -1,5 +1,6 @@
 // Client connections, and the requests that do not need the leader's components.
 #include "shard/replicated_shard.h"
+#include "txn/failover_time.h"
 
 namespace firmdb::shard {
 
@@ -58,7 +59,8 @@ bool ReplicatedShard::is_administrator(const std::string& role) const {
 protocol::LeaderInfo ReplicatedShard::make_leader_info() const {
   return {.is_leader = is_leader(),
           .site_time = node_.now.wall,
-          .catalog_version = state_->catalog->source.version};
+          .catalog_version = state_->catalog->source.version,
+          .min_timeout = txn::estimate_min_timeout(node_, router_)};
 }
 
 void ReplicatedShard::handle_hello(PeerId peer, Connection& connection,

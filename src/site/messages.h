@@ -25,6 +25,8 @@ struct Heartbeat {
   program::CatalogVersion catalog_version = 0;
   /// The witness with which the receiver needs an open session to recover the sender's attempts.
   std::optional<SiteId> recovery_partner;
+  /// The sender's NodeContext::replica_round_trip.
+  Duration replica_round_trip{};
 };
 
 enum class LockMode : std::uint8_t { kNone, kShared, kExclusive, kMaxValue = kExclusive };

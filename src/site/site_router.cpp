@@ -129,6 +129,7 @@ bool SiteRouter::observe_heartbeat(SiteId site, const Heartbeat& heartbeat) {
   const Duration silence = std::clamp(heartbeat.silence, Duration(), kContactLifetime);
   peer.last_exchange_at = node_.now.monotonic - silence;
   peer.admission_level = heartbeat.admission_level;
+  peer.replica_round_trip = std::clamp(heartbeat.replica_round_trip, Duration(), kProbeInterval);
   if (heartbeat.recovery_partner) {
     prepare_contact(*heartbeat.recovery_partner);
   }
@@ -177,6 +178,7 @@ void SiteRouter::send_heartbeat(SiteId site, Heartbeat& own) {
       node_.network.get_round_trip(to_peer_id({site, peer.leader})).value_or(peer.round_trip);
   own.is_needed = now < peer.needed_until;
   own.recovery_partner = find_recovery_partner(site);
+  own.replica_round_trip = node_.replica_round_trip;
   own.silence = now - peer.last_heard_at;
   encode_envelope(own);
   const bool is_leading = own_term_ != state::Term{};
@@ -220,6 +222,14 @@ void SiteRouter::select_witnesses() {
 
 Duration SiteRouter::get_round_trip(SiteId site) const {
   return site < peers_.size() ? peers_[site].round_trip : kUnmeasuredRoundTrip;
+}
+
+Duration SiteRouter::get_replica_round_trip(SiteId site) const {
+  const std::vector<SiteId>& locations = node_.topology[site].replica_locations;
+  if (std::ranges::count(locations, locations.front()) == std::ssize(locations)) {
+    return {};
+  }
+  return peers_[site].replica_round_trip.value_or(node_.replica_round_trip);
 }
 
 bool SiteRouter::is_reachable(SiteId site) const {

@@ -30,14 +30,17 @@ class SiteRouter {
   /// `term` is the term that this node leads, or 0.
   void set_own_term(state::Term term);
 
+  /// With `is_for_all_replicas`, the message also reaches a leader that this node does not know
+  /// yet.
   template <typename Body>
-  void send_message(SiteId site, const Body& body, const SendOptions& options) {
+  void send_message(SiteId site, const Body& body, const SendOptions& options,
+                    bool is_for_all_replicas = false) {
     if (site == node_.id.site) {
       encode_alternative<Message>(local_messages_, body);
     } else if (site < peers_.size()) {
       mark_needed(site);
       encode_envelope(body);
-      transmit_envelope(site, options, false);
+      transmit_envelope(site, options, is_for_all_replicas);
     }
   }
 
@@ -53,6 +56,8 @@ class SiteRouter {
   std::vector<SiteEvent> take_events() { return std::exchange(events_, {}); }
 
   [[nodiscard]] Duration get_round_trip(SiteId site) const;
+  /// The longest round trip between two replicas of `site`; 0 if they share one location.
+  [[nodiscard]] Duration get_replica_round_trip(SiteId site) const;
   [[nodiscard]] bool is_reachable(SiteId site) const;
   /// Makes `site` a contact. Returns false if it has not responded yet, so that a message to it
   /// may first need a handshake.
@@ -77,6 +82,7 @@ class SiteRouter {
     bool is_reachable = true;
     sched::AdmissionLevel admission_level = 0;
     Duration round_trip{};
+    std::optional<Duration> replica_round_trip;
     MonotonicTime needed_until;
     MonotonicTime requested_until;
     MonotonicTime last_heard_at;

@@ -138,15 +138,14 @@ CommitTiming estimate_timing(const site::LeaderContext& context, Duration round_
   // Recovery starts as soon as it cannot disturb a commit, even if a later start would suffice.
   const Duration min_lead = witnesses.empty() ? decide_time : Duration();
   const Duration recovery_lead = std::max(recovery_time - kAnswerGrace, min_lead) + clock_error;
-  // Recovery needs one log write before it reaches the second witness, so a proposal may start
-  // that much later.
-  return {round_trip, recovery_lead, std::max(decide_time + clock_error, recovery_lead - log_time),
+  // A later proposal would find the first witness recovering. If the second one were silent, home
+  // would then need another ballot, for which no time is reserved.
+  return {round_trip, recovery_lead, std::max(decide_time + clock_error, recovery_lead),
           decide_time};
 }
 
 Duration estimate_child_lead(const site::LeaderContext& context,
                              const std::vector<program::Trigger>& triggers, Duration decide_time) {
-  constexpr Duration kFailoverTime = std::chrono::milliseconds(15);
   Duration child_time{};
   for (const program::Trigger& trigger : triggers) {
     const SiteId home = trigger.site.value_or(context.get_site());
@@ -154,11 +153,23 @@ Duration estimate_child_lead(const site::LeaderContext& context,
     const int write_count =
         2 + (home != context.get_site() ? 1 : 0) + (trigger.contingency ? 1 : 0);
     const Duration handoff_time = home != context.get_site()
-                                      ? context.router.get_round_trip(home) + kFailoverTime
+                                      ? context.router.get_round_trip(home) + kLocalFailoverTime
                                       : Duration();
     child_time = std::max(child_time, handoff_time + (write_count * context.log.get_latency()));
   }
   return decide_time + child_time - kAnswerGrace + context.node.options.max_clock_error;
+}
+
+Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& shards) {
+  // Within a site the full lead would cost on-time commits: journal/simulator.md.
+  constexpr Duration kMaxLocalMargin = std::chrono::milliseconds(4);
+  // The leader fails just before the decision is logged, and its successor decides again. The
+  // decision then travels to a participant, which logs it.
+  const Duration decide_time = std::max(timing.decide_time, shards.write_time);
+  const Duration release_time =
+      ((timing.vote_time + shards.replica_round_trip) / 2) + shards.write_time;
+  const Duration lead = (2 * decide_time) + shards.failover_time + release_time - kAnswerGrace;
+  return shards.spans_sites() ? lead : std::min(lead, timing.decide_time + kMaxLocalMargin);
 }
 
 }  // namespace firmdb::txn

@@ -1,6 +1,7 @@
 // Turns a transaction's effects into work for each site, and measured delays into time limits.
 #pragma once
 
+#include "txn/failover_time.h"
 #include "txn/transaction.h"
 
 namespace firmdb::txn {
@@ -38,5 +39,10 @@ CommitTiming estimate_timing(const site::LeaderContext& context, Duration round_
 /// after its parent's deadline. `decide_time` is CommitTiming::decide_time.
 Duration estimate_child_lead(const site::LeaderContext& context,
                              const std::vector<program::Trigger>& triggers, Duration decide_time);
+
+/// The control lead with which the answer and the lock release come within kAnswerGrace after the
+/// transaction's deadline, although one of the leaders of `shards` fails. It is capped unless a
+/// shard spans sites.
+Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& shards);
 
 }  // namespace firmdb::txn

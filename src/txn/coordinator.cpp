@@ -148,8 +148,11 @@ void Coordinator::enqueue_transaction(Transaction& transaction) {
   const TransactionInfo& info = transaction.info;
   transaction.phase = Phase::kQueued;
   if (transaction.attempt.header.id.sequence == 0) {
-    set_control_point(transaction, info.deadline - transaction.contingency_reserve,
-                      estimate_timing(context_, {}, {}).control_lead);
+    const CommitTiming timing = estimate_timing(context_, {}, {});
+    const Duration failover_lead = estimate_failover_lead(timing, {context_, context_.get_site()});
+    set_control_point(
+        transaction, info.deadline - transaction.contingency_reserve,
+        std::max(timing.control_lead, failover_lead - transaction.contingency_reserve));
   }
   context_.queue.push_task(info.criticality, info.deadline, context_.node.now.monotonic,
                            [this, slot = &transaction] {

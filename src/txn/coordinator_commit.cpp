@@ -3,6 +3,15 @@
 #include "txn/coordinator.h"
 
 namespace firmdb::txn {
+namespace {
+
+/// From a proposal to the farther witness's acceptance.
+Duration estimate_reply_time(const site::LeaderContext& context,
+                             const state::AttemptHeader& header) {
+  return context.router.get_round_trip(header.witnesses.back()) + (2 * context.log.get_latency());
+}
+
+}  // namespace
 
 void Coordinator::handle_vote(SiteId sender, const site::YesVote& vote) {
   Transaction* transaction = find_attempt(vote.attempt);
@@ -140,8 +149,7 @@ void Coordinator::propose_commit(Transaction& transaction) {
     return;
   }
   // From here the control point is the time at which the proposal is revoked.
-  const Duration reply_time =
-      context_.router.get_round_trip(header.witnesses.back()) + (2 * context_.log.get_latency());
+  const Duration reply_time = estimate_reply_time(context_, header);
   transaction.control_point =
       std::min(std::max(get_time() + (3 * reply_time / 2), header.deadline - header.recovery_lead),
                header.deadline);
@@ -172,8 +180,21 @@ void Coordinator::handle_report(SiteId witness, const site::BallotMessage& repor
       accept_commit(*transaction);
     }
   }
-  if (report.input.promised != state::kCommitBallot) {
-    settler_.handle_report(witness, report);
+  if (report.input.promised == state::kCommitBallot) {
+    return;
+  }
+  settler_.handle_report(witness, report);
+  Transaction* transaction = find_attempt(report.attempt);
+  if (transaction != nullptr && transaction->phase == Phase::kProposed) {
+    // `witness` is recovering, which cannot finish if the other one is silent, so home's own ballot
+    // starts as soon as the other's acceptance is overdue.
+    const state::AttemptHeader& header = transaction->attempt.header;
+    const Timeline& timeline = transaction->verdict.timeline;
+    const WallTime overdue_at =
+        timeline.started_at + timeline.proposed + estimate_reply_time(context_, header);
+    transaction->control_point = std::min(
+        transaction->control_point, std::max(overdue_at, header.deadline - header.recovery_lead));
+    arm_timer(*transaction);
   }
 }
 
@@ -218,8 +239,13 @@ void Coordinator::on_attempt_chosen(const state::HomeAttempt& chosen) {
 void Coordinator::handle_inquiry(SiteId sender, const site::Inquire& inquiry) {
   site::Forgotten forgotten;
   for (const AttemptId& id : inquiry.attempts) {
-    if (id.home == context_.get_site() && id.term <= context_.term &&
-        !settler_.answer_inquiry(sender, id) && find_attempt(id) == nullptr) {
+    if (id.home != context_.get_site() || id.term > context_.term) {
+      continue;
+    }
+    // A dropped attempt stays in the state until its ForgetRecord is applied.
+    const state::HomeAttempt* logged = context_.state.home_attempts.find(id);
+    const bool is_dropped = logged != nullptr && !logged->decider.is_chosen && has_released(id);
+    if (is_dropped || (!settler_.answer_inquiry(sender, id) && find_attempt(id) == nullptr)) {
       forgotten.attempts.push_back(id);
     }
   }

@@ -33,6 +33,33 @@ void raise_criticality(Attempt& attempt) {
   }
 }
 
+/// The least times from the control point to two deadlines.
+struct ControlLeads {
+  /// To the attempt's deadline, which a reading or a contingency can make earlier.
+  Duration attempt_lead{};
+  /// To the transaction's deadline.
+  Duration failover_lead{};
+};
+
+ControlLeads estimate_control_leads(const site::LeaderContext& context, const Attempt& attempt,
+                                    const CommitTiming& timing) {
+  const std::vector<program::Trigger>& triggers = attempt.effects.triggers;
+  ShardDelays shards(context, context.get_site());
+  for (const SiteProgress& progress : attempt.sites) {
+    shards.add_site(context, progress.site);
+  }
+  for (const program::Trigger& trigger : triggers) {
+    shards.add_site(context, trigger.site.value_or(context.get_site()));
+  }
+  const Duration child_lead = estimate_child_lead(context, triggers, timing.decide_time);
+  ControlLeads leads{std::max(timing.control_lead, child_lead),
+                     estimate_failover_lead(timing, shards)};
+  if (shards.spans_sites() && !triggers.empty()) {
+    leads.failover_lead = std::max(leads.failover_lead, child_lead + shards.failover_time);
+  }
+  return leads;
+}
+
 }  // namespace
 
 void Coordinator::begin_commit(Transaction& transaction) {
@@ -82,16 +109,17 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
     round_trip = std::max(round_trip, context_.router.get_round_trip(progress.site));
     attempt.header.witnesses = context_.router.get_witnesses();
   }
-  CommitTiming timing = estimate_timing(context_, round_trip, attempt.header.witnesses);
-  timing.control_lead =
-      std::max(timing.control_lead,
-               estimate_child_lead(context_, attempt.effects.triggers, timing.decide_time));
-  const Duration needed_time = timing.vote_time + timing.control_lead;
   const WallTime deadline =
       std::min(attempt.header.deadline,
                info.event_time + attempt.effects.inline_deadline.value_or(2 * kMaxTimeout));
-  const Duration min_deadline = get_time() + needed_time - info.event_time;
-  const bool is_infeasible = get_time() + needed_time > deadline;
+  const CommitTiming timing = estimate_timing(context_, round_trip, attempt.header.witnesses);
+  const ControlLeads leads = estimate_control_leads(context_, attempt, timing);
+  const WallTime control_point =
+      std::min(deadline - leads.attempt_lead, info.deadline - leads.failover_lead);
+  const Duration needed_time = timing.vote_time + leads.attempt_lead;
+  const Duration min_deadline =
+      get_time() + timing.vote_time + (deadline - control_point) - info.event_time;
+  const bool is_infeasible = get_time() + timing.vote_time > control_point;
   if (is_infeasible || !attempt.sites.empty()) {
     context_.node.record_min_deadline(transaction.lineage.root_rule, min_deadline, is_infeasible);
   }
@@ -108,7 +136,9 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
     return false;
   }
   attempt.header.recovery_lead = timing.recovery_lead;
-  set_control_point(transaction, std::min(deadline, data_deadline), timing.control_lead);
+  const WallTime attempt_deadline = std::min(deadline, data_deadline);
+  set_control_point(transaction, attempt_deadline,
+                    std::max(leads.attempt_lead, attempt_deadline - control_point));
   return true;
 }
 

@@ -1,5 +1,7 @@
 #include "txn/settler.h"
 
+#include "txn/failover_time.h"
+
 namespace firmdb::txn {
 namespace {
 
@@ -16,12 +18,48 @@ bool contains_site(const state::SiteList& sites, SiteId site) {
   return std::ranges::find(sites, site) != sites.end();
 }
 
+site::Resolve make_resolve(const HomeAttempt& attempt) {
+  const state::AttemptHeader& header = attempt.record.header;
+  return {{header.id, header.deadline, attempt.decider.get_commit_timestamp()}, true};
+}
+
 }  // namespace
+
+// If the participant's leader fails before it logs `message`, its successor needs a round trip to
+// inquire. Where that would end after kAnswerGrace, home sends `message` again unasked.
+void Settler::schedule_repeat(SiteId participant, const site::Resolve& message) {
+  if (participant == context_.get_site()) {
+    return;
+  }
+  const ShardDelays shard(context_, participant);
+  const Duration round_trip =
+      context_.router.get_round_trip(participant) + shard.replica_round_trip;
+  const Instant now = context_.node.now;
+  const Duration max_delay = message.resolution.deadline + kAnswerGrace - now.wall -
+                             context_.node.options.max_clock_error - (round_trip / 2) -
+                             shard.write_time;
+  if (shard.failover_time > Duration() &&
+      shard.write_time + shard.failover_time + round_trip > max_delay) {
+    repeats_.add_timer(now.monotonic + std::max(max_delay, shard.failover_time),
+                       {participant, message});
+  }
+}
+
+void Settler::send_repeat(const RepeatedResolution& repeat) {
+  const Settlement* settlement = settlements_.find(repeat.message.resolution.attempt);
+  if (!repeat.message.needs_acknowledgement ||
+      (settlement != nullptr && contains_site(settlement->unacknowledged, repeat.participant))) {
+    context_.router.send_message(repeat.participant, repeat.message,
+                                 {kCompletionPriority, kAnswerGrace}, true);
+  }
+}
 
 void Settler::drop_attempt(const state::AttemptHeader& header,
                            const state::SiteList& participants) {
   for (const SiteId participant : participants) {
-    context_.send_completion(participant, site::Resolve{{header.id, header.deadline}});
+    const site::Resolve message{{header.id, header.deadline}};
+    context_.send_completion(participant, message);
+    schedule_repeat(participant, message);
   }
   context_.log.append_record(state::ForgetRecord{{header.id}});
 }
@@ -65,11 +103,7 @@ void Settler::send_ballot(const HomeAttempt& attempt, BallotStep step, SiteId wi
 }
 
 void Settler::send_outcome(const HomeAttempt& attempt, SiteId participant, Criticality urgency) {
-  const state::AttemptHeader& header = attempt.record.header;
-  context_.send_completion(
-      participant,
-      site::Resolve{{header.id, header.deadline, attempt.decider.get_commit_timestamp()}, true},
-      urgency);
+  context_.send_completion(participant, make_resolve(attempt), urgency);
 }
 
 void Settler::on_ballot_logged(const state::BallotRecord& record) {
@@ -115,6 +149,7 @@ void Settler::on_attempt_chosen(const HomeAttempt& attempt) {
   const bool is_late = attempt.decider.accepted->ballot != state::kCommitBallot;
   for (const SiteId participant : settlement.unacknowledged) {
     send_outcome(attempt, participant, is_late ? kMaxCriticality : 0);
+    schedule_repeat(participant, make_resolve(attempt));
   }
   schedule_retry(attempt, settlement);
 }
@@ -197,12 +232,13 @@ MonotonicTime Settler::poll() {
       retry_settlement(*context_.state.home_attempts.find(id), *settlement);
     }
   });
+  repeats_.run_due_timers(now, [&](const RepeatedResolution& repeat) { send_repeat(repeat); });
   if (now >= forget_at_) {
     context_.log.append_record(forgotten_);
     forgotten_.attempts.clear();
     forget_at_ = MonotonicTime::max();
   }
-  return std::min(forget_at_, retries_.get_next_time());
+  return std::min({forget_at_, retries_.get_next_time(), repeats_.get_next_time()});
 }
 
 }  // namespace firmdb::txn

@@ -41,6 +41,13 @@ class Settler {
     MonotonicTime retry_at;
   };
 
+  struct RepeatedResolution {
+    SiteId participant = 0;
+    site::Resolve message;
+  };
+
+  void schedule_repeat(SiteId participant, const site::Resolve& message);
+  void send_repeat(const RepeatedResolution& repeat);
   void start_ballot(const state::AttemptHeader& header, const Settlement& settlement,
                     SiteId witness);
   void forget_attempt(const state::AttemptId& id);
@@ -54,6 +61,7 @@ class Settler {
   site::LeaderContext& context_;
   state::StableMap<state::AttemptId, Settlement> settlements_;
   sched::TimerQueue<state::AttemptId> retries_;
+  sched::TimerQueue<RepeatedResolution> repeats_;
   state::ForgetRecord forgotten_;
   MonotonicTime forget_at_ = MonotonicTime::max();
 };

@@ -44,6 +44,14 @@ TEST_F(TransactionTest, DeadlineUsesSiteClock) {
             now_.monotonic.time_since_epoch() + kSiteOffset + 100ms);
 }
 
+TEST_F(TransactionTest, TimeoutBelowTheSiteMinimumIsRefusedLocally) {
+  deliver_reply(kFirstLeader, 1, protocol::LeaderInfo{.is_leader = true, .min_timeout = 50ms});
+  submit_call({.timeout = 51ms});
+  EXPECT_THAT(results_, IsEmpty());
+  submit_call({.timeout = 49ms});
+  expect_one_result(Status::kRefused, Reason::kDeadlineMissed);
+}
+
 TEST_F(TransactionTest, DuplicateAnswerCausesOneCallback) {
   const protocol::Answer answer{submit_call(), {.status = Status::kCommitted}};
   deliver_reply(kFirstLeader, 1, answer);

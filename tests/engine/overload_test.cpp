@@ -4,20 +4,30 @@
 namespace firmdb::sim {
 namespace {
 
-using OverloadTest = EngineTest;
+struct CpuOverload {
+  /// Factor by which the CPUs of the home site are slower than normal.
+  int slowdown;
+  Duration batch_interval;
+};
 
-TEST_F(OverloadTest, ShedsLowestCriticalityFirstAndRecovers) {
+void PrintTo(const CpuOverload& overload, std::ostream* stream) {
+  *stream << "Slowdown" << overload.slowdown;
+}
+
+class OverloadTest : public EngineTest, public testing::WithParamInterface<CpuOverload> {};
+
+TEST_P(OverloadTest, ShedsLowestCriticalityFirstAndRecovers) {
   constexpr Duration kStormDuration = 500ms;
-  constexpr Duration kBatchInterval = 200us;
+  const auto [slowdown, batch_interval] = GetParam();
   constexpr std::array<Criticality, 8> kMix{1, 1, 8, 1, 8, 1, 8, kMaxCriticality};
-  faults.slow_cpus(cluster.list_replicas(0), 4us, kStormDuration + 100ms);
+  faults.slow_cpus(cluster.list_replicas(0), (slowdown - 1) * 1us, kStormDuration + 100ms);
   std::map<Criticality, std::vector<Submission>> calls;
-  for (Duration elapsed{}; elapsed < kStormDuration; elapsed += kBatchInterval) {
+  for (Duration elapsed{}; elapsed < kStormDuration; elapsed += batch_interval) {
     for (const Criticality criticality : kMix) {
       calls[criticality].push_back(
-          submit_call(0, "shed_pair", {elapsed / kBatchInterval % 4, -1}, {150ms, criticality}));
+          submit_call(0, "shed_pair", {elapsed / batch_interval % 4, -1}, {150ms, criticality}));
     }
-    run_for(kBatchInterval);
+    run_for(batch_interval);
   }
 
   std::map<Criticality, double> commit_shares;
@@ -42,6 +52,9 @@ TEST_F(OverloadTest, ShedsLowestCriticalityFirstAndRecovers) {
             std::vector<Row>{{4 * kInitialLoad + total_commit_count}});
   EXPECT_THAT(run_sql(0, "CALL shed_pair(0, 1)", {50ms, 0}), is_committed());
 }
+
+INSTANTIATE_TEST_SUITE_P(CpuSpeeds, OverloadTest,
+                         testing::Values(CpuOverload{5, 200us}, CpuOverload{31, 1ms}));
 
 }  // namespace
 }  // namespace firmdb::sim
