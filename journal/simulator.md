@@ -51,8 +51,10 @@ the clocks and advance by one.
 
 My first overload test slowed all three replicas 31 times to keep the request count small. A poll of 48
 tasks then outlasted the election timeout, elections and client resends fed each other, and 19% of the
-top class committed. The test now slows them 5 times and offers 5 times the rate, and the top class
-commits in full. The collapse on a CPU that slow is a real limit of a poll budget that counts work, not time.
+top class committed. I replaced it with 5 times slower CPUs at 5 times the rate. That test is weaker:
+its polls are a sixth as long, so it cannot show the collapse. Both now run with the same expectations,
+and `PollBudget` lowers a poll's work limit to what the previous poll did in 0.5 ms. The first test was
+never committed, so the 31 times case is rebuilt from this description.
 
 ## 100,000 seeds: P2's time limit does not always hold
 
@@ -77,6 +79,39 @@ Of the four failing seeds I traced two. In one, the participant's leader pauses 
 arrives, and the control point reserves no time for that. In the other, log writes and reordered messages
 take longer than home's estimate, which has no margin. Both fixes move every control point earlier, and
 their cost in on-time commits has not been measured.
+
+## Review of the three exemptions
+
+A second model, which had written neither the engine nor the exemptions, made these changes.
+
+| Exemption | Judgement | Result |
+|---|---|---|
+| Any replica fault with `nearest_sites` | A reservation meets P2. The 5 ms request is no counterexample, because the client can refuse it. | Removed. The minimum deadline on the reference grid is 69 ms. |
+| Any two faults in the cluster, until 250 ms after repair | It also excused faults of followers and of unrelated sites. | Only recent faults of the leaders in use. Still a violation. |
+| A failover over 15 ms | No reservation covers every election, and only a quorum knows whether the old leader committed. | Only recent failovers of the shards in use, now also wide-area ones that exceed their reservation. Still a violation. |
+
+A leader measures only its own round trips, but an election runs between the followers. The triangle
+inequality would bound that by 9.2 ms on the reference grid instead of 7.2 ms, and double it where all
+sites are equally far apart, so replicas report their longest round trip in probe replies.
+
+Four seeds in 100,000 are too few to compare fixes, so `TimeLimitTest` submits calls near their minimum
+deadline every 0.5 ms across one fault. Cases that failed, of its 7 with `same_site`; every row already
+repeats a late decision to all replicas of the participant:
+
+| Variant | 0.5 ms syncs | 1 ms | 2 ms |
+|---|---|---|---|
+| Proposals until one log write after the recovery time | 0 | 1 | 4 |
+| The same, with control points 2 ms earlier | 0 | 0 | 2 |
+| Proposals until the recovery time | 0 | 1 | 2 |
+| The same, with control points 2 ms earlier | 0 | 0 | 1 |
+| Chosen: 2 ms earlier only where recovery does not set the control point, and an earlier revocation after a witness's rejection | 0 | 0 | 1 |
+
+The remaining case, which also fails with 1.5 ms syncs, is the home leader's failure: 1 or 2 of 2,400
+calls end as `outcome_unknown`. The uncapped reservation would take about 10 ms more from such a deadline.
+
+Narrowing the exemptions exposed a defect. An abort sent to a leader that had just failed was never
+resent, and its successor kept the intents until the recovery time, 60 ms later in that seed. A new
+leader now inquires at once.
 
 ## Planted bugs
 
