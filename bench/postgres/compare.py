@@ -32,7 +32,7 @@ KEY_EXPONENTS = {"uniform": 0.0, "Zipf 0.99": 0.99}
 # Where each search starts, in actions/s for each server core.
 FIRST_RATES = {
     "postgresql": {"uniform": 200, "Zipf 0.99": 30},
-    "firmdb": {"uniform": 4000, "Zipf 0.99": 3000},
+    "firmdb": {"uniform": 1700, "Zipf 0.99": 1700},
 }
 
 # Runs the workload with the given --set arguments and returns the share of actions on time.
@@ -50,7 +50,7 @@ class Comparison:
         workload_text = WORKLOAD_FILE.read_text(encoding="utf-8")
         self._cluster = tomllib.loads(workload_text)["cluster"]
         # The same assignment as in firmdb-bench.
-        cpus = sorted(os.sched_getaffinity(0))
+        cpus = sorted(os.sched_getaffinity(0), reverse=True)
         self._server_cpus = cpus[: self._cluster["max_server_cores"]]
         self._driver_cpus = cpus[self._cluster["max_server_cores"] :] or cpus
         setup = {"cpus": len(cpus), "workload": hashlib.sha256(workload_text.encode()).hexdigest()}
@@ -75,7 +75,7 @@ class Comparison:
         return compute_on_time_ratio([json.loads(output)])
 
     def _measure_firmdb(self, overrides: list[str]) -> float:
-        """A run that is void twice counts as 0."""
+        """A run with a late answer, or one that is void twice, counts as 0."""
         report_file = self._arguments.results.with_suffix(".last-run.json")
         command = [self._arguments.bin / "firmdb-bench", "run", WORKLOAD_FILE, *overrides]
         command += ["--report", report_file, "--data-directory", self._arguments.data_directory]
@@ -84,8 +84,13 @@ class Comparison:
             if result.returncode != 1:  # 1: the [pass] table, which is not compared, was missed.
                 result.check_returncode()
             run = json.loads(report_file.read_text(encoding="utf-8"))["runs"][0]
-            if run["violations"]["total"] > 0 and not run["void_reasons"]:
-                raise RuntimeError(f"FirmDB violated a promise: see {report_file}")
+            by_kind = run["violations"]["by_kind"]
+            late_count = by_kind["timeliness"] + by_kind["lock_release"]
+            if run["violations"]["total"] > late_count:
+                raise RuntimeError(f"FirmDB violated a safety promise: see {report_file}")
+            if late_count > 0 and not run["void_reasons"]:
+                print(f"{late_count} late answers or lock releases")
+                return 0
             if not run["void_reasons"]:
                 return compute_on_time_ratio([entry["offered"] for entry in run["classes"]])
             print(f"void, {run['violations']['total']} violations: {run['void_reasons'][0]}")
