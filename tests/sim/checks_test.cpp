@@ -93,6 +93,21 @@ TEST_F(ChecksTest, OnlyAMajorityFaultExcusesAnUnknownOutcome) {
   EXPECT_THAT(list_failed_checks(), testing::IsEmpty());
 }
 
+TEST_F(ChecksTest, OnlyRecentFaultsOfLeadersInUseMakeAKnownMiss) {
+  const WallTime deadline = kStartTime + 200ms;
+  const OverdueLock overdue{{1, 0}, {TransactionId{}, deadline}, deadline + 21ms};
+  const auto add_leader_fault = [&](SiteId site, WallTime repair_time) {
+    faults.add_record(
+        {"pause", kStartTime, repair_time + kRecoveryAllowance, {{site, 1}}, {}, {site}});
+  };
+  add_leader_fault(0, deadline);
+  add_leader_fault(1, deadline - 100ms);
+  add_leader_fault(2, deadline);
+  EXPECT_THAT(list_failed_checks({overdue}), Contains("P2.locks_released"));
+  add_leader_fault(1, deadline);
+  EXPECT_THAT(list_failed_checks({overdue}), testing::IsEmpty());
+}
+
 TEST_F(ChecksTest, FrozenHomeDoesNotExcuseALockThatHasWitnesses) {
   faults.add_record({"pause", kStartTime, kStartTime + 1s, {}, {0}});
   const OverdueLock overdue{{1, 0}, {TransactionId{}, kStartTime, {1, 2}}, kStartTime + 21ms};
