@@ -23,7 +23,7 @@ logged shared locks.
 ## Method
 
 ```sh
-experiments/policies/compare.py /var/tmp/policies --comparisons concurrency
+experiments/policies/run.py /var/tmp/policies --comparisons concurrency
 ```
 
 `simulate_storm` runs the benchmark's trace and SQL on the simulator, so all times are simulated and

@@ -1,4 +1,4 @@
-# The measurements in journal/intents.md and journal/active-model.md. compare.py builds the program.
+# The measurements in journal/intents.md and journal/active-model.md. run.py builds the program.
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
