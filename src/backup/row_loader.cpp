@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "client/row_size.h"
+#include "session/parameter_rows.h"
 #include "sql/script.h"
 
 namespace firmdb::backup {
@@ -20,11 +21,9 @@ constexpr TransactionOptions kInsertOptions{.timeout = std::chrono::seconds(10)}
 /// ON CONFLICT makes it safe to repeat the statement after an unknown outcome.
 std::string format_insert(const std::string& table, std::size_t column_count,
                           std::size_t value_count) {
-  std::string text = fmt::format("INSERT INTO {} VALUES ($1", sql::quote_identifier(table));
-  for (std::size_t index = 1; index < value_count; ++index) {
-    text += fmt::format("{}${}", index % column_count == 0 ? "), (" : ", ", index + 1);
-  }
-  return text + ") ON CONFLICT DO NOTHING";
+  return fmt::format("INSERT INTO {} VALUES {} ON CONFLICT DO NOTHING",
+                     sql::quote_identifier(table),
+                     session::format_parameter_rows(value_count / column_count, column_count));
 }
 
 bool is_retryable(const Decision& decision) {

@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <thread>
 
 #include "base/codec.h"
 #include "client/row_size.h"
 #include "program/executor.h"
 #include "program/value_text.h"
+#include "session/parameter_rows.h"
 #include "session/sql_error.h"
 
 namespace firmdb::session {
@@ -17,11 +19,18 @@ constexpr std::size_t kMaxBatchValues = 1024;
 constexpr std::size_t kMaxBatchBytes = std::size_t{128} << 10U;
 constexpr std::size_t kMaxConcurrentBatches = 8;
 constexpr std::size_t kPublishRowCount = 4096;
+constexpr Duration kOverloadRetryDelay = std::chrono::milliseconds(50);
+
+bool is_shed(const Decision& decision) {
+  return decision.status != Status::kOutcomeUnknown && decision.error.reason == Reason::kOverload;
+}
 
 }  // namespace
 
 /// The batches of insert_in_batches() that were started, and what the finished ones did.
 struct CopyLoader::Progress {
+  CopyLoader& loader;
+  const TransactionOptions& options;
   std::deque<std::pair<Batch, Future<TransactionResult>>> running;
   std::uint64_t committed_row_count = 0;
   std::size_t last_line = 0;
@@ -31,6 +40,13 @@ struct CopyLoader::Progress {
   void finish_oldest_batch() {
     auto& [batch, future] = running.front();
     TransactionResult result = future.wait_for_result();
+    // The concurrent batches alone overload a site that pauses briefly.
+    const auto retry_deadline = std::chrono::steady_clock::now() + options.timeout;
+    while (is_shed(result.decision) && !first_failure &&
+           std::chrono::steady_clock::now() < retry_deadline) {
+      std::this_thread::sleep_for(kOverloadRetryDelay);
+      result = loader.start_batch(batch, options).wait_for_result();
+    }
     last_line = batch.last_line;
     if (result.decision.status == Status::kCommitted) {
       committed_row_count += batch.row_count;
@@ -124,12 +140,9 @@ const std::string& CopyLoader::get_insert_statement(std::size_t row_count) {
   for (const program::ColumnIndex column : columns_) {
     names.push_back(sql::quote_identifier(table_.columns[column].name));
   }
-  statement_ = fmt::format("INSERT INTO {} ({}) VALUES ($1", sql::quote_identifier(table_.name),
-                           fmt::join(names, ","));
-  for (std::size_t index = 1; index < row_count * names.size(); ++index) {
-    statement_ += fmt::format("{}${}", index % names.size() == 0 ? "),(" : ",", index + 1);
-  }
-  return statement_ += ')';
+  statement_ = fmt::format("INSERT INTO {} ({}) VALUES {}", sql::quote_identifier(table_.name),
+                           fmt::join(names, ","), format_parameter_rows(row_count, names.size()));
+  return statement_;
 }
 
 std::uint64_t CopyLoader::insert_in_transaction(Transaction& transaction) {
@@ -146,12 +159,18 @@ std::uint64_t CopyLoader::insert_in_transaction(Transaction& transaction) {
   return row_count;
 }
 
+Future<TransactionResult> CopyLoader::start_batch(const Batch& batch,
+                                                  const TransactionOptions& options) {
+  Future<TransactionResult> future;
+  client_.execute_sql(get_insert_statement(batch.row_count), batch.parameters, options,
+                      future.get_callback());
+  return future;
+}
+
 std::uint64_t CopyLoader::insert_in_batches(const TransactionOptions& options) {
-  Progress progress;
+  Progress progress{*this, options};
   for (auto batch = read_batch(); batch && !progress.first_failure; batch = read_batch()) {
-    Future<TransactionResult> future;
-    client_.execute_sql(get_insert_statement(batch->row_count),
-                        std::exchange(batch->parameters, {}), options, future.get_callback());
+    Future<TransactionResult> future = start_batch(*batch, options);
     progress.running.emplace_back(std::move(*batch), std::move(future));
     if (progress.running.size() == kMaxConcurrentBatches) {
       progress.finish_oldest_batch();

@@ -17,7 +17,8 @@ class CopyLoader {
 
   /// Call one of the following three, once. Each returns the number of rows stored.
   std::uint64_t insert_in_transaction(Transaction& transaction);
-  /// Each batch of rows is its own transaction. An error's detail says which lines were committed.
+  /// Each batch of rows is its own transaction, and one that is shed for overload is repeated for
+  /// `options.timeout`. An error's detail says which lines were committed.
   std::uint64_t insert_in_batches(const TransactionOptions& options);
   /// `publish` stores whole rows of a reading table and returns how many it accepted.
   std::uint64_t publish_rows(const program::Catalog& catalog,
@@ -41,6 +42,7 @@ class CopyLoader {
   std::optional<std::size_t> read_row(Row& values);
   std::optional<Batch> read_batch();
   const std::string& get_insert_statement(std::size_t row_count);
+  Future<TransactionResult> start_batch(const Batch& batch, const TransactionOptions& options);
 
   Client& client_;
   const program::Table& table_;

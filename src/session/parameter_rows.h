@@ -1,0 +1,18 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string>
+
+namespace firmdb::session {
+
+/// Returns the list after VALUES, such as "($1,$2),($3,$4)". Both counts must be positive.
+inline std::string format_parameter_rows(std::size_t row_count, std::size_t column_count) {
+  std::string text = "($1";
+  for (std::size_t index = 1; index < row_count * column_count; ++index) {
+    text += fmt::format("{}${}", index % column_count == 0 ? "),(" : ",", index + 1);
+  }
+  return text + ')';
+}
+
+}  // namespace firmdb::session
