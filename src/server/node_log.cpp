@@ -30,6 +30,12 @@ NodeLog::NodeLog(NodeId node, std::shared_ptr<spdlog::sinks::sink> sink)
                        spdlog::pattern_time_type::utc);
 }
 
+NodeLog::~NodeLog() {
+  // Joins the thread first, so that it never frees `logger_`. ThreadSanitizer cannot see the
+  // reference counts inside libspdlog and would report a race.
+  thread_pool_.reset();
+}
+
 void NodeLog::write_info(std::string_view event, const Fields& fields) const {
   logger_->info(format_members(event, fields));
 }

@@ -23,6 +23,9 @@ class NodeLog {
   using Fields = nlohmann::ordered_json;
 
   NodeLog(NodeId node, std::shared_ptr<spdlog::sinks::sink> sink);
+  NodeLog(const NodeLog&) = delete;
+  NodeLog& operator=(const NodeLog&) = delete;
+  ~NodeLog();
 
   void write_info(std::string_view event, const Fields& fields = {}) const;
   void write_warning(std::string_view event, const Fields& fields = {}) const;
