@@ -83,7 +83,7 @@ Options read_tunables(TomlTable& table, std::span<const Tunable<Options>> tunabl
 
 template <typename Options>
 std::string format_tunables(const Options& options, std::span<const Tunable<Options>> tunables) {
-  const Options defaults;
+  static const Options defaults;
   std::string text;
   for (const Tunable<Options>& tunable : tunables) {
     std::visit(
