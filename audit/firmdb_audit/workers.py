@@ -7,7 +7,9 @@ import warnings
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, TypeVar
+
+import psycopg
 
 import firmdb
 from firmdb_audit.history import (
@@ -23,17 +25,33 @@ from firmdb_audit.sessions import Target, open_session
 from firmdb_audit.transactions import TRANSACTION_KINDS, TransactionBody
 
 ShouldStop: TypeAlias = Callable[[], bool]
+_Connection = TypeVar("_Connection")
 
+_CONNECT_TIMEOUT_SECONDS = 60
 _RESOLUTION_TIMEOUT_SECONDS = 90
 _PROBE_INTERVAL_SECONDS = 0.001
 _MIN_STALL_SECONDS = 0.001
 
 
+def _retry_connection(connect: Callable[[], _Connection]) -> _Connection:
+    """Repeat `connect`, because the first fault can start before a worker has connected."""
+    deadline = time.time() + _CONNECT_TIMEOUT_SECONDS
+    while time.time() < deadline:
+        try:
+            return connect()
+        except (firmdb.SiteUnreachableError, psycopg.OperationalError) as error:
+            print(f"  connecting again after: {error}", flush=True)
+            time.sleep(0.1)
+    return connect()
+
+
 def run_transactions(should_stop: ShouldStop, target: Target, site: int, name: str) -> History:
     history = History()
     generator = random.Random(f"{target.seed}/{name}")
-    session = open_session(target, site, use_gateway=name.startswith("pg"))
-    outcome_client = firmdb.Client(target.cluster_file, site=site)
+    session = _retry_connection(
+        lambda: open_session(target, site, use_gateway=name.startswith("pg"))
+    )
+    outcome_client = _retry_connection(lambda: firmdb.Client(target.cluster_file, site=site))
     weights = [kind.weight for kind in TRANSACTION_KINDS]
     with ThreadPoolExecutor(max_workers=1) as resolver:
         while not should_stop():
@@ -76,7 +94,7 @@ def publish_episodes(should_stop: ShouldStop, target: Target, site: int) -> Hist
     """Alternate episodes with normal samples. A phase ends only after an acknowledged sample."""
     history = History()
     generator = random.Random(f"{target.seed}/feed{site}")
-    client = firmdb.Client(target.cluster_file, site=site)
+    client = _retry_connection(lambda: firmdb.Client(target.cluster_file, site=site))
 
     def publish_sample(value: int) -> bool:
         while not should_stop():
@@ -104,7 +122,7 @@ def publish_episodes(should_stop: ShouldStop, target: Target, site: int) -> Hist
 def apply_definitions(should_stop: ShouldStop, target: Target) -> History:
     history = History()
     warnings.simplefilter("ignore", RuntimeWarning)
-    client = firmdb.Client(target.cluster_file, site=1)
+    client = _retry_connection(lambda: firmdb.Client(target.cluster_file, site=1))
     while not should_stop():
         operation = Operation(f"ddl_{len(history.operations)}", "define_tables")
         history.operations.append(operation)
@@ -132,7 +150,9 @@ def follow_stream(
 ) -> History:
     """Read from sequence 0 until `should_stop` holds and the live stream is idle for a second."""
     log = StreamLog(site, kind, is_filtered=role != "admin")
-    client = firmdb.Client(target.cluster_file, site=site, role=role, request_timeout=60)
+    client = _retry_connection(
+        lambda: firmdb.Client(target.cluster_file, site=site, role=role, request_timeout=60)
+    )
     stream: firmdb.Stream[Any] = getattr(client, f"follow_{kind}")(site, 0, raise_on_silence=False)
     while True:
         is_draining = should_stop() and stream.is_live
