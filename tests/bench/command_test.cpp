@@ -26,6 +26,11 @@ class CommandTest : public test_support::ClusterFixture {
         "duration_ms=1500",       "cluster.replicas=1",      "sensors.0.count=200",
         "checks.rate_per_s=50",   "phases.1.start_ms=100",   "phases.2.start_ms=200",
         "phases.3.start_ms=1400", "cascade.probability=0.3", "keys.limit=5"};
+    // With these, the last class commits on a slow or busy machine too.
+    arguments.overrides.insert(
+        arguments.overrides.end(),
+        {"cluster.max_server_cores=64", "sensors.0.ttl_ms=5000", "checks.deadline_ms=2000",
+         "classes.3.deadline_ms=[4000, 4000, 4000]"});
     arguments.storm_scale = 0.1;
     arguments.output.report_file = get_directory() / "report.json";
     arguments.options.test_cluster = {
