@@ -17,3 +17,13 @@ The run-time gain of LTO has not been measured.
 
 A unity build was not tried, because each source has its own names in an anonymous namespace.
 `make lint` configures without the precompiled header, so clang-tidy still finds a missing `#include`.
+
+## Tests on a machine that stalls
+
+A passing run does not show that a test is independent of speed. So 94 tests with real processes or
+files ran three times each while about 40% of their processes were stopped for 100 to 250 ms, about
+once a second. One failed, and the defect was in the product: the paused site shed the queued batches
+of a `COPY`, which then ended part-way. `COPY` now repeats such a batch.
+
+Under the sanitizers, the benchmark's command tests failed because they needed a commit within 300 ms
+on two shared CPUs. They now use every CPU and a class with a 4 s deadline.
