@@ -113,6 +113,9 @@ Narrowing the exemptions exposed a defect. An abort sent to a leader that had ju
 resent, and its successor kept the intents until the recovery time, 60 ms later in that seed. A new
 leader now inquires at once.
 
+Of 45,000 new seeds, 121 have known misses and 19 fail, against 2,457 and 4 of 100,000 before. The
+failures got no new exemption. The run was stopped short of 100,000 seeds on an overloaded machine.
+
 ## Planted bugs
 
 `sim/mutations/run_mutations.py --seeds 1..700 --jobs 8`. The seed is the first to fail in a parallel
