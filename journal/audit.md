@@ -56,8 +56,35 @@ the block cache and background runs. Each fix has a regression test.
 An intermediate overflow in an intent or guard needed no fix: the arithmetic is exact, and the vote checks
 the stored value against its type.
 
+## Results at commit 707f02f
+
+Single runs of 12 faults each, on 32 vCPUs shared with builds and tests, at load averages of 45 to 210.
+**No run has a safety violation. Five of the six fail their timing checks**, and with so many stalls
+none is evidence for P2's bounds.
+
+| Sites x replicas | Placement | Seed | Operations | Timing findings | Not covered by a stall |
+|---|---|---|---|---|---|
+| 5 x 3 | `same_site` | 955040666 | 5,009 | 75 | 2 |
+| 5 x 3 | `nearest_sites` | 383918807 | 8,235 | 11 | 1 |
+| 5 x 5 | `same_site` | 4086168520 | 5,744 | 71 | 5 |
+| 5 x 5 | `nearest_sites` | 1293894235 | 10,847 | 20 | 0 |
+| 12 x 3, storm | `same_site` | 4048041238 | 21,823 | 3,965 | 25 |
+| 12 x 3, storm | `same_site` | 3681159902 | 15,347 | 148 | 2 |
+
+- In the first storm the nodes had too little CPU to commit more than a few of its actions. In the second they accepted about
+  190,000 readings/s and committed 500 to 2,600 actions/s, of up to 50,000 offered.
+- The uncovered findings are late gateway answers, and locks seen up to 1 s late while stalls covered
+  at least 79% of that time. Four of the answers come from the repeated catalog wait below. The
+  others have no proven cause.
+- With 5 replicas at `nearest_sites`, no overload transaction committed within its 100 ms, so that run
+  does not check P5.
+- Three concurrent runs at commit 2348adc and a load average near 200 gave no result. Handshakes timed out
+  repeatedly, so clients could not connect, although the logs showed a leader.
+
 ## Not fixed
 
+- The gateway gives each wait for a new catalog the whole `deadline`, not the rest of it. During DDL, a
+  statement or block that waits twice can take twice its deadline: 1.87 s for 1 s was measured.
 - A transaction that inserts 19,000 rows caused elections at its home and its participant, and so does a
   publish that fills the log. Locking, voting, ingest and applying a record are not divided into steps.
 - A background run cannot read local rows. A long program with more than four dependent local reads
