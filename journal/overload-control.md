@@ -1,0 +1,31 @@
+# Overload control
+
+Single runs on real processes; `active-model.md` compares the scheduling policies in simulated time.
+
+1. **Queue delay only.** The first version refused a criticality whose tasks had waited 15 ms. With
+   CPUs contended, the top class was slow in every stage while minor work still committed, because
+   votes, ballots and log entries are not ordered by criticality. A single stall also looked like
+   overload, so the threshold became 25 ms.
+2. **A limit on open transactions**, shrunk while the witness round is slow. That round passes no run
+   queue, so it measures only the shared paths. With 5 ms of tolerance and a floor of 48, a shared disk
+   triggered it without benefit: the second class fell to 86% and the top median stayed at 42 ms. On
+   separate machines it shed calm load. It is now 7 ms and 128. That is a trade, not a fix: the storm on
+   8 cores (tmpfs) had 99.3% of the top class on time with the first values and the longer loop pacing,
+   and 97.8% afterwards, on a more contended host.
+3. **Clients repeat a refusal for 10 ms.** By my estimate, refusing `overload.toml`'s 1.2 million
+   attempts a second would take 5 of its 12 cores. Not measured by itself.
+4. **Apply before appending.** By reading the code, a saturated poll could append more than the 32 KiB
+   that it applied. I took that for the cause of the 100 to 300 ms episodes in which a hot site misses
+   every class on the shared disk. The change is right, but the guess was wrong: the episodes remain.
+   They also remain without checkpoints and without lazy leader syncs, the hot leaders' longest sync is
+   8 ms, and they do not occur on tmpfs. They lengthen the check and vote stages but not the witness
+   round. I would look next at the followers' sync times and at the threads that share a CPU with the
+   disk's interrupt.
+5. **Refusing the top class** behind 512 of its own tasks. In `overload.toml` a hot site is home to 8,900
+   top-class actions/s with under one core. The top class had 43% to 59% on time before (tmpfs) and 29%
+   after (disk), so there is no evidence that this helps; it only bounds the backlog.
+
+Not built: collapsing a backlog of fresh readings to the newest per sensor. Expired ones are dropped.
+The benchmark's shedding-order check fails by 1 to 5 points in several disk runs. I believe that is
+because a transaction that cannot meet its deadline also counts as refused, and higher classes have
+shorter deadlines.
