@@ -7,7 +7,7 @@ from the reading, a run queue ordered by criticality and then deadline, and the 
 comparison below changes one of them on the same traces.
 
 ```sh
-experiments/policies/compare.py /var/tmp/policies --comparisons coupling priority data_deadline
+experiments/policies/run.py /var/tmp/policies --comparisons coupling priority data_deadline
 ```
 
 [intents.md](intents.md#method) describes the simulated burst and the columns. Latencies cover on-time
