@@ -83,8 +83,6 @@ none is evidence for P2's bounds.
 
 ## Not fixed
 
-- The gateway gives each wait for a new catalog the whole `deadline`, not the rest of it. During DDL, a
-  statement or block that waits twice can take twice its deadline: 1.87 s for 1 s was measured.
 - A transaction that inserts 19,000 rows caused elections at its home and its participant, and so does a
   publish that fills the log. Locking, voting, ingest and applying a record are not divided into steps.
 - A background run cannot read local rows. A long program with more than four dependent local reads

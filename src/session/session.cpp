@@ -154,6 +154,15 @@ TransactionOptions Session::make_transaction_options(Duration default_deadline) 
   return options;
 }
 
+CatalogCache::Timeout Session::get_catalog_timeout() const {
+  if (block_ && block_->transaction) {
+    const WallTime deadline = block_->transaction->get_id().get_client_deadline();
+    return std::max(deadline - client_.get_site_time(), Duration());
+  }
+  const CatalogCache::Timeout timeout = settings_.get_deadline();
+  return timeout ? std::max(*timeout - description_time_, Duration()) : timeout;
+}
+
 StatementDescription Session::describe_statement(const sql::Statement& statement) {
   if (statement.kind == StatementKind::kShow) {
     return {.columns = {{statement.name, Type::kText}}};
@@ -165,10 +174,10 @@ StatementDescription Session::describe_statement(const sql::Statement& statement
   StatementDescription description;
   run_in_block([&] {
     check_no_pending_definitions();
-    CatalogPointer catalog = catalogs_.get_catalog(settings_.get_deadline());
+    CatalogPointer catalog = catalogs_.get_catalog(get_catalog_timeout());
     auto compiled = sql::compile_statement(*catalog, statement.text);
     if (std::holds_alternative<Error>(compiled)) {
-      catalog = catalogs_.fetch_catalog(settings_.get_deadline());
+      catalog = catalogs_.fetch_catalog(get_catalog_timeout());
       compiled = sql::compile_statement(*catalog, statement.text);
     }
     const auto program = get_or_throw(std::move(compiled));

@@ -80,6 +80,8 @@ class Session {
   std::uint64_t publish_rows(const std::string& table, std::vector<Row> rows,
                              std::uint64_t& ignored_count);
   TransactionOptions make_transaction_options(Duration default_deadline);
+  /// The time left until the deadline of the open or next transaction.
+  [[nodiscard]] CatalogCache::Timeout get_catalog_timeout() const;
   Transaction& get_transaction();
   void check_writable() const;
   void check_no_pending_definitions() const;

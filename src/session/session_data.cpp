@@ -23,9 +23,9 @@ ResultSet Session::execute_query(const sql::Statement& statement, Row parameters
                                  Frontend& frontend) {
   check_no_pending_definitions();
   if (!statement.insert_table.empty() &&
-      catalogs_.get_table(statement.insert_table, settings_.get_deadline())->kind ==
+      catalogs_.get_table(statement.insert_table, get_catalog_timeout())->kind ==
           program::TableKind::kReading) {
-    const CatalogPointer catalog = catalogs_.get_catalog(settings_.get_deadline());
+    const CatalogPointer catalog = catalogs_.get_catalog(get_catalog_timeout());
     sql::InsertRows insert = get_or_throw(
         sql::evaluate_insert_rows(*catalog, statement.text, parameters, client_.get_site_time()));
     std::uint64_t ignored_count = 0;

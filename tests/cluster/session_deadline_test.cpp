@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "session/session.h"
 #include "sql/compiler.h"
 #include "tests/support/cluster_fixture.h"
@@ -42,6 +44,19 @@ TEST_F(SessionDeadlineTest, UnansweredSelectHasAKnownOutcome) {
   EXPECT_THAT([&] { sql_session.execute_statement(statements.front(), {}, frontend); },
               testing::Throws<session::SqlError>(testing::Field(
                   &session::SqlError::status, testing::Ne(Status::kOutcomeUnknown))));
+}
+
+TEST_F(SessionDeadlineTest, LaterStatementOfABlockGetsNoNewCatalogTimeout) {
+  start_cluster(make_test_config(1, 1));
+  session::CatalogCache catalogs(get_client());
+  session::Session sql_session(get_client(), catalogs);
+  sql_session.get_settings().set_value("deadline", "3s");
+  const auto statements = session::get_or_throw(sql::split_script("SELECT 1"));
+  testing::NiceMock<MockFrontend> frontend;
+  sql_session.begin_block(false);
+  sql_session.execute_statement(statements.front(), {}, frontend);
+  std::this_thread::sleep_for(std::chrono::seconds(3));
+  EXPECT_THROW(sql_session.describe_statement(statements.front()), session::SqlError);
 }
 
 }  // namespace
