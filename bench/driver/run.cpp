@@ -64,8 +64,11 @@ class Runner {
     run_concurrently(drivers_.size(), [&](std::size_t index) {
       drivers_[index] = std::make_unique<SiteDriver>(trace_, clock, std::move(connections[index]),
                                                      std::move(records[index]));
-      drivers_[index]->start_run(probes);
+      drivers_[index]->follow_streams();
     });
+    // An action changes rows at other sites, so every stream must be live before any load starts.
+    run_concurrently(drivers_.size(),
+                     [&](std::size_t index) { drivers_[index]->start_run(probes); });
     return observe_run(clock);
   }
 

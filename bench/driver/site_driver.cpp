@@ -52,8 +52,9 @@ SiteDriver::~SiteDriver() {
   connection_.client.reset();
 }
 
+void SiteDriver::follow_streams() { start_recording(context_); }
+
 void SiteDriver::start_run(const ProbePlan& plan) {
-  start_recording(context_);
   run_on_io_thread([&] {
     load_.start_load();
     for (const PlannedAudit& audit : plan.audits) {

@@ -25,7 +25,9 @@ class SiteDriver {
   SiteDriver& operator=(const SiteDriver&) = delete;
   ~SiteDriver();
 
-  /// Starts recording, and schedules the load and this site's part of `plan`.
+  /// Starts recording the site's streams, and returns when both are live.
+  void follow_streams();
+  /// Schedules the load and this site's part of `plan`.
   void start_run(const ProbePlan& plan);
   /// Probes every key, drains the streams and reads the final rows. Call after get_quiet_time().
   SiteRecord finish_run();
