@@ -99,3 +99,21 @@ none is evidence for P2's bounds.
 - Many large firings of one reading do not overflow a log entry.
 - Locks that outlived their deadline by a second with `nearest_sites` were no defect. Such a home shard
   has no witnesses, and `restore_old_disk` takes its majority away.
+
+## Results at commit 101ec1e
+
+One invocation of `audit/run.sh --rounds 1` with fresh seeds and no storm, on 32 shared vCPUs at load
+averages of 24 before and 12 after. All four configurations completed and passed, in 109 s in total.
+
+| Sites x replicas | Placement | Seed | Operations | Faults | Safety violations | Timing findings | Not covered by a stall |
+|---|---|---|---|---|---|---|---|
+| 5 x 3 | `same_site` | 4062563226 | 5,250 | 12 | 0 | 2 | 0 |
+| 5 x 3 | `nearest_sites` | 2689613828 | 6,365 | 12 | 0 | 3 | 0 |
+| 5 x 5 | `same_site` | 153095625 | 6,784 | 12 | 0 | 1 | 0 |
+| 5 x 5 | `nearest_sites` | 2041171205 | 6,980 | 12 | 0 | 0 | 0 |
+
+- All six timing findings are `P2.late_answer` during `kill_site` or `kill_cluster`, with an excess of
+  0.1 to 1.6 ms. A longer machine stall covers each. The runs had 2,276 to 14,561 stalls each, the
+  longest 68 ms, so they are weak evidence for P2's bounds.
+- With 5 replicas at `nearest_sites`, all 2,538 overload transactions were refused, at every
+  criticality, so that run does not check P5.
