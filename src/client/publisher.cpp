@@ -169,7 +169,7 @@ void Publisher::send_next_batch(const std::shared_ptr<Operation>& operation, Sit
        .timeout = operation->started_at + lifetime - context_.get_time()},
       protocol::Publish{.min_catalog_version = operation->route.catalog_version,
                         .table = operation->table,
-                        .rows = std::move(batches.front().rows)},
+                        .rows = encode_bytes(batches.front().rows)},
       [this, operation, site, row_count](Result<protocol::PublishReply> response) {
         // Only an oversized batch fails for a reason that does not apply to the unsent ones.
         if (const auto* error = std::get_if<Error>(&response);

@@ -57,7 +57,8 @@ struct Publish {
   RequestId request_id = 0;
   program::CatalogVersion min_catalog_version = 0;
   std::string table;
-  std::vector<Row> rows;
+  /// An encoded std::vector<Row>, which the leader decodes when it ingests the request.
+  Bytes rows;
 };
 
 struct PublishReply {

@@ -47,6 +47,11 @@ struct Caller {
   }
 };
 
+inline Error make_unknown_table_error(std::string_view kind, std::string_view name) {
+  return {Reason::kInvalidRequest,
+          fmt::format("{} \"{}\" does not exist", kind, name.substr(0, 100))};
+}
+
 /// Whether a service has dealt with a request, or needs it again after the state has changed.
 enum class Handling : std::uint8_t { kDone, kDeferred };
 

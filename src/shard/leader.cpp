@@ -159,8 +159,7 @@ MonotonicTime Leader::poll() {
        .catalog_version = context_.state.catalog->source.version});
   handle_site_events();
   const MonotonicTime retry_at = retry_deferred_requests();
-  ingest_.expire_waiters();
-  const MonotonicTime ingest_at = ingest_queued_publishes();
+  const MonotonicTime ingest_at = publishes_.poll();
   deliver_local_messages();
   run_tasks();
   context_.log.run_passed_barriers();

@@ -8,6 +8,7 @@
 #include "rules/handoff_service.h"
 #include "sched/poll_budget.h"
 #include "shard/catalog_service.h"
+#include "shard/publish_service.h"
 #include "shard/stream_service.h"
 #include "shard/table_service.h"
 #include "shard/transaction_service.h"
@@ -66,10 +67,7 @@ class Leader final : public state::StateObserver {
 
   // leader_clients.cpp
   Handling dispatch_request(PeerId peer, const std::string& role, protocol::Request& request);
-  void dispatch_or_defer(PeerId peer, const std::string& role, protocol::Request& request,
-                         std::size_t byte_count);
   MonotonicTime retry_deferred_requests();
-  MonotonicTime ingest_queued_publishes();
   void adopt_compiled_catalog();
 
   // leader.cpp
@@ -102,15 +100,12 @@ class Leader final : public state::StateObserver {
   rules::HandoffService handoffs_{context_};
 
   CatalogService catalog_service_;
-  TableService tables_{context_, link_, ingest_};
+  PublishService publishes_{context_, link_, catalog_, ingest_};
+  TableService tables_{context_, link_};
   StreamService streams_{context_, link_, programs_.get_catalogs()};
 
   std::vector<DeferredRequest> deferred_requests_;
   std::size_t deferred_bytes_ = 0;
-  /// Publish requests beyond one poll's share, oldest first.
-  std::deque<DeferredRequest> queued_publishes_;
-  std::size_t queued_publish_bytes_ = 0;
-  std::size_t published_bytes_since_poll_ = 0;
   std::optional<MonotonicTime> long_poll_started_at_;
   sched::PollBudget poll_budget_;
   MonotonicTime retry_deferred_at_;

@@ -11,11 +11,8 @@ using namespace std::chrono_literals;
 // A request that exceeds these bounds is dropped, and its client sends it again.
 constexpr std::size_t kMaxDeferredRequests = 1024;
 constexpr std::size_t kMaxDeferredBytes = std::size_t{8} << 20U;
-constexpr std::size_t kMaxQueuedPublishBytes = std::size_t{4} << 20U;
 constexpr Duration kMaxDeferral = 2s;
 
-/// About 300 small readings, so that a burst does not delay heartbeats and votes.
-constexpr std::size_t kPublishBytesPerPoll = std::size_t{8} << 10U;
 constexpr Duration kDeferredRetryInterval = 2ms;
 
 program::CatalogVersion get_min_catalog_version(const protocol::Request& request) {
@@ -58,7 +55,7 @@ Handling Leader::dispatch_request(PeerId peer, const std::string& role,
   Handling handling = Handling::kDone;
   std::visit(
       boost::hana::overload(
-          [&](protocol::Publish& body) { tables_.handle_publish(caller, body); },
+          [&](protocol::Publish& body) { publishes_.handle_publish(caller, body); },
           [&](protocol::Execute& body) { handling = transactions_.handle_execute(caller, body); },
           [&](protocol::Define& body) { handling = catalog_service_.handle_define(caller, body); },
           [&](protocol::GetCatalog& body) { catalog_service_.handle_get_catalog(caller, body); },
@@ -74,33 +71,6 @@ Handling Leader::dispatch_request(PeerId peer, const std::string& role,
 
 void Leader::handle_client_request(PeerId peer, const std::string& role, protocol::Request& request,
                                    std::size_t byte_count) {
-  if (std::holds_alternative<protocol::Publish>(request)) {
-    if (!queued_publishes_.empty() || published_bytes_since_poll_ >= kPublishBytesPerPoll) {
-      if (queued_publish_bytes_ < kMaxQueuedPublishBytes) {
-        queued_publishes_.push_back({peer, role, std::move(request), byte_count});
-        queued_publish_bytes_ += byte_count;
-      }
-      return;
-    }
-    published_bytes_since_poll_ += byte_count;
-  }
-  dispatch_or_defer(peer, role, request, byte_count);
-}
-
-MonotonicTime Leader::ingest_queued_publishes() {
-  published_bytes_since_poll_ = 0;
-  for (std::size_t byte_count = 0; byte_count < kPublishBytesPerPoll && !queued_publishes_.empty();
-       queued_publishes_.pop_front()) {
-    DeferredRequest& queued = queued_publishes_.front();
-    byte_count += queued.byte_count;
-    queued_publish_bytes_ -= queued.byte_count;
-    dispatch_or_defer(queued.peer, queued.role, queued.request, queued.byte_count);
-  }
-  return queued_publishes_.empty() ? MonotonicTime::max() : context_.node.now.monotonic;
-}
-
-void Leader::dispatch_or_defer(PeerId peer, const std::string& role, protocol::Request& request,
-                               std::size_t byte_count) {
   if (dispatch_request(peer, role, request) == Handling::kDeferred &&
       deferred_requests_.size() < kMaxDeferredRequests && deferred_bytes_ < kMaxDeferredBytes) {
     deferred_requests_.push_back(

@@ -9,44 +9,7 @@ namespace {
 constexpr std::uint32_t kScanRowsPerStep = 16;
 constexpr std::size_t kScanPageBytes = std::size_t{48} << 10U;
 
-Error make_unknown_table_error(std::string_view kind, std::string_view name) {
-  return {Reason::kInvalidRequest,
-          fmt::format("{} \"{}\" does not exist", kind, name.substr(0, 100))};
-}
-
 }  // namespace
-
-std::optional<Error> TableService::check_publish(const Caller& caller,
-                                                 const protocol::Publish& request,
-                                                 const program::Table* table) {
-  if (table == nullptr || table->kind != program::TableKind::kReading) {
-    return make_unknown_table_error("reading table", request.table);
-  }
-  if (!caller.role.is_administrator && !caller.role.insertable_tables.contains(table->id)) {
-    return caller.make_denial(fmt::format("publish to \"{}\"", table->name));
-  }
-  if (request.rows.size() > protocol::kMaxPublishRows) {
-    return Error{Reason::kLimitExceeded,
-                 fmt::format("a publish has at most {} rows", protocol::kMaxPublishRows)};
-  }
-  return std::nullopt;
-}
-
-void TableService::handle_publish(const Caller& caller, protocol::Publish& request) {
-  const program::Table* table = caller.catalog->find_table(request.table);
-  protocol::PublishReply reply{.request_id = request.request_id,
-                               .error = check_publish(caller, request, table)};
-  if (reply.error) {
-    reply.rejected_count = static_cast<std::uint32_t>(request.rows.size());
-    link_.send_reply(caller.peer, reply);
-    return;
-  }
-  ingest_.ingest_rows(*caller.catalog, *table, request.rows, reply);
-  context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
-                         [this, peer = caller.peer, reply = std::move(reply)] {
-                           link_.send_reply(peer, reply, kMaxCriticality - 1);
-                         });
-}
 
 std::optional<Error> TableService::check_scan(const Caller& caller, const protocol::Scan& request,
                                               const program::Table* table) {

@@ -10,6 +10,10 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
+std::vector<Row> decode_rows(const Publish& request) {
+  return decode_bytes<std::vector<Row>>(request.rows).value();
+}
+
 class RequestTest : public CoreFixture {
  protected:
   void SetUp() override { announce_leader({kHome, 0}, 1); }
@@ -50,9 +54,9 @@ TEST_F(RequestTest, RowsAreSplitBySiteAndBatchSize) {
   const auto requests = take_requests<Publish>();
   ASSERT_THAT(requests, SizeIs(3));
   for (const auto& [node, term, options, message] : requests) {
-    EXPECT_EQ(message.rows.back()[1], Value(std::int64_t{node.site}));
+    EXPECT_EQ(decode_rows(message).back()[1], Value(std::int64_t{node.site}));
     EXPECT_EQ(options.priority, kCompletionPriority);
-    const auto row_count = static_cast<std::uint32_t>(message.rows.size());
+    const auto row_count = static_cast<std::uint32_t>(decode_rows(message).size());
     deliver_reply(node, term, protocol::PublishReply{message.request_id, row_count});
   }
   ASSERT_THAT(results_, SizeIs(1));
@@ -84,8 +88,8 @@ TEST_F(RequestTest, NewLeaderReceivesUnexpiredReadingsOldestFirst) {
   announce_leader({kHome, 1}, 2);
   const auto requests = take_requests<Publish>();
   ASSERT_THAT(requests, SizeIs(2));
-  EXPECT_EQ(requests[0].message.rows[0][0], Value(1));
-  EXPECT_EQ(requests[1].message.rows[0][0], Value(2));
+  EXPECT_EQ(decode_rows(requests[0].message)[0][0], Value(1));
+  EXPECT_EQ(decode_rows(requests[1].message)[0][0], Value(2));
 }
 
 TEST_F(RequestTest, UnknownTableRejectsAllRows) {

@@ -1,0 +1,41 @@
+// Serves Publish requests, and queues those beyond one poll's share of the thread.
+#pragma once
+
+#include <deque>
+
+#include "rules/reading_ingest.h"
+#include "shard/client_link.h"
+
+namespace firmdb::shard {
+
+class PublishService {
+ public:
+  PublishService(site::LeaderContext& context, ClientLink& link, const txn::CatalogPointer& catalog,
+                 rules::ReadingIngest& ingest)
+      : context_(context), link_(link), catalog_(catalog), ingest_(ingest) {}
+
+  void handle_publish(const Caller& caller, protocol::Publish& request);
+  /// Ingests one poll's share of the queue. Returns when to call it again.
+  MonotonicTime poll();
+
+ private:
+  struct QueuedPublish {
+    PeerId peer{};
+    program::TableId table = 0;
+    protocol::Publish request;
+  };
+
+  void ingest_publish(QueuedPublish& publish);
+
+  site::LeaderContext& context_;
+  ClientLink& link_;
+  /// The leader's current catalog.
+  const txn::CatalogPointer& catalog_;
+  rules::ReadingIngest& ingest_;
+  /// Oldest first.
+  std::deque<QueuedPublish> queue_;
+  std::size_t queued_bytes_ = 0;
+  std::size_t bytes_since_poll_ = 0;
+};
+
+}  // namespace firmdb::shard
