@@ -25,7 +25,8 @@ void check_children(const Context& context) {
       const bench::Action& child = trace.actions[rule.first_action + position];
       if (child.parent == parent_index &&
           outcomes.actions[event->first_instance + position] == nullptr &&
-          context.history.sites[child.origin].missed_record_count == 0) {
+          context.history.sites[child.origin].missed_record_count == 0 &&
+          context.history.sites[parent.origin].missed_record_count == 0) {
         context.violations.add_violation(
             ViolationKind::kTimeliness, "action {} has no outcome at site {} although {} committed",
             rule.first_action + position, child.origin, parent);

@@ -14,22 +14,33 @@ void assign_entry(const FiredRecord*& entry, const FiredRecord& fired) {
   }
 }
 
-/// Writes only the entries whose origin is `site`, so sites can be indexed in parallel.
-void index_site(const Trace& trace, const SiteRecord& site, FiringIndex& index) {
+void index_action(const Trace& trace, const FiredRecord& fired, FiringIndex& index) {
+  if (const EventIndex event = find_action_event(trace, fired); event != kNoIndex) {
+    const Rule& rule = trace.rules[trace.actions[fired.subject].rule];
+    const std::uint32_t position = fired.subject - rule.first_action;
+    assign_entry(index.actions[trace.events[event].first_instance + position], fired);
+  }
+}
+
+/// Writes only the entries whose origin is `site`, so sites can be indexed in parallel. Returns the
+/// actions that ran at `site`, their parent's home, because their origin was unreachable.
+std::vector<const FiredRecord*> index_site(const Trace& trace, const SiteRecord& site,
+                                           FiringIndex& index) {
   for (const FiredRecord& check : site.firing_checks) {
     const EventIndex event = find_event(trace, check.subject, check.event_time);
     if (event != kNoIndex && trace.sensors[check.subject].site == site.site) {
       assign_entry(index.checks[event], check);
     }
   }
+  std::vector<const FiredRecord*> relocated_actions;
   for (const FiredRecord& fired : site.actions) {
-    const Action& action = trace.actions[fired.subject];
-    const EventIndex event = find_action_event(trace, fired);
-    if (event != kNoIndex && action.origin == site.site) {
-      const std::uint32_t position = fired.subject - trace.rules[action.rule].first_action;
-      assign_entry(index.actions[trace.events[event].first_instance + position], fired);
+    if (trace.actions[fired.subject].origin == site.site) {
+      index_action(trace, fired, index);
+    } else {
+      relocated_actions.push_back(&fired);
     }
   }
+  return relocated_actions;
 }
 
 }  // namespace
@@ -42,7 +53,15 @@ FiringIndex index_firings(const Trace& trace, const RunRecord& record, Coupling 
   FiringIndex index;
   index.checks.resize(trace.events.size());
   index.actions.resize(trace.instance_count);
-  run_in_parallel(record.size(), [&](std::size_t site) { index_site(trace, record[site], index); });
+  std::vector<std::vector<const FiredRecord*>> relocated_actions(record.size());
+  run_in_parallel(record.size(), [&](std::size_t site) {
+    relocated_actions[site] = index_site(trace, record[site], index);
+  });
+  for (const auto& actions : relocated_actions) {
+    for (const FiredRecord* fired : actions) {
+      index_action(trace, *fired, index);
+    }
+  }
   for (std::size_t event = 0; is_inline(coupling) && event < trace.events.size(); ++event) {
     std::fill_n(index.actions.data() + trace.events[event].first_instance,
                 trace.rules[trace.events[event].rule].action_count, index.checks[event]);

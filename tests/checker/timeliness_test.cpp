@@ -27,6 +27,15 @@ TEST_F(CheckerTest, RejectsMissingAnswers) {
   expect_violation("timeliness: action [0-9]+ has no outcome");
 }
 
+TEST_F(CheckerTest, FindsTheOutcomeOfAChildThatRanAtAnotherSite) {
+  FiredRecord& action = find_action(Reason::kConstraintViolation);
+  action.answer.id = history.sites[1].actions.at(0).answer.id;
+  action.answer.id.sequence = ~action.answer.id.sequence;
+  history.sites[1].actions.push_back(action);
+  erase_record(get_site().actions, action);
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
 TEST_F(CheckerTest, RejectsBlockedProbe) {
   bench::ProbeRecord& probe = get_site().probes.emplace_back(bench::ProbeRecord{
       .answer = {.id = {0, 1}, .status = Status::kAborted, .reason = Reason::kConflict}});
