@@ -2,122 +2,89 @@
 
 #include <fmt/format.h>
 
-#include <list>
-
-#include "client/row_size.h"
+#include "program/key.h"
+#include "program/value_text.h"
 
 namespace firmdb::client {
 namespace {
 
-constexpr std::size_t kMaxBatchBytes = protocol::kMaxRequestBytes / 4;
-/// For one operation and site. More would occupy the leader for longer than an election timeout:
+/// For one publication and site. More would occupy the leader for longer than an election timeout:
 /// journal/client-library.md.
 constexpr std::size_t kMaxBatchesInFlight = 4;
 /// Leaves time for a reply when a table's valid_for is shorter than a round trip.
 constexpr Duration kMinPublishTimeout = std::chrono::milliseconds(200);
 
+/// Returns WallTime{} for a value that the site rejects.
+WallTime to_sample_time(const Value& value) {
+  if (const auto* text = std::get_if<std::string>(&value)) {
+    const auto parsed = program::parse_value(Type::kTimestamp, *text);
+    const auto* parsed_value = std::get_if<Value>(&parsed);
+    return parsed_value != nullptr ? std::get<WallTime>(*parsed_value) : WallTime();
+  }
+  const auto* time = std::get_if<WallTime>(&value);
+  return time != nullptr ? *time : WallTime();
+}
+
+/// `row_count` excludes the early rows.
+void count_reply(const protocol::PublishReply& reply, std::size_t row_count,
+                 PublishResult& result) {
+  result.accepted_count += reply.accepted_count;
+  result.ignored_count += reply.ignored_count;
+  // A request that fails as a whole counts no rows. After an overload, a retransmitted copy may
+  // still store the rest.
+  const bool may_be_stored = reply.error && reply.error->reason == Reason::kOverload;
+  (may_be_stored ? result.unacknowledged_count : result.rejected_count) +=
+      row_count - reply.accepted_count - reply.ignored_count;
+}
+
 }  // namespace
-
-struct Publisher::Operation {
-  struct Batch {
-    std::vector<Row> rows;
-    std::size_t byte_count = 0;
-  };
-
-  std::string table;
-  std::vector<Row> rows;
-  Callback<PublishResult> callback;
-  MonotonicTime started_at;
-  PublishResult result;
-  ReadingRoute route;
-  absl::btree_map<SiteId, std::list<Batch>> unsent_batches;
-  std::size_t outstanding_batch_count = 0;
-
-  void keep_first_error(std::optional<Error> error) {
-    if (!result.error) {
-      result.error = std::move(error);
-    }
-  }
-
-  void add_row(SiteId site, Row row) {
-    std::list<Batch>& batches = unsent_batches[site];
-    const std::size_t row_bytes = get_max_encoded_size(row);
-    if (batches.empty() || batches.back().rows.size() == protocol::kMaxPublishRows ||
-        batches.back().byte_count + row_bytes > kMaxBatchBytes) {
-      batches.emplace_back();
-    }
-    batches.back().byte_count += row_bytes;
-    batches.back().rows.push_back(std::move(row));
-  }
-
-  void reject_unsent_batches(SiteId site) {
-    for (const Batch& batch : std::exchange(unsent_batches.at(site), {})) {
-      result.rejected_count += batch.rows.size();
-    }
-  }
-
-  void finish_batch(std::size_t row_count, Result<protocol::PublishReply> response) {
-    if (auto* reply = std::get_if<protocol::PublishReply>(&response)) {
-      result.accepted_count += reply->accepted_count;
-      result.ignored_count += reply->ignored_count;
-      // A request that fails as a whole counts no rows. After an overload, a retransmitted copy may
-      // still store the rest.
-      const bool may_be_stored = reply->error && reply->error->reason == Reason::kOverload;
-      (may_be_stored ? result.unacknowledged_count : result.rejected_count) +=
-          row_count - reply->accepted_count - reply->ignored_count;
-      keep_first_error(std::move(reply->error));
-    } else {
-      auto& error = std::get<Error>(response);
-      const bool was_sent = error.reason == Reason::kDeadlineMissed;
-      (was_sent ? result.unacknowledged_count : result.rejected_count) += row_count;
-      keep_first_error(std::move(error));
-    }
-    if (--outstanding_batch_count == 0) {
-      invoke_if_set(callback, std::move(result));
-    }
-  }
-};
 
 void Publisher::publish_readings(std::string table, std::vector<Row> rows,
                                  Callback<PublishResult> callback) {
-  const auto operation = std::make_shared<Operation>(
-      Operation{std::move(table), std::move(rows), std::move(callback), context_.get_time()});
-  const Result<ReadingRoute> route = tables_.find_route(operation->table);
-  if (std::holds_alternative<Error>(route)) {
-    wait_for_route(operation);
+  const auto publication = std::make_shared<Publication>(
+      Publication{std::move(table), std::move(callback), context_.get_time(), rows.size()});
+  Result<ReadingRoute> route = tables_.find_route(publication->table);
+  if (std::holds_alternative<Error>(route) || unrouted_counts_.contains(publication->table)) {
+    wait_for_route(publication, std::move(rows));
     return;
   }
   // Readings do not wait for another client's DDL: a site rejects a row that is routed wrongly.
-  route_rows(operation, std::get<ReadingRoute>(route));
+  route_rows(publication, rows, std::get<ReadingRoute>(std::move(route)));
   if (tables_.is_outdated()) {
     tables_.refresh_tables(context_.get_options().home_site);
   }
 }
 
-void Publisher::wait_for_route(const std::shared_ptr<Operation>& operation) {
+void Publisher::wait_for_route(const PublicationPointer& publication, std::vector<Row> rows) {
   const SiteId home = context_.get_options().home_site;
   if (auto error = context_.admit_operation(home)) {
-    reject_all_rows(*operation, std::move(*error));
+    reject_all_rows(*publication, std::move(*error));
     return;
   }
-  tables_.refresh_tables(home, [this, operation](std::optional<Error> fetch_error) {
-    context_.release_operation();
-    auto route = fetch_error ? std::move(*fetch_error) : tables_.find_route(operation->table);
-    if (auto* error = std::get_if<Error>(&route)) {
-      reject_all_rows(*operation, std::move(*error));
-    } else {
-      route_rows(operation, std::get<ReadingRoute>(route));
-    }
-  });
+  ++unrouted_counts_[publication->table];
+  tables_.refresh_tables(
+      home, [this, publication, rows = std::move(rows)](std::optional<Error> fetch_error) {
+        context_.release_operation();
+        if (--unrouted_counts_[publication->table] == 0) {
+          unrouted_counts_.erase(publication->table);
+        }
+        auto route = fetch_error ? std::move(*fetch_error) : tables_.find_route(publication->table);
+        if (auto* error = std::get_if<Error>(&route)) {
+          reject_all_rows(*publication, std::move(*error));
+        } else {
+          route_rows(publication, rows, std::get<ReadingRoute>(std::move(route)));
+        }
+      });
 }
 
-void Publisher::reject_all_rows(Operation& operation, Error error) {
+void Publisher::reject_all_rows(Publication& publication, Error error) {
   context_.defer_callback(
-      std::move(operation.callback),
-      PublishResult{.rejected_count = operation.rows.size(), .error = std::move(error)});
+      std::move(publication.callback),
+      PublishResult{.rejected_count = publication.row_count, .error = std::move(error)});
 }
 
-Result<SiteId> Publisher::find_row_site(const Row& row, const ReadingRoute& route) const {
+std::optional<Error> Publisher::route_row(const PublicationPointer& publication, const Row& row) {
+  const ReadingRoute& route = publication->route;
   if (row.size() != route.column_count) {
     return Error{Reason::kInvalidRequest, fmt::format("the row has {} values for {} columns",
                                                       row.size(), route.column_count)};
@@ -127,59 +94,100 @@ Result<SiteId> Publisher::find_row_site(const Row& row, const ReadingRoute& rout
     return Error{Reason::kInvalidRequest, "the row's site column is not an integer"};
   }
   if (auto error = context_.check_site(*site)) {
-    return std::move(*error);
+    return error;
   }
-  return static_cast<SiteId>(*site);
+  Sample sample{Bytes(encode_temporary(row, scratch_)), program::make_table_prefix(route.table),
+                to_sample_time(row[route.time_column])};
+  for (const program::ColumnIndex column : route.primary_key) {
+    program::append_key_column(sample.sensor, program::to_datum(row[column]));
+  }
+  if (!order_.add_sample(publication, static_cast<SiteId>(*site), std::move(sample))) {
+    return Error{Reason::kOverload, "too many samples wait for an earlier sample of their sensor"};
+  }
+  return std::nullopt;
 }
 
-void Publisher::route_rows(const std::shared_ptr<Operation>& operation, const ReadingRoute& route) {
-  operation->route = route;
-  for (Row& row : std::exchange(operation->rows, {})) {
-    Result<SiteId> site = find_row_site(row, route);
-    if (auto* error = std::get_if<Error>(&site)) {
-      ++operation->result.rejected_count;
-      operation->keep_first_error(std::move(*error));
-    } else {
-      operation->add_row(std::get<SiteId>(site), std::move(row));
+void Publisher::route_rows(const PublicationPointer& publication, const std::vector<Row>& rows,
+                           ReadingRoute route) {
+  publication->route = std::move(route);
+  for (const Row& row : rows) {
+    if (const std::optional<Error> error = route_row(publication, row)) {
+      ++publication->result.rejected_count;
+      publication->keep_first_error(error);
     }
   }
-  for (const auto& [site, batches] : operation->unsent_batches) {
-    for (std::size_t index = 0; index < kMaxBatchesInFlight; ++index) {
-      send_next_batch(operation, site);
-    }
+  for (const auto& [site, queue] : publication->queues) {
+    send_batches(publication, site);
   }
-  if (operation->unsent_batches.empty()) {
-    context_.defer_callback(std::move(operation->callback), std::move(operation->result));
+  if (publication->is_finished()) {
+    context_.defer_callback(std::move(publication->callback), std::move(publication->result));
   }
 }
 
-void Publisher::send_next_batch(const std::shared_ptr<Operation>& operation, SiteId site) {
-  auto& batches = operation->unsent_batches.at(site);
-  if (batches.empty()) {
-    return;
-  }
+void Publisher::send_batches(const PublicationPointer& publication, SiteId site) {
   // A sample is not newer than its publication, so it has expired valid_for after that.
-  const Duration lifetime = std::min(std::max(operation->route.valid_for, kMinPublishTimeout),
+  const Duration lifetime = std::min(std::max(publication->route.valid_for, kMinPublishTimeout),
                                      context_.get_options().request_timeout);
-  const std::size_t row_count = batches.front().rows.size();
-  ++operation->outstanding_batch_count;
-  requests_.submit_request<protocol::PublishReply>(
-      {.site = site,
-       .priority = kCompletionPriority,
-       .timeout = operation->started_at + lifetime - context_.get_time()},
-      protocol::Publish{.min_catalog_version = operation->route.catalog_version,
-                        .table = operation->table,
-                        .rows = encode_bytes(batches.front().rows)},
-      [this, operation, site, row_count](Result<protocol::PublishReply> response) {
-        // Only an oversized batch fails for a reason that does not apply to the unsent ones.
-        if (const auto* error = std::get_if<Error>(&response);
-            error != nullptr && error->reason != Reason::kLimitExceeded) {
-          operation->reject_unsent_batches(site);
-        }
-        send_next_batch(operation, site);
-        operation->finish_batch(row_count, std::move(response));
-      });
-  batches.pop_front();
+  auto& [batches, in_flight_count] = publication->queues.at(site);
+  for (; !batches.empty() && in_flight_count < kMaxBatchesInFlight; batches.pop_front()) {
+    ++in_flight_count;
+    const auto samples = std::make_shared<std::vector<Sample>>(std::move(batches.front().samples));
+    scratch_.clear();
+    for (const Sample& sample : *samples) {
+      encode_to(scratch_, protocol::PublishedRow{sample.row, sample.predecessor_time});
+    }
+    requests_.submit_request<protocol::PublishReply>(
+        {.site = site,
+         .priority = kCompletionPriority,
+         .timeout = publication->started_at + lifetime - context_.get_time()},
+        protocol::Publish{.min_catalog_version = publication->route.catalog_version,
+                          .table = publication->table,
+                          .rows = Bytes(scratch_.get_view())},
+        [this, publication, site, samples](const Result<protocol::PublishReply>& response) {
+          handle_response(publication, site, *samples, response);
+        });
+  }
+}
+
+void Publisher::handle_response(const PublicationPointer& publication, SiteId site,
+                                std::vector<Sample>& samples,
+                                const Result<protocol::PublishReply>& response) {
+  PublishResult& result = publication->result;
+  Publication::SiteQueue& queue = publication->queues.at(site);
+  --queue.in_flight_count;
+  std::vector released{publication};
+  if (const auto* reply = std::get_if<protocol::PublishReply>(&response)) {
+    std::size_t early_count = 0;
+    for (std::size_t index = 0; index < samples.size(); ++index) {
+      const bool is_early =
+          early_count < reply->early_indexes.size() && reply->early_indexes[early_count] == index;
+      early_count += is_early ? 1 : 0;
+      order_.finish_sample(publication, site, std::move(samples[index]), is_early, released);
+    }
+    count_reply(*reply, samples.size() - early_count, result);
+    publication->keep_first_error(reply->error);
+  } else {
+    const auto& error = std::get<Error>(response);
+    const std::size_t sent_count = error.reason == Reason::kDeadlineMissed ? samples.size() : 0;
+    // Only an oversized batch fails for a reason that does not apply to the unsent ones.
+    if (error.reason != Reason::kLimitExceeded) {
+      for (Publication::Batch& batch : std::exchange(queue.unsent_batches, {})) {
+        std::ranges::move(batch.samples, std::back_inserter(samples));
+      }
+    }
+    for (std::size_t index = 0; index < samples.size(); ++index) {
+      const bool was_sent = index < sent_count || samples[index].was_sent;
+      ++(was_sent ? result.unacknowledged_count : result.rejected_count);
+      order_.finish_sample(publication, site, std::move(samples[index]), false, released);
+    }
+    publication->keep_first_error(error);
+  }
+  for (const PublicationPointer& next : released) {
+    send_batches(next, site);
+  }
+  if (publication->is_finished()) {
+    invoke_if_set(publication->callback, std::move(result));
+  }
 }
 
 }  // namespace firmdb::client

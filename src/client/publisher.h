@@ -1,7 +1,7 @@
 // Splits a batch of readings by site and size, and adds up the replies.
 #pragma once
 
-#include "client/table_cache.h"
+#include "client/sample_order.h"
 
 namespace firmdb::client {
 
@@ -13,17 +13,23 @@ class Publisher {
   void publish_readings(std::string table, std::vector<Row> rows, Callback<PublishResult> callback);
 
  private:
-  struct Operation;
-
-  void wait_for_route(const std::shared_ptr<Operation>& operation);
-  void route_rows(const std::shared_ptr<Operation>& operation, const ReadingRoute& route);
-  [[nodiscard]] Result<SiteId> find_row_site(const Row& row, const ReadingRoute& route) const;
-  void send_next_batch(const std::shared_ptr<Operation>& operation, SiteId site);
-  void reject_all_rows(Operation& operation, Error error);
+  void wait_for_route(const PublicationPointer& publication, std::vector<Row> rows);
+  void route_rows(const PublicationPointer& publication, const std::vector<Row>& rows,
+                  ReadingRoute route);
+  std::optional<Error> route_row(const PublicationPointer& publication, const Row& row);
+  void send_batches(const PublicationPointer& publication, SiteId site);
+  void handle_response(const PublicationPointer& publication, SiteId site,
+                       std::vector<Sample>& samples,
+                       const Result<protocol::PublishReply>& response);
+  void reject_all_rows(Publication& publication, Error error);
 
   Context& context_;
   RequestTable& requests_;
   TableCache& tables_;
+  /// By table, the publications that wait for its route. A later one must not overtake them.
+  absl::flat_hash_map<std::string, std::size_t> unrouted_counts_;
+  SampleOrder order_;
+  ByteWriter scratch_;
 };
 
 }  // namespace firmdb::client

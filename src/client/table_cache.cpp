@@ -75,7 +75,8 @@ Result<ReadingRoute> TableCache::find_route(const std::string& table) {
     if (schema == nullptr || schema->kind != program::TableKind::kReading) {
       return Error{Reason::kInvalidRequest, fmt::format("\"{}\" is not a reading table", table)};
     }
-    cached.route = {schema->site_column, schema->columns.size(), schema->valid_for, version_};
+    cached.route = {schema->site_column, schema->columns.size(), schema->valid_for,  version_,
+                    schema->id,          schema->time_column,    schema->primary_key};
   }
   return *cached.route;
 }

@@ -13,6 +13,9 @@ struct ReadingRoute {
   Duration valid_for{};
   /// A catalog version that has the table.
   program::CatalogVersion catalog_version = 0;
+  program::TableId table = 0;
+  program::ColumnIndex time_column = 0;
+  std::vector<program::ColumnIndex> primary_key;
 };
 
 class TableCache {

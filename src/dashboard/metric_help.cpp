@@ -38,6 +38,8 @@ constexpr auto kMetricHelp = std::to_array<MetricHelp>({
     {"firmdb_home_attempts", "Attempts stored as the home site"},
     {"firmdb_witnessed_attempts", "Attempts stored as a witness"},
     {"firmdb_readings_accepted_total", "Readings stored"},
+    {"firmdb_readings_collapsed_total", "Accepted readings that a newer one replaced in a backlog"},
+    {"firmdb_readings_early_total", "Readings returned because an earlier sample had not arrived"},
     {"firmdb_readings_ignored_total", "Duplicate, reordered or expired readings"},
     {"firmdb_readings_rejected_total", "Invalid or refused readings"},
     {"firmdb_reading_age_seconds", "Time from a sensor timestamp to the reading's acceptance"},

@@ -28,7 +28,10 @@ Datum read_datum(ByteReader& reader) {
       return make_text(read_field<ByteView>(reader));
     case DatumKind::kTimestamp:
       return make_datum(kind, read_field<WallTime>(reader).time_since_epoch().count());
+    case DatumKind::kNull:
+      return {};
     default:
+      reader.set_failed();
       return {};
   }
 }
@@ -118,6 +121,13 @@ int compare_datums(Datum left, Datum right) {
   for (Datum& cell : cells) {
     cell = read_datum(reader);
   }
+}
+
+[[gnu::flatten]] bool try_decode_cells(ByteView row, std::span<Datum> cells) {
+  ByteReader reader(row);
+  const std::uint64_t column_count = reader.read_varint();
+  std::ranges::generate(cells, [&] { return read_datum(reader); });
+  return column_count == cells.size() && reader.is_at_end() && !reader.has_failed();
 }
 
 }  // namespace firmdb::program

@@ -102,5 +102,7 @@ int compare_datums(Datum left, Datum right);
 
 /// Decodes the leading columns of an EncodedRow. Text points into `row`.
 void decode_cells(ByteView row, std::span<Datum> cells);
+/// The same for an untrusted `row`. Returns false unless it is exactly `cells.size()` values.
+bool try_decode_cells(ByteView row, std::span<Datum> cells);
 
 }  // namespace firmdb::program

@@ -132,11 +132,15 @@ void fire_row_rules(Execution& execution, const Table& table, RuleEvent event, c
 
 void find_matching_rules(const Table& table, RuleEvent event, const Row& row,
                          std::vector<const Rule*>& rules) {
+  Execution execution;
+  find_matching_rules(table, event, to_cells(execution, row), rules);
+}
+
+void find_matching_rules(const Table& table, RuleEvent event, const Datum* cells,
+                         std::vector<const Rule*>& rules) {
   if (table.rule_index == nullptr) {
     return;
   }
-  Execution execution;
-  const Datum* const cells = to_cells(execution, row);
   const std::size_t first_index = rules.size();
   table.rule_index->find_candidates(event, cells, rules);
   const auto is_mismatch = [&](const Rule* rule) {

@@ -12,4 +12,8 @@ void run_trigger_call(Execution& execution, const TriggerCall& call, const Datum
 /// Fires the rules of `table` for one written row; RuleCode describes `row`.
 void fire_row_rules(Execution& execution, const Table& table, RuleEvent event, const Datum* row);
 
+/// Like the overload for a Row.
+void find_matching_rules(const Table& table, RuleEvent event, const Datum* cells,
+                         std::vector<const Rule*>& rules);
+
 }  // namespace firmdb::program

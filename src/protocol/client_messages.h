@@ -52,12 +52,19 @@ struct LeaderInfo {
   Duration min_timeout{};
 };
 
+struct PublishedRow {
+  /// An encoded Row.
+  ByteView row;
+  /// The latest sample time among the client's unacknowledged earlier rows of the same sensor.
+  std::optional<WallTime> predecessor_time;
+};
+
 /// At most kMaxPublishRows rows, all of the addressed site. Answered by PublishReply.
 struct Publish {
   RequestId request_id = 0;
   program::CatalogVersion min_catalog_version = 0;
   std::string table;
-  /// An encoded std::vector<Row>, which the leader decodes when it ingests the request.
+  /// Concatenated PublishedRow values, which the leader decodes when it ingests the request.
   Bytes rows;
 };
 
@@ -69,6 +76,9 @@ struct PublishReply {
   /// Invalid or future-stamped rows; `error` describes the first. Other rows are unaffected.
   std::uint32_t rejected_count = 0;
   std::optional<Error> error;
+  /// The ascending indexes of the rows that arrived before their predecessor. They had no effect,
+  /// and the client sends them again.
+  std::vector<std::uint32_t> early_indexes;
 };
 
 enum class ExecuteMode : std::uint8_t {

@@ -9,21 +9,20 @@ using site::Counter;
 
 /// Well above the backlog at which transactions stop, which reserves the rest for ingest.
 constexpr std::size_t kMaxIngestBacklogBytes = std::size_t{12} << 20U;
+/// About 500 small readings, so that a burst does not delay heartbeats and votes.
+constexpr std::size_t kStoredBytesPerPoll = std::size_t{12} << 10U;
 
 }  // namespace
 
-std::optional<Error> ReadingIngest::check_row(const program::Table& table, Row& row) const {
-  if (std::optional<Error> error = validate_row(table, row)) {
-    return error;
-  }
-  if (const auto site = std::get<std::int64_t>(row[table.site_column]);
-      site != context_.get_site()) {
-    return Error{Reason::kInvalidRequest, fmt::format("a reading of site {} was sent to site {}",
-                                                      site, context_.get_site())};
-  }
+bool ReadingIngest::is_log_full() const {
+  return context_.log.get_unapplied_bytes() > kMaxIngestBacklogBytes;
+}
+
+std::optional<Error> ReadingIngest::check_sample_time(const program::Table& table,
+                                                      WallTime sampled_at) const {
   // The sensor's clock and the site's may each be off by max_clock_error.
-  const Duration lead = std::get<WallTime>(row[table.time_column]) - context_.node.now.wall;
-  if (lead > 2 * context_.node.options.max_clock_error) {
+  const Duration lead = sampled_at - context_.node.now.wall;
+  if (lead > 2 * context_.node.options.max_clock_error) [[unlikely]] {
     return Error{Reason::kDataError,
                  fmt::format("{} is {} us in the future, more than 2 x max_clock_error",
                              table.columns[table.time_column].name, lead.count())};
@@ -31,68 +30,132 @@ std::optional<Error> ReadingIngest::check_row(const program::Table& table, Row& 
   return std::nullopt;
 }
 
-void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::Table& table,
-                                std::vector<Row>& rows, protocol::PublishReply& reply) {
+void ReadingIngest::decode_rows(const program::Table& table, ByteView rows,
+                                protocol::PublishReply& reply) {
+  const auto count_rejection = [&](std::optional<Error>&& error) {
+    const bool is_rejected = error.has_value();
+    if (is_rejected && reply.rejected_count++ == 0) {
+      reply.error = std::move(error);
+    }
+    return is_rejected;
+  };
   valid_rows_.clear();
-  keys_.clear();
-  for (Row& row : rows) {
-    if (std::optional<Error> error = check_row(table, row)) {
-      if (reply.rejected_count++ == 0) {
-        reply.error = std::move(error);
-      }
-    } else {
-      valid_rows_.push_back(&row);
-      keys_.push_back(make_row_key(table, row));
+  decoder_.release_rows();
+  ByteReader reader(rows);
+  for (std::uint32_t index = 0; !reader.is_at_end() && index < protocol::kMaxPublishRows; ++index) {
+    protocol::PublishedRow published;
+    decode_from(reader, published);
+    ValidRow& row = valid_rows_.emplace_back();
+    row.predecessor_time = published.predecessor_time;
+    row.index = index;
+    if (count_rejection(decoder_.decode_reading(table, published.row, row.reading)) ||
+        count_rejection(check_sample_time(table, row.reading.sampled_at))) {
+      valid_rows_.pop_back();
+    } else if (row.reading.sampled_at + table.valid_for <= context_.node.now.wall) {
+      ++reply.ignored_count;
+      valid_rows_.pop_back();
     }
   }
+  if (!reader.is_at_end()) {
+    count_rejection(Error{Reason::kLimitExceeded,
+                          fmt::format("a publish has at most {} rows", protocol::kMaxPublishRows)});
+  }
+}
+
+void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::Table& table,
+                                ByteView rows, protocol::PublishReply& reply) {
+  decode_rows(table, rows, reply);
+  keys_.clear();
+  for (const ValidRow& row : valid_rows_) {
+    keys_.emplace_back(row.reading.key);
+  }
   context_.state.rows.prefetch_rows(keys_);
-  for (std::size_t index = 0; index < keys_.size(); ++index) {
+  for (std::size_t index = 0; index < valid_rows_.size(); ++index) {
     // Checked for each row, because its firings can be far larger than the request.
-    if (context_.log.get_unapplied_bytes() > kMaxIngestBacklogBytes) {
-      reply.rejected_count += static_cast<std::uint32_t>(keys_.size() - index);
+    if (is_log_full()) {
+      reply.rejected_count += static_cast<std::uint32_t>(valid_rows_.size() - index);
       reply.error = {Reason::kOverload, "the site's log is backlogged"};
       break;
     }
-    const bool is_accepted = ingest_row(catalog, table, keys_[index], *valid_rows_[index]);
-    ++(is_accepted ? reply.accepted_count : reply.ignored_count);
+    ingest_row(catalog, table, valid_rows_[index], reply);
   }
-  context_.node.metrics.increment(Counter::kReadingsAccepted, reply.accepted_count);
-  context_.node.metrics.increment(Counter::kReadingsIgnored, reply.ignored_count);
-  context_.node.metrics.increment(Counter::kReadingsRejected, reply.rejected_count);
+  site::Metrics& metrics = context_.node.metrics;
+  metrics.increment(Counter::kReadingsAccepted, reply.accepted_count);
+  metrics.increment(Counter::kReadingsIgnored, reply.ignored_count);
+  metrics.increment(Counter::kReadingsRejected, reply.rejected_count);
+  metrics.increment(Counter::kReadingsEarly, reply.early_indexes.size());
 }
 
-bool ReadingIngest::ingest_row(const program::Catalog& catalog, const program::Table& table,
-                               const program::Key& key, const Row& row) {
-  const WallTime sampled_at = std::get<WallTime>(row[table.time_column]);
-  const WallTime expires_at = sampled_at + table.valid_for;
-  if (expires_at <= context_.node.now.wall) {
-    return false;
+void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::Table& table,
+                               const ValidRow& row, protocol::PublishReply& reply) {
+  const program::Reading& reading = row.reading;
+  state::RowEntry& entry = context_.state.rows.find_or_insert_row(reading.key);
+  const ReadingBacklog::Entry* queued =
+      backlog_.empty() ? nullptr : backlog_.find_newest(reading.key);
+  const WallTime latest_time =
+      queued != nullptr ? queued->reading.sampled_at : entry.expires_at - table.valid_for;
+  if (reading.sampled_at <= latest_time) {
+    ++reply.ignored_count;
+    return;
   }
+  // Storing this sample would make its predecessor, which may fire a rule, count as late.
+  if (row.predecessor_time > std::max(latest_time, context_.node.now.wall - table.valid_for)) {
+    reply.early_indexes.push_back(row.index);
+    return;
+  }
+  ++reply.accepted_count;
+  if (backlog_.empty() && stored_bytes_in_poll_ < kStoredBytesPerPoll) {
+    store_reading(catalog, table, reading, entry, !reading.matching_rules.empty());
+  } else if (backlog_.add_reading(reading, catalog.source.version)) {
+    context_.node.metrics.increment(Counter::kReadingsCollapsed);
+  }
+}
 
-  state::RowEntry& entry = context_.state.rows.find_or_insert_row(key);
-  if (entry.expires_at >= expires_at) {
-    return false;
+void ReadingIngest::store_backlog(const program::Catalog& catalog) {
+  for (; !backlog_.empty() && stored_bytes_in_poll_ < kStoredBytesPerPoll && !is_log_full();
+       backlog_.pop_front()) {
+    const program::Reading& reading = backlog_.front().reading;
+    const program::Table* table = catalog.find_table(program::get_table_id(reading.key));
+    if (table == nullptr) {
+      stored_bytes_in_poll_ += reading.row.size();
+      continue;
+    }
+    store_reading(catalog, *table, reading, context_.state.rows.find_or_insert_row(reading.key),
+                  !reading.matching_rules.empty() ||
+                      backlog_.front().catalog_version != catalog.source.version);
   }
+  stored_bytes_in_poll_ = 0;
+}
+
+void ReadingIngest::store_reading(const program::Catalog& catalog, const program::Table& table,
+                                  const program::Reading& reading, state::RowEntry& entry,
+                                  bool may_match) {
+  const program::Key& key = reading.key;
+  const WallTime expires_at = reading.sampled_at + table.valid_for;
+  stored_bytes_in_poll_ += reading.row.size();
   // Invariant: a logged reading has had its rules evaluated, because a retransmission is ignored.
   const Timestamp version = context_.log.assign_timestamp();
   const site::LogWriter::AtomicGroup group(context_.log);
-  const state::ReadingRecord record{key, encode_temporary(row, context_.scratch), version,
-                                    expires_at};
+  const state::ReadingRecord record{key, reading.row, version, expires_at};
   context_.state.rows.add_unlogged_reading(entry, record);
   context_.log.append_record(record);
-  const bool may_have_episodes = episodes_.handle_event(
-      {catalog, table, program::RuleEvent::kReading, key, row, sampled_at, version},
-      entry.episode_free_term != context_.term);
-  entry.episode_free_term = may_have_episodes ? state::Term{} : context_.term;
+  if (const bool may_have_episodes = entry.episode_free_term != context_.term;
+      may_match || may_have_episodes) {
+    ByteReader reader(reading.row);
+    decode_from(reader, event_row_);
+    const bool has_episodes = episodes_.handle_event({catalog, table, program::RuleEvent::kReading,
+                                                      key, event_row_, reading.sampled_at, version},
+                                                     may_have_episodes);
+    entry.episode_free_term = has_episodes ? state::Term{} : context_.term;
+  }
   time_rules_.watch_reading(table, key, expires_at);
-  context_.node.metrics.count_reading_age(context_.node.now.wall - sampled_at);
+  context_.node.metrics.count_reading_age(context_.node.now.wall - reading.sampled_at);
   if (!waiters_.empty()) {
     for (auto waiter = waiters_.lower_bound(Waiter{key, {}});
          waiter != waiters_.end() && waiter->first == key; waiter = waiters_.erase(waiter)) {
       notify_waiter(waiter->second);
     }
   }
-  return true;
 }
 
 void ReadingIngest::notify_waiter(const state::AttemptId& attempt) {

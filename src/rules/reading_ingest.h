@@ -1,8 +1,10 @@
 // Stores published readings and evaluates their rules on arrival, ahead of all queued work.
+// Readings beyond one poll's share wait in a backlog.
 #pragma once
 
 #include <absl/container/btree_set.h>
 
+#include "rules/reading_backlog.h"
 #include "rules/time_rules.h"
 
 namespace firmdb::rules {
@@ -12,26 +14,48 @@ class ReadingIngest {
   ReadingIngest(site::LeaderContext& context, EpisodeTracker& episodes, TimeRules& time_rules)
       : context_(context), episodes_(episodes), time_rules_(time_rules) {}
 
-  /// Appends the records of `rows` and counts them in `reply`. `table` is a reading table.
-  void ingest_rows(const program::Catalog& catalog, const program::Table& table,
-                   std::vector<Row>& rows, protocol::PublishReply& reply);
+  /// Counts `rows`, a protocol::Publish::rows of reading table `table`, in `reply`. The accepted
+  /// ones are appended to the log once the backlog's present entries are.
+  void ingest_rows(const program::Catalog& catalog, const program::Table& table, ByteView rows,
+                   protocol::PublishReply& reply);
+  /// Spends the rest of this poll's share on the backlog, and starts the next poll's share.
+  void store_backlog(const program::Catalog& catalog);
+  [[nodiscard]] const ReadingBacklog& get_backlog() const { return backlog_; }
+  /// While this holds, nothing is stored and new rows are refused.
+  [[nodiscard]] bool is_log_full() const;
+
   void handle_await(const site::AwaitReading& request);
   /// Drops overdue forced waits.
   void expire_waiters();
 
  private:
-  [[nodiscard]] std::optional<Error> check_row(const program::Table& table, Row& row) const;
-  /// Returns false if the row is expired, or not newer than the stored sample.
-  bool ingest_row(const program::Catalog& catalog, const program::Table& table,
-                  const program::Key& key, const Row& row);
+  struct ValidRow {
+    program::Reading reading;
+    std::optional<WallTime> predecessor_time;
+    std::uint32_t index = 0;
+  };
+
+  void decode_rows(const program::Table& table, ByteView rows, protocol::PublishReply& reply);
+  [[nodiscard]] std::optional<Error> check_sample_time(const program::Table& table,
+                                                       WallTime sampled_at) const;
+  void ingest_row(const program::Catalog& catalog, const program::Table& table, const ValidRow& row,
+                  protocol::PublishReply& reply);
+  /// `may_match` is false if `reading` is known to match no rule of `catalog`.
+  void store_reading(const program::Catalog& catalog, const program::Table& table,
+                     const program::Reading& reading, state::RowEntry& entry, bool may_match);
   void notify_waiter(const state::AttemptId& attempt);
 
   site::LeaderContext& context_;
   EpisodeTracker& episodes_;
   TimeRules& time_rules_;
-  /// The valid rows of one request, and their keys.
-  std::vector<const Row*> valid_rows_;
-  std::vector<program::Key> keys_;
+  program::ReadingDecoder decoder_{context_.get_site()};
+  /// The valid, unexpired rows of one request.
+  std::vector<ValidRow> valid_rows_;
+  std::vector<ByteView> keys_;
+  /// The values of the reading whose rules are being evaluated.
+  Row event_row_;
+  ReadingBacklog backlog_;
+  std::size_t stored_bytes_in_poll_ = 0;
   using Waiter = std::pair<program::Key, state::AttemptId>;
   absl::btree_set<Waiter> waiters_;
   sched::TimerQueue<Waiter> waiter_expiries_;

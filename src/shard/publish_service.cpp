@@ -5,8 +5,9 @@ namespace {
 
 /// A request beyond this bound is dropped, and its client sends it again.
 constexpr std::size_t kMaxQueuedBytes = std::size_t{4} << 20U;
-/// About 300 small readings, so that a burst does not delay heartbeats and votes.
-constexpr std::size_t kBytesPerPoll = std::size_t{8} << 10U;
+/// Several times what a poll stores, so that a backlog collapses before it is stored.
+constexpr std::size_t kDecodedBytesPerPoll = std::size_t{40} << 10U;
+constexpr std::size_t kMaxPendingReplies = 16'384;
 
 }  // namespace
 
@@ -23,8 +24,7 @@ void PublishService::handle_publish(const Caller& caller, protocol::Publish& req
     return;
   }
   QueuedPublish publish{caller.peer, table->id, std::move(request)};
-  if (queue_.empty() && bytes_since_poll_ < kBytesPerPoll) {
-    bytes_since_poll_ += publish.request.rows.size();
+  if (queue_.empty() && can_ingest()) {
     ingest_publish(publish);
   } else if (queued_bytes_ < kMaxQueuedBytes) {
     queued_bytes_ += sizeof publish + publish.request.rows.size();
@@ -32,34 +32,51 @@ void PublishService::handle_publish(const Caller& caller, protocol::Publish& req
   }
 }
 
-void PublishService::ingest_publish(QueuedPublish& publish) {
-  const program::Table* table = catalog_->find_table(publish.table);
-  auto rows = decode_bytes<std::vector<Row>>(publish.request.rows);
-  protocol::PublishReply reply{publish.request.request_id};
-  if (table == nullptr) {
-    reply.error = make_unknown_table_error("reading table", publish.request.table);
-  } else if (!rows || rows->size() > protocol::kMaxPublishRows) {
-    reply.error = {Reason::kInvalidRequest, "the rows of a publish are malformed or too many"};
+bool PublishService::can_ingest() const {
+  return decoded_bytes_in_poll_ < kDecodedBytesPerPoll && !ingest_.get_backlog().is_full() &&
+         pending_replies_.size() < kMaxPendingReplies;
+}
+
+void PublishService::ingest_publish(const QueuedPublish& publish) {
+  const protocol::Publish& request = publish.request;
+  decoded_bytes_in_poll_ += sizeof publish + request.rows.size();
+  PendingReply& pending =
+      pending_replies_.emplace_back(PendingReply{publish.peer, {request.request_id}});
+  if (const program::Table* table = catalog_->find_table(publish.table)) {
+    ingest_.ingest_rows(*catalog_, *table, request.rows, pending.reply);
   } else {
-    ingest_.ingest_rows(*catalog_, *table, *rows, reply);
+    pending.reply.error = make_unknown_table_error("reading table", request.table);
   }
-  context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
-                         [this, peer = publish.peer, reply = std::move(reply)] {
-                           link_.send_reply(peer, reply, kMaxCriticality - 1);
-                         });
+  pending.end_sequence = ingest_.get_backlog().get_end_sequence();
+  release_replies();
+}
+
+void PublishService::release_replies() {
+  for (; !pending_replies_.empty() &&
+         pending_replies_.front().end_sequence <= ingest_.get_backlog().get_first_sequence();
+       pending_replies_.pop_front()) {
+    context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
+                           [this, pending = std::move(pending_replies_.front())] {
+                             link_.send_reply(pending.peer, pending.reply, kMaxCriticality - 1);
+                           });
+  }
 }
 
 MonotonicTime PublishService::poll() {
   ingest_.expire_waiters();
-  bytes_since_poll_ = 0;
-  for (std::size_t byte_count = 0; byte_count < kBytesPerPoll && !queue_.empty();
-       queue_.pop_front()) {
-    QueuedPublish& publish = queue_.front();
-    byte_count += publish.request.rows.size();
-    queued_bytes_ -= sizeof publish + publish.request.rows.size();
-    ingest_publish(publish);
+  if (!catalog_) {
+    return MonotonicTime::max();
   }
-  return queue_.empty() ? MonotonicTime::max() : context_.node.now.monotonic;
+  for (; !queue_.empty() && can_ingest(); queue_.pop_front()) {
+    queued_bytes_ -= sizeof(QueuedPublish) + queue_.front().request.rows.size();
+    ingest_publish(queue_.front());
+  }
+  decoded_bytes_in_poll_ = 0;
+  ingest_.store_backlog(*catalog_);
+  release_replies();
+  const bool has_work = (!queue_.empty() && can_ingest()) ||
+                        (!ingest_.get_backlog().empty() && !ingest_.is_log_full());
+  return has_work ? context_.node.now.monotonic : MonotonicTime::max();
 }
 
 }  // namespace firmdb::shard

@@ -25,7 +25,16 @@ class PublishService {
     protocol::Publish request;
   };
 
-  void ingest_publish(QueuedPublish& publish);
+  struct PendingReply {
+    PeerId peer{};
+    protocol::PublishReply reply;
+    /// The reply waits for the entries of the reading backlog below this sequence.
+    std::uint64_t end_sequence = 0;
+  };
+
+  [[nodiscard]] bool can_ingest() const;
+  void ingest_publish(const QueuedPublish& publish);
+  void release_replies();
 
   site::LeaderContext& context_;
   ClientLink& link_;
@@ -35,7 +44,8 @@ class PublishService {
   /// Oldest first.
   std::deque<QueuedPublish> queue_;
   std::size_t queued_bytes_ = 0;
-  std::size_t bytes_since_poll_ = 0;
+  std::size_t decoded_bytes_in_poll_ = 0;
+  std::deque<PendingReply> pending_replies_;
 };
 
 }  // namespace firmdb::shard

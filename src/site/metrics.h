@@ -13,6 +13,8 @@ enum class Counter : std::uint8_t {
   kReadingsAccepted,
   kReadingsIgnored,
   kReadingsRejected,
+  kReadingsEarly,
+  kReadingsCollapsed,
   kRuleFirings,
   kEpisodeRetries,
   kAttempts,

@@ -11,7 +11,13 @@ using testing::IsEmpty;
 using testing::SizeIs;
 
 std::vector<Row> decode_rows(const Publish& request) {
-  return decode_bytes<std::vector<Row>>(request.rows).value();
+  std::vector<Row> rows;
+  for (ByteReader reader(request.rows); !reader.is_at_end();) {
+    protocol::PublishedRow published;
+    decode_from(reader, published);
+    rows.push_back(decode_bytes<Row>(published.row).value());
+  }
+  return rows;
 }
 
 class RequestTest : public CoreFixture {

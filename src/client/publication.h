@@ -1,0 +1,67 @@
+// One call of publish_readings(): its unsent batches, and the sum of its replies.
+#pragma once
+
+#include <list>
+
+#include "client/table_cache.h"
+
+namespace firmdb::client {
+
+struct Sample {
+  program::EncodedRow row;
+  /// The table and the primary key.
+  program::Key sensor;
+  WallTime sampled_at;
+  /// The position among all samples of the client.
+  std::uint64_t sequence = 0;
+  /// See protocol::PublishedRow.
+  std::optional<WallTime> predecessor_time;
+  /// A copy of an earlier request may still store the sample.
+  bool was_sent = false;
+};
+
+struct Publication {
+  struct Batch {
+    std::vector<Sample> samples;
+    std::size_t byte_count = 0;
+  };
+  struct SiteQueue {
+    std::list<Batch> unsent_batches;
+    std::size_t in_flight_count = 0;
+  };
+
+  std::string table;
+  Callback<PublishResult> callback;
+  MonotonicTime started_at;
+  std::size_t row_count = 0;
+  PublishResult result;
+  ReadingRoute route;
+  absl::btree_map<SiteId, SiteQueue> queues;
+
+  void queue_sample(SiteId site, Sample sample) {
+    constexpr std::size_t kMaxBatchBytes = protocol::kMaxRequestBytes / 4;
+    std::list<Batch>& batches = queues[site].unsent_batches;
+    if (batches.empty() || batches.back().samples.size() == protocol::kMaxPublishRows ||
+        batches.back().byte_count + sample.row.size() > kMaxBatchBytes) {
+      batches.emplace_back();
+    }
+    batches.back().byte_count += sample.row.size();
+    batches.back().samples.push_back(std::move(sample));
+  }
+
+  void keep_first_error(const std::optional<Error>& error) {
+    if (!result.error) {
+      result.error = error;
+    }
+  }
+
+  [[nodiscard]] bool is_finished() const {
+    return result.accepted_count + result.ignored_count + result.rejected_count +
+               result.unacknowledged_count ==
+           row_count;
+  }
+};
+
+using PublicationPointer = std::shared_ptr<Publication>;
+
+}  // namespace firmdb::client

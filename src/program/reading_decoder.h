@@ -1,0 +1,40 @@
+// Validates published rows and evaluates their rule conditions. A row that already has its table's
+// column types is neither copied nor converted. Not thread-safe.
+#pragma once
+
+#include <deque>
+
+#include "program/executor.h"
+#include "program/key.h"
+
+namespace firmdb::program {
+
+struct Reading {
+  Key key;
+  /// An EncodedRow with the table's column types.
+  ByteView row;
+  WallTime sampled_at;
+  /// The rules that find_matching_rules() returns for RuleEvent::kReading.
+  absl::InlinedVector<RuleId, 4> matching_rules;
+};
+
+class ReadingDecoder {
+ public:
+  explicit ReadingDecoder(SiteId site) : site_(site) {}
+
+  /// Fills a new `reading` from the untrusted `row`, with the checks of validate_row().
+  /// `reading.row` is valid while `row` is, and until release_rows().
+  std::optional<Error> decode_reading(const Table& table, ByteView row, Reading& reading);
+  void release_rows() { converted_rows_.clear(); }
+
+ private:
+  [[nodiscard]] bool are_cells_valid(const Table& table, ByteView row) const;
+  std::optional<Error> convert_row(const Table& table, ByteView& row);
+
+  SiteId site_;
+  std::vector<Datum> cells_;
+  std::vector<const Rule*> rules_;
+  std::deque<EncodedRow> converted_rows_;
+};
+
+}  // namespace firmdb::program

@@ -1,0 +1,37 @@
+#include "rules/reading_backlog.h"
+
+namespace firmdb::rules {
+
+bool ReadingBacklog::add_reading(const program::Reading& reading,
+                                 program::CatalogVersion catalog_version) {
+  Entry* entry = newest_entries_.find(reading.key);
+  const bool has_same_rules = entry != nullptr && entry->catalog_version == catalog_version &&
+                              entry->reading.matching_rules == reading.matching_rules;
+  const bool is_replacement = has_same_rules && entry->is_replaceable;
+  if (!is_replacement) {
+    if (entry != nullptr) {
+      newest_entries_.erase(entry);
+    }
+    // The first sample that matches a rule may start an episode, and its values are the event's.
+    entry = &entries_.emplace_back(
+        Entry{.reading = reading,
+              .catalog_version = catalog_version,
+              .is_replaceable = has_same_rules || reading.matching_rules.empty()});
+    newest_entries_.insert(entry);
+    byte_count_ += sizeof(Entry);
+  }
+  byte_count_ = byte_count_ - entry->row_storage.size() + reading.row.size();
+  entry->row_storage = reading.row;
+  entry->reading.row = entry->row_storage;
+  entry->reading.sampled_at = reading.sampled_at;
+  return is_replacement;
+}
+
+void ReadingBacklog::pop_front() {
+  newest_entries_.erase(&entries_.front());
+  byte_count_ -= sizeof(Entry) + entries_.front().row_storage.size();
+  entries_.pop_front();
+  ++first_sequence_;
+}
+
+}  // namespace firmdb::rules
