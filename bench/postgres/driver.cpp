@@ -98,7 +98,7 @@ class Driver {
 
   /// Runs `task` at site `to` after the workload's delay and jitter. No message is lost.
   void send_message(SiteId from, SiteId to, std::function<void()> task, Duration extra_delay = {}) {
-    const config::NetworkConfig& network = trace_.workload.network;
+    const NetworkModel& network = trace_.workload.network;
     double delay_ms = 0;
     if (from != to) {
       delay_ms = network.rtt_ms[from][to] *

@@ -199,7 +199,7 @@ struct Workload {
   Duration warmup{};
   Duration duration{};
   ClusterSpec cluster;
-  config::NetworkConfig network;
+  NetworkModel network;
   std::vector<SensorGroup> sensors;
   FeedSpec feed;
   CheckSpec checks;

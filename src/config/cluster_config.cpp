@@ -42,7 +42,7 @@ std::filesystem::path ClusterConfig::get_emulation_file() const {
   return network ? data_directory / "emulation" : std::filesystem::path();
 }
 
-ClusterConfig make_local_config(const LocalLayout& layout, std::optional<NetworkConfig> network) {
+ClusterConfig make_local_config(const LocalLayout& layout, std::optional<NetworkModel> network) {
   const bool is_spread = layout.placement == Placement::kNearestSites;
   FIRMDB_ASSERT(!is_spread || layout.site_count >= layout.replica_count);
   FIRMDB_ASSERT(!network || network->rtt_ms.size() == layout.site_count);

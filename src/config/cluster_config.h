@@ -59,7 +59,7 @@ struct ClusterConfig {
   replication::ReplicaOptions replication;
   ProcessOptions process;
   /// If set, nodes and clients emulate this network through get_emulation_file().
-  std::optional<NetworkConfig> network;
+  std::optional<NetworkModel> network;
 
   /// Ordered by site, then replica.
   [[nodiscard]] std::vector<NodeId> list_nodes() const;
@@ -85,7 +85,7 @@ struct LocalLayout {
 
 /// `network`, if set, has layout.site_count sites.
 ClusterConfig make_local_config(const LocalLayout& layout,
-                                std::optional<NetworkConfig> network = std::nullopt);
+                                std::optional<NetworkModel> network = std::nullopt);
 
 ClusterConfig load_cluster_config(const std::filesystem::path& path);
 /// `path` is used for errors and relative directories only.

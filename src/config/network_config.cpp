@@ -13,19 +13,19 @@ namespace {
 
 struct ScalarKey {
   std::string_view name;
-  double NetworkConfig::* member;
+  double NetworkModel::* member;
   double minimum;
   double maximum;
 };
 
 constexpr std::array<ScalarKey, 7> kScalarKeys{{
-    {"local_rtt_ms", &NetworkConfig::local_rtt_ms, 0, kMaxRoundTripMs},
-    {"asymmetry", &NetworkConfig::asymmetry, -1, 1},
-    {"jitter_mean_ms", &NetworkConfig::jitter_mean_ms, 0, kMaxRoundTripMs},
-    {"jitter_max_ms", &NetworkConfig::jitter_max_ms, 0, kMaxRoundTripMs},
-    {"loss_ratio", &NetworkConfig::loss_ratio, 0, 1},
-    {"loss_burst_ms", &NetworkConfig::loss_burst_ms, 0, kMaxRoundTripMs},
-    {"bandwidth_mbps", &NetworkConfig::bandwidth_mbps, 0, 1e7},
+    {"local_rtt_ms", &NetworkModel::local_rtt_ms, 0, kMaxRoundTripMs},
+    {"asymmetry", &NetworkModel::asymmetry, -1, 1},
+    {"jitter_mean_ms", &NetworkModel::jitter_mean_ms, 0, kMaxRoundTripMs},
+    {"jitter_max_ms", &NetworkModel::jitter_max_ms, 0, kMaxRoundTripMs},
+    {"loss_ratio", &NetworkModel::loss_ratio, 0, 1},
+    {"loss_burst_ms", &NetworkModel::loss_burst_ms, 0, kMaxRoundTripMs},
+    {"bandwidth_mbps", &NetworkModel::bandwidth_mbps, 0, 1e7},
 }};
 
 RoundTripMatrix read_matrix(const TomlValue& value, std::size_t site_count) {
@@ -67,8 +67,8 @@ RoundTripMatrix read_grid(TomlTable& grid, int site_count) {
 
 }  // namespace
 
-NetworkConfig read_network_config(TomlTable& table, std::size_t site_count) {
-  NetworkConfig network;
+NetworkModel read_network_config(TomlTable& table, std::size_t site_count) {
+  NetworkModel network;
   for (const ScalarKey& key : kScalarKeys) {
     if (const auto value = table.find_value(key.name)) {
       network.*key.member = value->get_number(key.minimum, key.maximum);
@@ -92,7 +92,7 @@ NetworkConfig read_network_config(TomlTable& table, std::size_t site_count) {
   return network;
 }
 
-std::string format_network_config(const NetworkConfig& network) {
+std::string format_network_config(const NetworkModel& network) {
   std::string text;
   for (const ScalarKey& key : kScalarKeys) {
     text += fmt::format("{} = {}\n", key.name, network.*key.member);

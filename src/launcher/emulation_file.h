@@ -13,7 +13,7 @@ class EmulationFile {
  public:
   /// Makes `path` a symbolic link to shared memory: a write to a mapped disk file can wait for the
   /// file system's journal. Throws std::runtime_error.
-  EmulationFile(std::filesystem::path path, const config::NetworkConfig& network);
+  EmulationFile(std::filesystem::path path, const NetworkModel& network);
   ~EmulationFile();
 
  private:

@@ -101,8 +101,9 @@ struct LinkEmulation::NodeFaults {
 };
 
 std::shared_ptr<LinkEmulation> LinkEmulation::create_file(const std::filesystem::path& path,
-                                                          const LinkEmulationOptions& options) {
-  const auto table = create_in_memory(options);
+                                                          const NetworkModel& model,
+                                                          std::uint64_t seed) {
+  const auto table = create_in_memory(model, seed);
   replace_file(path, {reinterpret_cast<const char*>(table->header_), table->byte_count_},
                S_IRUSR | S_IWUSR);
   return open_file(path);
@@ -122,10 +123,10 @@ std::shared_ptr<LinkEmulation> LinkEmulation::open_file(const std::filesystem::p
       fmt::format("{} is not a link emulation file of this version", path.string()));
 }
 
-std::shared_ptr<LinkEmulation> LinkEmulation::create_in_memory(
-    const LinkEmulationOptions& options) {
-  std::shared_ptr<LinkEmulation> table(new LinkEmulation(-1, compute_size(options.rtt_ms.size())));
-  table->initialize_table(options);
+std::shared_ptr<LinkEmulation> LinkEmulation::create_in_memory(const NetworkModel& model,
+                                                               std::uint64_t seed) {
+  std::shared_ptr<LinkEmulation> table(new LinkEmulation(-1, compute_size(model.rtt_ms.size())));
+  table->initialize_table(model, seed);
   return table;
 }
 
@@ -144,24 +145,24 @@ std::size_t LinkEmulation::compute_size(std::size_t site_count) {
          site_count * (site_count * sizeof(Link) + kMaxReplicaCount * sizeof(NodeFaults));
 }
 
-void LinkEmulation::initialize_table(const LinkEmulationOptions& options) {
-  const auto site_count = static_cast<SiteId>(options.rtt_ms.size());
+void LinkEmulation::initialize_table(const NetworkModel& model, std::uint64_t seed) {
+  const auto site_count = static_cast<SiteId>(model.rtt_ms.size());
   *header_ = {kMagic,
               site_count,
-              options.seed,
-              options.jitter_mean_ms,
-              options.jitter_max_ms,
-              options.loss_ratio,
-              options.loss_burst_ms,
-              options.bandwidth_mbps};
+              seed,
+              model.jitter_mean_ms,
+              model.jitter_max_ms,
+              model.loss_ratio,
+              model.loss_burst_ms,
+              model.bandwidth_mbps};
   for (SiteId from = 0; from < site_count; ++from) {
-    if (options.rtt_ms[from].size() != site_count) {
+    if (model.rtt_ms[from].size() != site_count) {
       throw std::runtime_error(fmt::format("rtt_ms[{}] must have {} values", from, site_count));
     }
     for (SiteId to = 0; to < site_count; ++to) {
-      const double share = (1 + (from < to ? options.asymmetry : -options.asymmetry)) / 2;
+      const double share = (1 + (from < to ? model.asymmetry : -model.asymmetry)) / 2;
       get_link(from, to).delay_ms =
-          from == to ? options.local_rtt_ms / 2 : options.rtt_ms[from][to] * share;
+          from == to ? model.local_rtt_ms / 2 : model.rtt_ms[from][to] * share;
       set_degradation(from, to, {});
     }
   }

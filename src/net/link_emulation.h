@@ -9,25 +9,9 @@
 #include <vector>
 
 #include "base/actor.h"
+#include "base/network_model.h"
 
 namespace firmdb::net {
-
-/// The [network] table. All but local_rtt_ms apply between locations.
-struct LinkEmulationOptions {
-  /// Square, indexed by two locations. The diagonal is ignored.
-  std::vector<std::vector<double>> rtt_ms;
-  double local_rtt_ms = 0;
-  double asymmetry = 0;
-  double jitter_mean_ms = 0;
-  double jitter_max_ms = 0;
-  double loss_ratio = 0;
-  /// 0: independent loss.
-  double loss_burst_ms = 0;
-  /// 0: unlimited.
-  double bandwidth_mbps = 0;
-  /// Determines the times of the loss bursts.
-  std::uint64_t seed = 0;
-};
 
 struct LinkDegradation {
   double extra_rtt_ms = 0;
@@ -44,12 +28,15 @@ struct LinkSamples {
 
 class LinkEmulation {
  public:
-  /// Creates the control file, atomically replacing an existing one.
+  /// Creates the control file, atomically replacing an existing one. `seed` determines the times of
+  /// the loss bursts.
   static std::shared_ptr<LinkEmulation> create_file(const std::filesystem::path& path,
-                                                    const LinkEmulationOptions& options);
+                                                    const NetworkModel& model,
+                                                    std::uint64_t seed = 0);
   static std::shared_ptr<LinkEmulation> open_file(const std::filesystem::path& path);
   /// Without a file: only this process shares the bandwidth and sees the changes.
-  static std::shared_ptr<LinkEmulation> create_in_memory(const LinkEmulationOptions& options);
+  static std::shared_ptr<LinkEmulation> create_in_memory(const NetworkModel& model,
+                                                         std::uint64_t seed = 0);
 
   LinkEmulation(const LinkEmulation&) = delete;
   LinkEmulation& operator=(const LinkEmulation&) = delete;
@@ -83,7 +70,7 @@ class LinkEmulation {
   LinkEmulation(int descriptor, std::size_t byte_count);
 
   static std::size_t compute_size(std::size_t site_count);
-  void initialize_table(const LinkEmulationOptions& options);
+  void initialize_table(const NetworkModel& model, std::uint64_t seed);
   [[nodiscard]] Link& get_link(SiteId from, SiteId to) const;
   [[nodiscard]] NodeFaults& get_faults(NodeId node) const;
 

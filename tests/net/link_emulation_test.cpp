@@ -8,10 +8,10 @@ constexpr MonotonicTime kStart{100s};
 
 class LinkEmulationTest : public EndpointTest {
  protected:
-  void create_table(LinkEmulationOptions options) {
-    options.rtt_ms = {{0, 10}, {10, 0}};
+  void create_table(NetworkModel model) {
+    model.rtt_ms = {{0, 10}, {10, 0}};
     std::filesystem::create_directories(directory_);
-    controller_ = LinkEmulation::create_file(directory_ / "links", options);
+    controller_ = LinkEmulation::create_file(directory_ / "links", model);
     emulation_ = LinkEmulation::open_file(directory_ / "links");
   }
 
