@@ -5,15 +5,22 @@
 namespace firmdb::server {
 
 CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node,
-                                const std::vector<int>& allowed_cpus) {
+                                std::vector<int> allowed_cpus, std::optional<int> interrupt_cpu) {
+  constexpr std::size_t kMinCpusToSpareOne = 12;
   const std::string& host = config.get_replica(node).address.host;
   const auto is_on_host = [&](const auto& site) {
     return std::ranges::any_of(site.replicas,
                                [&](const auto& replica) { return replica.address.host == host; });
   };
   const auto site_count = std::ranges::count_if(config.sites, is_on_host);
-  if (!config.process.pin_leaders || site_count < 2 || std::ssize(allowed_cpus) < 2 * site_count) {
+  if (!config.process.pin_leaders || site_count < 2) {
     return {};
+  }
+  if (interrupt_cpu && allowed_cpus.size() >= kMinCpusToSpareOne) {
+    std::erase(allowed_cpus, *interrupt_cpu);
+  }
+  if (std::ssize(allowed_cpus) < 2 * site_count) {
+    return {{}, allowed_cpus};
   }
   const auto site_index =
       std::count_if(config.sites.begin(), config.sites.begin() + node.site, is_on_host);

@@ -2,13 +2,14 @@
 // survive between wake-ups: journal/memory-latency.md.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "config/cluster_config.h"
 
 namespace firmdb::server {
 
-/// Both lists are empty if placement is left to the kernel.
+/// An empty list leaves the placement to the kernel.
 struct CpuPlacement {
   /// For the shard's thread while the node leads.
   std::vector<int> leader_cpus;
@@ -17,8 +18,10 @@ struct CpuPlacement {
 };
 
 /// Reserves one of `allowed_cpus` for each site with a replica on the host of `node`, if there are
-/// several such sites and at least as many CPUs remain.
+/// several such sites and at least as many CPUs remain. Their syncs keep `interrupt_cpu` so busy
+/// that threads stall on it, so it stays unused unless CPUs are few: journal/shared-disk.md.
 CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node,
-                                const std::vector<int>& allowed_cpus);
+                                std::vector<int> allowed_cpus,
+                                std::optional<int> interrupt_cpu = std::nullopt);
 
 }  // namespace firmdb::server

@@ -12,6 +12,7 @@
 #include "server/block_cache.h"
 #include "server/config_watcher.h"
 #include "server/control_signals.h"
+#include "server/disk_interrupt.h"
 #include "server/process_tuning.h"
 #include "server/runtime_metrics.h"
 #include "server/shard_host.h"
@@ -142,7 +143,9 @@ int run_node(const std::filesystem::path& cluster_file, NodeId node) {
     ConfigWatcher watcher(cluster_file, node);
     const config::ClusterConfig& config = watcher.get_config();
     set_time_slice(config.process.time_slice);
-    const CpuPlacement placement = plan_cpu_placement(config, node, list_allowed_cpus());
+    const CpuPlacement placement =
+        plan_cpu_placement(config, node, list_allowed_cpus(),
+                           find_disk_interrupt_cpu(config.get_node_directory(node)));
     confine_threads(placement.shared_cpus);
     Node server(watcher, config::make_node_endpoint_options(config, node), log, placement);
     prefault_heap(config.process.prefault_heap_bytes);

@@ -11,6 +11,8 @@ namespace firmdb::server {
 namespace {
 
 constexpr Duration kStatusInterval = std::chrono::seconds(1);
+/// The cause of an election may be that the leader's CPU is stalled.
+constexpr Duration kPinDelay = std::chrono::milliseconds(40);
 constexpr Duration kHandoverTimeout = std::chrono::seconds(1);
 /// A leader that has handed over keeps running this long, to vote for its successor.
 constexpr Duration kHandoverLinger = std::chrono::milliseconds(100);
@@ -74,12 +76,19 @@ void ShardHost::apply_disk_emulation() {
 }
 
 void ShardHost::check_leadership(MonotonicTime now) {
+  const CpuPlacement& placement = components_.placement;
+  if (now >= pin_time_) {
+    pin_time_ = MonotonicTime::max();
+    set_allowed_cpus(placement.leader_cpus);
+  }
   if (components_.shard.is_leader() == is_leader_) {
     return;
   }
   is_leader_ = !is_leader_;
-  set_allowed_cpus(is_leader_ ? components_.placement.leader_cpus
-                              : components_.placement.shared_cpus);
+  pin_time_ = is_leader_ ? now + kPinDelay : MonotonicTime::max();
+  if (!is_leader_) {
+    set_allowed_cpus(placement.shared_cpus);
+  }
   components_.log.write_info(is_leader_ ? "leadership_gained" : "leadership_lost");
   if (stop_time_ != MonotonicTime::max()) {
     stop_time_ = std::min(stop_time_, now + kHandoverLinger);

@@ -50,6 +50,7 @@ class ShardHost final : public Actor {
   Duration min_sync_time_{};
   MonotonicTime next_status_time_;
   MonotonicTime stop_time_ = MonotonicTime::max();
+  MonotonicTime pin_time_ = MonotonicTime::max();
   bool is_leader_ = false;
   std::string role_;
   std::set<std::string> warning_keys_;
