@@ -3,8 +3,10 @@
 namespace firmdb::replication {
 namespace {
 
-/// After a slow commit, the leader defers no sync for this long.
-constexpr Duration kEagerSyncPeriod = std::chrono::milliseconds(250);
+/// A commit that is this late because of one follower makes the leader sync at once, and defer no
+/// sync for kEagerSyncPeriod.
+constexpr Duration kHedgeDelay = std::chrono::milliseconds(4);
+constexpr Duration kEagerSyncPeriod = std::chrono::milliseconds(10);
 constexpr std::size_t kMaxDeferredBytes = std::size_t{256} << 10U;
 
 }  // namespace
@@ -96,8 +98,13 @@ void Leader::send_messages() {
 void Leader::flush_writes() {
   const RunningTime now = context_.get_time();
   const Duration interval = context_.options.leader_sync_interval;
+  // If all followers are late, so is the shared disk, and more syncs would slow it further.
+  const auto is_ahead = [&](const FollowerStream& stream) {
+    return stream.get_voter_ack().durable_index > context_.log.get_commit_index();
+  };
   if (!uncommitted_.empty() &&
-      now - uncommitted_.front().proposed_at > context_.options.min_election_timeout) {
+      now - uncommitted_.front().proposed_at > kHedgeDelay + context_.get_max_round_trip() &&
+      std::ranges::any_of(streams_, is_ahead)) {
     last_slow_commit_ = now;
   }
   if (now >= last_flush_ + interval || now < last_slow_commit_ + kEagerSyncPeriod ||
