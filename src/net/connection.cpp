@@ -9,6 +9,7 @@ using std::chrono::milliseconds;
 
 constexpr Duration kInitialRoundTrip = milliseconds(20);
 constexpr Duration kMinProbeMargin = milliseconds(1);
+constexpr Duration kMaxExtraProbeMargin = milliseconds(4);
 constexpr Duration kMaxProbeInterval = milliseconds(200);
 constexpr unsigned kMaxBackoffExponent = 8;
 /// How often a queue that is blocked by the window drops its expired chunks.
@@ -78,6 +79,11 @@ void Connection::receive_ack(const Ack& ack, MonotonicTime arrived_at, Monotonic
   congestion_.add_outcomes(delivered_bytes, lost_bytes);
   if (ack.echoed_stamp > echoed_stamp_) {
     echoed_stamp_ = ack.echoed_stamp;
+    const bool is_probe_spurious =
+        probe_count_ > 0 && lost_bytes == 0 && to_time(echoed_stamp_) < probe_timer_start_;
+    extra_probe_margin_ = is_probe_spurious ? std::min(extra_probe_margin_ + (kMinProbeMargin / 2),
+                                                       kMaxExtraProbeMargin)
+                                            : extra_probe_margin_ * 255 / 256;
     probe_count_ = 0;
     if (const Duration delay(ack.delay_us); delay < kMaxReportedDelay) {
       const Duration sample = std::max(arrived_at - to_time(echoed_stamp_) - delay, Duration(1));
@@ -240,7 +246,8 @@ MonotonicTime Connection::get_probe_time() const {
     return kNever;
   }
   const Duration round_trip = get_round_trip().value_or(kInitialRoundTrip);
-  const Duration timeout = round_trip + kAckDelay + std::max(round_trip / 8, kMinProbeMargin);
+  const Duration timeout =
+      round_trip + kAckDelay + std::max(round_trip / 8, kMinProbeMargin) + extra_probe_margin_;
   return probe_timer_start_ +
          std::min<Duration>(timeout * (1 << probe_count_), std::max(timeout, kMaxProbeInterval));
 }

@@ -84,6 +84,8 @@ class Connection {
   std::size_t peer_window_bytes_;
   MonotonicTime probe_timer_start_;
   unsigned probe_count_ = 0;
+  /// Grows while busy event loops delay acknowledgements past the probe timeout.
+  Duration extra_probe_margin_{};
   bool is_ack_requested_ = false;
   /// The next packet is a probe, whose retransmissions ignore the window.
   bool is_probing_ = false;
