@@ -91,8 +91,10 @@ void ReadService::serve_read(const std::shared_ptr<const site::Read>& request) {
     return;
   }
   if (read.blockers.empty()) {
-    send_reply(make_read_barrier(context_.log, read, context_.log.request_confirmation()),
-               std::move(reply), header.criticality);
+    // Invariant: no later leader writes at or below the logged ceiling, so a deposed leader returns
+    // the same snapshot as its successor. Only a read at the site's own timestamp can be outdated.
+    const std::uint64_t round = has_locks ? context_.log.request_confirmation() : 0;
+    send_reply(make_read_barrier(context_.log, read, round), std::move(reply), header.criticality);
     return;
   }
   context_.node.metrics.increment(site::Counter::kReadWaits);

@@ -15,6 +15,7 @@ constexpr Duration kVersionRetention = 1s;
 constexpr std::size_t kMaxRetainedSnapshots = 4096;
 constexpr Duration kInitialLatency = 1ms;
 constexpr Duration kLatencyWindow = 100ms;
+constexpr Duration kMaxConfirmingLatency = 8ms;
 
 Timestamp to_timestamp(WallTime time) {
   return Timestamp{
@@ -122,6 +123,16 @@ std::uint64_t LogWriter::protect_timestamp(Timestamp timestamp) {
     request_entry();
   }
   return timestamp <= logged_clock_.ceiling ? 0 : get_appended_entry_count();
+}
+
+Barrier LogWriter::request_lazy_confirmation() {
+  if (unapplied_entries_.empty() ||
+      node_.now.monotonic - unapplied_entries_.front().sealed_at > kMaxConfirmingLatency ||
+      latency_ > kMaxConfirmingLatency) {
+    return {.round = request_confirmation()};
+  }
+  request_entry();
+  return {.entry_count = get_appended_entry_count()};
 }
 
 void LogWriter::run_after(const Barrier& barrier, std::function<void()> action) {

@@ -68,6 +68,9 @@ class LogWriter {
   /// A request with a deadline at or before this time may have lost its tombstone.
   [[nodiscard]] WallTime get_horizon() const { return sealed_clock_.horizon; }
 
+  /// Returns a barrier that confirms the leadership. While the log is busy, its next entry does
+  /// that at no cost, but a little later than a confirmation round.
+  Barrier request_lazy_confirmation();
   std::uint64_t request_confirmation() { return log_.request_confirmation(); }
   /// Returns the Barrier::entry_count after which no later leader writes at or below `timestamp`.
   std::uint64_t protect_timestamp(Timestamp timestamp);

@@ -17,6 +17,14 @@ constexpr std::size_t kMaxInlineSteps = 65'536;
 /// repeat it once for each. After this many repeats the program runs inline instead.
 constexpr std::uint8_t kMaxLocalMisses = 4;
 
+/// With `awaits_rows`, the wait for them hides a slower confirmation.
+void protect_snapshot(site::LogWriter& log, Attempt& attempt, bool awaits_rows) {
+  const site::Barrier confirmed =
+      awaits_rows ? log.request_lazy_confirmation() : site::Barrier{log.request_confirmation()};
+  attempt.barrier = {confirmed.round, std::max({confirmed.entry_count, attempt.barrier.entry_count,
+                                                log.protect_timestamp(attempt.snapshot)})};
+}
+
 }  // namespace
 
 bool Coordinator::resolve_program(Transaction& transaction) {
@@ -45,11 +53,7 @@ void Coordinator::begin_attempt(Transaction& transaction) {
   attempt.header.criticality = transaction.info.criticality;
   attempt.header.parent_sequence = transaction.parent_sequence;
   attempt.timestamp = attempt.snapshot = context_.log.assign_timestamp();
-  if (transaction.client) {
-    // A triggered transaction needs no barrier: its result leaves only through the log.
-    attempt.barrier = {context_.log.request_confirmation(),
-                       context_.log.protect_timestamp(attempt.snapshot)};
-  }
+
   attempts_.emplace(attempt_count_, &transaction);
   ++transaction.verdict.timeline.attempt_count;
   context_.node.metrics.increment(Counter::kAttempts);
@@ -113,10 +117,15 @@ void Coordinator::run_transaction(Transaction& transaction) {
     return;
   }
   Attempt& attempt = transaction.attempt;
-  if (attempt.header.id.sequence == 0) {
+  const bool is_first_run = attempt.header.id.sequence == 0;
+  if (is_first_run) {
     begin_attempt(transaction);
   }
   std::optional<program::ExecutionResult> run = execute_step(transaction);
+  // A triggered transaction needs no barrier: its result leaves only through the log.
+  if (is_first_run && transaction.client) {
+    protect_snapshot(context_.log, attempt, run && run->status == ExecutionStatus::kNeedsRows);
+  }
   if (!run) {
     queue_background_run(transaction);
     return;
