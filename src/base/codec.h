@@ -44,6 +44,14 @@ void assign_checked(ByteReader& reader, T& value, Wide wide) {
 
 }  // namespace codec_detail
 
+/// Like std::visit, which for a variant of many alternatives makes calls that cannot be inlined.
+template <typename Visitor, typename Variant>
+void visit_alternative(Visitor&& visitor, Variant& value) {
+  boost::mp11::mp_with_index<std::variant_size_v<Variant>>(value.index(), [&](auto index) {
+    std::forward<Visitor>(visitor)(*std::get_if<index>(&value));
+  });
+}
+
 template <typename T>
 void encode_to(ByteWriter& writer, const T& value) {
   using codec_detail::kIsInstance;

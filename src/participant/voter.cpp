@@ -215,7 +215,9 @@ void Voter::handle_site_event(const site::SiteEvent& event) {
 }
 
 void Voter::schedule_recovery(const AttemptHeader& header) {
-  recovery_timers_.add_timer(context_.node.to_monotonic(get_recovery_time(header)), header.id);
+  recovery_timers_.add_timer(std::min(context_.node.to_monotonic(get_recovery_time(header)),
+                                      context_.node.now.monotonic + sched::kTypicalLifetime),
+                             header.id);
 }
 
 void Voter::request_recovery(const AttemptHeader& header) {
@@ -228,7 +230,10 @@ void Voter::request_recovery(const AttemptHeader& header) {
 MonotonicTime Voter::poll() {
   const Instant now = context_.node.now;
   recovery_timers_.run_due_timers(now.monotonic, [&](const AttemptId& id) {
-    if (const PreparedAttempt* attempt = find_undecided(id)) {
+    const PreparedAttempt* attempt = find_undecided(id);
+    if (attempt != nullptr && now.wall < get_recovery_time(attempt->vote.header)) {
+      schedule_recovery(attempt->vote.header);
+    } else if (attempt != nullptr) {
       request_recovery(attempt->vote.header);
       const Duration overdue = now.wall - attempt->vote.header.deadline;
       recovery_timers_.add_timer(

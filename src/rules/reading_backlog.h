@@ -11,7 +11,7 @@ namespace firmdb::rules {
 
 class ReadingBacklog {
  public:
-  struct Entry {
+  struct Entry : state::HashLink {
     /// Its row points into `row_storage`.
     program::Reading reading;
     program::EncodedRow row_storage;

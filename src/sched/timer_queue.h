@@ -10,6 +10,10 @@
 
 namespace firmdb::sched {
 
+/// Most transactions end within this time. A timer that is capped to it, and set again if it is
+/// still needed, joins the latest bucket, which is in the cache.
+inline constexpr Duration kTypicalLifetime = std::chrono::milliseconds(64);
+
 template <typename Payload>
 class TimerQueue {
  public:

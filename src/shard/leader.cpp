@@ -9,6 +9,7 @@ namespace {
 
 /// A poll with this much NodeContext::work_count ended in a task of a millisecond or more.
 constexpr std::uint64_t kLongPollWork = 256;
+constexpr std::size_t kMaxQueuedMessages = 16;
 constexpr Duration kMaxPause = std::chrono::milliseconds(50);
 /// New work stops while this much of the log is unapplied, which makes the run queue shed load.
 constexpr std::size_t kMaxLogBacklogBytes = std::size_t{2} << 20U;
@@ -35,40 +36,81 @@ Leader::Leader(const LeaderDependencies& dependencies, state::Term term)
   adopt_compiled_catalog();
 }
 
+void Leader::queue_site_message(SiteId sender, site::Message&& message) {
+  queued_messages_.emplace_back(sender, std::move(message));
+  if (queued_messages_.size() == kMaxQueuedMessages) {
+    handle_queued_messages();
+  }
+}
+
+void Leader::handle_queued_messages() {
+  for (const PrefetchStage stage : kPrefetchStages) {
+    for (const auto& [sender, message] : queued_messages_) {
+      prefetch_site_message(message, stage);
+    }
+  }
+  for (auto& [sender, message] : queued_messages_) {
+    handle_site_message(sender, message);
+  }
+  queued_messages_.clear();
+}
+
+void Leader::prefetch_site_message(const site::Message& message, PrefetchStage stage) const {
+  const state::RowStore& rows = context_.state.rows;
+  visit_alternative(
+      boost::hana::overload(
+          [&](const site::Read& body) {
+            for (const site::ReadItem& item : body.items) {
+              rows.prefetch_row(item.range.begin, stage);
+            }
+          },
+          [&](const site::Prepare& body) {
+            rows.prefetch_row(state::peek_first_key(body.work), stage);
+          },
+          [&](const site::ReadReply& body) { coordinator_.prefetch_attempt(body.attempt, stage); },
+          [&](const site::YesVote& body) { coordinator_.prefetch_attempt(body.attempt, stage); },
+          [&](const site::BallotMessage& body) {
+            coordinator_.prefetch_attempt(body.attempt, stage);
+          },
+          [](const auto&) {}),
+      message);
+}
+
 void Leader::handle_site_message(SiteId sender, site::Message& message) {
-  std::visit(boost::hana::overload(
-                 [&](site::Heartbeat& body) {
-                   context_.log.observe_timestamp(body.clock);
-                   catalog_service_.handle_announcement(sender, body.catalog_version);
-                 },
-                 [&](site::Read& body) { reads_.handle_read(std::move(body)); },
-                 [&](site::ReadReply& body) { coordinator_.handle_read_reply(sender, body); },
-                 [&](site::AwaitReading& body) { ingest_.handle_await(body); },
-                 [&](site::Prepare& body) { voter_.handle_prepare(std::move(body)); },
-                 [&](site::YesVote& body) { coordinator_.handle_vote(sender, body); },
-                 [&](site::Rejection& body) { coordinator_.handle_rejection(sender, body); },
-                 [&](site::Validate& body) { reads_.handle_validate(std::move(body)); },
-                 [&](site::Validated& body) { coordinator_.handle_validated(sender, body); },
-                 [&](site::Resolve& body) { voter_.handle_resolve(body); },
-                 [&](site::Resolved& body) { settler_.handle_resolved(sender, body); },
-                 [&](site::Inquire& body) { coordinator_.handle_inquiry(sender, body); },
-                 [&](site::Forgotten& body) {
-                   voter_.handle_forgotten(body);
-                   witness_.handle_forgotten(body);
-                 },
-                 [&](site::BallotMessage& body) {
-                   if (body.attempt.home == context_.get_site()) {
-                     coordinator_.handle_report(sender, body);
-                   } else {
-                     witness_.handle_ballot(sender, body);
-                   }
-                 },
-                 [&](site::Recover& body) { witness_.handle_recover(sender, body); },
-                 [&](site::Handoff& body) { handoffs_.handle_handoff(sender, body); },
-                 [&](site::HandoffLogged& body) { handoffs_.handle_logged(sender, body); },
-                 [&](site::CatalogRequest&) { catalog_service_.send_catalog(sender); },
-                 [&](state::CatalogRecord& body) { catalog_service_.append_catalog(body); }),
-             message);
+  visit_alternative(
+      boost::hana::overload(
+          [&](site::Heartbeat& body) {
+            context_.log.observe_timestamp(body.clock);
+            catalog_service_.handle_announcement(sender, body.catalog_version);
+          },
+          [&](site::Read& body) { reads_.handle_read(std::move(body)); },
+          [&](site::ReadReply& body) { coordinator_.handle_read_reply(sender, body); },
+          [&](site::AwaitReading& body) { ingest_.handle_await(body); },
+          [&](site::Prepare& body) { voter_.handle_prepare(std::move(body)); },
+          [&](site::YesVote& body) { coordinator_.handle_vote(sender, body); },
+          [&](site::Rejection& body) { coordinator_.handle_rejection(sender, body); },
+          [&](site::Validate& body) { reads_.handle_validate(std::move(body)); },
+          [&](site::Validated& body) { coordinator_.handle_validated(sender, body); },
+          [&](site::Resolve& body) { voter_.handle_resolve(body); },
+          [&](site::Resolved& body) { settler_.handle_resolved(sender, body); },
+          [&](site::Inquire& body) { coordinator_.handle_inquiry(sender, body); },
+          [&](site::Forgotten& body) {
+            voter_.handle_forgotten(body);
+            witness_.handle_forgotten(body);
+          },
+          [&](site::BallotMessage& body) {
+            if (body.attempt.home == context_.get_site()) {
+              coordinator_.handle_report(sender, body);
+            } else {
+              witness_.handle_ballot(sender, body);
+            }
+          },
+          [&](site::Recover& body) { witness_.handle_recover(sender, body); },
+          [&](site::Handoff& body) { handoffs_.handle_handoff(sender, body); },
+          [&](site::HandoffLogged& body) { handoffs_.handle_logged(sender, body); },
+          [&](site::CatalogRequest&) { catalog_service_.send_catalog(sender); },
+          [&](state::CatalogRecord& body) { catalog_service_.append_catalog(body); }),
+      message);
 }
 
 void Leader::on_ballot_logged(const state::BallotRecord& record,
@@ -116,6 +158,7 @@ void Leader::deliver_local_messages() {
   for (ByteReader reader(delivered_messages_.get_view()); !reader.is_at_end();) {
     site::Message message;
     decode_from(reader, message);
+    prefetch_site_message(message, PrefetchStage::kNode);
     handle_site_message(context_.get_site(), message);
   }
   delivered_messages_.clear();
@@ -149,6 +192,7 @@ void Leader::run_tasks() {
 
 MonotonicTime Leader::poll() {
   const Instant now = context_.node.now;
+  handle_queued_messages();
   adopt_compiled_catalog();
   context_.admission_level = std::max(context_.queue.get_admission_level(now.monotonic),
                                       context_.concurrency.update_admission_level(now.monotonic));

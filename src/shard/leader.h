@@ -29,7 +29,8 @@ class Leader final : public state::StateObserver {
  public:
   Leader(const LeaderDependencies& dependencies, state::Term term);
 
-  void handle_site_message(SiteId sender, site::Message& message);
+  /// The message is handled with a batch of others, at the latest in the next poll.
+  void queue_site_message(SiteId sender, site::Message&& message);
   /// `byte_count` is the size of the encoded request.
   void handle_client_request(PeerId peer, const std::string& role, protocol::Request& request,
                              std::size_t byte_count);
@@ -43,6 +44,9 @@ class Leader final : public state::StateObserver {
   [[nodiscard]] const participant::LockTable& get_locks() const { return conflicts_.get_locks(); }
   void describe_load(protocol::StatusReply& status) const;
 
+  void prefetch_attempt(const state::AttemptId& id, PrefetchStage stage) override {
+    coordinator_.prefetch_attempt(id, stage);
+  }
   void on_vote_logged(const state::PreparedAttempt& attempt) override { voter_.send_vote(attempt); }
   void on_attempt_resolved(const state::AttemptId& id) override { voter_.on_attempt_resolved(id); }
   void on_attempt_logged(const state::AttemptId& id) override {
@@ -71,6 +75,9 @@ class Leader final : public state::StateObserver {
   void adopt_compiled_catalog();
 
   // leader.cpp
+  void prefetch_site_message(const site::Message& message, PrefetchStage stage) const;
+  void handle_site_message(SiteId sender, site::Message& message);
+  void handle_queued_messages();
   void handle_site_events();
   void deliver_local_messages();
   [[nodiscard]] MonotonicTime get_next_task_time() const;
@@ -111,6 +118,7 @@ class Leader final : public state::StateObserver {
   MonotonicTime retry_deferred_at_;
   std::uint64_t seen_completion_count_ = 0;
   ByteWriter delivered_messages_;
+  std::vector<std::pair<SiteId, site::Message>> queued_messages_;
 };
 
 }  // namespace firmdb::shard

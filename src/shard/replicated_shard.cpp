@@ -64,7 +64,7 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
     return false;
   }
   if (router_.observe_envelope(sender, *envelope)) {
-    leader_->handle_site_message(sender.site, envelope->message);
+    leader_->queue_site_message(sender.site, std::move(envelope->message));
   }
   return true;
 }

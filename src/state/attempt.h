@@ -77,4 +77,11 @@ struct SiteWork {
   absl::InlinedVector<GuardShare, 1> guards;
 };
 
+/// Returns the first key of an encoded SiteWork, without decoding the rest.
+inline ByteView peek_first_key(ByteView work) {
+  ByteReader reader(work);
+  reader.read_varint();
+  return reader.read_raw(reader.read_varint());
+}
+
 }  // namespace firmdb::state

@@ -1,65 +1,114 @@
-// A hash index over nodes that hold their own key. It grows by rehashing one small partition at a
-// time, so no insertion takes long.
+// An intrusive, chained hash index. A lookup touches one bucket and, typically, only the node that
+// it finds. It grows by linear hashing, one bucket at a time, so no insertion takes long.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
 
 #include <array>
+#include <bit>
+#include <memory>
+#include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/prefetch.h"
 
 namespace firmdb::state {
 
+/// The base class of an indexed node.
+struct HashLink {
+  HashLink* next_in_bucket = nullptr;
+  std::uint32_t key_hash = 0;
+};
+
+inline std::uint32_t hash_key(ByteView key) { return absl::HashOf(key); }
+
+/// Ids with consecutive sequences get adjacent buckets, which share cache lines.
+template <typename Id>
+  requires requires(Id id) { id.sequence; }
+std::uint32_t hash_key(Id id) {
+  constexpr std::uint64_t kGroupSize = 16;
+  const std::uint64_t sequence = std::exchange(id.sequence, id.sequence / kGroupSize);
+  return absl::HashOf(id) ^ (sequence % kGroupSize);
+}
+
 /// `KeyOf()(node)` returns a node's key, which must not change while the node is indexed.
 template <typename Node, typename KeyOf>
 class HashIndex {
  public:
-  [[nodiscard]] Node* find(ByteView key) const {
-    const std::size_t hash = Hash()(key);
-    const Partition& partition = partitions_[hash >> kPartitionShift];
-    const auto found = partition.find(key, hash);
-    return found == partition.end() ? nullptr : *found;
+  using Key = std::invoke_result_t<KeyOf, const Node&>;
+
+  HashIndex() { segments_.push_back(std::make_unique<Segment>()); }
+
+  [[nodiscard]] Node* find(const Key& key) const {
+    const std::uint32_t hash = hash_key(key);
+    for (HashLink* link = get_bucket(hash); link != nullptr; link = link->next_in_bucket) {
+      if (link->key_hash == hash && KeyOf()(*static_cast<Node*>(link)) == key) {
+        return static_cast<Node*>(link);
+      }
+    }
+    return nullptr;
   }
 
   /// Each of these starts the cache misses that the next, and then find(), would wait for.
-  void prefetch_slot(ByteView key) const {
-    partitions_[Hash()(key) >> kPartitionShift].prefetch(key);
-  }
-  void prefetch_node(ByteView key) const {
-    const std::size_t hash = Hash()(key);
-    static_cast<void>(partitions_[hash >> kPartitionShift].find(FirstCandidate(), hash));
+  void prefetch_bucket(const Key& key) const { prefetch_object(get_bucket(hash_key(key))); }
+  void prefetch_node(const Key& key) const {
+    if (const HashLink* link = get_bucket(hash_key(key))) {
+      prefetch_object(*static_cast<const Node*>(link));
+    }
   }
 
-  void insert(Node* node) { partitions_[Hash()(node) >> kPartitionShift].insert(node); }
-  void erase(Node* node) { partitions_[Hash()(node) >> kPartitionShift].erase(node); }
+  /// Requires that the node's key is absent.
+  void insert(Node* node) {
+    node->key_hash = hash_key(KeyOf()(*node));
+    link_node(node);
+    for (++size_; bucket_count_ < kBucketsPerNode * size_;) {
+      split_bucket();
+    }
+  }
+
+  /// Does nothing if `node` is not indexed.
+  void erase(Node* node) {
+    for (HashLink** link = &get_bucket(node->key_hash); *link != nullptr;
+         link = &(*link)->next_in_bucket) {
+      if (*link == node) {
+        *link = node->next_in_bucket;
+        --size_;
+        return;
+      }
+    }
+  }
 
  private:
-  struct FirstCandidate {};
-  struct Hash {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    std::size_t operator()(ByteView key) const { return absl::Hash<ByteView>()(key); }
-    std::size_t operator()(const Node* node) const { return (*this)(KeyOf()(*node)); }
-  };
-  struct Equal {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    bool operator()(const Node* left, const Node* right) const { return left == right; }
-    bool operator()(const Node* node, FirstCandidate /*probe*/) const {
-      prefetch_object(*node);
-      return true;
-    }
-    bool operator()(const Node* node, ByteView key) const {
-      prefetch_object(*node);
-      return KeyOf()(*node) == key;
-    }
-  };
-  using Partition = absl::flat_hash_set<Node*, Hash, Equal>;
+  /// A collision costs a cache miss, so most buckets stay empty.
+  static constexpr std::size_t kBucketsPerNode = 3;
+  static constexpr std::size_t kSegmentSize = 2048;
+  using Segment = std::array<HashLink*, kSegmentSize>;
 
-  static constexpr unsigned kPartitionBits = 8;
-  static constexpr unsigned kPartitionShift = 64 - kPartitionBits;
+  [[nodiscard]] HashLink*& get_bucket(std::size_t hash) const {
+    const std::size_t index = hash & ((hash & mask_) < bucket_count_ ? mask_ : mask_ / 2);
+    return (*segments_[index / kSegmentSize])[index % kSegmentSize];
+  }
 
-  std::array<Partition, 1U << kPartitionBits> partitions_;
+  void link_node(HashLink* link) {
+    link->next_in_bucket = std::exchange(get_bucket(link->key_hash), link);
+  }
+
+  void split_bucket() {
+    if (bucket_count_ % kSegmentSize == 0) {
+      segments_.push_back(std::make_unique<Segment>());
+    }
+    HashLink* link = std::exchange(get_bucket(bucket_count_), nullptr);
+    mask_ = std::bit_ceil(++bucket_count_) - 1;
+    while (link != nullptr) {
+      link_node(std::exchange(link, link->next_in_bucket));
+    }
+  }
+
+  std::vector<std::unique_ptr<Segment>> segments_;
+  std::size_t bucket_count_ = kSegmentSize;
+  std::size_t mask_ = kSegmentSize - 1;
+  std::size_t size_ = 0;
 };
 
 }  // namespace firmdb::state

@@ -79,6 +79,29 @@ void IntentStore::discard_unlogged_attempts() {
   unlogged_attempts_.clear();
 }
 
+void IntentStore::prefetch_vote(const VoteRecord& record, PrefetchStage stage) const {
+  if (stage == PrefetchStage::kContents) {
+    return;
+  }
+  ByteReader reader(record.vote);
+  BasicVote<ByteView> vote;
+  if (unlogged_attempts_.empty()) {
+    decode_from(reader, vote);
+    rows_.prefetch_row(peek_first_key(vote.work), stage);
+  } else {
+    decode_from(reader, vote.header.id);
+  }
+  attempts_.prefetch(vote.header.id, stage);
+}
+
+void IntentStore::prefetch_attempt(const AttemptId& id, PrefetchStage stage) const {
+  if (const PreparedAttempt* attempt = attempts_.prefetch(id, stage);
+      attempt != nullptr && !attempt->is_committed) {
+    prefetch_elements(attempt->vote.work);
+    prefetch_object(*attempt->rows.front());
+  }
+}
+
 const PreparedAttempt& IntentStore::apply_vote(const VoteRecord& record) {
   PreparedAttempt* attempt = nullptr;
   if (!unlogged_attempts_.empty()) {
@@ -98,8 +121,7 @@ void IntentStore::apply_resolution(const ResolveRecord& record) {
   if (attempt == nullptr || attempt->is_committed || !attempt->is_logged) {
     return;
   }
-  prefetch_bytes(attempt->vote.work.data(), attempt->vote.work.size());
-  prefetch_object(*attempt->rows.front());
+
   if (record.commit_timestamp) {
     commit_attempt(*attempt, *record.commit_timestamp);
   } else {

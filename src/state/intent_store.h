@@ -52,6 +52,8 @@ class IntentStore {
   void expect_vote_record(PreparedAttempt& attempt) { unlogged_attempts_.push_back(&attempt); }
   void discard_unlogged_attempts();
 
+  void prefetch_vote(const VoteRecord& record, PrefetchStage stage) const;
+  void prefetch_attempt(const AttemptId& id, PrefetchStage stage) const;
   const PreparedAttempt& apply_vote(const VoteRecord& record);
   void apply_resolution(const ResolveRecord& record);
 

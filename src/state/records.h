@@ -35,15 +35,17 @@ struct EpisodeRecord {
 };
 
 /// A participant's yes vote.
-struct Vote {
+template <typename Text>
+struct BasicVote {
   AttemptHeader header;
   /// The proposal, until the commit timestamp replaces it.
   Timestamp timestamp{};
   /// The site keeps every guard share at 0 or more.
   bool is_promised = false;
   /// An encoded SiteWork.
-  Bytes work;
+  Text work;
 };
+using Vote = BasicVote<Bytes>;
 
 struct VoteRecord {
   /// An encoded Vote, which the leader that wrote it need not decode.

@@ -18,11 +18,11 @@ void RowEntry::set_latest(const Version& version) {
 }
 
 RowEntry& RowStore::find_or_insert_row(ByteView key) {
-  if (RowEntry* row = point_index_.find(key)) {
+  if (RowEntry* row = rows_.find(key)) {
     return *row;
   }
   RowEntry& row = rows_.insert(key);
-  point_index_.insert(&row);
+  ordered_rows_.emplace(key, &row);
   ++new_row_count_;
   return row;
 }
@@ -100,7 +100,7 @@ void RowStore::collect_row(RowEntry& row) {
   } else if (!is_table_dropped(key)) {
     return;
   }
-  point_index_.erase(&row);
+  ordered_rows_.erase(key);
   rows_.erase(row);
 }
 

@@ -1,12 +1,12 @@
 // A site's multi-version rows, durable and reading alike, indexed for point and range access.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <vector>
 
-#include "state/hash_index.h"
 #include "state/records.h"
 #include "state/stable_map.h"
 #include "state/version_log.h"
@@ -53,17 +53,21 @@ class RowStore {
  public:
   using Map = StableMap<program::Key, RowEntry, ByteView>;
 
-  [[nodiscard]] const RowEntry* find_row(ByteView key) const { return point_index_.find(key); }
+  [[nodiscard]] const RowEntry* find_row(ByteView key) const { return rows_.find(key); }
   RowEntry& find_or_insert_row(ByteView key);
 
   /// Overlaps the cache misses of looking up `keys`.
   template <typename Keys>
   void prefetch_rows(const Keys& keys) const {
-    for (const ByteView key : keys) {
-      point_index_.prefetch_slot(key);
+    for (const PrefetchStage stage : kPrefetchStages) {
+      for (const ByteView key : keys) {
+        prefetch_row(key, stage);
+      }
     }
-    for (const ByteView key : keys) {
-      point_index_.prefetch_node(key);
+  }
+  void prefetch_row(ByteView key, PrefetchStage stage) const {
+    if (stage != PrefetchStage::kContents) {
+      rows_.prefetch(key, stage);
     }
   }
 
@@ -76,8 +80,8 @@ class RowStore {
       }
       return;
     }
-    auto entry = rows_.get_index().lower_bound(ByteView(range.begin));
-    while (entry != rows_.get_index().end() && entry->first < range.end && visit(*entry->second)) {
+    auto entry = ordered_rows_.lower_bound(ByteView(range.begin));
+    while (entry != ordered_rows_.end() && entry->first < range.end && visit(*entry->second)) {
       ++entry;
     }
   }
@@ -109,14 +113,10 @@ class RowStore {
   Map& get_map() { return rows_; }
 
  private:
-  struct KeyOf {
-    ByteView operator()(const RowEntry& row) const { return Map::get_key(row); }
-  };
-
   void collect_row(RowEntry& row);
 
   Map rows_;
-  HashIndex<RowEntry, KeyOf> point_index_;
+  absl::btree_map<program::Key, RowEntry*, std::less<>> ordered_rows_;
   VersionLog old_versions_;
   std::deque<RowEntry*> unlogged_readings_;
   Timestamp oldest_readable_{};

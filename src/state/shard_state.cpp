@@ -3,10 +3,12 @@
 #include "base/assert.h"
 #include "base/codec.h"
 
+#include "state/record_prefetch.h"
+
 namespace firmdb::state {
 namespace {
 
-constexpr std::size_t kPrefetchedRecordCount = 16;
+constexpr std::size_t kPrefetchedRecordCount = 24;
 
 class RecordApplier {
  public:
@@ -25,7 +27,7 @@ class RecordApplier {
   void operator()(const ReadingRecord& record) { state_.rows.apply_reading(record); }
 
   void operator()(const EpisodeRecord& record) {
-    RowEpisodes& row = state_.episodes.find_or_insert(program::Key(record.key));
+    RowEpisodes& row = state_.episodes.find_or_insert(record.key);
     row.apply_record(record);
     if (row.episodes.empty()) {
       state_.episodes.erase(row);
@@ -80,6 +82,13 @@ class RecordApplier {
   void operator()(const ForgetRecord& record) {
     for (const AttemptId& id : record.attempts) {
       if (id.home == state_.site) {
+        state_.home_attempts.prefetch(id, PrefetchStage::kNode);
+      } else {
+        state_.witnessed_attempts.prefetch(id, PrefetchStage::kNode);
+      }
+    }
+    for (const AttemptId& id : record.attempts) {
+      if (id.home == state_.site) {
         erase_key(state_.home_attempts, id);
       } else {
         erase_key(state_.witnessed_attempts, id);
@@ -130,6 +139,9 @@ class RecordApplier {
 
   void complete_attempt(HomeAttempt& attempt, const Timeline& timeline) {
     Completion completion = std::exchange(attempt.record.completion, {});
+    if (const Firing* firing = state_.firings.find(attempt.record.header.transaction)) {
+      prefetch_elements(firing->description);
+    }
     observer_.on_attempt_chosen(attempt);
     if (const std::optional<CommitValue>& commit = attempt.decider.accepted->commit) {
       // Every later leader must order the children after a commit that recovery chose.
@@ -221,17 +233,14 @@ void ShardState::apply_entry(ByteView entry, StateObserver& observer) {
   ByteReader reader(entry);
   while (!reader.is_at_end()) {
     absl::InlinedVector<Record, kPrefetchedRecordCount> records;
-    absl::InlinedVector<ByteView, kPrefetchedRecordCount> keys;
+
     while (!reader.is_at_end() && records.size() < kPrefetchedRecordCount) {
       decode_from(reader, records.emplace_back());
       FIRMDB_ASSERT(!reader.has_failed());
-      if (const auto* reading = std::get_if<ReadingRecord>(&records.back())) {
-        keys.push_back(reading->key);
-      }
     }
-    rows.prefetch_rows(keys);
+    prefetch_records(*this, records, observer);
     for (Record& record : records) {
-      std::visit(applier, record);
+      visit_alternative(applier, record);
     }
   }
 }

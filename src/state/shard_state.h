@@ -42,6 +42,8 @@ class StateObserver {
  public:
   virtual ~StateObserver() = default;
 
+  /// A record of this home attempt is about to be applied.
+  virtual void prefetch_attempt(const AttemptId& /*id*/, PrefetchStage /*stage*/) {}
   virtual void on_vote_logged(const PreparedAttempt& /*attempt*/) {}
   virtual void on_attempt_resolved(const AttemptId& /*id*/) {}
   virtual void on_attempt_logged(const AttemptId& /*id*/) {}
@@ -77,7 +79,7 @@ struct ShardState {
   StableMap<AttemptId, WitnessedAttempt> witnessed_attempts;
   /// Firings without an outcome, and those not yet handed to their home.
   StableMap<TransactionId, Firing> firings;
-  StableMap<program::Key, RowEpisodes> episodes;
+  StableMap<program::Key, RowEpisodes, ByteView> episodes;
   absl::btree_map<SiteId, HandoffChannel> handoff_channels;
   OutcomeStore outcomes;
 };

@@ -1,32 +1,32 @@
-// An ordered map with stable addresses and copy-on-write snapshots. Not thread-safe.
+// A hash map with stable addresses and copy-on-write snapshots. Not thread-safe.
 #pragma once
-
-#include <absl/container/btree_map.h>
 
 #include <deque>
 #include <functional>
 #include <memory>
 #include <vector>
 
-#include "base/prefetch.h"
+#include "state/hash_index.h"
 
 namespace firmdb::state {
 
-/// Most keys are consecutive ids, for which a B-tree stays in the cache and a hash table does not.
 /// `KeyView` is the lookup type, to which `Key` converts.
 template <typename Key, typename Mapped, typename KeyView = Key>
 class StableMap {
  public:
-  using Index = absl::btree_map<KeyView, Mapped*, std::less<>>;
-
   /// While a snapshot is open, call prepare_update() before changing a value that it includes.
-  [[nodiscard]] Mapped* find(const KeyView& key) const {
-    const auto found = index_.find(key);
-    if (found == index_.end()) {
-      return nullptr;
+  [[nodiscard]] Mapped* find(const KeyView& key) const { return index_.find(key); }
+
+  /// Prefetches one `stage` of find(). At kContents it returns the value, for the caller to
+  /// prefetch what that points to.
+  const Mapped* prefetch(const KeyView& key,
+                         PrefetchStage stage) const {  // NOLINT(modernize-use-nodiscard)
+    if (stage == PrefetchStage::kBucket) {
+      index_.prefetch_bucket(key);
+    } else if (stage == PrefetchStage::kNode) {
+      index_.prefetch_node(key);
     }
-    prefetch_object(*found->second);
-    return found->second;
+    return stage == PrefetchStage::kContents ? find(key) : nullptr;
   }
 
   Mapped* find_for_update(const KeyView& key) {
@@ -44,11 +44,13 @@ class StableMap {
     }
     Node* node = free_nodes_.back();
     free_nodes_.pop_back();
+    if (!free_nodes_.empty()) {
+      prefetch_object(*free_nodes_.back());
+    }
     node->node_key = key;
-
     node->saved_epoch = epoch_;
     node->is_used = true;
-    index_.emplace(node->node_key, node);
+    index_.insert(node);
     return *node;
   }
 
@@ -60,7 +62,7 @@ class StableMap {
   void erase(Mapped& value) {
     prepare_update(value);
     Node* node = static_cast<Node*>(&value);
-    index_.erase(KeyView(node->node_key));
+    index_.erase(node);
     std::destroy_at(node);
     free_nodes_.push_back(std::construct_at(node));
   }
@@ -70,7 +72,6 @@ class StableMap {
     return static_cast<const Node&>(value).node_key;
   }
 
-  [[nodiscard]] const Index& get_index() const { return index_; }
   [[nodiscard]] std::size_t size() const { return nodes_.size() - free_nodes_.size(); }
   [[nodiscard]] std::size_t get_slot_count() const { return nodes_.size(); }
 
@@ -122,15 +123,18 @@ class StableMap {
   }
 
  private:
-  struct NodeHeader {
-    Key node_key{};
-
+  struct NodeHeader : HashLink {
     std::uint32_t saved_epoch = 0;
+    Key node_key{};
     bool is_used = false;
   };
   struct alignas(kCacheLineBytes) Node : NodeHeader, Mapped {};
 
-  Index index_;
+  struct KeyOf {
+    KeyView operator()(const Node& node) const { return node.node_key; }
+  };
+
+  HashIndex<Node, KeyOf> index_;
   std::deque<Node> nodes_;
   std::vector<Node*> free_nodes_;
   std::function<void(const Key&, const Mapped&)> save_;

@@ -312,8 +312,24 @@ Transaction* Coordinator::find_attempt(const AttemptId& id) const {
   if (found == attempts_.end() || id.term != context_.term || id.home != context_.get_site()) {
     return nullptr;
   }
-  prefetch_object(*found->second);
   return found->second;
+}
+
+void Coordinator::prefetch_attempt(const AttemptId& id, PrefetchStage stage) const {
+  if (stage == PrefetchStage::kBucket) {
+    attempts_.prefetch(id.sequence);
+  } else if (const Transaction* transaction = find_attempt(id)) {
+    if (stage == PrefetchStage::kNode) {
+      prefetch_object(*transaction);
+      return;
+    }
+    prefetch_elements(transaction->attempt.sites);
+    if (transaction->phase == Phase::kReading || transaction->phase == Phase::kCommitting) {
+      prefetch_elements(transaction->info.arguments);
+      prefetch_elements(transaction->attempt.effects.guards);
+      transaction->attempt.reads.prefetch_entries();
+    }
+  }
 }
 
 }  // namespace firmdb::txn

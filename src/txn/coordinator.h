@@ -47,6 +47,7 @@ class Coordinator {
   /// Requires transaction.can_abort().
   void abort_transaction(Transaction& transaction, Error error);
 
+  void prefetch_attempt(const AttemptId& id, PrefetchStage stage) const;
   void handle_read_reply(SiteId sender, site::ReadReply& reply);
   void handle_vote(SiteId sender, const site::YesVote& vote);
   void handle_validated(SiteId sender, const site::Validated& reply);

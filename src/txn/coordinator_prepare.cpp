@@ -74,6 +74,8 @@ void Coordinator::begin_commit(Transaction& transaction) {
     attempt.sites =
         split_effects(effects, attempt.reads.empty() && attempt.header.parent_sequence == 0,
                       payloads_, context_.scratch);
+    // Freed while they are in the cache.
+    effects.writes = std::vector<program::Write>();
   }
   const WallTime data_deadline =
       find_earliest_expiry(effects.readings) - context_.node.options.max_clock_error;

@@ -27,8 +27,9 @@ void Coordinator::set_control_point(Transaction& transaction, WallTime deadline,
 }
 
 void Coordinator::arm_timer(Transaction& transaction) {
-  const MonotonicTime due =
-      std::min(transaction.resend_at, context_.node.to_monotonic(transaction.control_point));
+  const MonotonicTime due = std::min(
+      {transaction.resend_at, context_.node.to_monotonic(transaction.control_point),
+       context_.node.now.monotonic + std::max(sched::kTypicalLifetime, get_age(transaction))});
   if (due < transaction.timer_at) {
     transaction.timer_at = due;
     timers_.add_timer(due, &transaction);

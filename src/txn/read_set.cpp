@@ -50,6 +50,12 @@ ReadSet ReadSet::copy_without_rows() const {
   return copy;
 }
 
+void ReadSet::prefetch_entries() const {
+  for (std::size_t index = 0; index < std::min(entries_.size(), kMaxUnindexedEntries); ++index) {
+    prefetch_object(*entries_[index]);
+  }
+}
+
 void ReadSet::complete_entry(Entry& entry, Timestamp read_at) {
   entry.read_at = read_at;
   for (const program::StoredRow& row : entry.rows) {

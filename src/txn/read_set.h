@@ -29,6 +29,7 @@ class ReadSet {
   void add_reply(SiteId site, site::ReadReply& reply);
 
   [[nodiscard]] ReadSet copy_without_rows() const;
+  void prefetch_entries() const;
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   /// If true, no more rows may be read.
