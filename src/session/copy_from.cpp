@@ -25,6 +25,14 @@ bool is_shed(const Decision& decision) {
   return decision.status != Status::kOutcomeUnknown && decision.error.reason == Reason::kOverload;
 }
 
+template <typename T>
+std::vector<T> extract_prefix(std::vector<T>& values, std::size_t count) {
+  const auto end = values.begin() + static_cast<std::ptrdiff_t>(count);
+  std::vector<T> prefix(std::make_move_iterator(values.begin()), std::make_move_iterator(end));
+  values.erase(values.begin(), end);
+  return prefix;
+}
+
 }  // namespace
 
 /// The batches of insert_in_batches() that were started, and what the finished ones did.
@@ -37,6 +45,16 @@ struct CopyLoader::Progress {
   std::optional<TransactionResult> first_failure;
   std::vector<std::string> failed_ranges;
 
+  void split_oldest_batch() {
+    auto& [batch, future] = running.front();
+    const std::size_t row_count = batch.lines.size() / 2;
+    Batch first_half{extract_prefix(batch.parameters, row_count * loader.columns_.size()),
+                     extract_prefix(batch.lines, row_count)};
+    Future<TransactionResult> first_future = loader.start_batch(first_half, options);
+    future = loader.start_batch(batch, options);
+    running.emplace_front(std::move(first_half), std::move(first_future));
+  }
+
   void finish_oldest_batch() {
     auto& [batch, future] = running.front();
     TransactionResult result = future.wait_for_result();
@@ -47,11 +65,16 @@ struct CopyLoader::Progress {
       std::this_thread::sleep_for(kOverloadRetryDelay);
       result = loader.start_batch(batch, options).wait_for_result();
     }
-    last_line = batch.last_line;
+    // The table's rules can trigger more children, or write more rows, than one transaction may.
+    if (result.decision.error.reason == Reason::kLimitExceeded && batch.lines.size() > 1 && !first_failure) {
+      split_oldest_batch();
+      return;
+    }
+    last_line = batch.lines.back();
     if (result.decision.status == Status::kCommitted) {
-      committed_row_count += batch.row_count;
+      committed_row_count += batch.lines.size();
     } else {
-      failed_ranges.push_back(fmt::format("lines {} to {} ({})", batch.first_line, batch.last_line,
+      failed_ranges.push_back(fmt::format("lines {} to {} ({})", batch.lines.front(), batch.lines.back(),
                                           to_string(result.decision.status)));
       if (!first_failure) {
         first_failure = std::move(result);
@@ -121,14 +144,11 @@ std::optional<CopyLoader::Batch> CopyLoader::read_batch() {
   std::size_t byte_count = 0;
   while (batch.parameters.size() < kMaxBatchValues && byte_count < kMaxBatchBytes &&
          !unread_rows_.is_at_end()) {
-    batch.last_line = read_row(values).value();
-    if (batch.row_count++ == 0) {
-      batch.first_line = batch.last_line;
-    }
+    batch.lines.push_back(read_row(values).value());
     byte_count += client::get_max_encoded_size(values);
     std::ranges::move(values, std::back_inserter(batch.parameters));
   }
-  return batch.row_count > 0 ? std::optional(std::move(batch)) : std::nullopt;
+  return !batch.lines.empty() ? std::optional(std::move(batch)) : std::nullopt;
 }
 
 const std::string& CopyLoader::get_insert_statement(std::size_t row_count) {
@@ -148,13 +168,13 @@ const std::string& CopyLoader::get_insert_statement(std::size_t row_count) {
 std::uint64_t CopyLoader::insert_in_transaction(Transaction& transaction) {
   std::uint64_t row_count = 0;
   while (auto batch = read_batch()) {
-    const auto result = transaction.execute_statement(get_insert_statement(batch->row_count),
+    const auto result = transaction.execute_statement(get_insert_statement(batch->lines.size()),
                                                       std::move(batch->parameters));
     if (std::holds_alternative<Error>(result)) {
       throw SqlError(transaction.get_id(), transaction.rollback())
-          .with_detail(fmt::format("COPY lines {} to {}", batch->first_line, batch->last_line));
+          .with_detail(fmt::format("COPY lines {} to {}", batch->lines.front(), batch->lines.back()));
     }
-    row_count += batch->row_count;
+    row_count += batch->lines.size();
   }
   return row_count;
 }
@@ -162,7 +182,7 @@ std::uint64_t CopyLoader::insert_in_transaction(Transaction& transaction) {
 Future<TransactionResult> CopyLoader::start_batch(const Batch& batch,
                                                   const TransactionOptions& options) {
   Future<TransactionResult> future;
-  client_.execute_sql(get_insert_statement(batch.row_count), batch.parameters, options,
+  client_.execute_sql(get_insert_statement(batch.lines.size()), batch.parameters, options,
                       future.get_callback());
   return future;
 }
@@ -172,7 +192,7 @@ std::uint64_t CopyLoader::insert_in_batches(const TransactionOptions& options) {
   for (auto batch = read_batch(); batch && !progress.first_failure; batch = read_batch()) {
     Future<TransactionResult> future = start_batch(*batch, options);
     progress.running.emplace_back(std::move(*batch), std::move(future));
-    if (progress.running.size() == kMaxConcurrentBatches) {
+    while (progress.running.size() >= kMaxConcurrentBatches) {
       progress.finish_oldest_batch();
     }
   }
@@ -194,7 +214,7 @@ std::uint64_t CopyLoader::publish_rows(
   std::uint64_t row_count = 0;
   if (!has_all_columns()) {
     while (const auto batch = read_batch()) {
-      auto evaluated = sql::evaluate_insert_rows(catalog, get_insert_statement(batch->row_count),
+      auto evaluated = sql::evaluate_insert_rows(catalog, get_insert_statement(batch->lines.size()),
                                                  batch->parameters, client_.get_site_time());
       row_count += publish(get_or_throw(std::move(evaluated)).rows);
     }

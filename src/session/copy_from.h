@@ -28,9 +28,8 @@ class CopyLoader {
   struct Batch {
     /// The values of all rows.
     Row parameters;
-    std::size_t row_count = 0;
-    std::size_t first_line = 0;
-    std::size_t last_line = 0;
+    /// The line number of each row.
+    std::vector<std::size_t> lines;
   };
   struct Progress;
 
