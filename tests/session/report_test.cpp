@@ -46,6 +46,13 @@ TEST(ReportTest, TableAlignsNumbersRight) {
             "(2 rows)\n");
 }
 
+TEST(ReportTest, ExplanationNamesTheDefaultCriticalityOfARule) {
+  const Outcome outcome{.info = {.deadline = WallTime(1000h),
+                                 .criticality = 8,
+                                 .criticality_source = CriticalitySource::kInherited}};
+  EXPECT_THAT(format_explanation({outcome}), HasSubstr("8: the default"));
+}
+
 TEST(ReportTest, ExplanationDerivesControlPoint) {
   const WallTime event(1000h);
   const Outcome outcome{
