@@ -43,8 +43,25 @@ void StreamService::handle_subscribe(const Caller& caller, const protocol::Subsc
     link_.send_reply(caller.peer, protocol::Acknowledgement{request.request_id, std::move(error)});
     return;
   }
+  if (request.start_sequence > end_sequence) {
+    reject_start_sequence(caller.peer, request, end_sequence);
+    return;
+  }
   subscriptions_[key] = {request.kind, caller.role.name,
                          request.start_sequence.value_or(end_sequence)};
+}
+
+// The reply waits for a log entry, because a deposed leader's stream can end before the client's.
+void StreamService::reject_start_sequence(PeerId peer, const protocol::Subscribe& request,
+                                          std::uint64_t end_sequence) {
+  const protocol::Acknowledgement reply{
+      request.request_id,
+      Error{Reason::kInvalidRequest,
+            fmt::format("start_sequence {} is beyond the end of the stream, {}; it may belong to another site or cluster",
+                        *request.start_sequence, end_sequence)}};
+  context_.log.request_entry();
+  context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
+                         [this, peer, reply] { link_.send_reply(peer, reply); });
 }
 
 void StreamService::remove_peer(PeerId peer) {
