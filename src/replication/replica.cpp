@@ -42,6 +42,10 @@ Term Replica::get_term() const { return core_->get_term(); }
 
 std::optional<ReplicaIndex> Replica::get_leader() const { return core_->get_leader(); }
 
+std::string_view Replica::get_leadership_loss_cause() const {
+  return core_->get_leadership_loss_cause();
+}
+
 ReplicaStatus Replica::get_status() const { return core_->get_status(); }
 
 }  // namespace firmdb::replication

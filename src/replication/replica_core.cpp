@@ -6,6 +6,7 @@ namespace firmdb::replication {
 namespace {
 
 constexpr Duration kTransferRequestLifetime = std::chrono::seconds(1);
+constexpr std::string_view kCpuStarved = "cpu_starved";
 
 }  // namespace
 
@@ -108,6 +109,7 @@ void ReplicaCore::poll_election() {
 void ReplicaCore::poll_leader(Leader& leader) {
   if (leader.must_step_down()) {
     ++context_.counters.step_downs;
+    stop_serving("no_quorum");
     leave_role();
     return;
   }
@@ -125,19 +127,19 @@ void ReplicaCore::poll_leader(Leader& leader) {
 void ReplicaCore::consider_handover(Leader& leader) {
   const RunningTime now = context_.get_time();
   std::optional<ReplicaIndex> successor;
+  std::string_view cause = "transfer_requested";
   if (now < transfer_request_.expiry) {
     successor = leader.find_successor(transfer_request_.target, Readiness::kImpaired);
   } else if (now >= next_health_handover_ && is_impaired()) {
-    const bool is_only_starved =
-        !context_.health.is_disk_stalled() && !site_clock_.is_local_clock_wrong(now_);
+    cause = *find_impairment();
     successor = leader.find_successor(
-        std::nullopt, is_only_starved ? Readiness::kUncontended : Readiness::kHealthy);
+        std::nullopt, cause == kCpuStarved ? Readiness::kUncontended : Readiness::kHealthy);
     if (successor) {
       next_health_handover_ = now + context_.options.min_handover_interval;
     }
   }
   if (successor) {
-    stop_serving();
+    stop_serving(cause);
     leader.start_handover(*successor);
   }
 }
@@ -154,6 +156,7 @@ void ReplicaCore::transfer_leadership(std::optional<ReplicaIndex> target) {
 }
 
 void ReplicaCore::enter_term(Term term) {
+  stop_serving("higher_term");
   leave_role();
   copy_sender_.cancel_copies();
   context_.log.set_term(term);
@@ -169,22 +172,24 @@ void ReplicaCore::start_election() {
 }
 
 void ReplicaCore::leave_role() {
+  FIRMDB_ASSERT(!is_serving_);
   if (std::holds_alternative<Leader>(role_)) {
     election_.on_leader_contact(context_.self);
   }
   role_.emplace<Leaderless>();
   transfer_request_ = {};
   checkpointer_.cancel_transfer();
-  stop_serving();
 }
 
-void ReplicaCore::stop_serving() {
+void ReplicaCore::stop_serving(std::string_view cause) {
   if (std::exchange(is_serving_, false)) {
+    leadership_loss_cause_ = cause;
     state_machine_.on_leadership_lost();
   }
 }
 
 void ReplicaCore::enter_failed_state(std::string cause) {
+  stop_serving("storage_failed");
   leave_role();
   checkpointer_.cancel_snapshot();
   role_.emplace<Failed>(Failed{std::move(cause)});
@@ -203,9 +208,14 @@ Readiness ReplicaCore::get_readiness() const {
   return context_.health.is_cpu_contended() ? Readiness::kHealthy : Readiness::kUncontended;
 }
 
-bool ReplicaCore::is_impaired() const {
-  return context_.health.is_cpu_starved() || context_.health.is_disk_stalled() ||
-         site_clock_.is_local_clock_wrong(now_);
+std::optional<std::string_view> ReplicaCore::find_impairment() const {
+  if (site_clock_.is_local_clock_wrong(now_)) {
+    return "clock_wrong";
+  }
+  if (context_.health.is_disk_stalled()) {
+    return "disk_stalled";
+  }
+  return context_.health.is_cpu_starved() ? std::optional(kCpuStarved) : std::nullopt;
 }
 
 }  // namespace firmdb::replication

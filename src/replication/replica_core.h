@@ -27,6 +27,9 @@ class ReplicaCore {
   [[nodiscard]] const SiteClock& get_site_clock() const { return site_clock_; }
   [[nodiscard]] Term get_term() const { return context_.log.get_term(); }
   [[nodiscard]] std::optional<ReplicaIndex> get_leader() const;
+  [[nodiscard]] std::string_view get_leadership_loss_cause() const {
+    return leadership_loss_cause_;
+  }
   [[nodiscard]] ReplicaStatus get_status() const;
 
  private:
@@ -63,9 +66,10 @@ class ReplicaCore {
   void enter_term(Term term);
   void start_election();
   void leave_role();
-  void stop_serving();
+  void stop_serving(std::string_view cause);
   void enter_failed_state(std::string cause);
-  [[nodiscard]] bool is_impaired() const;
+  [[nodiscard]] std::optional<std::string_view> find_impairment() const;
+  [[nodiscard]] bool is_impaired() const { return find_impairment().has_value(); }
   [[nodiscard]] Readiness get_readiness() const;
   [[nodiscard]] std::string_view get_role_name() const;
   [[nodiscard]] std::vector<std::string> list_warnings() const;
@@ -82,6 +86,7 @@ class ReplicaCore {
   std::variant<Leaderless, CopyReceiver, Follower, Leader, Failed> role_;
   /// Between on_leadership_gained() and on_leadership_lost().
   bool is_serving_ = false;
+  std::string_view leadership_loss_cause_;
   TransferRequest transfer_request_;
   RunningTime next_health_handover_;
   Instant now_{};

@@ -86,10 +86,13 @@ void ShardHost::check_leadership(MonotonicTime now) {
   }
   is_leader_ = !is_leader_;
   pin_time_ = is_leader_ ? now + kPinDelay : MonotonicTime::max();
-  if (!is_leader_) {
+  if (is_leader_) {
+    components_.log.write_info("leadership_gained");
+  } else {
     set_allowed_cpus(placement.shared_cpus);
+    components_.log.write_info("leadership_lost",
+                               {{"cause", components_.shard.get_leadership_loss_cause()}});
   }
-  components_.log.write_info(is_leader_ ? "leadership_gained" : "leadership_lost");
   if (stop_time_ != MonotonicTime::max()) {
     stop_time_ = std::min(stop_time_, now + kHandoverLinger);
   }

@@ -25,6 +25,9 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
 
   // shard_status.cpp
   [[nodiscard]] bool is_leader() const override { return leader_ != nullptr; }
+  [[nodiscard]] std::string_view get_leadership_loss_cause() const override {
+    return replica_.get_leadership_loss_cause();
+  }
   [[nodiscard]] protocol::StatusReply get_status() const override;
   [[nodiscard]] std::vector<HeldLock> list_locks() const override;
   [[nodiscard]] std::uint64_t get_work_count() const override { return node_.work_count; }

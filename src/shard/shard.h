@@ -41,6 +41,8 @@ class Shard : public Actor {
   virtual void transfer_leadership(std::optional<ReplicaIndex> target) = 0;
 
   [[nodiscard]] virtual bool is_leader() const = 0;
+  /// Why is_leader() last became false, or empty.
+  [[nodiscard]] virtual std::string_view get_leadership_loss_cause() const = 0;
   [[nodiscard]] virtual protocol::StatusReply get_status() const = 0;
   [[nodiscard]] virtual std::vector<HeldLock> list_locks() const = 0;
   /// Total of executed tasks, handled messages and applied records, each about 1 us of CPU time.

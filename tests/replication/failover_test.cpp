@@ -104,11 +104,13 @@ TEST_F(StabilityTest, HandoverGoesToTheRequestedReplica) {
   leader_.node->get_replica().transfer_leadership(target.index);
   shard_.wait_for_failover(leader_);
   EXPECT_EQ(shard_.find_leader(), &target);
+  EXPECT_EQ(leader_.node->get_replica().get_leadership_loss_cause(), "transfer_requested");
 }
 
 TEST_F(StabilityTest, StalledLeaderDiskDelaysNoCommitAndCausesOneHandover) {
   leader_.disk.add_sync_delay(500ms);
   EXPECT_LE(shard_.measure_commit_gap(2s), 5ms);
+  EXPECT_EQ(leader_.node->get_replica().get_leadership_loss_cause(), "disk_stalled");
   EXPECT_NE(shard_.find_leader(), &leader_);
   EXPECT_EQ(shard_.checker.get_leader_count(), 2);
 }
@@ -144,6 +146,7 @@ TEST_F(StabilityTest, WakingLeaderDoesNotDisturbItsSuccessor) {
   shard_.scheduler.run_for(2s);
   leader_.process.resume();
   EXPECT_LE(shard_.measure_commit_gap(500ms), 2ms);
+  EXPECT_EQ(leader_.node->get_replica().get_leadership_loss_cause(), "higher_term");
   EXPECT_EQ(shard_.checker.get_leader_count(), 2);
 }
 

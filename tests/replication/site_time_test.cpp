@@ -84,6 +84,22 @@ TEST_P(SiteTimeTest, StartWithAWrongClockThenPause) {
   expect_correct_site_time(500ms);
 }
 
+TEST(WrongClockTest, SuccessorWithAWrongClockHandsOverWhenTheCorrectReplicaReturns) {
+  TestShard shard({});
+  Machine& first = shard.wait_until_stable();
+  shard.get_peer(first, 1).process.step_wall_clock(-9ms);
+  shard.get_peer(first, 2).process.step_wall_clock(5ms);
+  shard.scheduler.run_for(1s);
+  first.process.pause();
+  shard.scheduler.run_for(3s);
+  Machine* const successor = shard.find_leader();
+  ASSERT_THAT(successor, testing::Not(testing::AnyOf(nullptr, &first)));
+  first.process.resume();
+  shard.scheduler.run_for(3s);
+  EXPECT_EQ(shard.find_leader(), &first);
+  EXPECT_EQ(successor->node->get_replica().get_leadership_loss_cause(), "clock_wrong");
+}
+
 INSTANTIATE_TEST_SUITE_P(Steps, SiteTimeTest,
                          testing::Combine(testing::Values(50, -50, 28'800'000, -28'800'000),
                                           testing::Values(3, 5)));
