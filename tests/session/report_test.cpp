@@ -47,7 +47,7 @@ TEST(ReportTest, TableAlignsNumbersRight) {
 }
 
 TEST(ReportTest, ExplanationNamesTheDefaultCriticalityOfARule) {
-  const Outcome outcome{.info = {.deadline = WallTime(1000h),
+  const Outcome outcome{.info = {.event_time = WallTime(1000h),
                                  .criticality = 8,
                                  .criticality_source = CriticalitySource::kInherited}};
   EXPECT_THAT(format_explanation({outcome}), HasSubstr("8: the default"));
