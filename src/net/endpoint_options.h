@@ -32,7 +32,7 @@ struct TransportOptions {
   std::size_t max_datagram_bytes = 0;
   /// How long a message that is not urgent may wait to share a datagram, if the peer is at another
   /// location. It doubles while the loop is busy.
-  Duration remote_linger = std::chrono::microseconds(300);
+  Duration remote_linger = std::chrono::microseconds(800);
   /// The same, if the peer is at this location.
   Duration local_linger = std::chrono::microseconds(100);
   /// Bound on the messages that wait for transmission to one peer.

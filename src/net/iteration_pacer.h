@@ -22,9 +22,9 @@ class IterationPacer {
   }
 
  private:
-  static constexpr Duration kMinInterval = std::chrono::microseconds(300);
-  static constexpr Duration kMaxInterval = std::chrono::microseconds(1000);
-  static constexpr int kLatenessFactor = 2;
+  static constexpr Duration kMinInterval = std::chrono::microseconds(600);
+  static constexpr Duration kMaxInterval = std::chrono::microseconds(2000);
+  static constexpr int kLatenessFactor = 5;
 
   Duration mean_lateness_{};
 };

@@ -15,6 +15,9 @@ constexpr Duration kVersionRetention = 1s;
 constexpr std::size_t kMaxRetainedSnapshots = 4096;
 constexpr Duration kInitialLatency = 1ms;
 constexpr Duration kLatencyWindow = 100ms;
+constexpr Duration kMaxEntryInterval = 2ms;
+/// The first entries of a term settle transactions that the failover has already delayed.
+constexpr std::uint64_t kUnspacedEntryCount = 128;
 constexpr Duration kMaxConfirmingLatency = 8ms;
 
 Timestamp to_timestamp(WallTime time) {
@@ -39,10 +42,26 @@ LogWriter::LogWriter(NodeContext& node, replication::ReplicatedLog& log,
   retained_snapshots_[logged_clock.oldest_readable] = node.now.monotonic + kVersionRetention;
 }
 
-void LogWriter::seal_entry() {
-  if (!std::exchange(is_entry_needed_, false)) {
-    return;
+// An entry that arrives during a follower's sync waits for the next sync anyway, so entries are
+// spaced in proportion to the sync time. Each one saved is a wake-up less on every replica.
+MonotonicTime LogWriter::poll() {
+  if (!is_entry_needed_) {
+    return MonotonicTime::max();
   }
+  if (!unapplied_entries_.empty() && applied_count_ >= kUnspacedEntryCount) {
+    const MonotonicTime due =
+        unapplied_entries_.back().sealed_at +
+        std::min((latency_ - node_.replica_round_trip) / 3, kMaxEntryInterval);
+    if (due > node_.now.monotonic) {
+      return due;
+    }
+  }
+  seal_entry();
+  return MonotonicTime::max();
+}
+
+void LogWriter::seal_entry() {
+  is_entry_needed_ = false;
   sealed_clock_.horizon = std::max(sealed_clock_.horizon, node_.now.wall - kHorizonLag);
   sealed_clock_.ceiling = std::max({sealed_clock_.ceiling, add_ticks(clock_, kLogicalCeilingLead),
                                     to_timestamp(node_.now.wall + kCeilingLead)});

@@ -49,9 +49,9 @@ class LogWriter {
     seal_full_entry();
   }
 
-  /// Proposes the appended records, if any, as one entry.
-  void seal_entry();
-  /// Makes seal_entry() propose an entry even without records, which advances the horizon.
+  /// Proposes the appended records as one entry, if that is due. Returns when to call it again.
+  MonotonicTime poll();
+  /// Makes poll() propose an entry even without records, which advances the horizon.
   void request_entry() { is_entry_needed_ = true; }
   [[nodiscard]] bool is_entry_needed() const { return is_entry_needed_; }
   void on_entry_applied();
@@ -105,6 +105,7 @@ class LogWriter {
     std::function<void()> action;
   };
 
+  void seal_entry();
   void seal_full_entry() {
     if (entry_.size() >= (group_depth_ > 0 ? kMaxGroupBytes : kEntryBytes)) {
       seal_entry();
