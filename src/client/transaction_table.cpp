@@ -20,6 +20,9 @@ constexpr Duration kOverdueResendInterval = 6ms;
 /// After the home site refuses a criticality for overload, the client does so by itself for this
 /// long, so that retries cost the site nothing.
 constexpr Duration kSheddingPeriod = 10ms;
+/// Then it sends only a few requests until their refusals can have arrived.
+constexpr Duration kProbingPeriod = 5ms;
+constexpr std::size_t kMaxProbeCount = 16;
 
 TransactionResult make_result(TransactionId id, Status status, Error error) {
   return {id, {.status = status, .error = std::move(error)}};
@@ -56,7 +59,9 @@ TransactionTable::Entry* TransactionTable::add_entry(const TransactionTicket& ti
   std::optional<Error> error =
       ticket.has_site_time ? check_ticket(ticket, context_.get_time(), session_.get_min_timeout())
                            : session_.make_unreachable_error();
-  if (!error && context_.get_time() < shedding_until_ && ticket.criticality <= shed_criticality_) {
+  const MonotonicTime now = context_.get_time();
+  if (!error && ticket.criticality <= shed_criticality_ && now < shedding_until_ + kProbingPeriod &&
+      (now < shedding_until_ || ++probe_count_ > kMaxProbeCount)) {
     error = {Reason::kOverload};
   }
   if (!error) {
@@ -202,6 +207,7 @@ void TransactionTable::handle_answer(protocol::Term term, protocol::Answer& answ
     shed_criticality_ = std::max<Criticality>(found->second.ticket.criticality,
                                               is_shedding ? shed_criticality_ : 0);
     shedding_until_ = context_.get_time() + kSheddingPeriod;
+    probe_count_ = 0;
   }
   const auto callback = std::move(found->second.callback);
   const auto statement_callback = std::move(found->second.statement_callback);

@@ -67,7 +67,8 @@ class TransactionTable {
   Timestamp last_commit_timestamp_{};
   /// Until `shedding_until_`, transactions up to this criticality are refused without being sent.
   Criticality shed_criticality_ = 0;
-  MonotonicTime shedding_until_;
+  MonotonicTime shedding_until_ = MonotonicTime::min();
+  std::size_t probe_count_ = 0;
 };
 
 }  // namespace firmdb::client

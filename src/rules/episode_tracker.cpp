@@ -33,8 +33,7 @@ state::RowEpisodes* EpisodeTracker::find_episodes(ByteView key) {
     }
   }
   const auto entry = appended_.find(absl::string_view(key.data(), key.size()));
-  return entry != appended_.end() ? &entry->second.row
-                                  : context_.state.episodes.find(program::Key(key));
+  return entry != appended_.end() ? &entry->second.row : context_.state.episodes.find(key);
 }
 
 void EpisodeTracker::append_record(const state::EpisodeRecord& record) {
@@ -105,6 +104,7 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event) {
   }
   trigger.rule = rule.name;
   const txn::FiringOrigin origin = make_origin(rule, event, trigger);
+  const Criticality criticality = trigger.criticality.value_or(origin.criticality);
   state::Firing firing = firings_.make_firing(origin, std::move(trigger), 0);
 
   const site::LogWriter::AtomicGroup group(context_.log);
@@ -116,12 +116,17 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event) {
     context_.node.metrics.increment(site::Counter::kEpisodeRetries,
                                     episode.started_at != event.time ? 1 : 0);
   }
-  context_.log.append_record(firing);
+
   context_.node.metrics.increment(site::Counter::kRuleFirings);
   ++context_.node.rule_statistics[rule.id].firing_count;
+  const bool is_local = firing.id.get_home() == context_.get_site();
+  if (!error && is_local && coordinator_.try_refuse_firing(firing, criticality)) {
+    return;
+  }
+  context_.log.append_record(firing);
   if (error) {
     coordinator_.abort_firing(firing, std::move(*error));
-  } else if (firing.id.get_home() == context_.get_site()) {
+  } else if (is_local) {
     coordinator_.start_firing(firing);
   }
 }

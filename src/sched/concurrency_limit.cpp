@@ -1,7 +1,5 @@
 #include "sched/concurrency_limit.h"
 
-#include <numeric>
-
 namespace firmdb::sched {
 namespace {
 
@@ -28,7 +26,10 @@ void ConcurrencyLimit::adjust_limit() {
                        window_delay_ / window_sample_count_ > (2 * *base_delay_) + kMaxExtraDelay;
   slow_window_count_ = is_slow ? slow_window_count_ + 1 : 0;
   if (slow_window_count_ >= kSlowWindowCount) {
-    const std::size_t open_count = std::reduce(open_counts_.begin(), open_counts_.end());
+    std::size_t open_count = 0;
+    for (Criticality criticality = 0; criticality <= kMaxCriticality; ++criticality) {
+      open_count += get_weight(criticality);
+    }
     limit_ = std::max(std::min(limit_, open_count) * 7 / 8, kMinLimit);
   } else if (!is_slow) {
     limit_ = std::min(limit_ + (limit_ / 16), kMaxLimit);
@@ -40,19 +41,20 @@ void ConcurrencyLimit::adjust_limit() {
   window_sample_count_ = 0;
 }
 
-AdmissionLevel ConcurrencyLimit::update_admission_level(MonotonicTime now) {
+Admission ConcurrencyLimit::update_admission(MonotonicTime now) {
   if (now >= window_end_) {
     window_end_ = now + kWindow;
     adjust_limit();
   }
-  std::size_t open_count = open_counts_[kMaxCriticality];
+  std::size_t open_count = get_weight(kMaxCriticality);
   for (AdmissionLevel level = kMaxCriticality; level > 0; --level) {
-    open_count += open_counts_[level - 1];
+    const AdmissionLevel remote_level = open_count >= limit_ ? level : level - 1;
+    open_count += get_weight(level - 1);
     if (open_count >= limit_) {
-      return level;
+      return {level, remote_level};
     }
   }
-  return 0;
+  return {};
 }
 
 }  // namespace firmdb::sched

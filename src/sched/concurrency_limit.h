@@ -11,23 +11,43 @@ namespace firmdb::sched {
 
 class ConcurrencyLimit {
  public:
-  void add_transaction(Criticality criticality) { ++open_counts_[criticality]; }
-  void remove_transaction(Criticality criticality) { --open_counts_[criticality]; }
+  /// How a transaction is counted.
+  struct Ticket {
+    Criticality criticality = 0;
+    /// A rule's transaction also counts for the children that it is expected to start.
+    bool is_rule_root = false;
+  };
+
+  void add_transaction(Ticket ticket) { ++get_count(ticket); }
+  void remove_transaction(Ticket ticket) { --get_count(ticket); }
+  void add_fan_out_sample(std::size_t child_count) {
+    mean_fan_out_ += (static_cast<double>(child_count) - mean_fan_out_) / 32;
+  }
 
   /// `delay` is the time that a ballot took beyond the network's round trip.
   void add_delay_sample(Duration delay);
 
   /// A criticality is admitted while fewer transactions than the limit are open at or above it.
   /// The limit follows the samples; the counts are the present ones.
-  AdmissionLevel update_admission_level(MonotonicTime now);
+  Admission update_admission(MonotonicTime now);
 
  private:
   static constexpr std::size_t kMinLimit = 128;
   static constexpr std::size_t kMaxLimit = 32'768;
 
   void adjust_limit();
+  std::size_t& get_count(Ticket ticket) {
+    return (ticket.is_rule_root ? root_counts_ : open_counts_)[ticket.criticality];
+  }
+  [[nodiscard]] std::size_t get_weight(Criticality criticality) const {
+    return open_counts_[criticality] +
+           static_cast<std::size_t>(static_cast<double>(root_counts_[criticality]) *
+                                    (1 + mean_fan_out_));
+  }
 
   std::array<std::size_t, kMaxCriticality + 1> open_counts_{};
+  std::array<std::size_t, kMaxCriticality + 1> root_counts_{};
+  double mean_fan_out_ = 0;
   std::size_t limit_ = kMaxLimit;
   MonotonicTime window_end_;
   Duration window_delay_{};

@@ -3,16 +3,18 @@
 namespace firmdb::sched {
 namespace {
 
-constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(25);
 /// The top class is refused only if its backlog is also this long, which a pause alone cannot
 /// cause.
 constexpr std::size_t kMaxTopBacklog = 512;
+/// The same at twice the delay: each new transaction may have many children.
+constexpr std::size_t kMaxOldTopBacklog = 32;
 constexpr std::size_t kBaseCapacity = 16'384;
 constexpr std::size_t kCapacityPerCriticality = 2'048;
 
 }  // namespace
 
-void RunQueue::push_task(Criticality criticality, WallTime deadline, MonotonicTime now, Task task) {
+void RunQueue::push_task(Criticality criticality, WallTime deadline, MonotonicTime now, Task task,
+                         Progress progress) {
   if (free_slots_.empty()) {
     free_slots_.push_back(static_cast<std::uint32_t>(tasks_.size()));
     tasks_.emplace_back();
@@ -22,7 +24,9 @@ void RunQueue::push_task(Criticality criticality, WallTime deadline, MonotonicTi
   tasks_[slot] = std::move(task);
 
   const unsigned index =
-      policy_ == SchedulingPolicy::kCriticality ? std::min(criticality, kMaxCriticality) : 0;
+      policy_ == SchedulingPolicy::kCriticality
+          ? (2U * std::min(criticality, kMaxCriticality)) + static_cast<unsigned>(progress)
+          : 0;
   Level& level = levels_[index];
   if (level.entries.empty()) {
     level.waiting_since = now;
@@ -52,24 +56,28 @@ RunQueue::Task RunQueue::pop_task() {
 }
 
 void RunQueue::pause_last_level(MonotonicTime time) {
-  if (policy_ == SchedulingPolicy::kCriticality && last_level_ < kMaxCriticality) {
-    paused_level_ = last_level_;
+  if (policy_ == SchedulingPolicy::kCriticality && last_level_ / 2 < kMaxCriticality) {
+    paused_level_ = last_level_ | 1U;
     paused_until_ = time;
   }
 }
 
-AdmissionLevel RunQueue::get_admission_level(MonotonicTime now) const {
-  for (auto level = static_cast<AdmissionLevel>(std::bit_width(occupied_levels_)); level > 0;
-       --level) {
-    const Level& below = levels_[level - 1];
-    if (!below.entries.empty() && now - below.waiting_since > kMaxQueueDelay) {
-      if (policy_ != SchedulingPolicy::kCriticality) {
-        return kMaxCriticality + 1;
-      }
-      return below.entries.size() > kMaxTopBacklog ? level : std::min(level, kMaxCriticality);
+Admission RunQueue::get_admission(MonotonicTime now) const {
+  for (auto end = static_cast<unsigned>(std::bit_width(occupied_levels_)); end > 0; --end) {
+    const Level& level = levels_[end - 1];
+    const Duration delay = now - level.waiting_since;
+    if (level.entries.empty() || delay <= kMaxQueueDelay) {
+      continue;
     }
+    if (policy_ != SchedulingPolicy::kCriticality) {
+      return {kMaxCriticality + 1, kMaxCriticality};
+    }
+    const bool can_refuse_top =
+        level.entries.size() > (delay > 2 * kMaxQueueDelay ? kMaxOldTopBacklog : kMaxTopBacklog);
+    return {std::min<AdmissionLevel>((end + 1) / 2, kMaxCriticality + (can_refuse_top ? 1 : 0)),
+            std::min<AdmissionLevel>(end / 2, kMaxCriticality)};
   }
-  return 0;
+  return {};
 }
 
 bool RunQueue::has_capacity(Criticality criticality) const {

@@ -1,4 +1,4 @@
-// The tasks that wait for a shard's thread, ordered by criticality and then deadline.
+// The tasks that wait for a shard's thread, ordered by criticality, progress and then deadline.
 #pragma once
 
 #include <algorithm>
@@ -14,13 +14,26 @@ namespace firmdb::sched {
 /// Work below this criticality is refused. 0 admits everything.
 using AdmissionLevel = std::uint8_t;
 
+struct Admission {
+  /// For the site's own new transactions.
+  AdmissionLevel level = 0;
+  /// For work that another site has admitted, which runs ahead of new work of its criticality.
+  AdmissionLevel remote_level = 0;
+};
+
+/// A transaction waits before it has cost anything, and then runs to its end.
+enum class Progress : std::uint8_t { kNew, kStarted };
+
+inline constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(25);
+
 class RunQueue {
  public:
   using Task = std::function<void()>;
 
   explicit RunQueue(SchedulingPolicy policy) : policy_(policy) {}
 
-  void push_task(Criticality criticality, WallTime deadline, MonotonicTime now, Task task);
+  void push_task(Criticality criticality, WallTime deadline, MonotonicTime now, Task task,
+                 Progress progress = Progress::kStarted);
   /// Requires a non-empty queue.
   Task pop_task();
 
@@ -39,7 +52,7 @@ class RunQueue {
 
   /// One above the highest criticality whose tasks wait too long. It depends only on the present
   /// queue, so it rises within a burst and falls as soon as the backlog is gone.
-  [[nodiscard]] AdmissionLevel get_admission_level(MonotonicTime now) const;
+  [[nodiscard]] Admission get_admission(MonotonicTime now) const;
   /// The bound on the queue's length, which is higher for more critical work.
   [[nodiscard]] bool has_capacity(Criticality criticality) const;
 
@@ -59,7 +72,8 @@ class RunQueue {
   };
 
   SchedulingPolicy policy_;
-  std::array<Level, kMaxCriticality + 1> levels_;
+  /// Indexed by 2 x criticality + progress.
+  std::array<Level, std::size_t{2} * (kMaxCriticality + 1)> levels_;
   /// Bit `i` is set if `levels_[i]` is not empty.
   std::uint32_t occupied_levels_ = 0;
   unsigned last_level_ = 0;

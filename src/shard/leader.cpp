@@ -190,17 +190,29 @@ void Leader::run_tasks() {
   }
 }
 
+sched::AdmissionLevel Leader::update_admission() {
+  const MonotonicTime now = context_.node.now.monotonic;
+  const sched::Admission queued = context_.queue.get_admission(now);
+  const sched::Admission open = context_.concurrency.update_admission(now);
+  // Where CPUs are contended, work whose children another site would shed only takes CPU from it.
+  const sched::AdmissionLevel peer_level =
+      context_.node.is_cpu_contended
+          ? peer_level_.update_level(context_.router.get_max_admission_level(), now)
+          : 0;
+  context_.admission_level = std::max({queued.level, open.level, peer_level});
+  return std::max(queued.remote_level, open.remote_level);
+}
+
 MonotonicTime Leader::poll() {
   const Instant now = context_.node.now;
   handle_queued_messages();
   adopt_compiled_catalog();
-  context_.admission_level = std::max(context_.queue.get_admission_level(now.monotonic),
-                                      context_.concurrency.update_admission_level(now.monotonic));
-  const MonotonicTime heartbeat_at = context_.router.send_heartbeats(
-      {.admission_level = std::min(context_.admission_level, kMaxCriticality),
-       .clock = context_.log.get_clock(),
-       .site_time = now.wall,
-       .catalog_version = context_.state.catalog->source.version});
+  const sched::AdmissionLevel remote_level = update_admission();
+  const MonotonicTime heartbeat_at =
+      context_.router.send_heartbeats({.admission_level = remote_level,
+                                       .clock = context_.log.get_clock(),
+                                       .site_time = now.wall,
+                                       .catalog_version = context_.state.catalog->source.version});
   handle_site_events();
   const MonotonicTime retry_at = retry_deferred_requests();
   const MonotonicTime ingest_at = publishes_.poll();
@@ -211,11 +223,11 @@ MonotonicTime Leader::poll() {
       std::min({heartbeat_at, retry_at, ingest_at, time_rules_.poll(), conflicts_.expire_locks(),
                 voter_.poll(), witness_.poll(), handoffs_.poll(), coordinator_.poll(),
                 settler_.poll(), streams_.poll()});
-  context_.log.seal_entry();
+  const MonotonicTime seal_at = context_.log.poll();
   if (long_poll_started_at_ || !context_.router.get_local_messages().empty()) {
     return now.monotonic;
   }
-  return std::min(next_time, std::max(get_next_task_time(), now.monotonic));
+  return std::min({next_time, seal_at, std::max(get_next_task_time(), now.monotonic)});
 }
 
 void Leader::describe_load(protocol::StatusReply& status) const {

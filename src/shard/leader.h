@@ -6,6 +6,7 @@
 #include "participant/voter.h"
 #include "participant/witness.h"
 #include "rules/handoff_service.h"
+#include "sched/peak_level.h"
 #include "sched/poll_budget.h"
 #include "shard/catalog_service.h"
 #include "shard/publish_service.h"
@@ -82,6 +83,8 @@ class Leader final : public state::StateObserver {
   void deliver_local_messages();
   [[nodiscard]] MonotonicTime get_next_task_time() const;
   void run_tasks();
+  /// Sets the admission level, and returns the one to announce to other sites.
+  sched::AdmissionLevel update_admission();
 
   site::LeaderContext context_;
   ProgramCache& programs_;
@@ -115,6 +118,7 @@ class Leader final : public state::StateObserver {
   std::size_t deferred_bytes_ = 0;
   std::optional<MonotonicTime> long_poll_started_at_;
   sched::PollBudget poll_budget_;
+  sched::PeakLevel peer_level_;
   MonotonicTime retry_deferred_at_;
   std::uint64_t seen_completion_count_ = 0;
   ByteWriter delivered_messages_;

@@ -36,6 +36,8 @@ struct NodeContext {
   absl::btree_map<std::uint32_t, RuleStatistics> rule_statistics;
   /// The longest measured round trip between two of this shard's replicas.
   Duration replica_round_trip{};
+  /// The shard's thread has repeatedly waited for a CPU.
+  bool is_cpu_contended = false;
 
   /// These count a large task as several typical ones, so that it ends the leader's poll.
   void charge_steps(std::size_t step_count) { work_count += step_count / 512; }

@@ -240,6 +240,16 @@ bool SiteRouter::has_heard_recently(SiteId site) const {
   return node_.now.monotonic - peers_[site].last_heard_at <= 2 * kHeartbeatInterval;
 }
 
+sched::AdmissionLevel SiteRouter::get_max_admission_level() const {
+  sched::AdmissionLevel level = 0;
+  for (const SiteId site : contacts_) {
+    if (peers_[site].is_reachable) {
+      level = std::max(level, peers_[site].admission_level);
+    }
+  }
+  return level;
+}
+
 Duration SiteRouter::get_outage(SiteId site) const {
   const Peer& peer = peers_[site];
   return peer.is_reachable ? Duration() : node_.now.monotonic - peer.last_exchange_at;

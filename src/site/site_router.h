@@ -69,6 +69,7 @@ class SiteRouter {
   [[nodiscard]] sched::AdmissionLevel get_admission_level(SiteId site) const {
     return peers_[site].admission_level;
   }
+  [[nodiscard]] sched::AdmissionLevel get_max_admission_level() const;
   /// The two nearest neighbors, or other contacts in place of unreachable ones; none if this shard
   /// survives losing any one site.
   [[nodiscard]] const state::SiteList& get_witnesses() const { return witnesses_; }

@@ -114,6 +114,16 @@ struct FinishRecord {
   Completion completion;
 };
 
+/// A rule fired and its transaction was refused for overload: a Firing and its FinishRecord in one.
+struct RefusalRecord {
+  Firing firing;
+  WallTime refused_at;
+
+  [[nodiscard]] Verdict make_verdict() const {
+    return {Status::kRefused, {Reason::kOverload}, {}, refused_at, {.started_at = refused_at}};
+  }
+};
+
 /// Drops the decider state of attempts, at their home or at a witness.
 struct ForgetRecord {
   std::vector<AttemptId> attempts;
@@ -136,8 +146,9 @@ struct CatalogRecord {
   std::vector<std::uint64_t> change_ids;
 };
 
-using Record = std::variant<ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord,
-                            ResolveRecord, AttemptRecord, CommitRecord, BallotRecord, FinishRecord,
-                            ForgetRecord, HandoffRecord, HandoffDoneRecord, CatalogRecord>;
+using Record =
+    std::variant<ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord,
+                 AttemptRecord, CommitRecord, BallotRecord, FinishRecord, ForgetRecord,
+                 HandoffRecord, HandoffDoneRecord, CatalogRecord, RefusalRecord>;
 
 }  // namespace firmdb::state

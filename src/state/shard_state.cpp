@@ -79,6 +79,12 @@ class RecordApplier {
     finish_transaction(record.id, record.verdict, record.completion);
   }
 
+  void operator()(RefusalRecord& record) {
+    const Verdict verdict = record.make_verdict();
+    state_.outcomes.add_outcome(record.firing.id, record.firing.description, verdict, {});
+    settle_firing(record.firing, verdict);
+  }
+
   void operator()(const ForgetRecord& record) {
     for (const AttemptId& id : record.attempts) {
       if (id.home == state_.site) {

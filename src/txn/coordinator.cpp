@@ -65,8 +65,9 @@ Transaction& Coordinator::add_transaction(TransactionInfo info) {
   transaction.info = std::move(info);
   transaction.verdict.timeline.started_at = get_time();
   restart_budget_.add_transaction();
-  transaction.counted_criticality = std::min(transaction.info.criticality, kMaxCriticality);
-  context_.concurrency.add_transaction(transaction.counted_criticality);
+  transaction.ticket = {std::min(transaction.info.criticality, kMaxCriticality),
+                        transaction.info.depth == 0 && !transaction.info.id.is_from_client()};
+  context_.concurrency.add_transaction(transaction.ticket);
   return transaction;
 }
 
@@ -87,6 +88,28 @@ Transaction& Coordinator::add_firing(const state::Firing& firing, TransactionInf
 
 void Coordinator::start_firing(const state::Firing& firing) {
   submit_transaction(add_firing(firing, decode_info(firing)));
+}
+
+bool Coordinator::try_refuse_firing(state::Firing& firing, Criticality criticality) {
+  if (criticality >= context_.admission_level) {
+    return false;
+  }
+  const state::RefusalRecord record{std::move(firing), get_time()};
+  context_.log.append_record(record);
+  context_.node.metrics.count_outcome({.criticality = criticality}, record.make_verdict());
+  return true;
+}
+
+// Running it now would spend CPU on a transaction that is unlikely to finish.
+bool Coordinator::try_refuse_overdue_root(Transaction& transaction) {
+  const Duration time_left = transaction.info.deadline - get_time();
+  if (transaction.phase != Phase::kQueued || !transaction.is_new_root() ||
+      context_.admission_level <= transaction.info.criticality ||
+      get_age(transaction) <= std::max(time_left, sched::kMaxQueueDelay)) {
+    return false;
+  }
+  refuse_transaction(transaction, {Reason::kOverload});
+  return true;
 }
 
 void Coordinator::abort_firing(const state::Firing& firing, Error error) {
@@ -128,8 +151,7 @@ void Coordinator::on_firing_logged(const state::Firing& firing) {
 
 void Coordinator::submit_transaction(Transaction& transaction) {
   const TransactionInfo& info = transaction.info;
-  // Overload is shed at the root, where one refusal saves the most work.
-  const bool is_new_root = info.depth == 0 && transaction.verdict.timeline.attempt_count == 0;
+
   if (info.depth > kMaxCascadeDepth || transaction.lineage.descendant_budget < 0) {
     refuse_transaction(
         transaction,
@@ -137,7 +159,7 @@ void Coordinator::submit_transaction(Transaction& transaction) {
          fmt::format("the cascade exceeds {} generations or its share of {} descendants",
                      kMaxCascadeDepth, kMaxDescendants)});
   } else if (!context_.queue.has_capacity(info.criticality) ||
-             (is_new_root && info.criticality < context_.admission_level)) {
+             (transaction.is_new_root() && info.criticality < context_.admission_level)) {
     refuse_transaction(transaction, {Reason::kOverload});
   } else {
     enqueue_transaction(transaction);
@@ -154,13 +176,15 @@ void Coordinator::enqueue_transaction(Transaction& transaction) {
         transaction, info.deadline - transaction.contingency_reserve,
         std::max(timing.control_lead, failover_lead - transaction.contingency_reserve));
   }
-  context_.queue.push_task(info.criticality, info.deadline, context_.node.now.monotonic,
-                           [this, slot = &transaction] {
-                             // The slot outlives the transaction, and is idle while it is free.
-                             if (slot->phase == Phase::kQueued) {
-                               run_transaction(*slot);
-                             }
-                           });
+  context_.queue.push_task(
+      info.criticality, info.deadline, context_.node.now.monotonic,
+      [this, slot = &transaction] {
+        // The slot outlives the transaction, and is idle while it is free.
+        if (slot->phase == Phase::kQueued) {
+          run_transaction(*slot);
+        }
+      },
+      transaction.is_new_root() ? sched::Progress::kNew : sched::Progress::kStarted);
 }
 
 bool Coordinator::check_site(Transaction& transaction, SiteId site, bool is_sheddable) {
@@ -295,7 +319,7 @@ void Coordinator::erase_transaction(Transaction& transaction) {
 }
 
 void Coordinator::discard_transaction(Transaction& transaction) {
-  context_.concurrency.remove_transaction(transaction.counted_criticality);
+  context_.concurrency.remove_transaction(transaction.ticket);
   transactions_.erase(transaction);
 }
 

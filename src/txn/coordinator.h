@@ -29,7 +29,9 @@ class Coordinator {
 
   /// Starts a firing that is logged, or whose record is appended.
   void start_firing(const state::Firing& firing);
-  /// Records such a firing as aborted without running it.
+  /// If the site sheds `criticality`, consumes a rule's unlogged `firing` and records its refusal.
+  bool try_refuse_firing(state::Firing& firing, Criticality criticality);
+  /// Records a firing like that of start_firing() as aborted without running it.
   void abort_firing(const state::Firing& firing, Error error);
   /// Whether this leader has aborted the attempt by itself. Recovery may choose abort for it in a
   /// record that precedes its ForgetRecord.
@@ -74,6 +76,7 @@ class Coordinator {
   void enqueue_transaction(Transaction& transaction);
   /// Returns false after refusing a transaction that `site` cannot serve now.
   bool check_site(Transaction& transaction, SiteId site, bool is_sheddable);
+  bool try_refuse_overdue_root(Transaction& transaction);
   void refuse_transaction(Transaction& transaction, Error error);
   void restart_transaction(Transaction& transaction, Error error_if_denied);
   void release_attempt(Transaction& transaction);

@@ -70,6 +70,9 @@ void Coordinator::begin_commit(Transaction& transaction) {
     effects.writes.clear();
   }
   raise_criticality(attempt);
+  if (transaction.ticket.is_rule_root) {
+    context_.concurrency.add_fan_out_sample(effects.triggers.size());
+  }
   if (!effects.writes.empty() || !effects.guards.empty()) {
     attempt.sites =
         split_effects(effects, attempt.reads.empty() && attempt.header.parent_sequence == 0,

@@ -76,7 +76,7 @@ void Coordinator::resend_to_site(SiteId site) {
 
 void Coordinator::handle_timer(Transaction& transaction) {
   transaction.timer_at = MonotonicTime::max();
-  if (transaction.phase > Phase::kProposed) {
+  if (transaction.phase > Phase::kProposed || try_refuse_overdue_root(transaction)) {
     return;
   }
   if (get_time() < transaction.control_point) {

@@ -1,6 +1,7 @@
 // The state that a home leader keeps in memory for a transaction without a recorded outcome.
 #pragma once
 
+#include "sched/concurrency_limit.h"
 #include "txn/catalog_cache.h"
 #include "txn/read_set.h"
 
@@ -106,8 +107,7 @@ struct ClientRequest {
 struct Transaction {
   Phase phase = Phase::kIdle;
   TransactionInfo info;
-  /// The criticality at which the concurrency limit counts the transaction.
-  Criticality counted_criticality = 0;
+  sched::ConcurrencyLimit::Ticket ticket;
   state::Lineage lineage;
   std::optional<state::EpisodeLink> episode;
   Duration contingency_reserve{};
@@ -133,6 +133,10 @@ struct Transaction {
   state::Verdict verdict;
   Attempt attempt;
 
+  /// Overload is shed at such a transaction, where one refusal saves the most work.
+  [[nodiscard]] bool is_new_root() const {
+    return info.depth == 0 && verdict.timeline.attempt_count == 0;
+  }
   [[nodiscard]] bool can_abort() const { return phase < Phase::kProposed; }
   [[nodiscard]] bool is_interactive() const { return client && client->is_interactive(); }
   [[nodiscard]] bool is_in_statement() const {

@@ -14,7 +14,7 @@ struct OpenTransactions : testing::Test {
   OpenTransactions() {
     for (int count = 0; count < 300; ++count) {
       for (const Criticality criticality : {2, 8, 15}) {
-        limit.add_transaction(criticality);
+        limit.add_transaction({criticality});
       }
     }
     run_for(100ms, 1ms);
@@ -23,9 +23,9 @@ struct OpenTransactions : testing::Test {
   AdmissionLevel run_for(Duration duration, Duration delay) {
     for (const MonotonicTime end = now + duration; now < end; now += 1ms) {
       limit.add_delay_sample(delay);
-      limit.update_admission_level(now);
+      limit.update_admission(now);
     }
-    return limit.update_admission_level(now);
+    return limit.update_admission(now).level;
   }
 };
 

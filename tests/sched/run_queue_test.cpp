@@ -41,14 +41,14 @@ TEST(RunQueue, PauseDoesNotDelayMoreCriticalTasks) {
 TEST(RunQueue, RefusesTheTopClassOnlyBehindALongAndOldBacklog) {
   RunQueue queue(SchedulingPolicy::kCriticality);
   queue.push_task(4, {}, {}, [] {});
-  EXPECT_EQ(queue.get_admission_level(MonotonicTime(30ms)), 5);
+  EXPECT_EQ(queue.get_admission(MonotonicTime(30ms)).level, 5);
   queue.push_task(kMaxCriticality, {}, {}, [] {});
-  EXPECT_EQ(queue.get_admission_level(MonotonicTime(30ms)), kMaxCriticality);
+  EXPECT_EQ(queue.get_admission(MonotonicTime(30ms)).level, kMaxCriticality);
   for (int count = 0; count < 600; ++count) {
     queue.push_task(kMaxCriticality, {}, {}, [] {});
   }
-  EXPECT_EQ(queue.get_admission_level(MonotonicTime(10ms)), 0);
-  EXPECT_EQ(queue.get_admission_level(MonotonicTime(30ms)), kMaxCriticality + 1);
+  EXPECT_EQ(queue.get_admission(MonotonicTime(10ms)).level, 0);
+  EXPECT_EQ(queue.get_admission(MonotonicTime(30ms)).level, kMaxCriticality + 1);
 }
 
 TEST(RestartBudget, DeniesLessCriticalWorkFirstAndRefills) {
