@@ -64,13 +64,21 @@ class Context {
   [[nodiscard]] bool is_token_valid(Token token) const {
     return token >= first_valid_token_ && token <= token_;
   }
+  [[nodiscard]] bool is_restart_epoch_current(ReplicaIndex peer, std::uint64_t epoch) const {
+    return peer_epochs_[peer] == epoch;
+  }
+  /// True if `peer` has advanced from `epoch` to its current one without restarting.
+  [[nodiscard]] bool is_restart_epoch_outdated(ReplicaIndex peer, std::uint64_t epoch) const {
+    constexpr std::uint64_t kMaxChangeCount = 1024;
+    return epoch < peer_epochs_[peer] && peer_epochs_[peer] - epoch <= kMaxChangeCount;
+  }
   /// Returns true if the epoch changed. The caller must then discard all votes and
   /// acknowledgements, because their senders may have restarted and forgotten them.
   bool observe_restart_epoch(ReplicaIndex peer, std::uint64_t epoch);
   /// Changes this replica's restart epoch if `incarnation` is new.
   void observe_incarnation(ReplicaIndex peer, std::uint64_t incarnation);
   /// Makes the peers discard this replica's earlier votes and acknowledgements.
-  void change_restart_epoch() { restart_epoch_ = draw_nonce(); }
+  void change_restart_epoch() { ++restart_epoch_; }
 
   /// Uniform from 0 to bound - 1.
   std::uint64_t draw_random(std::uint64_t bound) { return random_() % bound; }

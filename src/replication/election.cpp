@@ -17,12 +17,29 @@ void Election::on_floor_learned() {
   last_contact_ = context_.get_time();
 }
 
-void Election::on_term_changed() {
+// Only a needless or a failed election raises the timeout, so that a series of real faults or
+// handovers does not slow the next failover.
+void Election::on_peer_heard(ReplicaIndex peer) {
+  if (suspected_leader_ == peer) {
+    suspected_leader_.reset();
+    if (context_.get_time() < suspected_at_ + context_.get_election_timeout()) {
+      context_.health.record_election();
+    }
+  }
+}
+
+void Election::on_term_ending(bool has_floor) {
+  if (last_leader_term_ != context_.log.get_term() && has_floor) {
+    context_.health.record_election();
+  } else if (is_leader_silent()) {
+    suspected_leader_ = last_leader_;
+    suspected_at_ = context_.get_time();
+  }
   voted_for_.reset();
   unsent_grant_.reset();
   pre_vote_.reset();
   vote_.reset();
-  must_replace_candidate_ = false;
+  pre_vote_requests_ = {};
 }
 
 void Election::on_leader_contact(ReplicaIndex leader) {
@@ -33,45 +50,84 @@ void Election::on_leader_contact(ReplicaIndex leader) {
   last_leader_ = leader;
   last_leader_term_ = context_.log.get_term();
   timer_start_ = last_contact_ = context_.get_time();
+  has_participated_ = context_.get_time() < in_progress_until_;
   yield_until_.reset();
   pre_vote_.reset();
   vote_.reset();
-  must_replace_candidate_ = false;
+  pre_vote_requests_ = {};
 }
 
 void Election::on_vote_request(ReplicaIndex candidate, const VoteRequest& request) {
   if (request.is_pre_vote) {
-    on_pre_vote_request(candidate, request);
+    pre_vote_requests_[candidate] = request;
   } else if (voted_for_.value_or(candidate) == candidate &&
              request.last_position >= context_.log.get_last_position()) {
     voted_for_ = candidate;
     unsent_grant_ = request.token;
+    record_participation();
     pre_vote_.reset();
+  } else if (!voted_for_ && !pre_vote_ && !is_impaired_ && last_leader_ != context_.self) {
+    // The log of `candidate` is too short, so its election may fail.
+    start_pre_vote();
   }
 }
 
-bool Election::is_leader_silent() const {
-  const Duration min_silence =
-      context_.options.min_election_timeout * 2 / 3 + context_.get_max_round_trip();
-  return context_.get_time() - last_contact_ >= min_silence;
+// Heartbeats are periodic, so only the variation of their delay counts. After a vote, the first one
+// takes a round trip.
+Duration Election::get_delay_allowance() const {
+  return context_.get_max_round_trip() / (last_leader_term_ == context_.log.get_term() ? 2 : 1);
 }
 
-void Election::on_pre_vote_request(ReplicaIndex candidate, const VoteRequest& request) {
+RunningTime Election::get_silence_deadline() const {
+  return last_contact_ + context_.options.min_election_timeout * 2 / 3 + get_delay_allowance();
+}
+
+bool Election::is_leader_silent() const { return context_.get_time() >= get_silence_deadline(); }
+
+bool Election::is_in_progress() const {
+  return has_participated_ ? context_.get_time() < in_progress_until_ : is_leader_silent();
+}
+
+void Election::record_participation() {
+  if (!std::exchange(has_participated_, true)) {
+    in_progress_until_ = context_.get_time() + 4 * context_.options.heartbeat_interval +
+                         5 * context_.get_shard_round_trip();
+  }
+}
+
+void Election::answer_pre_vote_requests() {
+  // The requesters have not voted for this candidate, which yields only if it cannot win.
+  const auto refusal_count = std::ranges::count_if(
+      pre_vote_requests_, [](const auto& request) { return request.has_value(); });
+  if (vote_ && !pre_vote_ && std::cmp_less(refusal_count, context_.quorum_size)) {
+    return;
+  }
+  for (const ReplicaIndex peer : context_.peers) {
+    if (pre_vote_requests_[peer] && context_.check_deadline(get_silence_deadline())) {
+      answer_pre_vote_request(peer, *std::exchange(pre_vote_requests_[peer], std::nullopt));
+    }
+  }
+}
+
+void Election::answer_pre_vote_request(ReplicaIndex candidate, const VoteRequest& request) {
   const RunningTime now = context_.get_time();
-  if (!is_leader_silent() || !context_.log.is_term_durable()) {
-    return;
-  }
   const LogPosition threshold = context_.log.get_last_position();
-  if (request.last_position < threshold) {
-    const bool is_only_alternative = context_.quorum_size == 2 && last_leader_ != context_.self;
-    must_replace_candidate_ = !is_candidate() && (!is_impaired_ || is_only_alternative);
+  const bool is_only_alternative = context_.quorum_size == 2 && last_leader_ != context_.self;
+  if (request.last_position < threshold && !is_candidate() &&
+      (!is_impaired_ || is_only_alternative)) {
+    start_pre_vote();
+  }
+  // Of two simultaneous candidates with equal logs, the lower rank proceeds.
+  if (request.last_position < threshold || (pre_vote_ && request.last_position == threshold &&
+                                            get_rank(context_.self) < get_rank(candidate) &&
+                                            now < pre_vote_->started_at + get_stagger_interval())) {
+    if (pre_vote_) {
+      // The request shows that `candidate` would grant this replica's.
+      pre_vote_->grants.set(candidate);
+    }
     return;
   }
-  // Of two simultaneous candidates with equal logs, the lower index proceeds.
-  if (pre_vote_ && request.last_position == threshold && context_.self < candidate &&
-      now < pre_vote_->started_at + get_stagger_interval()) {
-    return;
-  }
+  record_participation();
   if (!yield_until_) {
     yield_until_ = now + 2 * get_stagger_interval();
     pre_vote_.reset();
@@ -81,17 +137,17 @@ void Election::on_pre_vote_request(ReplicaIndex candidate, const VoteRequest& re
 
 void Election::on_vote_grant(ReplicaIndex voter, const VoteGrant& grant) {
   std::optional<Ballot>& ballot = grant.is_pre_vote ? pre_vote_ : vote_;
-  if (ballot && grant.token >= ballot->first_token && context_.is_token_valid(grant.token)) {
+  if (ballot && grant.token >= ballot->first_token &&
+      (grant.is_pre_vote || context_.is_token_valid(grant.token))) {
     ballot->grants.set(voter);
   }
 }
 
+// Safety does not depend on pre-votes, so they stay.
 void Election::discard_grants() {
-  for (std::optional<Ballot>* ballot : {&pre_vote_, &vote_}) {
-    if (*ballot) {
-      (*ballot)->grants.reset();
-      (*ballot)->next_request = {};
-    }
+  if (vote_) {
+    vote_->grants.reset();
+    vote_->next_request = {};
   }
 }
 
@@ -111,12 +167,18 @@ Election::Outcome Election::poll() {
     // The voters' disks are probably as slow, and a new term would restart their writes.
     timer_start_ = std::max(timer_start_, context_.get_time());
   }
-  if (is_term_durable &&
-      (std::exchange(must_replace_candidate_, false) || context_.check_deadline(get_deadline()))) {
-    pre_vote_ = open_ballot();
-    ++context_.counters.pre_votes;
+  if (is_term_durable) {
+    answer_pre_vote_requests();
+    if (context_.check_deadline(get_deadline())) {
+      start_pre_vote();
+    }
   }
   return pre_vote_ && poll_ballot(*pre_vote_, true) ? Outcome::kWonPreVote : Outcome::kNone;
+}
+
+void Election::start_pre_vote() {
+  pre_vote_ = open_ballot();
+  ++context_.counters.pre_votes;
 }
 
 void Election::start_vote() {
@@ -127,8 +189,10 @@ void Election::start_vote() {
 }
 
 Election::Ballot Election::open_ballot() {
+  record_participation();
   const auto max_jitter = static_cast<std::uint64_t>(context_.get_election_timeout().count()) / 2;
-  timer_start_ = context_.get_time() + Duration(context_.draw_random(max_jitter + 1));
+  timer_start_ = context_.get_time() + context_.get_max_round_trip() / 2 +
+                 Duration(context_.draw_random(max_jitter + 1));
   return {.first_token = context_.issue_token(), .started_at = context_.get_time()};
 }
 
@@ -147,11 +211,16 @@ bool Election::poll_ballot(Ballot& ballot, bool is_pre_vote) {
   return ballot.grants.count() >= context_.quorum_size;
 }
 
+int Election::get_rank(ReplicaIndex replica) const {
+  const int replica_count = static_cast<int>(context_.peers.size()) + 1;
+  return (replica + replica_count - last_leader_ - 1) % replica_count;
+}
+
 RunningTime Election::get_deadline() const {
   const int replica_count = static_cast<int>(context_.peers.size()) + 1;
-  const int rank = (context_.self + replica_count - last_leader_ - 1) % replica_count;
-  const int slot = is_impaired_ ? rank + 2 * replica_count : rank;
-  return std::max(timer_start_ + context_.get_election_timeout() + slot * get_stagger_interval(),
+  const int slot = get_rank(context_.self) + (is_impaired_ ? 2 * replica_count : 0);
+  return std::max(timer_start_ + context_.health.get_silence_timeout() + get_delay_allowance() +
+                      slot * get_stagger_interval(),
                   yield_until_.value_or(RunningTime{}));
 }
 

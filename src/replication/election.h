@@ -15,7 +15,9 @@ class Election {
 
   /// Uses up the vote of the current term, which an earlier incarnation may have cast.
   void on_floor_learned();
-  void on_term_changed();
+  void on_term_ending(bool has_floor);
+  /// `peer` sent a message with an unchanged restart epoch.
+  void on_peer_heard(ReplicaIndex peer);
   /// Restarts the election timer. `leader` is this replica when it steps down.
   void on_leader_contact(ReplicaIndex leader);
   /// Both messages must be of the current term.
@@ -33,6 +35,9 @@ class Election {
   [[nodiscard]] bool is_candidate() const { return pre_vote_ || vote_; }
   /// No leader has been heard for long enough to support a candidate.
   [[nodiscard]] bool is_leader_silent() const;
+  /// The leader has fallen silent, and an undisturbed successor could still be
+  /// committing its first entries.
+  [[nodiscard]] bool is_in_progress() const;
 
  private:
   struct Ballot {
@@ -42,10 +47,17 @@ class Election {
     std::bitset<kMaxReplicaCount> grants;
   };
 
-  void on_pre_vote_request(ReplicaIndex candidate, const VoteRequest& request);
+  void answer_pre_vote_requests();
+  void answer_pre_vote_request(ReplicaIndex candidate, const VoteRequest& request);
+  void start_pre_vote();
+  void record_participation();
+  [[nodiscard]] Duration get_delay_allowance() const;
+  [[nodiscard]] RunningTime get_silence_deadline() const;
   Ballot open_ballot();
   /// Sends the requests that are due. Returns true if a majority has granted.
   bool poll_ballot(Ballot& ballot, bool is_pre_vote);
+  /// 0 for the replica after the last leader, which itself has the highest rank.
+  [[nodiscard]] int get_rank(ReplicaIndex replica) const;
   [[nodiscard]] RunningTime get_deadline() const;
   [[nodiscard]] Duration get_stagger_interval() const;
 
@@ -65,8 +77,14 @@ class Election {
   RunningTime timer_start_;
   /// Set once between two contacts, so a candidate that cannot win does not block the others.
   std::optional<RunningTime> yield_until_;
-  /// A peer has detected the failure, but its log is too short to get this replica's vote.
-  bool must_replace_candidate_ = false;
+  /// Requests that wait until the leader has been silent for long enough.
+  PerReplica<std::optional<VoteRequest>> pre_vote_requests_{};
+  /// Set once between two leaders, so that it cannot exclude a restarted replica for long.
+  RunningTime in_progress_until_;
+  bool has_participated_ = false;
+  /// The silent leader whose term ended at suspected_at_.
+  std::optional<ReplicaIndex> suspected_leader_;
+  RunningTime suspected_at_;
   bool is_impaired_ = false;
 };
 

@@ -12,6 +12,14 @@ Follower::Follower(Context& context, Checkpointer& checkpointer, ReplicaIndex le
       match_bound_(context.log.get_last_index()),
       early_appends_(context.options.max_in_flight_bytes) {}
 
+bool Follower::record_sequence(const Append& append) {
+  if (append.sequence <= append_sequence_) {
+    return false;
+  }
+  append_sequence_ = append.sequence;
+  return true;
+}
+
 void Follower::on_append(const Append& append) {
   // An idle follower acknowledges every second heartbeat.
   const Duration ack_interval = context_.options.heartbeat_interval * 3 / 2;

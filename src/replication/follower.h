@@ -13,6 +13,8 @@ class Follower {
   Follower(Context& context, Checkpointer& checkpointer, ReplicaIndex leader,
            CopyId copy_id = kNoCopy);
 
+  /// Returns false if `append` is a duplicate, or a later one has overtaken it.
+  bool record_sequence(const Append& append);
   void on_append(const Append& append);
   void on_checkpoint_chunk(const CheckpointChunk& chunk);
   /// Appends the buffered entries that have become contiguous, and acknowledges any news.
@@ -41,6 +43,7 @@ class Follower {
   LogIndex announced_index_{};
   LogIndex leader_commit_index_{};
   Token token_ = 0;
+  std::optional<std::uint64_t> append_sequence_;
   std::optional<LogIndex> handover_index_;
   /// Encoded Append messages that wait for a predecessor or for the disk, by previous.index.
   ReorderBuffer early_appends_;

@@ -29,11 +29,14 @@ void FollowerStream::on_ack(const Ack& ack) {
     context_.counters.malformed_messages += copy_id_ == kNoCopy ? 1 : 0;
     return;
   }
+  if (ack.sequence <= ack_.sequence) {
+    return;
+  }
   last_contact_ = context_.get_time();
   if (ack.readiness != Readiness::kRecovering) {
     last_voter_contact_ = last_contact_;
   }
-  if (!context_.is_token_valid(ack.token) || ack.sequence <= ack_.sequence) {
+  if (!context_.is_token_valid(ack.token)) {
     return;
   }
   ack_ = ack;
@@ -170,6 +173,7 @@ std::size_t FollowerStream::send_chunk(Priority priority) {
 
 void FollowerStream::send_append(Append& append, const SendOptions& options) {
   append.token = sent_token_ = context_.get_token();
+  append.sequence = append_count_++;
   append.previous = context_.log.get_position(sent_index_);
   context_.send_message(peer_, append, options, copy_id_);
   if (options.priority != kCatchUpPriority) {

@@ -65,6 +65,8 @@ struct Append {
   std::optional<LogIndex> handover_index;
   LogPosition previous;
   absl::InlinedVector<EntryView, 4> entries;
+  /// Counts the messages to one follower in one term. A late duplicate resets no election timer.
+  std::uint64_t sequence = 0;
 };
 
 struct CheckpointChunk {
@@ -119,7 +121,7 @@ inline constexpr CopyId kNoCopy{};
 struct MessageHeader {
   Channel channel = Channel::kReplication;
   Term term{};
-  /// A random number that changes when the sender restarts or learns that a peer has restarted.
+  /// Random at each start of the sender, and incremented when it learns that a peer has restarted.
   std::uint64_t restart_epoch = 0;
   /// Set in a CopyRequest and in the Append, CheckpointChunk and Ack messages of that copy.
   CopyId copy_id = kNoCopy;

@@ -159,11 +159,8 @@ void ReplicaCore::enter_term(Term term) {
   stop_serving("higher_term");
   leave_role();
   copy_sender_.cancel_copies();
+  election_.on_term_ending(recovery_.has_floor());
   context_.log.set_term(term);
-  election_.on_term_changed();
-  if (recovery_.has_floor()) {
-    context_.health.record_election();
-  }
 }
 
 void ReplicaCore::start_election() {

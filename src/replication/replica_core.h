@@ -54,6 +54,7 @@ class ReplicaCore {
   void handle_message(ReplicaIndex from, const Ack& ack);
   void handle_message(ReplicaIndex from, const CopyRequest& request);
   void handle_copy_message(ReplicaIndex from, const Message& message);
+  [[nodiscard]] bool should_ignore_epoch(ReplicaIndex from, const Message& message) const;
   void handle_epoch_change(ReplicaIndex peer);
   /// Starts to copy the log of `candidate`, which ends at `target`, if it is the best source known.
   void consider_copy(ReplicaIndex candidate, LogPosition target);

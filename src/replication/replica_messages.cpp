@@ -2,6 +2,13 @@
 #include "replication/replica_core.h"
 
 namespace firmdb::replication {
+namespace {
+
+bool is_probe(const MessageBody& body) {
+  return std::holds_alternative<Probe>(body) || std::holds_alternative<ProbeReply>(body);
+}
+
+}  // namespace
 
 void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
   if (std::holds_alternative<Failed>(role_)) {
@@ -15,23 +22,38 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
   }
   now_ = now;
   context_.health.advance_time(now.monotonic);
+  const MessageBody& body = message->body;
+  const bool is_stale = message->header.term < get_term();
+  if (context_.is_restart_epoch_current(from, message->header.restart_epoch)) {
+    election_.on_peer_heard(from);
+  } else if (should_ignore_epoch(from, *message)) {
+    return;
+  }
+  if (is_stale && !is_probe(body)) {
+    if (std::holds_alternative<Append>(body) || std::holds_alternative<VoteRequest>(body)) {
+      context_.send_message(from, TermNotice{});
+    }
+    return;
+  }
   if (context_.observe_restart_epoch(from, message->header.restart_epoch)) {
     handle_epoch_change(from);
   }
   if (message->header.term > get_term()) {
     enter_term(message->header.term);
   }
-  const MessageBody& body = message->body;
-  const bool is_stale = message->header.term < get_term();
   if (!is_stale && message->header.copy_id != kNoCopy) {
     handle_copy_message(from, *message);
-  } else if (std::holds_alternative<Probe>(body) || std::holds_alternative<ProbeReply>(body) ||
-             (!is_stale && recovery_.has_floor())) {
+  } else if (is_probe(body) || recovery_.has_floor()) {
     std::visit([&](const auto& content) { handle_message(from, content); }, body);
-  } else if (is_stale &&
-             (std::holds_alternative<Append>(body) || std::holds_alternative<VoteRequest>(body))) {
-    context_.send_message(from, TermNotice{});
   }
+}
+
+// Another restart epoch discards all votes and acknowledgements. Ignoring the message that has it
+// is as safe as losing it.
+bool ReplicaCore::should_ignore_epoch(ReplicaIndex from, const Message& message) const {
+  return context_.is_restart_epoch_outdated(from, message.header.restart_epoch) ||
+         ((is_probe(message.body) || std::holds_alternative<TermNotice>(message.body)) &&
+          recovery_.is_caught_up() && election_.is_in_progress());
 }
 
 void ReplicaCore::handle_epoch_change(ReplicaIndex peer) {
@@ -119,10 +141,11 @@ void ReplicaCore::handle_message(ReplicaIndex from, const Append& append) {
     ++context_.counters.malformed_messages;
     return;
   }
-  if (is_new_leader || append.has_quorum) {
+  auto& follower = std::get<Follower>(role_);
+  if (follower.record_sequence(append) && (is_new_leader || append.has_quorum)) {
     election_.on_leader_contact(from);
   }
-  std::get<Follower>(role_).on_append(append);
+  follower.on_append(append);
 }
 
 void ReplicaCore::handle_message(ReplicaIndex from, const CheckpointChunk& chunk) {

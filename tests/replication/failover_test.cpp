@@ -73,6 +73,40 @@ TEST(FailoverTest, DeadLeaderAcrossSites) {
   EXPECT_LE(measure_failover(crash_leader, {.round_trip = 10ms, .jitter = 200us}), 70ms);
 }
 
+TEST(FailoverTest, LateDuplicatesDoNotHideADeadLeader) {
+  EXPECT_LE(measure_failover(crash_leader, {.replay_ratio = 0.3}), 15ms);
+}
+
+TEST(FailoverTest, LateDuplicatesDoNotHideALeaderThatCannotReceive) {
+  const Fault drop_input = [](TestShard& shard, Machine& leader) {
+    shard.should_drop = [&leader](const TestShard::SentMessage& message, const MessageBody&) {
+      return message.to == leader.index;
+    };
+  };
+  EXPECT_LE(measure_failover(drop_input, {.replay_ratio = 0.3}), 20ms);
+}
+
+TEST(FailoverTest, RestartOfTheOldLeaderDoesNotDelayTheElection) {
+  const Fault restart_leader = [](TestShard& shard, Machine& leader) {
+    leader.crash_node();
+    shard.scheduler.schedule_after(shard.random.draw_duration(15ms, 50ms),
+                                   [&leader] { leader.start_node(); });
+  };
+  EXPECT_LE(measure_failover(restart_leader, {.round_trip = 10ms, .jitter = 200us}), 56ms);
+}
+
+TEST(FailoverTest, RepeatedCrashesDoNotRaiseTheTimeout) {
+  TestShard shard({});
+  for (int count = 0; count < 8; ++count) {
+    shard.wait_until_stable();
+    shard.scheduler.run_for(50ms);
+    Machine& leader = shard.wait_until_stable();
+    leader.crash_node();
+    EXPECT_LE(shard.wait_for_failover(leader), 15ms) << "after " << count << " crashes";
+    leader.start_node();
+  }
+}
+
 TEST(FailoverTest, Handover) {
   EXPECT_LE(measure_failover([](TestShard&, Machine& leader) {
               leader.node->get_replica().transfer_leadership(std::nullopt);

@@ -16,6 +16,22 @@ TEST_F(TranscriptTest, VotesOncePerTermAndOnlyAfterTheSync) {
   EXPECT_FALSE(find_sent<VoteGrant>(2));
 }
 
+TEST_F(TranscriptTest, GrantsAnEarlyPreVoteOnceTheLeaderIsSilent) {
+  answer_probe(wait_for_probe(), 0);
+  receive_message(1, 1, Append{});
+  receive_message(2, 1, VoteRequest{.is_pre_vote = true});
+  EXPECT_FALSE(find_sent<VoteGrant>(2));
+  shard_.scheduler.run_for(4ms);
+  EXPECT_TRUE(find_sent<VoteGrant>(2));
+}
+
+TEST_F(TranscriptTest, CountsAPreVoteRequestWithAShorterLogAsAGrant) {
+  answer_probe(wait_for_probe(), 0);
+  receive_message(1, 1, Append{.entries = {{Term{1}, "a"}}}, 8ms);
+  receive_message(2, 1, VoteRequest{.is_pre_vote = true}, kBeforeSync);
+  EXPECT_FALSE(find_sent<VoteRequest>(2).value().is_pre_vote);
+}
+
 TEST_F(TranscriptTest, ReordersAppendsAndConfirmsBeforeTheSync) {
   answer_probe(wait_for_probe(), 0);
   receive_message(1, 1,
