@@ -92,6 +92,8 @@ class Client {
   virtual void apply_definitions(std::string script,
                                  Callback<Result<DefinitionResult>> callback) = 0;
   virtual void fetch_catalog(Callback<Result<CatalogSnapshot>> callback) = 0;
+  /// Like fetch_catalog() without the rules, and so in one request however many there are.
+  virtual void fetch_schema(Callback<Result<CatalogSnapshot>> callback) = 0;
   /// Reads one page of one site's rows.
   virtual void scan_table(ScanRequest request, Callback<Result<ScanPage>> callback) = 0;
 

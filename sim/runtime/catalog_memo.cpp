@@ -1,20 +1,22 @@
 #include "sim/runtime/catalog_memo.h"
 
-#include <unordered_map>
+#include <map>
 
 #include "base/codec.h"
 
 namespace firmdb::sim {
 namespace {
 
-using CompiledCatalog = sql::Compiled<program::Catalog>;
+using CatalogPointer = std::shared_ptr<const program::Catalog>;
 
 constexpr std::size_t kMaxMemoizedCatalogs = 256;
 
-/// Each type of `Compile` has its own table.
+/// Each type of `Compile` has its own table. An entry keeps `catalog` alive, so that its address
+/// identifies it.
 template <typename Compile>
-CompiledCatalog find_or_compile(const Bytes& key, const Compile& compile) {
-  static std::unordered_map<Bytes, CompiledCatalog> results;
+auto find_or_compile(const CatalogPointer& catalog, Bytes input, const Compile& compile) {
+  static std::map<std::pair<CatalogPointer, Bytes>, decltype(compile())> results;
+  const std::pair key(catalog, std::move(input));
   if (const auto entry = results.find(key); entry != results.end()) {
     return entry->second;
   }
@@ -24,17 +26,21 @@ CompiledCatalog find_or_compile(const Bytes& key, const Compile& compile) {
   return results[key] = compile();
 }
 
-CompiledCatalog compile_catalog(const program::CatalogSource& source) {
-  return find_or_compile(encode_bytes(source), [&] { return sql::compile_catalog(source); });
+sql::Compiled<program::Catalog> load_changes(const CatalogPointer& previous, ByteView changes,
+                                             bool is_complete) {
+  return find_or_compile(previous, encode_bytes(is_complete).append(changes),
+                         [&] { return sql::load_changes(previous, changes, is_complete); });
 }
 
-CompiledCatalog apply_definitions(const program::Catalog& catalog, std::string_view script) {
-  return find_or_compile(encode_bytes(catalog.source).append(script),
-                         [&] { return sql::apply_definitions(catalog, script); });
+sql::Compiled<sql::EncodedChange> compile_change(const CatalogPointer& catalog,
+                                                 std::string_view script,
+                                                 std::size_t stored_bytes) {
+  return find_or_compile(catalog, encode_bytes(stored_bytes).append(script),
+                         [&] { return sql::compile_change(catalog, script, stored_bytes); });
 }
 
 }  // namespace
 
-shard::CatalogCompiler get_memoizing_compiler() { return {compile_catalog, apply_definitions}; }
+shard::CatalogCompiler get_memoizing_compiler() { return {load_changes, compile_change}; }
 
 }  // namespace firmdb::sim

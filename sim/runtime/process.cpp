@@ -51,7 +51,7 @@ void Process::post_event_after(Duration delay, Event event) {
 }
 
 void Process::submit_work(std::function<void()> work, std::function<void()> completion) {
-  post_event_after(random_.draw_duration(100us, 2ms),
+  post_event_after(random_.draw_duration(100us, 2ms) + extra_background_delay_,
                    [work = std::move(work), completion = std::move(completion)](Actor&, Instant) {
                      work();
                      completion();

@@ -36,6 +36,7 @@ class Process final : public BackgroundExecutor {
   void request_poll() { schedule_iteration(scheduler_.get_time()); }
 
   void submit_work(std::function<void()> work, std::function<void()> completion) override;
+  void set_extra_background_delay(Duration delay) { extra_background_delay_ = delay; }
 
   void step_wall_clock(Duration step) { wall_offset_ += step; }
   /// Adds `cost`, which may be negative, to the CPU time of one unit of work (initially 1 us).
@@ -60,6 +61,7 @@ class Process final : public BackgroundExecutor {
   std::uint64_t stop_count_ = 0;
   int pause_count_ = 0;
   Duration wall_offset_{};
+  Duration extra_background_delay_{};
   /// The true time at which the monotonic clock read zero.
   WallTime boot_time_;
   std::vector<Event> pending_events_;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "net/descriptor.h"
+#include "program/catalog_source.h"
 #include "storage/frame.h"
 
 namespace firmdb::backup {
@@ -13,7 +14,8 @@ namespace {
 /// "FIRMBKUP". Frame i has the salt kMagic + i, so a missing or reordered frame is invalid.
 constexpr std::uint64_t kMagic = 0x50554B424D524946;
 constexpr std::uint32_t kVersion = 1;
-constexpr std::size_t kMaxPayloadBytes = std::size_t{8} << 20U;
+/// The header, which holds every definition, is the largest frame.
+constexpr std::size_t kMaxPayloadBytes = 2 * program::kMaxRuleSetBytes;
 
 void sync_path(const std::filesystem::path& path) {
   const net::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string());

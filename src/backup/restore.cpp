@@ -4,6 +4,7 @@
 #include "backup/row_loader.h"
 #include "client/definitions.h"
 #include "net/descriptor.h"
+#include "program/rule_set.h"
 #include "session/sql_error.h"
 #include "sql/compiler.h"
 #include "sql/script.h"
@@ -35,26 +36,30 @@ void check_target_cluster(Client& client, const BackupHeader& header) {
 
 struct RestoreScripts {
   std::string before_rows;
-  std::string after_rows;
+  std::vector<std::string> after_rows{1};
 };
 
 RestoreScripts make_scripts(const CatalogSnapshot& catalog) {
   using Kind = CatalogDefinition::Kind;
   RestoreScripts scripts;
   // In dependency order. Ids are not: CREATE OR REPLACE and GRANT can refer to newer objects.
-  for (const Kind kind : {Kind::kTable, Kind::kProcedure, Kind::kRule, Kind::kRole}) {
+  for (const Kind kind : {Kind::kTable, Kind::kProcedure, Kind::kRole}) {
     for (const CatalogDefinition& definition : catalog.definitions) {
       if (definition.kind == kind) {
-        (kind == Kind::kTable ? scripts.before_rows : scripts.after_rows) +=
+        (kind == Kind::kTable ? scripts.before_rows : scripts.after_rows.back()) +=
             definition.sql + "\n;\n";
       }
     }
   }
   const auto compiled =
       session::get_or_throw(sql::compile_catalog(client::to_catalog_source(catalog)));
-  for (const auto& rule : compiled->rules) {
+  for (const program::Rule* rule : compiled->rules->list_rules()) {
+    if (scripts.after_rows.back().size() + rule->sql.size() > client::kScriptPartBytes) {
+      scripts.after_rows.emplace_back();
+    }
+    scripts.after_rows.back() += rule->sql + "\n;\n";
     if (!rule->is_enabled) {
-      scripts.after_rows +=
+      scripts.after_rows.back() +=
           fmt::format("ALTER TABLE {} DISABLE RULE {};\n",
                       sql::quote_identifier(compiled->find_table(rule->table)->name),
                       sql::quote_identifier(rule->name));
@@ -87,7 +92,9 @@ BackupSummary restore_backup(Client& client, const std::filesystem::path& path) 
       loader.load_batch(*batch);
     }
     loader.wait_for_commits();
-    apply_script(client, scripts.after_rows);
+    for (const std::string& script : scripts.after_rows) {
+      apply_script(client, script);
+    }
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format(
         "{}; the restore is incomplete: drop its tables before you repeat it", error.what()));

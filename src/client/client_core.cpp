@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "client/catalog_fetch.h"
 #include "client/definitions.h"
 #include "client/publisher.h"
 #include "client/site_clock.h"
@@ -123,13 +124,12 @@ class Core final : public ClientCore {
 
   void fetch_catalog(Callback<Result<CatalogSnapshot>> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    requests_.submit_request<protocol::CatalogReply>(
-        {.site = home_}, protocol::GetCatalog{.min_catalog_version = get_catalog_version()},
-        adapt_callback(std::move(callback), [this](protocol::CatalogReply& reply) {
-          context_.observe_catalog_version(reply.source.version);
-          tables_.update_tables(reply.source);
-          return to_catalog_snapshot(std::move(reply.source));
-        }));
+    fetch_definitions(context_, requests_, tables_, true, std::move(callback));
+  }
+
+  void fetch_schema(Callback<Result<CatalogSnapshot>> callback, Instant now) override {
+    context_.set_time(now.monotonic);
+    fetch_definitions(context_, requests_, tables_, false, std::move(callback));
   }
 
   void scan_table(ScanRequest request, Callback<Result<ScanPage>> callback, Instant now) override {

@@ -60,6 +60,7 @@ class ClientCore : public Actor {
   virtual void apply_definitions(std::string script, Callback<Result<DefinitionResult>> callback,
                                  Instant now) = 0;
   virtual void fetch_catalog(Callback<Result<CatalogSnapshot>> callback, Instant now) = 0;
+  virtual void fetch_schema(Callback<Result<CatalogSnapshot>> callback, Instant now) = 0;
   virtual void scan_table(ScanRequest request, Callback<Result<ScanPage>> callback,
                           Instant now) = 0;
   virtual void get_node_status(NodeId node, Callback<Result<NodeStatus>> callback, Instant now) = 0;

@@ -31,7 +31,10 @@ void RequestTable::send_request(protocol::RequestId id, Entry& entry) {
   if (now < entry.expiry && session.send_request(entry.request, options, entry.options.replica)) {
     entry.sent_epoch = session.get_epoch();
   }
-  const MonotonicTime resend_time = now + entry.resend_interval + 2 * session.get_round_trip();
+  // A large request takes long to process, and its copies would only add to that.
+  const Duration size_allowance = std::chrono::microseconds(entry.request.size());
+  const MonotonicTime resend_time =
+      now + entry.resend_interval + 2 * session.get_round_trip() + size_allowance;
   timers_.set_timer(id, entry, std::min(resend_time, entry.expiry));
 }
 

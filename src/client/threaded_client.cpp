@@ -116,6 +116,10 @@ class ThreadedClient final : public Client, private IoSource {
     enqueue_command(&ClientCore::fetch_catalog, std::move(callback));
   }
 
+  void fetch_schema(Callback<Result<CatalogSnapshot>> callback) override {
+    enqueue_command(&ClientCore::fetch_schema, std::move(callback));
+  }
+
   void scan_table(ScanRequest request, Callback<Result<ScanPage>> callback) override {
     enqueue_command(&ClientCore::scan_table, std::move(request), std::move(callback));
   }

@@ -10,8 +10,10 @@
 #include <algorithm>
 
 #include "gateway/table_constraints.h"
+#include "program/rule_set.h"
 #include "program/value_text.h"
 #include "session/sql_error.h"
+#include "sql/compiler.h"
 
 namespace firmdb::gateway {
 namespace {
@@ -138,13 +140,11 @@ Rows describe_checks(const std::string& query, const Catalog& catalog) {
 Rows describe_rules(const std::string& query, const Catalog& catalog) {
   const Table& table = get_described_table(query, catalog);
   Rows rows;
-  for (const auto& rule : catalog.rules) {
+  for (const program::Rule* rule : catalog.rules->list_rules()) {
     if (rule->table == table.id) {
       // psql drops the length of "CREATE RULE " from the text.
-      rows.push_back(
-          {rule->name,
-           fmt::format("CREATE RULE {}: {}", rule->name, find_definition_sql(catalog, rule->id)),
-           rule->is_enabled ? "O"s : "D"s});
+      rows.push_back({rule->name, fmt::format("CREATE RULE {}: {}", rule->name, rule->sql),
+                      rule->is_enabled ? "O"s : "D"s});
     }
   }
   return rows;
@@ -211,7 +211,11 @@ std::optional<ResultSet> answer_psql_query(const std::string& query,
   if (known == kKnownQueries.end() || !absl::StrContains(query, "\nFROM pg_catalog.pg_")) {
     return std::nullopt;
   }
-  ResultSet result{.rows = known->make_rows(query, *catalogs.fetch_catalog())};
+  const session::CatalogPointer catalog =
+      known->make_rows == describe_rules
+          ? session::get_or_throw(sql::compile_catalog(catalogs.fetch_definitions()))
+          : catalogs.fetch_catalog();
+  ResultSet result{.rows = known->make_rows(query, *catalog)};
   for (const absl::string_view name : absl::StrSplit(known->column_names, ',')) {
     result.columns.push_back({std::string(name)});
   }

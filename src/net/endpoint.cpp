@@ -7,6 +7,7 @@
 #include "net/iteration_pacer.h"
 #include "net/load_monitor.h"
 #include "net/transport.h"
+#include "net/worker_pool.h"
 
 namespace firmdb::net {
 namespace {
@@ -64,7 +65,7 @@ class Endpoint::Loop {
 
   LoopContext context;
   Transport transport;
-  std::optional<TaskThread> worker;
+  std::optional<WorkerPool> workers{std::in_place};
   bool is_stopped = false;
 
  private:
@@ -140,7 +141,7 @@ void Endpoint::run(Actor& actor) {
   }
   loop_->transport.set_busy(false);
   loop_->transport.flush_peers(kNever);
-  loop_->worker.reset();
+  loop_->workers.reset();
 }
 
 MonotonicTime Endpoint::run_iteration(Actor& actor) {
@@ -209,14 +210,16 @@ std::size_t Endpoint::get_backlog_bytes(PeerId peer) const {
 }
 
 void Endpoint::submit_work(std::function<void()> work, std::function<void()> completion) {
-  if (!loop_->worker) {
-    loop_->worker.emplace("firmdb-worker");
-  }
+  WorkerPool::Worker& worker = loop_->workers->choose_worker();
+  ++worker.task_count;
   Poller& poller = loop_->context.poller;
-  loop_->worker->post_task(
-      [&poller, work = std::move(work), completion = std::move(completion)]() mutable {
+  worker.thread.post_task(
+      [&poller, &worker, work = std::move(work), completion = std::move(completion)]() mutable {
         std::exchange(work, {})();
-        poller.post_function(std::move(completion));
+        poller.post_function([&worker, completion = std::move(completion)] {
+          --worker.task_count;
+          completion();
+        });
       });
 }
 

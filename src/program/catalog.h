@@ -18,6 +18,7 @@ namespace firmdb::program {
 struct Code;
 struct RuleCode;
 class RuleIndex;
+class RuleSet;
 struct TableCode;
 
 /// A compiled procedure or SQL statement.
@@ -40,6 +41,7 @@ enum class RepeatPolicy : std::uint8_t { kUntilCommitted, kOnce, kInterval };
 
 using RuleId = std::uint32_t;
 
+/// It points into no Catalog, so catalog versions share it.
 struct Rule {
   RuleId id = 0;
   std::string name;
@@ -54,6 +56,12 @@ struct Rule {
   /// The `deadline` argument, if it is a constant.
   std::optional<Duration> constant_deadline;
   std::shared_ptr<const RuleCode> code;
+  /// The CREATE RULE statement.
+  std::string sql;
+
+  [[nodiscard]] Definition to_definition() const {
+    return {DefinitionKind::kRule, id, name, sql, is_enabled};
+  }
 };
 
 enum class TableKind : std::uint8_t { kDurable, kReading, kSystem };
@@ -80,10 +88,8 @@ struct Table {
   /// Reading tables only.
   ColumnIndex time_column = 0;
   Duration valid_for{};
-  /// The enabled rules on this table, owned by the Catalog.
-  std::vector<const Rule*> rules;
-  /// Null if `rules` is empty.
-  std::shared_ptr<RuleIndex> rule_index;
+  /// The enabled rules on this table, owned by the Catalog; null if there are none.
+  const RuleIndex* rule_index = nullptr;
   /// `primary_key` without `site_column`: the columns of a Key.
   std::vector<ColumnIndex> key_columns;
   std::shared_ptr<const TableCode> code;
@@ -107,11 +113,12 @@ struct Role {
 };
 
 struct Catalog {
+  /// Every definition except the rules.
   CatalogSource source;
+  std::shared_ptr<const RuleSet> rules;
   /// In id order. They include the system tables and the role kAdministratorRole.
   std::vector<std::unique_ptr<Table>> tables;
   std::vector<std::unique_ptr<Program>> procedures;
-  std::vector<std::unique_ptr<Rule>> rules;
   std::vector<std::unique_ptr<Role>> roles;
 
   /// Indexes of the objects above.

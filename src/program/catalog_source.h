@@ -9,7 +9,10 @@ namespace firmdb::program {
 
 using CatalogVersion = std::uint64_t;
 
-inline constexpr std::size_t kMaxCatalogBytes = std::size_t{2} << 20U;
+/// The tables, procedures and roles.
+inline constexpr std::size_t kMaxSchemaBytes = std::size_t{2} << 20U;
+/// The names and text of all rules.
+inline constexpr std::size_t kMaxRuleSetBytes = std::size_t{64} << 20U;
 
 enum class DefinitionKind : std::uint8_t { kTable, kProcedure, kRule, kRole, kMaxValue = kRole };
 
@@ -21,6 +24,8 @@ struct Definition {
   /// Statements that recreate the object. A password appears only as a SCRAM verifier.
   std::string sql;
   bool is_enabled = true;
+
+  bool operator==(const Definition&) const = default;
 };
 
 /// Lower ids belong to the system tables.
@@ -31,6 +36,13 @@ struct CatalogSource {
   CatalogVersion version = 0;
   std::uint32_t next_id = kFirstDefinitionId;
   std::vector<Definition> definitions;
+};
+
+/// The difference between a catalog version and the previous one, or the empty catalog.
+struct CatalogChange {
+  /// Has only the new and changed definitions.
+  CatalogSource source;
+  std::vector<std::uint32_t> dropped_ids;
 };
 
 }  // namespace firmdb::program

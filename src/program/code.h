@@ -1,4 +1,5 @@
-// The compiled form of procedures, statements, constraints and rules. It points into its Catalog.
+// The compiled form of procedures, statements, constraints and rules. All but a rule points into
+// its Catalog.
 #pragma once
 
 #include <variant>
@@ -77,7 +78,9 @@ struct RunQuery {
 };
 
 struct Call {
+  /// Null in a rule, which outlives the procedures of one catalog version.
   const Program* procedure = nullptr;
+  std::string procedure_name;
   ExpressionList arguments;
   /// For OUT and INOUT parameters. Their row is the callee's variables.
   std::vector<Assign> outputs;
@@ -144,11 +147,32 @@ struct TableCode {
   std::vector<CheckConstraint> checks;
 };
 
+/// Values of key columns that a rule's condition fixes.
+struct RuleKey {
+  std::vector<ColumnIndex> columns;
+  Key values;
+
+  auto operator<=>(const RuleKey&) const = default;
+};
+
+/// A comparison of a column with a constant that a rule's condition implies.
+struct Threshold {
+  /// NULL: every row passes.
+  Datum constant;
+  std::uint32_t column = 0;
+  bool allows_less = false;
+  bool allows_equal = false;
+  bool allows_greater = false;
+};
+
 /// The row of a rule is NEW or OLD, or NEW followed by OLD for RuleEvent::kUpdate.
 struct RuleCode {
   ExpressionPool pool;
   const Expression* condition = nullptr;
   TriggerCall action;
+  /// Distinct. A row that satisfies `condition` has one of them.
+  std::vector<RuleKey> keys;
+  Threshold threshold;
 };
 
 }  // namespace firmdb::program

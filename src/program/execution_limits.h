@@ -15,6 +15,8 @@ inline constexpr std::size_t kMaxCallDepth = 16;
 inline constexpr std::size_t kMaxRowBytes = std::size_t{64} << 10U;
 /// What each column adds to a row's size, besides its text.
 inline constexpr std::size_t kBytesPerColumn = sizeof(std::int64_t);
+/// Keys and key ranges.
+inline constexpr std::size_t kMaxReadRequests = 4096;
 inline constexpr std::size_t kMaxReadRequestBytes = std::size_t{3} << 20U;
 /// The result rows and Effects::readings together.
 inline constexpr std::size_t kMaxResultBytes = std::size_t{3} << 20U;
@@ -23,7 +25,9 @@ inline constexpr std::size_t kMaxTriggerBytes = std::size_t{512} << 10U;
 /// Immediate and deferred children.
 inline constexpr std::size_t kMaxInlineChildren = 8192;
 
-/// These three apply to a whole transaction.
+/// These four apply to a whole transaction. A shard prepares and applies its rows in single steps,
+/// which must stay far below the election timeout: journal/large-statements.md.
+inline constexpr std::size_t kMaxWrittenRows = 1024;
 inline constexpr std::size_t kMaxWrittenBytes = std::size_t{1} << 20U;
 inline constexpr std::size_t kMaxTriggers = 256;
 /// Further conditions are evaluated by exact reads.

@@ -126,7 +126,8 @@ ExecutionResult execute_deferred(const ExecutionContext& context, ReadSource& so
 void find_matching_rules(const Table& table, RuleEvent event, const Row& row,
                          std::vector<const Rule*>& rules);
 
-/// Evaluates the action of a rule that find_matching_rules() returned for `row`.
+/// Evaluates the action of a rule that find_matching_rules() returned for `row`. After an error,
+/// `trigger` describes the firing to record as aborted, and its contingency.
 std::optional<Error> evaluate_rule_action(const Rule& rule, const Row& row, SiteId site_count,
                                           Trigger& trigger);
 

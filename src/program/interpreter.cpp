@@ -183,7 +183,10 @@ void run_code(Execution& execution, const Code& code, Datum* variables) {
 }
 
 void call_procedure(Execution& execution, const Call& call, const Datum* row) {
-  const Code& code = *call.procedure->code;
+  const Program* const procedure =
+      call.procedure != nullptr ? call.procedure
+                                : execution.context->catalog->find_procedure(call.procedure_name);
+  const Code& code = *procedure->code;
   Datum* const variables = allocate_variables(execution, code);
   for (std::size_t index = 0; index < call.arguments.size(); ++index) {
     variables[kFirstParameterSlot + index] =

@@ -28,6 +28,7 @@ class Modification {
 
  private:
   bool insert_rows() {
+    execution_.check_written_rows(query_.rows.size());
     const std::size_t first_step = execution_.step_count;
     bool is_known = true;
     for (const ExpressionList& values : query_.rows) {
@@ -53,7 +54,7 @@ class Modification {
     RowList existing;
     const Write* const write = execution_.store->find_write(row);
     const bool is_blind = query_.conflict_action == ConflictAction::kReplace &&
-                          table_.rules.empty() &&
+                          table_.rule_index == nullptr &&
                           (write == nullptr || write->kind != WriteKind::kUpdate);
     if (!is_blind && !execution_.store->read_rows(table_, {row.site, {Key(row.key), {}}, 0, true},
                                                   kAllColumns, existing)) {
@@ -146,7 +147,7 @@ class Modification {
     if (!query_.outputs.empty()) {
       result_.rows.push_back({evaluate_list(execution_, query_.outputs, cells)});
     }
-    if (!table_.rules.empty()) {
+    if (table_.rule_index != nullptr) {
       events_.emplace_back(event,
                            old_cells == nullptr ? cells : concatenate_rows(cells, old_cells));
     }

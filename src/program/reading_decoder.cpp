@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "program/constraints.h"
+#include "program/rule_index.h"
 #include "program/triggers.h"
 
 namespace firmdb::program {
@@ -19,19 +20,18 @@ bool has_column_type(Datum cell, const Column& column) {
   return column.type == Type::kText || is_in_range(column.type, cell.integer);
 }
 
-}  // namespace
-
-bool ReadingDecoder::are_cells_valid(const Table& table, ByteView row) const {
-  if (!std::ranges::equal(cells_, table.columns, has_column_type)) {
+bool are_cells_valid(const Table& table, ByteView row, std::span<const Datum> cells) {
+  if (!std::ranges::equal(cells, table.columns, has_column_type)) {
     return false;
   }
-  if (table.code->checks.empty() &&
-      row.size() + (kBytesPerColumn * cells_.size()) <= kMaxRowBytes) {
+  if (table.code->checks.empty() && row.size() + (kBytesPerColumn * cells.size()) <= kMaxRowBytes) {
     return true;
   }
   Execution execution;
-  return check_constraints(execution, table, cells_.data());
+  return check_constraints(execution, table, cells.data());
 }
+
+}  // namespace
 
 std::optional<Error> ReadingDecoder::convert_row(const Table& table, ByteView& row) {
   std::optional<Row> values = decode_bytes<Row>(row);
@@ -42,34 +42,43 @@ std::optional<Error> ReadingDecoder::convert_row(const Table& table, ByteView& r
     return error;
   }
   row = converted_rows_.emplace_back(encode_bytes(*values));
-  decode_cells(row, cells_);
   return std::nullopt;
 }
 
 std::optional<Error> ReadingDecoder::decode_reading(const Table& table, ByteView row,
                                                     Reading& reading) {
-  cells_.resize(table.columns.size());
-  if (!try_decode_cells(row, cells_) || !are_cells_valid(table, row)) [[unlikely]] {
+  reading.first_cell = used_cell_count_;
+  used_cell_count_ += table.columns.size();
+  cells_.resize(std::max(cells_.size(), used_cell_count_));
+  const std::span cells(&cells_[reading.first_cell], table.columns.size());
+  if (!try_decode_cells(row, cells) || !are_cells_valid(table, row, cells)) [[unlikely]] {
     if (std::optional<Error> error = convert_row(table, row)) {
       return error;
     }
+    decode_cells(row, cells);
   }
-  if (const std::int64_t site = cells_[table.site_column].integer; site != site_) {
+  if (const std::int64_t site = cells[table.site_column].integer; site != site_) {
     return Error{Reason::kInvalidRequest,
                  fmt::format("a reading of site {} was sent to site {}", site, site_)};
   }
   append_table_prefix(reading.key, table.id);
   for (const ColumnIndex column : table.key_columns) {
-    append_key_column(reading.key, cells_[column]);
+    append_key_column(reading.key, cells[column]);
   }
   reading.row = row;
-  reading.sampled_at = WallTime(Duration(cells_[table.time_column].integer));
+  reading.sampled_at = WallTime(Duration(cells[table.time_column].integer));
+  if (table.rule_index != nullptr) {
+    table.rule_index->prefetch_candidates(RuleEvent::kReading, cells.data());
+  }
+  return std::nullopt;
+}
+
+void ReadingDecoder::match_rules(const Table& table, Reading& reading) {
   rules_.clear();
-  find_matching_rules(table, RuleEvent::kReading, cells_.data(), rules_);
+  find_matching_rules(table, RuleEvent::kReading, &cells_[reading.first_cell], rules_);
   for (const Rule* rule : rules_) {
     reading.matching_rules.push_back(rule->id);
   }
-  return std::nullopt;
 }
 
 }  // namespace firmdb::program

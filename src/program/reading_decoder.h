@@ -14,6 +14,8 @@ struct Reading {
   /// An EncodedRow with the table's column types.
   ByteView row;
   WallTime sampled_at;
+  /// The position of the row's values in its ReadingDecoder.
+  std::size_t first_cell = 0;
   /// The rules that find_matching_rules() returns for RuleEvent::kReading.
   absl::InlinedVector<RuleId, 4> matching_rules;
 };
@@ -25,14 +27,19 @@ class ReadingDecoder {
   /// Fills a new `reading` from the untrusted `row`, with the checks of validate_row().
   /// `reading.row` is valid while `row` is, and until release_rows().
   std::optional<Error> decode_reading(const Table& table, ByteView row, Reading& reading);
-  void release_rows() { converted_rows_.clear(); }
+  /// Fills `reading.matching_rules`. Decoding other rows first overlaps its cache misses.
+  void match_rules(const Table& table, Reading& reading);
+  void release_rows() {
+    converted_rows_.clear();
+    used_cell_count_ = 0;
+  }
 
  private:
-  [[nodiscard]] bool are_cells_valid(const Table& table, ByteView row) const;
   std::optional<Error> convert_row(const Table& table, ByteView& row);
 
   SiteId site_;
   std::vector<Datum> cells_;
+  std::size_t used_cell_count_ = 0;
   std::vector<const Rule*> rules_;
   std::deque<EncodedRow> converted_rows_;
 };

@@ -93,6 +93,10 @@ const std::vector<StoredRow>* RowStore::fetch_rows(const ReadRequest& request) {
     execution_.set_error(Reason::kLimitExceeded, "read requests exceed {} bytes",
                          kMaxReadRequestBytes);
   }
+  if (++request_count_ > kMaxReadRequests) {
+    execution_.set_error(Reason::kLimitExceeded, "statement reads more than {} keys and key ranges",
+                         kMaxReadRequests);
+  }
   if (execution_.error) {
     return nullptr;
   }
@@ -191,6 +195,7 @@ void RowStore::edit_write(RowHandle& row, WriteKind kind, Editor edit) {
     writes_.reserve(kLinearHandleCount / 2);
     writes_.push_back({row.site, Key(row.key)});
     insert_table(written_tables_, row.table);
+    execution_.check_written_rows(writes_.size());
   }
   Write& write = writes_[*row.write_index];
   edit(write);

@@ -71,6 +71,7 @@ class RowStore {
   absl::InlinedVector<const Table*, 4> written_tables_;
   absl::InlinedVector<const Table*, 4> unknown_tables_;
   std::size_t written_bytes_ = 0;
+  std::size_t request_count_ = 0;
   std::size_t request_bytes_ = 0;
   bool has_pending_reads_ = false;
 };

@@ -5,36 +5,129 @@
 #include "program/key.h"
 
 namespace firmdb::program {
+namespace {
 
-void RuleIndex::add_rule(const Rule& rule, const std::map<ColumnIndex, Datum>& fixed_values) {
-  std::vector<ColumnIndex> columns;
-  Key key;
-  for (const auto& [column, value] : fixed_values) {
-    columns.push_back(column);
-    append_key_column(key, value);
+RuleIndex::Schedule get_schedule(const Rule& rule) {
+  const bool is_timed = rule.event == RuleEvent::kExpiry || rule.event == RuleEvent::kTimer;
+  return {rule.event, is_timed ? rule.repeat_interval : Duration()};
+}
+
+bool may_pass_threshold(const Threshold& threshold, const Datum* cells) {
+  const Datum cell = cells[threshold.column];
+  if (threshold.constant.is_null() || cell.kind != threshold.constant.kind) {
+    return true;
   }
-  auto group = std::ranges::find_if(groups_, [&](const Group& candidate) {
-    return candidate.event == rule.event && candidate.columns == columns;
+  const int order = compare_datums(cell, threshold.constant);
+  if (order == 0) {
+    return threshold.allows_equal;
+  }
+  return order < 0 ? threshold.allows_less : threshold.allows_greater;
+}
+
+}  // namespace
+
+Key RuleIndex::Group::encode_values(const Datum* cells) const {
+  Key values;
+  for (const ColumnIndex column : columns) {
+    append_key_column(values, cells[column]);
+  }
+  return values;
+}
+
+const RuleIndex::CandidateList* RuleIndex::Group::find_list(const Datum* cells) const {
+  if (columns.empty()) {
+    return &unkeyed_candidates;
+  }
+  const Key values = encode_values(cells);
+  const std::size_t hash = Partition::hasher()(values);
+  const Partition* partition = partitions.find_partition(get_hash_partition(hash));
+  if (partition == nullptr) {
+    return nullptr;
+  }
+  const auto entry = partition->find(values, hash);
+  return entry == partition->end() ? nullptr : &entry->second;
+}
+
+RuleIndex::Partition& RuleIndex::Group::edit_partition(const Key& values) {
+  return partitions.edit_partition(get_hash_partition(Partition::hasher()(values)));
+}
+
+RuleIndex::Group& RuleIndex::find_or_add_group(RuleEvent event,
+                                               const std::vector<ColumnIndex>& columns) {
+  const auto group = std::ranges::find_if(groups_, [&](const Group& candidate) {
+    return candidate.event == event && candidate.columns == columns;
   });
-  if (group == groups_.end()) {
-    group = groups_.insert(group, Group{rule.event, std::move(columns)});
+  return group != groups_.end() ? *group : groups_.emplace_back(Group{event, columns});
+}
+
+std::size_t RuleIndex::add_rule(const Rule& rule) {
+  ++rule_counts_[get_schedule(rule)];
+  std::size_t max_count = 0;
+  for (const RuleKey& key : rule.code->keys) {
+    Group& group = find_or_add_group(rule.event, key.columns);
+    CandidateList& list = key.columns.empty() ? group.unkeyed_candidates
+                                              : group.edit_partition(key.values)[key.values];
+    list.push_back({&rule, rule.code->threshold});
+    max_count = std::max(max_count, list.size());
   }
-  group->rules[key].push_back(&rule);
+  return max_count;
+}
+
+void RuleIndex::remove_rule(const Rule& rule) {
+  if (--rule_counts_[get_schedule(rule)] == 0) {
+    rule_counts_.erase(get_schedule(rule));
+  }
+  const auto erase_candidate = [&](CandidateList& list) {
+    list.erase(std::ranges::find(list, &rule, &Candidate::rule));
+  };
+  for (const RuleKey& key : rule.code->keys) {
+    Group& group = find_or_add_group(rule.event, key.columns);
+    if (key.columns.empty()) {
+      erase_candidate(group.unkeyed_candidates);
+    } else if (Partition& partition = group.edit_partition(key.values);
+               partition[key.values].size() > 1) {
+      erase_candidate(partition[key.values]);
+    } else {
+      partition.erase(key.values);
+    }
+  }
+}
+
+bool RuleIndex::has_rules(RuleEvent event) const {
+  const auto entry = rule_counts_.lower_bound({event, Duration()});
+  return entry != rule_counts_.end() && entry->first.first == event;
+}
+
+std::size_t RuleIndex::count_copied_entries() const {
+  std::size_t entry_count = 0;
+  for (const Group& group : groups_) {
+    entry_count += group.partitions.get_copied_count();
+  }
+  return entry_count;
+}
+
+void RuleIndex::prefetch_candidates(RuleEvent event, const Datum* cells) const {
+  for (const Group& group : groups_) {
+    if (group.event == event && !group.columns.empty()) {
+      const Key values = group.encode_values(cells);
+      const std::size_t index = get_hash_partition(Partition::hasher()(values));
+      if (const Partition* partition = group.partitions.find_partition(index)) {
+        partition->prefetch(values);
+      }
+    }
+  }
 }
 
 void RuleIndex::find_candidates(RuleEvent event, const Datum* cells,
                                 std::vector<const Rule*>& rules) const {
   const std::size_t first_index = rules.size();
   for (const Group& group : groups_) {
-    if (group.event != event) {
-      continue;
-    }
-    Key key;
-    for (const ColumnIndex column : group.columns) {
-      append_key_column(key, cells[column]);
-    }
-    if (const auto entry = group.rules.find(key); entry != group.rules.end()) {
-      rules.insert(rules.end(), entry->second.begin(), entry->second.end());
+    if (const CandidateList* list = group.event == event ? group.find_list(cells) : nullptr) {
+      for (const Candidate& candidate : *list) {
+        if (may_pass_threshold(candidate.threshold, cells)) {
+          rules.push_back(candidate.rule);
+        }
+      }
     }
   }
   if (rules.size() > first_index + 1) {

@@ -1,31 +1,62 @@
-// Finds the rules of a table that may match a row, by the key values that their conditions fix.
-// Immutable once its catalog is built.
+// Finds the rules of a table that may match a row, by the key values and thresholds in their
+// conditions. A copy shares most of its memory. Immutable once its catalog is built.
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
 
 #include "program/catalog.h"
-#include "program/datum.h"
+#include "program/code.h"
+#include "program/shared_partitions.h"
 
 namespace firmdb::program {
 
 class RuleIndex {
  public:
-  /// Adds `rule` as a candidate for every row that has all of `fixed_values`, which are not NULL.
-  void add_rule(const Rule& rule, const std::map<ColumnIndex, Datum>& fixed_values);
+  /// An event, and the repeat interval if it is kExpiry or kTimer.
+  using Schedule = std::pair<RuleEvent, Duration>;
+
+  /// Returns the largest number of rules that now share one of the rule's keys.
+  std::size_t add_rule(const Rule& rule);
+  void remove_rule(const Rule& rule);
 
   /// Appends each candidate for `event` once, in id order. Takes one hash lookup for each distinct
   /// set of fixed columns.
   void find_candidates(RuleEvent event, const Datum* cells, std::vector<const Rule*>& rules) const;
+  /// Starts the cache misses that find_candidates() would wait for.
+  void prefetch_candidates(RuleEvent event, const Datum* cells) const;
+
+  /// Every count is positive.
+  [[nodiscard]] const absl::btree_map<Schedule, std::size_t>& get_rule_counts() const {
+    return rule_counts_;
+  }
+  [[nodiscard]] bool has_rules(RuleEvent event) const;
+  [[nodiscard]] std::size_t count_copied_entries() const;
 
  private:
+  /// A row that fails the threshold does not touch the rule's memory.
+  struct Candidate {
+    const Rule* rule = nullptr;
+    Threshold threshold;
+  };
+  using CandidateList = absl::InlinedVector<Candidate, 1>;
+  using Partition = absl::flat_hash_map<Key, CandidateList>;
+
   struct Group {
     RuleEvent event = RuleEvent::kReading;
     std::vector<ColumnIndex> columns;
-    absl::flat_hash_map<Key, absl::InlinedVector<const Rule*, 1>> rules;
+    SharedPartitions<Partition> partitions;
+    /// Used instead of `partitions` if `columns` is empty.
+    CandidateList unkeyed_candidates;
+
+    [[nodiscard]] Key encode_values(const Datum* cells) const;
+    [[nodiscard]] const CandidateList* find_list(const Datum* cells) const;
+    Partition& edit_partition(const Key& values);
   };
 
+  Group& find_or_add_group(RuleEvent event, const std::vector<ColumnIndex>& columns);
+
   std::vector<Group> groups_;
+  absl::btree_map<Schedule, std::size_t> rule_counts_;
 };
 
 }  // namespace firmdb::program

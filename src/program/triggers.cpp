@@ -22,7 +22,7 @@ void evaluate_invocation(Execution& execution, const Call& call, const Datum* ro
                         "arguments of triggered transactions exceed {} bytes", kMaxTriggerBytes);
     return;
   }
-  invocation.procedure = call.procedure->name;
+  invocation.procedure = call.procedure_name;
   invocation.arguments = to_row(arguments);
 }
 
@@ -72,6 +72,26 @@ void evaluate_trigger(Execution& execution, const TriggerCall& call, const Datum
     trigger.contingency_reserve =
         evaluate_duration(execution, call.contingency_reserve, row, "contingency_reserve");
   }
+}
+
+/// Returns the parts of a rule's action that its contingency needs and that can be evaluated.
+Trigger evaluate_failed_trigger(const Rule& rule, const Datum* row) {
+  const TriggerCall& call = rule.code->action;
+  Trigger trigger{.invocation = {rule.procedure}, .rule = rule.name};
+  Execution execution;
+  if (call.contingency) {
+    evaluate_invocation(execution, *call.contingency, row, trigger.contingency.emplace());
+  }
+  if (std::exchange(execution.error, std::nullopt)) {
+    trigger.contingency.reset();
+  }
+  trigger.criticality = evaluate_criticality(execution, call, row);
+  execution.error.reset();
+  if (const auto deadline = evaluate_duration(execution, call.deadline, row, "deadline");
+      !execution.error) {
+    trigger.deadline = deadline;
+  }
+  return trigger;
 }
 
 void run_inline_child(Execution& execution, const TriggerCall& call, const Datum* row) {
@@ -155,10 +175,16 @@ std::optional<Error> evaluate_rule_action(const Rule& rule, const Row& row, Site
                                           Trigger& trigger) {
   Execution execution;
   const Datum* const cells = to_cells(execution, row);
-  trigger = Trigger{.rule = rule.name};
+  trigger = Trigger{.invocation = {rule.procedure}, .rule = rule.name};
   // Reports the error of a condition that find_matching_rules() could not evaluate.
   evaluate_filter(execution, rule.code->condition, cells);
+  if (execution.error) {
+    return std::move(execution.error);
+  }
   evaluate_trigger(execution, rule.code->action, cells, site_count, trigger);
+  if (execution.error) {
+    trigger = evaluate_failed_trigger(rule, cells);
+  }
   return std::move(execution.error);
 }
 

@@ -142,6 +142,10 @@ struct DefineReply {
 struct GetCatalog {
   RequestId request_id = 0;
   program::CatalogVersion min_catalog_version = 0;
+  /// nullopt asks for the tables, procedures and roles. Otherwise the reply has a page of the rules
+  /// from this id on, of exactly `min_catalog_version` if that is still loaded; none after the
+  /// last.
+  std::optional<std::uint32_t> first_rule_id;
 };
 
 /// Role definitions are sent only to administrators.

@@ -99,10 +99,6 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event) {
   program::Trigger trigger;
   std::optional<Error> error =
       evaluate_rule_action(rule, event.row, context_.node.get_site_count(), trigger);
-  if (error) {
-    trigger = {.invocation = {rule.procedure}};
-  }
-  trigger.rule = rule.name;
   const txn::FiringOrigin origin = make_origin(rule, event, trigger);
   const Criticality criticality = trigger.criticality.value_or(origin.criticality);
   state::Firing firing = firings_.make_firing(origin, std::move(trigger), 0);

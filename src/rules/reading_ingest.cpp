@@ -77,6 +77,7 @@ void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::
       reply.error = {Reason::kOverload, "the site's log is backlogged"};
       break;
     }
+    decoder_.match_rules(table, valid_rows_[index].reading);
     ingest_row(catalog, table, valid_rows_[index], reply);
   }
   site::Metrics& metrics = context_.node.metrics;

@@ -1,6 +1,7 @@
 #include "rules/time_rules.h"
 
 #include "program/key.h"
+#include "program/rule_index.h"
 
 namespace firmdb::rules {
 namespace {
@@ -9,28 +10,38 @@ using program::RuleEvent;
 
 constexpr std::size_t kRowsPerStep = 128;
 
+/// Returns nullopt if `table` has no enabled expiry rule.
+std::optional<Duration> find_expiry_interval(const program::Table& table) {
+  if (table.rule_index == nullptr || !table.rule_index->has_rules(RuleEvent::kExpiry)) {
+    return std::nullopt;
+  }
+  for (const auto& [schedule, rule_count] : table.rule_index->get_rule_counts()) {
+    if (schedule.first == RuleEvent::kExpiry && schedule.second > Duration()) {
+      return std::min(table.valid_for, schedule.second);
+    }
+  }
+  return table.valid_for;
+}
+
 }  // namespace
 
 void TimeRules::adopt_catalog(txn::CatalogPointer catalog) {
   catalog_ = std::move(catalog);
   next_timer_event_at_ = context_.node.now.monotonic;
-  expiry_intervals_.clear();
-  unwatched_ranges_.clear();
-  expiries_ = {};
+  absl::flat_hash_map<program::TableId, Duration> intervals;
+  std::vector<program::KeyRange> ranges;
   for (const auto& table : catalog_->tables) {
-    for (const program::Rule* rule : table->rules) {
-      if (rule->event != RuleEvent::kExpiry) {
-        continue;
-      }
-      const auto [entry, is_new] = expiry_intervals_.try_emplace(table->id, table->valid_for);
-      if (rule->repeat == program::RepeatPolicy::kInterval) {
-        entry->second = std::min(entry->second, rule->repeat_interval);
-      }
-      if (is_new) {
-        const program::Key prefix = program::make_table_prefix(table->id);
-        unwatched_ranges_.push_back({prefix, program::make_prefix_end(prefix)});
-      }
+    if (const std::optional<Duration> interval = find_expiry_interval(*table)) {
+      intervals[table->id] = *interval;
+      const program::Key prefix = program::make_table_prefix(table->id);
+      ranges.push_back({prefix, program::make_prefix_end(prefix)});
     }
+  }
+  // Otherwise a new rule sees an expired reading when that raises its event again.
+  if (intervals != expiry_intervals_) {
+    expiry_intervals_ = std::move(intervals);
+    unwatched_ranges_ = std::move(ranges);
+    expiries_ = {};
   }
 }
 
@@ -86,8 +97,11 @@ void TimeRules::raise_timer_event() {
   episodes_.handle_event(
       {*catalog_, table, RuleEvent::kTimer, program::make_table_prefix(table.id), row, now.wall});
   next_timer_event_at_ = MonotonicTime::max();
-  for (const program::Rule* rule : table.rules) {
-    const Duration period = rule->repeat_interval;
+  if (table.rule_index == nullptr) {
+    return;
+  }
+  for (const auto& [schedule, rule_count] : table.rule_index->get_rule_counts()) {
+    const Duration period = schedule.second;
     next_timer_event_at_ = std::min(
         next_timer_event_at_, now.monotonic + period - (now.wall.time_since_epoch() % period));
   }

@@ -35,7 +35,7 @@ CatalogPointer CatalogCache::get_catalog(Timeout timeout) {
 CatalogPointer CatalogCache::fetch_catalog(Timeout timeout) {
   const auto started_at = std::chrono::steady_clock::now();
   Future<Result<CatalogSnapshot>> future;
-  client_.fetch_catalog(future.get_callback());
+  client_.fetch_schema(future.get_callback());
   if (timeout) {
     if (!future.is_ready(*timeout)) {
       throw_timeout_error();
@@ -56,6 +56,10 @@ CatalogPointer CatalogCache::fetch_catalog(Timeout timeout) {
   const auto catalog = catalog_;
   lock.unlock();
   return wait_for_compilation(catalog, timeout);
+}
+
+program::CatalogSource CatalogCache::fetch_definitions() const {
+  return client::to_catalog_source(get_or_throw(BlockingClient(client_).fetch_catalog()));
 }
 
 std::shared_ptr<const program::Table> CatalogCache::get_table(std::string_view name,

@@ -1,4 +1,5 @@
-// A locally compiled copy of the cluster's catalog. Thread-safe. Methods block, and throw SqlError.
+// A locally compiled copy of the cluster's catalog, without its rules. Thread-safe. Methods block,
+// and throw SqlError.
 #pragma once
 
 #include <future>
@@ -26,6 +27,8 @@ class CatalogCache {
   CatalogPointer get_catalog(Timeout timeout = {});
   /// Always asks the home site.
   CatalogPointer fetch_catalog(Timeout timeout = {});
+  /// Returns all definitions, including the rules, and does not cache them.
+  [[nodiscard]] program::CatalogSource fetch_definitions() const;
   /// Fetches if the cached catalog lacks `name`. The result keeps its catalog alive.
   std::shared_ptr<const program::Table> get_table(std::string_view name, Timeout timeout = {});
 

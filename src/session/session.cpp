@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "client/definitions.h"
 #include "sql/compiler.h"
 
 namespace firmdb::session {
@@ -29,6 +30,21 @@ std::string format_query_tag(const std::string& command, const ResultSet& result
   return command;
 }
 
+/// The size of the text from the start of `first` to the end of `last`.
+std::size_t get_text_bytes(const sql::Statement& first, const sql::Statement& last) {
+  return last.offset + last.text.size() - first.offset;
+}
+
+/// Returns the leading `statements` that form one part. Only a statement on a rule starts a part,
+/// because a procedure may call a later one.
+std::span<const sql::Statement> find_first_part(std::span<const sql::Statement> statements) {
+  return {statements.begin(),
+          std::find_if(statements.begin() + 1, statements.end(), [&](const sql::Statement& next) {
+            return get_text_bytes(statements.front(), next) > client::kScriptPartBytes &&
+                   (next.command_tag.ends_with(" RULE") || next.command_tag == "ALTER TABLE");
+          })};
+}
+
 }  // namespace
 
 template <typename Action>
@@ -50,23 +66,35 @@ void Session::execute_script(std::string_view script, std::span<const sql::State
   const auto is_definition = [](const sql::Statement& statement) {
     return statement.kind == StatementKind::kDefinition;
   };
-  for (auto next = statements.begin(); next != statements.end();) {
-    const std::size_t offset = next->offset;
-    try {
+  std::size_t offset = 0;
+  try {
+    for (auto next = statements.begin(); next != statements.end();) {
+      offset = next->offset;
       const auto end = std::find_if_not(next, statements.end(), is_definition);
       if (end == next) {
         execute_statement(*next++, {}, frontend);
         continue;
       }
-      const std::size_t length = end[-1].offset + end[-1].text.size() - offset;
-      run_in_block([&] { execute_definitions(script.substr(offset, length), frontend); });
-      for (; next != end; ++next) {
-        frontend.send_result(next->command_tag, {});
+      const bool is_split = !block_ && get_text_bytes(*next, end[-1]) > client::kMaxScriptBytes;
+      if (is_split) {
+        frontend.send_warning(
+            "the definitions exceed 1 MiB, so they are applied in parts; an error leaves the "
+            "earlier parts applied");
       }
-    } catch (SqlError& error) {
-      error.set_statement_offset(offset);
-      throw;
+      while (next != end) {
+        offset = next->offset;
+        const auto part = is_split ? find_first_part({next, end}) : std::span(next, end);
+        const std::string_view text = script.substr(offset, get_text_bytes(*next, part.back()));
+        run_in_block([&] { execute_definitions(text, frontend); });
+        for (const sql::Statement& statement : part) {
+          frontend.send_result(statement.command_tag, {});
+        }
+        next += std::ssize(part);
+      }
     }
+  } catch (SqlError& error) {
+    error.set_statement_offset(offset);
+    throw;
   }
 }
 

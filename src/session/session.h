@@ -63,6 +63,8 @@ class Session {
     /// DDL to apply at COMMIT, and the catalog that it yields.
     std::string definitions;
     CatalogPointer catalog;
+    /// `catalog` also has the rules that existed before the block.
+    bool has_all_rules = false;
     std::uint64_t published_row_count = 0;
   };
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/assert.h"
+#include "client/definitions.h"
 #include "session/session.h"
 #include "sql/compiler.h"
 
@@ -108,12 +109,20 @@ void Session::execute_definitions(std::string_view script, Frontend& frontend) {
   if (block_->transaction) {
     throw_mixed_block_error();
   }
-  if (block_->definitions.size() + script.size() > program::kMaxCatalogBytes) {
+  if (block_->definitions.size() + script.size() > client::kMaxScriptBytes) {
     throw SqlError(sqlstate::kLimitExceeded,
-                   fmt::format("the block's DDL exceeds {} bytes", program::kMaxCatalogBytes));
+                   fmt::format("the block's DDL exceeds {} bytes", client::kMaxScriptBytes));
   }
   const CatalogPointer base = block_->catalog ? block_->catalog : catalogs_.fetch_catalog();
-  block_->catalog = get_or_throw(sql::apply_definitions(*base, script));
+  auto applied = sql::apply_definitions(*base, script);
+  // Existing rules are slow to load, and only a statement that names one fails without them.
+  if (std::holds_alternative<Error>(applied) && !std::exchange(block_->has_all_rules, true)) {
+    const CatalogPointer complete =
+        get_or_throw(sql::compile_catalog(catalogs_.fetch_definitions()));
+    applied = sql::apply_definitions(
+        *get_or_throw(sql::apply_definitions(*complete, block_->definitions)), script);
+  }
+  block_->catalog = get_or_throw(std::move(applied));
   // The newline ends a trailing comment.
   block_->definitions.append(script).append("\n;\n");
 }

@@ -84,10 +84,10 @@ void Shell::run_copy_command(const std::string& command) {
 
 void Shell::print_definitions(const std::string& name) {
   constexpr std::array kKindNames{"table", "procedure", "rule", "role"};
-  const CatalogPointer catalog = catalogs_.fetch_catalog();
+  const program::CatalogSource source = catalogs_.fetch_definitions();
   ResultSet listing{.columns = {{"name"}, {"kind"}, {"enabled", Type::kBoolean}}};
   std::string statements;
-  for (const program::Definition& definition : catalog->source.definitions) {
+  for (const program::Definition& definition : source.definitions) {
     listing.rows.push_back({definition.name,
                             kKindNames.at(static_cast<std::size_t>(definition.kind)),
                             definition.is_enabled});

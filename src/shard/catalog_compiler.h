@@ -1,14 +1,14 @@
 // The functions through which a shard compiles catalogs.
 #pragma once
 
-#include "sql/compiler.h"
+#include "sql/catalog_changes.h"
 
 namespace firmdb::shard {
 
 /// A process that runs many shards may substitute memoizing wrappers.
 struct CatalogCompiler {
-  decltype(&sql::compile_catalog) compile_catalog = sql::compile_catalog;
-  decltype(&sql::apply_definitions) apply_definitions = sql::apply_definitions;
+  decltype(&sql::load_changes) load_changes = sql::load_changes;
+  decltype(&sql::compile_change) compile_change = sql::compile_change;
 };
 
 }  // namespace firmdb::shard

@@ -1,5 +1,7 @@
 #include "shard/catalog_service.h"
 
+#include "program/rule_set.h"
+#include "shard/background_work.h"
 #include "txn/commit_plan.h"
 
 namespace firmdb::shard {
@@ -8,13 +10,26 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kRememberedChangeCount = 256;
-constexpr std::size_t kMaxWarningCount = 20;
+constexpr std::size_t kMaxPageRuleCount = 256;
 constexpr Duration kRequestInterval = 100ms;
+
+program::CatalogSource make_rule_page(const program::Catalog& catalog, program::RuleId first_id) {
+  program::CatalogSource page{catalog.source.version, catalog.source.next_id};
+  std::size_t byte_count = 0;
+  for (const program::Rule* rule : catalog.rules->list_rules(first_id, kMaxPageRuleCount)) {
+    page.definitions.push_back(rule->to_definition());
+    byte_count += rule->sql.size();
+    if (byte_count >= state::kCatalogChunkBytes) {
+      break;
+    }
+  }
+  return page;
+}
 
 }  // namespace
 
 std::vector<std::string> CatalogService::list_deadline_warnings(
-    const program::Catalog& catalog) const {
+    const sql::EncodedChange& change) const {
   const state::SiteList& witnesses = context_.router.get_witnesses();
   const txn::CommitTiming timing = txn::estimate_timing(
       context_, witnesses.empty() ? Duration() : context_.router.get_round_trip(witnesses.front()),
@@ -24,11 +39,10 @@ std::vector<std::string> CatalogService::list_deadline_warnings(
       std::max(timing.control_lead,
                txn::estimate_failover_lead(timing, {context_, context_.get_site()}));
   std::vector<std::string> warnings;
-  for (const auto& rule : catalog.rules) {
-    if (rule->constant_deadline && *rule->constant_deadline < min_deadline &&
-        warnings.size() < kMaxWarningCount) {
-      warnings.push_back(fmt::format("rule \"{}\" cannot commit at a second site in time: {}",
-                                     rule->name, site::describe_min_deadline(min_deadline)));
+  for (const auto& [deadline, name] : change.shortest_deadlines) {
+    if (deadline < min_deadline) {
+      warnings.push_back(fmt::format("rule \"{}\" cannot commit at a second site in time: {}", name,
+                                     site::describe_min_deadline(min_deadline)));
     }
   }
   return warnings;
@@ -50,27 +64,55 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
   if (caller.catalog->source.version != appended_version_) {
     return Handling::kDeferred;
   }
-  const state::CatalogRecord& current = *context_.state.catalog;
-  if (std::ranges::count(current.change_ids, request.change_id) > 0) {
-    link_.send_reply(caller.peer, protocol::DefineReply{request.request_id, appended_version_,
-                                                        list_deadline_warnings(*caller.catalog)});
+  const auto change = std::ranges::find(changes_, request.change_id, &Change::id);
+  if (std::ranges::count(context_.state.catalog.get_head().change_ids, request.change_id) > 0) {
+    link_.send_reply(caller.peer,
+                     protocol::DefineReply{
+                         request.request_id, appended_version_,
+                         change != changes_.end() ? change->warnings : std::vector<std::string>()});
     return Handling::kDone;
   }
-  const auto change = std::ranges::find(changes_, request.change_id, &Change::id);
   if (change == changes_.end()) {
     compile_change(caller, request);
-  } else if (const auto& result = *change->result;
-             result && std::holds_alternative<Error>(*result)) {
-    return fail(std::get<Error>(*result));
-  } else if (result) {
-    // If another script was appended meanwhile, this one is not, and is compiled again.
-    state::CatalogRecord record{std::get<txn::CatalogPointer>(*result)->source, current.change_ids};
-    record.change_ids.insert(record.change_ids.begin(), request.change_id);
-    record.change_ids.resize(std::min(record.change_ids.size(), kRememberedChangeCount));
-    append_catalog(record);
-    changes_.erase(change);
+    return Handling::kDeferred;
   }
+  auto& result = *change->result;
+  if (!result) {
+    return Handling::kDeferred;
+  }
+  if (const auto* error = std::get_if<Error>(&*result)) {
+    return fail(*error);
+  }
+  const ChangePointer encoded = std::move(std::get<ChangePointer>(*result));
+  if (!encoded || encoded->version != appended_version_ + 1) {
+    // Another script was appended meanwhile, so this one is compiled again.
+    changes_.erase(change);
+    return Handling::kDeferred;
+  }
+  change->warnings = list_deadline_warnings(*encoded);
+  appended_version_ = encoded->version;
+  if (encoded->is_complete) {
+    appended_end_ = {encoded->version, 0};
+  }
+  append_change(encoded, request.change_id, 0);
   return Handling::kDeferred;
+}
+
+void CatalogService::append_change(const ChangePointer& change, std::uint64_t change_id,
+                                   std::size_t offset) {
+  state::CatalogChunk chunk{appended_end_, change->bytes.substr(offset, state::kCatalogChunkBytes)};
+  const std::size_t next_offset = offset + chunk.bytes.size();
+  if (next_offset == change->bytes.size()) {
+    std::vector<std::uint64_t> change_ids = context_.state.catalog.get_head().change_ids;
+    change_ids.insert(change_ids.begin(), change_id);
+    change_ids.resize(std::min(change_ids.size(), kRememberedChangeCount));
+    chunk.head = {change->version, change->next_id, change->table_ids, std::move(change_ids)};
+  }
+  append_chunk(chunk);
+  if (!chunk.head) {
+    context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
+                           [=, this] { append_change(change, change_id, next_offset); });
+  }
 }
 
 void CatalogService::compile_change(const Caller& caller, const protocol::Define& request) {
@@ -80,18 +122,25 @@ void CatalogService::compile_change(const Caller& caller, const protocol::Define
   if (changes_.size() >= kRememberedChangeCount) {
     changes_.pop_front();
   }
-  auto result = std::make_shared<std::optional<sql::Compiled<program::Catalog>>>();
+  auto result = std::make_shared<std::optional<sql::Compiled<sql::EncodedChange>>>();
   changes_.push_back({request.change_id, result});
   compute_in_background(
-      background_,
-      [catalog = caller.catalog, script = request.script, compiler = compiler_] {
-        return compiler.apply_definitions(*catalog, script);
+      context_.background,
+      [catalog = caller.catalog, script = request.script, compiler = programs_.get_compiler(),
+       stored_bytes = appended_end_.offset] {
+        return compiler.compile_change(catalog, script, stored_bytes);
       },
-      [result](sql::Compiled<program::Catalog> compiled) { *result = std::move(compiled); });
+      [result](sql::Compiled<sql::EncodedChange> compiled) { *result = std::move(compiled); });
 }
 
 void CatalogService::handle_get_catalog(const Caller& caller, const protocol::GetCatalog& request) {
-  protocol::CatalogReply reply{request.request_id, caller.catalog->source};
+  const txn::CatalogPointer requested =
+      programs_.get_catalogs().find_version(request.min_catalog_version);
+  protocol::CatalogReply reply{
+      request.request_id,
+      request.first_rule_id
+          ? make_rule_page(requested ? *requested : *caller.catalog, *request.first_rule_id)
+          : caller.catalog->source};
   std::erase_if(reply.source.definitions, [&](const program::Definition& definition) {
     return caller.role.name.empty() ||
            (definition.kind == program::DefinitionKind::kRole && !caller.role.is_administrator);
@@ -101,21 +150,41 @@ void CatalogService::handle_get_catalog(const Caller& caller, const protocol::Ge
 
 void CatalogService::handle_announcement(SiteId sender, program::CatalogVersion version) {
   if (version > appended_version_ && context_.node.now.monotonic >= next_request_at_) {
-    next_request_at_ = context_.node.now.monotonic + kRequestInterval;
-    context_.send_completion(sender, site::CatalogRequest{});
+    request_chunk(sender);
   }
 }
 
-void CatalogService::send_catalog(SiteId site) {
-  context_.router.send_message(site, *context_.state.catalog, {.lifetime = 2s});
+void CatalogService::request_chunk(SiteId site) {
+  next_request_at_ = context_.node.now.monotonic + kRequestInterval;
+  context_.send_completion(site, site::CatalogRequest{appended_end_});
 }
 
-void CatalogService::append_catalog(const state::CatalogRecord& record) {
-  if (record.source.version > appended_version_) {
-    appended_version_ = record.source.version;
+void CatalogService::handle_request(SiteId sender, const site::CatalogRequest& request) {
+  if (const auto chunk = context_.state.catalog.read_chunk(request.end)) {
+    context_.router.send_message(sender, *chunk, {.lifetime = 2s});
+  }
+}
+
+void CatalogService::handle_chunk(SiteId sender, const state::CatalogChunk& chunk) {
+  const bool starts_newer_log =
+      chunk.position.offset == 0 && chunk.position.base_version > appended_end_.base_version;
+  if (chunk.position != appended_end_ && !starts_newer_log) {
+    return;
+  }
+  append_chunk(chunk);
+  if (chunk.head) {
+    appended_version_ = chunk.head->version;
     next_request_at_ = {};
-    context_.log.append_record(record);
+  } else {
+    next_request_at_ = MonotonicTime::max();
+    context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
+                           [this, sender] { request_chunk(sender); });
   }
+}
+
+void CatalogService::append_chunk(const state::CatalogChunk& chunk) {
+  appended_end_ = chunk.get_end();
+  context_.log.append_record(chunk);
 }
 
 }  // namespace firmdb::shard

@@ -11,39 +11,46 @@ namespace firmdb::shard {
 
 class CatalogService {
  public:
-  CatalogService(site::LeaderContext& context, ClientLink& link, BackgroundExecutor& background,
-                 CatalogCompiler compiler)
+  CatalogService(site::LeaderContext& context, ClientLink& link, const ProgramCache& programs)
       : context_(context),
         link_(link),
-        background_(background),
-        compiler_(compiler),
-        appended_version_(context.state.catalog->source.version) {}
+        programs_(programs),
+        appended_version_(context.state.catalog.get_version()),
+        appended_end_(context.state.catalog.get_end()) {}
 
   Handling handle_define(const Caller& caller, const protocol::Define& request);
   void handle_get_catalog(const Caller& caller, const protocol::GetCatalog& request);
 
   /// Requests the catalog from `sender` if its `version` is newer.
   void handle_announcement(SiteId sender, program::CatalogVersion version);
-  void send_catalog(SiteId site);
-  void append_catalog(const state::CatalogRecord& record);
+  void handle_request(SiteId sender, const site::CatalogRequest& request);
+  void handle_chunk(SiteId sender, const state::CatalogChunk& chunk);
 
  private:
+  using ChangePointer = std::shared_ptr<const sql::EncodedChange>;
+
   /// A script that is being compiled, or was.
   struct Change {
     std::uint64_t id = 0;
     /// Shared with the background completion, which may outlive the term.
-    std::shared_ptr<std::optional<sql::Compiled<program::Catalog>>> result;
+    std::shared_ptr<std::optional<sql::Compiled<sql::EncodedChange>>> result;
+    std::vector<std::string> warnings;
   };
 
   void compile_change(const Caller& caller, const protocol::Define& request);
   [[nodiscard]] std::vector<std::string> list_deadline_warnings(
-      const program::Catalog& catalog) const;
+      const sql::EncodedChange& change) const;
+  /// Appends one chunk of `change` from `offset` on, and the next when that is applied.
+  void append_change(const ChangePointer& change, std::uint64_t change_id, std::size_t offset);
+  void append_chunk(const state::CatalogChunk& chunk);
+  void request_chunk(SiteId site);
 
   site::LeaderContext& context_;
   ClientLink& link_;
-  BackgroundExecutor& background_;
-  CatalogCompiler compiler_;
+  const ProgramCache& programs_;
+  /// At the catalog site, this includes a version whose chunks are still being appended.
   program::CatalogVersion appended_version_;
+  state::CatalogPosition appended_end_;
   /// Newest last. A failed script stays, so that its retransmission cannot succeed.
   std::deque<Change> changes_;
   MonotonicTime next_request_at_;

@@ -25,14 +25,14 @@ Leader::Leader(const LeaderDependencies& dependencies, state::Term term)
                site::LogWriter(dependencies.node, dependencies.log, dependencies.state.clock),
                sched::RunQueue(dependencies.node.options.scheduling_policy)},
       programs_(dependencies.programs),
-      initial_catalog_version_(dependencies.state.catalog->source.version),
+      initial_catalog_version_(dependencies.state.catalog.get_version()),
       link_(dependencies.node.network, term),
       reads_(context_, conflicts_,
              [this](const program::KeyRange& range) {
                return catalog_ ? read_system_table(context_, *catalog_, get_locks(), range)
                                : std::vector<program::StoredRow>();
              }),
-      catalog_service_(context_, link_, dependencies.background, programs_.get_compiler()) {
+      catalog_service_(context_, link_, programs_) {
   adopt_compiled_catalog();
 }
 
@@ -108,8 +108,8 @@ void Leader::handle_site_message(SiteId sender, site::Message& message) {
           [&](site::Recover& body) { witness_.handle_recover(sender, body); },
           [&](site::Handoff& body) { handoffs_.handle_handoff(sender, body); },
           [&](site::HandoffLogged& body) { handoffs_.handle_logged(sender, body); },
-          [&](site::CatalogRequest&) { catalog_service_.send_catalog(sender); },
-          [&](state::CatalogRecord& body) { catalog_service_.append_catalog(body); }),
+          [&](site::CatalogRequest& body) { catalog_service_.handle_request(sender, body); },
+          [&](state::CatalogChunk& body) { catalog_service_.handle_chunk(sender, body); }),
       message);
 }
 
@@ -212,7 +212,7 @@ MonotonicTime Leader::poll() {
       context_.router.send_heartbeats({.admission_level = remote_level,
                                        .clock = context_.log.get_clock(),
                                        .site_time = now.wall,
-                                       .catalog_version = context_.state.catalog->source.version});
+                                       .catalog_version = context_.state.catalog.get_version()});
   handle_site_events();
   const MonotonicTime retry_at = retry_deferred_requests();
   const MonotonicTime ingest_at = publishes_.poll();

@@ -32,6 +32,14 @@ bool is_overdue(const protocol::Request& request, WallTime now) {
   return execute != nullptr && execute->id.get_client_deadline() <= now;
 }
 
+/// The bounds on deferred requests grow with criticality, so that less critical ones cannot keep
+/// a request out.
+std::size_t scale_bound(std::size_t bound, const protocol::Request& request) {
+  const auto* execute = std::get_if<protocol::Execute>(&request);
+  return bound +
+         (execute != nullptr ? bound / 8 * std::min(execute->criticality, kMaxCriticality) : 0);
+}
+
 }  // namespace
 
 void Leader::adopt_compiled_catalog() {
@@ -72,7 +80,8 @@ Handling Leader::dispatch_request(PeerId peer, const std::string& role,
 void Leader::handle_client_request(PeerId peer, const std::string& role, protocol::Request& request,
                                    std::size_t byte_count) {
   if (dispatch_request(peer, role, request) == Handling::kDeferred &&
-      deferred_requests_.size() < kMaxDeferredRequests && deferred_bytes_ < kMaxDeferredBytes) {
+      deferred_requests_.size() < scale_bound(kMaxDeferredRequests, request) &&
+      deferred_bytes_ < scale_bound(kMaxDeferredBytes, request)) {
     deferred_requests_.push_back(
         {peer, role, std::move(request), byte_count, context_.node.now.monotonic + kMaxDeferral});
     deferred_bytes_ += byte_count;

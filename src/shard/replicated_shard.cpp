@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::size_t kTypicalRecordBytes = 128;
 constexpr int kMaxReplicaPolls = 8;
+constexpr Duration kCatalogTimeout = std::chrono::milliseconds(250);
 
 replication::ReplicaOptions make_replica_options(const ShardOptions& options) {
   replication::ReplicaOptions replica_options = options.replication;
@@ -26,7 +27,7 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
       background_(background),
       extend_status_(std::move(options.extend_status)),
       state_(std::make_unique<state::ShardState>(node_.id.site, node_.options)),
-      programs_(background, options.compiler),
+      programs_(background, options.compiler, node_.now),
       replica_(node_.id,
                static_cast<ReplicaIndex>(node_.topology[node_.id.site].replica_locations.size()),
                make_replica_options(options), options.random_seed, network, log_store, *this) {}
@@ -69,6 +70,22 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
   return true;
 }
 
+// A large catalog takes seconds to compile after a restart, and another replica may have it.
+void ReplicatedShard::hand_over_if_catalog_is_missing() {
+  if (node_.now.monotonic < next_handover_at_) {
+    return;
+  }
+  const std::size_t replica_count = node_.topology[node_.id.site].replica_locations.size();
+  if (replica_count == 1 || programs_.get_catalogs().has_reached(required_catalog_version_)) {
+    next_handover_at_ = MonotonicTime::max();
+    return;
+  }
+  next_handover_at_ = node_.now.monotonic + kCatalogTimeout;
+  const std::size_t distance = 1 + (handover_count_++ % (replica_count - 1));
+  replica_.transfer_leadership(
+      static_cast<ReplicaIndex>((node_.id.replica + distance) % replica_count));
+}
+
 MonotonicTime ReplicatedShard::poll(Instant now) {
   set_time(now);
   MonotonicTime replica_time = replica_.poll(now);
@@ -84,6 +101,7 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
   if (!leader_) {
     return std::min(replica_time, router_.send_heartbeats({}));
   }
+  hand_over_if_catalog_is_missing();
   const MonotonicTime leader_time = leader_->poll();
   // The second poll sends and writes what the leader proposed.
   has_replica_progress_ = false;
@@ -110,6 +128,9 @@ void ReplicatedShard::on_leadership_gained(state::Term term) {
   set_time(machine_time_);
   node_.metrics.increment(site::Counter::kLeaderships);
   router_.set_own_term(term);
+  required_catalog_version_ = state_->catalog.get_version();
+  next_handover_at_ = node_.now.monotonic + kCatalogTimeout;
+  handover_count_ = 0;
   leader_ = std::make_unique<Leader>(
       LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
   ClientLink link = make_link();

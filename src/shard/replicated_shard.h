@@ -50,6 +50,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   void finish_restore() override { state_->rows.finish_restore(state_->clock.ceiling); }
 
   void set_time(Instant now);
+  void hand_over_if_catalog_is_missing();
   bool handle_site_message(NodeId sender, ByteView message);
 
   // shard_clients.cpp
@@ -71,6 +72,10 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   absl::btree_map<PeerId, Connection> connections_;
   replication::Replica replica_;
   std::unique_ptr<Leader> leader_;
+  /// The catalog version that the leader needs to serve, and when it hands over without that.
+  program::CatalogVersion required_catalog_version_ = 0;
+  MonotonicTime next_handover_at_;
+  std::size_t handover_count_ = 0;
   /// The machine's clocks at the event being handled.
   Instant machine_time_;
   /// Set when the replica changes something that the leader must act on.

@@ -59,7 +59,7 @@ bool ReplicatedShard::is_administrator(const std::string& role) const {
 protocol::LeaderInfo ReplicatedShard::make_leader_info() const {
   return {.is_leader = is_leader(),
           .site_time = node_.now.wall,
-          .catalog_version = state_->catalog->source.version,
+          .catalog_version = state_->catalog.get_version(),
           .min_timeout = txn::estimate_min_timeout(node_, router_)};
 }
 

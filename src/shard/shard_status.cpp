@@ -2,15 +2,23 @@
 #include "shard/replicated_shard.h"
 
 namespace firmdb::shard {
+namespace {
+
+constexpr Duration kLongCompilationTime = std::chrono::milliseconds(500);
+
+}  // namespace
 
 protocol::StatusReply ReplicatedShard::get_status() const {
   replication::ReplicaStatus replica = replica_.get_status();
   protocol::StatusReply status{.role = std::string(replica.role),
                                .applied_index = static_cast<std::uint64_t>(replica.applied_index),
-                               .catalog_version = state_->catalog->source.version,
+                               .catalog_version = state_->catalog.get_version(),
                                .warnings = std::move(replica.warnings)};
   if (const std::optional<Error>& error = programs_.get_catalog_error()) {
     status.warnings.push_back("the catalog does not compile: " + error->message);
+  }
+  if (programs_.get_compilation_time() > kLongCompilationTime) {
+    status.warnings.emplace_back("the catalog is still being compiled");
   }
   const auto add_sample = [&](std::string name, auto value) {
     status.metrics.push_back({std::move(name), {}, static_cast<double>(value)});

@@ -4,6 +4,7 @@
 
 #include "program/executor.h"
 #include "program/key.h"
+#include "program/rule_set.h"
 #include "program/value_text.h"
 
 namespace firmdb::shard {
@@ -37,10 +38,10 @@ class RowGenerator {
   RowGenerator(const site::LeaderContext& context, const program::Catalog& catalog)
       : context_(context), catalog_(catalog), site_(std::int64_t{context.get_site()}) {}
 
-  void add_rules() {
+  void add_rules(const Table& table, const program::KeyRange& range) {
     static constexpr std::array kEventNames{"reading", "expiry", "timer",
                                             "insert",  "update", "delete"};
-    for (const auto& rule : catalog_.rules) {
+    for (const program::Rule* rule : list_rules(table, range)) {
       const auto found = context_.node.rule_statistics.find(rule->id);
       const auto statistics =
           found == context_.node.rule_statistics.end() ? site::RuleStatistics() : found->second;
@@ -74,8 +75,7 @@ class RowGenerator {
   void add_transactions(const Table& table, const program::KeyRange& range) {
     const state::OutcomeStore& outcomes = context_.state.outcomes;
     if (range.is_point()) {
-      const auto id = parse_transaction_id(
-          program::format_value(decode_key(table, context_.get_site(), range.begin).back()));
+      const auto id = parse_transaction_id(decode_text_key(table, range.begin));
       if (const std::optional<Outcome> outcome = id ? outcomes.find_outcome(*id) : std::nullopt) {
         add_transaction(*outcome);
       }
@@ -91,6 +91,28 @@ class RowGenerator {
   [[nodiscard]] const std::vector<Row>& get_rows() const { return rows_; }
 
  private:
+  [[nodiscard]] std::string decode_text_key(const Table& table, ByteView key) const {
+    return program::format_value(decode_key(table, context_.get_site(), key).back());
+  }
+
+  /// A scan has the oldest rules and those with a warning. A rule may be listed twice.
+  [[nodiscard]] std::vector<const program::Rule*> list_rules(const Table& table,
+                                                             const program::KeyRange& range) const {
+    std::vector<const program::Rule*> rules;
+    if (range.is_point()) {
+      rules.push_back(catalog_.rules->find_rule(decode_text_key(table, range.begin)));
+    } else {
+      rules = catalog_.rules->list_rules(0, kMaxSystemRows);
+      for (const auto& [id, statistics] : context_.node.rule_statistics) {
+        if (statistics.is_infeasible && rules.size() < 2 * kMaxSystemRows) {
+          rules.push_back(catalog_.rules->find_rule(id));
+        }
+      }
+    }
+    std::erase(rules, nullptr);
+    return rules;
+  }
+
   void add_lock(const state::AttemptHeader& header, const program::KeyRange& range,
                 std::string_view mode) {
     const Table* table = catalog_.find_table(program::get_table_id(range.begin));
@@ -136,7 +158,7 @@ std::vector<program::StoredRow> read_system_table(const site::LeaderContext& con
   const Table* table = catalog.find_table(id);
   RowGenerator generator(context, catalog);
   if (id == program::kRulesTable) {
-    generator.add_rules();
+    generator.add_rules(*table, range);
   } else if (id == program::kLocksTable) {
     generator.add_locks(locks);
   } else if (id == program::kTransactionsTable) {

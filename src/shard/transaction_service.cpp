@@ -94,8 +94,12 @@ std::optional<TransactionService::Step> TransactionService::resolve_step(
                     Reason::kInvalidRequest,
                     fmt::format("procedure \"{}\" does not exist", request.text.substr(0, 100))}};
   }
-  const sql::Compiled<program::Program>* compiled =
-      programs_.find_statement(caller.catalog, request.text);
+  const WallTime deadline = request.id.get_client_deadline();
+  const sql::Compiled<program::Program>* compiled = programs_.get_statements().find_statement(
+      caller.catalog, request.text, request.criticality, deadline);
+  if (compiled == nullptr && deadline <= context_.node.now.wall) {
+    return Step{.error = Error{Reason::kDeadlineMissed, "the statement was not compiled in time"}};
+  }
   if (compiled == nullptr) {
     return std::nullopt;
   }
@@ -164,6 +168,9 @@ void TransactionService::run_step(txn::Transaction& transaction, protocol::Execu
   if (!transaction.can_abort()) {
     // An earlier term's attempt may still commit; the request takes effect only if it aborts.
     transaction.attempt.error = std::move(step.error);
+  } else if (step.error && step.error->reason == Reason::kDeadlineMissed) {
+    // A logged abort could contradict the commit of an earlier copy of a read-only statement.
+    coordinator_.refuse_transaction(transaction, std::move(*step.error));
   } else if (step.error) {
     coordinator_.abort_transaction(transaction, std::move(*step.error));
   } else {

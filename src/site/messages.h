@@ -171,12 +171,15 @@ struct HandoffLogged {
   TransactionId id;
 };
 
-struct CatalogRequest {};
+/// Answered by the state::CatalogChunk that follows `end`.
+struct CatalogRequest {
+  state::CatalogPosition end;
+};
 
 using Message =
     std::variant<Heartbeat, Read, ReadReply, AwaitReading, Prepare, YesVote, Rejection, Validate,
                  Validated, Resolve, Resolved, Inquire, Forgotten, BallotMessage, Recover, Handoff,
-                 HandoffLogged, CatalogRequest, state::CatalogRecord>;
+                 HandoffLogged, CatalogRequest, state::CatalogChunk>;
 
 struct Envelope {
   Channel channel = Channel::kSite;

@@ -83,7 +83,7 @@ program::Call compile_call(Scope& scope, const Node& call) {
   if (scope.is_client_text) {
     require_execute_privilege(*scope.code, *procedure);
   }
-  program::Call compiled{procedure};
+  program::Call compiled{procedure, procedure->name};
   for (std::size_t index = 0; index < types.size(); ++index) {
     compiled.arguments.push_back(bind_typed(scope, arguments[index], types[index]));
   }

@@ -1,5 +1,9 @@
 #include "sql/catalog_builder.h"
 
+#include <future>
+
+#include "program/rule_set.h"
+#include "sql/compile_limits.h"
 #include "sql/compiler.h"
 #include "sql/procedure_compiler.h"
 #include "sql/roles.h"
@@ -14,16 +18,64 @@ using program::Definition;
 using program::DefinitionKind;
 using program::Program;
 
+using RulePointer = std::shared_ptr<const program::Rule>;
+
+RulePointer compile_rule_definition(const Catalog& catalog, const Definition& definition) {
+  auto rule = std::make_shared<program::Rule>(program::Rule{.id = definition.id,
+                                                            .name = definition.name,
+                                                            .is_enabled = definition.is_enabled,
+                                                            .sql = definition.sql});
+  compile_rule(catalog, ParseTree(definition.sql, 1).get_root(), *rule);
+  return rule;
+}
+
+/// Compiles very many `definitions`, as after a restart, on several threads. The result, by id,
+/// lacks a rule that does not compile, and is empty for fewer definitions.
+absl::flat_hash_map<program::RuleId, RulePointer> precompile_rules(
+    const Catalog& catalog, const std::vector<const Definition*>& definitions) {
+  constexpr std::size_t kMinRuleCount = 8192;
+  constexpr std::size_t kThreadCount = 4;
+  const auto compile_slice = [&](std::size_t first_index) {
+    std::vector<RulePointer> slice;
+    for (std::size_t index = first_index; index < definitions.size(); index += kThreadCount) {
+      auto rule = catch_compile_error(
+          [&] { return compile_rule_definition(catalog, *definitions[index]); });
+      if (auto* pointer = std::get_if<RulePointer>(&rule)) {
+        slice.push_back(std::move(*pointer));
+      }
+    }
+    return slice;
+  };
+  std::vector<std::future<std::vector<RulePointer>>> slices;
+  while (definitions.size() >= kMinRuleCount && slices.size() < kThreadCount) {
+    slices.push_back(std::async(std::launch::async, compile_slice, slices.size()));
+  }
+  absl::flat_hash_map<program::RuleId, RulePointer> rules;
+  for (auto& slice : slices) {
+    for (const RulePointer& rule : slice.get()) {
+      rules[rule->id] = rule;
+    }
+  }
+  return rules;
+}
+
 class CatalogBuilder {
  public:
-  CatalogBuilder(Catalog& catalog, const ScriptPositions& positions)
-      : catalog_(catalog), positions_(positions), definitions_(catalog.source) {}
+  CatalogBuilder(Catalog& catalog, const ScriptPositions& positions, const Inheritance& inheritance)
+      : catalog_(catalog),
+        positions_(positions),
+        inheritance_(inheritance),
+        definitions_(catalog.source) {}
 
   /// Rules need the signatures of procedures, whose bodies need the rules of their tables.
   void compile_definitions() {
     visit_definitions(DefinitionKind::kTable, &CatalogBuilder::add_table);
     visit_definitions(DefinitionKind::kProcedure, &CatalogBuilder::add_signature);
+    inherit_rules();
+    precompiled_rules_ =
+        precompile_rules(catalog_, definitions_.list_definitions(DefinitionKind::kRule));
     visit_definitions(DefinitionKind::kRule, &CatalogBuilder::add_rule);
+    attach_rules();
     visit_definitions(DefinitionKind::kProcedure, &CatalogBuilder::add_body);
     propagate_effects();
     catalog_.roles = RoleSet(definitions_).list_roles();
@@ -33,14 +85,20 @@ class CatalogBuilder {
   }
 
  private:
-  void visit_definitions(DefinitionKind kind, void (CatalogBuilder::*visit)(const Definition&)) {
+  using Visitor = void (CatalogBuilder::*)(const Definition&);
+
+  void visit_definition(const Definition& definition, Visitor visit) {
+    try {
+      (this->*visit)(definition);
+    } catch (CompileError& failure) {
+      attribute_error(definition, failure.error);
+      throw;
+    }
+  }
+
+  void visit_definitions(DefinitionKind kind, Visitor visit) {
     for (const Definition* definition : definitions_.list_definitions(kind)) {
-      try {
-        (this->*visit)(*definition);
-      } catch (CompileError& failure) {
-        attribute_error(*definition, failure.error);
-        throw;
-      }
+      visit_definition(*definition, visit);
     }
   }
 
@@ -79,10 +137,60 @@ class CatalogBuilder {
     catalog_.procedures_by_name.emplace(procedure.name, &procedure);
   }
 
+  /// A compiled rule depends only on its table, which never changes, and on procedure signatures.
+  void inherit_rules() {
+    const Catalog* const previous = inheritance_.catalog;
+    if (previous == nullptr) {
+      return;
+    }
+    rules_ = std::make_shared<program::RuleSet>(*previous->rules);
+    for (const program::RuleId id : inheritance_.excluded_ids) {
+      rules_->remove_rule(id);
+    }
+    absl::flat_hash_set<std::string> changed_procedures;
+    for (const auto& procedure : previous->procedures) {
+      const Program* const current = catalog_.find_procedure(procedure->name);
+      if (current == nullptr || current->parameter_types != procedure->parameter_types) {
+        changed_procedures.insert(procedure->name);
+      }
+    }
+    if (changed_procedures.empty()) {
+      return;
+    }
+    for (const program::Rule* rule : rules_->list_rules()) {
+      const std::optional<program::Call>& contingency = rule->code->action.contingency;
+      if (changed_procedures.contains(rule->procedure) ||
+          (contingency && changed_procedures.contains(contingency->procedure_name))) {
+        rules_->remove_rule(rule->id);
+        visit_definition(rule->to_definition(), &CatalogBuilder::add_rule);
+      }
+    }
+  }
+
   void add_rule(const Definition& definition) {
-    program::Rule& rule = add_object(catalog_.rules, definition);
-    rule.is_enabled = definition.is_enabled;
-    compile_rule(catalog_, ParseTree(definition.sql, 1).get_root(), rule);
+    if (rules_->find_rule(definition.id) != nullptr ||
+        rules_->find_rule(definition.name) != nullptr) {
+      throw_error(0, "definition {} has a duplicate name or id {}", definition.name, definition.id);
+    }
+    const auto precompiled = precompiled_rules_.find(definition.id);
+    const std::size_t rule_count = rules_->add_rule(
+        precompiled != precompiled_rules_.end() ? precompiled->second
+                                                : compile_rule_definition(catalog_, definition));
+    if (positions_.contains(definition.id)) {
+      check_limit(rule_count, kMaxRulesPerKey,
+                  "the number of rules whose conditions fix the same key values, or none,", 1);
+    }
+  }
+
+  void attach_rules() {
+    catalog_.rules = rules_;
+    for (const auto& table : catalog_.tables) {
+      table->rule_index = rules_->find_index(table->id);
+    }
+    std::erase_if(catalog_.source.definitions, [](const Definition& definition) {
+      return definition.kind == DefinitionKind::kRule;
+    });
+    catalog_.source.definitions.shrink_to_fit();
   }
 
   void add_body(const Definition& definition) {
@@ -110,7 +218,10 @@ class CatalogBuilder {
 
   Catalog& catalog_;
   const ScriptPositions& positions_;
+  const Inheritance& inheritance_;
   DefinitionSet definitions_;
+  std::shared_ptr<program::RuleSet> rules_ = std::make_shared<program::RuleSet>();
+  absl::flat_hash_map<program::RuleId, RulePointer> precompiled_rules_;
   std::map<std::uint32_t, ProcedureCompiler> compilers_;
   absl::flat_hash_map<const Program*, std::vector<Program*>> callers_;
 };
@@ -118,15 +229,16 @@ class CatalogBuilder {
 }  // namespace
 
 std::shared_ptr<const Catalog> build_catalog(program::CatalogSource source,
-                                             const ScriptPositions& positions) {
+                                             const ScriptPositions& positions,
+                                             const Inheritance& inheritance) {
   auto catalog = std::make_shared<Catalog>();
   catalog->source = std::move(source);
-  CatalogBuilder(*catalog, positions).compile_definitions();
+  CatalogBuilder(*catalog, positions, inheritance).compile_definitions();
   return catalog;
 }
 
 Compiled<Catalog> compile_catalog(const program::CatalogSource& source) {
-  return catch_compile_error([&] { return build_catalog(source, {}); });
+  return catch_compile_error([&] { return build_catalog(source, {}, {}); });
 }
 
 }  // namespace firmdb::sql

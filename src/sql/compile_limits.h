@@ -16,5 +16,8 @@ inline constexpr std::size_t kMaxKeyColumns = 8;
 inline constexpr std::size_t kMaxInsertValues = 500'000;
 inline constexpr std::size_t kMaxParameters = 65'535;
 inline constexpr std::size_t kMaxVariables = 4096;
+/// Rules of one table and event whose conditions fix the same key values, or none. Each is examined
+/// for every row that has those values.
+inline constexpr std::size_t kMaxRulesPerKey = 1000;
 
 }  // namespace firmdb::sql

@@ -1,7 +1,11 @@
 // apply_definitions() edits the catalog's text and compiles the result. A definition that refers
-// to a dropped object then fails to compile, so no dependency graph is needed.
+// to a dropped object then fails to compile, so no dependency graph is needed. Only the rules
+// that a statement names are loaded into the editable text.
+
+#include <set>
 
 #include "base/codec.h"
+#include "program/rule_set.h"
 #include "sql/catalog_builder.h"
 #include "sql/compiler.h"
 #include "sql/roles.h"
@@ -17,11 +21,7 @@ using program::DefinitionKind;
 class CatalogEditor {
  public:
   explicit CatalogEditor(const Catalog& catalog)
-      : version_(catalog.source.version + 1), definitions_(catalog.source), roles_(definitions_) {
-    for (const auto& rule : catalog.rules) {
-      rules_by_table_[catalog.find_table(rule->table)->name].insert(rule->name);
-    }
-  }
+      : catalog_(catalog), definitions_(catalog.source), roles_(definitions_) {}
 
   void apply_statement(const ParseTree& tree) {
     const Node statement = tree.get_root();
@@ -41,14 +41,48 @@ class CatalogEditor {
     }
   }
 
-  std::shared_ptr<const Catalog> build_next_version() {
+  AppliedScript build_next_version() {
     roles_.store_roles();
-    program::CatalogSource source = definitions_.to_source(version_);
-    check_limit(encode_bytes(source).size(), program::kMaxCatalogBytes, "catalog size in bytes", 0);
-    return build_catalog(std::move(source), positions_);
+    program::CatalogSource source = definitions_.to_source(catalog_.source.version + 1);
+    program::CatalogChange change = make_change(source);
+    auto next = build_catalog(std::move(source), positions_,
+                              {&catalog_, {loaded_rule_ids_.begin(), loaded_rule_ids_.end()}});
+    check_limit(encode_bytes(next->source).size(), program::kMaxSchemaBytes,
+                "the size of all tables, procedures and roles in bytes", 0);
+    check_limit(next->rules->get_byte_count(), program::kMaxRuleSetBytes,
+                "the size of all rules in bytes", 0);
+    return {std::move(next), std::move(change)};
   }
 
  private:
+  [[nodiscard]] program::CatalogChange make_change(const program::CatalogSource& source) const {
+    program::CatalogChange change{source};
+    absl::flat_hash_set<std::uint32_t> unchanged_ids;
+    for (const Definition& previous : catalog_.source.definitions) {
+      if (const Definition* current = definitions_.find_definition(previous.id);
+          current == nullptr) {
+        change.dropped_ids.push_back(previous.id);
+      } else if (*current == previous) {
+        unchanged_ids.insert(previous.id);
+      }
+    }
+    std::erase_if(change.source.definitions, [&](const Definition& definition) {
+      return unchanged_ids.contains(definition.id);
+    });
+    std::ranges::copy_if(
+        loaded_rule_ids_, std::back_inserter(change.dropped_ids),
+        [&](program::RuleId id) { return definitions_.find_definition(id) == nullptr; });
+    return change;
+  }
+
+  /// Accepts nullptr.
+  void load_rule(const program::Rule* rule) {
+    if (rule != nullptr && loaded_rule_ids_.insert(rule->id).second) {
+      definitions_.insert_definition(rule->to_definition());
+      rules_by_table_[catalog_.find_table(rule->table)->name].insert(rule->name);
+    }
+  }
+
   void create_object(const ParseTree& tree, DefinitionKind kind, std::string_view object_name) {
     const Node statement = tree.get_root();
     const std::string name(object_name);
@@ -64,6 +98,7 @@ class CatalogEditor {
     const Node statement = tree.get_root();
     const std::string name = statement["rulename"].get_literal();
     const std::string table(get_relation_name(statement["relation"]));
+    load_rule(catalog_.rules->find_rule(name));
     if (rules_by_table_[table].insert(name).second &&
         definitions_.find_definition(DefinitionKind::kRule, name) != nullptr) {
       statement.throw_error("rule \"{}\" already exists on another table", name);
@@ -101,6 +136,11 @@ class CatalogEditor {
 
   void drop_table(const Node& statement, const std::string& name) {
     drop_object(statement, DefinitionKind::kTable, name);
+    if (const Table* table = catalog_.find_table(name)) {
+      for (const program::Rule* rule : catalog_.rules->list_rules()) {
+        load_rule(rule->table == table->id ? rule : nullptr);
+      }
+    }
     for (const std::string& rule : std::exchange(rules_by_table_[name], {})) {
       definitions_.erase_definition(DefinitionKind::kRule, rule);
     }
@@ -113,6 +153,7 @@ class CatalogEditor {
     }
     const std::string table = names[0].get_literal();
     const std::string rule = names[1].get_literal();
+    load_rule(catalog_.rules->find_rule(rule));
     if (!statement["missing_ok"]) {
       get_rule(statement, table, rule);
     }
@@ -122,6 +163,7 @@ class CatalogEditor {
   }
 
   Definition& get_rule(const Node& statement, const std::string& table, const std::string& name) {
+    load_rule(catalog_.rules->find_rule(name));
     if (!rules_by_table_[table].contains(name)) {
       statement.throw_error(R"(rule "{}" for relation "{}" does not exist)", name, table);
     }
@@ -139,24 +181,27 @@ class CatalogEditor {
     }
   }
 
-  program::CatalogVersion version_;
+  const Catalog& catalog_;
   DefinitionSet definitions_;
   RoleSet roles_;
   absl::flat_hash_map<std::string, absl::flat_hash_set<std::string>> rules_by_table_;
+  std::set<program::RuleId> loaded_rule_ids_;
   ScriptPositions positions_;
 };
 
 }  // namespace
 
+AppliedScript apply_script(const Catalog& catalog, std::string_view script) {
+  CatalogEditor editor(catalog);
+  const std::vector<Token> tokens = scan_script(script);
+  for (const Tokens statement : split_statements(tokens)) {
+    editor.apply_statement(ParseTree(statement));
+  }
+  return editor.build_next_version();
+}
+
 Compiled<Catalog> apply_definitions(const Catalog& catalog, std::string_view script) {
-  return catch_compile_error([&] {
-    CatalogEditor editor(catalog);
-    const std::vector<Token> tokens = scan_script(script);
-    for (const Tokens statement : split_statements(tokens)) {
-      editor.apply_statement(ParseTree(statement));
-    }
-    return editor.build_next_version();
-  });
+  return catch_compile_error([&] { return apply_script(catalog, script).catalog; });
 }
 
 }  // namespace firmdb::sql

@@ -29,6 +29,8 @@ class DefinitionSet {
   /// In id order.
   [[nodiscard]] std::vector<const Definition*> list_definitions(Kind kind) const;
 
+  /// Keeps the definition's id. Throws like the constructor.
+  void insert_definition(const Definition& definition);
   /// Adds a definition, or replaces the text of an existing one.
   Definition& put_definition(Kind kind, const std::string& name, std::string sql);
   void erase_definition(Kind kind, const std::string& name);
@@ -37,8 +39,6 @@ class DefinitionSet {
   [[nodiscard]] program::CatalogSource to_source(program::CatalogVersion version) const;
 
  private:
-  void insert_definition(const Definition& definition);
-
   std::uint32_t next_id_;
   std::map<std::uint32_t, Definition> definitions_;
   absl::flat_hash_map<std::pair<Kind, std::string>, Definition*> names_;

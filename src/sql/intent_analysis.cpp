@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "program/rule_index.h"
 #include "sql/expression_builder.h"
 
 namespace firmdb::sql {
@@ -93,12 +94,10 @@ bool can_update_lazily(const Query& query) {
   const auto has_intent = [](const ColumnUpdate& update) {
     return update.intent_operand != nullptr;
   };
-  const auto needs_row = [](const program::Rule* rule) {
-    return rule->event == program::RuleEvent::kUpdate;
-  };
   const program::Scan& scan = query.scan;
+  const program::RuleIndex* const rules = scan.table->rule_index;
   return absl::c_all_of(query.updates, has_intent) &&
-         absl::c_none_of(scan.table->rules, needs_row) &&
+         (rules == nullptr || !rules->has_rules(program::RuleEvent::kUpdate)) &&
          (scan.filter == nullptr || query.not_found_error) &&
          (scan.patterns.size() == 1 || (scan.filter == nullptr && query.outputs.empty()));
 }

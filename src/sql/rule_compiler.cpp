@@ -1,6 +1,11 @@
 #include "sql/rule_compiler.h"
 
-#include "program/rule_index.h"
+#include <absl/algorithm/container.h>
+
+#include <map>
+#include <set>
+
+#include "program/key.h"
 #include "sql/binder.h"
 #include "sql/call_compiler.h"
 #include "sql/key_predicates.h"
@@ -30,12 +35,8 @@ RuleEvent get_event(const Node& statement, const Table& table) {
   return command == "CMD_UPDATE" ? RuleEvent::kUpdate : RuleEvent::kDelete;
 }
 
-void attach_rule(Table& table, const program::Rule& rule) {
-  table.rules.push_back(&rule);
-  if (table.rule_index == nullptr) {
-    table.rule_index = std::make_shared<program::RuleIndex>();
-  }
-  const KeyPredicates predicates = extract_key_predicates(table, rule.code->condition);
+std::vector<program::RuleKey> list_rule_keys(const KeyPredicates& predicates) {
+  std::set<program::RuleKey> keys;
   for (const KeyAlternative& alternative : predicates.alternatives) {
     std::map<program::ColumnIndex, program::Datum> fixed_values;
     for (const KeyPredicate& predicate : alternative) {
@@ -44,8 +45,39 @@ void attach_rule(Table& table, const program::Rule& rule) {
         fixed_values.emplace(predicate.column, value);
       }
     }
-    table.rule_index->add_rule(rule, fixed_values);
+    program::RuleKey key;
+    for (const auto& [column, value] : fixed_values) {
+      key.columns.push_back(column);
+      append_key_column(key.values, value);
+    }
+    keys.insert(std::move(key));
   }
+  return {keys.begin(), keys.end()};
+}
+
+/// Uses only the first conjunct that is not on key columns, so that no error of an earlier one is
+/// hidden.
+program::Threshold find_threshold(const KeyPredicates& predicates) {
+  const std::size_t index =
+      absl::c_find(predicates.is_implied, false) - predicates.is_implied.begin();
+  if (index == predicates.conjuncts.size()) {
+    return {};
+  }
+  const Expression& conjunct = *predicates.conjuncts[index];
+  const bool is_inequality =
+      conjunct.operation == Operation::kLess || conjunct.operation == Operation::kLessOrEqual;
+  if (!is_inequality && conjunct.operation != Operation::kEqual) {
+    return {};
+  }
+  for (const std::size_t side : {0, 1}) {
+    const Expression& column = *conjunct.operands[side];
+    const Expression& value = *conjunct.operands[1 - side];
+    if (column.operation == Operation::kColumn && value.operation == Operation::kConstant) {
+      return {value.constant, column.index, is_inequality && side == 0,
+              conjunct.operation != Operation::kLess, is_inequality && side == 1};
+    }
+  }
+  return {};
 }
 
 program::TriggerCall compile_action(Scope& scope, const Node& statement, program::Rule& rule) {
@@ -62,7 +94,11 @@ program::TriggerCall compile_action(Scope& scope, const Node& statement, program
   if (rule.event == RuleEvent::kTimer && rule.repeat_interval < kMinTimerPeriod) {
     call.throw_error("a rule on firmdb_timer needs a repeat interval of at least '1ms'");
   }
-  rule.procedure = action.action.procedure->name;
+  rule.procedure = action.action.procedure_name;
+  action.action.procedure = nullptr;
+  if (action.contingency) {
+    action.contingency->procedure = nullptr;
+  }
   if (action.deadline != nullptr && !action.deadline->constant.is_null()) {
     rule.constant_deadline =
         std::clamp(Duration(action.deadline->constant.integer), Duration{}, kMaxTimeout);
@@ -72,7 +108,7 @@ program::TriggerCall compile_action(Scope& scope, const Node& statement, program
 
 }  // namespace
 
-void compile_rule(program::Catalog& catalog, const Node& statement, program::Rule& rule) {
+void compile_rule(const program::Catalog& catalog, const Node& statement, program::Rule& rule) {
   statement.check_type("RuleStmt");
   statement.check_fields({"relation", "rulename", "whereClause", "event", "actions", "replace"});
   const Table& table = get_table(catalog, statement["relation"]);
@@ -89,10 +125,10 @@ void compile_rule(program::Catalog& catalog, const Node& statement, program::Rul
   }
   code->condition = bind_typed(scope, statement["whereClause"], Type::kBoolean);
   code->action = compile_action(scope, statement, rule);
+  const KeyPredicates predicates = extract_key_predicates(table, code->condition);
+  code->keys = list_rule_keys(predicates);
+  code->threshold = find_threshold(predicates);
   rule.code = code;
-  if (rule.is_enabled) {
-    attach_rule(*catalog.tables_by_id.at(table.id), rule);
-  }
 }
 
 }  // namespace firmdb::sql

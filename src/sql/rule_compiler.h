@@ -5,7 +5,7 @@
 
 namespace firmdb::sql {
 
-/// Completes `rule`, which already has its name, id and is_enabled, and attaches it to its table.
-void compile_rule(program::Catalog& catalog, const Node& statement, program::Rule& rule);
+/// Completes `rule`, which already has its name, id and is_enabled.
+void compile_rule(const program::Catalog& catalog, const Node& statement, program::Rule& rule);
 
 }  // namespace firmdb::sql

@@ -1,1 +1,1 @@
-firmdb_add_library(state firmdb_base)
+firmdb_add_library(state firmdb_base absl::cord)

@@ -140,15 +140,44 @@ struct HandoffDoneRecord {
   TransactionId id;
 };
 
+/// A whole catalog. No longer written; it is read as a CatalogChunk.
 struct CatalogRecord {
   program::CatalogSource source;
+  std::vector<std::uint64_t> change_ids;
+};
+
+/// A position in a CatalogLog. Committed bytes at a position are the same at every site.
+struct CatalogPosition {
+  /// The version at which the log was last rewritten, or 0.
+  program::CatalogVersion base_version = 0;
+  std::uint64_t offset = 0;
+
+  auto operator<=>(const CatalogPosition&) const = default;
+};
+
+/// What a shard knows of a catalog version without decoding it.
+struct CatalogHead {
+  program::CatalogVersion version = 0;
+  std::uint32_t next_id = program::kFirstDefinitionId;
+  std::vector<program::TableId> table_ids;
   /// The most recent protocol::Define::change_id values, to recognize a retransmission.
   std::vector<std::uint64_t> change_ids;
+};
+
+struct CatalogChunk {
+  CatalogPosition position;
+  Bytes bytes;
+  /// Set if `bytes` ends a version, which takes effect with this record.
+  std::optional<CatalogHead> head;
+
+  [[nodiscard]] CatalogPosition get_end() const {
+    return {position.base_version, position.offset + bytes.size()};
+  }
 };
 
 using Record =
     std::variant<ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord,
                  AttemptRecord, CommitRecord, BallotRecord, FinishRecord, ForgetRecord,
-                 HandoffRecord, HandoffDoneRecord, CatalogRecord, RefusalRecord>;
+                 HandoffRecord, HandoffDoneRecord, CatalogRecord, RefusalRecord, CatalogChunk>;
 
 }  // namespace firmdb::state

@@ -104,14 +104,9 @@ void RowStore::collect_row(RowEntry& row) {
   rows_.erase(row);
 }
 
-void RowStore::set_catalog(const program::CatalogSource& source) {
-  next_table_id_ = source.next_id;
-  table_ids_.clear();
-  for (const program::Definition& definition : source.definitions) {
-    if (definition.kind == program::DefinitionKind::kTable) {
-      table_ids_.insert(definition.id);
-    }
-  }
+void RowStore::set_catalog(const CatalogHead& head) {
+  next_table_id_ = head.next_id;
+  table_ids_ = {head.table_ids.begin(), head.table_ids.end()};
 }
 
 bool RowStore::is_table_dropped(ByteView key) const {

@@ -107,7 +107,7 @@ class RowStore {
   /// A snapshot holds only each row's last version, so no history below `ceiling` is restored.
   void finish_restore(Timestamp ceiling);
 
-  void set_catalog(const program::CatalogSource& source);
+  void set_catalog(const CatalogHead& head);
   [[nodiscard]] bool is_table_dropped(ByteView key) const;
 
   Map& get_map() { return rows_; }

@@ -111,10 +111,10 @@ class RecordApplier {
   void operator()(const HandoffDoneRecord& record) { erase_key(state_.firings, record.id); }
 
   void operator()(CatalogRecord& record) {
-    if (record.source.version > state_.catalog->source.version) {
-      state_.set_catalog(std::move(record));
-    }
+    state_.apply_catalog_chunk(to_catalog_chunk(std::move(record)));
   }
+
+  void operator()(CatalogChunk& chunk) { state_.apply_catalog_chunk(std::move(chunk)); }
 
  private:
   template <typename Map, typename Key>
@@ -256,9 +256,9 @@ void ShardState::discard_unlogged_changes() {
   rows.discard_unlogged_readings();
 }
 
-void ShardState::set_catalog(CatalogRecord record) {
-  catalog = std::make_shared<CatalogRecord>(std::move(record));
-  rows.set_catalog(catalog->source);
+void ShardState::apply_catalog_chunk(CatalogChunk chunk) {
+  catalog.apply_chunk(std::move(chunk));
+  rows.set_catalog(catalog.get_head());
 }
 
 }  // namespace firmdb::state

@@ -8,6 +8,7 @@
 
 #include "base/engine_options.h"
 #include "state/attempt_tombstones.h"
+#include "state/catalog_log.h"
 #include "state/episodes.h"
 #include "state/intent_store.h"
 #include "state/outcome_store.h"
@@ -64,11 +65,11 @@ struct ShardState {
 
   void apply_entry(ByteView entry, StateObserver& observer);
   void discard_unlogged_changes();
-  void set_catalog(CatalogRecord record);
+  void apply_catalog_chunk(CatalogChunk chunk);
 
   const SiteId site;
   ClockRecord clock;
-  std::shared_ptr<const CatalogRecord> catalog = std::make_shared<CatalogRecord>();
+  CatalogLog catalog;
   RowStore rows;
   /// Encoded protocol::ChangeRecord values.
   RecordRing changes;

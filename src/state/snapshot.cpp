@@ -37,7 +37,8 @@ using AnyItem =
     std::variant<ClockItem, CatalogRecord, RowItem, VoteItem, MapItem<AttemptId, HomeAttempt>,
                  MapItem<AttemptId, WitnessedAttempt>, MapItem<TransactionId, Firing>,
                  MapItem<program::Key, RowEpisodes>, MapItem<SiteId, HandoffChannel>,
-                 MapItem<AttemptId, AttemptTombstones::Group>, TombstoneItem, BlockItem>;
+                 MapItem<AttemptId, AttemptTombstones::Group>, TombstoneItem, BlockItem,
+                 CatalogChunk>;
 
 }  // namespace snapshot_items
 
@@ -65,7 +66,10 @@ struct ItemLoader {
     state.clock = item.clock;
     state.outcomes.newest_evicted_deadline = item.newest_evicted_deadline;
   }
-  void operator()(CatalogRecord& item) const { state.set_catalog(std::move(item)); }
+  void operator()(CatalogRecord& item) const {
+    state.apply_catalog_chunk(to_catalog_chunk(std::move(item)));
+  }
+  void operator()(CatalogChunk& item) const { state.apply_catalog_chunk(std::move(item)); }
   void operator()(const RowItem& item) const {
     state.rows.add_version(state.rows.find_or_insert_row(item.key), item.value);
   }
@@ -154,6 +158,17 @@ void SnapshotWriter::add_tombstones(const ExpiringMap<TransactionId>& tombstones
       });
 }
 
+void SnapshotWriter::add_catalog(const CatalogLog& catalog) {
+  sources_.emplace_back([this, catalog, end = CatalogPosition()]() mutable {
+    const std::optional<CatalogChunk> chunk = catalog.read_snapshot_chunk(end);
+    if (chunk) {
+      add_item(*chunk);
+      end = chunk->get_end();
+    }
+    return chunk.has_value();
+  });
+}
+
 void SnapshotWriter::add_ring(const RecordRing& ring, bool is_outcomes) {
   sources_.emplace_back([this, is_outcomes, blocks = ring.share_blocks()]() mutable {
     if (blocks.empty()) {
@@ -171,7 +186,7 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
     add_item(MapItem<Key, Mapped>{key, value});
   };
   add_item(ClockItem{state.clock, state.outcomes.newest_evicted_deadline});
-  add_item(*state.catalog);
+  add_catalog(state.catalog);
   for (const auto& [site, channel] : state.handoff_channels) {
     save_entry(site, channel);
   }

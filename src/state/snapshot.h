@@ -27,6 +27,7 @@ class SnapshotWriter {
   template <typename Map, typename Saver>
   void add_map(Map& map, Saver save);
   void add_tombstones(const ExpiringMap<TransactionId>& tombstones);
+  void add_catalog(const CatalogLog& catalog);
   void add_ring(const RecordRing& ring, bool is_outcomes);
 
   ByteWriter open_chunk_;

@@ -5,7 +5,7 @@
 #include <deque>
 #include <memory>
 
-#include "program/catalog.h"
+#include "program/rule_set.h"
 
 namespace firmdb::txn {
 
@@ -13,12 +13,18 @@ using CatalogPointer = std::shared_ptr<const program::Catalog>;
 
 class CatalogCache {
  public:
-  /// Requires a version above all earlier ones.
-  void add_catalog(CatalogPointer catalog) {
+  /// Requires a version above all earlier ones. Returns the evicted versions, which can take long
+  /// to destroy.
+  std::vector<CatalogPointer> add_catalog(CatalogPointer catalog) {
+    own_bytes_ += estimate_own_bytes(*catalog);
     catalogs_.push_front(std::move(catalog));
-    if (catalogs_.size() > kMaxVersionCount) {
+    std::vector<CatalogPointer> evicted;
+    while (catalogs_.size() > (own_bytes_ > kMaxOwnBytes ? kMinVersionCount : kMaxVersionCount)) {
+      own_bytes_ -= estimate_own_bytes(*catalogs_.back());
+      evicted.push_back(std::move(catalogs_.back()));
       catalogs_.pop_back();
     }
+    return evicted;
   }
 
   /// Whether `version` or a later one has been compiled.
@@ -39,9 +45,25 @@ class CatalogCache {
   }
 
  private:
-  static constexpr std::size_t kMaxVersionCount = 4;
+  static constexpr std::size_t kMinVersionCount = 4;
+  /// A firing outlasts many versions while a client creates rules one by one.
+  static constexpr std::size_t kMaxVersionCount = 128;
+  static constexpr std::size_t kMaxOwnBytes = std::size_t{16} << 20U;
+
+  /// Versions share their rules, but each has its own compiled tables and procedures, and the
+  /// parts of the rule indexes that it changed.
+  static std::size_t estimate_own_bytes(const program::Catalog& catalog) {
+    constexpr std::size_t kBytesPerIndexEntry = 80;
+    constexpr std::size_t kCompiledBytesPerTextByte = 12;
+    std::size_t byte_count = kBytesPerIndexEntry * catalog.rules->count_copied_entries();
+    for (const program::Definition& definition : catalog.source.definitions) {
+      byte_count += kCompiledBytesPerTextByte * definition.sql.size();
+    }
+    return byte_count;
+  }
 
   std::deque<CatalogPointer> catalogs_;
+  std::size_t own_bytes_ = 0;
 };
 
 }  // namespace firmdb::txn

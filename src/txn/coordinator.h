@@ -46,8 +46,9 @@ class Coordinator {
   Transaction& add_client_transaction(const TransactionId& id, Criticality criticality);
   /// Runs the current request of an idle transaction, subject to admission control.
   void submit_transaction(Transaction& transaction);
-  /// Requires transaction.can_abort().
+  /// These require transaction.can_abort().
   void abort_transaction(Transaction& transaction, Error error);
+  void refuse_transaction(Transaction& transaction, Error error);
 
   void prefetch_attempt(const AttemptId& id, PrefetchStage stage) const;
   void handle_read_reply(SiteId sender, site::ReadReply& reply);
@@ -77,7 +78,6 @@ class Coordinator {
   /// Returns false after refusing a transaction that `site` cannot serve now.
   bool check_site(Transaction& transaction, SiteId site, bool is_sheddable);
   bool try_refuse_overdue_root(Transaction& transaction);
-  void refuse_transaction(Transaction& transaction, Error error);
   void restart_transaction(Transaction& transaction, Error error_if_denied);
   void release_attempt(Transaction& transaction);
   void release_locks(const Attempt& attempt);

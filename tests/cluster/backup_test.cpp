@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "launcher/unwrap_result.h"
 #include "tests/cluster/transfer_fixture.h"
 
@@ -94,6 +96,32 @@ TEST_F(BackupTest, RestoresEveryTypeAndDefinitionWithoutFiringRules) {
   EXPECT_EQ(query_integer("SELECT firing_count FROM audit WHERE site = 0"), 1);
   commit_statement("INSERT INTO audit VALUES (1, 0)");
   EXPECT_EQ(query_integer("SELECT firing_count FROM audit WHERE site = 0"), 2);
+}
+
+TEST_F(BackupTest, RulesLargerThanARequestAreLoadedFromAFileAndRestored) {
+  constexpr std::size_t kRuleCount = 100;
+  start_cluster(make_test_config(1, 1));
+  apply_definitions(kAuditDefinitions);
+  const std::string path = get_directory() / "rules.sql";
+  std::ofstream file(path);
+  for (std::size_t index = 0; index < kRuleCount; ++index) {
+    file << fmt::format(
+        "CREATE RULE r{} AS ON UPDATE TO sample {:100000} DO SELECT "
+        "trigger_transaction(count_firing());\n",
+        index, "");
+  }
+  file.close();
+  EXPECT_THAT(run_cluster_command({"sql", "--file", path}).output, HasSubstr("applied in parts"));
+  EXPECT_EQ(run_cluster_command({"sql", "-c", "BEGIN; ALTER TABLE sample DISABLE RULE r9; COMMIT"})
+                .exit_code,
+            0);
+  const auto expected_definitions = list_definitions();
+  ASSERT_GT(expected_definitions.size(), kRuleCount);
+  run_successfully("backup");
+
+  start_cluster(make_test_config(1, 1));
+  run_successfully("restore");
+  EXPECT_TRUE(list_definitions() == expected_definitions);
 }
 
 TEST_F(BackupTest, RefusedRestoreChangesNothing) {

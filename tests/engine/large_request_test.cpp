@@ -90,6 +90,29 @@ TEST_F(LargeRequestTest, OverlappingReadsAreBoundedInTotal) {
   EXPECT_THAT(read_repeatedly(600), is_aborted(Reason::kLimitExceeded));
 }
 
+TEST_F(LargeRequestTest, WrittenRowsAndKeyReadsAreLimited) {
+  const auto insert_rows = [&](int row_count) {
+    std::string statement = "INSERT INTO feeder VALUES (0, 10, 1)";
+    for (int index = 1; index < row_count; ++index) {
+      statement += fmt::format(", (0, {}, 1)", 10 + index);
+    }
+    return run_sql(0, statement);
+  };
+  EXPECT_THAT(insert_rows(1025).error.message, testing::HasSubstr("more than 1024 rows; use COPY"));
+  EXPECT_THAT(insert_rows(1024), is_committed());
+  EXPECT_THAT(run_sql(0, "DELETE FROM feeder"), is_aborted(Reason::kLimitExceeded));
+  EXPECT_THAT(run_sql(0, R"(DO $$ BEGIN FOR step IN 1..4097 LOOP
+                              PERFORM id FROM feeder WHERE site = 0 AND id = step;
+                            END LOOP; END $$)"),
+              is_aborted(Reason::kLimitExceeded));
+}
+
+TEST_F(LargeRequestTest, StatementThatCompilesTooSlowlyIsRefusedInTime) {
+  get_leader(0).get_process().set_extra_background_delay(1s);
+  EXPECT_THAT(run_sql(0, "CALL shed(0, 0, 1)", {100ms}),
+              ends_with(Status::kRefused, Reason::kDeadlineMissed));
+}
+
 TEST_F(LargeRequestTest, PublishStopsWhenItsFiringsFillTheLog) {
   define(R"(CREATE PROCEDURE ignore_text(payload text) LANGUAGE plpgsql AS $$ BEGIN END $$;
             CREATE RULE amplify AS ON UPDATE TO flow

@@ -179,5 +179,17 @@ TEST_F(RuleTest, RulesFireOnWritesOfDurableRows) {
             (std::vector<Row>{{95}, {93}, {88}, {100}}));
 }
 
+TEST_F(RuleTest, ContingencyRunsIfTheActionCannotBeEvaluated) {
+  define_overload_rule(
+      "shed(0, 0, (NEW.mw * 1e30)::bigint), criticality => 14, contingency => shed(0, 1, 5)");
+  publish_flow(0, 0, 2000);
+  run_for(50ms);
+  const std::vector<Outcome> outcomes = list_outcomes("shed");
+  ASSERT_THAT(outcomes, SizeIs(2));
+  EXPECT_THAT(outcomes[0].decision, is_aborted(Reason::kDataError));
+  EXPECT_EQ(outcomes[1].info.criticality, 14);
+  EXPECT_EQ(get_load(0, 1), kInitialLoad - 5);
+}
+
 }  // namespace
 }  // namespace firmdb::sim

@@ -2,7 +2,7 @@
 #include "base/assert.h"
 #include "base/codec.h"
 #include "program/executor.h"
-#include "sql/compiler.h"
+#include "sql/catalog_changes.h"
 #include "sql/script.h"
 
 namespace firmdb::program {
@@ -37,10 +37,10 @@ struct SmallSource : ReadSource {
   }
 };
 
-const Catalog& get_base_catalog() {
+const std::shared_ptr<const Catalog>& get_base_catalog() {
   static const auto catalog =
       std::get<0>(sql::apply_definitions(*std::get<0>(sql::compile_catalog({})), kSchema));
-  return *catalog;
+  return catalog;
 }
 
 void execute_variants(const Catalog& catalog, const Program& program) {
@@ -59,13 +59,15 @@ void execute_variants(const Catalog& catalog, const Program& program) {
 }
 
 void fuzz_text(std::string_view text) {
-  const Catalog& catalog = get_base_catalog();
+  const auto& base = get_base_catalog();
+  const Catalog& catalog = *base;
   sql::split_script(text);
   if (const auto compiled = sql::compile_statement(catalog, text); compiled.index() == 0) {
     execute_variants(catalog, *std::get<0>(compiled));
-  } else if (const auto applied = sql::apply_definitions(catalog, text); applied.index() == 0) {
-    const Catalog& next = *std::get<0>(applied);
-    FIRMDB_ASSERT(sql::compile_catalog(next.source).index() == 0);
+  } else if (const auto applied = sql::compile_change(base, text, 0); applied.index() == 0) {
+    const auto loaded = sql::load_changes(base, std::get<0>(applied)->bytes, false);
+    FIRMDB_ASSERT(loaded.index() == 0);
+    const Catalog& next = *std::get<0>(loaded);
     for (const auto& procedure : next.procedures) {
       execute_variants(next, *procedure);
     }

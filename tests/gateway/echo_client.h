@@ -31,6 +31,9 @@ class EchoClient final : public Client {
   void commit_transaction(TransactionId) override { end_transaction(Status::kCommitted); }
   void rollback_transaction(TransactionId) override { end_transaction(Status::kAborted); }
   void fetch_catalog(Callback<Result<CatalogSnapshot>> callback) override {
+    fetch_schema(callback);
+  }
+  void fetch_schema(Callback<Result<CatalogSnapshot>> callback) override {
     callback(CatalogSnapshot{.next_id = program::kFirstDefinitionId});
   }
 

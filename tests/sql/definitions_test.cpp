@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "sql/scram.h"
@@ -34,8 +35,57 @@ TEST_F(DefinitionsTest, DropFailsWhileAnObjectDependsOnIt) {
       apply_script(
           "DROP TABLE t; DROP PROCEDURE p; DROP TABLE IF EXISTS t; DROP RULE IF EXISTS r ON t"),
       "");
-  EXPECT_TRUE(database.catalog->rules.empty());
+  EXPECT_TRUE(database.catalog->rules->list_rules().empty());
   EXPECT_EQ(database.catalog->source.version, 2);
+}
+
+TEST_F(DefinitionsTest, VersionsShareARuleUntilItsProcedureChangesSignature) {
+  const auto first = database.catalog;
+  EXPECT_EQ(apply_script(R"(CREATE OR REPLACE PROCEDURE p() AS 'BEGIN END';
+      CREATE RULE s AS ON DELETE TO t DO SELECT trigger_transaction(p()))"),
+            "");
+  EXPECT_EQ(database.catalog->rules->find_rule("r"), first->rules->find_rule("r"));
+  EXPECT_EQ(first->rules->find_rule("s"), nullptr);
+  EXPECT_THAT(apply_script("CREATE OR REPLACE PROCEDURE p(n int) AS 'BEGIN END'"),
+              HasSubstr("rule r depends on"));
+}
+
+TEST_F(DefinitionsTest, CompleteChangeReplacesObsoleteOnes) {
+  apply_script("CREATE RULE s AS ON DELETE TO t DO SELECT trigger_transaction(p())");
+  const auto change = std::get<0>(compile_change(database.catalog, "DROP RULE s ON t", 1'000'000));
+  ASSERT_TRUE(change->is_complete);
+  EXPECT_THAT(std::get<0>(load_changes(database.catalog, change->bytes, true))->rules->list_rules(),
+              testing::ElementsAre(database.catalog->rules->find_rule("r")));
+  EXPECT_EQ(std::get<0>(load_changes(nullptr, change->bytes, true))->source.definitions,
+            database.catalog->source.definitions);
+}
+
+TEST_F(DefinitionsTest, RulesThatOneRowMustExamineAreLimited) {
+  const auto make_rules = [](const char* column) {
+    std::string script;
+    for (int index = 0; index <= 1000; ++index) {
+      script += fmt::format(
+          "CREATE RULE {0}{1} AS ON DELETE TO t WHERE OLD.{0} = {1} DO SELECT "
+          "trigger_transaction(p());",
+          column, index);
+    }
+    return script;
+  };
+  EXPECT_THAT(apply_script(make_rules("n")), HasSubstr("exceeds the limit of 1000"));
+  EXPECT_EQ(apply_script(make_rules("site")), "");
+}
+
+TEST_F(DefinitionsTest, ManyRulesCompileInParallel) {
+  constexpr int kRuleCount = 8192;
+  program::CatalogSource source = database.catalog->source;
+  for (int index = 0; index < kRuleCount; ++index) {
+    source.definitions.push_back(
+        {program::DefinitionKind::kRule, source.next_id++, fmt::format("r{}", index),
+         fmt::format("CREATE RULE r{} AS ON DELETE TO t DO SELECT trigger_transaction(p())",
+                     index)});
+  }
+  EXPECT_THAT(std::get<0>(compile_catalog(source))->rules->list_rules(),
+              testing::SizeIs(kRuleCount));
 }
 
 TEST_F(DefinitionsTest, ReplaceKeepsTheIdAndRecreationDoesNot) {

@@ -52,7 +52,8 @@ TEST_F(RulesTest, ReadingFiresCheckThatTriggersAction) {
   const Row reading = {0, 7, 1600.0, kTestTime};
   EXPECT_THAT(match_rules("line_flow", RuleEvent::kReading, reading), ElementsAre("overload"));
   program::Trigger check;
-  EXPECT_FALSE(evaluate_rule_action(*database.catalog->rules[0], reading, kTestSiteCount, check));
+  EXPECT_FALSE(evaluate_rule_action(*database.catalog->rules->list_rules()[0], reading,
+                                    kTestSiteCount, check));
   EXPECT_EQ(check.invocation.procedure, "check_line");
   EXPECT_EQ(check.criticality, 15);
   EXPECT_EQ(check.deadline, 100ms);
@@ -117,13 +118,31 @@ TEST_F(RulesTest, MatchesByEventKeyAndCondition) {
               ElementsAre("silent"));
   EXPECT_THAT(match_rules("firmdb_timer", RuleEvent::kTimer, {4, kTestTime}),
               ElementsAre("periodic"));
-  EXPECT_EQ(database.catalog->rules[3]->repeat_interval, 1s);
+  EXPECT_EQ(database.catalog->rules->list_rules()[3]->repeat_interval, 1s);
 
   const Row failing = {1, 3, 0.0, kTestTime};
   EXPECT_THAT(match_rules("line_flow", RuleEvent::kReading, failing), ElementsAre("keyed"));
   program::Trigger trigger;
-  EXPECT_EQ(evaluate_rule_action(*database.catalog->rules[1], failing, 12, trigger).value().message,
+  EXPECT_EQ(evaluate_rule_action(*database.catalog->rules->list_rules()[1], failing, 12, trigger)
+                .value()
+                .message,
             "division by zero");
+}
+
+TEST_F(RulesTest, ThresholdsAgreeWithTheirConditions) {
+  define_objects(R"(DROP RULE overload ON line_flow;
+      CREATE RULE lt AS ON UPDATE TO line_flow WHERE NEW.mw < 5 DO SELECT trigger_transaction(shed_load(0, 0));
+      CREATE RULE le AS ON UPDATE TO line_flow WHERE 5 >= NEW.mw DO SELECT trigger_transaction(shed_load(0, 0));
+      CREATE RULE eq AS ON UPDATE TO line_flow WHERE NEW.mw = 5 DO SELECT trigger_transaction(shed_load(0, 0));
+      CREATE RULE ge AS ON UPDATE TO line_flow WHERE NEW.line = 3 AND NEW.mw >= 5 DO SELECT trigger_transaction(shed_load(0, 0));
+      CREATE RULE gt AS ON UPDATE TO line_flow WHERE NEW.mw > 5 DO SELECT trigger_transaction(shed_load(0, 0)))");
+  const auto match_flow = [&](const Value& mw) {
+    return match_rules("line_flow", RuleEvent::kReading, {1, 3, mw, kTestTime});
+  };
+  EXPECT_THAT(match_flow(4.0), ElementsAre("lt", "le"));
+  EXPECT_THAT(match_flow(5.0), ElementsAre("le", "eq", "ge"));
+  EXPECT_THAT(match_flow(6.0), ElementsAre("ge", "gt"));
+  EXPECT_THAT(match_flow(Null{}), ElementsAre());
 }
 
 TEST_F(RulesTest, DurableRulesUseEveryCoupling) {

@@ -105,12 +105,12 @@ TestDatabase::TestDatabase(std::string_view script)
 }
 
 Error TestDatabase::apply_script(std::string_view script) {
-  const auto applied = apply_definitions(*catalog, script);
+  const auto applied = compile_change(catalog, script, 0);
   if (const auto* error = std::get_if<Error>(&applied)) {
     return *error;
   }
   // As at every site but the first, the catalog is compiled from its stored form.
-  catalog = std::get<0>(compile_catalog(std::get<0>(applied)->source));
+  catalog = std::get<0>(load_changes(catalog, std::get<0>(applied)->bytes, false));
   return {};
 }
 

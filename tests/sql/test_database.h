@@ -6,7 +6,8 @@
 #include <map>
 
 #include "program/executor.h"
-#include "sql/compiler.h"
+#include "program/rule_set.h"
+#include "sql/catalog_changes.h"
 
 namespace firmdb::sql {
 

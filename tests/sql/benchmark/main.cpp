@@ -61,7 +61,6 @@ void time_executor(const Catalog& catalog) {
   time_procedure(catalog, "check_sensors", &reading);
 }
 
-/// compile_catalog() does not enforce kMaxCatalogBytes.
 void time_rules(CatalogSource source, int rule_count) {
   for (int index = 0; index < rule_count; ++index) {
     source.definitions.push_back(

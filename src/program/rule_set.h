@@ -1,0 +1,38 @@
+// The rules of one catalog version. The next version starts as a copy, which shares the rules and
+// most of the indexes. Immutable and thread-safe once its catalog is built.
+#pragma once
+
+#include <map>
+
+#include "program/rule_index.h"
+
+namespace firmdb::program {
+
+class RuleSet {
+ public:
+  /// Requires an unused id and name. Returns the result of RuleIndex::add_rule(), or 0.
+  std::size_t add_rule(const std::shared_ptr<const Rule>& rule);
+  /// Ignores an unknown `id`.
+  void remove_rule(RuleId id);
+
+  /// These return nullptr if there is no such rule, or no enabled rule on `table`.
+  [[nodiscard]] const Rule* find_rule(RuleId id) const;
+  [[nodiscard]] const Rule* find_rule(std::string_view name) const;
+  [[nodiscard]] const RuleIndex* find_index(TableId table) const;
+
+  /// Returns at most `max_count` rules from `first_id` on, in id order.
+  [[nodiscard]] std::vector<const Rule*> list_rules(RuleId first_id = 0,
+                                                    std::size_t max_count = SIZE_MAX) const;
+  /// The size of the names and text.
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+  /// The index entries that this version does not share with the previous one.
+  [[nodiscard]] std::size_t count_copied_entries() const;
+
+ private:
+  SharedPartitions<absl::btree_map<RuleId, std::shared_ptr<const Rule>>> by_id_;
+  SharedPartitions<absl::flat_hash_map<std::string, const Rule*>> by_name_;
+  std::map<TableId, RuleIndex> indexes_;
+  std::size_t byte_count_ = 0;
+};
+
+}  // namespace firmdb::program

@@ -1,0 +1,26 @@
+// Moves computation and destruction off the shard's thread.
+#pragma once
+
+#include <memory>
+
+#include "base/actor.h"
+
+namespace firmdb::shard {
+
+/// Runs `work()` in the background and passes its result to `complete` on the shard's thread.
+template <typename Work, typename Completion>
+void compute_in_background(BackgroundExecutor& background, Work work, Completion complete) {
+  auto result = std::make_shared<decltype(work())>();
+  background.submit_work(
+      [result, work = std::move(work)] { *result = work(); },
+      [result, complete = std::move(complete)] { complete(std::move(*result)); });
+}
+
+template <typename Container>
+void destroy_in_background(BackgroundExecutor& background, Container objects) {
+  if (!objects.empty()) {
+    background.submit_work([objects = std::move(objects)] {}, [] {});
+  }
+}
+
+}  // namespace firmdb::shard
