@@ -1,18 +1,20 @@
 /* The commit protocol of docs/commit-protocol.md. checks.txt sets the bounds:
- * TERMS (2 or 3), ATTEMPTS (1 or 2), PARTICIPANTS (1 or 2), MAX_BALLOT (0 to 5; 0 means that there
- * are no witnesses), IS_CHILD and COLLECTS (whether witnesses and participants collect garbage). */
+ * TERMS (2 or 3), ATTEMPTS (1 or 2), PARTICIPANTS (1 or 2), MAX_BALLOT (0 to 5, for the logged
+ * ballots; 0 means that there are no witnesses), IS_CHILD and COLLECTS (whether witnesses and
+ * participants collect garbage). */
 
 #define HAS_WITNESSES (MAX_BALLOT > 0)
 
 mtype = {
   /* Mutations. */
-  propose_before_logged, abort_after_proposal, home_ignores_promise, revoke_without_witness,
+  propose_before_logged, abort_after_proposal, revoke_after_commit_record, revoke_without_witness,
   serve_before_catch_up, ignore_inherited_attempt, leader_forgets_answer,
   client_accepts_earlier_term, child_precedes_parent_record, earlier_term_answers_forgotten,
   forgotten_before_logged, forget_unacknowledged, acknowledge_without_logging,
   participant_times_out, no_tombstone, no_horizon, witness_ignores_promise,
   witnesses_ignore_ballot_0, two_partners, learn_despite_promise, witness_forgets_before_home,
-  no_witness_recovery, no_home_ballot,
+  no_witness_recovery, no_home_ballot, override_after_own_ballot, override_at_second_witness,
+  first_witness_announces_abort, unlogged_ballot_without_acceptance,
   /* Cases. */
   deposed_leader_aborts, accepted_fenced_and_silent, prepare_follows_abort, retry_races_attempt,
   parent_lost_after_child_started, decision_collected_while_paused,
@@ -31,7 +33,7 @@ mtype = {
 #define LEADER_STEPS(t) \
   STEP(send_request, t) STEP(run_parent, t, COMMIT) STEP(run_parent, t, ABORT) \
   STEP(start_child_early, t) STEP(start_attempt, t) STEP(propose_commit, t) \
-  STEP(abort_attempt, t) STEP(answer_abort, t) STEP(receive_abort, t) \
+  STEP(abort_attempt, t) STEP(revoke_attempt, t) STEP(answer_abort, t) STEP(receive_abort, t) \
   STEP(answer_forgotten, t, 0) STEP(answer_forgotten, t, (ATTEMPTS - 1))
 
 #define PARTICIPANT_STEPS(a, p) \
@@ -39,13 +41,13 @@ mtype = {
   STEP(acknowledge_unlogged, a, p)
 
 #define WITNESS_STEPS(a, w) \
-  STEP(receive_proposal, a, w, 0) STEP(receive_proposal, a, w, 1) \
+  STEP(receive_proposal, a, w, 0) STEP(receive_proposal, a, w, 1) STEP(receive_proposal, a, w, 3) \
   STEP(start_ballot, a, HOME, w, 0, MAX_BALLOT) STEP(forget_at_witness, a, w) \
   STEP(join_ballot, a, w, 2) STEP(join_ballot, a, w, 3) \
   STEP(join_ballot, a, w, 4) STEP(join_ballot, a, w, 5)
 
 #define ATTEMPT_STEPS(a) \
-  STEP(accept_commit, a) STEP(revoke_attempt, a) STEP(forget_at_home, a) \
+  STEP(accept_commit, a) STEP(forget_at_home, a) STEP(send_unlogged_ballot, a) \
   STEP(request_recovery, a) STEP(start_ballot, a, W1, W2, 0, MAX_BALLOT) \
   STEP(learn_at_home, a, COMMIT) STEP(learn_at_home, a, ABORT) \
   STEP(learn_at_witness, a, COMMIT) STEP(learn_at_witness, a, ABORT) \

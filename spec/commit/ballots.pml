@@ -1,8 +1,8 @@
-/* The witnesses, and the ballots above 1. Home owns the odd ones and W1 the even ones. */
+/* The witnesses and the ballots. Above 0, home owns the odd ones and W1 the even ones. */
 
 #define OWNER_OF(ballot) ((ballot) % 2 == 1 -> HOME : W1)
 #define NEXT_BALLOT(owner, floor) \
-  (MAX(floor, 1) + (OWNER_OF(MAX(floor, 1) + 1) == owner -> 1 : 2))
+  ((floor) + (OWNER_OF((floor) + 1) == owner -> 1 : 2))
 
 hidden byte new_ballot;
 hidden byte highest;
@@ -13,13 +13,20 @@ inline send_report(a, w) {
     ADD(attempt[a].sent.witness_decisions, VALUE_OF(attempt[a].decider[w].accepted))
   :: else ->
     WHEN(attempt[a].decider[w].accepted != 0,
-      ADD(attempt[a].sent.reports[w], attempt[a].decider[w].accepted))
+      ADD(attempt[a].sent.reports[w], attempt[a].decider[w].accepted);
+      WHEN(VALUE_OF(attempt[a].decider[w].accepted) == ABORT &&
+           (w == W2 || MUTATED(first_witness_announces_abort)),
+        ADD(attempt[a].sent.witness_decisions, ABORT)))
   fi
 }
 
-/* Ballot 0 proposes commit and ballot 1 abort. A missed deadline is the same as a lost message. */
+/* Ballot 0 proposes commit. Ballot 1 proposes abort to W2, and ballot 3 to W1, which forwards it.
+ * A missed deadline is the same as a lost message. */
 #define can_receive_proposal(a, w, ballot) \
-  (HAS(attempt[a].sent.proposals, ballot) && (ballot == 1 || !HAS(expired_witnesses, w)))
+  (ballot == 3 && w == W2 && !MUTATED(override_at_second_witness) -> \
+     HAS(attempt[a].sent.reports[W1], ACCEPTANCE(3, ABORT)) : \
+     HAS(attempt[a].sent.proposals, ballot) && (ballot != 1 || w == W2) && \
+     (ballot != 0 || !HAS(expired_witnesses, w)))
 inline receive_proposal(a, w, ballot) {
   WHEN(!attempt[a].decider[w].is_chosen &&
        (ballot >= attempt[a].decider[w].promised || MUTATED(witness_ignores_promise)),
@@ -29,10 +36,10 @@ inline receive_proposal(a, w, ballot) {
 }
 
 #define MAY_LEAD(a, owner) \
-  (owner == HOME -> IS_READY && attempt[a].decider[HOME].promised > 0 && !MUTATED(no_home_ballot) \
+  (owner == HOME -> IS_REVOKING(a) && !MUTATED(no_home_ballot) \
                   : attempt[a].sent.recover && !attempt[a].decider[W1].is_chosen)
 #define BALLOT_ABOVE(a, owner, floor) \
-  NEXT_BALLOT(owner, MAX(attempt[a].decider[owner].promised, floor))
+  NEXT_BALLOT(owner, MAX(attempt[a].decider[owner].promised, MAX(floor, (owner == HOME -> 3 : 1))))
 
 #define can_start_ballot(a, owner, partner, floor, limit) \
   (MAY_LEAD(a, owner) && BALLOT_ABOVE(a, owner, floor) <= limit)
@@ -42,6 +49,14 @@ inline start_ballot(a, owner, partner, floor, limit) {
   attempt[a].sent.join_acceptance[new_ballot] = attempt[a].decider[owner].accepted;
   attempt[a].sent.join_partners[new_ballot] =
     (owner == HOME && MUTATED(two_partners) -> BIT(W1) | BIT(W2) : BIT(partner))
+}
+
+#define can_send_unlogged_ballot(a) \
+  (MAX_BALLOT >= 2 && MAY_LEAD(a, W1) && attempt[a].decider[W1].promised == 0 && \
+   (attempt[a].decider[W1].accepted != 0 || MUTATED(unlogged_ballot_without_acceptance)))
+inline send_unlogged_ballot(a) {
+  attempt[a].sent.join_acceptance[2] = attempt[a].decider[W1].accepted;
+  attempt[a].sent.join_partners[2] = BIT(W2)
 }
 
 #define can_join_ballot(a, w, ballot) HAS(attempt[a].sent.join_partners[ballot], w)
@@ -65,7 +80,9 @@ inline join_ballot(a, w, ballot) {
 #define can_learn_at_home(a, value) \
   (IS_READY && IS_UNDECIDED(a) && \
    (HAS(attempt[a].sent.witness_decisions, value) || \
-    COMPLETES_BALLOT(a, HOME, attempt[a].decider[HOME].promised, value)))
+    COMPLETES_BALLOT(a, HOME, attempt[a].decider[HOME].promised, value) || \
+    (COMPLETES_BALLOT(a, HOME, 3, value) && \
+     (attempt[a].decider[HOME].promised == 0 || MUTATED(override_after_own_ballot)))))
 inline learn_at_home(a, value) {
   choose_at_home(a, value)
 }

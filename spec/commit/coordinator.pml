@@ -21,7 +21,7 @@ inline propose_commit(t) {
   leader[t].state = proposed;
   if
   :: HAS_WITNESSES -> ADD(OWN(t).sent.proposals, 0)
-  :: else -> append_record(t, commit_record, leader[t].own_attempt)
+  :: else -> leader[t].state = committing; append_record(t, commit_record, leader[t].own_attempt)
   fi
 }
 
@@ -54,20 +54,29 @@ inline answer_forgotten(t, a) {
   attempt[a].sent.forgotten = true
 }
 
-/* The remaining steps only append, so a deposed leader that takes them has no effect. */
-
-#define can_accept_commit(a) \
-  (CURRENT.state == proposed && CURRENT.own_attempt == a && !(log_tail??[commit_record, a]) && \
-   HAS(attempt[a].sent.reports[W1] | attempt[a].sent.reports[W2], ACCEPTANCE(0, COMMIT)))
-inline accept_commit(a) {
-  log_tail!commit_record, a
+#define can_revoke_attempt(t) \
+  (leader[t].state == proposed || leader[t].state == inherited || \
+   (leader[t].state == committing && MUTATED(revoke_after_commit_record)))
+inline revoke_attempt(t) {
+  leader[t].state = revoking;
+  if
+  :: HAS_WITNESSES && !MUTATED(revoke_without_witness) -> send_revocation(leader[t].own_attempt)
+  :: else -> append_record(t, revoke_record, leader[t].own_attempt)
+  fi
 }
 
-#define can_revoke_attempt(a) \
-  ((CURRENT.state == proposed || CURRENT.state == inherited) && CURRENT.own_attempt == a && \
-   attempt[a].decider[HOME].promised == 0 && !(log_tail??[revoke_record, a]))
-inline revoke_attempt(a) {
-  log_tail!revoke_record, a
+/* The remaining steps only append, so a deposed leader that takes them has no effect. */
+
+/* The set of ACCEPTANCE(ballot, COMMIT) for every ballot. */
+#define COMMIT_ACCEPTANCES 87380
+
+#define can_accept_commit(a) \
+  (CURRENT.state == proposed && CURRENT.own_attempt == a && \
+   (((attempt[a].sent.reports[W1] | attempt[a].sent.reports[W2]) & COMMIT_ACCEPTANCES) != 0 || \
+    HAS(attempt[a].sent.witness_decisions, COMMIT)))
+inline accept_commit(a) {
+  CURRENT.state = committing;
+  log_tail!commit_record, a
 }
 
 #define can_forget_at_home(a) \

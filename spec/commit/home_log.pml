@@ -4,11 +4,15 @@ inline append_record(t, kind, argument) {
   WHEN(t == current_term, log_tail!kind, argument)
 }
 
+inline send_revocation(a) {
+  attempt[a].sent.proposals = attempt[a].sent.proposals | BIT(1) | BIT(3)
+}
+
 inline send_home_state(a) {
   if
   :: attempt[a].decider[HOME].is_chosen ->
     ADD(attempt[a].sent.home_decisions, VALUE_OF(attempt[a].decider[HOME].accepted))
-  :: else -> WHEN(attempt[a].decider[HOME].promised == 1, ADD(attempt[a].sent.proposals, 1))
+  :: else -> WHEN(IS_REVOKING(a), send_revocation(a))
   fi
 }
 
@@ -18,8 +22,7 @@ inline choose_at_home(a, value) {
   attempt[a].decider[HOME].is_chosen = true;
   check_outcome(a, value);
   WHEN(value == COMMIT, first_term_with_commit = current_term);
-  WHEN((CURRENT.state == proposed || CURRENT.state == voting || CURRENT.state == inherited) &&
-       CURRENT.own_attempt == a,
+  WHEN(IS_READY && CURRENT.state != answered && CURRENT.own_attempt == a,
     CURRENT.state = idle; CURRENT.own_attempt = 0);
   send_home_state(a);
   REACH(deposed_leader_aborts,
@@ -36,14 +39,8 @@ inline apply_attempt_record(a) {
   :: applied_kind == forget_record ->
     CURRENT.recorded_attempts = CURRENT.recorded_attempts & ~BIT(a);
     clear_decider(a, HOME)
-  :: applied_kind == commit_record && IS_UNDECIDED(a) &&
-     (attempt[a].decider[HOME].promised == 0 || MUTATED(home_ignores_promise)) ->
-    choose_at_home(a, COMMIT)
-  :: applied_kind == revoke_record && IS_UNDECIDED(a) && attempt[a].decider[HOME].promised == 0 ->
-    attempt[a].decider[HOME].promised = 1;
-    attempt[a].decider[HOME].accepted = ACCEPTANCE(1, ABORT);
-    WHEN(!HAS_WITNESSES || MUTATED(revoke_without_witness), choose_at_home(a, ABORT));
-    send_home_state(a)
+  :: applied_kind == commit_record && IS_UNDECIDED(a) -> choose_at_home(a, COMMIT)
+  :: applied_kind == revoke_record && IS_UNDECIDED(a) -> choose_at_home(a, ABORT)
   :: else -> skip
   fi
 }

@@ -39,10 +39,11 @@ inline settle_with_home(a, w) {
   apply_all_records();
   RUN(begin_term);
   RUN(abort_attempt, current_term);
-  WHEN(IS_UNDECIDED(a) && CURRENT.state != idle, log_tail!revoke_record, a);
+  RUN(revoke_attempt, current_term);
   apply_all_records();
   send_home_state(a);
   RUN(receive_proposal, a, w, 1);
+  RUN(receive_proposal, a, w, 3);
   RUN(learn_at_home, a, ABORT);
   run_ballot(a, HOME, w);
   RUN(learn_at_home, a, ABORT);
@@ -54,7 +55,11 @@ inline settle_with_home(a, w) {
 inline settle_without_home(a) {
   RUN(request_recovery, a);
   WHEN(attempt[a].sent.recover, send_report(a, W1));
-  run_ballot(a, W1, W2);
+  if
+  :: attempt[a].decider[W1].promised == 3 && attempt[a].decider[W2].promised <= 3 ->
+    RUN(receive_proposal, a, W2, 3)
+  :: else -> run_ballot(a, W1, W2)
+  fi;
   RUN(learn_at_witness, a, ABORT);
   RUN(learn_at_witness, a, COMMIT)
 }

@@ -13,7 +13,7 @@
 /* The progress check may use two more ballots than the largest MAX_BALLOT. */
 #define BALLOT_SLOTS 8
 
-mtype:phase = { idle, voting, proposed, inherited, answered };
+mtype:phase = { idle, voting, proposed, committing, inherited, revoking, answered };
 mtype:record = { attempt_record, commit_record, revoke_record, forget_record, parent_record,
                  child_abort_record };
 
@@ -31,7 +31,7 @@ typedef Messages {
   bool forgotten;
   byte votes;            /* participants */
   byte acknowledgements; /* participants */
-  byte proposals;        /* ballots 0 and 1 */
+  byte proposals;        /* ballots 0, 1 and 3 */
   byte home_decisions;   /* values */
   byte witness_decisions;
   int reports[3];        /* acceptances, by witness */
@@ -83,6 +83,7 @@ bool is_reported_aborted;
 #define IS_READY (CURRENT.state != 0)
 #define IS_RECORDED(a) HAS(CURRENT.recorded_attempts, a)
 #define IS_UNDECIDED(a) (IS_RECORDED(a) && !attempt[a].decider[HOME].is_chosen)
+#define IS_REVOKING(a) (CURRENT.state == revoking && CURRENT.own_attempt == a)
 
 inline clear_decider(a, site) {
   attempt[a].decider[site].promised = 0;

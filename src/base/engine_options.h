@@ -33,6 +33,10 @@ struct EngineOptions {
   /// The other policies ignore criticality, so they break promise P5. They exist for comparison:
   /// journal/overload-control.md.
   SchedulingPolicy scheduling_policy = SchedulingPolicy::kCriticality;
+  /// The number of consecutive failovers for which every deadline reserves time. Each one raises
+  /// the minimum deadline by one failover time. With 0, a failover can make answers late, which
+  /// suits `nearest_sites` with short deadlines: journal/recovery-time.md.
+  unsigned reserved_failover_count = 1;
 };
 
 }  // namespace firmdb

@@ -11,9 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::ExecuteMode;
 
-/// Time after the deadline at which the client answers by itself; the rest of kAnswerGrace is
-/// left for timer latency.
-constexpr Duration kExpiryDelay = kAnswerGrace - 3ms;
+/// Time after the deadline at which the client answers by itself.
+constexpr Duration kExpiryDelay = kAnswerGrace - protocol::kAnswerMargin;
 /// After the deadline the answer exists, so a lost one is requested again at this interval.
 constexpr Duration kOverdueResendInterval = 6ms;
 
@@ -41,7 +40,7 @@ std::optional<Error> check_ticket(const TransactionTicket& ticket, MonotonicTime
   if (ticket.deadline <= now) {
     return Error{Reason::kDeadlineMissed, "the deadline passed before the transaction started"};
   }
-  if (ticket.deadline <= now + min_timeout) {
+  if (ticket.deadline <= now + min_timeout && !ticket.is_read_only) {
     return Error{Reason::kDeadlineMissed,
                  fmt::format("the deadline is within the {} ms reserved for a failover of site {}",
                              min_timeout / 1ms, ticket.id.get_home())};
@@ -162,9 +161,9 @@ void TransactionTable::send_request(Entry& entry) {
   const MonotonicTime now = context_.get_time();
   const bool is_commit_request =
       entry.mode != ExecuteMode::kStatement && entry.mode != ExecuteMode::kRollback;
+  const Duration min_timeout = entry.ticket.is_read_only ? Duration() : session_.get_min_timeout();
   // With less than min_timeout left, a request can only ask for the result of an earlier one.
-  if (entry.request.empty() ||
-      (now + session_.get_min_timeout() >= entry.ticket.deadline && !entry.may_commit)) {
+  if (entry.request.empty() || (now + min_timeout >= entry.ticket.deadline && !entry.may_commit)) {
     return;
   }
   const SendOptions options{.priority = entry.mode == ExecuteMode::kRollback

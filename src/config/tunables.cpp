@@ -16,7 +16,7 @@ using replication::ReplicaOptions;
 template <typename Options>
 struct Tunable {
   std::string_view key;
-  std::variant<Duration Options::*, std::size_t Options::*, bool Options::*,
+  std::variant<Duration Options::*, std::size_t Options::*, unsigned Options::*, bool Options::*,
                SchedulingPolicy Options::*>
       member;
 };
@@ -27,6 +27,7 @@ constexpr auto kEngineTunables = std::to_array<Tunable<EngineOptions>>({
     {"change_retention_bytes", &EngineOptions::change_retention_bytes},
     {"use_intents", &EngineOptions::use_intents},
     {"scheduling_policy", &EngineOptions::scheduling_policy},
+    {"reserved_failover_count", &EngineOptions::reserved_failover_count},
 });
 
 constexpr auto kReplicaTunables = std::to_array<Tunable<ReplicaOptions>>({
@@ -56,6 +57,9 @@ void read_field(const TomlValue& value, Duration& field) {
 }
 void read_field(const TomlValue& value, std::size_t& field) {
   field = value.get_integer<std::size_t>(std::int64_t{1} << 12U, std::int64_t{1} << 36U);
+}
+void read_field(const TomlValue& value, unsigned& field) {
+  field = value.get_integer<unsigned>(0, 4);
 }
 void read_field(const TomlValue& value, bool& field) { field = value.get_boolean(); }
 void read_field(const TomlValue& value, SchedulingPolicy& field) {

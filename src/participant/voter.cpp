@@ -9,12 +9,10 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMaxIntentsPerRow = 512;
 constexpr std::size_t kExtraIntentsPerCriticality = 32;
 constexpr Duration kAcknowledgementDelay = 4ms;
+/// If home is silent, recovery starts up to this much earlier, which leaves time for failovers.
+constexpr Duration kEarlyRecoveryLead = 40ms;
 constexpr Duration kMinRecoveryInterval = 10ms;
 constexpr Duration kMaxRecoveryInterval = 250ms;
-
-WallTime get_recovery_time(const AttemptHeader& header) {
-  return header.deadline - std::clamp(header.recovery_lead, -kMaxTimeout, kMaxTimeout);
-}
 
 bool exceeds_size_limit(const state::RowEntry& row, const state::RowOperation& operation,
                         ByteWriter& scratch) {
@@ -33,13 +31,14 @@ Voter::Voter(site::LeaderContext& context, ConflictManager& conflicts)
     // This term's clock may be below a timestamp that the node learned in an earlier term.
     attempt.validated_timestamp.reset();
     const AttemptHeader& header = attempt.vote.header;
-    schedule_recovery(header);
+    schedule_recovery(header, kEarlyRecoveryLead);
     if (!attempt.is_committed) {
       inquiries[header.id.home].attempts.push_back(header.id);
     }
   });
-  for (const auto& [home, inquiry] : inquiries) {
-    context_.send_completion(home, inquiry);
+  for (auto& [home, inquiry] : inquiries) {
+    inquiry.is_urgent = true;
+    context_.send_recovery(home, inquiry);
   }
 }
 
@@ -87,7 +86,7 @@ void Voter::serve_prepare(site::Prepare request) {
       intents.expect_vote_record(*attempt);
       context_.log.append_record(
           state::VoteRecord{encode_temporary(attempt->vote, context_.scratch)});
-      schedule_recovery(header);
+      schedule_recovery(header, kEarlyRecoveryLead);
       return;
     } else {
       context_.node.metrics.increment(site::Counter::kPrepareWaits);
@@ -176,6 +175,7 @@ void Voter::handle_resolve(const site::Resolve& message) {
   context_.log.observe_timestamp(resolution.commit_timestamp.value_or(Timestamp{}));
   if (message.needs_acknowledgement || find_undecided(resolution.attempt) != nullptr) {
     context_.log.append_record(resolution);
+    context_.log.expedite_entry(resolution.deadline);
   } else {
     conflicts_.release_attempt(resolution.attempt);
   }
@@ -196,34 +196,52 @@ void Voter::on_attempt_resolved(const AttemptId& id) {
 }
 
 void Voter::handle_site_event(const site::SiteEvent& event) {
-  site::Inquire inquiry;
+  site::Inquire inquiry{.is_urgent = true};
   context_.state.intents.get_map().visit_all([&](const PreparedAttempt& attempt) {
     const AttemptHeader& header = attempt.vote.header;
-    if (attempt.is_committed || header.id.home != event.site) {
+    if (attempt.is_committed) {
       return;
     }
-    if (event.is_reachable) {
+    if (header.id.home == event.site && event.is_reachable) {
       inquiry.attempts.push_back(header.id);
-    } else {
+    } else if (header.id.home == event.site ||
+               (event.is_reachable && std::ranges::count(header.witnesses, event.site) > 0 &&
+                needs_recovery(header))) {
       request_recovery(header);
     }
   });
   if (!inquiry.attempts.empty()) {
-    context_.send_completion(event.site, inquiry);
+    context_.send_recovery(event.site, inquiry);
   }
   conflicts_.release_locks_before_term(event.site, event.term);
 }
 
-void Voter::schedule_recovery(const AttemptHeader& header) {
-  recovery_timers_.add_timer(std::min(context_.node.to_monotonic(get_recovery_time(header)),
-                                      context_.node.now.monotonic + sched::kTypicalLifetime),
-                             header.id);
+WallTime Voter::get_recovery_time(const AttemptHeader& header) const {
+  const SiteId decider = header.witnesses.empty() ? header.id.home : header.witnesses.front();
+  return header.deadline - std::clamp(header.recovery_lead, -kMaxTimeout, kMaxTimeout) -
+         (context_.router.get_round_trip(decider) / 2);
+}
+
+void Voter::schedule_recovery(const AttemptHeader& header, Duration min_delay) {
+  const Instant now = context_.node.now;
+  const Duration time_left = get_recovery_time(header) - now.wall;
+  const Duration delay = std::min(
+      {std::max(time_left - kEarlyRecoveryLead, min_delay), time_left, sched::kTypicalLifetime});
+  recovery_timers_.add_timer(now.monotonic + delay, header.id);
+}
+
+bool Voter::needs_recovery(const AttemptHeader& header) const {
+  return context_.node.now.wall >= get_recovery_time(header) ||
+         (header.id.home != context_.get_site() &&
+          !context_.router.has_heard_recently(header.id.home));
 }
 
 void Voter::request_recovery(const AttemptHeader& header) {
-  context_.send_completion(header.id.home, site::Inquire{{header.id}});
-  if (!header.witnesses.empty() && header.id.home != context_.get_site()) {
-    context_.send_completion(header.witnesses.front(), site::Recover{header}, kMaxCriticality);
+  context_.send_recovery(header.id.home, site::Inquire{{header.id}, true});
+  if (header.id.home != context_.get_site()) {
+    for (const SiteId witness : header.witnesses) {
+      context_.send_recovery(witness, site::Recover{header});
+    }
   }
 }
 
@@ -231,14 +249,18 @@ MonotonicTime Voter::poll() {
   const Instant now = context_.node.now;
   recovery_timers_.run_due_timers(now.monotonic, [&](const AttemptId& id) {
     const PreparedAttempt* attempt = find_undecided(id);
-    if (attempt != nullptr && now.wall < get_recovery_time(attempt->vote.header)) {
-      schedule_recovery(attempt->vote.header);
-    } else if (attempt != nullptr) {
-      request_recovery(attempt->vote.header);
-      const Duration overdue = now.wall - attempt->vote.header.deadline;
-      recovery_timers_.add_timer(
-          now.monotonic + std::clamp(overdue / 2, kMinRecoveryInterval, kMaxRecoveryInterval), id);
+    if (attempt == nullptr) {
+      return;
     }
+    const AttemptHeader& header = attempt->vote.header;
+    if (!needs_recovery(header)) {
+      schedule_recovery(header, kMinRecoveryInterval);
+      return;
+    }
+    request_recovery(header);
+    const Duration overdue = now.wall - header.deadline;
+    recovery_timers_.add_timer(
+        now.monotonic + std::clamp(overdue / 2, kMinRecoveryInterval, kMaxRecoveryInterval), id);
   });
   if (now.monotonic >= acknowledge_at_) {
     for (const auto& [home, message] : acknowledgements_) {

@@ -32,7 +32,11 @@ class Voter {
   std::optional<Cause> check_writes(const PreparedAttempt& attempt, Blockers& blockers);
   /// Sets `vote.is_promised`. Returns false after sending a no vote for a failed guard.
   bool check_guards(PreparedAttempt& attempt);
-  void schedule_recovery(const AttemptHeader& header);
+  /// When to send a request, so that it arrives `header.recovery_lead` before the deadline.
+  [[nodiscard]] WallTime get_recovery_time(const AttemptHeader& header) const;
+  /// Checks needs_recovery() at the recovery time, or earlier but not before `min_delay`.
+  void schedule_recovery(const AttemptHeader& header, Duration min_delay);
+  [[nodiscard]] bool needs_recovery(const AttemptHeader& header) const;
   void request_recovery(const AttemptHeader& header);
   [[nodiscard]] const PreparedAttempt* find_undecided(const AttemptId& id) const;
 

@@ -1,7 +1,5 @@
 #include "participant/witness.h"
 
-#include <absl/container/btree_map.h>
-
 namespace firmdb::participant {
 namespace {
 
@@ -12,6 +10,8 @@ constexpr Duration kCollectionInterval = 10ms;
 /// The pause between two passes over the attempts, in which the homes' replies arrive.
 constexpr Duration kCollectionPause = 100ms;
 constexpr std::size_t kCollectedSlotsPerStep = 4096;
+/// A participant that still needs the outcome after this time asks again.
+constexpr Duration kRecoveryLifetime = 2s;
 constexpr unsigned kMaxBackoffFactor = 8;
 
 }  // namespace
@@ -19,7 +19,7 @@ constexpr unsigned kMaxBackoffFactor = 8;
 void Witness::handle_ballot(SiteId sender, const site::BallotMessage& request) {
   if (request.step == BallotStep::kLearn) {
     const auto recovery = recoveries_.find(request.attempt);
-    if (recovery == recoveries_.end()) {
+    if (recovery == recoveries_.end() || recovery->second.partner != sender) {
       return;
     }
     state::Ballot& highest = recovery->second.highest_ballot;
@@ -32,70 +32,123 @@ void Witness::handle_ballot(SiteId sender, const site::BallotMessage& request) {
     return;
   }
   context_.log.append_record(state::BallotRecord{request, sender});
+  context_.log.expedite_entry(request.deadline);
 }
 
 void Witness::handle_recover(SiteId sender, const site::Recover& request) {
   const state::AttemptHeader& header = request.header;
-  if (header.witnesses.size() != 2 || header.witnesses.front() != context_.get_site() ||
-      header.id.home == context_.get_site()) {
+  const SiteId own_site = context_.get_site();
+  if (header.witnesses.size() != 2 || std::ranges::count(header.witnesses, own_site) != 1 ||
+      header.id.home == own_site) {
     return;
   }
   Recovery& recovery = recoveries_[header.id];
+  if (recovery.requesters.empty()) {
+    recovery.deadline = header.deadline;
+    if (header.witnesses.front() == own_site) {
+      recovery.partner = header.witnesses.back();
+    }
+    recovery_expiries_.add_timer(context_.node.now.monotonic + kRecoveryLifetime, header.id);
+  }
   if (std::ranges::count(recovery.requesters, sender) == 0) {
     recovery.requesters.push_back(sender);
   }
-  const MonotonicTime now = context_.node.now.monotonic;
-  if (now < recovery.next_ballot_at) {
+  const state::WitnessedAttempt* attempt = context_.state.witnessed_attempts.find(header.id);
+  if (attempt != nullptr && finish_recovery(header.id, attempt->decider)) {
     return;
   }
-  const SiteId partner = header.witnesses.back();
+  if (recovery.partner && context_.node.now.monotonic >= recovery.next_ballot_at) {
+    run_ballot(header.id, recovery);
+  }
+}
+
+void Witness::run_ballot(const state::AttemptId& id, Recovery& recovery) {
   const Duration ballot_time =
-      context_.router.get_round_trip(partner) + (3 * context_.log.get_latency()) + 2ms;
+      context_.router.get_round_trip(*recovery.partner) + (3 * context_.log.get_latency()) + 2ms;
   recovery.ballot_count = std::min(recovery.ballot_count + 1, kMaxBackoffFactor);
-  recovery.next_ballot_at = now + (ballot_time * (recovery.ballot_count + 1));
+  recovery.next_ballot_at =
+      context_.node.now.monotonic + (ballot_time * (recovery.ballot_count + 1));
+  const state::WitnessedAttempt* attempt = context_.state.witnessed_attempts.find(id);
+  state::DeciderState decider = attempt != nullptr ? attempt->decider : state::DeciderState();
   // An unanswered ballot is repeated, not raised: a new one would preempt the ballot of home, which
   // is the only one that can finish while the partner is silent.
-  const state::WitnessedAttempt* attempt = context_.state.witnessed_attempts.find(header.id);
-  if (attempt != nullptr && !attempt->decider.is_chosen &&
-      attempt->decider.promised == recovery.started_ballot &&
-      recovery.started_ballot >= recovery.highest_ballot) {
-    context_.send_completion(partner,
-                             site::BallotMessage{header.id, header.deadline, kMaxCriticality,
-                                                 BallotStep::kJoin, attempt->decider},
-                             kMaxCriticality);
+  if (decider.promised >= recovery.highest_ballot &&
+      (state::is_witness_ballot(decider.promised) || decider.promised == state::kOverrideBallot)) {
+    send_ballot(id, recovery, decider);
+    return;
+  }
+  if (std::exchange(recovery.is_starting, true)) {
     return;
   }
   context_.node.metrics.increment(site::Counter::kWitnessBallots);
   context_.log.append_record(state::BallotRecord{
-      {header.id, header.deadline, kMaxCriticality, BallotStep::kStart, {recovery.highest_ballot}},
-      partner});
+      {id, recovery.deadline, kMaxCriticality, BallotStep::kStart, {recovery.highest_ballot}},
+      *recovery.partner});
+  context_.log.expedite_entry(recovery.deadline);
+  if (decider.promised == state::kCommitBallot && decider.accepted) {
+    // Invariant: the promise of kRecoveryBallot excludes only ballot 0, which is already accepted.
+    decider.promised = state::kRecoveryBallot;
+    send_ballot(id, recovery, decider);
+  }
+}
+
+// Home's revocation has its value, so the partner can accept it without a first phase.
+void Witness::send_ballot(const state::AttemptId& id, Recovery& recovery,
+                          const state::DeciderState& decider) {
+  const BallotStep step =
+      decider.promised == state::kOverrideBallot ? BallotStep::kAccept : BallotStep::kJoin;
+  recovery.sent_ballot = decider.promised;
+  context_.send_recovery(*recovery.partner, site::BallotMessage{id, recovery.deadline,
+                                                                kMaxCriticality, step, decider});
+}
+
+void Witness::resend_to_site(SiteId site) {
+  for (auto& [id, recovery] : recoveries_) {
+    if (recovery.partner == site) {
+      run_ballot(id, recovery);
+    }
+  }
+}
+
+bool Witness::finish_recovery(const state::AttemptId& id, const state::DeciderState& decider) {
+  const auto entry = recoveries_.find(id);
+  if (entry == recoveries_.end()) {
+    return false;
+  }
+  const Recovery& recovery = entry->second;
+  if (!(recovery.partner ? decider.is_chosen : decider.has_accepted_abort())) {
+    return false;
+  }
+  for (const SiteId requester : recovery.requesters) {
+    context_.send_recovery(requester,
+                           site::Resolve{{id, recovery.deadline, decider.get_commit_timestamp()}});
+  }
+  context_.send_recovery(id.home, site::BallotMessage{id, recovery.deadline, kMaxCriticality,
+                                                      BallotStep::kLearn, decider});
+  recoveries_.erase(entry);
+  return true;
 }
 
 void Witness::on_ballot_logged(const state::BallotRecord& record,
                                const state::DeciderState& decider) {
-  site::BallotMessage reply = record.request;
-  reply.input = decider;
-  const bool is_own_ballot =
-      record.request.step == BallotStep::kStart || record.request.step == BallotStep::kLearn;
-  if (!is_own_ballot || decider.is_chosen) {
-    reply.step = BallotStep::kLearn;
-    context_.send_completion(is_own_ballot ? reply.attempt.home : record.partner, reply,
-                             reply.criticality);
-  } else if (record.request.step == BallotStep::kStart) {
-    if (const auto recovery = recoveries_.find(reply.attempt); recovery != recoveries_.end()) {
-      recovery->second.started_ballot = decider.promised;
-    }
-    reply.step = BallotStep::kJoin;
-    context_.send_completion(record.partner, reply, reply.criticality);
+  const site::BallotMessage& request = record.request;
+  if (request.step == BallotStep::kAccept || request.step == BallotStep::kJoin) {
+    context_.send_completion(record.partner,
+                             site::BallotMessage{request.attempt, request.deadline,
+                                                 request.criticality, BallotStep::kLearn, decider},
+                             request.criticality, decider.promised != state::kCommitBallot);
   }
-  if (!decider.is_chosen) {
+  finish_recovery(request.attempt, decider);
+  const auto entry = recoveries_.find(request.attempt);
+  if (entry == recoveries_.end() || !entry->second.partner) {
     return;
   }
-  if (const auto recovery = recoveries_.extract(reply.attempt)) {
-    const site::Resolve resolve{{reply.attempt, reply.deadline, decider.get_commit_timestamp()}};
-    for (const SiteId requester : recovery.mapped().requesters) {
-      context_.send_completion(requester, resolve, kMaxCriticality);
-    }
+  Recovery& recovery = entry->second;
+  const bool has_started = request.step == BallotStep::kStart;
+  recovery.is_starting = recovery.is_starting && !has_started;
+  if ((has_started || decider.promised == state::kOverrideBallot) &&
+      decider.promised > recovery.sent_ballot) {
+    send_ballot(request.attempt, recovery, decider);
   }
 }
 
@@ -114,6 +167,12 @@ void Witness::handle_forgotten(const site::Forgotten& message) {
 }
 
 MonotonicTime Witness::poll() {
+  recovery_expiries_.run_due_timers(context_.node.now.monotonic,
+                                    [&](const state::AttemptId& id) { recoveries_.erase(id); });
+  return std::min(recovery_expiries_.get_next_time(), collect_garbage());
+}
+
+MonotonicTime Witness::collect_garbage() {
   auto& attempts = context_.state.witnessed_attempts;
   const Instant now = context_.node.now;
   if (attempts.size() == 0 || now.monotonic < next_collection_at_) {

@@ -199,6 +199,8 @@ struct Unsubscribe {
 };
 
 inline constexpr Duration kStreamHeartbeatInterval = std::chrono::milliseconds(50);
+/// The client answers by itself this long before kAnswerGrace ends, to allow for timer latency.
+inline constexpr Duration kAnswerMargin = std::chrono::milliseconds(3);
 
 /// Records [first_sequence, first_sequence + records.size()). With none, it is a heartbeat.
 struct StreamBatch {

@@ -143,6 +143,7 @@ void Leader::handle_site_events() {
     voter_.handle_site_event(event);
     if (event.is_reachable) {
       settler_.resend_to_site(event.site);
+      witness_.resend_to_site(event.site);
       coordinator_.resend_to_site(event.site);
       handoffs_.resend_to_site(event.site);
     }

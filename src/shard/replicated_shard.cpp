@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t kTypicalRecordBytes = 128;
 constexpr int kMaxReplicaPolls = 8;
+/// A follower keeps a recovery message for this many failover times.
+constexpr int kBufferedFailoverCount = 4;
 constexpr Duration kCatalogTimeout = std::chrono::milliseconds(250);
 
 replication::ReplicaOptions make_replica_options(const ShardOptions& options) {
@@ -66,6 +68,10 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
   }
   if (router_.observe_envelope(sender, *envelope)) {
     leader_->queue_site_message(sender.site, std::move(envelope->message));
+  } else if (!leader_) {
+    failover_buffer_.add_entry({sender.site, std::move(envelope->message),
+                                node_.now.monotonic + (kBufferedFailoverCount *
+                                                       router_.get_failover_time(node_.id.site))});
   }
   return true;
 }
@@ -133,6 +139,9 @@ void ReplicatedShard::on_leadership_gained(state::Term term) {
   handover_count_ = 0;
   leader_ = std::make_unique<Leader>(
       LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
+  for (site::FailoverBuffer::Entry& entry : failover_buffer_.take_entries(node_.now.monotonic)) {
+    leader_->queue_site_message(entry.sender, std::move(entry.message));
+  }
   ClientLink link = make_link();
   for (const auto& [peer, connection] : connections_) {
     if (!connection.role.empty()) {

@@ -4,6 +4,7 @@
 #include "replication/replica.h"
 #include "shard/leader.h"
 #include "shard/shard.h"
+#include "site/failover_buffer.h"
 #include "state/snapshot.h"
 
 namespace firmdb::shard {
@@ -68,6 +69,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   std::unique_ptr<state::ShardState> state_;
   std::optional<state::SnapshotWriter> snapshot_;
   site::SiteRouter router_{node_};
+  site::FailoverBuffer failover_buffer_;
   ProgramCache programs_;
   absl::btree_map<PeerId, Connection> connections_;
   replication::Replica replica_;

@@ -126,6 +126,7 @@ Handling TransactionService::start_transaction(const Caller& caller, protocol::E
   transaction.catalog = caller.catalog;
   transaction.lineage.catalog_version = caller.catalog->source.version;
   transaction.client = {.peer = caller.peer, .mode = request.mode, .role = &caller.role};
+  transaction.client->is_declared_read_only = request.is_read_only;
   transaction.client->is_read_only =
       request.is_read_only ||
       (!transaction.is_interactive() && step->program != nullptr && step->program->is_read_only);

@@ -36,10 +36,18 @@ struct LeaderContext {
   /// Sends a message that finishes or releases work, ahead of all new work. `criticality` is that
   /// of the transaction that waits for it.
   template <typename Body>
-  void send_completion(SiteId site, const Body& body, Criticality criticality = 0) {
+  void send_completion(SiteId site, const Body& body, Criticality criticality = 0,
+                       bool is_for_all_replicas = false) {
     constexpr Duration kLifetime = std::chrono::milliseconds(200);
     const bool is_top = criticality == kMaxCriticality;
-    router.send_message(site, body, {kCompletionPriority, kLifetime, is_top, is_top});
+    router.send_message(site, body, {kCompletionPriority, kLifetime, is_top, is_top},
+                        is_for_all_replicas);
+  }
+
+  /// Sends a step of recovery, which a failover at `site` must not lose.
+  template <typename Body>
+  void send_recovery(SiteId site, const Body& body) {
+    send_completion(site, body, kMaxCriticality, true);
   }
 };
 

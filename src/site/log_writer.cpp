@@ -48,7 +48,7 @@ MonotonicTime LogWriter::poll() {
   if (!is_entry_needed_) {
     return MonotonicTime::max();
   }
-  if (!unapplied_entries_.empty() && applied_count_ >= kUnspacedEntryCount) {
+  if (!is_expedited_ && !unapplied_entries_.empty() && applied_count_ >= kUnspacedEntryCount) {
     const MonotonicTime due =
         unapplied_entries_.back().sealed_at +
         std::min((latency_ - node_.replica_round_trip) / 3, kMaxEntryInterval);
@@ -61,7 +61,7 @@ MonotonicTime LogWriter::poll() {
 }
 
 void LogWriter::seal_entry() {
-  is_entry_needed_ = false;
+  is_entry_needed_ = is_expedited_ = false;
   sealed_clock_.horizon = std::max(sealed_clock_.horizon, node_.now.wall - kHorizonLag);
   sealed_clock_.ceiling = std::max({sealed_clock_.ceiling, add_ticks(clock_, kLogicalCeilingLead),
                                     to_timestamp(node_.now.wall + kCeilingLead)});

@@ -53,6 +53,10 @@ class LogWriter {
   MonotonicTime poll();
   /// Makes poll() propose an entry even without records, which advances the horizon.
   void request_entry() { is_entry_needed_ = true; }
+  /// Makes the next entry due at once, if only a few log writes fit before `deadline`.
+  void expedite_entry(WallTime deadline) {
+    is_expedited_ = is_expedited_ || deadline < node_.now.wall + (4 * latency_);
+  }
   [[nodiscard]] bool is_entry_needed() const { return is_entry_needed_; }
   void on_entry_applied();
 
@@ -120,6 +124,7 @@ class LogWriter {
   Timestamp clock_;
   ByteWriter entry_;
   bool is_entry_needed_ = true;
+  bool is_expedited_ = false;
   unsigned group_depth_ = 0;
   std::deque<UnappliedEntry> unapplied_entries_;
   std::size_t unapplied_bytes_ = 0;

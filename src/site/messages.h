@@ -147,6 +147,8 @@ struct Resolved {
 /// From a participant or witness to home. Answered by Resolve or Forgotten, once either applies.
 struct Inquire {
   std::vector<AttemptId> attempts;
+  /// The sender holds intents of `attempts`.
+  bool is_urgent = false;
 };
 
 struct Forgotten {
@@ -156,7 +158,7 @@ struct Forgotten {
 /// Asks a decider to take a kAccept or kJoin step. A kLearn step is the reply.
 using BallotMessage = state::BallotRequest;
 
-/// From a participant to the first witness.
+/// From a participant to both witnesses. The first one starts a ballot, and either may answer.
 struct Recover {
   AttemptHeader header;
 };

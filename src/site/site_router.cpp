@@ -89,20 +89,23 @@ void SiteRouter::add_contact(SiteId site) {
     peer.last_heard_at = node_.now.monotonic;
     peer.last_exchange_at = node_.now.monotonic + kHandshakeAllowance;
     contacts_.push_back(site);
+    next_heartbeat_at_ = {};
   }
 }
 
 bool SiteRouter::observe_envelope(NodeId sender, const Envelope& envelope) {
   Peer& peer = peers_[sender.site];
   const auto* heartbeat = std::get_if<Heartbeat>(&envelope.message);
-  if (heartbeat != nullptr && heartbeat->is_needed) {
+  const bool is_leading = own_term_ != state::Term{};
+  // A follower adopts its leader's contacts, so that it can announce itself after a failover.
+  if (heartbeat != nullptr &&
+      (heartbeat->is_needed || (!is_leading && envelope.term != state::Term{}))) {
     peer.requested_until = node_.now.monotonic + (3 * kProbeInterval);
     add_contact(sender.site);
   }
   if (envelope.term == state::Term{} || envelope.term < peer.term) {
     return false;
   }
-  const bool is_leading = own_term_ != state::Term{};
   if (envelope.term > peer.term && is_leading) {
     events_.push_back({sender.site, true, envelope.term});
   }
@@ -152,7 +155,7 @@ MonotonicTime SiteRouter::send_heartbeats(Heartbeat own) {
     return next_heartbeat_at_;
   }
   announced_level_ = own.admission_level;
-  next_heartbeat_at_ = now + (own_term_ != state::Term{} ? kHeartbeatInterval : kProbeInterval / 4);
+  broadcast_count_ = 0;
   for (const SiteId site : node_.topology[node_.id.site].neighbors) {
     mark_needed(site);
   }
@@ -168,6 +171,7 @@ MonotonicTime SiteRouter::send_heartbeats(Heartbeat own) {
     send_heartbeat(site, own);
   }
   select_witnesses();
+  next_heartbeat_at_ = now + (own_term_ != state::Term{} ? kHeartbeatInterval : kProbeInterval / 4);
   return next_heartbeat_at_;
 }
 
@@ -176,6 +180,7 @@ void SiteRouter::send_heartbeat(SiteId site, Heartbeat& own) {
   Peer& peer = peers_[site];
   peer.round_trip =
       node_.network.get_round_trip(to_peer_id({site, peer.leader})).value_or(peer.round_trip);
+  peer.inquiry_lead = (2 * get_failover_time(site)) + (3 * peer.round_trip / 2) - kAnswerGrace;
   own.is_needed = now < peer.needed_until;
   own.recovery_partner = find_recovery_partner(site);
   own.replica_round_trip = node_.replica_round_trip;
@@ -232,12 +237,23 @@ Duration SiteRouter::get_replica_round_trip(SiteId site) const {
   return peers_[site].replica_round_trip.value_or(node_.replica_round_trip);
 }
 
+// A follower's timeout ends two round trips after the failure, including the last heartbeat and a
+// change of candidate. The pre-vote, the vote and the first entry take one each, and so does the
+// election slot of a second failed replica.
+Duration SiteRouter::get_failover_time(SiteId site) const {
+  const auto max_failed_count = std::ssize(node_.topology[site].replica_locations) / 2;
+  return max_failed_count == 0
+             ? Duration()
+             : kLocalFailoverTime + ((4 + max_failed_count) * get_replica_round_trip(site));
+}
+
 bool SiteRouter::is_reachable(SiteId site) const {
   return site < peers_.size() && peers_[site].is_reachable;
 }
 
 bool SiteRouter::has_heard_recently(SiteId site) const {
-  return node_.now.monotonic - peers_[site].last_heard_at <= 2 * kHeartbeatInterval;
+  return site < peers_.size() &&
+         node_.now.monotonic - peers_[site].last_heard_at <= 2 * kHeartbeatInterval;
 }
 
 sched::AdmissionLevel SiteRouter::get_max_admission_level() const {

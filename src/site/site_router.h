@@ -11,6 +11,9 @@
 
 namespace firmdb::site {
 
+/// The failover of a shard at one location, with the default election timeout.
+inline constexpr Duration kLocalFailoverTime = std::chrono::milliseconds(15);
+
 struct SiteEvent {
   SiteId site = 0;
   /// False: the site fell silent. True: it has a new leader or responds again, and may have missed
@@ -30,8 +33,8 @@ class SiteRouter {
   /// `term` is the term that this node leads, or 0.
   void set_own_term(state::Term term);
 
-  /// With `is_for_all_replicas`, the message also reaches a leader that this node does not know
-  /// yet.
+  /// With `is_for_all_replicas`, the followers get the message too and keep it for their next
+  /// leader. Beyond kMaxBroadcastCount messages in a heartbeat interval, only the leader gets it.
   template <typename Body>
   void send_message(SiteId site, const Body& body, const SendOptions& options,
                     bool is_for_all_replicas = false) {
@@ -40,7 +43,8 @@ class SiteRouter {
     } else if (site < peers_.size()) {
       mark_needed(site);
       encode_envelope(body);
-      transmit_envelope(site, options, is_for_all_replicas);
+      transmit_envelope(site, options,
+                        is_for_all_replicas && broadcast_count_++ < kMaxBroadcastCount);
     }
   }
 
@@ -58,6 +62,12 @@ class SiteRouter {
   [[nodiscard]] Duration get_round_trip(SiteId site) const;
   /// The longest round trip between two replicas of `site`; 0 if they share one location.
   [[nodiscard]] Duration get_replica_round_trip(SiteId site) const;
+  /// From the failure of the leader of `site` until its successor serves; 0 with one replica.
+  [[nodiscard]] Duration get_failover_time(SiteId site) const;
+  /// True if a new leader of `site` could be too late to ask for a decision with this `deadline`.
+  [[nodiscard]] bool is_deadline_near(SiteId site, WallTime deadline) const {
+    return site < peers_.size() && deadline < node_.now.wall + peers_[site].inquiry_lead;
+  }
   [[nodiscard]] bool is_reachable(SiteId site) const;
   /// Makes `site` a contact. Returns false if it has not responded yet, so that a message to it
   /// may first need a handshake.
@@ -76,6 +86,8 @@ class SiteRouter {
   void describe_peers(protocol::StatusReply& status) const;
 
  private:
+  static constexpr std::size_t kMaxBroadcastCount = 256;
+
   struct Peer {
     state::Term term{};
     ReplicaIndex leader = 0;
@@ -84,6 +96,8 @@ class SiteRouter {
     sched::AdmissionLevel admission_level = 0;
     Duration round_trip{};
     std::optional<Duration> replica_round_trip;
+    /// For is_deadline_near().
+    Duration inquiry_lead = kLocalFailoverTime;
     MonotonicTime needed_until;
     MonotonicTime requested_until;
     MonotonicTime last_heard_at;
@@ -119,6 +133,7 @@ class SiteRouter {
   std::vector<SiteEvent> events_;
   state::SiteList witnesses_;
   MonotonicTime next_heartbeat_at_;
+  std::size_t broadcast_count_ = 0;
   sched::AdmissionLevel announced_level_ = 0;
   ByteWriter envelope_;
   ByteWriter local_messages_;

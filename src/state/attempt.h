@@ -34,7 +34,7 @@ struct AttemptHeader {
   AttemptId id;
   TransactionId transaction;
   WallTime deadline;
-  /// Participants start recovery this long before `deadline`; negative means after it.
+  /// Requests for recovery arrive this long before `deadline`; negative means after it.
   Duration recovery_lead{};
   Criticality criticality = 0;
   /// Sequence of the parent's attempt if that was undecided when this one started, else 0.

@@ -7,10 +7,19 @@
 
 namespace firmdb::state {
 
-/// Above kRevokeBallot, home owns the odd ballots and the first witness the even ones.
+/// Home owns ballot 0 and the odd ballots, and the first witness the other even ones.
 using Ballot = std::uint32_t;
 inline constexpr Ballot kCommitBallot = 0;
+/// Home revokes a proposal in these two ballots, with the second and with the first witness. Their
+/// value is always abort, so home need not log them.
 inline constexpr Ballot kRevokeBallot = 1;
+inline constexpr Ballot kOverrideBallot = 3;
+/// The first ballot of the first witness.
+inline constexpr Ballot kRecoveryBallot = 2;
+
+constexpr bool is_witness_ballot(Ballot ballot) {
+  return ballot != kCommitBallot && ballot % 2 == 0;
+}
 
 struct CommitValue {
   Timestamp timestamp{};
@@ -29,7 +38,11 @@ struct DeciderState {
   /// `accepted` holds the final value.
   bool is_chosen = false;
 
-  /// Requires `is_chosen`. nullopt: abort.
+  /// At the second witness, this proves that the outcome is abort: that witness is in every quorum
+  /// that can choose commit after ballot 0, and it never accepts commit again.
+  [[nodiscard]] bool has_accepted_abort() const { return accepted && !accepted->commit; }
+
+  /// Requires `accepted`. nullopt: abort.
   [[nodiscard]] std::optional<Timestamp> get_commit_timestamp() const {
     return accepted->commit ? std::optional(accepted->commit->timestamp) : std::nullopt;
   }

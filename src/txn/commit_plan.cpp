@@ -3,6 +3,7 @@
 #include <span>
 
 #include "participant/row_bounds.h"
+#include "protocol/client_messages.h"
 
 namespace firmdb::txn {
 namespace {
@@ -124,24 +125,24 @@ GuardEvaluation evaluate_guards(const Attempt& attempt) {
 CommitTiming estimate_timing(const site::LeaderContext& context, Duration round_trip,
                              const state::SiteList& witnesses) {
   const Duration log_time = context.log.get_latency();
-  Duration decide_time = log_time;
-  Duration recovery_time = round_trip + (2 * log_time);
-  if (!witnesses.empty()) {
-    const Duration nearer = context.router.get_round_trip(witnesses.front());
-    const Duration farther = context.router.get_round_trip(witnesses.back());
-    decide_time += nearer + log_time;
-    // Participant to first witness to second witness and back, each leg bounded by the path through
-    // home, and four log writes.
-    recovery_time += (2 * nearer) + farther + (2 * log_time);
-  }
   const Duration clock_error = context.node.options.max_clock_error;
-  // Recovery starts as soon as it cannot disturb a commit, even if a later start would suffice.
-  const Duration min_lead = witnesses.empty() ? decide_time : Duration();
-  const Duration recovery_lead = std::max(recovery_time - kAnswerGrace, min_lead) + clock_error;
-  // A later proposal would find the first witness recovering. If the second one were silent, home
-  // would then need another ballot, for which no time is reserved.
-  return {round_trip, recovery_lead, std::max(decide_time + clock_error, recovery_lead),
-          decide_time};
+  const Duration release_lead = (round_trip / 2) + log_time + clock_error - kAnswerGrace;
+  if (witnesses.empty()) {
+    const Duration control_lead = log_time + std::max(clock_error, release_lead);
+    return {round_trip, control_lead - log_time, control_lead, log_time};
+  }
+  const Duration nearer = context.router.get_round_trip(witnesses.front());
+  const Duration farther = context.router.get_round_trip(witnesses.back());
+  const Duration decide_time = farther + (2 * log_time);
+  // From the first witness to the second, back, and on to a participant. Each leg is bounded by the
+  // path through home, and half of `nearer` is a margin.
+  const Duration recovery_lead = (2 * nearer) + farther + (3 * log_time) + release_lead;
+  const Duration revocation_lead = farther + (2 * log_time) + release_lead;
+  // The second witness accepts a proposal until the first one has logged its ballot. If the second
+  // is silent, home must notice that in time to revoke the proposal.
+  const Duration control_lead = std::max(
+      {decide_time + clock_error, recovery_lead - log_time, revocation_lead + farther + log_time});
+  return {round_trip, recovery_lead, control_lead, decide_time, revocation_lead};
 }
 
 Duration estimate_child_lead(const site::LeaderContext& context,
@@ -152,24 +153,44 @@ Duration estimate_child_lead(const site::LeaderContext& context,
     // The outcome, a handoff and a contingency each take one log write, and one more is a margin.
     const int write_count =
         2 + (home != context.get_site() ? 1 : 0) + (trigger.contingency ? 1 : 0);
-    const Duration handoff_time = home != context.get_site()
-                                      ? context.router.get_round_trip(home) + kLocalFailoverTime
-                                      : Duration();
+    const Duration handoff_time =
+        home != context.get_site() ? context.router.get_round_trip(home) + site::kLocalFailoverTime
+                                   : Duration();
     child_time = std::max(child_time, handoff_time + (write_count * context.log.get_latency()));
   }
   return decide_time + child_time - kAnswerGrace + context.node.options.max_clock_error;
 }
 
+ShardDelays collect_shard_delays(const site::LeaderContext& context,
+                                 const Transaction& transaction) {
+  ShardDelays shards(context, context.get_site());
+  for (const SiteProgress& progress : transaction.attempt.sites) {
+    shards.add_site(context, progress.site);
+  }
+  for (const program::Trigger& trigger : transaction.attempt.effects.triggers) {
+    shards.add_site(context, trigger.site.value_or(context.get_site()));
+  }
+  if (transaction.client && transaction.client->is_declared_read_only) {
+    shards.failover_time = shards.reserved_time = {};
+  }
+  return shards;
+}
+
 Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& shards) {
-  // Within a site the full lead would cost on-time commits: journal/simulator.md.
-  constexpr Duration kMaxLocalMargin = std::chrono::milliseconds(4);
-  // The leader fails just before the decision is logged, and its successor decides again. The
-  // decision then travels to a participant, which logs it.
+  // Home's leader fails just before it logs the decision, or a participant's as the decision
+  // arrives. The successor then logs it.
   const Duration decide_time = std::max(timing.decide_time, shards.write_time);
-  const Duration release_time =
-      ((timing.vote_time + shards.replica_round_trip) / 2) + shards.write_time;
-  const Duration lead = (2 * decide_time) + shards.failover_time + release_time - kAnswerGrace;
-  return shards.spans_sites() ? lead : std::min(lead, timing.decide_time + kMaxLocalMargin);
+  const Duration release_time = (timing.vote_time + shards.replica_round_trip) / 2;
+  const Duration answer_time = shards.replica_round_trip + protocol::kAnswerMargin;
+  return decide_time + shards.reserved_time + shards.write_time +
+         std::max(release_time, answer_time) - kAnswerGrace;
+}
+
+Duration compute_fault_reserve(Duration usable_time, const ShardDelays& shards) {
+  constexpr Duration kUnreservedTime = std::chrono::milliseconds(40);
+  constexpr int kReserveDivisor = 4;
+  return std::clamp((usable_time - kUnreservedTime) / kReserveDivisor, Duration(),
+                    2 * shards.failover_time);
 }
 
 }  // namespace firmdb::txn

@@ -29,6 +29,8 @@ struct CommitTiming {
   Duration control_lead{};
   /// The time from the control point to the logged decision.
   Duration decide_time{};
+  /// With witnesses, home must revoke a proposal this long before the deadline.
+  Duration revocation_lead{};
 };
 
 /// `round_trip` is the longest to any participant.
@@ -40,9 +42,17 @@ CommitTiming estimate_timing(const site::LeaderContext& context, Duration round_
 Duration estimate_child_lead(const site::LeaderContext& context,
                              const std::vector<program::Trigger>& triggers, Duration decide_time);
 
+/// The delays of the shards whose failover `transaction` must allow for.
+ShardDelays collect_shard_delays(const site::LeaderContext& context,
+                                 const Transaction& transaction);
+
 /// The control lead with which the answer and the lock release come within kAnswerGrace after the
-/// transaction's deadline, although one of the leaders of `shards` fails. It is capped unless a
-/// shard spans sites.
+/// transaction's deadline, although one of the leaders of `shards` fails.
 Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& shards);
+
+/// The further control lead, for a second fault or a slow leader, of a transaction that has
+/// `usable_time` from its event to its control point. It is 0 if that is little more than a commit
+/// takes.
+Duration compute_fault_reserve(Duration usable_time, const ShardDelays& shards);
 
 }  // namespace firmdb::txn

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/assert.h"
-#include "txn/commit_plan.h"
 
 namespace firmdb::txn {
 namespace {
@@ -170,11 +169,7 @@ void Coordinator::enqueue_transaction(Transaction& transaction) {
   const TransactionInfo& info = transaction.info;
   transaction.phase = Phase::kQueued;
   if (transaction.attempt.header.id.sequence == 0) {
-    const CommitTiming timing = estimate_timing(context_, {}, {});
-    const Duration failover_lead = estimate_failover_lead(timing, {context_, context_.get_site()});
-    set_control_point(
-        transaction, info.deadline - transaction.contingency_reserve,
-        std::max(timing.control_lead, failover_lead - transaction.contingency_reserve));
+    set_initial_control_point(transaction);
   }
   context_.queue.push_task(
       info.criticality, info.deadline, context_.node.now.monotonic,

@@ -89,6 +89,7 @@ class Coordinator {
   [[nodiscard]] Transaction* find_attempt(const AttemptId& id) const;
 
   // coordinator_timers.cpp
+  void set_initial_control_point(Transaction& transaction);
   void set_control_point(Transaction& transaction, WallTime deadline, Duration lead);
   void arm_timer(Transaction& transaction);
   void handle_timer(Transaction& transaction);

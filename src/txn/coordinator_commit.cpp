@@ -11,9 +11,27 @@ Duration estimate_reply_time(const site::LeaderContext& context,
   return context.router.get_round_trip(header.witnesses.back()) + (2 * context.log.get_latency());
 }
 
+WallTime find_revocation_time(const site::LeaderContext& context, const Attempt& attempt,
+                              WallTime overdue_at) {
+  const state::AttemptHeader& header = attempt.header;
+  if (overdue_at <= header.deadline - header.recovery_lead) {
+    return header.deadline - header.recovery_lead;
+  }
+  Duration round_trip{};
+  for (const SiteId participant : attempt.list_participants()) {
+    round_trip = std::max(round_trip, context.router.get_round_trip(participant));
+  }
+  const Duration lead = estimate_timing(context, round_trip, header.witnesses).revocation_lead;
+  return std::min(overdue_at, header.deadline - std::max(lead, Duration()));
+}
+
 }  // namespace
 
 void Coordinator::handle_vote(SiteId sender, const site::YesVote& vote) {
+  if (vote.attempt.term != context_.term) {
+    // A deposed leader sent the prepare, and may never send the abort.
+    handle_inquiry(sender, {{vote.attempt}, true});
+  }
   Transaction* transaction = find_attempt(vote.attempt);
   if (transaction == nullptr || transaction->phase != Phase::kVoting) {
     return;
@@ -151,13 +169,15 @@ void Coordinator::propose_commit(Transaction& transaction) {
   // From here the control point is the time at which the proposal is revoked.
   const Duration reply_time = estimate_reply_time(context_, header);
   transaction.control_point =
-      std::min(std::max(get_time() + (3 * reply_time / 2), header.deadline - header.recovery_lead),
-               header.deadline);
+      find_revocation_time(context_, transaction.attempt, get_time() + (3 * reply_time / 2));
   transaction.phase = Phase::kProposed;
   // One acceptance is enough, so with time to spare the second witness is asked only if the first
   // is late.
   if (header.criticality < kMaxCriticality &&
-      get_time() + (4 * reply_time) < transaction.control_point) {
+      get_time() + (3 * reply_time) < transaction.control_point &&
+      get_time() + (4 * reply_time) +
+              (3 * context_.router.get_round_trip(header.witnesses.back())) <
+          header.deadline) {
     send_requests(transaction, header.witnesses[header.id.sequence % 2], false);
     transaction.resend_at = context_.node.now.monotonic + (2 * reply_time);
     arm_timer(transaction);
@@ -168,7 +188,8 @@ void Coordinator::propose_commit(Transaction& transaction) {
 
 void Coordinator::handle_report(SiteId witness, const site::BallotMessage& report) {
   const std::optional<state::Acceptance>& accepted = report.input.accepted;
-  if (accepted && accepted->ballot == state::kCommitBallot) {
+  // Invariant: once a witness has accepted commit in any ballot, only home can bring about abort.
+  if (accepted && accepted->commit) {
     Transaction* transaction = find_attempt(report.attempt);
     if (transaction != nullptr && transaction->phase == Phase::kProposed &&
         get_time() <= transaction->attempt.header.deadline) {
@@ -185,15 +206,10 @@ void Coordinator::handle_report(SiteId witness, const site::BallotMessage& repor
   }
   settler_.handle_report(witness, report);
   Transaction* transaction = find_attempt(report.attempt);
-  if (transaction != nullptr && transaction->phase == Phase::kProposed) {
-    // `witness` is recovering, which cannot finish if the other one is silent, so home's own ballot
-    // starts as soon as the other's acceptance is overdue.
-    const state::AttemptHeader& header = transaction->attempt.header;
-    const Timeline& timeline = transaction->verdict.timeline;
-    const WallTime overdue_at =
-        timeline.started_at + timeline.proposed + estimate_reply_time(context_, header);
-    transaction->control_point = std::min(
-        transaction->control_point, std::max(overdue_at, header.deadline - header.recovery_lead));
+  if (transaction != nullptr && transaction->phase == Phase::kProposed &&
+      !context_.router.has_heard_recently(transaction->attempt.header.witnesses.back())) {
+    // The first witness is recovering and the second is silent, so neither will accept.
+    transaction->control_point = get_time();
     arm_timer(*transaction);
   }
 }
@@ -250,7 +266,8 @@ void Coordinator::handle_inquiry(SiteId sender, const site::Inquire& inquiry) {
     }
   }
   if (!forgotten.attempts.empty()) {
-    context_.send_completion(sender, forgotten);
+    context_.send_completion(sender, forgotten, inquiry.is_urgent ? kMaxCriticality : 0,
+                             inquiry.is_urgent);
   }
 }
 

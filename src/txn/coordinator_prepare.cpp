@@ -37,25 +37,21 @@ void raise_criticality(Attempt& attempt) {
 struct ControlLeads {
   /// To the attempt's deadline, which a reading or a contingency can make earlier.
   Duration attempt_lead{};
-  /// To the transaction's deadline.
+  /// To the transaction's deadline, and to the expiry of its readings.
   Duration failover_lead{};
 };
 
-ControlLeads estimate_control_leads(const site::LeaderContext& context, const Attempt& attempt,
-                                    const CommitTiming& timing) {
-  const std::vector<program::Trigger>& triggers = attempt.effects.triggers;
-  ShardDelays shards(context, context.get_site());
-  for (const SiteProgress& progress : attempt.sites) {
-    shards.add_site(context, progress.site);
-  }
-  for (const program::Trigger& trigger : triggers) {
-    shards.add_site(context, trigger.site.value_or(context.get_site()));
-  }
+ControlLeads estimate_control_leads(const site::LeaderContext& context,
+                                    const std::vector<program::Trigger>& triggers,
+                                    const CommitTiming& timing, const ShardDelays& shards) {
   const Duration child_lead = estimate_child_lead(context, triggers, timing.decide_time);
   ControlLeads leads{std::max(timing.control_lead, child_lead),
                      estimate_failover_lead(timing, shards)};
-  if (shards.spans_sites() && !triggers.empty()) {
-    leads.failover_lead = std::max(leads.failover_lead, child_lead + shards.failover_time);
+  if (!triggers.empty()) {
+    // `child_lead` allows for one failover within a site.
+    leads.failover_lead = std::max(
+        leads.failover_lead, child_lead + shards.reserved_time -
+                                 (shards.spans_sites() ? Duration() : site::kLocalFailoverTime));
   }
   return leads;
 }
@@ -118,10 +114,15 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
       std::min(attempt.header.deadline,
                info.event_time + attempt.effects.inline_deadline.value_or(2 * kMaxTimeout));
   const CommitTiming timing = estimate_timing(context_, round_trip, attempt.header.witnesses);
-  const ControlLeads leads = estimate_control_leads(context_, attempt, timing);
-  const WallTime control_point =
+  const ShardDelays shards = collect_shard_delays(context_, transaction);
+  const ControlLeads leads =
+      estimate_control_leads(context_, attempt.effects.triggers, timing, shards);
+  WallTime control_point =
       std::min(deadline - leads.attempt_lead, info.deadline - leads.failover_lead);
-  const Duration needed_time = timing.vote_time + leads.attempt_lead;
+  control_point -=
+      compute_fault_reserve(control_point - (2 * timing.vote_time) - info.event_time, shards);
+  const Duration data_lead = std::max(leads.attempt_lead, leads.failover_lead);
+  const Duration needed_time = timing.vote_time + data_lead;
   const Duration min_deadline =
       get_time() + timing.vote_time + (deadline - control_point) - info.event_time;
   const bool is_infeasible = get_time() + timing.vote_time > control_point;
@@ -140,10 +141,12 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
                         {Reason::kStaleReading, "a reading expires before the commit"});
     return false;
   }
-  attempt.header.recovery_lead = timing.recovery_lead;
   const WallTime attempt_deadline = std::min(deadline, data_deadline);
-  set_control_point(transaction, attempt_deadline,
-                    std::max(leads.attempt_lead, attempt_deadline - control_point));
+  const Duration lead = attempt_deadline - std::min(control_point, data_deadline - data_lead);
+  // Recovery starts as soon as it cannot disturb a commit, even if a later start would suffice.
+  attempt.header.recovery_lead = std::max(
+      timing.recovery_lead, attempt.header.witnesses.empty() ? lead - timing.decide_time : lead);
+  set_control_point(transaction, attempt_deadline, lead);
   return true;
 }
 

@@ -1,4 +1,5 @@
 // Control points and retransmission.
+#include "txn/commit_plan.h"
 #include "txn/coordinator.h"
 
 namespace firmdb::txn {
@@ -12,6 +13,18 @@ constexpr Duration kResendInterval = 150ms;
 constexpr Duration kValidationResendInterval = 20ms;
 
 }  // namespace
+
+void Coordinator::set_initial_control_point(Transaction& transaction) {
+  const CommitTiming timing = estimate_timing(context_, {}, {});
+  const ShardDelays shards = collect_shard_delays(context_, transaction);
+  const Duration reserve = transaction.contingency_reserve;
+  const WallTime deadline = transaction.info.deadline - reserve;
+  const Duration lead =
+      std::max(timing.control_lead, estimate_failover_lead(timing, shards) - reserve);
+  set_control_point(
+      transaction, deadline,
+      lead + compute_fault_reserve(deadline - lead - transaction.info.event_time, shards));
+}
 
 void Coordinator::set_control_point(Transaction& transaction, WallTime deadline, Duration lead) {
   transaction.attempt.header.deadline = deadline;

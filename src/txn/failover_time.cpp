@@ -5,15 +5,6 @@ namespace {
 
 constexpr Duration kSyncTime = std::chrono::milliseconds(2);
 
-// A follower's timeout ends two round trips after the failure, including the last heartbeat and a
-// change of candidate. The pre-vote, the vote and the first entry take one each, and so does the
-// election slot of a second failed replica.
-Duration estimate_failover_time(const SiteTopology& site, Duration replica_round_trip) {
-  const auto max_failed_count = std::ssize(site.replica_locations) / 2;
-  return max_failed_count == 0 ? Duration()
-                               : kLocalFailoverTime + ((4 + max_failed_count) * replica_round_trip);
-}
-
 }  // namespace
 
 void ShardDelays::add_site(const site::LeaderContext& context, SiteId site) {
@@ -22,8 +13,8 @@ void ShardDelays::add_site(const site::LeaderContext& context, SiteId site) {
   }
   const Duration round_trip = context.router.get_replica_round_trip(site);
   replica_round_trip = std::max(replica_round_trip, round_trip);
-  failover_time =
-      std::max(failover_time, estimate_failover_time(context.node.topology[site], round_trip));
+  failover_time = std::max(failover_time, context.router.get_failover_time(site));
+  reserved_time = failover_time * context.node.options.reserved_failover_count;
   write_time = std::max(context.log.get_latency(),
                         spans_sites() ? replica_round_trip + kSyncTime : Duration());
 }
@@ -32,8 +23,8 @@ Duration estimate_min_timeout(const site::NodeContext& node, const site::SiteRou
   const Duration round_trip = router.get_replica_round_trip(node.id.site);
   // The lost request, the new leader's announcement, the repeated request and its refusal take two
   // round trips. kAnswerGrace covers kLocalFailoverTime.
-  return std::max(estimate_failover_time(node.topology[node.id.site], round_trip) +
-                      (2 * round_trip) - kLocalFailoverTime,
+  return std::max((router.get_failover_time(node.id.site) * node.options.reserved_failover_count) +
+                      (2 * round_trip) - site::kLocalFailoverTime,
                   Duration());
 }
 

@@ -5,15 +5,14 @@
 
 namespace firmdb::txn {
 
-/// The failover of a shard at one location, with the default election timeout.
-inline constexpr Duration kLocalFailoverTime = std::chrono::milliseconds(15);
-
 /// The largest delays among the shards of some sites.
 struct ShardDelays {
   /// Between two replicas; 0 unless a shard spans sites.
   Duration replica_round_trip{};
   /// From a leader's failure until its successor serves; 0 without a second replica.
   Duration failover_time{};
+  /// `failover_time` times EngineOptions::reserved_failover_count.
+  Duration reserved_time{};
   /// A log write, also if the leader's nearest replicas have failed.
   Duration write_time{};
 

@@ -1,7 +1,5 @@
 #include "txn/settler.h"
 
-#include "txn/failover_time.h"
-
 namespace firmdb::txn {
 namespace {
 
@@ -25,41 +23,16 @@ site::Resolve make_resolve(const HomeAttempt& attempt) {
 
 }  // namespace
 
-// If the participant's leader fails before it logs `message`, its successor needs a round trip to
-// inquire. Where that would end after kAnswerGrace, home sends `message` again unasked.
-void Settler::schedule_repeat(SiteId participant, const site::Resolve& message) {
-  if (participant == context_.get_site()) {
-    return;
-  }
-  const ShardDelays shard(context_, participant);
-  const Duration round_trip =
-      context_.router.get_round_trip(participant) + shard.replica_round_trip;
-  const Instant now = context_.node.now;
-  const Duration max_delay = message.resolution.deadline + kAnswerGrace - now.wall -
-                             context_.node.options.max_clock_error - (round_trip / 2) -
-                             shard.write_time;
-  if (shard.failover_time > Duration() &&
-      shard.write_time + shard.failover_time + round_trip > max_delay) {
-    repeats_.add_timer(now.monotonic + std::max(max_delay, shard.failover_time),
-                       {participant, message});
-  }
-}
-
-void Settler::send_repeat(const RepeatedResolution& repeat) {
-  const Settlement* settlement = settlements_.find(repeat.message.resolution.attempt);
-  if (!repeat.message.needs_acknowledgement ||
-      (settlement != nullptr && contains_site(settlement->unacknowledged, repeat.participant))) {
-    context_.router.send_message(repeat.participant, repeat.message,
-                                 {kCompletionPriority, kAnswerGrace}, true);
-  }
+void Settler::send_resolve(SiteId participant, const site::Resolve& message, Criticality urgency) {
+  context_.send_completion(
+      participant, message, urgency,
+      context_.router.is_deadline_near(participant, message.resolution.deadline));
 }
 
 void Settler::drop_attempt(const state::AttemptHeader& header,
                            const state::SiteList& participants) {
   for (const SiteId participant : participants) {
-    const site::Resolve message{{header.id, header.deadline}};
-    context_.send_completion(participant, message);
-    schedule_repeat(participant, message);
+    send_resolve(participant, {{header.id, header.deadline}}, 0);
   }
   context_.log.append_record(state::ForgetRecord{{header.id}});
 }
@@ -68,25 +41,46 @@ void Settler::append_step(const state::AttemptHeader& header, BallotStep step,
                           const state::DeciderState& input, SiteId partner) {
   context_.log.append_record(
       state::BallotRecord{{header.id, header.deadline, header.criticality, step, input}, partner});
+  context_.log.expedite_entry(header.deadline);
 }
 
-void Settler::start_ballot(const state::AttemptHeader& header, const Settlement& settlement,
+void Settler::start_ballot(const state::AttemptHeader& header, Settlement& settlement,
                            SiteId witness) {
   context_.node.metrics.increment(site::Counter::kHomeBallots);
+  settlement.has_own_ballot = true;
   append_step(header, BallotStep::kStart, {settlement.highest_ballot}, witness);
 }
 
+// Invariant: only the leader that started an attempt accepts ballot 0 for home. It has not done so
+// in a record that can still be logged, so the revocation needs no logged promise.
 void Settler::revoke_attempt(const state::AttemptHeader& header) {
   context_.node.metrics.increment(site::Counter::kRevocations);
-  Settlement& settlement = settlements_.find_or_insert(header.id);
-  settlement.is_revoking = true;
-  if (settlement.rejecting_witness) {
-    // That witness would reject kRevokeBallot too, one round trip later.
-    start_ballot(header, settlement, *settlement.rejecting_witness);
+  const HomeAttempt& attempt = *context_.state.home_attempts.find(header.id);
+  if (header.witnesses.empty()) {
+    const state::DeciderState aborted{.accepted = state::Acceptance{state::kRevokeBallot}};
+    announce_outcome(attempt, aborted);
+    append_step(header, BallotStep::kAccept, aborted, context_.get_site());
     return;
   }
-  append_step(header, BallotStep::kAccept, {.accepted = state::Acceptance{state::kRevokeBallot}},
-              context_.get_site());
+  Settlement& settlement = settlements_.find_or_insert(header.id);
+  const bool has_own_ballot = attempt.decider.promised > state::kRevokeBallot;
+  settlement.stage = has_own_ballot ? Stage::kRecovering : Stage::kRevoking;
+  for (const SiteId witness : header.witnesses) {
+    send_revocation(header, witness);
+  }
+  if (has_own_ballot) {
+    start_ballot(header, settlement, header.witnesses.back());
+  }
+  schedule_retry(attempt, settlement);
+}
+
+void Settler::send_revocation(const state::AttemptHeader& header, SiteId witness) {
+  const state::Acceptance abort{witness == header.witnesses.front() ? state::kOverrideBallot
+                                                                    : state::kRevokeBallot};
+  context_.send_recovery(
+      witness,
+      site::BallotMessage{
+          header.id, header.deadline, kMaxCriticality, BallotStep::kAccept, {.accepted = abort}});
 }
 
 void Settler::forget_attempt(const AttemptId& id) {
@@ -94,51 +88,81 @@ void Settler::forget_attempt(const AttemptId& id) {
   forget_at_ = std::min(forget_at_, context_.node.now.monotonic + kForgetDelay);
 }
 
-void Settler::send_ballot(const HomeAttempt& attempt, BallotStep step, SiteId witness) {
+void Settler::send_join(const HomeAttempt& attempt, Settlement& settlement, SiteId witness) {
   const state::AttemptHeader& header = attempt.record.header;
-  context_.send_completion(
-      witness,
-      site::BallotMessage{header.id, header.deadline, kMaxCriticality, step, attempt.decider},
-      kMaxCriticality);
+  settlement.stage = Stage::kRecovering;
+  context_.send_recovery(witness, site::BallotMessage{header.id, header.deadline, kMaxCriticality,
+                                                      BallotStep::kJoin, attempt.decider});
+  schedule_retry(attempt, settlement);
 }
 
-void Settler::send_outcome(const HomeAttempt& attempt, SiteId participant, Criticality urgency) {
-  context_.send_completion(participant, make_resolve(attempt), urgency);
-}
-
+// Sending the ballot invalidates the first witness's reply to the revocation, so it waits until
+// that reply is overdue.
 void Settler::on_ballot_logged(const state::BallotRecord& record) {
-  const HomeAttempt& attempt = *context_.state.home_attempts.find(record.request.attempt);
-  if (record.request.step == BallotStep::kStart) {
-    send_ballot(attempt, BallotStep::kJoin, record.partner);
-  } else if (attempt.decider.promised == state::kRevokeBallot) {
-    for (const SiteId witness : attempt.record.header.witnesses) {
-      send_ballot(attempt, BallotStep::kAccept, witness);
+  Settlement* settlement = settlements_.find(record.request.attempt);
+  if (record.request.step == BallotStep::kStart && settlement != nullptr &&
+      (settlement->stage == Stage::kRecovering ||
+       (settlement->stage == Stage::kRevoking && settlement->retry_count > 0))) {
+    send_join(*context_.state.home_attempts.find(record.request.attempt), *settlement,
+              record.partner);
+  }
+}
+
+void Settler::announce_outcome(const HomeAttempt& attempt, const state::DeciderState& proof) {
+  const state::AttemptHeader& header = attempt.record.header;
+  for (const SiteId participant : attempt.record.participants) {
+    if (context_.router.is_deadline_near(participant, header.deadline)) {
+      context_.send_recovery(
+          participant, site::Resolve{{header.id, header.deadline, proof.get_commit_timestamp()}});
     }
   }
-  schedule_retry(attempt, settlements_.find_or_insert(record.request.attempt));
+}
+
+void Settler::learn_outcome(const state::AttemptHeader& header, state::DeciderState proof,
+                            SiteId witness) {
+  if (Settlement* settlement = settlements_.find(header.id)) {
+    settlement->stage = Stage::kLearned;
+  }
+  proof.is_chosen = true;
+  append_step(header, BallotStep::kLearn, proof, witness);
 }
 
 void Settler::handle_report(SiteId witness, const site::BallotMessage& report) {
   const HomeAttempt* attempt = context_.state.home_attempts.find(report.attempt);
-  if (attempt == nullptr || attempt->decider.is_chosen) {
+  if (attempt == nullptr || attempt->decider.is_chosen ||
+      !contains_site(attempt->record.header.witnesses, witness)) {
+    return;
+  }
+  const state::AttemptHeader& header = attempt->record.header;
+  Settlement* settlement = settlements_.find(header.id);
+  if (settlement != nullptr && settlement->stage == Stage::kLearned) {
     return;
   }
   const state::DeciderState& other = report.input;
-  const state::Ballot own_ballot = attempt->decider.promised;
-  if (other.is_chosen || (own_ballot != state::kCommitBallot && other.accepted &&
-                          other.accepted->ballot == own_ballot)) {
-    append_step(attempt->record.header, BallotStep::kLearn, other, witness);
-    return;
+  if ((other.is_chosen && other.accepted) ||
+      (witness == header.witnesses.back() && other.has_accepted_abort())) {
+    announce_outcome(*attempt, other);
+    learn_outcome(header, other, witness);
+  } else if (settlement != nullptr) {
+    advance_revocation(*attempt, *settlement, witness, other);
   }
-  Settlement& settlement = settlements_.find_or_insert(report.attempt);
-  if (other.promised <= std::max(own_ballot, settlement.highest_ballot)) {
-    return;
-  }
-  settlement.highest_ballot = other.promised;
-  if (settlement.is_revoking) {
-    start_ballot(attempt->record.header, settlement, witness);
-  } else {
-    settlement.rejecting_witness = witness;
+}
+
+void Settler::advance_revocation(const HomeAttempt& attempt, Settlement& settlement, SiteId witness,
+                                 const state::DeciderState& other) {
+  const state::AttemptHeader& header = attempt.record.header;
+  const state::Ballot ballot = other.accepted.value_or(state::Acceptance()).ballot;
+  if (ballot == state::kOverrideBallot && settlement.stage == Stage::kRevoking) {
+    learn_outcome(header, other, witness);
+  } else if (ballot > state::kOverrideBallot && ballot == attempt.decider.promised) {
+    append_step(header, BallotStep::kLearn, other, witness);
+  } else if (other.promised > std::max(attempt.decider.promised, settlement.highest_ballot)) {
+    settlement.highest_ballot = other.promised;
+    settlement.stage = Stage::kRecovering;
+    start_ballot(header, settlement, witness);
+  } else if (witness == header.witnesses.back() && !settlement.has_own_ballot) {
+    // It has accepted commit in a ballot of the first witness, which has not replied to home.
+    start_ballot(header, settlement, witness);
   }
 }
 
@@ -147,9 +171,12 @@ void Settler::on_attempt_chosen(const HomeAttempt& attempt) {
   settlement.unacknowledged = attempt.record.participants;
   settlement.retry_count = 0;
   const bool is_late = attempt.decider.accepted->ballot != state::kCommitBallot;
+  if (is_late) {
+    // The record of the outcome follows.
+    context_.log.expedite_entry(attempt.record.header.deadline);
+  }
   for (const SiteId participant : settlement.unacknowledged) {
-    send_outcome(attempt, participant, is_late ? kMaxCriticality : 0);
-    schedule_repeat(participant, make_resolve(attempt));
+    send_resolve(participant, make_resolve(attempt), is_late ? kMaxCriticality : 0);
   }
   schedule_retry(attempt, settlement);
 }
@@ -173,7 +200,7 @@ bool Settler::answer_inquiry(SiteId inquirer, const AttemptId& id) {
   if (attempt != nullptr && attempt->decider.is_chosen) {
     const Settlement* settlement = settlements_.find(id);
     if (settlement != nullptr && contains_site(settlement->unacknowledged, inquirer)) {
-      send_outcome(*attempt, inquirer, kMaxCriticality);
+      context_.send_recovery(inquirer, make_resolve(*attempt));
     }
   }
   return attempt != nullptr;
@@ -183,8 +210,8 @@ void Settler::schedule_retry(const HomeAttempt& attempt, Settlement& settlement)
   const Duration interval =
       attempt.decider.is_chosen
           ? kOutcomeResendInterval
-          : context_.router.get_round_trip(attempt.record.header.witnesses.back()) +
-                (3 * context_.log.get_latency()) + 4ms;
+          : (3 * context_.router.get_round_trip(attempt.record.header.witnesses.back()) / 2) +
+                (2 * context_.log.get_latency()) + 1ms;
   settlement.retry_at = context_.node.now.monotonic +
                         (interval * std::min(settlement.retry_count + 1, kMaxBackoffFactor));
   retries_.add_timer(settlement.retry_at, attempt.record.header.id);
@@ -200,10 +227,13 @@ void Settler::retry_settlement(const HomeAttempt& attempt, Settlement& settlemen
   schedule_retry(attempt, settlement);
   for (const SiteId site : sites) {
     if (attempt.decider.is_chosen) {
-      send_outcome(attempt, site, 0);
-    } else if (attempt.decider.promised == state::kRevokeBallot) {
-      send_ballot(attempt, BallotStep::kAccept, site);
-    } else if (attempt.decider.promised > state::kRevokeBallot &&
+      send_resolve(site, make_resolve(attempt), 0);
+    } else if (settlement.stage == Stage::kRevoking && site == header.witnesses.back() &&
+               attempt.decider.promised > state::kOverrideBallot) {
+      send_join(attempt, settlement, site);
+    } else if (settlement.stage == Stage::kRevoking) {
+      send_revocation(header, site);
+    } else if (settlement.stage == Stage::kRecovering &&
                site == sites[settlement.retry_count % sites.size()]) {
       start_ballot(header, settlement, site);
     }
@@ -215,11 +245,10 @@ void Settler::resend_to_site(SiteId site) {
     const HomeAttempt* attempt =
         context_.state.home_attempts.find(decltype(settlements_)::get_key(settlement));
     if (contains_site(settlement.unacknowledged, site)) {
-      send_outcome(*attempt, site, 0);
+      send_resolve(site, make_resolve(*attempt), 0);
     } else if (attempt != nullptr && !attempt->decider.is_chosen &&
-               attempt->decider.promised == state::kRevokeBallot &&
                contains_site(attempt->record.header.witnesses, site)) {
-      send_ballot(*attempt, BallotStep::kAccept, site);
+      send_revocation(attempt->record.header, site);
     }
   });
 }
@@ -232,13 +261,12 @@ MonotonicTime Settler::poll() {
       retry_settlement(*context_.state.home_attempts.find(id), *settlement);
     }
   });
-  repeats_.run_due_timers(now, [&](const RepeatedResolution& repeat) { send_repeat(repeat); });
   if (now >= forget_at_) {
     context_.log.append_record(forgotten_);
     forgotten_.attempts.clear();
     forget_at_ = MonotonicTime::max();
   }
-  return std::min({forget_at_, retries_.get_next_time(), repeats_.get_next_time()});
+  return std::min(forget_at_, retries_.get_next_time());
 }
 
 }  // namespace firmdb::txn

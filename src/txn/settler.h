@@ -30,38 +30,44 @@ class Settler {
   MonotonicTime poll();
 
  private:
+  enum class Stage : std::uint8_t {
+    /// Home uses kRevokeBallot and kOverrideBallot.
+    kRevoking,
+    /// Home may have sent a higher ballot.
+    kRecovering,
+    /// Home has appended the outcome.
+    kLearned,
+  };
+
   struct Settlement {
     /// Once the outcome is chosen: the participants that have not acknowledged it.
     state::SiteList unacknowledged;
-    state::Ballot highest_ballot = state::kRevokeBallot;
-    /// The witness that reported `highest_ballot` before the revocation started.
-    std::optional<SiteId> rejecting_witness;
-    bool is_revoking = false;
+    state::Ballot highest_ballot = state::kOverrideBallot;
+    Stage stage = Stage::kRevoking;
+    /// Home has appended the promise of a ballot above kOverrideBallot.
+    bool has_own_ballot = false;
     unsigned retry_count = 0;
     MonotonicTime retry_at;
   };
 
-  struct RepeatedResolution {
-    SiteId participant = 0;
-    site::Resolve message;
-  };
-
-  void schedule_repeat(SiteId participant, const site::Resolve& message);
-  void send_repeat(const RepeatedResolution& repeat);
-  void start_ballot(const state::AttemptHeader& header, const Settlement& settlement,
-                    SiteId witness);
+  void send_revocation(const state::AttemptHeader& header, SiteId witness);
+  void start_ballot(const state::AttemptHeader& header, Settlement& settlement, SiteId witness);
+  void send_join(const state::HomeAttempt& attempt, Settlement& settlement, SiteId witness);
+  void advance_revocation(const state::HomeAttempt& attempt, Settlement& settlement, SiteId witness,
+                          const state::DeciderState& other);
+  /// Near the deadline, sends the participants an outcome that does not depend on home's log.
+  void announce_outcome(const state::HomeAttempt& attempt, const state::DeciderState& proof);
+  void learn_outcome(const state::AttemptHeader& header, state::DeciderState proof, SiteId witness);
   void forget_attempt(const state::AttemptId& id);
   void retry_settlement(const state::HomeAttempt& attempt, Settlement& settlement);
   void schedule_retry(const state::HomeAttempt& attempt, Settlement& settlement);
   void append_step(const state::AttemptHeader& header, state::BallotStep step,
                    const state::DeciderState& input, SiteId partner);
-  void send_ballot(const state::HomeAttempt& attempt, state::BallotStep step, SiteId witness);
-  void send_outcome(const state::HomeAttempt& attempt, SiteId participant, Criticality urgency);
+  void send_resolve(SiteId participant, const site::Resolve& message, Criticality urgency);
 
   site::LeaderContext& context_;
   state::StableMap<state::AttemptId, Settlement> settlements_;
   sched::TimerQueue<state::AttemptId> retries_;
-  sched::TimerQueue<RepeatedResolution> repeats_;
   state::ForgetRecord forgotten_;
   MonotonicTime forget_at_ = MonotonicTime::max();
 };

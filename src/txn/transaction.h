@@ -98,6 +98,8 @@ struct ClientRequest {
   /// Owned by Transaction::catalog.
   const program::Role* role = nullptr;
   bool is_read_only = false;
+  /// The client knows that, so it can answer `aborted` by itself if this site fails.
+  bool is_declared_read_only = false;
   /// The compiled SQL of the current step.
   std::shared_ptr<const program::Program> statement;
 

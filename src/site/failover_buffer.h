@@ -1,0 +1,30 @@
+// The recovery messages that a replica received while it did not lead. If it is elected soon after,
+// it handles them as delayed messages, which saves the round trip that asks for them again.
+#pragma once
+
+#include <deque>
+
+#include "site/messages.h"
+
+namespace firmdb::site {
+
+class FailoverBuffer {
+ public:
+  static constexpr std::size_t kCapacity = 1024;
+
+  struct Entry {
+    SiteId sender = 0;
+    Message message;
+    MonotonicTime expires_at;
+  };
+
+  /// Ignores a message that is no part of recovery. Beyond kCapacity, drops the oldest entry.
+  void add_entry(Entry entry);
+  /// Empties the buffer. Returns the entries that expire after `now`, in arrival order.
+  std::deque<Entry> take_entries(MonotonicTime now);
+
+ private:
+  std::deque<Entry> entries_;
+};
+
+}  // namespace firmdb::site

@@ -1,0 +1,108 @@
+// Revocation and recovery of an attempt at site 0, with witnesses 1 and 2 and participant 3.
+#include "tests/engine/engine_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+class RecoveryTest : public EngineTest {
+ public:
+  Submission submit_write(Duration timeout) {
+    return submit_call(0, "shed_pair", {0, 10}, {timeout, kMaxCriticality});
+  }
+  void pause_site(SiteId site) { faults.pause_nodes(cluster.list_nodes_at(site), 1s); }
+  void pause_leader(SiteId site) { faults.pause_nodes({&get_leader(site)}, 1s); }
+
+  /// Returns the time until site 3 has a running leader without locks.
+  Duration measure_release_time() {
+    const WallTime start_time = cluster.get_time();
+    const auto has_released = [](Node* node) {
+      return node->is_running_leader() && node->get_shard().list_locks().empty();
+    };
+    while (std::ranges::none_of(cluster.list_replicas(3), has_released) &&
+           cluster.get_time() < start_time + 500ms) {
+      run_for(100us);
+    }
+    return cluster.get_time() - start_time;
+  }
+};
+
+TEST_F(RecoveryTest, RevocationOverridesARecoveryInOneRoundTrip) {
+  pause_site(2);
+  const Submission call = submit_write(50ms);
+  run_until_sent<site::BallotMessage>(0);
+  faults.pause_nodes(cluster.list_nodes_at(0), call.deadline + 1ms - cluster.get_time());
+  EXPECT_THAT(wait_for_answer(call), is_aborted(Reason::kDeadlineMissed));
+  EXPECT_LT(call.answer->completed_at, faults.get_repair_time() + kRoundTrip + 3ms);
+  EXPECT_EQ(get_counter("witness_ballots"), 1);
+  EXPECT_EQ(get_counter("home_ballots"), 0);
+}
+
+TEST_F(RecoveryTest, SecondWitnessAnnouncesAbortWithoutTheFirst) {
+  submit_write(50ms);
+  run_until_sent<site::Prepare>(0);
+  pause_site(0);
+  run_until_sent<site::BallotMessage>(1);
+  pause_site(1);
+  EXPECT_LT(measure_release_time(), kRoundTrip + 3ms);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad);
+}
+
+TEST_F(RecoveryTest, FailoverOfTheSecondWitnessLosesNoBallot) {
+  submit_write(50ms);
+  run_until_sent<site::Prepare>(0);
+  pause_site(0);
+  run_until_sent<site::BallotMessage>(1);
+  pause_leader(2);
+  EXPECT_LT(measure_release_time(), 15ms + (kRoundTrip / 2));
+}
+
+TEST_F(RecoveryTest, FailoverOfTheParticipantLosesNoDecision) {
+  submit_write(50ms);
+  run_until_sent<site::BallotMessage>(0);
+  pause_site(0);
+  run_until_sent<site::Resolve>(1);
+  pause_leader(3);
+  EXPECT_LT(measure_release_time(), 15ms);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
+}
+
+TEST_F(RecoveryTest, SilentHomeLeavesTimeForAFailoverAtEachOtherSite) {
+  const Submission call = submit_write(110ms);
+  run_until_sent<site::BallotMessage>(0);
+  pause_site(0);
+  run_until_sent<site::Recover>(3);
+  pause_leader(1);
+  run_until_sent<site::BallotMessage>(1);
+  pause_leader(2);
+  run_until_sent<site::Resolve>(1);
+  pause_leader(3);
+  measure_release_time();
+  EXPECT_LE(cluster.get_time(), call.deadline + kAnswerGrace);
+}
+
+template <unsigned kFailoverCount>
+class FailoverReserveTest : public EngineTest {
+ public:
+  FailoverReserveTest()
+      : EngineTest([](ClusterOptions& options) {
+          options.placement = Placement::kNearestSites;
+          options.engine.reserved_failover_count = kFailoverCount;
+        }) {}
+};
+using OneFailoverReserveTest = FailoverReserveTest<1>;
+using NoFailoverReserveTest = FailoverReserveTest<0>;
+
+TEST_F(OneFailoverReserveTest, RefusesAShortDeadlineUnlessItIsReadOnly) {
+  EXPECT_THAT(run_sql(0, "CALL shed_pair(0, 10)", {70ms}),
+              ends_with(Status::kRefused, Reason::kDeadlineMissed));
+  EXPECT_THAT(run_sql(0, "SELECT load_kw FROM feeder WHERE site = 3 AND id = 0",
+                      {.timeout = 70ms, .is_read_only = true}),
+              is_committed());
+}
+
+TEST_F(NoFailoverReserveTest, CommitsWithAShortDeadline) {
+  EXPECT_THAT(run_sql(0, "CALL shed_pair(0, 10)", {70ms}), is_committed());
+}
+
+}  // namespace
+}  // namespace firmdb::sim
