@@ -22,8 +22,6 @@ struct Scenario {
   int burst_count = 0;
   bool has_lagging_subscriber = false;
   FaultGeneratorOptions faults;
-  /// Report Findings::known_misses as violations.
-  bool is_timing_strict = false;
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of

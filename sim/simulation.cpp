@@ -52,13 +52,6 @@ SimulationResult Simulation::run() {
   for (const auto& [check, count] : findings_.check_counts) {
     result.counters[fmt::format("check:{}", check)] = count;
   }
-  for (const Violation& miss : findings_.known_misses) {
-    result.counters[kKnownMissSeedCounter] = 1;
-    ++result.counters["known_miss:" + miss.check];
-    if (scenario_.is_timing_strict) {
-      result.violations.push_back(miss);
-    }
-  }
   for (const FaultRecord* fault : get_fault_log().list_faults({kStartTime, WallTime::max()})) {
     ++result.counters[fmt::format("fault:{}", fault->name)];
   }

@@ -6,9 +6,6 @@
 
 namespace firmdb::sim {
 
-/// This counter is 1 if the simulation had any Findings::known_misses.
-inline constexpr const char* kKnownMissSeedCounter = "known_miss:seeds";
-
 struct SimulationResult {
   std::vector<Violation> violations;
   /// Engine metrics, injected faults and applied checks.

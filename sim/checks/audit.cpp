@@ -61,33 +61,14 @@ bool Audit::is_history_complete() const {
   });
 }
 
-// docs/simulator.md describes the known misses.
-void Audit::classify_last_miss(const std::vector<SiteId>& sites, TimeWindow window) const {
-  const auto count_used_sites = [&](const std::set<SiteId>& fault_sites) {
-    return std::ranges::count_if(fault_sites,
-                                 [&](SiteId site) { return std::ranges::count(sites, site) > 0; });
-  };
-  Violation& miss = findings.violations.back();
-  // A fault that was repaired longer than this before the time limit explains no miss.
-  const Duration max_effect_time = options.placement == Placement::kSameSite ? 60ms : 150ms;
-  std::int64_t leader_fault_count = 0;
-  bool is_failover_slow = false;
+std::string Audit::describe_faults(TimeWindow window) const {
+  std::string description =
+      fmt::format("; {} sites, {} replicas, {}", options.site_count, options.replica_count,
+                  options.placement == Placement::kSameSite ? "same_site" : "nearest_sites");
   for (const FaultRecord* fault : faults.list_faults(window)) {
-    if (fault->end - kRecoveryAllowance + max_effect_time >= window.end) {
-      leader_fault_count += count_used_sites(fault->leader_sites);
-      is_failover_slow = is_failover_slow || count_used_sites(fault->slow_failover_sites) > 0;
-    }
-    miss.description += fmt::format("; {} at {}", fault->name, format_time(fault->begin));
+    description += fmt::format("; at {} {}", format_time(fault->begin), fault->description);
   }
-  if (leader_fault_count > 1) {
-    miss.check = "P2.several_leader_faults";
-  } else if (is_failover_slow) {
-    miss.check = "P2.slow_failover";
-  } else {
-    return;
-  }
-  findings.known_misses.push_back(std::move(miss));
-  findings.violations.pop_back();
+  return description;
 }
 
 bool Audit::are_clocks_correct(WallTime time) const {

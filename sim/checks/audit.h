@@ -20,8 +20,6 @@ struct Violation {
 
 struct Findings {
   std::vector<Violation> violations;
-  /// Time limits of P2 that were missed for a known reason, which is the `check`.
-  std::vector<Violation> known_misses;
   /// How often each check applied, so that a check that never does is visible.
   std::map<std::string_view, std::uint64_t> check_counts;
 
@@ -69,16 +67,15 @@ struct Audit {
     return options.links.loss_ratio == 0 && are_clocks_correct(time);
   }
 
-  /// As Findings::expect(), for a time limit of P2 that ends `window` and depends on the shards of
-  /// `sites`. A miss that a known limit explains goes to Findings::known_misses.
+  /// As Findings::expect(), for a time limit of P2 that ends `window`. The description of a miss
+  /// also lists the faults in `window`.
   template <typename... Arguments>
-  void expect_in_time(bool is_in_time, const std::vector<SiteId>& sites, TimeWindow window,
-                      const Arguments&... arguments) const {
+  void expect_in_time(bool is_in_time, TimeWindow window, const Arguments&... arguments) const {
     if (!findings.expect(is_in_time, arguments...)) {
-      classify_last_miss(sites, window);
+      findings.violations.back().description += describe_faults(window);
     }
   }
-  void classify_last_miss(const std::vector<SiteId>& sites, TimeWindow window) const;
+  [[nodiscard]] std::string describe_faults(TimeWindow window) const;
 
   const History& history;
   const FaultLog& faults;

@@ -61,8 +61,7 @@ void check_overdue_locks(const Audit& audit, const std::vector<OverdueLock>& ove
         2 * std::ranges::count_if(deciders, is_available) <= std::ssize(deciders) ||
         !is_available(overdue.node.site) || audit.faults.is_node_faulty(overdue.node, window) ||
         !audit.is_timing_bounded(window.end);
-    deciders.push_back(overdue.node.site);
-    audit.expect_in_time(is_excused, deciders, window, "P2.locks_released", "{}", overdue);
+    audit.expect_in_time(is_excused, window, "P2.locks_released", "{}", overdue);
   }
 }
 

@@ -1,5 +1,3 @@
-#include <numeric>
-
 #include "sim/checks/checks.h"
 
 namespace firmdb::sim {
@@ -16,15 +14,6 @@ bool can_decide(const Audit& audit, SiteId home, TimeWindow window) {
          unavailable_count <= max_unavailable_count && audit.is_timing_bounded(window.end);
 }
 
-/// `homes` and every site that one of them may have chosen as a witness.
-std::vector<SiteId> list_possible_deciders(const Audit& audit, std::vector<SiteId> homes) {
-  if (audit.options.placement == Placement::kSameSite || audit.options.replica_count == 1) {
-    homes.resize(audit.options.site_count);
-    std::iota(homes.begin(), homes.end(), SiteId{0});
-  }
-  return homes;
-}
-
 void check_answer_time(const Audit& audit, const ClientTransaction& transaction) {
   const WallTime limit = transaction.deadline + kAnswerGrace;
   const auto& [answer, answered_at] = transaction.answer;
@@ -35,8 +24,7 @@ void check_answer_time(const Audit& audit, const ClientTransaction& transaction)
   }
   const SiteId home = transaction.id.get_home();
   if (const TimeWindow window{transaction.submitted_at, limit}; can_decide(audit, home, window)) {
-    audit.expect_in_time(answer->status != Status::kOutcomeUnknown,
-                         list_possible_deciders(audit, {home}), window, "P2.answer_is_known",
+    audit.expect_in_time(answer->status != Status::kOutcomeUnknown, window, "P2.answer_is_known",
                          "{} with deadline {} was answered outcome_unknown", transaction.id,
                          transaction.deadline);
   }
@@ -57,10 +45,9 @@ void check_outcome_time(const Audit& audit, const StreamHistory<Outcome>::Entry&
   const SiteId parent_home = info.parent.value_or(info.id).get_home();
   if (can_decide(audit, home, window) && can_decide(audit, parent_home, window) &&
       audit.are_clocks_correct(entry.received_at)) {
-    audit.expect_in_time(entry.received_at <= window.end,
-                         list_possible_deciders(audit, {home, parent_home}), window,
-                         "P2.outcome_in_time", "{} with deadline {} was recorded at {}", info.id,
-                         info.deadline, entry.received_at);
+    audit.expect_in_time(entry.received_at <= window.end, window, "P2.outcome_in_time",
+                         "{} with deadline {} was recorded at {}", info.id, info.deadline,
+                         entry.received_at);
   }
 }
 

@@ -142,63 +142,26 @@ void FaultInjector::log_fault(std::string_view name, const Nodes& nodes, Duratio
     record.nodes.push_back(node->get_id());
     node_names += " " + node->get_endpoint().get_name() + (node->is_running_leader() ? "*" : "");
   }
-  cluster_.get_world().trace.print_event("fault {} until {}:{}", name, format_time(now + duration),
-                                         node_names);
+  record.description = fmt::format("{} until {}:{}", name, format_time(now + duration), node_names);
+  cluster_.get_world().trace.print_event("fault {}", record.description);
   repair_time_ = std::max(repair_time_, now + duration);
   FaultRecord& logged_record = log_.add_record(std::move(record));
   // A leader with a wrong clock keeps serving.
   if (name != kClockStepFault) {
     for (Node* node : affected_nodes) {
-      watch_failover(*node, now + duration, logged_record);
+      watch_leadership(*node, now + duration, logged_record);
     }
   }
 }
 
-Duration FaultInjector::get_failover_budget(SiteId site) const {
-  const Nodes replicas = cluster_.list_replicas(site);
-  Duration max_round_trip{};
-  for (Node* first : replicas) {
-    for (Node* second : replicas) {
-      if (first->get_location() != second->get_location()) {
-        max_round_trip =
-            std::max(max_round_trip, cluster_.get_options().links.get_round_trip(
-                                         first->get_location(), second->get_location()));
-      }
-    }
-  }
-  return kFailoverBudget + ((replicas.size() == 3 ? 5 : 6) * max_round_trip);
-}
-
-void FaultInjector::watch_failover(Node& node, WallTime repair_time, FaultRecord& record) {
-  Scheduler& scheduler = cluster_.get_scheduler();
-  if (!node.is_running_leader()) {
+void FaultInjector::watch_leadership(Node& node, WallTime repair_time, FaultRecord& record) {
+  if (node.is_running_leader()) {
+    record.leader_sites.insert(node.get_id().site);
+  } else if (cluster_.get_time() + 1ms < repair_time) {
     // A faulty follower can still be elected.
-    if (cluster_.get_time() + 1ms < repair_time) {
-      scheduler.schedule_after(
-          1ms, [=, this, &node, &record] { watch_failover(node, repair_time, record); });
-    }
-    return;
+    cluster_.get_scheduler().schedule_after(
+        1ms, [=, this, &node, &record] { watch_leadership(node, repair_time, record); });
   }
-  const SiteId site = node.get_id().site;
-  record.leader_sites.insert(site);
-  // A leader with a slow disk commits through its followers.
-  if (record.name == kSlowDiskFault) {
-    return;
-  }
-  scheduler.schedule_after(get_failover_budget(site), [=, this, &node, &record] {
-    const Nodes replicas = cluster_.list_replicas(site);
-    const auto is_affected = [&](const Node* replica) {
-      return absl::c_linear_search(record.nodes, replica->get_id());
-    };
-    const auto is_healthy_leader = [&](const Node* replica) {
-      return replica->is_running_leader() &&
-             (replica != &node || repair_time < cluster_.get_time());
-    };
-    if (2 * absl::c_count_if(replicas, is_affected) < std::ssize(replicas) &&
-        absl::c_none_of(replicas, is_healthy_leader)) {
-      record.slow_failover_sites.insert(site);
-    }
-  });
 }
 
 void FaultInjector::inject_node_fault(std::string_view name, const Nodes& nodes, Duration duration,

@@ -57,8 +57,7 @@ class FaultInjector {
                  std::vector<SiteId> locations = {});
   void inject_node_fault(std::string_view name, const Nodes& nodes, Duration duration,
                          const NodeAction& inject, const NodeAction& repair);
-  [[nodiscard]] Duration get_failover_budget(SiteId site) const;
-  void watch_failover(Node& node, WallTime repair_time, FaultRecord& record);
+  void watch_leadership(Node& node, WallTime repair_time, FaultRecord& record);
   void inject_link_fault(LinkFault fault, Duration duration);
   void stop_nodes(std::string_view name, const Nodes& nodes, bool is_power_loss, Duration duration);
 

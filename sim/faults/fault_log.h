@@ -3,15 +3,12 @@
 
 #include <deque>
 #include <set>
-#include <string_view>
+#include <string>
 #include <vector>
 
 #include "base/actor.h"
 
 namespace firmdb::sim {
-
-/// The failover time that the time limits of P2 are designed for, without wide-area round trips.
-inline constexpr Duration kFailoverBudget = std::chrono::milliseconds(15);
 
 struct FaultRecord {
   std::string_view name;
@@ -23,8 +20,8 @@ struct FaultRecord {
   std::vector<SiteId> locations;
   /// The shards that one of `nodes` led during the fault.
   std::set<SiteId> leader_sites;
-  /// Those of `leader_sites` in which no replica replaced that leader within the failover budget.
-  std::set<SiteId> slow_failover_sites;
+  /// `name`, the repair time and `nodes`, with "*" after each leader.
+  std::string description;
 };
 
 struct TimeWindow {

@@ -93,19 +93,14 @@ TEST_F(ChecksTest, OnlyAMajorityFaultExcusesAnUnknownOutcome) {
   EXPECT_THAT(list_failed_checks(), testing::IsEmpty());
 }
 
-TEST_F(ChecksTest, OnlyRecentFaultsOfLeadersInUseMakeAKnownMiss) {
+TEST_F(ChecksTest, FaultsOfSeveralLeadersDoNotExcuseALock) {
   const WallTime deadline = kStartTime + 200ms;
-  const OverdueLock overdue{{1, 0}, {TransactionId{}, deadline}, deadline + 21ms};
-  const auto add_leader_fault = [&](SiteId site, WallTime repair_time) {
+  for (const SiteId site : {0, 1, 2}) {
     faults.add_record(
-        {"pause", kStartTime, repair_time + kRecoveryAllowance, {{site, 1}}, {}, {site}});
-  };
-  add_leader_fault(0, deadline);
-  add_leader_fault(1, deadline - 100ms);
-  add_leader_fault(2, deadline);
+        {"pause", kStartTime, deadline + kRecoveryAllowance, {{site, 1}}, {}, {site}});
+  }
+  const OverdueLock overdue{{1, 0}, {TransactionId{}, deadline}, deadline + 21ms};
   EXPECT_THAT(list_failed_checks({overdue}), Contains("P2.locks_released"));
-  add_leader_fault(1, deadline);
-  EXPECT_THAT(list_failed_checks({overdue}), testing::IsEmpty());
 }
 
 TEST_F(ChecksTest, FrozenHomeDoesNotExcuseALockThatHasWitnesses) {
