@@ -142,6 +142,10 @@ bool SiteRouter::observe_heartbeat(SiteId site, const Heartbeat& heartbeat) {
 
 void SiteRouter::update_reachability(SiteId site) {
   Peer& peer = peers_[site];
+  if (node_.now.monotonic >= peer.needed_until) {
+    // Its leader has not been asked for heartbeats. Only one of its followers may need this site.
+    peer.last_exchange_at = std::max(peer.last_exchange_at, node_.now.monotonic);
+  }
   const bool is_responding =
       node_.now.monotonic - peer.last_exchange_at < kSilenceTimeout + (2 * peer.round_trip);
   if (std::exchange(peer.is_reachable, is_responding) != is_responding) {

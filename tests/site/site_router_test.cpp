@@ -28,5 +28,26 @@ TEST(SiteRouterTest, PrefersTheNearestNeighborsToNearerContactsAsWitnesses) {
   EXPECT_THAT(router.get_witnesses(), testing::ElementsAre(3, 4));
 }
 
+TEST(SiteRouterTest, CountsTheSilenceOfASiteOnlyWhileItAsksForHeartbeats) {
+  LinearNetwork network;
+  NodeContext node{.topology = Topology(2, {.replica_locations = {0}}), .network = network};
+  SiteRouter router(node);
+  router.set_own_term(state::Term{1});
+  const auto advance_time = [&](int milliseconds) {
+    node.now.monotonic += std::chrono::milliseconds(milliseconds);
+    router.send_heartbeats({});
+  };
+  // A former leader of site 1 keeps its contacts, which the new leader does not have.
+  router.observe_envelope({1, 0}, {.message = Heartbeat{.is_needed = true}});
+  advance_time(1000);
+  EXPECT_TRUE(router.is_reachable(1));
+
+  router.prepare_contact(1);
+  advance_time(60);
+  EXPECT_TRUE(router.is_reachable(1));
+  advance_time(60);
+  EXPECT_FALSE(router.is_reachable(1));
+}
+
 }  // namespace
 }  // namespace firmdb::site
