@@ -16,6 +16,8 @@ constexpr Duration kDiskPenalty = std::chrono::seconds(1);
 constexpr Duration kContentionPenalty = std::chrono::seconds(2);
 /// Long, because the cause may be the leader's load, which a handover only moves.
 constexpr Duration kStarvationPenalty = std::chrono::seconds(30);
+constexpr Duration kBusySampleInterval = std::chrono::milliseconds(1);
+constexpr Duration kBusySamplingPeriod = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -28,10 +30,14 @@ void HealthMonitor::advance_time(MonotonicTime now) {
   }
   last_event_ = now;
   const Duration lateness = std::min(elapsed, now - std::min(now, expected_poll_));
-  if (lateness > options_.stall_threshold) {
+  const bool is_late = lateness > options_.stall_threshold;
+  const Duration busy_time = sample_busy_time(now, is_late);
+  if (is_late) {
     // Some time must pass, or the timers of a continually stalled process would never expire.
     elapsed = std::min(elapsed, options_.heartbeat_interval);
     recent_stall_time_ += std::min(lateness, options_.min_election_timeout);
+    recent_starved_time_ +=
+        std::clamp(lateness - busy_time, Duration(), options_.min_election_timeout);
     record_silence(lateness);
     if (recent_stall_time_ > 2 * options_.stall_threshold) {
       cpu_contended_until_ =
@@ -42,9 +48,24 @@ void HealthMonitor::advance_time(MonotonicTime now) {
   const Duration leaked = (running_time_ + elapsed).time_since_epoch() / kStallLeakDivisor -
                           running_time_.time_since_epoch() / kStallLeakDivisor;
   running_time_ += elapsed;
-  recent_stall_time_ =
-      std::clamp(recent_stall_time_ - leaked, Duration::zero(), 10 * options_.min_election_timeout);
+  for (Duration* bucket : {&recent_stall_time_, &recent_starved_time_}) {
+    *bucket = std::clamp(*bucket - leaked, Duration::zero(), 10 * options_.min_election_timeout);
+  }
   adjust_backoff(-std::chrono::duration<double>(elapsed) / options_.timeout_half_life);
+}
+
+Duration HealthMonitor::sample_busy_time(MonotonicTime now, bool is_late) {
+  if (is_late && options_.read_busy_time) {
+    busy_sampling_end_ = now + kBusySamplingPeriod;
+  }
+  if (now >= busy_sampling_end_) {
+    busy_time_.reset();
+  } else if (is_late || now >= next_busy_sample_) {
+    next_busy_sample_ = now + kBusySampleInterval;
+    const Duration total = options_.read_busy_time();
+    return total - std::exchange(busy_time_, total).value_or(total);
+  }
+  return {};
 }
 
 MonotonicTime HealthMonitor::schedule_poll(RunningTime deadline) {
@@ -88,7 +109,7 @@ Duration HealthMonitor::get_silence_timeout() const {
 }
 
 bool HealthMonitor::is_cpu_starved() const {
-  return recent_stall_time_ > 2 * options_.min_election_timeout;
+  return recent_starved_time_ > 2 * options_.min_election_timeout;
 }
 
 }  // namespace firmdb::replication

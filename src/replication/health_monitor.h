@@ -29,7 +29,7 @@ class HealthMonitor {
   [[nodiscard]] RunningTime get_running_time() const { return running_time_; }
   /// min_election_timeout times the backoff.
   [[nodiscard]] Duration get_silence_timeout() const;
-  /// The process has recently been stalled for more than about a fifth of the time.
+  /// The process has recently been stalled, and not busy, for more than about a fifth of the time.
   [[nodiscard]] bool is_cpu_starved() const;
   [[nodiscard]] bool is_disk_stalled() const { return running_time_ < disk_stalled_until_; }
   /// Milder and longer-lasting forms of the two conditions. They disqualify a successor, so that a
@@ -38,6 +38,8 @@ class HealthMonitor {
   [[nodiscard]] bool is_disk_slow() const { return running_time_ < disk_slow_until_; }
 
  private:
+  /// The increase of ReplicaOptions::read_busy_time since about the previous event, if it is known.
+  Duration sample_busy_time(MonotonicTime now, bool is_late);
   void adjust_backoff(double change);
 
   const ReplicaOptions& options_;
@@ -45,8 +47,13 @@ class HealthMonitor {
   RunningTime running_time_{std::chrono::hours(1)};
   std::optional<MonotonicTime> last_event_;
   MonotonicTime expected_poll_ = MonotonicTime::max();
-  /// A leaky bucket of stalled time.
+  /// The busy time costs system calls, so it is sampled only for a while after a late event.
+  std::optional<Duration> busy_time_;
+  MonotonicTime next_busy_sample_;
+  MonotonicTime busy_sampling_end_;
+  /// Leaky buckets of stalled time, and of its part in which the thread was not busy.
   Duration recent_stall_time_{};
+  Duration recent_starved_time_{};
   /// The timeout is multiplied by 2 to the power of the excess over 1.
   double backoff_level_ = 0;
   WriteSequence watched_write_ = 0;

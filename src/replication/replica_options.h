@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <functional>
 
 #include "firmdb/types.h"
 
@@ -29,6 +30,9 @@ struct ReplicaOptions {
   Duration leader_sync_interval{};
   /// Least time between two handovers that one replica starts because of its own health.
   Duration min_handover_interval = std::chrono::seconds(5);
+  /// If set, returns the total time that the calling thread has spent on load that would move with
+  /// the leadership. That part of a late poll is no reason for a handover.
+  std::function<Duration()> read_busy_time;
 
   /// Bound on the error of a majority of the shard's wall clocks.
   Duration max_clock_error = std::chrono::milliseconds(2);

@@ -16,6 +16,7 @@
 #include "server/process_tuning.h"
 #include "server/runtime_metrics.h"
 #include "server/shard_host.h"
+#include "server/thread_time.h"
 
 namespace firmdb::server {
 namespace {
@@ -48,6 +49,8 @@ replication::ReplicaOptions make_replica_options(const config::ClusterConfig& co
   if (shares_host && options.leader_sync_interval == Duration()) {
     options.leader_sync_interval = kSharedDiskSyncInterval;
   }
+  // On a shared host, a successor would wait for the same CPUs.
+  options.read_busy_time = shares_host ? read_thread_runnable_time : read_thread_cpu_time;
   return options;
 }
 
@@ -63,8 +66,9 @@ class Node {
         endpoint_(endpoint_options),
         log_store_(open_log_store(watcher.get_config(), id_, endpoint_)),
         shard_(shard::create_shard(make_shard_options(), endpoint_, *log_store_, endpoint_)),
-        host_({id_, *shard_, endpoint_, *log_store_, log, endpoint_options.emulation.get(),
-               placement}) {
+        governor_(placement, watcher.get_config().data_directory),
+ host_({id_, *shard_, endpoint_, *log_store_, log, endpoint_options.emulation.get(),
+               governor_}) {
     endpoint_.set_error_handler([&log](std::string_view message) {
       log.write_warning("connection_failed", {{"message", message}});
     });
@@ -131,7 +135,8 @@ class Node {
   net::Endpoint endpoint_;
   std::unique_ptr<storage::FileLogStore> log_store_;
   std::unique_ptr<shard::Shard> shard_;
-  ShardHost host_;
+  CpuGovernor governor_;
+ ShardHost host_;
 };
 
 }  // namespace
@@ -146,7 +151,7 @@ int run_node(const std::filesystem::path& cluster_file, NodeId node) {
     const CpuPlacement placement =
         plan_cpu_placement(config, node, list_allowed_cpus(),
                            find_disk_interrupt_cpu(config.get_node_directory(node)));
-    confine_threads(placement.shared_cpus);
+    
     Node server(watcher, config::make_node_endpoint_options(config, node), log, placement);
     prefault_heap(config.process.prefault_heap_bytes);
     enable_block_cache();

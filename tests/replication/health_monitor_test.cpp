@@ -1,0 +1,52 @@
+#include "replication/health_monitor.h"
+
+#include <gtest/gtest.h>
+
+namespace firmdb::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+class HealthMonitorTest : public testing::Test {
+ protected:
+  /// Each poll is due at once and happens after `interval`, of which the thread is busy for `busy`.
+  void run_polls(int count, Duration interval, Duration busy) {
+    for (int index = 0; index < count; ++index) {
+      now_ += interval;
+      busy_time_ += busy;
+      monitor_.advance_time(now_);
+      monitor_.schedule_poll(monitor_.get_running_time());
+    }
+  }
+
+  MonotonicTime now_;
+  Duration busy_time_{};
+  int read_count_ = 0;
+  ReplicaOptions options_{.read_busy_time = [this] {
+    ++read_count_;
+    return busy_time_;
+  }};
+  HealthMonitor monitor_{options_};
+};
+
+TEST_F(HealthMonitorTest, OwnLoadIsNotStarvation) {
+  run_polls(100, 7ms, 7ms);
+  EXPECT_FALSE(monitor_.is_cpu_starved());
+  EXPECT_TRUE(monitor_.is_cpu_contended());
+}
+
+TEST_F(HealthMonitorTest, RepeatedPausesOfABusyThreadAreStarvation) {
+  run_polls(10, 7ms, 2ms);
+  EXPECT_TRUE(monitor_.is_cpu_starved());
+}
+
+TEST_F(HealthMonitorTest, ReadsTheBusyTimeOnlyForAWhileAfterALatePoll) {
+  run_polls(1000, 1ms, 1ms);
+  EXPECT_EQ(read_count_, 0);
+  run_polls(1, 7ms, 7ms);
+  run_polls(1000, 1ms, 1ms);
+  EXPECT_EQ(read_count_, 250);
+}
+
+}  // namespace
+}  // namespace firmdb::replication
