@@ -6,6 +6,7 @@
 
 #include "firmdb/outcome.h"
 #include "program/query.h"
+#include "program/quiet_range.h"
 
 namespace firmdb::program {
 
@@ -155,16 +156,6 @@ struct RuleKey {
   auto operator<=>(const RuleKey&) const = default;
 };
 
-/// A comparison of a column with a constant that a rule's condition implies.
-struct Threshold {
-  /// NULL: every row passes.
-  Datum constant;
-  std::uint32_t column = 0;
-  bool allows_less = false;
-  bool allows_equal = false;
-  bool allows_greater = false;
-};
-
 /// The row of a rule is NEW or OLD, or NEW followed by OLD for RuleEvent::kUpdate.
 struct RuleCode {
   ExpressionPool pool;
@@ -172,7 +163,7 @@ struct RuleCode {
   TriggerCall action;
   /// Distinct. A row that satisfies `condition` has one of them.
   std::vector<RuleKey> keys;
-  Threshold threshold;
+  QuietRange quiet_range;
 };
 
 }  // namespace firmdb::program

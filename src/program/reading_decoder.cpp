@@ -4,7 +4,6 @@
 
 #include "base/codec.h"
 #include "program/constraints.h"
-#include "program/rule_index.h"
 #include "program/triggers.h"
 
 namespace firmdb::program {
@@ -67,15 +66,12 @@ std::optional<Error> ReadingDecoder::decode_reading(const Table& table, ByteView
   }
   reading.row = row;
   reading.sampled_at = WallTime(Duration(cells[table.time_column].integer));
-  if (table.rule_index != nullptr) {
-    table.rule_index->prefetch_candidates(RuleEvent::kReading, cells.data());
-  }
   return std::nullopt;
 }
 
 void ReadingDecoder::match_rules(const Table& table, Reading& reading) {
   rules_.clear();
-  find_matching_rules(table, RuleEvent::kReading, &cells_[reading.first_cell], rules_);
+  find_matching_rules(table, RuleEvent::kReading, get_cells(reading), rules_);
   for (const Rule* rule : rules_) {
     reading.matching_rules.push_back(rule->id);
   }

@@ -27,8 +27,12 @@ class ReadingDecoder {
   /// Fills a new `reading` from the untrusted `row`, with the checks of validate_row().
   /// `reading.row` is valid while `row` is, and until release_rows().
   std::optional<Error> decode_reading(const Table& table, ByteView row, Reading& reading);
-  /// Fills `reading.matching_rules`. Decoding other rows first overlaps its cache misses.
+  /// Fills `reading.matching_rules`.
   void match_rules(const Table& table, Reading& reading);
+  /// Valid until the next decode_reading().
+  [[nodiscard]] const Datum* get_cells(const Reading& reading) const {
+    return &cells_[reading.first_cell];
+  }
   void release_rows() {
     converted_rows_.clear();
     used_cell_count_ = 0;

@@ -12,33 +12,16 @@ RuleIndex::Schedule get_schedule(const Rule& rule) {
   return {rule.event, is_timed ? rule.repeat_interval : Duration()};
 }
 
-bool may_pass_threshold(const Threshold& threshold, const Datum* cells) {
-  const Datum cell = cells[threshold.column];
-  if (threshold.constant.is_null() || cell.kind != threshold.constant.kind) {
-    return true;
-  }
-  const int order = compare_datums(cell, threshold.constant);
-  if (order == 0) {
-    return threshold.allows_equal;
-  }
-  return order < 0 ? threshold.allows_less : threshold.allows_greater;
-}
-
 }  // namespace
-
-Key RuleIndex::Group::encode_values(const Datum* cells) const {
-  Key values;
-  for (const ColumnIndex column : columns) {
-    append_key_column(values, cells[column]);
-  }
-  return values;
-}
 
 const RuleIndex::CandidateList* RuleIndex::Group::find_list(const Datum* cells) const {
   if (columns.empty()) {
     return &unkeyed_candidates;
   }
-  const Key values = encode_values(cells);
+  Key values;
+  for (const ColumnIndex column : columns) {
+    append_key_column(values, cells[column]);
+  }
   const std::size_t hash = Partition::hasher()(values);
   const Partition* partition = partitions.find_partition(get_hash_partition(hash));
   if (partition == nullptr) {
@@ -67,7 +50,7 @@ std::size_t RuleIndex::add_rule(const Rule& rule) {
     Group& group = find_or_add_group(rule.event, key.columns);
     CandidateList& list = key.columns.empty() ? group.unkeyed_candidates
                                               : group.edit_partition(key.values)[key.values];
-    list.push_back({&rule, rule.code->threshold});
+    list.push_back({&rule, rule.code->quiet_range});
     max_count = std::max(max_count, list.size());
   }
   return max_count;
@@ -106,30 +89,31 @@ std::size_t RuleIndex::count_copied_entries() const {
   return entry_count;
 }
 
-void RuleIndex::prefetch_candidates(RuleEvent event, const Datum* cells) const {
+template <typename Visitor>
+void RuleIndex::visit_candidates(RuleEvent event, const Datum* cells, Visitor visit) const {
   for (const Group& group : groups_) {
-    if (group.event == event && !group.columns.empty()) {
-      const Key values = group.encode_values(cells);
-      const std::size_t index = get_hash_partition(Partition::hasher()(values));
-      if (const Partition* partition = group.partitions.find_partition(index)) {
-        partition->prefetch(values);
-      }
+    if (const CandidateList* list = group.event == event ? group.find_list(cells) : nullptr) {
+      std::ranges::for_each(*list, visit);
     }
   }
+}
+
+QuietRange RuleIndex::find_quiet_range(RuleEvent event, const Datum* cells) const {
+  QuietRange range{.column = QuietRange::kAnyColumn};
+  visit_candidates(event, cells, [&](const Candidate& candidate) {
+    range.intersect_with(candidate.quiet_range);
+  });
+  return range;
 }
 
 void RuleIndex::find_candidates(RuleEvent event, const Datum* cells,
                                 std::vector<const Rule*>& rules) const {
   const std::size_t first_index = rules.size();
-  for (const Group& group : groups_) {
-    if (const CandidateList* list = group.event == event ? group.find_list(cells) : nullptr) {
-      for (const Candidate& candidate : *list) {
-        if (may_pass_threshold(candidate.threshold, cells)) {
-          rules.push_back(candidate.rule);
-        }
-      }
+  visit_candidates(event, cells, [&](const Candidate& candidate) {
+    if (!candidate.quiet_range.contains(cells)) {
+      rules.push_back(candidate.rule);
     }
-  }
+  });
   if (rules.size() > first_index + 1) {
     std::ranges::sort(rules.begin() + first_index, rules.end(), {}, &Rule::id);
     rules.erase(std::unique(rules.begin() + first_index, rules.end()), rules.end());

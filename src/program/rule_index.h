@@ -22,8 +22,8 @@ class RuleIndex {
   /// Appends each candidate for `event` once, in id order. Takes one hash lookup for each distinct
   /// set of fixed columns.
   void find_candidates(RuleEvent event, const Datum* cells, std::vector<const Rule*>& rules) const;
-  /// Starts the cache misses that find_candidates() would wait for.
-  void prefetch_candidates(RuleEvent event, const Datum* cells) const;
+  /// Returns a range in which no rule matches any row with the primary key of `cells`.
+  [[nodiscard]] QuietRange find_quiet_range(RuleEvent event, const Datum* cells) const;
 
   /// Every count is positive.
   [[nodiscard]] const absl::btree_map<Schedule, std::size_t>& get_rule_counts() const {
@@ -33,10 +33,10 @@ class RuleIndex {
   [[nodiscard]] std::size_t count_copied_entries() const;
 
  private:
-  /// A row that fails the threshold does not touch the rule's memory.
+  /// A row in `quiet_range` does not touch the rule's memory.
   struct Candidate {
     const Rule* rule = nullptr;
-    Threshold threshold;
+    QuietRange quiet_range;
   };
   using CandidateList = absl::InlinedVector<Candidate, 1>;
   using Partition = absl::flat_hash_map<Key, CandidateList>;
@@ -48,11 +48,12 @@ class RuleIndex {
     /// Used instead of `partitions` if `columns` is empty.
     CandidateList unkeyed_candidates;
 
-    [[nodiscard]] Key encode_values(const Datum* cells) const;
     [[nodiscard]] const CandidateList* find_list(const Datum* cells) const;
     Partition& edit_partition(const Key& values);
   };
 
+  template <typename Visitor>
+  void visit_candidates(RuleEvent event, const Datum* cells, Visitor visit) const;
   Group& find_or_add_group(RuleEvent event, const std::vector<ColumnIndex>& columns);
 
   std::vector<Group> groups_;

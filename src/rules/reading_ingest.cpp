@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "program/rule_index.h"
+
 namespace firmdb::rules {
 namespace {
 
@@ -77,7 +79,6 @@ void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::
       reply.error = {Reason::kOverload, "the site's log is backlogged"};
       break;
     }
-    decoder_.match_rules(table, valid_rows_[index].reading);
     ingest_row(catalog, table, valid_rows_[index], reply);
   }
   site::Metrics& metrics = context_.node.metrics;
@@ -88,8 +89,8 @@ void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::
 }
 
 void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::Table& table,
-                               const ValidRow& row, protocol::PublishReply& reply) {
-  const program::Reading& reading = row.reading;
+                               ValidRow& row, protocol::PublishReply& reply) {
+  program::Reading& reading = row.reading;
   state::RowEntry& entry = context_.state.rows.find_or_insert_row(reading.key);
   const ReadingBacklog::Entry* queued =
       backlog_.empty() ? nullptr : backlog_.find_newest(reading.key);
@@ -105,10 +106,27 @@ void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::T
     return;
   }
   ++reply.accepted_count;
+  match_rules(catalog, table, reading, entry);
   if (backlog_.empty() && stored_bytes_in_poll_ < kStoredBytesPerPoll) {
     store_reading(catalog, table, reading, entry, !reading.matching_rules.empty());
   } else if (backlog_.add_reading(reading, catalog.source.version)) {
     context_.node.metrics.increment(Counter::kReadingsCollapsed);
+  }
+}
+
+// The row's entry is in the CPU cache, and the index of many rules is not.
+void ReadingIngest::match_rules(const program::Catalog& catalog, const program::Table& table,
+                                program::Reading& reading, state::RowEntry& entry) {
+  if (table.rule_index == nullptr) {
+    return;
+  }
+  const program::Datum* const cells = decoder_.get_cells(reading);
+  if (entry.quiet_version != catalog.source.version) {
+    entry.quiet_version = catalog.source.version;
+    entry.quiet_range = table.rule_index->find_quiet_range(program::RuleEvent::kReading, cells);
+  }
+  if (!entry.quiet_range.contains(cells)) {
+    decoder_.match_rules(table, reading);
   }
 }
 

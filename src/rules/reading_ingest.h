@@ -38,8 +38,10 @@ class ReadingIngest {
   void decode_rows(const program::Table& table, ByteView rows, protocol::PublishReply& reply);
   [[nodiscard]] std::optional<Error> check_sample_time(const program::Table& table,
                                                        WallTime sampled_at) const;
-  void ingest_row(const program::Catalog& catalog, const program::Table& table, const ValidRow& row,
+  void ingest_row(const program::Catalog& catalog, const program::Table& table, ValidRow& row,
                   protocol::PublishReply& reply);
+  void match_rules(const program::Catalog& catalog, const program::Table& table,
+                   program::Reading& reading, state::RowEntry& entry);
   /// `may_match` is false if `reading` is known to match no rule of `catalog`.
   void store_reading(const program::Catalog& catalog, const program::Table& table,
                      const program::Reading& reading, state::RowEntry& entry, bool may_match);

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include <cmath>
 #include <map>
 #include <set>
 
@@ -13,6 +14,7 @@
 namespace firmdb::sql {
 namespace {
 
+using program::QuietRange;
 using program::RuleEvent;
 
 constexpr Duration kMinTimerPeriod = std::chrono::milliseconds(1);
@@ -55,27 +57,34 @@ std::vector<program::RuleKey> list_rule_keys(const KeyPredicates& predicates) {
   return {keys.begin(), keys.end()};
 }
 
-/// Uses only the first conjunct that is not on key columns, so that no error of an earlier one is
-/// hidden.
-program::Threshold find_threshold(const KeyPredicates& predicates) {
-  const std::size_t index =
-      absl::c_find(predicates.is_implied, false) - predicates.is_implied.begin();
-  if (index == predicates.conjuncts.size()) {
-    return {};
+std::optional<double> find_number(const Expression& expression) {
+  const program::Datum value = expression.constant;
+  if (value.kind == program::DatumKind::kInteger) {
+    return static_cast<double>(value.integer);
   }
-  const Expression& conjunct = *predicates.conjuncts[index];
-  const bool is_inequality =
-      conjunct.operation == Operation::kLess || conjunct.operation == Operation::kLessOrEqual;
-  if (!is_inequality && conjunct.operation != Operation::kEqual) {
-    return {};
-  }
-  for (const std::size_t side : {0, 1}) {
-    const Expression& column = *conjunct.operands[side];
-    const Expression& value = *conjunct.operands[1 - side];
-    if (column.operation == Operation::kColumn && value.operation == Operation::kConstant) {
-      return {value.constant, column.index, is_inequality && side == 0,
-              conjunct.operation != Operation::kLess, is_inequality && side == 1};
+  const bool is_number = value.kind == program::DatumKind::kDouble && !std::isnan(value.real);
+  return is_number ? std::optional(value.real) : std::nullopt;
+}
+
+/// Recognizes inequalities between a column and a constant, and disjunctions of them.
+QuietRange find_quiet_range(const Expression& condition) {
+  if (condition.operation == Operation::kOr) {
+    QuietRange range{.column = QuietRange::kAnyColumn};
+    for (const Expression* operand : condition.operands) {
+      range.intersect_with(find_quiet_range(*operand));
     }
+    return range;
+  }
+  if (condition.operation != Operation::kLess && condition.operation != Operation::kLessOrEqual) {
+    return {};
+  }
+  const Expression& left = *condition.operands[0];
+  const Expression& right = *condition.operands[1];
+  if (const auto bound = find_number(right); bound && left.operation == Operation::kColumn) {
+    return {*bound, QuietRange::kInfinity, left.index};
+  }
+  if (const auto bound = find_number(left); bound && right.operation == Operation::kColumn) {
+    return {-QuietRange::kInfinity, *bound, right.index};
   }
   return {};
 }
@@ -127,7 +136,13 @@ void compile_rule(const program::Catalog& catalog, const Node& statement, progra
   code->action = compile_action(scope, statement, rule);
   const KeyPredicates predicates = extract_key_predicates(table, code->condition);
   code->keys = list_rule_keys(predicates);
-  code->threshold = find_threshold(predicates);
+  // Only the first conjunct that is not on key columns, so that no error of an earlier one is
+  // hidden.
+  const std::size_t index =
+      absl::c_find(predicates.is_implied, false) - predicates.is_implied.begin();
+  if (index < predicates.conjuncts.size()) {
+    code->quiet_range = find_quiet_range(*predicates.conjuncts[index]);
+  }
   rule.code = code;
 }
 

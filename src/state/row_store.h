@@ -7,6 +7,7 @@
 #include <deque>
 #include <vector>
 
+#include "program/quiet_range.h"
 #include "state/records.h"
 #include "state/stable_map.h"
 #include "state/version_log.h"
@@ -41,6 +42,9 @@ struct RowEntry {
   std::uint32_t unlogged_count = 0;
   /// Not replicated: the leader of this term knows that the row has no open episode.
   Term episode_free_term{};
+  /// Not replicated: no rule of catalog version `quiet_version` matches a sample in `quiet_range`.
+  program::CatalogVersion quiet_version = 0;
+  program::QuietRange quiet_range;
 
   [[nodiscard]] ByteView get_latest_row() const { return {row.data(), row.size()}; }
   [[nodiscard]] Version get_latest() const {

@@ -179,6 +179,17 @@ TEST_F(RuleTest, RulesFireOnWritesOfDurableRows) {
             (std::vector<Row>{{95}, {93}, {88}, {100}}));
 }
 
+TEST_F(RuleTest, SensorFollowsTheThresholdsOfEachCatalogVersion) {
+  define_overload_rule("shed(0, 0, 1)");
+  publish_series({500, 50, 950, 1000});
+  define(
+      R"(CREATE RULE band AS ON UPDATE TO flow WHERE NEW.line = 0 AND (NEW.mw <= 50 OR NEW.mw > 900)
+            DO ALSO SELECT trigger_transaction(shed(0, 1, 1)))");
+  publish_series({500, 50, 900, 950, 500, 1000});
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 2);
+  EXPECT_EQ(get_load(0, 1), kInitialLoad - 3);
+}
+
 TEST_F(RuleTest, ContingencyRunsIfTheActionCannotBeEvaluated) {
   define_overload_rule(
       "shed(0, 0, (NEW.mw * 1e30)::bigint), criticality => 14, contingency => shed(0, 1, 5)");
