@@ -66,6 +66,7 @@ class Endpoint::Loop {
   LoopContext context;
   Transport transport;
   std::optional<WorkerPool> workers{std::in_place};
+  IterationPacer pacer;
   bool is_stopped = false;
 
  private:
@@ -111,7 +112,7 @@ void Endpoint::run(Actor& actor) {
   LoopContext& context = loop_->context;
   ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
   LoadMonitor load(read_monotonic_clock());
-  IterationPacer pacer;
+  IterationPacer& pacer = loop_->pacer;
   const auto wait_until = [&](MonotonicTime deadline, int socket) {
     if (const auto blocked_time = context.poller.wait_until(deadline, socket)) {
       load.add_blocked_time(*blocked_time);
@@ -162,6 +163,10 @@ void Endpoint::post(std::function<void()> function) {
 }
 
 void Endpoint::wake() { loop_->context.poller.wake_loop(); }
+
+void Endpoint::set_min_pacing_interval(Duration interval) {
+  loop_->pacer.set_min_interval(interval);
+}
 
 void Endpoint::watch_descriptor(int descriptor, std::function<void()> on_readable) {
   loop_->context.poller.watch_descriptor(descriptor, std::move(on_readable));

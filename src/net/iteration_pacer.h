@@ -12,8 +12,10 @@ class IterationPacer {
  public:
   /// The least time from the start of one iteration to the next, unless work is ready.
   [[nodiscard]] Duration get_interval() const {
-    return std::clamp(kLatenessFactor * mean_lateness_, kMinInterval, kMaxInterval);
+    return std::clamp(std::max(kLatenessFactor * mean_lateness_, min_interval_), kMinInterval,
+                      kMaxInterval);
   }
+  void set_min_interval(Duration interval) { min_interval_ = interval; }
 
   /// Late wake-ups mean that the CPUs are contended, and larger batches then cost less than waiting
   /// for a CPU more often.
@@ -27,6 +29,7 @@ class IterationPacer {
   static constexpr int kLatenessFactor = 5;
 
   Duration mean_lateness_{};
+  Duration min_interval_{};
 };
 
 }  // namespace firmdb::net

@@ -38,8 +38,6 @@ WallTime Replica::get_site_time(Instant now) const {
 
 Duration Replica::get_shard_round_trip() const { return core_->get_shard_round_trip(); }
 
-bool Replica::is_cpu_contended() const { return core_->is_cpu_contended(); }
-
 Term Replica::get_term() const { return core_->get_term(); }
 
 std::optional<ReplicaIndex> Replica::get_leader() const { return core_->get_leader(); }

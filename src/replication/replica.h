@@ -59,8 +59,7 @@ class Replica : public ReplicatedLog {
   [[nodiscard]] WallTime get_site_time(Instant now) const;
   /// The longest measured round trip between any two replicas.
   [[nodiscard]] Duration get_shard_round_trip() const;
-  /// Whether polls have repeatedly been late.
-  [[nodiscard]] bool is_cpu_contended() const;
+
   [[nodiscard]] Term get_term() const;
   /// The leader of the current term, if known. It may not be serving yet.
   [[nodiscard]] std::optional<ReplicaIndex> get_leader() const;

@@ -24,7 +24,7 @@ class ReplicaCore {
 
   [[nodiscard]] ConfirmationRounds& get_rounds() { return rounds_; }
   [[nodiscard]] Duration get_shard_round_trip() const { return context_.get_shard_round_trip(); }
-  [[nodiscard]] bool is_cpu_contended() const { return context_.health.is_cpu_contended(); }
+
   [[nodiscard]] const SiteClock& get_site_clock() const { return site_clock_; }
   [[nodiscard]] Term get_term() const { return context_.log.get_term(); }
   [[nodiscard]] std::optional<ReplicaIndex> get_leader() const;

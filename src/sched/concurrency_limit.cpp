@@ -7,6 +7,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kWindow = 12ms;
 constexpr Duration kMaxExtraDelay = 7ms;
+/// Shedding certainly shortens a delay that is due to contended CPUs, so it starts sooner.
+constexpr Duration kMaxContendedExtraDelay = 4ms;
 /// A failover or a disk stall delays the samples of fewer consecutive windows than this.
 constexpr int kSlowWindowCount = 3;
 constexpr Duration kBaseRisePerWindow = 2us;
@@ -20,10 +22,10 @@ void ConcurrencyLimit::add_delay_sample(Duration delay) {
   ++window_sample_count_;
 }
 
-void ConcurrencyLimit::adjust_limit() {
+void ConcurrencyLimit::adjust_limit(Duration max_extra_delay) {
   // With group commit, a typical log write takes about twice as long as the fastest.
   const bool is_slow = window_sample_count_ > 0 &&
-                       window_delay_ / window_sample_count_ > (2 * *base_delay_) + kMaxExtraDelay;
+                       window_delay_ / window_sample_count_ > (2 * *base_delay_) + max_extra_delay;
   slow_window_count_ = is_slow ? slow_window_count_ + 1 : 0;
   if (slow_window_count_ >= kSlowWindowCount) {
     std::size_t open_count = 0;
@@ -41,10 +43,10 @@ void ConcurrencyLimit::adjust_limit() {
   window_sample_count_ = 0;
 }
 
-Admission ConcurrencyLimit::update_admission(MonotonicTime now) {
+Admission ConcurrencyLimit::update_admission(MonotonicTime now, bool is_cpu_contended) {
   if (now >= window_end_) {
     window_end_ = now + kWindow;
-    adjust_limit();
+    adjust_limit(is_cpu_contended ? kMaxContendedExtraDelay : kMaxExtraDelay);
   }
   std::size_t open_count = get_weight(kMaxCriticality);
   for (AdmissionLevel level = kMaxCriticality; level > 0; --level) {

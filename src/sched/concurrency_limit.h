@@ -29,13 +29,13 @@ class ConcurrencyLimit {
 
   /// A criticality is admitted while fewer transactions than the limit are open at or above it.
   /// The limit follows the samples; the counts are the present ones.
-  Admission update_admission(MonotonicTime now);
+  Admission update_admission(MonotonicTime now, bool is_cpu_contended = false);
 
  private:
   static constexpr std::size_t kMinLimit = 128;
   static constexpr std::size_t kMaxLimit = 32'768;
 
-  void adjust_limit();
+  void adjust_limit(Duration max_extra_delay);
   std::size_t& get_count(Ticket ticket) {
     return (ticket.is_rule_root ? root_counts_ : open_counts_)[ticket.criticality];
   }

@@ -5,14 +5,12 @@
 
 #include <algorithm>
 
-#include "base/cpu_affinity.h"
-
 namespace firmdb::server {
 namespace {
 
 constexpr Duration kStatusInterval = std::chrono::seconds(1);
-/// The cause of an election may be that the leader's CPU is stalled.
-constexpr Duration kPinDelay = std::chrono::milliseconds(40);
+/// The loop's pacing interval, per share of time that it waits for a CPU.
+constexpr Duration kPacingPerWaitShare = std::chrono::milliseconds(12);
 constexpr Duration kHandoverTimeout = std::chrono::seconds(1);
 /// A leader that has handed over keeps running this long, to vote for its successor.
 constexpr Duration kHandoverLinger = std::chrono::milliseconds(100);
@@ -58,6 +56,7 @@ MonotonicTime ShardHost::poll(Instant now) {
   }
   const MonotonicTime next_poll_time = components_.shard.poll(now);
   check_leadership(now.monotonic);
+  check_cpu_load(now.monotonic);
   if (now.monotonic >= next_status_time_) {
     next_status_time_ = now.monotonic + kStatusInterval;
     check_status();
@@ -76,25 +75,28 @@ void ShardHost::apply_disk_emulation() {
 }
 
 void ShardHost::check_leadership(MonotonicTime now) {
-  const CpuPlacement& placement = components_.placement;
-  if (now >= pin_time_) {
-    pin_time_ = MonotonicTime::max();
-    set_allowed_cpus(placement.leader_cpus);
-  }
   if (components_.shard.is_leader() == is_leader_) {
     return;
   }
   is_leader_ = !is_leader_;
-  pin_time_ = is_leader_ ? now + kPinDelay : MonotonicTime::max();
+  components_.governor.set_leader(is_leader_, now);
+
   if (is_leader_) {
     components_.log.write_info("leadership_gained");
   } else {
-    set_allowed_cpus(placement.shared_cpus);
     components_.log.write_info("leadership_lost",
                                {{"cause", components_.shard.get_leadership_loss_cause()}});
   }
   if (stop_time_ != MonotonicTime::max()) {
     stop_time_ = std::min(stop_time_, now + kHandoverLinger);
+  }
+}
+
+void ShardHost::check_cpu_load(MonotonicTime now) {
+  if (CpuGovernor& governor = components_.governor; governor.poll(now)) {
+    components_.shard.set_cpu_contended(governor.is_contended());
+    components_.endpoint.set_min_pacing_interval(
+        std::chrono::floor<Duration>(governor.get_wait_share() * kPacingPerWaitShare));
   }
 }
 

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "net/endpoint.h"
-#include "server/cpu_placement.h"
+#include "server/cpu_governor.h"
 #include "server/node_log.h"
 #include "shard/shard.h"
 #include "storage/file_log_store.h"
@@ -25,7 +25,7 @@ class ShardHost final : public Actor {
     const NodeLog& log;
     /// May be nullptr.
     const net::LinkEmulation* emulation;
-    CpuPlacement placement;
+    CpuGovernor& governor;
   };
 
   explicit ShardHost(const Components& components);
@@ -43,6 +43,7 @@ class ShardHost final : public Actor {
  private:
   void apply_disk_emulation();
   void check_leadership(MonotonicTime now);
+  void check_cpu_load(MonotonicTime now);
   void check_status();
   void log_warnings(const std::vector<std::string>& warnings);
 
@@ -50,7 +51,7 @@ class ShardHost final : public Actor {
   Duration min_sync_time_{};
   MonotonicTime next_status_time_;
   MonotonicTime stop_time_ = MonotonicTime::max();
-  MonotonicTime pin_time_ = MonotonicTime::max();
+
   bool is_leader_ = false;
   std::string role_;
   std::set<std::string> warning_keys_;

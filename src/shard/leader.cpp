@@ -194,7 +194,8 @@ void Leader::run_tasks() {
 sched::AdmissionLevel Leader::update_admission() {
   const MonotonicTime now = context_.node.now.monotonic;
   const sched::Admission queued = context_.queue.get_admission(now);
-  const sched::Admission open = context_.concurrency.update_admission(now);
+  const sched::Admission open =
+      context_.concurrency.update_admission(now, context_.node.is_cpu_contended);
   // Where CPUs are contended, work whose children another site would shed only takes CPU from it.
   const sched::AdmissionLevel peer_level =
       context_.node.is_cpu_contended

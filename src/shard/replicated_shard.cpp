@@ -102,7 +102,7 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
     replica_time = replica_.poll(now);
   }
   node_.replica_round_trip = replica_.get_shard_round_trip();
-  node_.is_cpu_contended = replica_.is_cpu_contended();
+
   programs_.compile_catalog(state_->catalog);
   if (!leader_) {
     return std::min(replica_time, router_.send_heartbeats({}));

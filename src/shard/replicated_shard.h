@@ -24,6 +24,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
     replica_.transfer_leadership(target);
   }
 
+  void set_cpu_contended(bool is_contended) override { node_.is_cpu_contended = is_contended; }
+
   // shard_status.cpp
   [[nodiscard]] bool is_leader() const override { return leader_ != nullptr; }
   [[nodiscard]] std::string_view get_leadership_loss_cause() const override {

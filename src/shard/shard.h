@@ -40,6 +40,9 @@ class Shard : public Actor {
   /// Starts a handover if this replica leads. nullopt selects the most up-to-date follower.
   virtual void transfer_leadership(std::optional<ReplicaIndex> target) = 0;
 
+  /// While other threads compete for its CPU, a leader sheds less critical work sooner.
+  virtual void set_cpu_contended(bool is_contended) = 0;
+
   [[nodiscard]] virtual bool is_leader() const = 0;
   /// Why is_leader() last became false, or empty.
   [[nodiscard]] virtual std::string_view get_leadership_loss_cause() const = 0;
