@@ -2,6 +2,7 @@
 #include <boost/hana/functional/overload.hpp>
 
 #include "shard/leader.h"
+#include "txn/commit_plan.h"
 
 namespace firmdb::shard {
 namespace {
@@ -27,9 +28,16 @@ program::CatalogVersion get_min_catalog_version(const protocol::Request& request
 }
 
 /// Such a request is refused with any catalog, and its answer must not wait for a newer one.
-bool is_overdue(const protocol::Request& request, WallTime now) {
+bool is_overdue(const protocol::Request& request, const site::LeaderContext& context) {
   const auto* execute = std::get_if<protocol::Execute>(&request);
-  return execute != nullptr && execute->id.get_client_deadline() <= now;
+  if (execute == nullptr) {
+    return false;
+  }
+  const Duration time_left = execute->id.get_client_deadline() - context.node.now.wall;
+  return time_left <= Duration() ||
+         (!execute->is_read_only &&
+          time_left <= txn::estimate_failover_lead(txn::estimate_timing(context, {}, {}),
+                                                   {context, context.get_site()}));
 }
 
 /// The bounds on deferred requests grow with criticality, so that less critical ones cannot keep
@@ -54,7 +62,7 @@ void Leader::adopt_compiled_catalog() {
 Handling Leader::dispatch_request(PeerId peer, const std::string& role,
                                   protocol::Request& request) {
   if (!catalog_ || (catalog_->source.version < get_min_catalog_version(request) &&
-                    !is_overdue(request, context_.node.now.wall))) {
+                    !is_overdue(request, context_))) {
     return Handling::kDeferred;
   }
   static const program::Role kUnknownRole;

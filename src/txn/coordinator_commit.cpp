@@ -173,11 +173,10 @@ void Coordinator::propose_commit(Transaction& transaction) {
   transaction.phase = Phase::kProposed;
   // One acceptance is enough, so with time to spare the second witness is asked only if the first
   // is late.
-  if (header.criticality < kMaxCriticality &&
-      get_time() + (3 * reply_time) < transaction.control_point &&
-      get_time() + (4 * reply_time) +
-              (3 * context_.router.get_round_trip(header.witnesses.back())) <
-          header.deadline) {
+  const Duration spare_time =
+      (4 * reply_time) + (3 * context_.router.get_round_trip(header.witnesses.back()));
+  if (header.criticality < kMaxCriticality && get_time() + spare_time < header.deadline &&
+      get_time() + (3 * reply_time) < transaction.control_point) {
     send_requests(transaction, header.witnesses[header.id.sequence % 2], false);
     transaction.resend_at = context_.node.now.monotonic + (2 * reply_time);
     arm_timer(transaction);

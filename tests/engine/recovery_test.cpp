@@ -100,6 +100,18 @@ TEST_F(OneFailoverReserveTest, RefusesAShortDeadlineUnlessItIsReadOnly) {
               is_committed());
 }
 
+TEST_F(OneFailoverReserveTest, RefusesARequestForAMissingCatalogBeforeTheReservedTime) {
+  cluster.get_world().links.add_fault({[](const Host& sender, const Host& receiver) {
+    return sender.node && receiver.node && sender.node->site != 3 && receiver.node->site == 3;
+  }});
+  ASSERT_TRUE(
+      std::holds_alternative<DefinitionResult>(clients[3]->run_request<Result<DefinitionResult>>(
+          &client::ClientCore::apply_definitions, "DROP PROCEDURE shed_pair")));
+  const Submission call = submit_call(3, "shed", {3, 0, 1}, {150ms});
+  EXPECT_THAT(wait_for_answer(call), ends_with(Status::kRefused, Reason::kDeadlineMissed));
+  EXPECT_LT(call.answer->completed_at, call.deadline - (5 * kRoundTrip));
+}
+
 TEST_F(NoFailoverReserveTest, CommitsWithAShortDeadline) {
   EXPECT_THAT(run_sql(0, "CALL shed_pair(0, 10)", {70ms}), is_committed());
 }
