@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <boost/core/demangle.hpp>
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -58,6 +59,8 @@ std::string format_value(const T& value) {
   } else if constexpr (kIsInstance<T, std::variant>) {
     std::visit(append, value);
     return parts.front();
+  } else if constexpr (kIsInstance<T, std::function>) {
+    return value ? "function" : "-";
   } else if constexpr (std::is_empty_v<T>) {
     return std::is_same_v<T, Null> ? "NULL" : get_type_name<T>();
   } else {
