@@ -8,14 +8,17 @@
 namespace firmdb::client {
 
 struct Sample {
-  program::EncodedRow row;
-  /// The table and the primary key.
-  program::Key sensor;
+  /// The row's position in Publication::encoded_rows.
+  std::size_t row_offset = 0;
+  std::size_t row_bytes = 0;
+  /// A hash of the table and the primary key. A collision only makes a sample wait needlessly.
+  std::uint64_t sensor = 0;
   WallTime sampled_at;
   /// The position among all samples of the client.
   std::uint64_t sequence = 0;
   /// See protocol::PublishedRow.
   std::optional<WallTime> predecessor_time;
+  SiteId site = 0;
   /// A copy of an earlier request may still store the sample.
   bool was_sent = false;
 };
@@ -36,17 +39,18 @@ struct Publication {
   std::size_t row_count = 0;
   PublishResult result;
   ReadingRoute route;
+  ByteWriter encoded_rows;
   absl::btree_map<SiteId, SiteQueue> queues;
 
-  void queue_sample(SiteId site, Sample sample) {
+  void queue_sample(const Sample& sample) {
     constexpr std::size_t kMaxBatchBytes = protocol::kMaxRequestBytes / 4;
-    std::list<Batch>& batches = queues[site].unsent_batches;
+    std::list<Batch>& batches = queues[sample.site].unsent_batches;
     if (batches.empty() || batches.back().samples.size() == protocol::kMaxPublishRows ||
-        batches.back().byte_count + sample.row.size() > kMaxBatchBytes) {
+        batches.back().byte_count + sample.row_bytes > kMaxBatchBytes) {
       batches.emplace_back();
     }
-    batches.back().byte_count += sample.row.size();
-    batches.back().samples.push_back(std::move(sample));
+    batches.back().byte_count += sample.row_bytes;
+    batches.back().samples.push_back(sample);
   }
 
   void keep_first_error(const std::optional<Error>& error) {

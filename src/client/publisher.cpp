@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "program/key.h"
+#include "program/datum.h"
 #include "program/value_text.h"
 
 namespace firmdb::client {
@@ -83,8 +83,9 @@ void Publisher::reject_all_rows(Publication& publication, Error error) {
       PublishResult{.rejected_count = publication.row_count, .error = std::move(error)});
 }
 
-std::optional<Error> Publisher::route_row(const PublicationPointer& publication, const Row& row) {
-  const ReadingRoute& route = publication->route;
+std::optional<Error> Publisher::encode_row(Publication& publication, const Row& row,
+                                           std::vector<Sample>& samples) const {
+  const ReadingRoute& route = publication.route;
   if (row.size() != route.column_count) {
     return Error{Reason::kInvalidRequest, fmt::format("the row has {} values for {} columns",
                                                       row.size(), route.column_count)};
@@ -96,24 +97,40 @@ std::optional<Error> Publisher::route_row(const PublicationPointer& publication,
   if (auto error = context_.check_site(*site)) {
     return error;
   }
-  Sample sample{Bytes(encode_temporary(row, scratch_)), program::make_table_prefix(route.table),
-                to_sample_time(row[route.time_column])};
+  Sample& sample = samples.emplace_back(Sample{.row_offset = publication.encoded_rows.size(),
+                                               .sensor = route.table,
+                                               .sampled_at = to_sample_time(row[route.time_column]),
+                                               .site = static_cast<SiteId>(*site)});
+  encode_to(publication.encoded_rows, row);
+  sample.row_bytes = publication.encoded_rows.size() - sample.row_offset;
   for (const program::ColumnIndex column : route.primary_key) {
-    program::append_key_column(sample.sensor, program::to_datum(row[column]));
+    const program::Datum value = program::to_datum(row[column]);
+    sample.sensor = value.kind == program::DatumKind::kText
+                        ? absl::HashOf(sample.sensor, value.get_text())
+                        : absl::HashOf(sample.sensor, value.integer);
   }
-  if (!order_.add_sample(publication, static_cast<SiteId>(*site), std::move(sample))) {
-    return Error{Reason::kOverload, "too many samples wait for an earlier sample of their sensor"};
-  }
+  order_.prefetch_sensor(sample);
   return std::nullopt;
 }
 
 void Publisher::route_rows(const PublicationPointer& publication, const std::vector<Row>& rows,
                            ReadingRoute route) {
   publication->route = std::move(route);
+  const auto reject_row = [&](const Error& error) {
+    ++publication->result.rejected_count;
+    publication->keep_first_error(error);
+  };
+  std::vector<Sample> samples;
+  samples.reserve(rows.size());
   for (const Row& row : rows) {
-    if (const std::optional<Error> error = route_row(publication, row)) {
-      ++publication->result.rejected_count;
-      publication->keep_first_error(error);
+    if (const std::optional<Error> error = encode_row(*publication, row, samples)) {
+      reject_row(*error);
+    }
+  }
+  for (const Sample& sample : samples) {
+    if (!order_.add_sample(publication, sample)) {
+      reject_row(
+          {Reason::kOverload, "too many samples wait for an earlier sample of their sensor"});
     }
   }
   for (const auto& [site, queue] : publication->queues) {
@@ -134,7 +151,9 @@ void Publisher::send_batches(const PublicationPointer& publication, SiteId site)
     const auto samples = std::make_shared<std::vector<Sample>>(std::move(batches.front().samples));
     scratch_.clear();
     for (const Sample& sample : *samples) {
-      encode_to(scratch_, protocol::PublishedRow{sample.row, sample.predecessor_time});
+      encode_to(scratch_, protocol::PublishedRow{publication->encoded_rows.get_view().substr(
+                                                     sample.row_offset, sample.row_bytes),
+                                                 sample.predecessor_time});
     }
     requests_.submit_request<protocol::PublishReply>(
         {.site = site,
@@ -155,14 +174,17 @@ void Publisher::handle_response(const PublicationPointer& publication, SiteId si
   PublishResult& result = publication->result;
   Publication::SiteQueue& queue = publication->queues.at(site);
   --queue.in_flight_count;
-  std::vector released{publication};
+  SampleOrder::QueueList released{{publication, site}};
+  for (const Sample& sample : samples) {
+    order_.prefetch_sensor(sample);
+  }
   if (const auto* reply = std::get_if<protocol::PublishReply>(&response)) {
     std::size_t early_count = 0;
     for (std::size_t index = 0; index < samples.size(); ++index) {
       const bool is_early =
           early_count < reply->early_indexes.size() && reply->early_indexes[early_count] == index;
       early_count += is_early ? 1 : 0;
-      order_.finish_sample(publication, site, std::move(samples[index]), is_early, released);
+      order_.finish_sample(publication, samples[index], is_early, released);
     }
     count_reply(*reply, samples.size() - early_count, result);
     publication->keep_first_error(reply->error);
@@ -172,18 +194,18 @@ void Publisher::handle_response(const PublicationPointer& publication, SiteId si
     // Only an oversized batch fails for a reason that does not apply to the unsent ones.
     if (error.reason != Reason::kLimitExceeded) {
       for (Publication::Batch& batch : std::exchange(queue.unsent_batches, {})) {
-        std::ranges::move(batch.samples, std::back_inserter(samples));
+        std::ranges::copy(batch.samples, std::back_inserter(samples));
       }
     }
     for (std::size_t index = 0; index < samples.size(); ++index) {
       const bool was_sent = index < sent_count || samples[index].was_sent;
       ++(was_sent ? result.unacknowledged_count : result.rejected_count);
-      order_.finish_sample(publication, site, std::move(samples[index]), false, released);
+      order_.finish_sample(publication, samples[index], false, released);
     }
     publication->keep_first_error(error);
   }
-  for (const PublicationPointer& next : released) {
-    send_batches(next, site);
+  for (const auto& [next, next_site] : released) {
+    send_batches(next, next_site);
   }
   if (publication->is_finished()) {
     invoke_if_set(publication->callback, std::move(result));

@@ -16,7 +16,9 @@ class Publisher {
   void wait_for_route(const PublicationPointer& publication, std::vector<Row> rows);
   void route_rows(const PublicationPointer& publication, const std::vector<Row>& rows,
                   ReadingRoute route);
-  std::optional<Error> route_row(const PublicationPointer& publication, const Row& row);
+  /// Encodes `row` in `publication` and appends its sample to `samples`.
+  std::optional<Error> encode_row(Publication& publication, const Row& row,
+                                  std::vector<Sample>& samples) const;
   void send_batches(const PublicationPointer& publication, SiteId site);
   void handle_response(const PublicationPointer& publication, SiteId site,
                        std::vector<Sample>& samples,

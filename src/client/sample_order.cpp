@@ -5,54 +5,56 @@ namespace {
 
 constexpr std::size_t kMaxHeldBytes = std::size_t{64} << 20U;
 
-std::size_t get_memory_bytes(const Sample& sample) { return sizeof sample + sample.row.size(); }
+std::size_t get_memory_bytes(const Sample& sample) { return sizeof sample + sample.row_bytes; }
 
 }  // namespace
 
-void SampleOrder::Sensor::queue_sample(Publication& publication, SiteId site, Sample sample) {
-  ++in_flight_count;
-  sample.predecessor_time = latest_time;
-  latest_time = std::max(latest_time, std::optional(sample.sampled_at));
-  publication.queue_sample(site, std::move(sample));
+void SampleOrder::queue_sample(Publication& publication, Sample sample) {
+  Sensor& sensor = sensors_[sample.sensor];
+  sample.predecessor_time =
+      sensor.in_flight_count++ > 0 ? std::optional(sensor.latest_time) : std::nullopt;
+  sensor.latest_time = std::max(sensor.latest_time, sample.sampled_at);
+  publication.queue_sample(sample);
 }
 
-bool SampleOrder::add_sample(const PublicationPointer& publication, SiteId site, Sample sample) {
+void SampleOrder::hold_sample(const PublicationPointer& publication, const Sample& sample) {
+  held_bytes_ += get_memory_bytes(sample);
+  held_samples_[sample.sensor].push_back({publication, sample});
+}
+
+bool SampleOrder::add_sample(const PublicationPointer& publication, Sample sample) {
   sample.sequence = next_sequence_++;
-  Sensor& sensor = sensors_[sample.sensor];
-  if (sensor.held_samples.empty()) {
-    sensor.queue_sample(*publication, site, std::move(sample));
+  if (held_samples_.empty() || !held_samples_.contains(sample.sensor)) {
+    queue_sample(*publication, sample);
     return true;
   }
   if (held_bytes_ >= kMaxHeldBytes) {
     return false;
   }
-  held_bytes_ += get_memory_bytes(sample);
-  sensor.held_samples.push_back({publication, std::move(sample)});
+  hold_sample(publication, sample);
   return true;
 }
 
-void SampleOrder::finish_sample(const PublicationPointer& publication, SiteId site, Sample sample,
-                                bool is_early, std::vector<PublicationPointer>& released) {
-  const auto entry = sensors_.find(sample.sensor);
-  Sensor& sensor = entry->second;
+void SampleOrder::finish_sample(const PublicationPointer& publication, Sample sample, bool is_early,
+                                QueueList& released) {
   if (is_early) {
     sample.was_sent = true;
-    held_bytes_ += get_memory_bytes(sample);
-    sensor.held_samples.push_back({publication, std::move(sample)});
+    hold_sample(publication, sample);
   }
-  if (--sensor.in_flight_count > 0) {
+  const auto sensor = sensors_.find(sample.sensor);
+  if (--sensor->second.in_flight_count > 0) {
     return;
   }
-  if (sensor.held_samples.empty()) {
-    sensors_.erase(entry);
+  sensors_.erase(sensor);
+  const auto node = held_samples_.extract(sample.sensor);
+  if (node.empty()) {
     return;
   }
-  std::vector<HeldSample> held_samples = std::exchange(sensor, {}).held_samples;
-  std::ranges::sort(held_samples, {}, [](const HeldSample& held) { return held.sample.sequence; });
-  for (HeldSample& held : held_samples) {
+  std::ranges::sort(node.mapped(), {}, [](const HeldSample& held) { return held.sample.sequence; });
+  for (HeldSample& held : node.mapped()) {
     held_bytes_ -= get_memory_bytes(held.sample);
-    sensor.queue_sample(*held.publication, site, std::move(held.sample));
-    released.push_back(std::move(held.publication));
+    queue_sample(*held.publication, held.sample);
+    released.emplace_back(std::move(held.publication), held.sample.site);
   }
 }
 

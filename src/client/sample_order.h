@@ -9,28 +9,35 @@ namespace firmdb::client {
 
 class SampleOrder {
  public:
+  /// A publication and a site for which it may have unsent batches.
+  using QueueList = std::vector<std::pair<PublicationPointer, SiteId>>;
+
+  /// Starts the cache miss that the next call for the sensor of `sample` would wait for.
+  void prefetch_sensor(const Sample& sample) const { sensors_.prefetch(sample.sensor); }
   /// Queues `sample` in `publication`, or holds it. Returns false if too many samples are held.
-  bool add_sample(const PublicationPointer& publication, SiteId site, Sample sample);
+  bool add_sample(const PublicationPointer& publication, Sample sample);
   /// Ends the flight of a queued `sample`, and holds it if it `is_early`. Appends to `released`
-  /// each publication in which a held sample is now queued.
-  void finish_sample(const PublicationPointer& publication, SiteId site, Sample sample,
-                     bool is_early, std::vector<PublicationPointer>& released);
+  /// the queues that now have a sample that was held.
+  void finish_sample(const PublicationPointer& publication, Sample sample, bool is_early,
+                     QueueList& released);
 
  private:
   struct HeldSample {
     PublicationPointer publication;
     Sample sample;
   };
-  /// Invariant: `in_flight_count` is positive, so a reply or timeout releases `held_samples`.
   struct Sensor {
     std::size_t in_flight_count = 0;
-    std::optional<WallTime> latest_time;
-    std::vector<HeldSample> held_samples;
-
-    void queue_sample(Publication& publication, SiteId site, Sample sample);
+    WallTime latest_time;
   };
 
-  absl::flat_hash_map<program::Key, Sensor> sensors_;
+  void queue_sample(Publication& publication, Sample sample);
+  void hold_sample(const PublicationPointer& publication, const Sample& sample);
+
+  /// The sensors with a sample in flight.
+  absl::flat_hash_map<std::uint64_t, Sensor> sensors_;
+  /// Invariant: each key is in `sensors_`, so a reply or timeout releases its samples.
+  absl::flat_hash_map<std::uint64_t, std::vector<HeldSample>> held_samples_;
   std::uint64_t next_sequence_ = 0;
   std::size_t held_bytes_ = 0;
 };
