@@ -73,8 +73,12 @@ void prefault_heap([[maybe_unused]] std::size_t byte_count) {
   for (void*& block : blocks) {
     block = std::memset(mi_new(kBlockBytes), 0, kBlockBytes);
   }
-  for (void* block : blocks) {
-    mi_free(block);
+  // A few blocks stay allocated, because mimalloc gives an empty segment to any thread that grows.
+  constexpr std::size_t kBlocksPerKeptBlock = 128;
+  for (std::size_t index = 0; index + 1 < blocks.size(); ++index) {
+    if (index % kBlocksPerKeptBlock != 0) {
+      mi_free(blocks[index]);
+    }
   }
 #endif
 }
