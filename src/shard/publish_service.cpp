@@ -13,14 +13,15 @@ constexpr std::size_t kMaxPendingReplies = 16'384;
 
 void PublishService::handle_publish(const Caller& caller, protocol::Publish& request) {
   const program::Table* table = caller.catalog->find_table(request.table);
-  protocol::PublishReply reply{request.request_id};
+  const auto send_error = [&](Error error) {
+    link_.send_reply(caller.peer, protocol::PublishReply{.request_id = request.request_id, .error = std::move(error)});
+  };
   if (table == nullptr || table->kind != program::TableKind::kReading) {
-    reply.error = make_unknown_table_error("reading table", request.table);
-  } else if (!caller.role.is_administrator && !caller.role.insertable_tables.contains(table->id)) {
-    reply.error = caller.make_denial(fmt::format("publish to \"{}\"", table->name));
+    send_error(make_unknown_table_error("reading table", request.table));
+    return;
   }
-  if (reply.error) {
-    link_.send_reply(caller.peer, reply);
+  if (!caller.role.is_administrator && !caller.role.insertable_tables.contains(table->id)) {
+    send_error(caller.make_denial(fmt::format("publish to \"{}\"", table->name)));
     return;
   }
   QueuedPublish publish{caller.peer, table->id, std::move(request)};

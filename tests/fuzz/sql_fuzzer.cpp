@@ -47,7 +47,7 @@ void execute_variants(const Catalog& catalog, const Program& program) {
   const TransactionInfo transaction;
   for (const int variant : {0, 1, 2}) {
     SmallSource source;
-    source.catalog = &get_base_catalog();
+    source.catalog = get_base_catalog().get();
     source.delayed_site = variant == 0 ? 1 : -1;
     const ExecutionContext context{.catalog = &catalog,
                                    .transaction = &transaction,
