@@ -103,6 +103,8 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember(couplings));
   app.add_option("--scheduling", options.engine.scheduling_policy, "Order of the run queue")
       ->transform(CLI::CheckedTransformer(policies));
+  app.add_option("--reserved-failovers", options.engine.reserved_failover_count,
+                 "Failovers for which every deadline reserves time");
   app.add_flag("--inherit-criticality", options.schema.inherits_criticality,
                "Fire every rule at one criticality");
   app.add_flag("!--no-intents", options.engine.use_intents, "Use plain 2PL-HP");

@@ -15,12 +15,15 @@ sim::ClusterOptions make_cluster_options(const bench::Trace& trace, const Engine
   return {
       .seed = trace.seed,
       .site_count = trace.workload.cluster.site_count,
+      .placement = trace.workload.cluster.spans_sites ? sim::Placement::kNearestSites
+                                                      : sim::Placement::kSameSite,
       .neighbor_count = trace.workload.cluster.site_count,
       .links = {.column_count = 4,
                 .base_round_trip = 2ms,
                 .step_round_trip = 2600us,
                 .mean_jitter = Duration(std::llround(trace.workload.network.jitter_mean_ms * 1000)),
                 .loss_ratio = trace.workload.network.loss_ratio},
+      .sync_delay = std::max(trace.workload.cluster.fsync_time, sim::ClusterOptions().sync_delay),
       .max_clock_offset = trace.workload.cluster.clock_skew,
       .engine = engine};
 }
