@@ -26,7 +26,8 @@ that here, and it is written while the prepares are in flight.
   plan was to ask the participants for their votes again and repeat ballot 0. That needs a logged
   tombstone at any participant that answers "not prepared", because the deposed leader's prepare may
   still arrive and the deposed leader may still propose. It also cannot work for attempts with reads,
-  whose read set is in the old leader's memory. Revoking costs one round trip to the nearest witness.
+  whose read set is in the old leader's memory. Revoking costs one round trip to the nearest witness;
+  [recovery-time.md](recovery-time.md) has its later changes.
 - **Recovery is between two deciders, with the second phase started by the partner.** Participant-run
   Paxos takes two round trips to the farther witness: up to 30 ms on the reference grid, so the control
   point of a 50 ms action would fall at about 32 ms. The pairwise form takes one round trip to the first

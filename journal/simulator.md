@@ -115,6 +115,7 @@ leader now inquires at once.
 
 Of 45,000 new seeds, 121 have known misses and 19 fail, against 2,457 and 4 of 100,000 before. The
 failures got no new exemption. The run was stopped short of 100,000 seeds on an overloaded machine.
+The last two exemptions and `--strict-timing` were then removed: [recovery-time.md](recovery-time.md).
 
 ## Planted bugs
 
