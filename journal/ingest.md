@@ -1,0 +1,58 @@
+# Ingest: order, backlog and cost
+
+Figures are from a 32-vCPU virtual machine that was running other jobs.
+
+## Order
+
+Requests are unordered. If the request with an event's sample was lost, the sensor's next sample arrived
+first, the event counted as late, and nothing fired. A lost normal sample likewise merged two episodes.
+
+| Option | Verdict |
+|---|---|
+| One ordered stream for each client | A loss delays every sensor. |
+| The client holds a sample until the previous one is acknowledged | Without any loss, an event that follows a periodic sample waits for a log write, which is slowest in a storm. |
+| A request names the requests that it depends on | The leader needs state for each connection, and unrelated rows of a request wait together. |
+| A row names the sample time of its unacknowledged predecessor | Chosen. |
+
+The first three were rejected by argument, not measured. The leader already has the sensor's latest time,
+so the check is one comparison, and it is replicated, so a failover needs nothing more. The leader returns
+an early row instead of keeping it, because only the client knows whether the predecessor was rejected.
+The client then holds all of that sensor's samples until none is in flight. Resending only the returned one
+would never catch up with a sensor that reports faster than a round trip.
+
+The client's first table of sensors had string keys and an allocation for each row. In one profile each of a
+200,000 readings/s feed, publishing cost 1.7 us a row with it, and 0.43 us with 64-bit hashes, prefetching
+and one buffer for each call.
+
+## Backlog
+
+A poll decodes 40 KiB of requests and stores 12 KiB of rows. The difference collects in a queue in which a
+newer sample overwrites its sensor's entry, unless the entry starts a run of samples that match the same
+rules. It keeps the entry's position, so a check sees at least the values published before its event.
+Delaying all samples that fire nothing would collapse more, but loses that.
+
+`IngestOrderTest` publishes 20 samples of 100 sensors at once, and more than half are never logged. On
+`demo-small` with a 400 ms `feed_stall` at two sites:
+
+| Sensors, rate, replay | Before | After |
+|---|---|---|
+| 13,333, 5 Hz, 10 x | 2 of 2 runs pass | 2 of 2 pass, with the same top-class share |
+| 4,000, 50 Hz, 50 x | 0 to 26 violations in 4 runs | 18 to 52 in 3 runs |
+
+So no end-to-end gain was measured. In the second row, every run is void, because the generator lags 13 to
+52 ms; the violations that were inspected are late answers for replayed events.
+
+## Cost
+
+Leader time in `PublishService` for a reading that fires nothing, from `perf` samples. 3,400 sensors publish
+in requests of 200 rows to an otherwise idle leader, so caches are cold. No link-time optimization; three
+runs each.
+
+| Version | 1 rule, ns | 100,000 rules, ns |
+|---|---|---|
+| Decode to `Row`, validate, encode again | 1,280 to 1,410 | Not possible |
+| Validate in place and log the received bytes; thresholds in the rule index, prefetched | 450 to 810 | 1,240 to 2,480 |
+| Each row caches the range in which none of its rules matches | 380 to 430 | 400 to 510 |
+
+Prefetching the rule index was expected to hide its misses and did not, because they depend on each other.
+The cached range costs 32 bytes for every row. A condition that is not a threshold still uses the index.

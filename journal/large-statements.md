@@ -1,0 +1,45 @@
+# Large statements
+
+## Problem
+
+One `INSERT` of 19,000 rows caused elections. Its program already ran in the background, but the home
+shard encodes the work, and the participant votes and applies, in one step each.
+
+Three sites of three processes on a loaded 32-vCPU virtual machine, one run. "Shard CPU" is the busiest
+shard thread during the statement, and includes a probe that calls a criticality 15 procedure in a loop.
+
+| Rows | Statement | Shard CPU ms | Slowest probe ms |
+|---|---|---|---|
+| 2,000 | `UPDATE`, `DELETE` | 4.8, 4.8 | 7.4, 7.0 |
+| 19,000 | `UPDATE`, `DELETE` | 41, 31 | 23, 37 |
+| 19,000 | `INSERT`, already compiled | 148 | 50 |
+| 19,000 | `SELECT sum(...)`, `SELECT *` | 4.3, 9.7 | 4.1, 7.0 |
+
+## Options
+
+- **Prepare and apply incrementally.** A vote and its resolution would span log entries, and every reader
+  would have to handle a half-applied commit. That changes the commit protocol's model. Not built.
+- **A limit.** Chosen: 1,024 written rows, about 2 ms in several steps, and 4,096 key reads. `COPY` and
+  restore already use batches of that size. The cost is that a large `UPDATE` or `DELETE` must be split by
+  key ranges, and that `COPY` in a transaction block has the same limit.
+
+At the limit, the slowest probe took 5.6 ms beside an `INSERT` and 4.3 ms beside an `UPDATE` or `DELETE`,
+against a median of 2.3 ms (two runs each).
+
+An `INSERT` is checked before it reads its keys, but after its compilation, which takes 0.3 to 0.7 s for
+19,000 rows.
+
+Two cases still hold the thread for milliseconds: a range read of up to 20,000 rows a site, and a long program with more than
+four rounds of dependent reads.
+
+## Compilation order
+
+Statements compiled in arrival order on the one background thread, so a critical statement could wait
+0.7 s behind that `INSERT`, or behind a catalog. They now wait in a queue ordered by criticality and
+deadline. A compilation cannot be preempted, so each running one has its own thread, and two of the four
+slots are only for more critical statements.
+
+The first version aborted a statement that was not compiled by its deadline. Simulator seed 1186 then found
+a logged abort for a transaction whose client had seen it commit. A read-only commit leaves no record, so a
+second copy of the request runs again, and without its program nothing shows that it is read-only. It is
+now refused, which is not logged.
