@@ -3,6 +3,7 @@ project(FirmDB VERSION 0.1.0 LANGUAGES CXX)
 
 include(GNUInstallDirs)
 include(cmake/Options.cmake)
+include(cmake/Profile.cmake)
 include(cmake/Targets.cmake)
 
 find_package(absl REQUIRED)

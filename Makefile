@@ -3,7 +3,7 @@ BUILD_DIR ?= build
 FUZZ_SECONDS ?= 60
 SANITIZERS ?= address,undefined thread
 
-.PHONY: build demo test lint fuzz sanitize model-check compare package test-package install clean help
+.PHONY: build demo test lint fuzz sanitize model-check compare profile package test-package install clean help
 .NOTPARALLEL:
 
 build: ## Build the optimized programs in build/bin/
@@ -44,6 +44,10 @@ compare: ## Benchmark FirmDB beside PostgreSQL; COMPARE_ARGS='--only firmdb' run
 	@scripts/install-packages.sh build compare
 	@scripts/build.sh $(BUILD_DIR) all -DFIRMDB_BUILD_TESTS=OFF
 	@bench/postgres/compare.py --bin $(BUILD_DIR)/bin --results $(BUILD_DIR)/comparison.json $(COMPARE_ARGS)
+
+profile: ## Record a new optimization profile after changes to the hot paths
+	@scripts/install-packages.sh build sanitize
+	@scripts/profile.sh $(BUILD_DIR)/profile
 
 package: build ## Build the Debian package in dist/
 	@scripts/install-packages.sh package

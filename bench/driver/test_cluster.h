@@ -25,11 +25,14 @@ struct TestClusterOptions {
 class TestCluster {
  public:
   TestCluster(const Workload& workload, const TestClusterOptions& options, std::vector<int> cpus);
+  TestCluster(const TestCluster&) = delete;
+  TestCluster& operator=(const TestCluster&) = delete;
+  ~TestCluster() { cluster_.get_processes().stop_nodes(cluster_.get_config().list_nodes()); }
 
   launcher::LocalCluster& get_cluster() { return cluster_; }
 
  private:
-  /// Destroyed after the nodes have been killed.
+  /// Destroyed after the nodes have stopped.
   struct Directory {
     explicit Directory(const TestClusterOptions& options);
     Directory(const Directory&) = delete;
