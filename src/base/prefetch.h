@@ -36,7 +36,7 @@ inline void prefetch_bytes(const void* data, std::size_t byte_count) {
 
 template <typename T>
 void prefetch_object(const T& object) {
-  prefetch_bytes(static_cast<const void*>(&object), sizeof(T));
+  prefetch_bytes(&object, sizeof(T));
 }
 
 template <typename Container>

@@ -11,6 +11,7 @@
 
 #include "base/actor.h"
 #include "net/endpoint_options.h"
+#include "net/iteration_pacer.h"
 
 namespace firmdb::net {
 
@@ -38,8 +39,8 @@ class Endpoint final : public Network, public BackgroundExecutor {
   void post(std::function<void()> function);
   /// Any thread. Causes a call of Actor::poll. It makes a system call only if the loop is blocked.
   void wake();
-  /// Makes run() serve larger batches, up to the bound of IterationPacer.
-  void set_min_pacing_interval(Duration interval);
+  /// Selects how run() trades latency for larger batches.
+  void set_pacing(Pacing pacing);
 
   /// Calls `on_readable`, followed by Actor::poll, while `descriptor` is readable. The caller owns
   /// the descriptor. A thread of this process reaches the loop sooner with wake().

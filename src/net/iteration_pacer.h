@@ -8,14 +8,20 @@
 
 namespace firmdb::net {
 
+enum class Pacing : std::uint8_t { kNone, kAdaptive, kCoarse };
+
 class IterationPacer {
  public:
+  static constexpr Duration kMinInterval = std::chrono::microseconds(600);
+
   /// The least time from the start of one iteration to the next, unless work is ready.
   [[nodiscard]] Duration get_interval() const {
-    return std::clamp(std::max(kLatenessFactor * mean_lateness_, min_interval_), kMinInterval,
-                      kMaxInterval);
+    if (pacing_ != Pacing::kAdaptive) {
+      return pacing_ == Pacing::kCoarse ? kMaxInterval : Duration();
+    }
+    return std::clamp(kLatenessFactor * mean_lateness_, kMinInterval, kMaxInterval);
   }
-  void set_min_interval(Duration interval) { min_interval_ = interval; }
+  void set_pacing(Pacing pacing) { pacing_ = pacing; }
 
   /// Late wake-ups mean that the CPUs are contended, and larger batches then cost less than waiting
   /// for a CPU more often.
@@ -24,12 +30,11 @@ class IterationPacer {
   }
 
  private:
-  static constexpr Duration kMinInterval = std::chrono::microseconds(600);
   static constexpr Duration kMaxInterval = std::chrono::microseconds(2000);
   static constexpr int kLatenessFactor = 5;
 
   Duration mean_lateness_{};
-  Duration min_interval_{};
+  Pacing pacing_ = Pacing::kAdaptive;
 };
 
 }  // namespace firmdb::net

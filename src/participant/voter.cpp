@@ -11,6 +11,7 @@ constexpr std::size_t kExtraIntentsPerCriticality = 32;
 constexpr Duration kAcknowledgementDelay = 4ms;
 /// If home is silent, recovery starts up to this much earlier, which leaves time for failovers.
 constexpr Duration kEarlyRecoveryLead = 40ms;
+constexpr Duration kMaxLiveSilence = 6ms;
 constexpr Duration kMinRecoveryInterval = 10ms;
 constexpr Duration kMaxRecoveryInterval = 250ms;
 
@@ -255,6 +256,13 @@ MonotonicTime Voter::poll() {
     const AttemptHeader& header = attempt->vote.header;
     if (!needs_recovery(header)) {
       schedule_recovery(header, kMinRecoveryInterval);
+      return;
+    }
+    // A home that is only short of CPU decides by itself, and recovery would take more CPU from it.
+    if (context_.node.is_cpu_contended && now.wall < header.deadline &&
+        (header.id.home == context_.get_site() ||
+         context_.router.get_silence(header.id.home) < kMaxLiveSilence)) {
+      recovery_timers_.add_timer(now.monotonic + kMaxLiveSilence, id);
       return;
     }
     request_recovery(header);

@@ -3,9 +3,10 @@
 namespace firmdb::replication {
 namespace {
 
-/// A commit that is this late because of one follower makes the leader sync at once, and defer no
-/// sync for kEagerSyncPeriod.
-constexpr Duration kHedgeDelay = std::chrono::milliseconds(4);
+/// A commit that is unusually late because of one follower makes the leader sync at once, and defer
+/// no sync for kEagerSyncPeriod.
+constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(4);
+constexpr Duration kMaxHedgeDelay = std::chrono::milliseconds(8);
 constexpr Duration kEagerSyncPeriod = std::chrono::milliseconds(10);
 constexpr std::size_t kMaxDeferredBytes = std::size_t{256} << 10U;
 
@@ -70,6 +71,8 @@ void Leader::advance_commit_index() {
     log.raise_commit_index(durable_index);
   }
   while (uncommitted_.size() > log.get_last_index() - log.get_commit_index()) {
+    mean_commit_time_ +=
+        (context_.get_time() - uncommitted_.front().proposed_at - mean_commit_time_) / 32;
     uncommitted_bytes_ -= uncommitted_.front().cost;
     uncommitted_.pop_front();
   }
@@ -103,7 +106,9 @@ void Leader::flush_writes() {
     return stream.get_voter_ack().durable_index > context_.log.get_commit_index();
   };
   if (!uncommitted_.empty() &&
-      now - uncommitted_.front().proposed_at > kHedgeDelay + context_.get_max_round_trip() &&
+      now - uncommitted_.front().proposed_at >
+          std::clamp(mean_commit_time_ * 3 / 2, kMinHedgeDelay, kMaxHedgeDelay) +
+              context_.get_max_round_trip() &&
       std::ranges::any_of(streams_, is_ahead)) {
     last_slow_commit_ = now;
   }

@@ -74,6 +74,7 @@ class Leader {
   std::optional<Handover> handover_;
   RunningTime last_flush_;
   RunningTime last_slow_commit_;
+  Duration mean_commit_time_{};
 };
 
 }  // namespace firmdb::replication

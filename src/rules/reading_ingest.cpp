@@ -67,11 +67,13 @@ void ReadingIngest::decode_rows(const program::Table& table, ByteView rows,
 void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::Table& table,
                                 ByteView rows, protocol::PublishReply& reply) {
   decode_rows(table, rows, reply);
-  keys_.clear();
-  for (const ValidRow& row : valid_rows_) {
-    keys_.emplace_back(row.reading.key);
+
+  for (const PrefetchStage stage : {PrefetchStage::kBucket, PrefetchStage::kNode}) {
+    for (const ValidRow& row : valid_rows_) {
+      context_.state.rows.prefetch_row(row.reading.key, stage);
+      context_.state.episodes.prefetch(row.reading.key, stage);
+    }
   }
-  context_.state.rows.prefetch_rows(keys_);
   for (std::size_t index = 0; index < valid_rows_.size(); ++index) {
     // Checked for each row, because its firings can be far larger than the request.
     if (is_log_full()) {

@@ -53,7 +53,7 @@ class ReadingIngest {
   program::ReadingDecoder decoder_{context_.get_site()};
   /// The valid, unexpired rows of one request.
   std::vector<ValidRow> valid_rows_;
-  std::vector<ByteView> keys_;
+
   /// The values of the reading whose rules are being evaluated.
   Row event_row_;
   ReadingBacklog backlog_;

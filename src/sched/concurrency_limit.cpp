@@ -9,6 +9,7 @@ constexpr Duration kWindow = 12ms;
 constexpr Duration kMaxExtraDelay = 7ms;
 /// Shedding certainly shortens a delay that is due to contended CPUs, so it starts sooner.
 constexpr Duration kMaxContendedExtraDelay = 4ms;
+constexpr Duration kMaxTopExtraDelay = 11ms;
 /// A failover or a disk stall delays the samples of fewer consecutive windows than this.
 constexpr int kSlowWindowCount = 3;
 constexpr Duration kBaseRisePerWindow = 2us;
@@ -22,10 +23,20 @@ void ConcurrencyLimit::add_delay_sample(Duration delay) {
   ++window_sample_count_;
 }
 
-void ConcurrencyLimit::adjust_limit(Duration max_extra_delay) {
-  // With group commit, a typical log write takes about twice as long as the fastest.
-  const bool is_slow = window_sample_count_ > 0 &&
-                       window_delay_ / window_sample_count_ > (2 * *base_delay_) + max_extra_delay;
+// With group commit, a typical log write takes about twice as long as the fastest.
+bool ConcurrencyLimit::is_window_slow(Duration max_extra_delay) const {
+  return window_sample_count_ > 0 &&
+         window_delay_ / window_sample_count_ > (2 * *base_delay_) + max_extra_delay;
+}
+
+void ConcurrencyLimit::adjust_limits(bool is_cpu_contended) {
+  if (is_cpu_contended && limit_ == kMinLimit && is_window_slow(kMaxTopExtraDelay)) {
+    top_limit_ =
+        std::max(std::min(top_limit_, get_weight(kMaxCriticality)) * 15 / 16, 2 * kMinLimit);
+  } else {
+    top_limit_ = std::min(top_limit_ + (top_limit_ / 16), kMaxLimit);
+  }
+  const bool is_slow = is_window_slow(is_cpu_contended ? kMaxContendedExtraDelay : kMaxExtraDelay);
   slow_window_count_ = is_slow ? slow_window_count_ + 1 : 0;
   if (slow_window_count_ >= kSlowWindowCount) {
     std::size_t open_count = 0;
@@ -46,9 +57,12 @@ void ConcurrencyLimit::adjust_limit(Duration max_extra_delay) {
 Admission ConcurrencyLimit::update_admission(MonotonicTime now, bool is_cpu_contended) {
   if (now >= window_end_) {
     window_end_ = now + kWindow;
-    adjust_limit(is_cpu_contended ? kMaxContendedExtraDelay : kMaxExtraDelay);
+    adjust_limits(is_cpu_contended);
   }
   std::size_t open_count = get_weight(kMaxCriticality);
+  if (open_count >= top_limit_) {
+    return {kMaxCriticality + 1, kMaxCriticality};
+  }
   for (AdmissionLevel level = kMaxCriticality; level > 0; --level) {
     const AdmissionLevel remote_level = open_count >= limit_ ? level : level - 1;
     open_count += get_weight(level - 1);

@@ -35,7 +35,8 @@ class ConcurrencyLimit {
   static constexpr std::size_t kMinLimit = 128;
   static constexpr std::size_t kMaxLimit = 32'768;
 
-  void adjust_limit(Duration max_extra_delay);
+  void adjust_limits(bool is_cpu_contended);
+  [[nodiscard]] bool is_window_slow(Duration max_extra_delay) const;
   std::size_t& get_count(Ticket ticket) {
     return (ticket.is_rule_root ? root_counts_ : open_counts_)[ticket.criticality];
   }
@@ -49,6 +50,8 @@ class ConcurrencyLimit {
   std::array<std::size_t, kMaxCriticality + 1> root_counts_{};
   double mean_fan_out_ = 0;
   std::size_t limit_ = kMaxLimit;
+  /// Applies to the top class, which only contended CPUs limit.
+  std::size_t top_limit_ = kMaxLimit;
   MonotonicTime window_end_;
   Duration window_delay_{};
   int window_sample_count_ = 0;

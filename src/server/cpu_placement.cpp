@@ -20,8 +20,7 @@ CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node
     std::erase(allowed_cpus, *interrupt_cpu);
   }
   if (std::ssize(allowed_cpus) < 2 * site_count) {
-    const auto leasable_count = std::ssize(allowed_cpus) * 3 / 8;
-    return {{}, allowed_cpus, {allowed_cpus.begin(), allowed_cpus.begin() + leasable_count}};
+    return {{}, allowed_cpus};
   }
   const auto site_index =
       std::count_if(config.sites.begin(), config.sites.begin() + node.site, is_on_host);

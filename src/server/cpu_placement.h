@@ -15,8 +15,6 @@ struct CpuPlacement {
   std::vector<int> leader_cpus;
   /// For all other threads.
   std::vector<int> shared_cpus;
-  /// Without `leader_cpus`: those of `shared_cpus` that a busy leader may take for itself.
-  std::vector<int> leasable_cpus;
 };
 
 /// Reserves one of `allowed_cpus` for each site with a replica on the host of `node`, if there are

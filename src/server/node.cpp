@@ -66,8 +66,8 @@ class Node {
         endpoint_(endpoint_options),
         log_store_(open_log_store(watcher.get_config(), id_, endpoint_)),
         shard_(shard::create_shard(make_shard_options(), endpoint_, *log_store_, endpoint_)),
-        governor_(placement, watcher.get_config().data_directory),
- host_({id_, *shard_, endpoint_, *log_store_, log, endpoint_options.emulation.get(),
+        governor_(placement),
+        host_({id_, *shard_, endpoint_, *log_store_, log, endpoint_options.emulation.get(),
                governor_}) {
     endpoint_.set_error_handler([&log](std::string_view message) {
       log.write_warning("connection_failed", {{"message", message}});
@@ -136,7 +136,7 @@ class Node {
   std::unique_ptr<storage::FileLogStore> log_store_;
   std::unique_ptr<shard::Shard> shard_;
   CpuGovernor governor_;
- ShardHost host_;
+  ShardHost host_;
 };
 
 }  // namespace
@@ -151,7 +151,8 @@ int run_node(const std::filesystem::path& cluster_file, NodeId node) {
     const CpuPlacement placement =
         plan_cpu_placement(config, node, list_allowed_cpus(),
                            find_disk_interrupt_cpu(config.get_node_directory(node)));
-    
+
+    confine_threads(placement.shared_cpus);
     Node server(watcher, config::make_node_endpoint_options(config, node), log, placement);
     prefault_heap(config.process.prefault_heap_bytes);
     enable_block_cache();

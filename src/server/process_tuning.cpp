@@ -11,7 +11,7 @@
 
 #include <cstdint>
 #include <cstring>
-#include <filesystem>
+
 #include <vector>
 
 #include "base/cpu_affinity.h"
@@ -42,17 +42,11 @@ void set_time_slice(Duration time_slice) {
   }
 }
 
-void confine_other_threads(const std::vector<int>& cpus) {
-  if (cpus.empty()) {
+void confine_threads(const std::vector<int>& cpus) {
+  if (!set_allowed_cpus(cpus)) {
     return;
   }
   const cpu_set_t set = make_cpu_set(cpus);
-  std::error_code error;
-  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task", error)) {
-    if (const pid_t thread = std::stoi(task.path().filename()); thread != ::gettid()) {
-      ::sched_setaffinity(thread, sizeof set, &set);
-    }
-  }
   pthread_attr_t attributes;
   ::pthread_getattr_default_np(&attributes);
   ::pthread_attr_setaffinity_np(&attributes, sizeof set, &set);

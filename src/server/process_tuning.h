@@ -13,9 +13,9 @@ namespace firmdb::server {
 /// Linux 6.12 and later, a thread that wakes can preempt one that has a longer slice.
 void set_time_slice(Duration time_slice);
 
-/// Confines every thread but the calling one, and every thread started later, to `cpus`. An empty
+/// Confines the calling thread, and every thread that any thread starts later, to `cpus`. An empty
 /// list changes nothing.
-void confine_other_threads(const std::vector<int>& cpus);
+void confine_threads(const std::vector<int>& cpus);
 
 /// Makes the allocator keep freed memory, and maps `byte_count` bytes of the calling thread's heap
 /// now instead of during the first burst of load.

@@ -9,8 +9,7 @@ namespace firmdb::server {
 namespace {
 
 constexpr Duration kStatusInterval = std::chrono::seconds(1);
-/// The loop's pacing interval, per share of time that it waits for a CPU.
-constexpr Duration kPacingPerWaitShare = std::chrono::milliseconds(12);
+
 constexpr Duration kHandoverTimeout = std::chrono::seconds(1);
 /// A leader that has handed over keeps running this long, to vote for its successor.
 constexpr Duration kHandoverLinger = std::chrono::milliseconds(100);
@@ -95,8 +94,9 @@ void ShardHost::check_leadership(MonotonicTime now) {
 void ShardHost::check_cpu_load(MonotonicTime now) {
   if (CpuGovernor& governor = components_.governor; governor.poll(now)) {
     components_.shard.set_cpu_contended(governor.is_contended());
-    components_.endpoint.set_min_pacing_interval(
-        std::chrono::floor<Duration>(governor.get_wait_share() * kPacingPerWaitShare));
+    // A follower is normally paced by its leader's entries.
+    const net::Pacing normal_pacing = is_leader_ ? net::Pacing::kAdaptive : net::Pacing::kNone;
+    components_.endpoint.set_pacing(governor.is_contended() ? net::Pacing::kCoarse : normal_pacing);
   }
 }
 

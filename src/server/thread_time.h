@@ -7,8 +7,11 @@ namespace firmdb::server {
 
 Duration read_thread_cpu_time();
 
-/// The CPU time plus the time spent waiting for a CPU. The second is 0 if the kernel does not
-/// report it.
-Duration read_thread_runnable_time();
+/// The time spent waiting for a CPU, or 0 if the kernel does not report it.
+Duration read_thread_wait_time();
+
+inline Duration read_thread_runnable_time() {
+  return read_thread_cpu_time() + read_thread_wait_time();
+}
 
 }  // namespace firmdb::server

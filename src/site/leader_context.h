@@ -30,7 +30,8 @@ struct LeaderContext {
   void send_request(SiteId site, const Body& body, const AttemptHeader& header) {
     const bool is_top = header.criticality == kMaxCriticality;
     const Duration lifetime = std::max(header.deadline - node.now.wall, Duration());
-    router.send_message(site, body, {header.criticality, lifetime, is_top, is_top});
+    router.send_message(site, body,
+                        {header.criticality, lifetime, is_top, is_top && !node.is_cpu_contended});
   }
 
   /// Sends a message that finishes or releases work, ahead of all new work. `criticality` is that
@@ -40,7 +41,8 @@ struct LeaderContext {
                        bool is_for_all_replicas = false) {
     constexpr Duration kLifetime = std::chrono::milliseconds(200);
     const bool is_top = criticality == kMaxCriticality;
-    router.send_message(site, body, {kCompletionPriority, kLifetime, is_top, is_top},
+    router.send_message(site, body,
+                        {kCompletionPriority, kLifetime, is_top, is_top && !node.is_cpu_contended},
                         is_for_all_replicas);
   }
 

@@ -16,6 +16,7 @@ constexpr std::size_t kMaxRetainedSnapshots = 4096;
 constexpr Duration kInitialLatency = 1ms;
 constexpr Duration kLatencyWindow = 100ms;
 constexpr Duration kMaxEntryInterval = 2ms;
+constexpr Duration kContendedEntryInterval = 3ms;
 /// The first entries of a term settle transactions that the failover has already delayed.
 constexpr std::uint64_t kUnspacedEntryCount = 128;
 constexpr Duration kMaxConfirmingLatency = 8ms;
@@ -48,10 +49,12 @@ MonotonicTime LogWriter::poll() {
   if (!is_entry_needed_) {
     return MonotonicTime::max();
   }
-  if (!is_expedited_ && !unapplied_entries_.empty() && applied_count_ >= kUnspacedEntryCount) {
-    const MonotonicTime due =
-        unapplied_entries_.back().sealed_at +
+  if (!is_expedited_ && (!unapplied_entries_.empty() || node_.is_cpu_contended) &&
+      applied_count_ >= kUnspacedEntryCount) {
+    const Duration interval =
         std::min((latency_ - node_.replica_round_trip) / 3, kMaxEntryInterval);
+    const MonotonicTime due =
+        last_sealed_at_ + (node_.is_cpu_contended ? kContendedEntryInterval : interval);
     if (due > node_.now.monotonic) {
       return due;
     }
@@ -62,6 +65,7 @@ MonotonicTime LogWriter::poll() {
 
 void LogWriter::seal_entry() {
   is_entry_needed_ = is_expedited_ = false;
+  last_sealed_at_ = node_.now.monotonic;
   sealed_clock_.horizon = std::max(sealed_clock_.horizon, node_.now.wall - kHorizonLag);
   sealed_clock_.ceiling = std::max({sealed_clock_.ceiling, add_ticks(clock_, kLogicalCeilingLead),
                                     to_timestamp(node_.now.wall + kCeilingLead)});

@@ -53,9 +53,12 @@ class LogWriter {
   MonotonicTime poll();
   /// Makes poll() propose an entry even without records, which advances the horizon.
   void request_entry() { is_entry_needed_ = true; }
-  /// Makes the next entry due at once, if only a few log writes fit before `deadline`.
+  /// Makes the next entry due at once, if only a few log writes fit before `deadline`. On a
+  /// contended CPU, that must have passed.
   void expedite_entry(WallTime deadline) {
-    is_expedited_ = is_expedited_ || deadline < node_.now.wall + (4 * latency_);
+    is_expedited_ =
+        is_expedited_ ||
+        deadline < node_.now.wall + (node_.is_cpu_contended ? Duration() : 4 * latency_);
   }
   [[nodiscard]] bool is_entry_needed() const { return is_entry_needed_; }
   void on_entry_applied();
@@ -130,6 +133,7 @@ class LogWriter {
   std::size_t unapplied_bytes_ = 0;
   std::uint64_t applied_count_ = 0;
   Duration latency_;
+  MonotonicTime last_sealed_at_;
   MonotonicTime last_applied_at_;
   /// Two queues, so that a result that needs no disk never waits behind one that does.
   std::deque<HeldAction> awaiting_round_;

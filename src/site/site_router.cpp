@@ -255,9 +255,12 @@ bool SiteRouter::is_reachable(SiteId site) const {
   return site < peers_.size() && peers_[site].is_reachable;
 }
 
+Duration SiteRouter::get_silence(SiteId site) const {
+  return site < peers_.size() ? node_.now.monotonic - peers_[site].last_heard_at : Duration::max();
+}
+
 bool SiteRouter::has_heard_recently(SiteId site) const {
-  return site < peers_.size() &&
-         node_.now.monotonic - peers_[site].last_heard_at <= 2 * kHeartbeatInterval;
+  return get_silence(site) <= 2 * kHeartbeatInterval;
 }
 
 sched::AdmissionLevel SiteRouter::get_max_admission_level() const {

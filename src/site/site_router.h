@@ -34,7 +34,8 @@ class SiteRouter {
   void set_own_term(state::Term term);
 
   /// With `is_for_all_replicas`, the followers get the message too and keep it for their next
-  /// leader. Beyond kMaxBroadcastCount messages in a heartbeat interval, only the leader gets it.
+  /// leader. Beyond kMaxBroadcastCount messages in a heartbeat interval, or while the CPU is
+  /// contended, only the leader gets it.
   template <typename Body>
   void send_message(SiteId site, const Body& body, const SendOptions& options,
                     bool is_for_all_replicas = false) {
@@ -44,7 +45,8 @@ class SiteRouter {
       mark_needed(site);
       encode_envelope(body);
       transmit_envelope(site, options,
-                        is_for_all_replicas && broadcast_count_++ < kMaxBroadcastCount);
+                        is_for_all_replicas && !node_.is_cpu_contended &&
+                            broadcast_count_++ < kMaxBroadcastCount);
     }
   }
 
@@ -74,6 +76,8 @@ class SiteRouter {
   bool prepare_contact(SiteId site);
   /// If false, a message to `site` may go to a former leader.
   [[nodiscard]] bool has_heard_recently(SiteId site) const;
+  /// The time since the last message from the leader of `site`.
+  [[nodiscard]] Duration get_silence(SiteId site) const;
   /// How long an unreachable site has been silent; 0 for a reachable one.
   [[nodiscard]] Duration get_outage(SiteId site) const;
   [[nodiscard]] sched::AdmissionLevel get_admission_level(SiteId site) const {

@@ -13,13 +13,15 @@ Episode* find_linked_episode(RowEpisodes& row, const EpisodeLink& link) {
 }  // namespace
 
 Episode* RowEpisodes::find_episode(std::uint32_t rule) {
-  const auto found = std::ranges::find(episodes, rule, &Episode::rule);
-  return found == episodes.end() ? nullptr : &*found;
+  auto* const found = std::ranges::find(episodes, rule, &Episode::rule);
+  return found == episodes.end() ? nullptr : found;
 }
 
 void RowEpisodes::apply_record(const EpisodeRecord& record) {
   if (!record.fired_at) {
-    std::erase_if(episodes, [&](const Episode& episode) { return episode.rule == record.rule; });
+    if (const Episode* ended = find_episode(record.rule)) {
+      episodes.erase(ended);
+    }
     return;
   }
   Episode* episode = find_episode(record.rule);

@@ -8,7 +8,7 @@
 namespace firmdb::state {
 
 struct RowEpisodes {
-  std::vector<Episode> episodes;
+  absl::InlinedVector<Episode, 1> episodes;
 
   Episode* find_episode(std::uint32_t rule);
   void apply_record(const EpisodeRecord& record);

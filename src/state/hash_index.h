@@ -51,7 +51,9 @@ class HashIndex {
   }
 
   /// Each of these starts the cache misses that the next, and then find(), would wait for.
-  void prefetch_bucket(const Key& key) const { prefetch_object(get_bucket(hash_key(key))); }
+  void prefetch_bucket(const Key& key) const {
+    __builtin_prefetch(static_cast<const void*>(&get_bucket(hash_key(key))));
+  }
   void prefetch_node(const Key& key) const {
     if (const HashLink* link = get_bucket(hash_key(key))) {
       prefetch_object(*static_cast<const Node*>(link));

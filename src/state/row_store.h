@@ -60,15 +60,6 @@ class RowStore {
   [[nodiscard]] const RowEntry* find_row(ByteView key) const { return rows_.find(key); }
   RowEntry& find_or_insert_row(ByteView key);
 
-  /// Overlaps the cache misses of looking up `keys`.
-  template <typename Keys>
-  void prefetch_rows(const Keys& keys) const {
-    for (const PrefetchStage stage : kPrefetchStages) {
-      for (const ByteView key : keys) {
-        prefetch_row(key, stage);
-      }
-    }
-  }
   void prefetch_row(ByteView key, PrefetchStage stage) const {
     if (stage != PrefetchStage::kContents) {
       rows_.prefetch(key, stage);
