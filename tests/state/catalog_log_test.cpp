@@ -65,5 +65,12 @@ TEST_F(CatalogLogTest, WholeCatalogRecordBecomesACompleteChange) {
   EXPECT_EQ(get_changes(), encode_bytes(program::CatalogChange{source}));
 }
 
+TEST_F(CatalogLogTest, EmptyWholeCatalogLeavesTheLogEmpty) {
+  apply_record(CatalogRecord{});
+  apply_record(CatalogChunk{{0, 0}, "a", CatalogHead{1}});
+  EXPECT_EQ(state->catalog.get_version(), 1);
+  EXPECT_EQ(get_changes(), "a");
+}
+
 }  // namespace
 }  // namespace firmdb::state
