@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -74,6 +75,8 @@ void prefault_heap([[maybe_unused]] std::size_t byte_count) {
       mi_free(blocks[index]);
     }
   }
+  // A later fault of a huge page would stall a thread for about an election timeout.
+  ::prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
 #endif
 }
 
