@@ -129,6 +129,7 @@ class Coordinator {
                   Timestamp timestamp);
   void conclude_attempt(Transaction& transaction);
   void propose_commit(Transaction& transaction);
+  void record_revoked_outcome(const AttemptId& id);
   void accept_commit(Transaction& transaction);
 
   [[nodiscard]] WallTime get_time() const { return context_.node.now.wall; }

@@ -204,12 +204,24 @@ void Coordinator::handle_report(SiteId witness, const site::BallotMessage& repor
     return;
   }
   settler_.handle_report(witness, report);
+  record_revoked_outcome(report.attempt);
   Transaction* transaction = find_attempt(report.attempt);
   if (transaction != nullptr && transaction->phase == Phase::kProposed &&
       !context_.router.has_heard_recently(transaction->attempt.header.witnesses.back())) {
     // The first witness is recovering and the second is silent, so neither will accept.
     transaction->control_point = get_time();
     arm_timer(*transaction);
+  }
+}
+
+// The outcome follows the decision in the same entry, which saves an overdue answer one log write.
+void Coordinator::record_revoked_outcome(const AttemptId& id) {
+  Transaction* transaction = find_attempt(id);
+  if (transaction != nullptr && transaction->phase == Phase::kRevoking && !transaction->client &&
+      transaction->attempt.early_children.empty() && settler_.has_learned_abort(id)) {
+    release_locks(transaction->attempt);
+    transaction->attempt.completion = {};
+    finish_transaction(*transaction, Status::kAborted, {Reason::kDeadlineMissed});
   }
 }
 
@@ -235,6 +247,10 @@ void Coordinator::on_attempt_chosen(const state::HomeAttempt& chosen) {
     return;
   }
   // The settler tells the participants.
+  if (transaction.phase == Phase::kRecording) {
+    attempts_.erase(header.id.sequence);
+    return;
+  }
   transaction.attempt.has_participants = false;
   transaction.phase = Phase::kIdle;
   if (transaction.info.id.is_from_client() && !transaction.client) {

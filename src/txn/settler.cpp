@@ -122,9 +122,15 @@ void Settler::learn_outcome(const state::AttemptHeader& header, state::DeciderSt
                             SiteId witness) {
   if (Settlement* settlement = settlements_.find(header.id)) {
     settlement->stage = Stage::kLearned;
+    settlement->has_learned_abort = proof.has_accepted_abort();
   }
   proof.is_chosen = true;
   append_step(header, BallotStep::kLearn, proof, witness);
+}
+
+bool Settler::has_learned_abort(const AttemptId& id) const {
+  const Settlement* settlement = settlements_.find(id);
+  return settlement != nullptr && settlement->has_learned_abort;
 }
 
 void Settler::handle_report(SiteId witness, const site::BallotMessage& report) {

@@ -18,6 +18,8 @@ class Settler {
   void revoke_attempt(const state::AttemptHeader& header);
 
   void handle_report(SiteId witness, const site::BallotMessage& report);
+  /// Whether the record that chooses abort for a revoked attempt is appended.
+  [[nodiscard]] bool has_learned_abort(const state::AttemptId& id) const;
   void handle_resolved(SiteId participant, const site::Resolved& message);
   /// Returns false if the attempt is not in the replicated state.
   bool answer_inquiry(SiteId inquirer, const state::AttemptId& id);
@@ -46,6 +48,7 @@ class Settler {
     Stage stage = Stage::kRevoking;
     /// Home has appended the promise of a ballot above kOverrideBallot.
     bool has_own_ballot = false;
+    bool has_learned_abort = false;
     unsigned retry_count = 0;
     MonotonicTime retry_at;
   };
