@@ -7,8 +7,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kWindow = 12ms;
 constexpr Duration kMaxExtraDelay = 7ms;
-/// Shedding certainly shortens a delay that is due to contended CPUs, so it starts sooner.
-constexpr Duration kMaxContendedExtraDelay = 4ms;
+/// Shedding certainly shortens a delay that is due to load, so it starts sooner.
+constexpr Duration kMaxOverloadedExtraDelay = 4500us;
 constexpr Duration kMaxTopExtraDelay = 11ms;
 /// A failover or a disk stall delays the samples of fewer consecutive windows than this.
 constexpr int kSlowWindowCount = 3;
@@ -29,14 +29,15 @@ bool ConcurrencyLimit::is_window_slow(Duration max_extra_delay) const {
          window_delay_ / window_sample_count_ > (2 * *base_delay_) + max_extra_delay;
 }
 
-void ConcurrencyLimit::adjust_limits(bool is_cpu_contended) {
-  if (is_cpu_contended && limit_ == kMinLimit && is_window_slow(kMaxTopExtraDelay)) {
+void ConcurrencyLimit::adjust_limits(Pressure pressure) {
+  if (pressure.is_cpu_contended && limit_ == kMinLimit && is_window_slow(kMaxTopExtraDelay)) {
     top_limit_ =
         std::max(std::min(top_limit_, get_weight(kMaxCriticality)) * 15 / 16, 2 * kMinLimit);
   } else {
     top_limit_ = std::min(top_limit_ + (top_limit_ / 16), kMaxLimit);
   }
-  const bool is_slow = is_window_slow(is_cpu_contended ? kMaxContendedExtraDelay : kMaxExtraDelay);
+  const bool is_slow =
+      is_window_slow(pressure.is_overloaded ? kMaxOverloadedExtraDelay : kMaxExtraDelay);
   slow_window_count_ = is_slow ? slow_window_count_ + 1 : 0;
   if (slow_window_count_ >= kSlowWindowCount) {
     std::size_t open_count = 0;
@@ -54,10 +55,10 @@ void ConcurrencyLimit::adjust_limits(bool is_cpu_contended) {
   window_sample_count_ = 0;
 }
 
-Admission ConcurrencyLimit::update_admission(MonotonicTime now, bool is_cpu_contended) {
+Admission ConcurrencyLimit::update_admission(MonotonicTime now, Pressure pressure) {
   if (now >= window_end_) {
     window_end_ = now + kWindow;
-    adjust_limits(is_cpu_contended);
+    adjust_limits(pressure);
   }
   std::size_t open_count = get_weight(kMaxCriticality);
   if (open_count >= top_limit_) {

@@ -9,6 +9,12 @@
 
 namespace firmdb::sched {
 
+/// Other evidence that a delay is due to load.
+struct Pressure {
+  bool is_overloaded = false;
+  bool is_cpu_contended = false;
+};
+
 class ConcurrencyLimit {
  public:
   /// How a transaction is counted.
@@ -29,13 +35,13 @@ class ConcurrencyLimit {
 
   /// A criticality is admitted while fewer transactions than the limit are open at or above it.
   /// The limit follows the samples; the counts are the present ones.
-  Admission update_admission(MonotonicTime now, bool is_cpu_contended = false);
+  Admission update_admission(MonotonicTime now, Pressure pressure = {});
 
  private:
   static constexpr std::size_t kMinLimit = 128;
   static constexpr std::size_t kMaxLimit = 32'768;
 
-  void adjust_limits(bool is_cpu_contended);
+  void adjust_limits(Pressure pressure);
   [[nodiscard]] bool is_window_slow(Duration max_extra_delay) const;
   std::size_t& get_count(Ticket ticket) {
     return (ticket.is_rule_root ? root_counts_ : open_counts_)[ticket.criticality];

@@ -194,15 +194,17 @@ void Leader::run_tasks() {
 sched::AdmissionLevel Leader::update_admission() {
   const MonotonicTime now = context_.node.now.monotonic;
   const sched::Admission queued = context_.queue.get_admission(now);
+  site::NodeContext& node = context_.node;
   const sched::Admission open =
-      context_.concurrency.update_admission(now, context_.node.is_cpu_contended);
+      context_.concurrency.update_admission(now, {node.is_overloaded, node.is_cpu_contended});
+  const sched::AdmissionLevel remote_level = std::max(queued.remote_level, open.remote_level);
+  const sched::AdmissionLevel peak_level = peak_level_.update_level(
+      std::max(remote_level, context_.router.get_max_admission_level()), now);
+  node.is_overloaded = node.is_cpu_contended || peak_level > 0;
   // Where CPUs are contended, work whose children another site would shed only takes CPU from it.
-  const sched::AdmissionLevel peer_level =
-      context_.node.is_cpu_contended
-          ? peer_level_.update_level(context_.router.get_max_admission_level(), now)
-          : 0;
-  context_.admission_level = std::max({queued.level, open.level, peer_level});
-  return std::max(queued.remote_level, open.remote_level);
+  context_.admission_level = std::max(
+      {queued.level, open.level, node.is_cpu_contended ? peak_level : sched::AdmissionLevel{}});
+  return remote_level;
 }
 
 MonotonicTime Leader::poll() {

@@ -118,7 +118,7 @@ class Leader final : public state::StateObserver {
   std::size_t deferred_bytes_ = 0;
   std::optional<MonotonicTime> long_poll_started_at_;
   sched::PollBudget poll_budget_;
-  sched::PeakLevel peer_level_;
+  sched::PeakLevel peak_level_;
   MonotonicTime retry_deferred_at_;
   std::uint64_t seen_completion_count_ = 0;
   ByteWriter delivered_messages_;

@@ -31,7 +31,7 @@ struct LeaderContext {
     const bool is_top = header.criticality == kMaxCriticality;
     const Duration lifetime = std::max(header.deadline - node.now.wall, Duration());
     router.send_message(site, body,
-                        {header.criticality, lifetime, is_top, is_top && !node.is_cpu_contended});
+                        {header.criticality, lifetime, is_top, is_top && !node.is_overloaded});
   }
 
   /// Sends a message that finishes or releases work, ahead of all new work. `criticality` is that
@@ -42,7 +42,7 @@ struct LeaderContext {
     constexpr Duration kLifetime = std::chrono::milliseconds(200);
     const bool is_top = criticality == kMaxCriticality;
     router.send_message(site, body,
-                        {kCompletionPriority, kLifetime, is_top, is_top && !node.is_cpu_contended},
+                        {kCompletionPriority, kLifetime, is_top, is_top && !node.is_overloaded},
                         is_for_all_replicas);
   }
 

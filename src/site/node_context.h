@@ -38,6 +38,9 @@ struct NodeContext {
   Duration replica_round_trip{};
   /// The shard's thread has repeatedly waited for a CPU.
   bool is_cpu_contended = false;
+  /// That, or this leader or one of its contacts has recently shed work. A late decision is then
+  /// due to load, which redundant messages and recovery would add to.
+  bool is_overloaded = false;
 
   /// These count a large task as several typical ones, so that it ends the leader's poll.
   void charge_steps(std::size_t step_count) { work_count += step_count / 512; }
