@@ -73,8 +73,41 @@ shedding does not make a witness's disk faster.
 - One partition run and one pause run gave no result, because my script stopped the nodes too early.
 - Ten seconds of set-up time was too short for the slowest of 96 machines, which cost two runs.
 
-## Open questions
+## Tracing the misses
 
-- In all three leader-fault runs, the new leader lost its leadership 0.7 to 1.5 s after the old one
-  returned. Twice the site then had no leader for 58 ms. The cause is not known.
-- Lock probes fail at saturated sites. The checker cannot tell a starved probe from a blocked one.
+Whole runs differ too much to compare: one binary gave 99.95% and, four minutes later, 99.5%. I built
+a private variant that records each loop's times, page faults, one-way packet delays and every
+top-class failure. It can also switch between options every 500 ms on all nodes at once, so that one run
+compares them under the same host load. Each "paired" figure below is one such run's mean top-class
+latency at the hot sites.
+
+| Symptom | Cause | Evidence | Response |
+|---|---|---|---|
+| Steady top-class misses on 36 machines | Replicas are 2 to 6 ms apart, so a log write takes 5 ms | Votes were complete after 35 ms and the control point was 28 ms before the deadline. Over 90% of the misses had deadlines under 80 ms | Reads without a confirmation round; a later control point; a second layout with one machine a site |
+| A new leader lost leadership after the old one returned | Its clock was 8.5 ms off, and the returning replica was the first correct successor | Clock warnings in the old logs. Three runs with synchronized clocks had no such change | Intended. `leadership_lost` now names its cause, and `WrongClockTest` reproduces the case |
+| 6 to 18 `lock_release` violations | Starved probes, not locks | All 19 traced probes spent about 235 ms in a saturated run queue, and 14 never ran | A queued root is refused for overload once it is overdue |
+| Late answers without a fault | A revocation competed with the witnesses' recovery for up to 60 ms, or the network stalled for 20 to 80 ms | Ballot and packet traces | [Shorter recovery](commit-protocol.md) |
+| An idle 48-site cluster was `degraded` | A former leader kept a distant contact that its successor did not have. That site heard no leader, and counted it unreachable | `unreachable_sites` for up to 25 s after a leader change | Silence counts only while heartbeats are requested |
+| 17 to 24 elections a run at 24 sites | The heap outgrew its prefaulted 80 MiB, and one huge-page fault takes 10 ms | Windows with one fault and one 10 ms iteration | Prefault 104 MiB |
+| Handovers in overload | A long iteration counted as a stall | [Earlier runs](active-model.md) | The thread's own CPU time is excluded, and on a shared host its run-queue wait |
+
+| Paired option | Before, ms | After, ms | Verdict |
+|---|---|---|---|
+| No confirmation round for snapshot reads (36 machines) | 59.0, 58.9 | 48.3, 52.6 | Adopted |
+| Two more flushes in each iteration (36 machines) | 59.0, 58.9 | 59.8, 61.7 | Worse |
+| 150 us of tasks in each iteration instead of 500 (36 machines) | 59.0, 58.9 | 55.6, 60.5 | No clear gain |
+| 1 ms linger between sites instead of 0.3 | 35.6, 35.0, 41.8, 40.0 | 35.0, 33.8, 40.7, 37.9 | Adopted as 0.8 ms |
+| A send thread that spins while its leader is busy | 36.3, 32.6 | 35.8, 33.1 | No gain |
+| The same on every node | 36.3, 32.6 | 43.3, 37.7 | Worse |
+| Recovery messages to the leader only, not to all replicas (24 sites) | 47.3, 48.0 | 43.3, 45.8 | 15 to 20% more commits at a saturated site |
+| 300 us pacing instead of at least 600, with the previous option | 43.3, 45.8 | 42.0, 43.0 | Not adopted: [one shared machine needs the batching](loop-pacing.md) |
+
+## Wrong guesses
+
+- **Catch-up saturates the link.** One second into every replacement, the leader's machine sent and
+  received nothing for 40 ms. At a third of the catch-up rate, the stall came at the same instant, which
+  was 2.03 s after the old replica had been killed. That is the delay of the kernel's free page reporting.
+  An unrelated process that freed 120 MB reproduced a 38 ms stall, at the balloon device's interrupt.
+  The measured replacements still include it.
+- **The 3 ms time slice causes the 10 ms stalls**, which look like scheduler ticks. Three runs with it had
+  46 to 63 windows with a stall, and four with 0.3 ms had 56 to 64. They were the page faults above.
