@@ -88,7 +88,7 @@ latency at the hot sites.
 | 6 to 18 `lock_release` violations | Starved probes, not locks | All 19 traced probes spent about 235 ms in a saturated run queue, and 14 never ran | A queued root is refused for overload once it is overdue |
 | Late answers without a fault | A revocation competed with the witnesses' recovery for up to 60 ms, or the network stalled for 20 to 80 ms | Ballot and packet traces | [Shorter recovery](commit-protocol.md) |
 | An idle 48-site cluster was `degraded` | A former leader kept a distant contact that its successor did not have. That site heard no leader, and counted it unreachable | `unreachable_sites` for up to 25 s after a leader change | Silence counts only while heartbeats are requested |
-| 17 to 24 elections a run at 24 sites | The heap outgrew its prefaulted 80 MiB, and one huge-page fault takes 10 ms | Windows with one fault and one 10 ms iteration | Prefault 104 MiB |
+| 17 to 24 elections a run at 24 sites | The heap outgrew its prefaulted 80 MiB, and one huge-page fault takes 10 ms | Windows with one fault and one 10 ms iteration | Memory beyond the prefaulted part uses small pages |
 | Handovers in overload | A long iteration counted as a stall | [Earlier runs](active-model.md) | The thread's own CPU time is excluded, and on a shared host its run-queue wait |
 
 | Paired option | Before, ms | After, ms | Verdict |
@@ -99,7 +99,7 @@ latency at the hot sites.
 | 1 ms linger between sites instead of 0.3 | 35.6, 35.0, 41.8, 40.0 | 35.0, 33.8, 40.7, 37.9 | Adopted as 0.8 ms |
 | A send thread that spins while its leader is busy | 36.3, 32.6 | 35.8, 33.1 | No gain |
 | The same on every node | 36.3, 32.6 | 43.3, 37.7 | Worse |
-| Recovery messages to the leader only, not to all replicas (24 sites) | 47.3, 48.0 | 43.3, 45.8 | 15 to 20% more commits at a saturated site |
+| Recovery messages to the leader only, not to all replicas (24 sites) | 47.3, 48.0 | 43.3, 45.8 | Adopted while a site sheds: 15 to 20% more commits |
 | 300 us pacing instead of at least 600, with the previous option | 43.3, 45.8 | 42.0, 43.0 | Not adopted: [one shared machine needs the batching](loop-pacing.md) |
 
 ## Wrong guesses

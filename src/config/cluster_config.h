@@ -42,7 +42,7 @@ struct SiteConfig {
 /// The [process] table. journal/process-tuning.md has the measurements behind the defaults.
 struct ProcessOptions {
   Duration time_slice = std::chrono::milliseconds(3);
-  std::size_t prefault_heap_bytes = std::size_t{104} << 20U;
+  std::size_t prefault_heap_bytes = std::size_t{80} << 20U;
   bool pin_leaders = true;
   std::size_t preallocated_log_bytes = std::size_t{56} << 20U;
 };
