@@ -31,6 +31,11 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--data-directory", help="parent of a run's directory, which a failed run keeps")
     add_option("--safety-only", action="store_true", help="skip the timing checks")
     add_option("--storm", default="", help="arguments of a concurrent `firmdb-bench run`, quoted")
+    add_option(
+        "--upgrade-to",
+        type=Path,
+        help="kill every node under load, and read the final state with this build directory",
+    )
     arguments = parser.parse_args()
     if arguments.sites < max(arguments.replicas):
         parser.error(f"--sites {arguments.sites} is less than --replicas {max(arguments.replicas)}")
@@ -54,6 +59,7 @@ def run_audit(arguments: argparse.Namespace, replica_count: int, placement: str)
         faults=list(arguments.faults),
         round_count=arguments.rounds,
         storm_arguments=shlex.split(arguments.storm),
+        upgraded_build=arguments.upgrade_to and arguments.upgrade_to.resolve(),
     )
     history = record_history(options, seed, directory.resolve())
     has_passed = report_history(history, arguments.safety_only)

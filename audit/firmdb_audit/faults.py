@@ -1,4 +1,4 @@
-"""Injects faults into a local cluster. Each one is repaired before its method returns."""
+"""Injects faults into a local cluster. Each method in FAULT_KINDS also repairs its fault."""
 
 import random
 import shutil
@@ -148,6 +148,15 @@ class FaultInjector:
         with ThreadPoolExecutor(len(_OVERLOAD_CRITICALITIES)) as executor:
             list(executor.map(consume_cpu, _OVERLOAD_CRITICALITIES))
         return []
+
+    def kill_cluster_during_recovery(self) -> None:
+        """Pause a random site, and kill every node as its recovery runs. Restarts no node."""
+        time.sleep(1)
+        for node in self._list_nodes_at(self._generator.choice(self._sites)):
+            self._processes.pause_node(node)
+        time.sleep(self._generator.uniform(0.05, 0.15))
+        self._history.failures += [crash.description for crash in self._processes.collect_exits()]
+        self._processes.kill_nodes(self._cluster.list_nodes())
 
     def _sleep_randomly(self) -> None:
         time.sleep(self._generator.choice((0.03, 0.2, 0.5, 1.3)))

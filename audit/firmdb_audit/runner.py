@@ -6,7 +6,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import firmdb
@@ -14,7 +14,7 @@ from firmdb_audit import workers
 from firmdb_audit.faults import FaultInjector
 from firmdb_audit.history import INITIAL_BALANCE, STREAMED_TABLES, VALID_FOR_SECONDS, History
 from firmdb_audit.sessions import Target
-from firmdb_audit.worker_group import Job, WorkerGroup
+from firmdb_audit.worker_group import Job, WorkerGroup, call_with_module_path
 from firmdb_local_cluster import LocalCluster
 
 # Longer than any deadline of the workload, plus the longest recovery retry interval.
@@ -33,39 +33,92 @@ class RunOptions:
     faults: list[str]
     round_count: int
     storm_arguments: list[str]
+    # The build directory of the release that reads the final state, if it is not that of `server`.
+    upgraded_build: Path | None
 
 
 def record_history(options: RunOptions, seed: int, directory: Path) -> History:
     """Raises RuntimeError if a node crashes or the cluster does not recover within 60 s."""
     cluster_file = directory / "cluster.toml"
     cluster_file.write_text(_format_cluster_file(options))
-    cluster = LocalCluster(str(cluster_file), str(options.server), options.first_port is None)
     history = History()
     with ExitStack() as stack:
-        stack.callback(cluster.get_processes().kill_nodes, cluster.list_nodes())
-        cluster.start_nodes()
-        cluster.wait_until_ready()
+        cluster = stack.enter_context(
+            _run_cluster(cluster_file, options.server, use_free_ports=options.first_port is None)
+        )
         _create_schema(cluster_file, options)
         gateway_ports = [
             stack.enter_context(_run_gateway(cluster_file, options, site))
             for site in range(options.site_count)
         ]
         target = Target(cluster_file, options.site_count, gateway_ports, seed)
-        injector = FaultInjector(cluster, target, history)
-        stream_jobs = _list_stream_jobs(target, options)
-        probe_jobs: list[Job] = [(workers.measure_stalls, cpu) for cpu in os.sched_getaffinity(0)]
-        with WorkerGroup(stream_jobs + probe_jobs) as observers:
-            with WorkerGroup(_list_client_jobs(target)) as clients:
-                with _run_storm(cluster_file, options):
-                    injector.inject_faults(options.faults, options.round_count)
-                time.sleep(_SETTLE_SECONDS)
-                clients.collect_records(history)
-            time.sleep(_SETTLE_SECONDS)
-            _read_table(target, "firmdb_locks", history)
-            observers.collect_records(history)
-        injector.kill_cluster(0)
+        if options.upgraded_build is None:
+            _record_until_idle(cluster, target, options, history)
+            _read_final_state(target, options, history)
+        else:
+            _record_until_kill(cluster, target, options, history)
+    if options.upgraded_build is None:
+        return history
+    # Destroying the cluster releases its lock on the data directory.
+    del cluster
+    return call_with_module_path(
+        options.upgraded_build / "python",
+        _read_upgraded_state,
+        target,
+        replace(options, server=options.upgraded_build / "bin" / "firmdb"),
+        history,
+    )
+
+
+@contextmanager
+def _run_cluster(cluster_file: Path, server: Path, use_free_ports: bool) -> Iterator[LocalCluster]:
+    cluster = LocalCluster(str(cluster_file), str(server), use_free_ports)
+    try:
+        cluster.start_nodes()
         cluster.wait_until_ready()
-        _read_final_state(target, stream_jobs, history)
+        yield cluster
+    finally:
+        cluster.get_processes().kill_nodes(cluster.list_nodes())
+
+
+def _record_until_idle(
+    cluster: LocalCluster, target: Target, options: RunOptions, history: History
+) -> None:
+    """Ends with a restart of every node, after all transactions have ended."""
+    injector = FaultInjector(cluster, target, history)
+    probe_jobs: list[Job] = [(workers.measure_stalls, cpu) for cpu in os.sched_getaffinity(0)]
+    with WorkerGroup(_list_stream_jobs(target, options) + probe_jobs) as observers:
+        with WorkerGroup(_list_client_jobs(target)) as clients:
+            with _run_storm(target.cluster_file, options):
+                injector.inject_faults(options.faults, options.round_count)
+            time.sleep(_SETTLE_SECONDS)
+            clients.collect_records(history)
+        time.sleep(_SETTLE_SECONDS)
+        _read_table(target, "firmdb_locks", history)
+        observers.collect_records(history)
+    injector.kill_cluster(0)
+    cluster.wait_until_ready()
+
+
+def _record_until_kill(
+    cluster: LocalCluster, target: Target, options: RunOptions, history: History
+) -> None:
+    """Ends by killing every node under load, while the witnesses of a paused site recover."""
+    injector = FaultInjector(cluster, target, history)
+    with WorkerGroup(_list_client_jobs(target)) as clients:
+        with _run_storm(target.cluster_file, options):
+            injector.inject_faults(options.faults, options.round_count)
+            injector.kill_cluster_during_recovery()
+        clients.collect_records(history)
+
+
+def _read_upgraded_state(target: Target, options: RunOptions, history: History) -> History:
+    with _run_cluster(target.cluster_file, options.server, use_free_ports=False) as cluster:
+        time.sleep(_SETTLE_SECONDS)
+        _read_table(target, "firmdb_locks", history)
+        _read_final_state(target, options, history)
+        history.failures += [crash.description for crash in cluster.get_processes().collect_exits()]
+    history.streams = history.replayed_streams
     return history
 
 
@@ -131,7 +184,7 @@ def _wait_for_storm_start(output_lines: Iterator[str]) -> None:
 
 @contextmanager
 def _run_storm(cluster_file: Path, options: RunOptions) -> Iterator[None]:
-    """Run firmdb-bench as load. It does not know of the faults, so its verdict is ignored."""
+    """Run firmdb-bench as load. Its checks do not know of the faults, so they do not run."""
     if not options.storm_arguments:
         yield
         return
@@ -142,9 +195,9 @@ def _run_storm(cluster_file: Path, options: RunOptions) -> Iterator[None]:
             output_lines = iter(process.stdout or ())
             _wait_for_storm_start(output_lines)
             yield
-            print("".join(output_lines), end="")
         finally:
             process.kill()
+        print("".join(output_lines), end="")
 
 
 def _list_stream_jobs(target: Target, options: RunOptions) -> list[Job]:
@@ -183,9 +236,9 @@ def _has_table(client: firmdb.Client, table: str) -> bool:
     return True
 
 
-def _read_final_state(target: Target, stream_jobs: list[Job], history: History) -> None:
+def _read_final_state(target: Target, options: RunOptions, history: History) -> None:
     replay = History()
-    with WorkerGroup(stream_jobs) as subscribers:
+    with WorkerGroup(_list_stream_jobs(target, options)) as subscribers:
         subscribers.collect_records(replay)
     history.replayed_streams = replay.streams
     for table in STREAMED_TABLES:
@@ -197,3 +250,7 @@ def _read_final_state(target: Target, stream_jobs: list[Job], history: History) 
             history.final_definitions[operation.token] = [
                 _has_table(client, table) for client in clients for table in tables
             ]
+        elif (
+            operation.status == "outcome_unknown" and operation.client and not operation.resolution
+        ):
+            workers.resolve_outcome(lambda: False, clients[operation.home_site], operation)

@@ -3,7 +3,10 @@
 import ctypes
 import multiprocessing
 import os
+import sys
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 from typing import Any, Self, TypeAlias
 
 from firmdb_audit.history import History
@@ -25,6 +28,18 @@ def _initialize_worker(stop_flag: Any, started: Any) -> None:
 def _run_job(function: Callable[..., History], *arguments: Any) -> History:
     parent_pid = os.getppid()
     return function(lambda: _stop_flag.value or os.getppid() != parent_pid, *arguments)
+
+
+def call_with_module_path(
+    directory: Path, function: Callable[..., History], *arguments: Any
+) -> History:
+    """Call `function` in a new process that searches `directory` for modules first."""
+    sys.path.insert(0, str(directory))
+    try:
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+            return executor.submit(function, *arguments).result()
+    finally:
+        del sys.path[0]
 
 
 class WorkerGroup:

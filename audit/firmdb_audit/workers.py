@@ -6,7 +6,7 @@ import time
 import warnings
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import Any, TypeAlias, TypeVar
 
 import psycopg
@@ -31,6 +31,8 @@ _CONNECT_TIMEOUT_SECONDS = 60
 _RESOLUTION_TIMEOUT_SECONDS = 90
 _PROBE_INTERVAL_SECONDS = 0.001
 _MIN_STALL_SECONDS = 0.001
+# Several requests, and more rows than a leader stores in one poll.
+_BURST_ROW_COUNT = 2000
 
 
 def _retry_connection(connect: Callable[[], _Connection]) -> _Connection:
@@ -69,13 +71,13 @@ def run_transactions(should_stop: ShouldStop, target: Target, site: int, name: s
                     operation.commit_sent_at = time.time()
             operation.ended_at = time.time()
             if operation.status == "outcome_unknown":
-                resolver.submit(_resolve_outcome, outcome_client, operation)
+                resolver.submit(resolve_outcome, should_stop, outcome_client, operation)
             time.sleep(generator.uniform(0, 0.01))
     return history
 
 
-def _resolve_outcome(client: firmdb.Client, operation: Operation) -> None:
-    while time.time() < operation.ended_at + _RESOLUTION_TIMEOUT_SECONDS:
+def resolve_outcome(should_stop: ShouldStop, client: firmdb.Client, operation: Operation) -> None:
+    while not should_stop() and time.time() < operation.ended_at + _RESOLUTION_TIMEOUT_SECONDS:
         try:
             outcome = client.get_outcome(operation.transaction_id or "")
             if outcome.status != "outcome_unknown":
@@ -116,7 +118,35 @@ def publish_episodes(should_stop: ShouldStop, target: Target, site: int) -> Hist
         for _ in range(generator.randrange(5)):
             publish_sample(episode)
         episode += 1
+        if generator.random() < 0.3:
+            time.sleep(0.01)
+            if _publish_burst(client, site, episode, generator.randrange(1, _BURST_ROW_COUNT)):
+                history.acknowledged_episodes.append(f"{site}/0/{episode}")
+            episode += 1
     return history
+
+
+def _publish_burst(client: firmdb.Client, site: int, episode: int, event_index: int) -> bool:
+    """Publish samples of sensor 0 of which only the one at `event_index` is in an episode.
+
+    Returns whether all were acknowledged before any could expire. The site must then have fired
+    the rule, in whatever order the requests arrived and even if it collapsed its backlog.
+    """
+    first_time = datetime.now(UTC) - timedelta(microseconds=_BURST_ROW_COUNT)
+    rows = [
+        (
+            site,
+            0,
+            episode if index == event_index else 0,
+            first_time + timedelta(microseconds=index),
+        )
+        for index in range(_BURST_ROW_COUNT)
+    ]
+    try:
+        client.publish_readings("audit_sensor", rows)
+    except firmdb.PublishError:
+        return False
+    return time.time() < first_time.timestamp() + 0.8 * VALID_FOR_SECONDS
 
 
 def apply_definitions(should_stop: ShouldStop, target: Target) -> History:
