@@ -12,7 +12,7 @@ enum class Pacing : std::uint8_t { kNone, kAdaptive, kCoarse };
 
 class IterationPacer {
  public:
-  static constexpr Duration kMinInterval = std::chrono::microseconds(600);
+  static constexpr Duration kMinInterval = std::chrono::microseconds(400);
 
   /// The least time from the start of one iteration to the next, unless work is ready.
   [[nodiscard]] Duration get_interval() const {

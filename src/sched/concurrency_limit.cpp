@@ -10,6 +10,7 @@ constexpr Duration kMaxExtraDelay = 7ms;
 /// Shedding certainly shortens a delay that is due to load, so it starts sooner.
 constexpr Duration kMaxOverloadedExtraDelay = 4500us;
 constexpr Duration kMaxTopExtraDelay = 11ms;
+constexpr std::size_t kMaxContendedLimit = 512;
 /// A failover or a disk stall delays the samples of fewer consecutive windows than this.
 constexpr int kSlowWindowCount = 3;
 constexpr Duration kBaseRisePerWindow = 2us;
@@ -59,6 +60,10 @@ Admission ConcurrencyLimit::update_admission(MonotonicTime now, Pressure pressur
   if (now >= window_end_) {
     window_end_ = now + kWindow;
     adjust_limits(pressure);
+  }
+  // A burst would be over before the samples had brought the limit down.
+  if (pressure.is_cpu_contended) {
+    limit_ = std::min(limit_, kMaxContendedLimit);
   }
   std::size_t open_count = get_weight(kMaxCriticality);
   if (open_count >= top_limit_) {

@@ -176,10 +176,20 @@ void Coordinator::enqueue_transaction(Transaction& transaction) {
       [this, slot = &transaction] {
         // The slot outlives the transaction, and is idle while it is free.
         if (slot->phase == Phase::kQueued) {
-          run_transaction(*slot);
+          run_or_shed_transaction(*slot);
         }
       },
       transaction.is_new_root() ? sched::Progress::kNew : sched::Progress::kStarted);
+}
+
+void Coordinator::run_or_shed_transaction(Transaction& transaction) {
+  // A contended CPU is needed elsewhere, even if this site's queue has nothing more critical.
+  if (context_.node.is_cpu_contended && transaction.is_new_root() &&
+      transaction.info.criticality + 1 < context_.admission_level) {
+    refuse_transaction(transaction, {Reason::kOverload});
+  } else {
+    run_transaction(transaction);
+  }
 }
 
 bool Coordinator::check_site(Transaction& transaction, SiteId site, bool is_sheddable) {

@@ -75,6 +75,7 @@ class Coordinator {
   Transaction& add_firing(const state::Firing& firing, TransactionInfo info);
   void start_parallel_children(Transaction& parent, const std::vector<state::Firing>& children);
   void enqueue_transaction(Transaction& transaction);
+  void run_or_shed_transaction(Transaction& transaction);
   /// Returns false after refusing a transaction that `site` cannot serve now.
   bool check_site(Transaction& transaction, SiteId site, bool is_sheddable);
   bool try_refuse_overdue_root(Transaction& transaction);

@@ -132,5 +132,26 @@ TEST_F(SmallLogTest, EveryReplicaCanBeReplacedInTurn) {
   EXPECT_GT(get_counter("replication_checkpoints_received"), 0);
 }
 
+using DeposedLeaderTest = EngineTest;
+
+TEST_F(DeposedLeaderTest, ServesNoSnapshotThatLacksPartOfATransfer) {
+  define(
+      "CREATE PROCEDURE move_load() LANGUAGE plpgsql AS $$ BEGIN CALL shed(0, 0, 1); CALL shed(3, "
+      "0, -1); END $$;");
+  const std::string query = "SELECT sum(load_kw) FROM feeder";
+  query_rows(1, query);
+  faults.isolate_from_replicas(get_leader(3), 300ms);
+  std::vector<Submission> reads;
+  for (int step = 0; step < 80; ++step) {
+    submit_call(0, "move_load", {});
+    reads.push_back(submit_sql(1, query));
+    run_for(2ms);
+  }
+  for (const Submission& read : reads) {
+    EXPECT_EQ(wait_for_answer(read).result.rows, std::vector<Row>{{16 * kInitialLoad}});
+  }
+  EXPECT_GT(get_load(3, 0), kInitialLoad);
+}
+
 }  // namespace
 }  // namespace firmdb::sim

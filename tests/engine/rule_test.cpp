@@ -202,5 +202,26 @@ TEST_F(RuleTest, ContingencyRunsIfTheActionCannotBeEvaluated) {
   EXPECT_EQ(get_load(0, 1), kInitialLoad - 5);
 }
 
+TEST_F(RuleTest, ShedFiringHasAnOutcomeAndIsRetriedByTheNextLeader) {
+  define_overload_rule("shed(0, 0, 1), criticality => 1");
+  faults.slow_cpus(cluster.list_replicas(0), 30us, 150ms);
+  for (int step = 0; step < 100; ++step) {
+    for (int count = 0; count < 8; ++count) {
+      submit_call(0, "shed_pair", {1, -1}, {150ms, 8});
+    }
+    if (step == 80) {
+      submit_flow(0, 0, 1100);
+    }
+    run_for(1ms);
+  }
+  run_for(400ms);
+  EXPECT_THAT(get_only_outcome("shed").decision, ends_with(Status::kRefused, Reason::kOverload));
+
+  faults.kill_nodes({&get_leader(0)}, 1s);
+  run_for(500ms);
+  publish_series({1100, 1100});
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+}
+
 }  // namespace
 }  // namespace firmdb::sim

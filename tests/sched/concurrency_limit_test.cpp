@@ -20,12 +20,12 @@ struct OpenTransactions : testing::Test {
     run_for(100ms, 1ms);
   }
 
-  AdmissionLevel run_for(Duration duration, Duration delay) {
+  AdmissionLevel run_for(Duration duration, Duration delay, Pressure pressure = {}) {
     for (const MonotonicTime end = now + duration; now < end; now += 1ms) {
       limit.add_delay_sample(delay);
-      limit.update_admission(now);
+      limit.update_admission(now, pressure);
     }
-    return limit.update_admission(now).level;
+    return limit.update_admission(now, pressure).level;
   }
 };
 
@@ -36,6 +36,31 @@ TEST_F(OpenTransactions, LastingDelayShedsLowestFirstAndNeverTheTopClass) {
   EXPECT_EQ(run_for(50ms, 20ms), 9);
   EXPECT_EQ(run_for(500ms, 20ms), kMaxCriticality);
   EXPECT_EQ(run_for(700ms, 1ms), 0);
+}
+
+TEST_F(OpenTransactions, AModerateDelayShedsOnlyInOverload) {
+  EXPECT_EQ(run_for(500ms, 8ms), 0);
+  EXPECT_EQ(run_for(500ms, 8ms, {.is_overloaded = true}), kMaxCriticality);
+}
+
+TEST_F(OpenTransactions, ContendedCpusShedAtOnceAndLimitTheTopClassLast) {
+  constexpr Pressure kContended{.is_overloaded = true, .is_cpu_contended = true};
+  EXPECT_EQ(run_for(1ms, 1ms, kContended), 9);
+  EXPECT_EQ(run_for(500ms, 8ms, kContended), kMaxCriticality);
+  EXPECT_EQ(run_for(50ms, 20ms, kContended), kMaxCriticality + 1);
+  EXPECT_EQ(run_for(700ms, 1ms), 0);
+}
+
+TEST(ConcurrencyLimit, ARulesTransactionCountsForItsExpectedChildren) {
+  ConcurrencyLimit limit;
+  for (int count = 0; count < 100; ++count) {
+    limit.add_transaction({5, true});
+  }
+  EXPECT_EQ(limit.update_admission({}, {.is_cpu_contended = true}).level, 0);
+  for (int count = 0; count < 100; ++count) {
+    limit.add_fan_out_sample(10);
+  }
+  EXPECT_EQ(limit.update_admission({}, {.is_cpu_contended = true}).level, 6);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "sched/peak_level.h"
 #include "sched/restart_budget.h"
 
 namespace firmdb::sched {
@@ -60,6 +61,34 @@ TEST(RestartBudget, DeniesLessCriticalWorkFirstAndRefills) {
     budget.add_transaction();
   }
   EXPECT_TRUE(budget.try_restart(0));
+}
+
+TEST(RunQueue, StartedWorkPrecedesNewWorkOfItsCriticalityOnly) {
+  RunQueue queue(SchedulingPolicy::kCriticality);
+  std::string order;
+  queue.push_task(3, WallTime(10ms), {}, [&] { order += 'a'; }, Progress::kNew);
+  queue.push_task(3, WallTime(90ms), {}, [&] { order += 'b'; }, Progress::kStarted);
+  queue.push_task(4, WallTime(99ms), {}, [&] { order += 'c'; }, Progress::kNew);
+  while (!queue.empty()) {
+    queue.pop_task()();
+  }
+  EXPECT_EQ(order, "cba");
+}
+
+TEST(RunQueue, OtherSitesShedACriticalityOnlyIfItsStartedWorkWaits) {
+  RunQueue queue(SchedulingPolicy::kCriticality);
+  queue.push_task(4, {}, {}, [] {}, Progress::kNew);
+  EXPECT_EQ(queue.get_admission(MonotonicTime(30ms)).level, 5);
+  EXPECT_EQ(queue.get_admission(MonotonicTime(30ms)).remote_level, 4);
+  queue.push_task(4, {}, {}, [] {}, Progress::kStarted);
+  EXPECT_EQ(queue.get_admission(MonotonicTime(30ms)).remote_level, 5);
+}
+
+TEST(PeakLevel, RisesAtOnceAndFallsAfterTheHoldTime) {
+  PeakLevel peak;
+  EXPECT_EQ(peak.update_level(9, MonotonicTime(0ms)), 9);
+  EXPECT_EQ(peak.update_level(2, MonotonicTime(99ms)), 9);
+  EXPECT_EQ(peak.update_level(2, MonotonicTime(100ms)), 2);
 }
 
 }  // namespace

@@ -29,5 +29,13 @@ TEST(CpuPlacement, LeavesALoneSiteOrASmallMachineToTheKernel) {
   EXPECT_THAT(plan_cpu_placement(config, {0, 0}, {0, 1, 2}).leader_cpus, IsEmpty());
 }
 
+TEST(CpuPlacement, SparesTheDisksInterruptCpuUnlessCpusAreFew) {
+  const config::ClusterConfig config = make_config({"a", "a"});
+  EXPECT_THAT(
+      plan_cpu_placement(config, {0, 0}, {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, 5).shared_cpus,
+      ElementsAre(2, 3, 4, 6, 7, 8, 9, 10, 11));
+  EXPECT_THAT(plan_cpu_placement(config, {0, 0}, {2, 3, 4, 5}, 5).shared_cpus, ElementsAre(4, 5));
+}
+
 }  // namespace
 }  // namespace firmdb::server
