@@ -21,7 +21,7 @@ Most of that is not per action: 32,500 actions/s take 13.5 cores and 65,300 take
 runs that are half calm. The rest is 36 loops that each wake up to 3,000 times a second with a cold cache
 (`loop-pacing.md`, `memory-latency.md`).
 
-## Distance from the goals
+## Distance from the goals, at commit 58258ad
 
 | Goal | Measured | Bottleneck |
 |---|---|---|

@@ -19,3 +19,23 @@ oversubscribed machine would batch more. `smoke.toml` then passed on 2 cores. Bu
 also wakes threads late. On such a host the storm used only 11 cores, and the top class's median rose
 from 32 to 44 ms. The factor is now 2, between 0.3 and 1 ms. A loop that has received at most one
 datagram and has no timer due does not pace, so an idle cluster still answers at once.
+
+## Wake-ups are most of the CPU
+
+Later, with pinned leaders and a quiet host, the shortened storm on the shared disk, one run each:
+
+| Loop interval | Least time between log entries | Server cores | Top class p50, p99 |
+|---|---|---|---|
+| 0.3 ms | None | 15.3 | 33.6, 41 ms |
+| 0.3 ms | 1 ms | 14.2 | 34.2, 43 ms |
+| 1 ms | None | 11.3 | 36.6, 44 ms |
+| 2 ms | 2 ms | 8.9 | 43.8, 52 ms |
+| 0.35 ms on leaders, none on followers | A third of the log latency | 11.7 | 32.6, 38 ms |
+
+The last row also has the recorded profile. An entry that arrives during a follower's sync waits for the
+next one anyway, so spacing entries is nearly free, and it paces the followers. Leaders now use 5 times
+the mean lateness, between 0.4 and 2 ms. Every node goes to 2 ms when the kernel reports that its thread
+waits for a CPU; that figure, unlike lateness, excludes the hypervisor.
+
+Shorter task slices (150 us) and flushing more than once an iteration changed nothing measurable here, and
+the second was 1 to 3 ms worse on separate machines.

@@ -37,6 +37,15 @@ tmpfs, where the on-time share of the third class shows the capacity.
 
 I expected spinning to help, because a halted virtual CPU might lose its cache. It did not.
 
+## A second pass
+
+B-tree lookups of ids, the row index and destructors of cold objects were 16% of a hot leader. One
+intrusive hash index replaced both structures: two dependent loads instead of four, with consecutive ids
+in adjacent buckets. Records and site messages are now handled in batches, and each dependent load is
+prefetched for the whole batch. Abseil's tables cannot grow a bucket at a time, and Boost.Intrusive's
+expose no bucket to prefetch. Applying the log fell from 19% to 12% of a hot leader, and from 3.1 to 2.1
+cores over all followers, in profiles that also differ by the changes of `shared-disk.md`.
+
 ## What is left
 
 Hot leader at saturation: executor 15%, applying the log 20%, ingest and rules 8%, other coordinator

@@ -25,7 +25,38 @@ Single runs on real processes; `active-model.md` compares the scheduling policie
    top-class actions/s with under one core. The top class had 43% to 59% on time before (tmpfs) and 29%
    after (disk), so there is no evidence that this helps; it only bounds the backlog.
 
-Not built: collapsing a backlog of fresh readings to the newest per sensor. Expired ones are dropped.
+
 The benchmark's shedding-order check fails by 1 to 5 points in several disk runs. I believe that is
 because a transaction that cannot meet its deadline also counts as refused, and higher classes have
 shorter deadlines.
+
+## From 14% to 99% of the top class on 12 cores
+
+`shared-disk.md` explains the episodes of item 4. These are single runs of `overload.toml` shortened to
+11.5 s, on the disk and a quiet host. Each row includes the kept rows above it.
+
+| Change | Top class on time | Late answers | Kept |
+|---|---|---|---|
+| Before | 14% | 28,228 | |
+| Started work first; a root counts for its children; one record for a refused firing; spaced entries; 3 ms slices | 61% | 2,023 | Yes |
+| Leaders at nice -10 | 36% | 7,182 | No: it starves the followers and log threads |
+| A contended site sheds what its contacts shed | 92% | 583 | Yes |
+| Longer pacing when contended | 96% | 136 | Yes |
+| Faster recovery, sent to all replicas; unpaced followers; the recorded profile | 43% | 1,999 | Yes, with the next two kept rows |
+| A busy leader leases a CPU that all other nodes avoid | 23% | 15,857 | No: the other 33 nodes no longer fit |
+| No redundant messages and no early recovery when contended; a limit on the top class | 97% | 236 | Yes |
+| Followers paced too, and fewer early syncs | 98.9% | 85 | Yes |
+
+I had thought that the top class alone exceeded a hot leader's thread. Forcing the admission level to 15
+showed otherwise: it takes 70% of a core. The cold sites saw no queue of their own, so they kept running
+checks whose children the hot sites then shed, and the kernel gave them the same share of the CPUs.
+
+Recovery was the second feedback loop. A slow decision made three participants ask three sites' three
+replicas twice each, which slowed the next decision.
+
+Most late answers in `capacity.toml` were revoked proposals, which took three log writes in a row. The
+outcome now shares an entry with the decision: 100 late answers became 4.
+
+What is left is CPU. With only the top class and the refusals of the rest, the nodes take 10.5 of the 12
+cores, at a pacing that puts the median commit at 48 ms, and deadlines start at 50 ms. The first 200 ms
+of a burst are the worst, before any site has seen a queue.

@@ -51,3 +51,12 @@ The first version used 16 MiB and only `mi_option_allow_decommit`. It added 4,30
 
 No effect on latency was measurable under this noise. The cost is that a node's memory never shrinks
 below its peak. Transparent huge pages were not tried.
+
+## On a quiet machine
+
+The short slice was a mistake. In `overload.toml` with only the top class admitted, a hot leader was
+preempted in the middle of its iterations: 87.9% on time with 0.3 ms, 96.7% with 3 ms, one run each. The
+default is now 3 ms.
+
+The heap has since moved to transparent huge pages. One such fault beyond the prefaulted part took 9 to
+25 ms and caused elections, so a node turns them off once its heap is mapped.
