@@ -52,14 +52,21 @@ void LogWriter::write_flushed_records() {
   const replication::WriteSequence sequence = flushed_sequence_;
   lock.unlock();
 
-  if (!thread_.sleep_until(last_write_start_ + min_write_duration_.load())) {
+  // An emulated delay precedes the write, so that a power loss during it loses the data.
+  const steady_clock::time_point earliest_end = last_write_start_ + min_write_duration_.load();
+  if (!thread_.sleep_until(earliest_end - last_device_time_)) {
     return;
   }
   if (const int error_number = injected_error_; error_number != 0) {
     throw std::system_error(error_number, std::generic_category(), "injected log write error");
   }
   const Bytes payload = absl::StrJoin(std::exchange(batches, {}), "");
+  const steady_clock::time_point device_start = steady_clock::now();
   write_frame(payload);
+  last_device_time_ = steady_clock::now() - device_start;
+  if (!thread_.sleep_until(earliest_end)) {
+    return;
+  }
 
   const std::uint64_t elapsed_us =
       std::chrono::duration_cast<Duration>(steady_clock::now() - last_write_start_).count();

@@ -49,6 +49,7 @@ class LogWriter {
   std::vector<LogRecord> decoded_records_;
   AlignedBuffer blocks_;
   std::chrono::steady_clock::time_point last_write_start_;
+  std::chrono::steady_clock::duration last_device_time_{};
 
   std::atomic<replication::WriteSequence> durable_sequence_ = 0;
   std::atomic<Duration> min_write_duration_{Duration::zero()};
