@@ -39,3 +39,7 @@ waits for a CPU; that figure, unlike lateness, excludes the hypervisor.
 
 Shorter task slices (150 us) and flushing more than once an iteration changed nothing measurable here, and
 the second was 1 to 3 ms worse on separate machines.
+
+With `fsync_ms = 2`, spacing entries by up to 2 ms was too much, and the emulation added its 2 ms to the
+real write instead of treating it as the least time. A bound of 1 ms and the corrected emulation together
+took the top class's median from 51 to 43 ms.

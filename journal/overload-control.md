@@ -60,3 +60,7 @@ outcome now shares an entry with the decision: 100 late answers became 4.
 What is left is CPU. With only the top class and the refusals of the rest, the nodes take 10.5 of the 12
 cores, at a pacing that puts the median commit at 48 ms, and deadlines start at 50 ms. The first 200 ms
 of a burst are the worst, before any site has seen a queue.
+
+The price is paid on a machine in between. The storm on 16 cores has 99.9% of the two top classes on time,
+but sheds a third of the lowest while it uses only 11 cores. Tightening the limits only after a site had
+shed gave that class 77% instead of 67% and made the two middle classes worse, so I dropped it.

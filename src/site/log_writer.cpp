@@ -15,7 +15,7 @@ constexpr Duration kVersionRetention = 1s;
 constexpr std::size_t kMaxRetainedSnapshots = 4096;
 constexpr Duration kInitialLatency = 1ms;
 constexpr Duration kLatencyWindow = 100ms;
-constexpr Duration kMaxEntryInterval = 2ms;
+constexpr Duration kMaxEntryInterval = 1ms;
 constexpr Duration kContendedEntryInterval = 3ms;
 /// The first entries of a term settle transactions that the failover has already delayed.
 constexpr std::uint64_t kUnspacedEntryCount = 128;
