@@ -33,7 +33,12 @@ TEST_F(PollBudgetTest, FollowsTheCpuSpeed) {
 }
 
 TEST_F(PollBudgetTest, IgnoresIdleTime) {
-  EXPECT_EQ(run_polls(20, 1ms, false), PollBudget::kMaxWorkCount);
+  EXPECT_EQ(run_polls(20, 2500us / PollBudget::kMaxWorkCount, false), PollBudget::kMaxWorkCount);
+}
+
+TEST_F(PollBudgetTest, FallsAfterOneLatePollAndRecoversAfterOneFastPoll) {
+  EXPECT_EQ(run_polls(2, 250us, false), 2);
+  EXPECT_EQ(run_polls(2, 1us), PollBudget::kMaxWorkCount);
 }
 
 }  // namespace
