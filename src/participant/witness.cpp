@@ -14,16 +14,26 @@ constexpr std::size_t kCollectedSlotsPerStep = 4096;
 constexpr Duration kRecoveryLifetime = 2s;
 constexpr unsigned kMaxBackoffFactor = 8;
 
+/// True if `reply` accepts the open ballot of `attempt`, which an earlier leader may have started.
+/// `attempt` may be nullptr.
+bool completes_ballot(const state::DeciderState& reply, const state::WitnessedAttempt* attempt) {
+  return attempt != nullptr && !attempt->decider.is_chosen && reply.accepted &&
+         state::is_witness_ballot(reply.accepted->ballot) &&
+         reply.accepted->ballot == attempt->decider.promised;
+}
+
 }  // namespace
 
 void Witness::handle_ballot(SiteId sender, const site::BallotMessage& request) {
   if (request.step == BallotStep::kLearn) {
     const auto recovery = recoveries_.find(request.attempt);
-    if (recovery == recoveries_.end() || recovery->second.partner != sender) {
+    if (recovery != recoveries_.end() && recovery->second.partner == sender) {
+      state::Ballot& highest = recovery->second.highest_ballot;
+      highest = std::max(highest, request.input.promised);
+    } else if (!completes_ballot(request.input,
+                                 context_.state.witnessed_attempts.find(request.attempt))) {
       return;
     }
-    state::Ballot& highest = recovery->second.highest_ballot;
-    highest = std::max(highest, request.input.promised);
   }
   const bool is_commit_proposal = request.step == BallotStep::kAccept && request.input.accepted &&
                                   request.input.accepted->ballot == state::kCommitBallot;

@@ -56,6 +56,18 @@ TEST_F(RecoveryTest, FailoverOfTheSecondWitnessLosesNoBallot) {
   EXPECT_LT(measure_release_time(), 15ms + (kRoundTrip / 2));
 }
 
+TEST_F(RecoveryTest, FailoverOfTheFirstWitnessLosesNoAcceptance) {
+  submit_write(50ms);
+  run_until_sent<site::BallotMessage>(0);
+  pause_site(0);
+  run_until_sent<site::Recover>(3);
+  run_until_sent<site::BallotMessage>(1);
+  run_until_sent<site::BallotMessage>(2);
+  pause_leader(1);
+  EXPECT_LT(measure_release_time(), 16ms + (kRoundTrip / 2));
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
+}
+
 TEST_F(RecoveryTest, FailoverOfTheParticipantLosesNoDecision) {
   submit_write(50ms);
   run_until_sent<site::BallotMessage>(0);
