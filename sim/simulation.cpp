@@ -72,6 +72,7 @@ bool Simulation::load_database() {
           &ClientCore::execute_sql, client->create_ticket({}),
           make_insert_statement(history_.initial_database, client->get_home()), Row{});
       history_.load_transactions.insert(result.id);
+      history_.load_timestamps[client->get_home()] = result.decision.timestamp;
       return result.decision.status == Status::kCommitted;
     });
   });

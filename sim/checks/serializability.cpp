@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <stdexcept>
 #include <tuple>
 
 #include "sim/checks/checks.h"
@@ -106,6 +107,22 @@ void check_children(const Audit& audit, const TransactionRecord& record,
                   "{} children of {} have no outcome", expected_children.size(), record.id);
 }
 
+/// Returns nullopt if `step` uses an account that is not loaded yet. A writer then also fails.
+std::optional<std::int64_t> run_step(const Step& step, ModelTransaction& transaction) {
+  try {
+    return step.operation->run_model(transaction, step.arguments);
+  } catch (const std::out_of_range&) {
+    transaction.fail_if(!step.operation->is_read_only, Reason::kDataError);
+    return std::nullopt;
+  }
+}
+
+/// For a missing account, a SELECT returns no row and a function returns NULL.
+bool is_result_equal(const std::vector<Row>& rows, std::optional<std::int64_t> expected) {
+  return expected ? rows == std::vector<Row>{{*expected}}
+                  : rows.empty() || rows == std::vector<Row>{Row(1)};
+}
+
 void replay_transaction(const Audit& audit, const SerialEntry& entry, Database& database,
                         std::set<TransactionId>& verified_failures) {
   Findings& findings = audit.findings;
@@ -118,9 +135,9 @@ void replay_transaction(const Audit& audit, const SerialEntry& entry, Database& 
                                  return level.value_or(0);
                                }};
   for (const Step& step : record.list_steps()) {
-    const std::int64_t expected = step.operation->run_model(transaction, step.arguments);
+    const std::optional<std::int64_t> expected = run_step(step, transaction);
     if (step.result) {
-      findings.expect(step.result->rows == std::vector<Row>{{expected}}, "P3.result",
+      findings.expect(is_result_equal(step.result->rows, expected), "P3.result",
                       "{} at {}: {} {} returned {}, expected {}", record.id,
                       entry.decision->timestamp, step.operation->name, step.arguments,
                       step.result->rows, expected);
@@ -148,6 +165,32 @@ void replay_transaction(const Audit& audit, const SerialEntry& entry, Database& 
   database = std::move(transaction.database);
 }
 
+/// Adds to `database` each site's initial rows that committed at or before `timestamp`, and removes
+/// those sites from `pending_loads`.
+void replay_loads(const History& history, Timestamp timestamp,
+                  std::map<SiteId, Timestamp>& pending_loads, Database& database) {
+  for (const auto& [key, account] : history.initial_database.accounts) {
+    const auto load = pending_loads.find(static_cast<SiteId>(key.site));
+    if (load != pending_loads.end() && load->second <= timestamp) {
+      database.accounts[key] = account;
+    }
+  }
+  std::erase_if(pending_loads, [&](const auto& load) { return load.second <= timestamp; });
+}
+
+/// Every transaction starts more than the clock error after the load. It can precede only another
+/// client's part of the load, and only if a majority of some shard's clocks has been wrong.
+void check_load_order(const Audit& audit, const SerialEntry& entry,
+                      const std::map<SiteId, Timestamp>& pending_loads) {
+  const TransactionRecord& record = *entry.record;
+  audit.findings.expect(
+      pending_loads.empty() ||
+          (record.client != nullptr && !pending_loads.contains(record.id.get_home()) &&
+           !audit.are_clocks_correct(record.client->answer.completed_at)),
+      "P3.follows_load", "{} at {} precedes the initial load of {} sites", record.id,
+      entry.decision->timestamp, pending_loads.size());
+}
+
 }  // namespace
 
 void check_serializability(const Audit& audit) {
@@ -156,9 +199,12 @@ void check_serializability(const Audit& audit) {
   }
   Findings& findings = audit.findings;
   const std::size_t violation_count = findings.violations.size();
-  Database database = audit.history.initial_database;
+  Database database;
+  std::map<SiteId, Timestamp> pending_loads = audit.history.load_timestamps;
   std::set<TransactionId> verified_failures;
   for (const SerialEntry& entry : sort_serially(audit)) {
+    replay_loads(audit.history, entry.decision->timestamp, pending_loads, database);
+    check_load_order(audit, entry, pending_loads);
     replay_transaction(audit, entry, database, verified_failures);
     if (findings.violations.size() > violation_count) {
       return;

@@ -85,6 +85,8 @@ struct History {
   Database initial_database;
   /// The transactions that inserted `initial_database`.
   std::set<TransactionId> load_transactions;
+  /// The commit timestamp of each site's part of `initial_database`.
+  std::map<SiteId, Timestamp> load_timestamps;
   std::deque<ClientTransaction> transactions;
   std::map<RowKey, SensorHistory> sensors;
   /// One for each site, from a subscriber at that site.

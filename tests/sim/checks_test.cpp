@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "sim/faults/fault_injector.h"
 #include "sim/simulation.h"
 
 namespace firmdb::sim {
@@ -112,6 +113,22 @@ TEST_F(ChecksTest, FrozenHomeDoesNotExcuseALockThatHasWitnesses) {
 TEST_F(ChecksTest, DetectsAWrongResult) {
   find_commit("read_accounts").steps.front().result->rows = {{-1}};
   EXPECT_THAT(list_failed_checks(), Contains("P3.result"));
+}
+
+TEST_F(ChecksTest, DetectsAReadOfRowsThatAreLoadedAfterItsSnapshot) {
+  find_commit("read_accounts").answer.value->timestamp = Timestamp{1};
+  EXPECT_THAT(list_failed_checks(), Contains("P3.result"));
+}
+
+TEST_F(ChecksTest, OnlyWrongClocksLetAReadPrecedeAnotherClientsLoad) {
+  ClientTransaction& transaction = find_commit("read_accounts");
+  const SiteId home = transaction.id.get_home();
+  history.load_timestamps[home] = transaction.answer.value->timestamp = Timestamp{1};
+  EXPECT_THAT(list_failed_checks(), Contains("P3.follows_load"));
+  faults.add_record({kClockStepFault, kStartTime, transaction.deadline, {{home, 0}, {home, 1}}});
+  EXPECT_THAT(list_failed_checks(), testing::Not(Contains("P3.follows_load")));
+  history.load_timestamps[home] = Timestamp{2};
+  EXPECT_THAT(list_failed_checks(), Contains("P3.follows_load"));
 }
 
 TEST_F(ChecksTest, DetectsAStaleReading) {
