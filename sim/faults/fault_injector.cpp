@@ -42,10 +42,16 @@ void FaultInjector::fail_disk(Node& node, Duration duration) {
 }
 
 void FaultInjector::slow_disks(const Nodes& nodes, Duration extra_sync_delay, Duration duration) {
-  inject_node_fault(
-      kSlowDiskFault, nodes, duration,
-      [=](Node& node) { node.get_disk().add_sync_delay(extra_sync_delay); },
-      [=](Node& node) { node.get_disk().add_sync_delay(-extra_sync_delay); });
+  FaultRecord& record = log_fault(kSlowDiskFault, nodes, duration);
+  for (Node* node : nodes) {
+    node->get_disk().add_sync_delay(extra_sync_delay);
+    cluster_.get_scheduler().schedule_after(duration, [=, this, &record] {
+      node->get_disk().add_sync_delay(-extra_sync_delay);
+      // The delays of overlapping faults add up, so one sync can outlast kRecoveryAllowance.
+      record.end =
+          std::max(record.end, cluster_.get_time() + node->get_disk().get_remaining_sync_time());
+    });
+  }
 }
 
 void FaultInjector::slow_cpus(const Nodes& nodes, Duration extra_work_cost, Duration duration) {
@@ -129,8 +135,8 @@ void FaultInjector::reset_sessions(Node& node) {
   node.get_endpoint().reset_sessions();
 }
 
-void FaultInjector::log_fault(std::string_view name, const Nodes& nodes, Duration duration,
-                              std::vector<SiteId> locations) {
+FaultRecord& FaultInjector::log_fault(std::string_view name, const Nodes& nodes, Duration duration,
+                                      std::vector<SiteId> locations) {
   const WallTime now = cluster_.get_time();
   FaultRecord record{name, now, now + duration + kRecoveryAllowance, {}, std::move(locations)};
   Nodes affected_nodes = nodes;
@@ -152,6 +158,7 @@ void FaultInjector::log_fault(std::string_view name, const Nodes& nodes, Duratio
       watch_leadership(*node, now + duration, logged_record);
     }
   }
+  return logged_record;
 }
 
 void FaultInjector::watch_leadership(Node& node, WallTime repair_time, FaultRecord& record) {

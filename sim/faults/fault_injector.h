@@ -53,8 +53,8 @@ class FaultInjector {
  private:
   using NodeAction = std::function<void(Node&)>;
 
-  void log_fault(std::string_view name, const Nodes& nodes, Duration duration,
-                 std::vector<SiteId> locations = {});
+  FaultRecord& log_fault(std::string_view name, const Nodes& nodes, Duration duration,
+                         std::vector<SiteId> locations = {});
   void inject_node_fault(std::string_view name, const Nodes& nodes, Duration duration,
                          const NodeAction& inject, const NodeAction& repair);
   void watch_leadership(Node& node, WallTime repair_time, FaultRecord& record);

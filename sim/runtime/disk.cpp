@@ -128,7 +128,7 @@ void Disk::start_sync() {
     return;
   }
   state_.is_syncing = true;
-  schedule_completion([this, sequence = state_.flushed_sequence] {
+  state_.sync_end = schedule_completion([this, sequence = state_.flushed_sequence] {
     for (; state_.durable_sequence < sequence; ++state_.durable_sequence) {
       state_.unsynced_writes.front()(image_);
       state_.unsynced_writes.pop_front();
@@ -138,13 +138,20 @@ void Disk::start_sync() {
   });
 }
 
-void Disk::schedule_completion(std::function<void()> completion) {
-  process_.post_event_after(random_.draw_duration(sync_delay_ * 3 / 4, sync_delay_ * 5 / 4),
-                            [this, completion = std::move(completion)](Actor&, Instant) {
-                              if (!state_.has_failed) {
-                                completion();
-                              }
-                            });
+MonotonicTime Disk::schedule_completion(std::function<void()> completion) {
+  const Duration delay = random_.draw_duration(sync_delay_ * 3 / 4, sync_delay_ * 5 / 4);
+  process_.post_event_after(delay, [this, completion = std::move(completion)](Actor&, Instant) {
+    if (!state_.has_failed) {
+      completion();
+    }
+  });
+  return process_.read_clocks().monotonic + delay;
+}
+
+Duration Disk::get_remaining_sync_time() const {
+  return state_.is_syncing
+             ? std::max(state_.sync_end - process_.read_clocks().monotonic, Duration())
+             : Duration();
 }
 
 void Disk::remove_entries_through(std::uint64_t last_index) {

@@ -41,6 +41,8 @@ class Disk final : public replication::LogStore {
   void inject_failure();
   /// `delay` may be negative.
   void add_sync_delay(Duration delay) { sync_delay_ += delay; }
+  /// The time until the sync in progress completes, or 0 if there is none.
+  [[nodiscard]] Duration get_remaining_sync_time() const;
   [[nodiscard]] const DiskImage& get_image() const { return image_; }
   /// Requires a stopped process.
   void set_image(DiskImage image) { image_ = std::move(image); }
@@ -73,6 +75,7 @@ class Disk final : public replication::LogStore {
     std::uint64_t compacted_index = 0;
     DiskImage::Checkpoint next_checkpoint;
     bool is_checkpoint_finishing = false;
+    MonotonicTime sync_end;
     bool can_write_chunk = true;
     bool is_syncing = false;
     bool has_failed = false;
@@ -80,8 +83,8 @@ class Disk final : public replication::LogStore {
 
   replication::WriteSequence queue_write(Write write);
   void start_sync();
-  /// Runs `completion` after about one sync delay, unless the disk fails first.
-  void schedule_completion(std::function<void()> completion);
+  /// Runs `completion` after about one sync delay, unless the disk fails first. Returns that time.
+  MonotonicTime schedule_completion(std::function<void()> completion);
   void remove_entries_through(std::uint64_t last_index);
   bool draw_read_miss();
 
