@@ -141,7 +141,8 @@ TEST_F(CommandTest, AcceptsARestoredClusterUntilOneOfItsRowsChanges) {
   ASSERT_EQ(run_cluster_command({"restore", restore.backup_file}).exit_code, 0);
   restore.cluster_file = get_cluster().get_cluster_file();
   EXPECT_EQ(execute_check_restore(restore, log), kExitPassed) << log.str();
-  commit_statement("UPDATE item SET used = 0 WHERE site = 1");
+  commit_statement("UPDATE item SET used = used + 1 WHERE site = 1 AND id = " +
+                   std::to_string(query_integer("SELECT min(id) FROM item WHERE site = 1")));
   EXPECT_EQ(execute_check_restore(restore, log), kExitFailed) << log.str();
 }
 
