@@ -36,6 +36,10 @@ void bind_fault_controls(py::module_& module) {
       .def("collect_exits", &NodeProcesses::collect_exits);
   py::class_<LinkEmulation, std::shared_ptr<LinkEmulation>>(module, "LinkEmulation")
       .def("set_partitioned", &LinkEmulation::set_partitioned)
+      .def("set_loss_ratio",
+           [](LinkEmulation& emulation, SiteId first, SiteId second, std::optional<double> ratio) {
+             emulation.set_degradation(first, second, {.loss_ratio = ratio});
+           })
       .def("set_clock_offset", [](LinkEmulation& emulation, NodeId node, std::int64_t offset_ms) {
         emulation.set_clock_offset(node, std::chrono::milliseconds(offset_ms));
       });

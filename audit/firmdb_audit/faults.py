@@ -22,6 +22,7 @@ FAULT_KINDS = (
     "kill_site",
     "partition_site",
     "partition_one_way",
+    "lose_packets",
     "step_clock",
     "step_clock_and_restart",
     "kill_cluster",
@@ -29,6 +30,7 @@ FAULT_KINDS = (
 )
 
 _CLOCK_STEPS_MS = (50, -50, 8 * 3_600_000, -8 * 3_600_000)
+_LOSS_RATIO = 0.1
 _OVERLOAD_CRITICALITIES = [0] * 24 + [7] * 24 + [14] * 4
 
 
@@ -115,6 +117,15 @@ class FaultInjector:
     def partition_one_way(self, site: int) -> list[int]:
         links = [(site, peer) for peer in self._sites if peer != site]
         self._cut_links(self._generator.choice((links, [(peer, site) for _, peer in links])))
+        return [site]
+
+    def lose_packets(self, site: int) -> list[int]:
+        peers = [peer for peer in self._sites if peer != site]
+        for peer in peers:
+            self._emulation.set_loss_ratio(site, peer, _LOSS_RATIO)
+        time.sleep(1.5)
+        for peer in peers:
+            self._emulation.set_loss_ratio(site, peer, None)
         return [site]
 
     def step_clock(self, site: int) -> list[int]:

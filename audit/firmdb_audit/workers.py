@@ -96,7 +96,8 @@ def publish_episodes(should_stop: ShouldStop, target: Target, site: int) -> Hist
     """Alternate episodes with normal samples. A phase ends only after an acknowledged sample."""
     history = History()
     generator = random.Random(f"{target.seed}/feed{site}")
-    client = _retry_connection(lambda: firmdb.Client(target.cluster_file, site=site))
+    # The feed of an odd site is at the previous site, so that its requests can be lost.
+    client = _retry_connection(lambda: firmdb.Client(target.cluster_file, site=site - site % 2))
 
     def publish_sample(value: int) -> bool:
         while not should_stop():
