@@ -21,7 +21,7 @@ compiled again for each version.
 
 ```sh
 build/bin/firmdb up --sites 3 &
-PYTHONPATH=build/python experiments/large_catalog/run.py
+PYTHONPATH=build/python experiments/large_catalog/load_rules.py
 ```
 
 Nine nodes on tmpfs, on a 32-vCPU virtual machine that was running other jobs. Critical calls have a 100 ms

@@ -66,7 +66,8 @@ struct CopyLoader::Progress {
       result = loader.start_batch(batch, options).wait_for_result();
     }
     // The table's rules can trigger more children, or write more rows, than one transaction may.
-    if (result.decision.error.reason == Reason::kLimitExceeded && batch.lines.size() > 1 && !first_failure) {
+    if (result.decision.error.reason == Reason::kLimitExceeded && batch.lines.size() > 1 &&
+        !first_failure) {
       split_oldest_batch();
       return;
     }
@@ -74,8 +75,8 @@ struct CopyLoader::Progress {
     if (result.decision.status == Status::kCommitted) {
       committed_row_count += batch.lines.size();
     } else {
-      failed_ranges.push_back(fmt::format("lines {} to {} ({})", batch.lines.front(), batch.lines.back(),
-                                          to_string(result.decision.status)));
+      failed_ranges.push_back(fmt::format("lines {} to {} ({})", batch.lines.front(),
+                                          batch.lines.back(), to_string(result.decision.status)));
       if (!first_failure) {
         first_failure = std::move(result);
       }
@@ -172,7 +173,8 @@ std::uint64_t CopyLoader::insert_in_transaction(Transaction& transaction) {
                                                       std::move(batch->parameters));
     if (std::holds_alternative<Error>(result)) {
       throw SqlError(transaction.get_id(), transaction.rollback())
-          .with_detail(fmt::format("COPY lines {} to {}", batch->lines.front(), batch->lines.back()));
+          .with_detail(
+              fmt::format("COPY lines {} to {}", batch->lines.front(), batch->lines.back()));
     }
     row_count += batch->lines.size();
   }

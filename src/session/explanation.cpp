@@ -27,7 +27,8 @@ double to_milliseconds(Duration duration) {
 
 std::string_view describe_criticality_source(const TransactionInfo& info) {
   if (info.criticality_source == CriticalitySource::kInherited) {
-    return info.parent ? "inherited from the parent" : "the default, because the rule gave none or NULL";
+    return info.parent ? "inherited from the parent"
+                       : "the default, because the rule gave none or NULL";
   }
   return info.id.is_from_client() ? "set by the client"
                                   : "the trigger's criticality expression, evaluated on its data";

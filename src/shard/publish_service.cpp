@@ -14,7 +14,8 @@ constexpr std::size_t kMaxPendingReplies = 16'384;
 void PublishService::handle_publish(const Caller& caller, protocol::Publish& request) {
   const program::Table* table = caller.catalog->find_table(request.table);
   const auto send_error = [&](Error error) {
-    link_.send_reply(caller.peer, protocol::PublishReply{.request_id = request.request_id, .error = std::move(error)});
+    link_.send_reply(caller.peer, protocol::PublishReply{.request_id = request.request_id,
+                                                         .error = std::move(error)});
   };
   if (table == nullptr || table->kind != program::TableKind::kReading) {
     send_error(make_unknown_table_error("reading table", request.table));

@@ -55,10 +55,10 @@ void StreamService::handle_subscribe(const Caller& caller, const protocol::Subsc
 void StreamService::reject_start_sequence(PeerId peer, const protocol::Subscribe& request,
                                           std::uint64_t end_sequence) {
   const protocol::Acknowledgement reply{
-      request.request_id,
-      Error{Reason::kInvalidRequest,
-            fmt::format("start_sequence {} is beyond the end of the stream, {}; it may belong to another site or cluster",
-                        *request.start_sequence, end_sequence)}};
+      request.request_id, Error{Reason::kInvalidRequest,
+                                fmt::format("start_sequence {} is beyond the end of the stream, "
+                                            "{}; it may belong to another site or cluster",
+                                            *request.start_sequence, end_sequence)}};
   context_.log.request_entry();
   context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
                          [this, peer, reply] { link_.send_reply(peer, reply); });

@@ -32,7 +32,8 @@ class StreamService {
   };
 
   [[nodiscard]] const state::RecordRing& get_ring(protocol::StreamKind kind) const;
-  void reject_start_sequence(PeerId peer, const protocol::Subscribe& request, std::uint64_t end_sequence);
+  void reject_start_sequence(PeerId peer, const protocol::Subscribe& request,
+                             std::uint64_t end_sequence);
   void send_batch(const SubscriptionKey& key, Subscription& subscription);
 
   site::LeaderContext& context_;

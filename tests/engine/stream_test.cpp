@@ -28,8 +28,9 @@ TEST_F(StreamTest, ChangeCarriesItsTransactionAndDeadline) {
 TEST_F(StreamTest, ResumingBeyondTheEndIsAnError) {
   const auto message = std::make_shared<std::string>();
   clients[0]->invoke(&client::ClientCore::follow_changes, clients[0]->create_stream_id(),
-      StreamOptions{.start_sequence = 1000},
-      StreamHandler<Change>{.on_error = [message](const Error& error) { *message = error.message; }});
+                     StreamOptions{.start_sequence = 1000},
+                     StreamHandler<Change>{
+                         .on_error = [message](const Error& error) { *message = error.message; }});
   run_for(20ms);
   EXPECT_THAT(*message, testing::HasSubstr("start_sequence 1000 is beyond the end"));
 }
