@@ -12,13 +12,13 @@ class RecoveryTest : public EngineTest {
   void pause_site(SiteId site) { faults.pause_nodes(cluster.list_nodes_at(site), 1s); }
   void pause_leader(SiteId site) { faults.pause_nodes({&get_leader(site)}, 1s); }
 
-  /// Returns the time until site 3 has a running leader without locks.
-  Duration measure_release_time() {
+  /// Returns the time until `site` has a running leader without locks.
+  Duration measure_release_time(SiteId site = 3) {
     const WallTime start_time = cluster.get_time();
     const auto has_released = [](Node* node) {
       return node->is_running_leader() && node->get_shard().list_locks().empty();
     };
-    while (std::ranges::none_of(cluster.list_replicas(3), has_released) &&
+    while (std::ranges::none_of(cluster.list_replicas(site), has_released) &&
            cluster.get_time() < start_time + 500ms) {
       run_for(100us);
     }
@@ -56,16 +56,17 @@ TEST_F(RecoveryTest, FailoverOfTheSecondWitnessLosesNoBallot) {
   EXPECT_LT(measure_release_time(), 15ms + (kRoundTrip / 2));
 }
 
+// Site 1 is also the only participant, so its followers have received no Recover.
 TEST_F(RecoveryTest, FailoverOfTheFirstWitnessLosesNoAcceptance) {
-  submit_write(50ms);
+  submit_call(0, "shed", {1, 0, 10}, {50ms, kMaxCriticality});
   run_until_sent<site::BallotMessage>(0);
   pause_site(0);
-  run_until_sent<site::Recover>(3);
-  run_until_sent<site::BallotMessage>(1);
+  run_until_sent<site::Recover>(1);
   run_until_sent<site::BallotMessage>(2);
+  pause_site(2);
   pause_leader(1);
-  EXPECT_LT(measure_release_time(), 16ms + (kRoundTrip / 2));
-  EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
+  EXPECT_LT(measure_release_time(1), 16ms);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 10);
 }
 
 TEST_F(RecoveryTest, FailoverOfTheParticipantLosesNoDecision) {
