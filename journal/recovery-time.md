@@ -77,6 +77,25 @@ With `nearest_sites` on the reference grid, a failover takes an estimated 40 ms,
 with a 60 ms deadline can commit, but cannot be answered in time if a leader fails before its decision
 is logged. The default refuses it and keeps P2. With 0 it commits, and P2 holds only without failovers.
 
+## A slow leader
+
+In the traces of slow leaders, one poll took 2 to 10 ms, and an abort and its outcome record need
+several polls. An earlier handover was ruled out, because it would also replace a merely busy leader.
+But much of each poll was new work: `PollBudget` fell only while tasks were left over, by a quarter
+each time. It now falls at once after a gap of over 3 ms between polls.
+
+To get enough misses to compare, I temporarily changed the scenario: only slow CPU faults, 1 to 3 sites
+of 3 replicas, no loss or bursts, a mean transaction interval of 2 ms, and 400 ms of load. Of seeds 1
+to 5,000, 272 failed before the change and 32 after it. I did not measure it on real processes.
+
+## Two errors of the simulator
+
+- Seed 2058260 at e19fb74 failed `P3.result`. The only replica of site 0 had its clock stepped back
+  50 ms, and read at timestamp 88.1 ms a row that another client had inserted at 90.9 ms. The empty
+  result is serializable, and real-time order is promised only within the clock error. The replay now
+  applies the initial load at its timestamps, and `P3.follows_load` checks the order that is promised.
+- In seed 2094798, two slow disk faults added up, and one sync outlasted both fault records.
+
 ## What remains
 
 [The remaining misses](../docs/simulator.md#results) mostly have a slow leader, or overlapping
