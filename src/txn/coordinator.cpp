@@ -1,7 +1,5 @@
 #include "txn/coordinator.h"
 
-#include <fmt/format.h>
-
 #include "base/assert.h"
 
 namespace firmdb::txn {
@@ -89,28 +87,6 @@ void Coordinator::start_firing(const state::Firing& firing) {
   submit_transaction(add_firing(firing, decode_info(firing)));
 }
 
-bool Coordinator::try_refuse_firing(state::Firing& firing, Criticality criticality) {
-  if (criticality >= context_.admission_level) {
-    return false;
-  }
-  const state::RefusalRecord record{std::move(firing), get_time()};
-  context_.log.append_record(record);
-  context_.node.metrics.count_outcome({.criticality = criticality}, record.make_verdict());
-  return true;
-}
-
-// Running it now would spend CPU on a transaction that is unlikely to finish.
-bool Coordinator::try_refuse_overdue_root(Transaction& transaction) {
-  const Duration time_left = transaction.info.deadline - get_time();
-  if (transaction.phase != Phase::kQueued || !transaction.is_new_root() ||
-      context_.admission_level <= transaction.info.criticality ||
-      get_age(transaction) <= std::max(time_left, sched::kMaxQueueDelay)) {
-    return false;
-  }
-  refuse_transaction(transaction, {Reason::kOverload});
-  return true;
-}
-
 void Coordinator::abort_firing(const state::Firing& firing, Error error) {
   abort_transaction(add_firing(firing, decode_info(firing)), std::move(error));
 }
@@ -146,76 +122,6 @@ void Coordinator::on_firing_logged(const state::Firing& firing) {
       advance_commit(*transaction);
     }
   }
-}
-
-void Coordinator::submit_transaction(Transaction& transaction) {
-  const TransactionInfo& info = transaction.info;
-
-  if (info.depth > kMaxCascadeDepth || transaction.lineage.descendant_budget < 0) {
-    refuse_transaction(
-        transaction,
-        {Reason::kLimitExceeded,
-         fmt::format("the cascade exceeds {} generations or its share of {} descendants",
-                     kMaxCascadeDepth, kMaxDescendants)});
-  } else if (!context_.queue.has_capacity(info.criticality) ||
-             (transaction.is_new_root() && info.criticality < context_.admission_level)) {
-    refuse_transaction(transaction, {Reason::kOverload});
-  } else {
-    enqueue_transaction(transaction);
-  }
-}
-
-void Coordinator::enqueue_transaction(Transaction& transaction) {
-  const TransactionInfo& info = transaction.info;
-  transaction.phase = Phase::kQueued;
-  if (transaction.attempt.header.id.sequence == 0) {
-    set_initial_control_point(transaction);
-  }
-  context_.queue.push_task(
-      info.criticality, info.deadline, context_.node.now.monotonic,
-      [this, slot = &transaction] {
-        // The slot outlives the transaction, and is idle while it is free.
-        if (slot->phase == Phase::kQueued) {
-          run_or_shed_transaction(*slot);
-        }
-      },
-      transaction.is_new_root() ? sched::Progress::kNew : sched::Progress::kStarted);
-}
-
-void Coordinator::run_or_shed_transaction(Transaction& transaction) {
-  // A contended CPU is needed elsewhere, even if this site's queue has nothing more critical.
-  if (context_.node.is_cpu_contended && transaction.is_new_root() &&
-      transaction.info.criticality + 1 < context_.admission_level) {
-    refuse_transaction(transaction, {Reason::kOverload});
-  } else {
-    run_transaction(transaction);
-  }
-}
-
-bool Coordinator::check_site(Transaction& transaction, SiteId site, bool is_sheddable) {
-  // A transaction with much time left may outlast a short silence.
-  constexpr Duration kMaxToleratedOutage = std::chrono::seconds(1);
-  const Duration time_left = transaction.info.deadline - get_time();
-  if (context_.router.get_outage(site) >
-      std::clamp(time_left / 2, Duration(), kMaxToleratedOutage)) {
-    refuse_transaction(transaction,
-                       {Reason::kSiteUnreachable, fmt::format("site {} is unreachable", site)});
-    return false;
-  }
-  if (is_sheddable &&
-      transaction.attempt.header.criticality < context_.router.get_admission_level(site)) {
-    refuse_transaction(transaction, {Reason::kOverload});
-    return false;
-  }
-  return true;
-}
-
-void Coordinator::refuse_transaction(Transaction& transaction, Error error) {
-  const bool has_run_before = transaction.verdict.timeline.attempt_count > 1 ||
-                              (transaction.client && transaction.client->step > 0);
-  release_attempt(transaction);
-  finish_transaction(transaction, has_run_before ? Status::kAborted : Status::kRefused,
-                     std::move(error));
 }
 
 void Coordinator::abort_transaction(Transaction& transaction, Error error) {

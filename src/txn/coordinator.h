@@ -70,15 +70,10 @@ class Coordinator {
   [[nodiscard]] std::size_t get_transaction_count() const { return transactions_.size(); }
 
  private:
-  // coordinator.cpp: admission, restarts and the end of a transaction.
+  // coordinator.cpp: the start, restarts and the end of a transaction.
   Transaction& add_transaction(TransactionInfo info);
   Transaction& add_firing(const state::Firing& firing, TransactionInfo info);
   void start_parallel_children(Transaction& parent, const std::vector<state::Firing>& children);
-  void enqueue_transaction(Transaction& transaction);
-  void run_or_shed_transaction(Transaction& transaction);
-  /// Returns false after refusing a transaction that `site` cannot serve now.
-  bool check_site(Transaction& transaction, SiteId site, bool is_sheddable);
-  bool try_refuse_overdue_root(Transaction& transaction);
   void restart_transaction(Transaction& transaction, Error error_if_denied);
   void release_attempt(Transaction& transaction);
   void release_locks(const Attempt& attempt);
@@ -88,6 +83,13 @@ class Coordinator {
   /// Erases a transaction that has no outcome.
   void discard_transaction(Transaction& transaction);
   [[nodiscard]] Transaction* find_attempt(const AttemptId& id) const;
+
+  // coordinator_admission.cpp
+  void enqueue_transaction(Transaction& transaction);
+  void run_or_shed_transaction(Transaction& transaction);
+  /// Returns false after refusing a transaction that `site` cannot serve now.
+  bool check_site(Transaction& transaction, SiteId site, bool is_sheddable);
+  bool try_refuse_overdue_root(Transaction& transaction);
 
   // coordinator_timers.cpp
   void set_initial_control_point(Transaction& transaction);
