@@ -111,3 +111,17 @@ latency at the hot sites.
   The measured replacements still include it.
 - **The 3 ms time slice causes the 10 ms stalls**, which look like scheduler ticks. Three runs with it had
   46 to 63 windows with a stall, and four with 0.3 ms had 56 to 64. They were the page faults above.
+
+## Result and open questions
+
+With synchronized clocks and one machine a node, commit 58258ad had 98.3 / 97.3 / 73.2 / 36.4% on time
+and 10 late answers in a run without faults. Commit aefccaf has at least 99.83% of the top class and no late
+answer in three runs. At 96 sites, late answers fell from 250 to 1.
+
+- On 36 machines, the major class fell from 73% to between 37 and 54%, with less CPU in use. I suspect that
+  the concurrency limit takes the jitter between replicas for overload. It was not traced.
+- A rolling restart reached 99.91% and two replacements 99.96 and 99.93% with traced builds of 3257710
+  (1 ms linger; the replacements with 16 MiB/s of catch-up). Two replacements at the default rate had 99.53 and
+  99.34%, and the final runs 99.81 and 99.63%. In the traces, one failover of a hot site cost about 10
+  top-class actions, or 0.02%. Most misses were at whichever site had the most steal time.
+- Adding a site under load last ran at c2b0f77, where it committed a two-site write within 3.4 s.
