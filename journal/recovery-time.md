@@ -37,7 +37,8 @@ round were not measured separately.
 | Backoff, W1 forwards the revocation, the later control point, the fault reserve | 12 of 30,000 | 40 |
 | Duplicate acknowledgements, a failover lead before a reading's expiry | 15 of 60,000 | 25 |
 | Outdated epochs, home's own ballot waits for W1 | 8 of 40,000 | 20 |
-| Final code, fresh seeds | 23 of 100,000 | 23 |
+| Commit e19fb74, fresh seeds | 23 of 100,000 | 23 |
+| Commit 5c0f329, fresh seeds: a smaller poll budget on a slow leader, but recovery is deferred in overload | 23 of 100,000, 11 of them in overload | 23 |
 
 Two of my changes caused misses of their own:
 
@@ -98,8 +99,8 @@ to 5,000, 272 failed before the change and 32 after it. I did not measure it on 
 
 ## What remains
 
-[The remaining misses](../docs/simulator.md#results) mostly have a slow leader, or overlapping
-faults. I have no proof that every protocol must miss there: one without leaders would not wait for a
+[The remaining misses](../docs/simulator.md#results) have an overloaded home, a slow leader, or
+overlapping faults. I have no proof that every protocol must miss there: one without leaders would not wait for a
 timeout at all. With leaders, each further fault costs a failure detection, and a leader that runs just
 fast enough to send heartbeats is never detected. A lower threshold for a slow leader would also replace
 a merely busy one at the peak of a storm; I did not measure that.
