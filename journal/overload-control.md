@@ -64,3 +64,7 @@ of a burst are the worst, before any site has seen a queue.
 The price is paid on a machine in between. The storm on 16 cores has 99.9% of the two top classes on time,
 but sheds a third of the lowest while it uses only 11 cores. Tightening the limits only after a site had
 shed gave that class 77% instead of 67% and made the two middle classes worse, so I dropped it.
+
+For a while participants also deferred their recovery whenever a contact shed, to spare saturated leaders
+on separate machines. In 11 of 100,000 seeds that released a lock up to 4 ms late, so it now applies only
+on a contended CPU. The simulator has no CPU contention, so it does not cover that mode.

@@ -39,7 +39,7 @@ struct NodeContext {
   /// The shard's thread has repeatedly waited for a CPU.
   bool is_cpu_contended = false;
   /// That, or this leader or one of its contacts has recently shed work. A late decision is then
-  /// due to load, which redundant messages and recovery would add to.
+  /// due to load, which redundant messages would add to.
   bool is_overloaded = false;
 
   /// These count a large task as several typical ones, so that it ends the leader's poll.

@@ -4,5 +4,7 @@ add_subdirectory(${PROJECT_SOURCE_DIR}/experiments/policies policies)
 add_test(NAME sim.quick_seeds COMMAND firmdb-sim --seeds 1..200 --jobs 2)
 set_tests_properties(sim.quick_seeds PROPERTIES PROCESSORS 2 TIMEOUT 1200)
 
+add_test(NAME sim.locks_released_while_home_sheds COMMAND firmdb-sim --seeds 3029539)
+
 add_test(NAME sim.determinism_across_processes
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/compare_hashes.sh $<TARGET_FILE:firmdb-sim> 1..20)
