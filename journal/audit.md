@@ -162,6 +162,12 @@ fail their timing checks.**
   which suggests stalls of the disk that 60 nodes share, but the probes measure only CPU stalls.
 - Each run had over 12,000 CPU stalls, the longest 41 to 108 ms, so a pass is weak evidence for P2.
 
+After the last engine change, the engine's author ran the audit once more, on 3c9af75 with 3 replicas,
+`same_site` and one disk. It found no safety violation in 23,494 operations and 13 faults, and **failed** with
+32 of 54 timing findings not covered by a stall. About 0.4 s into `kill_site`, two sites held 40 locks up to
+60 ms late. Their homes were running and included those sites themselves, which again suggests a stalled
+log. Both runs with many late locks had most of them during `kill_site`, so start there.
+
 Three runs with `--upgrade-to` wrote their data with 58258ad, and found no violation:
 
 | Opened by | Sites x replicas | Placement | Storm | Seed | Operations |

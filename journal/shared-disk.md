@@ -32,3 +32,9 @@ The remaining stalls of 20 ms used 1 ms of CPU time: the host had descheduled th
 idle-priority spinners to help, since a CPU that never halts needs no wake-up. They did not: 98.5 and 99.0%
 with them, 98.5 and 97.6% without. With 150 s of steal in a 13 s run, the top class falls to 65 to 80%.
 Every figure therefore needs its steal time beside it.
+
+## Result
+
+Three alternating runs of the unmodified storm, seeds 201 to 203, on a quiet host: 58258ad passed none,
+with at worst 99.70% of the top class on time and a p99 of 47 to 56 ms. ecda4a0 passed all, with 99.998% and
+38 to 39 ms.
