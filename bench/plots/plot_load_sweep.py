@@ -93,7 +93,7 @@ def plot_points(points: list[SweepPoint], title: str, output_file: Path) -> None
     axes.xaxis.set_major_formatter(EngFormatter())
     axes.yaxis.set_major_formatter(EngFormatter())
     axes.grid(alpha=0.3)
-    axes.legend()
+    axes.legend(loc="upper left", bbox_to_anchor=(1, 1))
     figure.savefig(output_file)
 
 
