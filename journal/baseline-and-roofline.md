@@ -37,7 +37,7 @@ messages between sites are sent twice; I did not measure that by itself.
 | Goal | Measured | Floor or limit | Bottleneck |
 |---|---|---|---|
 | 320,000 actions/s | 92,000 to 98,000 at 99%; 137,000 on time when 326,000 are offered | 8 cores at 25 us an action | A hot site would be home to 71,000/s. Its one thread is about two thirds busy at 11,000 and sheds from about 21,000. In `capacity.toml` on a contended host its log latency was also 6 to 9 ms, against 3 |
-| PostgreSQL x50 and x200 | x18 and x84 | 260,000 and 194,000 actions/s | The same thread |
+| PostgreSQL x50 and x200 | x14 and x80 | 323,000 and 202,000 actions/s | The same thread |
 | p99 within 8 ms of the floor | 19 to 21 ms | 4.6 ms for the witness, and three syncs of 1 ms | The median is 17 ms over: 8 for the witness round, 3 each for the vote's and the commit's log write, and the rest pacing and jitter |
 | The storm on 8 cores | 99.9% of the top class, 17% of the lowest | 1.9 cores | It takes 12.7 cores, 6.7 times the floor, and about 9 at 2 ms pacing. Two thirds of a follower's time is wake-ups and datagrams, and the log threads take up to 3 cores |
 | `overload.toml` | 99.1% of the top class, 14% of the second | About 3 cores | The same fixed costs: `overload-control.md` |
