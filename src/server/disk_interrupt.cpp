@@ -45,7 +45,7 @@ std::optional<int> find_disk_interrupt_cpu(const path& directory, const path& sy
       total_count += count;
     }
   }
-  for (const auto [cpu, count] : counts) {
+  for (const auto& [cpu, count] : counts) {
     if (2 * count > total_count) {
       return cpu;
     }
