@@ -9,8 +9,9 @@ namespace {
 
 /// A poll with this much NodeContext::work_count ended in a task of a millisecond or more.
 constexpr std::uint64_t kLongPollWork = 256;
-constexpr std::size_t kMaxQueuedMessages = 16;
 constexpr Duration kMaxPause = std::chrono::milliseconds(50);
+/// Site messages whose cache misses are overlapped.
+constexpr std::size_t kMaxQueuedMessages = 16;
 /// New work stops while this much of the log is unapplied, which makes the run queue shed load.
 constexpr std::size_t kMaxLogBacklogBytes = std::size_t{2} << 20U;
 

@@ -59,8 +59,7 @@ void StreamService::reject_start_sequence(PeerId peer, const protocol::Subscribe
                                 fmt::format("start_sequence {} is beyond the end of the stream, "
                                             "{}; it may belong to another site or cluster",
                                             *request.start_sequence, end_sequence)}};
-  context_.log.request_entry();
-  context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
+  context_.log.run_after(context_.log.request_confirming_entry(),
                          [this, peer, reply] { link_.send_reply(peer, reply); });
 }
 

@@ -222,9 +222,8 @@ Decision TransactionService::explain_missing_outcome(const TransactionId& id) co
 void TransactionService::handle_get_outcome(const Caller& caller,
                                             const protocol::GetOutcome& request) {
   // The reply waits for one log entry, which confirms the leadership and advances the horizon.
-  context_.log.request_entry();
   context_.log.run_after(
-      {.entry_count = context_.log.get_appended_entry_count()},
+      context_.log.request_confirming_entry(),
       [this, request, peer = caller.peer, catalog = caller.catalog, role = &caller.role] {
         std::optional<Outcome> outcome = context_.state.outcomes.find_outcome(request.id);
         if (!outcome) {

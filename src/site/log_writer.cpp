@@ -154,8 +154,7 @@ Barrier LogWriter::request_lazy_confirmation() {
       latency_ > kMaxConfirmingLatency) {
     return {.round = request_confirmation()};
   }
-  request_entry();
-  return {.entry_count = get_appended_entry_count()};
+  return request_confirming_entry();
 }
 
 void LogWriter::run_after(const Barrier& barrier, std::function<void()> action) {

@@ -75,6 +75,11 @@ class LogWriter {
   /// A request with a deadline at or before this time may have lost its tombstone.
   [[nodiscard]] WallTime get_horizon() const { return sealed_clock_.horizon; }
 
+  /// Returns a barrier that confirms the leadership and advances the horizon, by a new entry.
+  Barrier request_confirming_entry() {
+    request_entry();
+    return {.entry_count = get_appended_entry_count()};
+  }
   /// Returns a barrier that confirms the leadership. While the log is busy, its next entry does
   /// that at no cost, but a little later than a confirmation round.
   Barrier request_lazy_confirmation();
