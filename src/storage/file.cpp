@@ -8,6 +8,8 @@
 
 #include <utility>
 
+#include "storage/transfer_pacer.h"
+
 namespace firmdb::storage {
 
 void append_bytes(AlignedBuffer& buffer, ByteView bytes) {
@@ -49,7 +51,11 @@ File File::open_directory(const std::filesystem::path& path) {
 }
 
 void File::write_at(std::uint64_t offset, const AlignedBuffer& buffer) const {
-  write_fully(offset, get_view(buffer), 0);
+  thread_local TransferPacer pacer;
+  pacer.transfer_in_steps(buffer.size(), [&](std::size_t step_offset, std::size_t step_bytes) {
+    write_fully(offset + step_offset, get_view(buffer).substr(step_offset, step_bytes), 0);
+    return step_bytes;
+  });
 }
 
 void File::write_durably_at(std::uint64_t offset, const AlignedBuffer& buffer) const {
@@ -70,10 +76,20 @@ void File::write_fully(std::uint64_t offset, ByteView bytes, int flags) const {
 }
 
 AlignedBuffer File::read_at(std::uint64_t offset, std::size_t byte_count) const {
+  thread_local TransferPacer pacer;
   AlignedBuffer buffer(byte_count);
+  const auto read_step = [&](std::size_t step_offset, std::size_t step_bytes) {
+    return read_fully(offset + step_offset, buffer.data() + step_offset, step_bytes);
+  };
+  buffer.resize(pacer.transfer_in_steps(byte_count, read_step));
+  return buffer;
+}
+
+std::size_t File::read_fully(std::uint64_t offset, char* destination,
+                             std::size_t byte_count) const {
   std::size_t size = 0;
   while (size < byte_count && size % kBlockBytes == 0) {
-    const ssize_t count = ::pread(descriptor_, buffer.data() + size, byte_count - size,
+    const ssize_t count = ::pread(descriptor_, destination + size, byte_count - size,
                                   static_cast<off_t>(offset + size));
     if (count > 0) {
       size += count;
@@ -83,8 +99,7 @@ AlignedBuffer File::read_at(std::uint64_t offset, std::size_t byte_count) const 
       throw_error("read");
     }
   }
-  buffer.resize(size);
-  return buffer;
+  return size;
 }
 
 void File::sync_contents() const {

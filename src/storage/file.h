@@ -38,6 +38,7 @@ class File {
   File& operator=(File&&) = delete;
   ~File();
 
+  /// This and read_at() yield the disk to log syncs: see TransferPacer.
   void write_at(std::uint64_t offset, const AlignedBuffer& buffer) const;
   /// Returns once the written range is durable.
   void write_durably_at(std::uint64_t offset, const AlignedBuffer& buffer) const;
@@ -52,6 +53,7 @@ class File {
  private:
   File(std::filesystem::path path, int flags);
   void write_fully(std::uint64_t offset, ByteView bytes, int flags) const;
+  std::size_t read_fully(std::uint64_t offset, char* destination, std::size_t byte_count) const;
   [[noreturn]] void throw_error(std::string_view operation) const;
 
   std::filesystem::path path_;

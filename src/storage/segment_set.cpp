@@ -81,7 +81,9 @@ void SegmentSet::create_initial_spares(std::size_t byte_count) {
   const std::lock_guard lock(mutex_);
   while (segments_.empty() && spares_.size() * segment_bytes_ < byte_count) {
     spares_.push_back(create_file());
-    File::open_direct(spares_.back()).write_durably_at(0, AlignedBuffer(segment_bytes_, 0));
+    const File file = File::open_direct(spares_.back());
+    file.write_at(0, AlignedBuffer(segment_bytes_, 0));
+    file.sync_contents();
   }
 }
 
