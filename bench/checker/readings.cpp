@@ -10,6 +10,11 @@ namespace {
 
 using bench::ReadingRecord;
 
+/// Sites are checked in batches of about this many observations, which bounds their memory.
+constexpr std::size_t kBatchObservationCount = 30'000'000;
+/// Above 1, so that a small history takes the same path as a large one.
+constexpr std::size_t kMinBatchCount = 2;
+
 /// One committed transaction's use of one sample.
 struct Observation {
   Timestamp version{};
@@ -74,14 +79,10 @@ void check_totals(const Context& context, const bench::SiteRecord& record) {
   }
 }
 
-void check_reader(const Context& context, const Transaction& reader,
-                  Shuffle<Observation>& observations) {
+void check_reader(const Context& context, const Transaction& reader) {
   const bench::Trace& trace = context.trace;
   for (const ReadingRecord& reading : get_readings(context, reader)) {
     check_freshness(context, reader, reading);
-    const SiteId site = trace.sensors[reading.sensor].site;
-    observations.add_item(reader.origin, site, reading.sensor - trace.sites[site].first_sensor,
-                          {reading.version, reading.sampled_at, &reader});
   }
   if (reader.role == Role::kFiringCheck && trace.sensors[reader.subject].rule != bench::kNoIndex) {
     sum_readings(context, reader, trace.rules[trace.sensors[reader.subject].rule].readings);
@@ -122,6 +123,39 @@ void check_versions(const Context& context, bench::SensorIndex sensor,
   }
 }
 
+/// Visits the committed transactions whose readings are known, on one thread for each origin.
+void visit_readers(const Context& context, const std::function<void(const Transaction&)>& visit) {
+  bench::run_in_parallel(context.trace.sites.size(), [&](std::size_t origin) {
+    for (const Transaction& transaction : context.table.get_transactions(origin)) {
+      if (transaction.is_committed && transaction.decision != nullptr) {
+        visit(transaction);
+      }
+    }
+  });
+}
+
+/// Checks the sensors of the sites [first_site, end_site).
+void check_site_versions(const Context& context, std::size_t first_site, std::size_t end_site) {
+  const bench::Trace& trace = context.trace;
+  Shuffle<Observation> observations(trace.sites.size());
+  visit_readers(context, [&](const Transaction& reader) {
+    for (const ReadingRecord& reading : get_readings(context, reader)) {
+      const SiteId site = trace.sensors[reading.sensor].site;
+      if (site >= first_site && site < end_site) {
+        observations.add_item(reader.origin, site, reading.sensor - trace.sites[site].first_sensor,
+                              {reading.version, reading.sampled_at, &reader});
+      }
+    }
+  });
+  bench::run_in_parallel(end_site - first_site, [&](std::size_t offset) {
+    const bench::SiteTrace& site = trace.sites[first_site + offset];
+    bench::SensorIndex sensor = site.first_sensor;
+    for (auto& group : observations.take_groups(first_site + offset, site.sensor_count)) {
+      check_versions(context, sensor++, group);
+    }
+  });
+}
+
 }  // namespace
 
 std::optional<Duration> find_delivery_time(const bench::Trace& trace, bench::SensorIndex sensor,
@@ -136,21 +170,21 @@ std::optional<Duration> find_delivery_time(const bench::Trace& trace, bench::Sen
 
 void check_readings(const Context& context) {
   const std::size_t site_count = context.trace.sites.size();
-  Shuffle<Observation> observations(site_count);
   bench::run_in_parallel(site_count, [&](std::size_t origin) {
     check_totals(context, context.history.sites[origin]);
-    for (const Transaction& transaction : context.table.get_transactions(origin)) {
-      if (transaction.is_committed && transaction.decision != nullptr) {
-        check_reader(context, transaction, observations);
-      }
-    }
   });
-  bench::run_in_parallel(site_count, [&](std::size_t site) {
-    bench::SensorIndex sensor = context.trace.sites[site].first_sensor;
-    for (auto& group : observations.take_groups(site, context.trace.sites[site].sensor_count)) {
-      check_versions(context, sensor++, group);
-    }
-  });
+  visit_readers(context, [&](const Transaction& reader) { check_reader(context, reader); });
+
+  std::size_t observation_count = 0;
+  for (const bench::SiteRecord& record : context.history.sites) {
+    observation_count += record.readings.size();
+  }
+  const std::size_t batch_count =
+      std::min(site_count, kMinBatchCount + (observation_count / kBatchObservationCount));
+  for (std::size_t batch = 0; batch < batch_count; ++batch) {
+    check_site_versions(context, site_count * batch / batch_count,
+                        site_count * (batch + 1) / batch_count);
+  }
 }
 
 }  // namespace firmdb::checker
