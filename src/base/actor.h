@@ -90,6 +90,11 @@ class BackgroundExecutor {
 
   /// Runs `work` on another thread, then `completion` on the Actor's thread, followed by poll().
   virtual void submit_work(std::function<void()> work, std::function<void()> completion) = 0;
+  /// The same for work without a deadline. It yields its CPU to other threads.
+  virtual void submit_low_priority_work(std::function<void()> work,
+                                        std::function<void()> completion) {
+    submit_work(std::move(work), std::move(completion));
+  }
 };
 
 /// A deterministic state machine that performs no I/O.

@@ -21,6 +21,8 @@ constexpr int kMaxReceiveBatchCount = 8;
 
 constexpr Duration kMaxMaintenanceInterval = std::chrono::seconds(1);
 constexpr unsigned long kTimerSlackNs = 10'000;
+/// A tenth of the normal CPU share. With SCHED_IDLE, a saturated node would never load a catalog.
+constexpr int kLowPriorityNiceIncrement = 10;
 
 EndpointOptions validate_options(EndpointOptions options) {
   const std::size_t byte_count = options.transport.max_datagram_bytes;
@@ -65,7 +67,8 @@ class Endpoint::Loop {
 
   LoopContext context;
   Transport transport;
-  std::optional<WorkerPool> workers{std::in_place};
+  WorkerPool workers{context.poller, 0};
+  WorkerPool low_priority_workers{context.poller, kLowPriorityNiceIncrement};
   IterationPacer pacer;
   bool is_stopped = false;
 
@@ -143,7 +146,8 @@ void Endpoint::run(Actor& actor) {
   }
   loop_->transport.set_busy(false);
   loop_->transport.flush_peers(kNever);
-  loop_->workers.reset();
+  loop_->workers.stop_threads();
+  loop_->low_priority_workers.stop_threads();
 }
 
 MonotonicTime Endpoint::run_iteration(Actor& actor) {
@@ -214,17 +218,12 @@ std::size_t Endpoint::get_backlog_bytes(PeerId peer) const {
 }
 
 void Endpoint::submit_work(std::function<void()> work, std::function<void()> completion) {
-  WorkerPool::Worker& worker = loop_->workers->choose_worker();
-  ++worker.task_count;
-  Poller& poller = loop_->context.poller;
-  worker.thread.post_task(
-      [&poller, &worker, work = std::move(work), completion = std::move(completion)]() mutable {
-        std::exchange(work, {})();
-        poller.post_function([&worker, completion = std::move(completion)] {
-          --worker.task_count;
-          completion();
-        });
-      });
+  loop_->workers.submit_work(std::move(work), std::move(completion));
+}
+
+void Endpoint::submit_low_priority_work(std::function<void()> work,
+                                        std::function<void()> completion) {
+  loop_->low_priority_workers.submit_work(std::move(work), std::move(completion));
 }
 
 }  // namespace firmdb::net

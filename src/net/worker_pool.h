@@ -1,33 +1,38 @@
 // Threads for background work. A task gets an idle thread, so that a long compilation does not
-// delay a short one. One thread calls the methods.
+// delay a short one. The event loop's thread calls the methods.
 #pragma once
 
-#include <algorithm>
 #include <deque>
 
+#include "net/poller.h"
 #include "net/task_thread.h"
 
 namespace firmdb::net {
 
 class WorkerPool {
  public:
+  /// `nice_increment` lowers the priority of the threads, as in nice(2).
+  WorkerPool(Poller& poller, int nice_increment)
+      : poller_(poller), nice_increment_(nice_increment) {}
+
+  /// Runs `work`, and then posts `completion` to the poller.
+  void submit_work(std::function<void()> work, std::function<void()> completion);
+  /// Waits for the running tasks and discards the others. The poller must run no completion
+  /// afterwards.
+  void stop_threads() { workers_.clear(); }
+
+ private:
   struct Worker {
-    /// The caller counts the tasks that it has posted and that have not finished.
+    /// Tasks that have been posted and have not completed.
     std::size_t task_count = 0;
     TaskThread thread{"firmdb-worker"};
   };
 
-  /// Starts a thread if all are busy. The result is valid for the pool's lifetime.
-  Worker& choose_worker() {
-    const auto least_busy = std::ranges::min_element(workers_, {}, &Worker::task_count);
-    const bool needs_thread =
-        workers_.empty() || (least_busy->task_count > 0 && workers_.size() < kMaxThreadCount);
-    return needs_thread ? workers_.emplace_back() : *least_busy;
-  }
+  /// Starts a thread if all are busy.
+  Worker& choose_worker();
 
- private:
-  static constexpr std::size_t kMaxThreadCount = 8;
-
+  Poller& poller_;
+  const int nice_increment_;
   std::deque<Worker> workers_;
 };
 

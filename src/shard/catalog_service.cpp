@@ -130,7 +130,8 @@ void CatalogService::compile_change(const Caller& caller, const protocol::Define
        stored_bytes = appended_end_.offset] {
         return compiler.compile_change(catalog, script, stored_bytes);
       },
-      [result](sql::Compiled<sql::EncodedChange> compiled) { *result = std::move(compiled); });
+      [result](sql::Compiled<sql::EncodedChange> compiled) { *result = std::move(compiled); },
+      &BackgroundExecutor::submit_low_priority_work);
 }
 
 void CatalogService::handle_get_catalog(const Caller& caller, const protocol::GetCatalog& request) {

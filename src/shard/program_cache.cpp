@@ -29,7 +29,8 @@ void ProgramCache::compile_catalog(const state::CatalogLog& log) {
         compiled_end_ = end;
         destroy_in_background(
             background_, catalogs_.add_catalog(std::get<txn::CatalogPointer>(std::move(result))));
-      });
+      },
+      &BackgroundExecutor::submit_low_priority_work);
 }
 
 }  // namespace firmdb::shard

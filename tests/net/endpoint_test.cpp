@@ -1,4 +1,5 @@
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include "net/descriptor.h"
 #include "tests/net/endpoint_fixture.h"
@@ -159,6 +160,18 @@ TEST_F(EndpointTest, RunServesWatchedDescriptorsAndBackgroundWork) {
   EXPECT_EQ(completion_thread, std::this_thread::get_id());
   EXPECT_NE(work_thread, std::this_thread::get_id());
   EXPECT_NE(work_thread, std::thread::id());
+}
+
+TEST_F(EndpointTest, OnlyLowPriorityWorkHasAHigherNiceValue) {
+  TestProcess& node = start_node(kFirstNode);
+  Endpoint& endpoint = node.endpoint;
+  const int initial_nice = ::getpriority(PRIO_PROCESS, 0);
+  std::vector<int> nice_values;
+  const auto record_nice = [&] { nice_values.push_back(::getpriority(PRIO_PROCESS, 0)); };
+  endpoint.submit_low_priority_work(
+      record_nice, [&] { endpoint.submit_work(record_nice, [&] { endpoint.stop(); }); });
+  endpoint.run(node);
+  EXPECT_THAT(nice_values, ElementsAre(std::min(initial_nice + 10, 19), initial_nice));
 }
 
 TEST_F(EndpointTest, AddsTheEmulatedClockOffset) {
