@@ -3,6 +3,7 @@
 import argparse
 import dataclasses
 import json
+import os
 import secrets
 import shlex
 import shutil
@@ -10,6 +11,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from firmdb_audit.cpus import assign_cpus
 from firmdb_audit.faults import FAULT_KINDS
 from firmdb_audit.report import report_history
 from firmdb_audit.runner import RunOptions, record_history
@@ -52,6 +54,7 @@ def run_audit(arguments: argparse.Namespace, replica_count: int, placement: str)
     )
     options = RunOptions(
         server=arguments.server,
+        cpus=assign_cpus(sorted(os.sched_getaffinity(0))),
         site_count=arguments.sites,
         replica_count=replica_count,
         placement=placement,

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 from statistics import mean
 
-from firmdb_audit.history import History
+from firmdb_audit.history import History, Interval
 
 _GRACE_SECONDS = 0.02
 # A fault ends when its nodes report ready. Clients and other sites reconnect within this time.
@@ -26,11 +26,20 @@ class TimingFinding:
         return self.stall_seconds >= self.excess_seconds > 0
 
 
+def _list_relevant_stalls(history: History, kind: str) -> list[Interval]:
+    """A client answers by itself, and the nodes release locks without the client."""
+    if kind == "P2.late_answer":
+        return history.client_stalls
+    if kind == "P2.late_release":
+        return history.server_stalls
+    return history.client_stalls + history.server_stalls
+
+
 def _create_finding(
     history: History, kind: str, subject: str, excess: float, start: float, end: float
 ) -> TimingFinding:
     stall_totals = defaultdict[str, float](float)
-    for stall in history.stalls:
+    for stall in _list_relevant_stalls(history, kind):
         if stall.started_at < end and stall.ended_at > start:
             stall_totals[stall.description] += stall.measure_overlap(start, end)
     faults = [fault.description for fault in history.faults if fault.measure_overlap(start, end)]

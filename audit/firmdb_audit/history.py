@@ -104,7 +104,8 @@ class History:
     acknowledged_episodes: list[str] = field(default_factory=list)
     streams: list[StreamLog] = field(default_factory=list)
     faults: list[Interval] = field(default_factory=list)
-    stalls: list[Interval] = field(default_factory=list)
+    client_stalls: list[Interval] = field(default_factory=list)
+    server_stalls: list[Interval] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
     # The remaining fields are read after a last power loss of every node.
     replayed_streams: list[StreamLog] = field(default_factory=list)

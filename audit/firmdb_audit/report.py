@@ -5,6 +5,7 @@ from collections import Counter
 from firmdb_audit import check_rules, check_streams, check_timing, check_transactions
 from firmdb_audit.history import History, Violation
 
+_LONG_STALL_MS = 10
 _SAFETY_CHECKS = (
     check_transactions.check_atomicity,
     check_transactions.check_serializability,
@@ -64,8 +65,13 @@ def _print_coverage(history: History) -> None:
     missed_count = sum(stream.missed_count for stream in history.streams)
     print(f"  {record_count} stream records, {missed_count} reported as missed")
     print(f"  overload commit shares: {check_timing.compute_overload_commit_shares(history)}")
-    longest_stall = max((stall.ended_at - stall.started_at for stall in history.stalls), default=0)
-    print(f"  {len(history.stalls)} machine stalls, the longest {longest_stall * 1e3:.0f} ms")
+    for name, stalls in (("client", history.client_stalls), ("server", history.server_stalls)):
+        durations_ms = [(stall.ended_at - stall.started_at) * 1e3 for stall in stalls]
+        long_count = sum(duration >= _LONG_STALL_MS for duration in durations_ms)
+        print(
+            f"  {len(stalls)} stalls of {name} CPUs, {long_count} of {_LONG_STALL_MS} ms or more, "
+            f"the longest {max(durations_ms, default=0):.0f} ms"
+        )
 
 
 def report_history(history: History, is_safety_only: bool) -> bool:

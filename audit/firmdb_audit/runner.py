@@ -1,6 +1,5 @@
 """One audit run: starts a cluster, records a history under faults, and reads the final state."""
 
-import os
 import re
 import subprocess
 import time
@@ -11,6 +10,7 @@ from pathlib import Path
 
 import firmdb
 from firmdb_audit import workers
+from firmdb_audit.cpus import CpuAssignment, use_cpus
 from firmdb_audit.faults import FaultInjector
 from firmdb_audit.history import INITIAL_BALANCE, STREAMED_TABLES, VALID_FOR_SECONDS, History
 from firmdb_audit.sessions import Target
@@ -26,6 +26,7 @@ _STORM_PROGRESS_HEADER = "time_s"
 @dataclass
 class RunOptions:
     server: Path
+    cpus: CpuAssignment
     site_count: int
     replica_count: int
     placement: str
@@ -43,8 +44,9 @@ def record_history(options: RunOptions, seed: int, directory: Path) -> History:
     cluster_file.write_text(_format_cluster_file(options))
     history = History()
     with ExitStack() as stack:
+        stack.enter_context(use_cpus(options.cpus.client_cpus))
         cluster = stack.enter_context(
-            _run_cluster(cluster_file, options.server, use_free_ports=options.first_port is None)
+            _run_cluster(cluster_file, options, use_free_ports=options.first_port is None)
         )
         _create_schema(cluster_file, options)
         gateway_ports = [
@@ -71,8 +73,11 @@ def record_history(options: RunOptions, seed: int, directory: Path) -> History:
 
 
 @contextmanager
-def _run_cluster(cluster_file: Path, server: Path, use_free_ports: bool) -> Iterator[LocalCluster]:
-    cluster = LocalCluster(str(cluster_file), str(server), use_free_ports)
+def _run_cluster(
+    cluster_file: Path, options: RunOptions, use_free_ports: bool
+) -> Iterator[LocalCluster]:
+    with use_cpus(options.cpus.server_cpus):
+        cluster = LocalCluster(str(cluster_file), str(options.server), use_free_ports)
     try:
         cluster.start_nodes()
         cluster.wait_until_ready()
@@ -86,7 +91,8 @@ def _record_until_idle(
 ) -> None:
     """Ends with a restart of every node, after all transactions have ended."""
     injector = FaultInjector(cluster, target, history)
-    probe_jobs: list[Job] = [(workers.measure_stalls, cpu) for cpu in os.sched_getaffinity(0)]
+    probe_jobs: list[Job] = [(workers.probe_client_cpu, cpu) for cpu in options.cpus.client_cpus]
+    probe_jobs += [(workers.probe_server_cpu, cpu) for cpu in options.cpus.server_cpus]
     with WorkerGroup(_list_stream_jobs(target, options) + probe_jobs) as observers:
         with WorkerGroup(_list_client_jobs(target)) as clients:
             with _run_storm(target.cluster_file, options):
@@ -113,7 +119,7 @@ def _record_until_kill(
 
 
 def _read_upgraded_state(target: Target, options: RunOptions, history: History) -> History:
-    with _run_cluster(target.cluster_file, options.server, use_free_ports=False) as cluster:
+    with _run_cluster(target.cluster_file, options, use_free_ports=False) as cluster:
         time.sleep(_SETTLE_SECONDS)
         _read_table(target, "firmdb_locks", history)
         _read_final_state(target, options, history)
@@ -137,8 +143,6 @@ def _format_cluster_file(options: RunOptions) -> str:
         jitter_mean_ms = 0.2
         jitter_max_ms = 2.0
         loss_ratio = 0.0001
-        [process]
-        pin_leaders = false  # The audit's clients and probes use every CPU.
         [replication]
         {replication}
     """
@@ -190,7 +194,9 @@ def _run_storm(cluster_file: Path, options: RunOptions) -> Iterator[None]:
         return
     command = [str(options.server.with_name("firmdb-bench")), "run", *options.storm_arguments]
     command += ["--cluster", str(cluster_file)]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+    with use_cpus(options.cpus.generator_cpus):
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    with process:
         try:
             output_lines = iter(process.stdout or ())
             _wait_for_storm_start(output_lines)

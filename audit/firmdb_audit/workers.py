@@ -6,6 +6,7 @@ import time
 import warnings
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from typing import Any, TypeAlias, TypeVar
 
@@ -211,9 +212,20 @@ def _convert_record(record: firmdb.Outcome | firmdb.Change) -> StreamedOutcome |
     return StreamedOutcome(record.transaction_id, record.status, record.parent_id, token)
 
 
-def measure_stalls(should_stop: ShouldStop, cpu: int) -> History:
+def probe_client_cpu(should_stop: ShouldStop, cpu: int) -> History:
+    return History(client_stalls=_measure_stalls(should_stop, cpu, f"client cpu {cpu}"))
+
+
+def probe_server_cpu(should_stop: ShouldStop, cpu: int) -> History:
+    """Use real-time priority if permitted, so that the nodes' own load excuses no finding."""
+    with suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    return History(server_stalls=_measure_stalls(should_stop, cpu, f"server cpu {cpu}"))
+
+
+def _measure_stalls(should_stop: ShouldStop, cpu: int, probe_name: str) -> list[Interval]:
     """Record each late wake-up of a process that only sleeps on `cpu`."""
-    history = History()
+    stalls = []
     os.sched_setaffinity(0, {cpu})
     woke_at = time.time()
     while not should_stop():
@@ -221,5 +233,5 @@ def measure_stalls(should_stop: ShouldStop, cpu: int) -> History:
         time.sleep(_PROBE_INTERVAL_SECONDS)
         woke_at = time.time()
         if woke_at - due_at > _MIN_STALL_SECONDS:
-            history.stalls.append(Interval(due_at, woke_at, f"cpu {cpu}"))
-    return history
+            stalls.append(Interval(due_at, woke_at, probe_name))
+    return stalls

@@ -221,12 +221,14 @@ class TimingTest(unittest.TestCase):
         findings = find_timing_findings(history)
         self.assertEqual([(each.kind, each.is_covered_by_stall()) for each in findings], expected)
 
-    def test_only_a_stall_after_the_deadline_covers_a_late_answer(self):
-        history = History([Operation("a", "scan", ended_at=1.019)], stalls=[Interval(0.5, 1.01)])
+    def test_only_a_client_stall_after_the_deadline_covers_a_late_answer(self):
+        history = History([Operation("a", "scan", ended_at=1.019)])
+        history.client_stalls.append(Interval(0.5, 1.01))
+        history.server_stalls.append(Interval(0.5, 2))
         self.assert_findings(history, [])
         history.operations[0].ended_at = 1.05
         self.assert_findings(history, [("P2.late_answer", False)])
-        history.stalls.append(Interval(1.02, 1.045))
+        history.client_stalls.append(Interval(1.02, 1.045))
         self.assert_findings(history, [("P2.late_answer", True)])
 
     def test_outcome_unknown_needs_an_isolated_home_site(self):
@@ -240,7 +242,10 @@ class TimingTest(unittest.TestCase):
         history = History(
             overdue_locks=[OverdueLock(0, "a", 1, 1.01), OverdueLock(0, "b", 1, 1.03)]
         )
+        history.client_stalls.append(Interval(0.5, 2))
         self.assert_findings(history, [("P2.late_release", False)])
+        history.server_stalls.append(Interval(1, 1.02))
+        self.assert_findings(history, [("P2.late_release", True)])
 
     def test_critical_work_is_shed_first(self):
         history = History([Operation("", "consume_cpu", criticality=level) for level in (0, 7)])

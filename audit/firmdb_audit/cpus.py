@@ -1,0 +1,37 @@
+"""Gives the nodes, the storm's generator and the audit's clients separate CPUs."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+_MIN_CPUS_TO_DIVIDE = 8
+
+
+@dataclass(frozen=True)
+class CpuAssignment:
+    # Also for the gateways, the subscribers and the fault injector.
+    client_cpus: list[int]
+    generator_cpus: list[int]
+    server_cpus: list[int]
+
+
+def assign_cpus(cpus: list[int]) -> CpuAssignment:
+    """Give the nodes the last 5/8 of `cpus`, as firmdb-bench does for demo-large on 32 CPUs."""
+    if len(cpus) < _MIN_CPUS_TO_DIVIDE:
+        return CpuAssignment(cpus, cpus, cpus)
+    first_generator, first_server = len(cpus) // 4, len(cpus) * 3 // 8
+    return CpuAssignment(
+        cpus[:first_generator], cpus[first_generator:first_server], cpus[first_server:]
+    )
+
+
+@contextmanager
+def use_cpus(cpus: list[int]) -> Iterator[None]:
+    """Confine the calling thread within the block. Processes that it starts stay confined."""
+    previous_cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cpus)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, previous_cpus)
