@@ -6,7 +6,8 @@ namespace firmdb::storage {
 namespace {
 
 constexpr int kPausePerQueueDelay = 8;
-constexpr std::chrono::nanoseconds kMaxPause = std::chrono::milliseconds(20);
+/// Leaves about 10 MiB/s on a busy disk, so that a follower can still catch up.
+constexpr std::chrono::nanoseconds kMaxPause = std::chrono::milliseconds(4);
 
 }  // namespace
 

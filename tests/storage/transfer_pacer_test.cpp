@@ -50,8 +50,8 @@ TEST(TransferPacerTest, DoesNotPauseOnASlowIdleDisk) {
 TEST(TransferPacerTest, PausesOnlyWhileTheDiskHasAQueue) {
   SimulatedPacer pacer;
   pacer.time_transfer(100us);
-  EXPECT_GT(pacer.time_transfer(2ms), kStepCount * 15ms);
-  EXPECT_LT(pacer.time_transfer(100ms), kStepCount * 120ms);
+  EXPECT_GT(pacer.time_transfer(2ms), kStepCount * 5ms);
+  EXPECT_LT(pacer.time_transfer(100ms), kStepCount * 105ms);
   EXPECT_EQ(pacer.time_transfer(150us), kStepCount * 150us);
 }
 
