@@ -116,10 +116,14 @@ struct Catalog {
   /// Every definition except the rules.
   CatalogSource source;
   std::shared_ptr<const RuleSet> rules;
-  /// In id order. They include the system tables and the role kAdministratorRole.
-  std::vector<std::unique_ptr<Table>> tables;
-  std::vector<std::unique_ptr<Program>> procedures;
+  /// In id order. They include the system tables and the role kAdministratorRole. Versions share
+  /// the tables and procedures that did not change.
+  std::vector<std::shared_ptr<Table>> tables;
+  std::vector<std::shared_ptr<Program>> procedures;
   std::vector<std::unique_ptr<Role>> roles;
+  /// The tables that `procedures` point to. One that they cannot write may be an older copy, whose
+  /// `rule_index` is invalid.
+  std::vector<std::shared_ptr<Table>> procedure_tables;
 
   /// Indexes of the objects above.
   absl::flat_hash_map<std::string_view, Table*> tables_by_name;

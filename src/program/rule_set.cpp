@@ -20,11 +20,19 @@ const Rule* find_in_partition(const Partition* partition, const Key& key) {
 
 }  // namespace
 
+RuleIndex& RuleSet::edit_index(TableId table) {
+  std::shared_ptr<RuleIndex>& index = indexes_[table];
+  if (edited_tables_.insert(table).second || !index) {
+    index = index ? std::make_shared<RuleIndex>(*index) : std::make_shared<RuleIndex>();
+  }
+  return *index;
+}
+
 std::size_t RuleSet::add_rule(const std::shared_ptr<const Rule>& rule) {
   by_id_.edit_partition(rule->id / kIdsPerPartition).emplace(rule->id, rule);
   by_name_.edit_partition(get_name_partition(rule->name)).emplace(rule->name, rule.get());
   byte_count_ += rule->name.size() + rule->sql.size();
-  return rule->is_enabled ? indexes_[rule->table].add_rule(*rule) : 0;
+  return rule->is_enabled ? edit_index(rule->table).add_rule(*rule) : 0;
 }
 
 void RuleSet::remove_rule(RuleId id) {
@@ -33,7 +41,7 @@ void RuleSet::remove_rule(RuleId id) {
     return;
   }
   if (rule->is_enabled) {
-    RuleIndex& index = indexes_.at(rule->table);
+    RuleIndex& index = edit_index(rule->table);
     index.remove_rule(*rule);
     if (index.get_rule_counts().empty()) {
       indexes_.erase(rule->table);
@@ -54,13 +62,13 @@ const Rule* RuleSet::find_rule(std::string_view name) const {
 
 const RuleIndex* RuleSet::find_index(TableId table) const {
   const auto entry = indexes_.find(table);
-  return entry == indexes_.end() ? nullptr : &entry->second;
+  return entry == indexes_.end() ? nullptr : entry->second.get();
 }
 
 std::size_t RuleSet::count_copied_entries() const {
   std::size_t entry_count = by_id_.get_copied_count() + by_name_.get_copied_count();
   for (const auto& [table, index] : indexes_) {
-    entry_count += index.count_copied_entries();
+    entry_count += edited_tables_.contains(table) ? index->count_copied_entries() : 0;
   }
   return entry_count;
 }

@@ -10,12 +10,21 @@ namespace firmdb::program {
 
 class RuleSet {
  public:
+  RuleSet() = default;
+  RuleSet(const RuleSet& other)
+      : by_id_(other.by_id_),
+        by_name_(other.by_name_),
+        indexes_(other.indexes_),
+        byte_count_(other.byte_count_) {}
+  RuleSet& operator=(const RuleSet&) = delete;
+
   /// Requires an unused id and name. Returns the result of RuleIndex::add_rule(), or 0.
   std::size_t add_rule(const std::shared_ptr<const Rule>& rule);
   /// Ignores an unknown `id`.
   void remove_rule(RuleId id);
 
-  /// These return nullptr if there is no such rule, or no enabled rule on `table`.
+  /// These return nullptr if there is no such rule, or no enabled rule on `table`. Versions return
+  /// the same index until a rule of its table changes.
   [[nodiscard]] const Rule* find_rule(RuleId id) const;
   [[nodiscard]] const Rule* find_rule(std::string_view name) const;
   [[nodiscard]] const RuleIndex* find_index(TableId table) const;
@@ -29,9 +38,13 @@ class RuleSet {
   [[nodiscard]] std::size_t count_copied_entries() const;
 
  private:
+  RuleIndex& edit_index(TableId table);
+
   SharedPartitions<absl::btree_map<RuleId, std::shared_ptr<const Rule>>> by_id_;
   SharedPartitions<absl::flat_hash_map<std::string, const Rule*>> by_name_;
-  std::map<TableId, RuleIndex> indexes_;
+  std::map<TableId, std::shared_ptr<RuleIndex>> indexes_;
+  /// The tables whose index this version has created or copied.
+  absl::flat_hash_set<TableId> edited_tables_;
   std::size_t byte_count_ = 0;
 };
 

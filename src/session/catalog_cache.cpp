@@ -47,9 +47,11 @@ CatalogPointer CatalogCache::fetch_catalog(Timeout timeout) {
   if (!catalog_.valid() || version_ < source.version) {
     version_ = source.version;
     auto compile = [source = std::move(source), previous = catalog_]() mutable {
+      const Result<CatalogPointer> result = previous.valid() ? previous.get() : CatalogPointer();
       // Releasing the previous compilation waits for it, which the caller must not.
       previous = {};
-      return sql::compile_catalog(source);
+      const auto* compiled = std::get_if<CatalogPointer>(&result);
+      return sql::compile_schema(source, compiled != nullptr ? compiled->get() : nullptr);
     };
     catalog_ = std::async(std::launch::async, std::move(compile));
   }

@@ -59,13 +59,37 @@ absl::flat_hash_map<program::RuleId, RulePointer> precompile_rules(
   return rules;
 }
 
+/// Returns the ids of the tables, procedures and roles that `previous` defines in the same way.
+absl::flat_hash_set<std::uint32_t> list_unchanged_ids(const program::CatalogSource& source,
+                                                      const Catalog* previous) {
+  if (previous == nullptr) {
+    return {};
+  }
+  absl::flat_hash_map<std::uint32_t, const Definition*> previous_definitions;
+  for (const Definition& definition : previous->source.definitions) {
+    previous_definitions.emplace(definition.id, &definition);
+  }
+  absl::flat_hash_set<std::uint32_t> ids;
+  for (std::uint32_t system_id = 0; system_id < program::kFirstDefinitionId; ++system_id) {
+    ids.insert(system_id);
+  }
+  for (const Definition& definition : source.definitions) {
+    const auto entry = previous_definitions.find(definition.id);
+    if (entry != previous_definitions.end() && *entry->second == definition) {
+      ids.insert(definition.id);
+    }
+  }
+  return ids;
+}
+
 class CatalogBuilder {
  public:
   CatalogBuilder(Catalog& catalog, const ScriptPositions& positions, const Inheritance& inheritance)
       : catalog_(catalog),
         positions_(positions),
         inheritance_(inheritance),
-        definitions_(catalog.source) {}
+        definitions_(catalog.source),
+        unchanged_ids_(list_unchanged_ids(catalog.source, inheritance.catalog)) {}
 
   /// Rules need the signatures of procedures, whose bodies need the rules of their tables.
   void compile_definitions() {
@@ -76,8 +100,11 @@ class CatalogBuilder {
         precompile_rules(catalog_, definitions_.list_definitions(DefinitionKind::kRule));
     visit_definitions(DefinitionKind::kRule, &CatalogBuilder::add_rule);
     attach_rules();
-    visit_definitions(DefinitionKind::kProcedure, &CatalogBuilder::add_body);
-    propagate_effects();
+    if (!try_inherit_procedures()) {
+      visit_definitions(DefinitionKind::kProcedure, &CatalogBuilder::add_body);
+      propagate_effects();
+      catalog_.procedure_tables = catalog_.tables;
+    }
     catalog_.roles = RoleSet(definitions_).list_roles();
     for (const auto& role : catalog_.roles) {
       catalog_.roles_by_name.emplace(role->name, role.get());
@@ -113,22 +140,55 @@ class CatalogBuilder {
   }
 
   template <typename Object>
-  static Object& add_object(std::vector<std::unique_ptr<Object>>& objects,
+  static Object& add_object(std::vector<std::shared_ptr<Object>>& objects,
                             const Definition& definition) {
-    Object& object = *objects.emplace_back(std::make_unique<Object>());
+    Object& object = *objects.emplace_back(std::make_shared<Object>());
     object.id = definition.id;
     object.name = definition.name;
     return object;
   }
 
+  void index_table(Table& table) {
+    catalog_.tables_by_name.emplace(table.name, &table);
+    catalog_.tables_by_id[table.id] = &table;
+  }
+
   void add_table(const Definition& definition) {
+    if (unchanged_ids_.contains(definition.id) &&
+        inheritance_.catalog->find_table(definition.id) != nullptr) {
+      index_table(*catalog_.tables.emplace_back(
+          *std::ranges::lower_bound(inheritance_.catalog->tables, definition.id, {}, &Table::id)));
+      return;
+    }
     Table& table = add_object(catalog_.tables, definition);
     compile_table(catalog_, ParseTree(definition.sql, 1).get_root(), table);
     if (table.id < program::kFirstDefinitionId) {
       table.kind = program::TableKind::kSystem;
     }
-    catalog_.tables_by_name.emplace(table.name, &table);
-    catalog_.tables_by_id.emplace(table.id, &table);
+    index_table(table);
+  }
+
+  /// A procedure's body depends on other procedures, on tables, and on the rules of durable ones.
+  bool try_inherit_procedures() {
+    const Catalog* const previous = inheritance_.catalog;
+    const auto is_unchanged = [&](const auto& object) {
+      return unchanged_ids_.contains(object->id);
+    };
+    const auto is_usable = [&](const std::shared_ptr<Table>& table) {
+      return table->kind == program::TableKind::kDurable
+                 ? catalog_.find_table(table->id) == table.get()
+                 : is_unchanged(table);
+    };
+    if (previous == nullptr || previous->procedures.size() != catalog_.procedures.size() ||
+        !std::ranges::all_of(previous->procedures, is_unchanged) ||
+        !std::ranges::all_of(previous->procedure_tables, is_usable)) {
+      return false;
+    }
+    compilers_.clear();
+    catalog_.procedures = previous->procedures;
+    catalog_.procedures_by_name = previous->procedures_by_name;
+    catalog_.procedure_tables = previous->procedure_tables;
+    return true;
   }
 
   void add_signature(const Definition& definition) {
@@ -184,8 +244,15 @@ class CatalogBuilder {
 
   void attach_rules() {
     catalog_.rules = rules_;
-    for (const auto& table : catalog_.tables) {
-      table->rule_index = rules_->find_index(table->id);
+    for (std::shared_ptr<Table>& table : catalog_.tables) {
+      if (const program::RuleIndex* index = rules_->find_index(table->id);
+          index != table->rule_index) {
+        // An earlier version may share the table.
+        catalog_.tables_by_name.erase(table->name);
+        table = std::make_shared<Table>(*table);
+        table->rule_index = index;
+        index_table(*table);
+      }
     }
     std::erase_if(catalog_.source.definitions, [](const Definition& definition) {
       return definition.kind == DefinitionKind::kRule;
@@ -220,6 +287,7 @@ class CatalogBuilder {
   const ScriptPositions& positions_;
   const Inheritance& inheritance_;
   DefinitionSet definitions_;
+  const absl::flat_hash_set<std::uint32_t> unchanged_ids_;
   std::shared_ptr<program::RuleSet> rules_ = std::make_shared<program::RuleSet>();
   absl::flat_hash_map<program::RuleId, RulePointer> precompiled_rules_;
   std::map<std::uint32_t, ProcedureCompiler> compilers_;
@@ -238,7 +306,11 @@ std::shared_ptr<const Catalog> build_catalog(program::CatalogSource source,
 }
 
 Compiled<Catalog> compile_catalog(const program::CatalogSource& source) {
-  return catch_compile_error([&] { return build_catalog(source, {}, {}); });
+  return compile_schema(source, nullptr);
+}
+
+Compiled<Catalog> compile_schema(const program::CatalogSource& source, const Catalog* previous) {
+  return catch_compile_error([&] { return build_catalog(source, {}, {previous}); });
 }
 
 }  // namespace firmdb::sql

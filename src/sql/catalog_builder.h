@@ -1,4 +1,4 @@
-// Compiles a catalog's tables, procedures and roles, and the rules that it does not inherit.
+// Compiles the definitions of a catalog that it does not inherit.
 #pragma once
 
 #include "program/catalog.h"
@@ -9,7 +9,7 @@ namespace firmdb::sql {
 /// For each definition that a script supplied, the position of its text in that script.
 using ScriptPositions = absl::flat_hash_map<std::uint32_t, Position>;
 
-/// The rules that a catalog shares with an earlier version.
+/// The earlier version whose unchanged tables, procedures and rules a catalog shares.
 struct Inheritance {
   /// May be nullptr.
   const program::Catalog* catalog = nullptr;

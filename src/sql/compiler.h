@@ -15,6 +15,9 @@ template <typename T>
 using Compiled = std::variant<std::shared_ptr<const T>, Error>;
 
 Compiled<program::Catalog> compile_catalog(const program::CatalogSource& source);
+/// Shares unchanged objects with `previous`, which must have no rules and may be nullptr.
+Compiled<program::Catalog> compile_schema(const program::CatalogSource& source,
+                                          const program::Catalog* previous);
 
 /// Applies all DDL statements of `script`, or none, and returns the next catalog version.
 Compiled<program::Catalog> apply_definitions(const program::Catalog& catalog,

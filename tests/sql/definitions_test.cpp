@@ -50,6 +50,31 @@ TEST_F(DefinitionsTest, VersionsShareARuleUntilItsProcedureChangesSignature) {
               HasSubstr("rule r depends on"));
 }
 
+TEST_F(DefinitionsTest, VersionsShareProceduresUntilTheirDependenciesChange) {
+  EXPECT_EQ(apply_script(R"(
+      CREATE TABLE flow (site int PRIMARY KEY, mw int, at timestamptz)
+        WITH (site_column = site, time_column = at, valid_for = '1s');
+      CREATE PROCEDURE copy_flow() LANGUAGE plpgsql AS $$ DECLARE latest int; BEGIN
+        SELECT mw INTO latest FROM flow WHERE site = 0;
+        UPDATE t SET n = latest WHERE site = 0; END $$)"),
+            "");
+  database.put_row("flow", {0, 7, kTestTime});
+  database.put_row("t", {0, 0});
+  const auto code = database.catalog->find_procedure("copy_flow")->code;
+  for (const char* script :
+       {"CREATE TABLE u (site int PRIMARY KEY) WITH (site_column = site)",
+        "CREATE RULE s AS ON UPDATE TO flow DO SELECT trigger_transaction(p())",
+        "CREATE ROLE viewer", "DROP TABLE u"}) {
+    EXPECT_EQ(apply_script(script), "");
+    EXPECT_EQ(database.catalog->find_procedure("copy_flow")->code, code) << script;
+    EXPECT_TRUE(database.run_transaction("CALL copy_flow()").effects.triggers.empty());
+  }
+  EXPECT_EQ(database.run_query("SELECT n FROM t"), "7");
+  EXPECT_THAT(apply_script("DROP TABLE flow"), HasSubstr("procedure copy_flow depends on"));
+  EXPECT_EQ(apply_script("CREATE RULE v AS ON UPDATE TO t DO SELECT trigger_transaction(p())"), "");
+  EXPECT_EQ(database.run_transaction("CALL copy_flow()").effects.triggers.size(), 1);
+}
+
 TEST_F(DefinitionsTest, CompleteChangeReplacesObsoleteOnes) {
   apply_script("CREATE RULE s AS ON DELETE TO t DO SELECT trigger_transaction(p())");
   const auto change = std::get<0>(compile_change(database.catalog, "DROP RULE s ON t", 1'000'000));
