@@ -121,7 +121,7 @@ class ProcedureWriter {
     if (!is_inline(options_.coupling)) {
       arguments += fmt::format(", {}", timing);
       if (!options_.inherits_criticality) {
-        arguments += fmt::format(", criticality => {} - {}", kMaxCriticality, class_index);
+        arguments += ", criticality => " + make_criticality(class_index, "entry");
       }
     }
     std::string branches;
@@ -210,6 +210,11 @@ std::string repeat_pattern(std::string_view pattern, std::size_t begin, std::siz
     text += absl::StrReplaceAll(std::string(pattern), {{"#", std::to_string(index)}});
   }
   return text;
+}
+
+std::string make_criticality(std::string_view class_index, std::string_view row) {
+  return fmt::format("{} - greatest({} - {}.descendant_escalation, 0)", kMaxCriticality,
+                     class_index, row);
 }
 
 std::string make_procedures(const Workload& workload, const SchemaOptions& options) {

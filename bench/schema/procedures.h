@@ -8,6 +8,10 @@ namespace firmdb::bench {
 /// Concatenates `pattern` for each index in [begin, end), with every '#' replaced by the index.
 std::string repeat_pattern(std::string_view pattern, std::size_t begin, std::size_t end);
 
+/// The SQL expression for a transaction's criticality, which is that of its most critical
+/// descendant. `row` has the column descendant_escalation.
+std::string make_criticality(std::string_view class_index, std::string_view row);
+
 std::string make_procedures(const Workload& workload, const SchemaOptions& options);
 
 }  // namespace firmdb::bench

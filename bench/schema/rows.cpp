@@ -28,9 +28,12 @@ Row make_rule_row(const Trace& trace, SiteId site, const Rule& rule) {
 /// The columns that the two tables of actions share.
 Row make_action_row(const Trace& trace, SiteId site, Integer owner, ActionIndex index) {
   const Action& action = trace.actions[index];
-  Row row{Integer{site}, owner, Integer{index},
+  Row row{Integer{site},
+          owner,
+          Integer{index},
           Integer{get_shape_code(action.kind, action.keys.size(), action.child_count > 0)},
-          Integer{action.amount}};
+          Integer{action.amount},
+          Integer{action.descendant_escalation}};
   for (const KeyId& key : action.keys) {
     row.emplace_back(encode_key(trace, key));
   }
@@ -76,9 +79,12 @@ KeyState decode_key_row(const Trace& trace, const Row& row, WallTime epoch) {
 
 Row make_reading_row(const Trace& trace, SensorIndex sensor, Duration sampled_at, WallTime epoch) {
   const RuleIndex rule = trace.sensors[sensor].rule;
-  Row row{Integer{trace.sensors[sensor].site}, encode_sensor(trace, sensor),
+  Row row{Integer{trace.sensors[sensor].site},
+          encode_sensor(trace, sensor),
           Integer{get_sample_value(trace, sensor, sampled_at)},
-          Integer{rule == kNoIndex ? 0 : trace.rules[rule].quantile}, epoch + sampled_at};
+          Integer{rule == kNoIndex ? 0 : trace.rules[rule].quantile},
+          Integer{rule == kNoIndex ? 0 : trace.rules[rule].descendant_escalation},
+          epoch + sampled_at};
   if (const std::uint32_t padding_bytes = get_padding_bytes(trace.workload); padding_bytes > 0) {
     row.emplace_back(std::string(padding_bytes, 'x'));
   }

@@ -9,8 +9,8 @@
 namespace firmdb::bench {
 namespace {
 
-/// site, id, value, quantile and sampled_at.
-constexpr std::uint32_t kFixedReadingBytes = 2 + 8 + 4 + 2 + 8;
+/// site, id, value, quantile, descendant_escalation and sampled_at.
+constexpr std::uint32_t kFixedReadingBytes = 2 + 8 + 4 + 2 + 2 + 8;
 constexpr Criticality kInheritedCriticality = 8;
 
 std::string format_table(std::string_view name, std::string_view columns, std::string_view key,
@@ -22,8 +22,9 @@ std::string format_table(std::string_view name, std::string_view columns, std::s
 }
 
 std::string make_tables(const Workload& workload) {
-  const std::string action_columns = "id integer, shape integer, amount bigint" +
-                                     repeat_pattern(", k# bigint", 0, get_max_key_count(workload));
+  const std::string action_columns =
+      "id integer, shape integer, amount bigint, descendant_escalation smallint" +
+      repeat_pattern(", k# bigint", 0, get_max_key_count(workload));
   std::string script =
       format_table(
           kKeyTable,
@@ -43,13 +44,14 @@ std::string make_tables(const Workload& workload) {
                    "parent integer, " + action_columns + ", origin integer, escalation integer",
                    "parent, id");
   for (std::size_t group = 0; group < workload.sensors.size(); ++group) {
-    script += format_table(
-        get_reading_table(group),
-        fmt::format("id bigint, value integer, quantile smallint, sampled_at timestamptz{}",
-                    get_padding_bytes(workload) > 0 ? ", padding text" : ""),
-        "id",
-        fmt::format(", time_column = sampled_at, valid_for = '{}us'",
-                    workload.sensors[group].ttl.count()));
+    script +=
+        format_table(get_reading_table(group),
+                     fmt::format("id bigint, value integer, quantile smallint, "
+                                 "descendant_escalation smallint,\n    sampled_at timestamptz{}",
+                                 get_padding_bytes(workload) > 0 ? ", padding text" : ""),
+                     "id",
+                     fmt::format(", time_column = sampled_at, valid_for = '{}us'",
+                                 workload.sensors[group].ttl.count()));
   }
   return script;
 }
@@ -78,15 +80,16 @@ std::string select_by_class(const Workload& workload, Branch make_branch) {
 }
 
 std::string make_rule(const Workload& workload, const SchemaOptions& options, std::size_t group) {
+  const std::string class_index =
+      select_by_class(workload, [](std::size_t index) { return index; });
   return fmt::format(
       "CREATE RULE rule_{} AS ON UPDATE TO {} WHERE NEW.value >= {}\n"
       "DO ALSO SELECT trigger_transaction({}(NEW.id, {}),\n"
       "    criticality => {},\n    deadline => {} * interval '1us',\n    repeat => 'once');\n\n",
       group, get_reading_table(group), workload.classes.back().min_value, kFiringCheckProcedure,
-      select_by_class(workload, [](std::size_t index) { return index; }),
-      options.inherits_criticality
-          ? std::to_string(kInheritedCriticality)
-          : select_by_class(workload, [](std::size_t index) { return kMaxCriticality - index; }),
+      class_index,
+      options.inherits_criticality ? std::to_string(kInheritedCriticality)
+                                   : make_criticality(class_index, "NEW"),
       select_by_class(workload, [&](std::size_t index) {
         return make_deadline_expression(workload.classes[index]);
       }));

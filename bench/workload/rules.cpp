@@ -35,6 +35,7 @@ class RuleGenerator {
       }
     }
     rule.action_count = get_action_count() - rule.first_action;
+    propagate_escalations(rule);
     trace_.sensors[sensor].rule = static_cast<RuleIndex>(trace_.rules.size());
     trace_.rules.push_back(std::move(rule));
   }
@@ -64,6 +65,17 @@ class RuleGenerator {
       std::swap(action.keys[0], action.keys[random_.draw_index(action.keys.size())]);
     }
     return action;
+  }
+
+  void propagate_escalations(Rule& rule) {
+    for (ActionIndex end = get_action_count(); end > rule.first_action; --end) {
+      const Action& action = trace_.actions[end - 1];
+      std::uint8_t& escalation = action.parent == kNoIndex
+                                     ? rule.descendant_escalation
+                                     : trace_.actions[action.parent].descendant_escalation;
+      escalation = std::max<std::uint8_t>(
+          escalation, action.descendant_escalation + (action.is_escalated ? 1 : 0));
+    }
   }
 
   void add_children(ActionIndex parent) {

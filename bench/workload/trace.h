@@ -54,6 +54,8 @@ struct Action {
   std::uint8_t depth = 0;
   /// One class above its parent.
   bool is_escalated = false;
+  /// The most classes by which a descendant is above it.
+  std::uint8_t descendant_escalation = 0;
   /// The site that runs it and times its answer.
   SiteId origin = 0;
   /// Deadline quantile of a direct action, in units of 1 / kQuantileScale.
@@ -76,6 +78,8 @@ struct Rule {
   bool rolls_back = false;
   /// The largest quantile of the direct actions.
   std::uint32_t quantile = 0;
+  /// The largest `descendant_escalation` of the direct actions.
+  std::uint8_t descendant_escalation = 0;
   /// The actions are [first_action, first_action + action_count): the direct ones first, and every
   /// parent before its children. An action's position is its offset from first_action.
   ActionIndex first_action = 0;

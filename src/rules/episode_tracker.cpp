@@ -101,6 +101,7 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event) {
       evaluate_rule_action(rule, event.row, context_.node.get_site_count(), trigger);
   const txn::FiringOrigin origin = make_origin(rule, event, trigger);
   const Criticality criticality = trigger.criticality.value_or(origin.criticality);
+  const WallTime deadline = txn::derive_deadline(origin, trigger).first;
   state::Firing firing = firings_.make_firing(origin, std::move(trigger), 0);
 
   const site::LogWriter::AtomicGroup group(context_.log);
@@ -115,15 +116,11 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event) {
 
   context_.node.metrics.increment(site::Counter::kRuleFirings);
   ++context_.node.rule_statistics[rule.id].firing_count;
-  const bool is_local = firing.id.get_home() == context_.get_site();
-  if (!error && is_local && coordinator_.try_refuse_firing(firing, criticality)) {
-    return;
-  }
   context_.log.append_record(firing);
   if (error) {
     coordinator_.abort_firing(firing, std::move(*error));
-  } else if (is_local) {
-    coordinator_.start_firing(firing);
+  } else if (firing.id.get_home() == context_.get_site()) {
+    coordinator_.admit_firing(std::move(firing), criticality, deadline);
   }
 }
 

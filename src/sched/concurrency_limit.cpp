@@ -6,28 +6,47 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kWindow = 12ms;
-constexpr Duration kMaxExtraDelay = 7ms;
+constexpr Duration kMaxExtraDelay = 6ms;
 /// Shedding certainly shortens a delay that is due to load, so it starts sooner.
-constexpr Duration kMaxOverloadedExtraDelay = 4500us;
-constexpr Duration kMaxTopExtraDelay = 11ms;
+constexpr Duration kMaxOverloadedExtraDelay = 3500us;
+constexpr Duration kMaxTopExtraDelay = 10ms;
 constexpr std::size_t kMaxContendedLimit = 512;
 /// A failover or a disk stall delays the samples of fewer consecutive windows than this.
 constexpr int kSlowWindowCount = 3;
 constexpr Duration kBaseRisePerWindow = 2us;
+/// A slower path also varies more, so above this base delay the extra delays grow in proportion.
+constexpr Duration kReferenceBaseDelay = 3ms;
+constexpr int kSmoothedWindowCount = 16;
 
 }  // namespace
 
 void ConcurrencyLimit::add_delay_sample(Duration delay) {
-  base_delay_ = std::min(base_delay_.value_or(delay), std::max(delay, Duration()));
   // Capped, so that a few retransmitted ballots do not make the window slow.
-  window_delay_ += std::min(delay, 3 * (*base_delay_ + kMaxExtraDelay));
+  window_delay_ += base_delay_ ? std::min(delay, 3 * (*base_delay_ + kMaxExtraDelay)) : delay;
   ++window_sample_count_;
 }
 
-// With group commit, a typical log write takes about twice as long as the fastest.
 bool ConcurrencyLimit::is_window_slow(Duration max_extra_delay) const {
-  return window_sample_count_ > 0 &&
-         window_delay_ / window_sample_count_ > (2 * *base_delay_) + max_extra_delay;
+  if (window_sample_count_ == 0 || !base_delay_) {
+    return false;
+  }
+  const Duration extra_delay = (window_delay_ / window_sample_count_) - *base_delay_;
+  return extra_delay > max_extra_delay * std::max(*base_delay_, kReferenceBaseDelay).count() /
+                           kReferenceBaseDelay.count();
+}
+
+// The fastest single ballot is no base: on a path with jitter, typical ones take several times as
+// long.
+void ConcurrencyLimit::update_base_delay() {
+  if (window_sample_count_ == 0) {
+    return;
+  }
+  const Duration mean = std::max(window_delay_ / window_sample_count_, Duration());
+  smoothed_window_count_ = std::min(smoothed_window_count_ + 1, kSmoothedWindowCount);
+  smoothed_delay_ += (mean - smoothed_delay_) / smoothed_window_count_;
+  base_delay_ = base_delay_ && smoothed_window_count_ >= kSmoothedWindowCount / 2
+                    ? std::min(*base_delay_ + kBaseRisePerWindow, smoothed_delay_)
+                    : smoothed_delay_;
 }
 
 void ConcurrencyLimit::adjust_limits(Pressure pressure) {
@@ -49,9 +68,7 @@ void ConcurrencyLimit::adjust_limits(Pressure pressure) {
   } else if (!is_slow) {
     limit_ = std::min(limit_ + (limit_ / 16), kMaxLimit);
   }
-  if (base_delay_) {
-    *base_delay_ += kBaseRisePerWindow;
-  }
+  update_base_delay();
   window_delay_ = {};
   window_sample_count_ = 0;
 }

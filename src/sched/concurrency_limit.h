@@ -11,6 +11,7 @@ namespace firmdb::sched {
 
 /// Other evidence that a delay is due to load.
 struct Pressure {
+  /// This site has less CPU time than its work needs.
   bool is_overloaded = false;
   bool is_cpu_contended = false;
 };
@@ -42,6 +43,7 @@ class ConcurrencyLimit {
   static constexpr std::size_t kMaxLimit = 32'768;
 
   void adjust_limits(Pressure pressure);
+  void update_base_delay();
   [[nodiscard]] bool is_window_slow(Duration max_extra_delay) const;
   std::size_t& get_count(Ticket ticket) {
     return (ticket.is_rule_root ? root_counts_ : open_counts_)[ticket.criticality];
@@ -62,7 +64,10 @@ class ConcurrencyLimit {
   Duration window_delay_{};
   int window_sample_count_ = 0;
   int slow_window_count_ = 0;
-  /// The delay without congestion: a minimum that rises slowly.
+  /// A running mean over the windows that had samples.
+  Duration smoothed_delay_{};
+  int smoothed_window_count_ = 0;
+  /// The delay without congestion: a minimum of `smoothed_delay_` that rises slowly.
   std::optional<Duration> base_delay_;
 };
 

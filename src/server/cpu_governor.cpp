@@ -1,24 +1,40 @@
 #include "server/cpu_governor.h"
 
+#include <unistd.h>
+
 #include "base/cpu_affinity.h"
-#include "server/thread_time.h"
 
 namespace firmdb::server {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kSampleInterval = 15ms;
+constexpr Duration kSampleInterval = 10ms;
 /// The cause of an election may be that the leader's CPU is stalled.
 constexpr Duration kPinDelay = 30ms;
+/// An allowance for the log's thread, which runs on the same CPU.
+constexpr double kLogRunShare = 0.03;
 
 constexpr double kContendedWaitShare = 0.15;
 constexpr double kStillContendedWaitShare = 0.08;
+constexpr double kContendedUtilization = 0.65;
+constexpr double kStillContendedUtilization = 0.55;
 constexpr Duration kContentionHoldTime = 100ms;
 
 }  // namespace
 
+CpuGovernor::CpuGovernor(CpuPlacement placement,
+                         std::function<void(const CpuList&)> confine_log_thread)
+    : placement_(std::move(placement)), confine_log_thread_(std::move(confine_log_thread)) {
+  if (placement_.first_balanced_cpu) {
+    host_load_.emplace("/firmdb-load-" + std::to_string(::geteuid()));
+  }
+}
+
 void CpuGovernor::set_leader(bool is_leader, MonotonicTime now) {
+  if (placement_.leader_cpus.empty()) {
+    return;
+  }
   pin_time_ = is_leader ? now + kPinDelay : MonotonicTime::max();
   if (!is_leader) {
     set_allowed_cpus(placement_.shared_cpus);
@@ -34,12 +50,28 @@ bool CpuGovernor::poll(MonotonicTime now) {
     return false;
   }
   const std::chrono::duration<double> elapsed = now - std::exchange(sampled_at_, now);
-  const Duration previous_wait_time = std::exchange(wait_time_, read_thread_wait_time());
-  wait_share_ += (((wait_time_ - previous_wait_time) / elapsed) - wait_share_) / 4;
-  if (wait_share_ > (is_contended() ? kStillContendedWaitShare : kContendedWaitShare)) {
+  const ThreadTimes previous = std::exchange(times_, read_thread_times());
+  run_share_ += (((times_.run_time - previous.run_time) / elapsed) - run_share_) / 3;
+  wait_share_ += (((times_.wait_time - previous.wait_time) / elapsed) - wait_share_) / 6;
+  const double utilization = host_load_ ? rebalance_node(now) : 0;
+  if (wait_share_ > (is_contended() ? kStillContendedWaitShare : kContendedWaitShare) ||
+      utilization > (is_contended() ? kStillContendedUtilization : kContendedUtilization)) {
     contended_until_ = now + kContentionHoldTime;
   }
   return true;
+}
+
+double CpuGovernor::rebalance_node(MonotonicTime now) {
+  const NodeLoad own{balanced_cpu_.value_or(*placement_.first_balanced_cpu),
+                     run_share_ + kLogRunShare};
+  const CpuBalance balance =
+      balance_cpus(placement_.shared_cpus, own, host_load_->list_other_loads(now));
+  host_load_->publish_load({balance.cpu, own.run_share}, now);
+  if (std::exchange(balanced_cpu_, balance.cpu) != balance.cpu) {
+    confine_log_thread_({balance.cpu});
+    set_allowed_cpus({balance.cpu});
+  }
+  return balance.utilization;
 }
 
 }  // namespace firmdb::server

@@ -1,14 +1,17 @@
-// Applies a CpuPlacement as the node's role changes, and measures how long the shard's
-// thread waits for a CPU. That thread makes all calls.
+// Applies a CpuPlacement as the node's role and load change, and detects a shortage of CPUs. The
+// shard's thread makes all calls.
 #pragma once
 
-#include "server/cpu_placement.h"
+#include <functional>
+
+#include "server/cpu_balancer.h"
+#include "server/thread_time.h"
 
 namespace firmdb::server {
 
 class CpuGovernor {
  public:
-  explicit CpuGovernor(CpuPlacement placement) : placement_(std::move(placement)) {}
+  CpuGovernor(CpuPlacement placement, std::function<void(const CpuList&)> confine_log_thread);
 
   void set_leader(bool is_leader, MonotonicTime now);
   /// Returns true if it took a sample.
@@ -17,13 +20,21 @@ class CpuGovernor {
   [[nodiscard]] bool is_contended() const { return sampled_at_ < contended_until_; }
 
  private:
+  /// Returns CpuBalance::utilization.
+  double rebalance_node(MonotonicTime now);
+
   const CpuPlacement placement_;
+  const std::function<void(const CpuList&)> confine_log_thread_;
 
   MonotonicTime pin_time_ = MonotonicTime::max();
+  /// These two are used with CpuPlacement::first_balanced_cpu.
+  std::optional<HostLoad> host_load_;
+  std::optional<int> balanced_cpu_;
 
   MonotonicTime sampled_at_;
-  Duration wait_time_{};
-  /// The recent share of time that the thread was runnable and not running.
+  ThreadTimes times_;
+  /// The recent shares of time that the thread ran, and waited for a CPU.
+  double run_share_ = 0;
   double wait_share_ = 0;
   MonotonicTime contended_until_;
 };

@@ -5,7 +5,7 @@
 namespace firmdb::server {
 
 CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node,
-                                std::vector<int> allowed_cpus, std::optional<int> interrupt_cpu) {
+                                CpuList allowed_cpus, std::optional<int> interrupt_cpu) {
   constexpr std::size_t kMinCpusToSpareOne = 12;
   const std::string& host = config.get_replica(node).address.host;
   const auto is_on_host = [&](const auto& site) {
@@ -19,11 +19,11 @@ CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node
   if (interrupt_cpu && allowed_cpus.size() >= kMinCpusToSpareOne) {
     std::erase(allowed_cpus, *interrupt_cpu);
   }
-  if (std::ssize(allowed_cpus) < 2 * site_count) {
-    return {{}, allowed_cpus};
-  }
   const auto site_index =
       std::count_if(config.sites.begin(), config.sites.begin() + node.site, is_on_host);
+  if (std::ssize(allowed_cpus) < 2 * site_count) {
+    return {{}, allowed_cpus, *(allowed_cpus.begin() + (site_index % std::ssize(allowed_cpus)))};
+  }
   return {{*(allowed_cpus.begin() + site_index)},
           {allowed_cpus.begin() + site_count, allowed_cpus.end()}};
 }

@@ -1,5 +1,5 @@
-// Gives each leader its own CPU on a machine that hosts several sites, so that its cache contents
-// survive between wake-ups: journal/memory-latency.md.
+// Divides a machine that hosts several sites among them, so that cache contents survive between
+// wake-ups and two leaders never wait for one CPU: journal/cpu-placement.md.
 #pragma once
 
 #include <optional>
@@ -10,18 +10,24 @@
 namespace firmdb::server {
 
 /// An empty list leaves the placement to the kernel.
+using CpuList = std::vector<int>;
+
 struct CpuPlacement {
   /// For the shard's thread while the node leads.
-  std::vector<int> leader_cpus;
+  CpuList leader_cpus;
   /// For all other threads.
-  std::vector<int> shared_cpus;
+  CpuList shared_cpus;
+  /// If set, the threads of the shard and the log always run on one of `shared_cpus`, which
+  /// balance_cpus() selects, and start on this one.
+  std::optional<int> first_balanced_cpu;
 };
 
-/// Reserves one of `allowed_cpus` for each site with a replica on the host of `node`, if there are
-/// several such sites and at least as many CPUs remain. Their syncs keep `interrupt_cpu` so busy
-/// that threads stall on it, so it stays unused unless CPUs are few: journal/shared-disk.md.
+/// If several sites have a replica on the host of `node`, reserves one of `allowed_cpus` for each
+/// site's leader, or balances the nodes if fewer CPUs than that would remain. The sites' syncs keep
+/// `interrupt_cpu` so busy that threads stall on it, so it stays unused unless CPUs are few:
+/// journal/shared-disk.md.
 CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node,
-                                std::vector<int> allowed_cpus,
+                                CpuList allowed_cpus,
                                 std::optional<int> interrupt_cpu = std::nullopt);
 
 }  // namespace firmdb::server

@@ -66,7 +66,7 @@ class Node {
         endpoint_(endpoint_options),
         log_store_(open_log_store(watcher.get_config(), id_, endpoint_)),
         shard_(shard::create_shard(make_shard_options(), endpoint_, *log_store_, endpoint_)),
-        governor_(placement),
+        governor_(placement, [this](const CpuList& cpus) { log_store_->confine_log_thread(cpus); }),
         host_({id_, *shard_, endpoint_, *log_store_, log, endpoint_options.emulation.get(),
                governor_}) {
     endpoint_.set_error_handler([&log](std::string_view message) {

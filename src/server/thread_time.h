@@ -7,11 +7,17 @@ namespace firmdb::server {
 
 Duration read_thread_cpu_time();
 
-/// The time spent waiting for a CPU, or 0 if the kernel does not report it.
-Duration read_thread_wait_time();
+struct ThreadTimes {
+  Duration run_time{};
+  /// Spent waiting for a CPU; 0 if the kernel does not report it.
+  Duration wait_time{};
+};
+
+ThreadTimes read_thread_times();
 
 inline Duration read_thread_runnable_time() {
-  return read_thread_cpu_time() + read_thread_wait_time();
+  const ThreadTimes times = read_thread_times();
+  return times.run_time + times.wait_time;
 }
 
 }  // namespace firmdb::server

@@ -196,15 +196,16 @@ sched::AdmissionLevel Leader::update_admission() {
   const MonotonicTime now = context_.node.now.monotonic;
   const sched::Admission queued = context_.queue.get_admission(now);
   site::NodeContext& node = context_.node;
-  const sched::Admission open =
-      context_.concurrency.update_admission(now, {node.is_overloaded, node.is_cpu_contended});
+  const sched::Admission open = context_.concurrency.update_admission(
+      now, {queued.level > 0 || node.is_cpu_contended, node.is_cpu_contended});
   const sched::AdmissionLevel remote_level = std::max(queued.remote_level, open.remote_level);
   const sched::AdmissionLevel peak_level = peak_level_.update_level(
       std::max(remote_level, context_.router.get_max_admission_level()), now);
   node.is_overloaded = node.is_cpu_contended || peak_level > 0;
   // Where CPUs are contended, work whose children another site would shed only takes CPU from it.
-  context_.admission_level = std::max(
-      {queued.level, open.level, node.is_cpu_contended ? peak_level : sched::AdmissionLevel{}});
+  context_.admission_level =
+      std::max({queued.level, open.level, coordinator_.get_backlog().get_max_criticality(),
+                node.is_cpu_contended ? peak_level : sched::AdmissionLevel{}});
   return remote_level;
 }
 
@@ -241,6 +242,7 @@ void Leader::describe_load(protocol::StatusReply& status) const {
   };
   add_gauge("firmdb_admission_level", context_.admission_level);
   add_gauge("firmdb_queued_tasks", context_.queue.size());
+  add_gauge("firmdb_held_firings", coordinator_.get_backlog().size());
   add_gauge("firmdb_open_transactions", coordinator_.get_transaction_count());
   add_gauge("firmdb_log_latency_seconds",
             std::chrono::duration<double>(context_.log.get_latency()).count());

@@ -1,5 +1,8 @@
 #include "shard/replicated_shard.h"
 
+#include "base/assert.h"
+#include "state/entry_compression.h"
+
 namespace firmdb::shard {
 namespace {
 
@@ -119,13 +122,15 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
 
 void ReplicatedShard::apply_entry(ByteView entry) {
   has_replica_progress_ = true;
-  node_.work_count += 1 + (entry.size() / kTypicalRecordBytes);
+  const std::optional<ByteView> records = state::decompress_entry(entry, decompressed_entry_);
+  FIRMDB_ASSERT(records.has_value());
+  node_.work_count += 1 + (records->size() / kTypicalRecordBytes);
   if (leader_) {
-    state_->apply_entry(entry, *leader_);
+    state_->apply_entry(*records, *leader_);
     leader_->on_entry_applied();
   } else {
     state::StateObserver follower;
-    state_->apply_entry(entry, follower);
+    state_->apply_entry(*records, follower);
   }
 }
 

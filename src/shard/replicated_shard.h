@@ -72,6 +72,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   std::optional<state::SnapshotWriter> snapshot_;
   site::SiteRouter router_{node_};
   site::FailoverBuffer failover_buffer_;
+  Bytes decompressed_entry_;
   ProgramCache programs_;
   absl::btree_map<PeerId, Connection> connections_;
   replication::Replica replica_;

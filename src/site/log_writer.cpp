@@ -1,5 +1,8 @@
 #include "site/log_writer.h"
 
+#include "base/assert.h"
+#include "state/entry_compression.h"
+
 namespace firmdb::site {
 namespace {
 
@@ -71,7 +74,8 @@ void LogWriter::seal_entry() {
                                     to_timestamp(node_.now.wall + kCeilingLead)});
   advance_oldest_readable();
   encode_alternative<state::Record>(entry_, sealed_clock_);
-  log_.propose_entry(entry_.get_view());
+  FIRMDB_ASSERT(entry_.size() <= replication::kMaxEntryBytes);
+  log_.propose_entry(state::compress_entry(entry_.get_view(), compressed_entry_));
   unapplied_entries_.push_back({node_.now.monotonic, entry_.size()});
   unapplied_bytes_ += entry_.size();
   node_.metrics.increment(Counter::kLogBytes, entry_.size());

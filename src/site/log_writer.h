@@ -131,6 +131,7 @@ class LogWriter {
   state::ClockRecord sealed_clock_;
   Timestamp clock_;
   ByteWriter entry_;
+  Bytes compressed_entry_;
   bool is_entry_needed_ = true;
   bool is_expedited_ = false;
   unsigned group_depth_ = 0;

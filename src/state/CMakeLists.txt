@@ -1,1 +1,4 @@
-firmdb_add_library(state firmdb_base absl::cord)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET GLOBAL liblz4)
+
+firmdb_add_library(state firmdb_base absl::cord PkgConfig::lz4)

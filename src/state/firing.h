@@ -73,6 +73,10 @@ struct Firing {
   std::optional<Contingency> contingency;
   /// For a firing with another home: its index among those that this site sends there.
   std::uint64_t handoff_sequence = 0;
+
+  [[nodiscard]] Duration get_contingency_reserve() const {
+    return contingency ? contingency->reserve : Duration();
+  }
 };
 
 }  // namespace firmdb::state

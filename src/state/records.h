@@ -69,6 +69,11 @@ struct Verdict {
   Timeline timeline;
 };
 
+/// The verdict of a firing that is refused before it starts.
+inline Verdict make_overload_verdict(WallTime refused_at) {
+  return {Status::kRefused, {Reason::kOverload}, {}, refused_at, {.started_at = refused_at}};
+}
+
 /// What home records with a transaction's verdict.
 struct Completion {
   /// An encoded Description for a client transaction; a firing has its own.
@@ -114,14 +119,10 @@ struct FinishRecord {
   Completion completion;
 };
 
-/// A rule fired and its transaction was refused for overload: a Firing and its FinishRecord in one.
+/// A Firing and its refusal for overload in one. No longer written.
 struct RefusalRecord {
   Firing firing;
   WallTime refused_at;
-
-  [[nodiscard]] Verdict make_verdict() const {
-    return {Status::kRefused, {Reason::kOverload}, {}, refused_at, {.started_at = refused_at}};
-  }
 };
 
 /// Drops the decider state of attempts, at their home or at a witness.

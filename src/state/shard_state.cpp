@@ -34,7 +34,13 @@ class RecordApplier {
     }
   }
 
-  void operator()(Firing& firing) { add_firing(std::move(firing)); }
+  // The leader that fires a rule admits the firing itself, unless it has another home.
+  void operator()(Firing& firing) {
+    if (const Firing& stored = store_firing(std::move(firing));
+        stored.id.get_home() != state_.site) {
+      observer_.on_firing_logged(stored);
+    }
+  }
 
   void operator()(const VoteRecord& record) {
     observer_.on_vote_logged(state_.intents.apply_vote(record));
@@ -80,7 +86,7 @@ class RecordApplier {
   }
 
   void operator()(RefusalRecord& record) {
-    const Verdict verdict = record.make_verdict();
+    const Verdict verdict = make_overload_verdict(record.refused_at);
     state_.outcomes.add_outcome(record.firing.id, record.firing.description, verdict, {});
     settle_firing(record.firing, verdict);
   }
@@ -162,7 +168,9 @@ class RecordApplier {
     return firing.episode ? state_.episodes.find_for_update(firing.episode->key) : nullptr;
   }
 
-  void add_firing(Firing firing) {
+  void add_firing(Firing firing) { observer_.on_firing_logged(store_firing(std::move(firing))); }
+
+  const Firing& store_firing(Firing firing) {
     if (const SiteId home = firing.id.get_home(); home != state_.site) {
       firing.handoff_sequence = state_.handoff_channels[home].sent_count++;
       // This site never learns that the child aborted, so the episode must not retry it.
@@ -173,7 +181,7 @@ class RecordApplier {
     }
     Firing& stored = state_.firings.find_or_insert(firing.id);
     stored = std::move(firing);
-    observer_.on_firing_logged(stored);
+    return stored;
   }
 
   // Invariant (P4): a transaction's outcome, the removal of its firing and the addition of its

@@ -51,6 +51,7 @@ class StateObserver {
   virtual void on_ballot_logged(const BallotRecord& /*record*/, const DeciderState& /*state*/) {}
   /// A committed attempt's on_outcome_logged() follows.
   virtual void on_attempt_chosen(const HomeAttempt& /*attempt*/) {}
+  /// Not called for a rule's firing whose home is this site.
   virtual void on_firing_logged(const Firing& /*firing*/) {}
   virtual void on_outcome_logged(const TransactionId& /*id*/, ByteView /*outcome*/) {}
 };

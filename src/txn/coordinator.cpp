@@ -79,7 +79,7 @@ Transaction& Coordinator::add_firing(const state::Firing& firing, TransactionInf
   Transaction& transaction = add_transaction(std::move(info));
   transaction.lineage = firing.lineage;
   transaction.episode = firing.episode;
-  transaction.contingency_reserve = firing.contingency ? firing.contingency->reserve : Duration();
+  transaction.contingency_reserve = firing.get_contingency_reserve();
   return transaction;
 }
 
@@ -105,7 +105,12 @@ void Coordinator::start_parallel_children(Transaction& parent,
       child.parent_sequence = parent.attempt.header.id.sequence;
       parent.attempt.early_children.push_back(firing.id);
     }
-    submit_transaction(child);
+    // The parent may have been admitted only for the sake of a more critical child.
+    if (child.info.criticality < std::min(parent.info.criticality, context_.admission_level)) {
+      refuse_transaction(child, {Reason::kOverload});
+    } else {
+      submit_transaction(child);
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "sched/admission_backlog.h"
 #include "sched/restart_budget.h"
 #include "txn/firing_factory.h"
 #include "txn/settler.h"
@@ -21,6 +22,8 @@ class ClientListener {
   virtual void on_decision(const Transaction& transaction, Decision decision, bool is_logged) = 0;
 };
 
+using FiringBacklog = sched::AdmissionBacklog<state::Firing>;
+
 class Coordinator {
  public:
   /// Takes over the firings and undecided attempts of earlier terms.
@@ -29,8 +32,9 @@ class Coordinator {
 
   /// Starts a firing that is logged, or whose record is appended.
   void start_firing(const state::Firing& firing);
-  /// If the site sheds `criticality`, consumes a rule's unlogged `firing` and records its refusal.
-  bool try_refuse_firing(state::Firing& firing, Criticality criticality);
+  /// Starts a rule's firing whose record is appended, or holds it while the site sheds
+  /// `criticality`.
+  void admit_firing(state::Firing firing, Criticality criticality, WallTime deadline);
   /// Records a firing like that of start_firing() as aborted without running it.
   void abort_firing(const state::Firing& firing, Error error);
   /// Whether this leader has aborted the attempt by itself. Recovery may choose abort for it in a
@@ -67,6 +71,7 @@ class Coordinator {
 
   /// Returns when to call it again.
   MonotonicTime poll();
+  [[nodiscard]] const FiringBacklog& get_backlog() const { return backlog_; }
   [[nodiscard]] std::size_t get_transaction_count() const { return transactions_.size(); }
 
  private:
@@ -85,6 +90,9 @@ class Coordinator {
   [[nodiscard]] Transaction* find_attempt(const AttemptId& id) const;
 
   // coordinator_admission.cpp
+  /// Starts or refuses held firings. Returns when to call it again.
+  MonotonicTime poll_backlog();
+  void refuse_firing(const FiringBacklog::Entry& entry);
   void enqueue_transaction(Transaction& transaction);
   void run_or_shed_transaction(Transaction& transaction);
   /// Returns false after refusing a transaction that `site` cannot serve now.
@@ -152,6 +160,8 @@ class Coordinator {
   /// A slot may have been freed or reused when its timer fires; Transaction::timer_at tells.
   sched::TimerQueue<Transaction*> timers_;
   sched::RestartBudget restart_budget_;
+  FiringBacklog backlog_;
+  MonotonicTime next_backlog_start_at_;
   ByteWriter payloads_;
   /// The attempts that wait for the background thread, by negated criticality and deadline.
   std::set<std::tuple<int, WallTime, AttemptId>> background_queue_;

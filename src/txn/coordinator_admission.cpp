@@ -5,14 +5,54 @@
 
 namespace firmdb::txn {
 
-bool Coordinator::try_refuse_firing(state::Firing& firing, Criticality criticality) {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A firing is held for at most this fraction of its time, which leaves the rest to its children.
+constexpr int kHoldTimeDivisor = 3;
+/// Held firings start gradually, because their children load the site only a round trip later.
+constexpr Duration kBacklogStartInterval = 400us;
+constexpr int kMaxBacklogStartsPerPoll = 4;
+
+}  // namespace
+
+void Coordinator::admit_firing(state::Firing firing, Criticality criticality, WallTime deadline) {
   if (criticality >= context_.admission_level) {
-    return false;
+    start_firing(firing);
+    return;
   }
-  const state::RefusalRecord record{std::move(firing), get_time()};
-  context_.log.append_record(record);
-  context_.node.metrics.count_outcome({.criticality = criticality}, record.make_verdict());
-  return true;
+  const MonotonicTime now = context_.node.now.monotonic;
+  const Duration time_left = deadline - firing.get_contingency_reserve() - get_time();
+  if (const auto displaced = backlog_.add_entry({std::move(firing), criticality, now},
+                                                now + (time_left / kHoldTimeDivisor))) {
+    refuse_firing(*displaced);
+  }
+}
+
+void Coordinator::refuse_firing(const FiringBacklog::Entry& entry) {
+  const state::Verdict verdict = state::make_overload_verdict(get_time());
+  context_.log.append_record(state::FinishRecord{entry.work.id, verdict});
+  context_.node.metrics.count_outcome({.criticality = entry.criticality}, verdict);
+}
+
+MonotonicTime Coordinator::poll_backlog() {
+  if (backlog_.size() == 0) {
+    return MonotonicTime::max();
+  }
+  const MonotonicTime now = context_.node.now.monotonic;
+  const MonotonicTime next_expiry =
+      backlog_.remove_expired(now, [&](const auto& entry) { refuse_firing(entry); });
+  next_backlog_start_at_ = std::max(next_backlog_start_at_,
+                                    now - ((kMaxBacklogStartsPerPoll - 1) * kBacklogStartInterval));
+  while (backlog_.size() > 0 && backlog_.get_max_criticality() >= context_.admission_level) {
+    if (next_backlog_start_at_ > now) {
+      return std::min(next_expiry, next_backlog_start_at_);
+    }
+    next_backlog_start_at_ += kBacklogStartInterval;
+    start_firing(backlog_.take_next_entry().work);
+  }
+  return next_expiry;
 }
 
 void Coordinator::submit_transaction(Transaction& transaction) {

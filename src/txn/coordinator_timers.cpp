@@ -114,7 +114,8 @@ MonotonicTime Coordinator::poll() {
       handle_timer(*slot);
     }
   });
-  return timers_.get_next_time();
+  const MonotonicTime backlog_time = poll_backlog();
+  return std::min(backlog_time, timers_.get_next_time());
 }
 
 }  // namespace firmdb::txn

@@ -1,7 +1,6 @@
 #include "txn/firing_factory.h"
 
 namespace firmdb::txn {
-namespace {
 
 std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
                                                     const program::Trigger& trigger) {
@@ -12,8 +11,6 @@ std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
       std::pair(origin.lineage.data_deadline, DeadlineSource::kData),
   });
 }
-
-}  // namespace
 
 TransactionId FiringFactory::allocate_id(SiteId home) {
   const auto leader =

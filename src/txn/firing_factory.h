@@ -22,6 +22,9 @@ struct FiringOrigin {
   std::optional<ReadingUse> reading;
 };
 
+std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
+                                                    const program::Trigger& trigger);
+
 class FiringFactory {
  public:
   explicit FiringFactory(site::LeaderContext& context) : context_(context) {}

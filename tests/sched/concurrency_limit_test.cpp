@@ -39,8 +39,8 @@ TEST_F(OpenTransactions, LastingDelayShedsLowestFirstAndNeverTheTopClass) {
 }
 
 TEST_F(OpenTransactions, AModerateDelayShedsOnlyInOverload) {
-  EXPECT_EQ(run_for(500ms, 8ms), 0);
-  EXPECT_EQ(run_for(500ms, 8ms, {.is_overloaded = true}), kMaxCriticality);
+  EXPECT_EQ(run_for(500ms, 6ms), 0);
+  EXPECT_EQ(run_for(500ms, 6ms, {.is_overloaded = true}), kMaxCriticality);
 }
 
 TEST_F(OpenTransactions, ContendedCpusShedAtOnceAndLimitTheTopClassLast) {
@@ -49,6 +49,24 @@ TEST_F(OpenTransactions, ContendedCpusShedAtOnceAndLimitTheTopClassLast) {
   EXPECT_EQ(run_for(500ms, 8ms, kContended), kMaxCriticality);
   EXPECT_EQ(run_for(50ms, 20ms, kContended), kMaxCriticality + 1);
   EXPECT_EQ(run_for(700ms, 1ms), 0);
+}
+
+TEST(ConcurrencyLimit, ASlowPathWithJitterShedsOnlyWhenLoadSlowsItFurther) {
+  ConcurrencyLimit limit;
+  for (int count = 0; count < 1000; ++count) {
+    limit.add_transaction({5});
+  }
+  MonotonicTime now;
+  const auto run_with_delays_up_to = [&](Duration max_delay) {
+    for (int count = 0; count < 1000; ++count, now += 1ms) {
+      limit.add_delay_sample(max_delay * (count % 5) / 4);
+      limit.update_admission(now);
+    }
+    return limit.update_admission(now).level;
+  };
+  EXPECT_EQ(run_with_delays_up_to(16ms), 0);
+  EXPECT_EQ(run_with_delays_up_to(24ms), 0);
+  EXPECT_EQ(run_with_delays_up_to(100ms), 6);
 }
 
 TEST(ConcurrencyLimit, ARulesTransactionCountsForItsExpectedChildren) {
