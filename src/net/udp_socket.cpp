@@ -7,9 +7,6 @@
 namespace firmdb::net {
 namespace {
 
-/// The kernel caps it at net.core.rmem_max or wmem_max, then doubles it for its own overhead.
-constexpr int kSocketBufferBytes = 4 << 20;
-
 SocketAddress select_bind_address(const std::optional<Address>& address) {
   if (address) {
     const Resolution resolution = resolve_address(*address, AF_UNSPEC, Lookup::kBlocking);

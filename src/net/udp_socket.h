@@ -14,6 +14,9 @@
 
 namespace firmdb::net {
 
+/// The kernel caps it at net.core.rmem_max or wmem_max, then doubles it for its own overhead.
+inline constexpr int kSocketBufferBytes = 4 << 20;
+
 struct ReceivedDatagram {
   SocketAddress source;
   /// Empty if the datagram exceeded kMaxDatagramBytes.

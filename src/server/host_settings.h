@@ -1,0 +1,14 @@
+// Finds kernel settings that raise a node's latency: docs/multi-machine.md.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace firmdb::server {
+
+/// Returns one message for each such setting in the procfs and sysfs under `root`. A setting that
+/// cannot be read has none.
+std::vector<std::string> diagnose_host_settings(const std::filesystem::path& root = "/");
+
+}  // namespace firmdb::server
