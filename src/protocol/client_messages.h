@@ -44,6 +44,7 @@ struct LeaderInfo {
   std::optional<MonotonicTime> hello_sent_at;
   /// The clock that deadlines refer to; reliable only if `is_leader`.
   WallTime site_time;
+  /// The latest compiled version. A client that knew a newer one would wait for its compilation.
   program::CatalogVersion catalog_version = 0;
   /// Set if the Hello was rejected.
   std::optional<Error> error;

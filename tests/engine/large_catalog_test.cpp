@@ -58,6 +58,17 @@ TEST_F(LargeCatalogTest, OneMoreRuleLogsOnlyItsOwnText) {
   EXPECT_LT(get_counter("log_bytes") - log_bytes, 4096);
 }
 
+TEST_F(LargeCatalogTest, SlowCompilationDoesNotDelayAnotherClient) {
+  get_leader(2).get_process().set_extra_background_delay(1500ms);
+  const auto result = clients[1]->start_request<Result<DefinitionResult>>(
+      &ClientCore::apply_definitions, make_script(0));
+  while (!result->value) {
+    ASSERT_THAT(wait_for_answer(submit_call(2, "shed", {2, 0, 0}, {50ms, kMaxCriticality})),
+                is_committed());
+    run_for(20ms);
+  }
+}
+
 TEST_F(LargeCatalogTest, ScriptIsAppliedOnceIfLeadersFailBetweenItsChunks) {
   const auto result = clients[1]->start_request<Result<DefinitionResult>>(
       &ClientCore::apply_definitions, make_script(0));
