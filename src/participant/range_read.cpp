@@ -6,6 +6,7 @@ namespace firmdb::participant {
 namespace {
 
 constexpr std::size_t kMaxBlockers = 64;
+constexpr std::size_t kBytesPerCost = 64;
 
 /// Returns an empty row if there is none.
 program::StoredRow read_row(RangeRead& read, const state::RowEntry& entry) {
@@ -37,6 +38,12 @@ void RangeRead::count_row(const program::StoredRow& row) {
   }
 }
 
+void RangeRead::reset_size_limits() {
+  if (!continuation) {
+    row_count = byte_count = 0;
+  }
+}
+
 void RangeRead::read_range(const program::KeyRange& range, std::uint32_t row_limit,
                            std::vector<program::StoredRow>* rows) {
   if (store.is_table_dropped(range.begin)) {
@@ -48,11 +55,20 @@ void RangeRead::read_range(const program::KeyRange& range, std::uint32_t row_lim
     return;
   }
   newest_write = {};
-  const std::size_t first_row_count = row_count;
-  store.visit_range(range, [&](const state::RowEntry& entry) {
+  const std::size_t first_row_count = continuation ? continuation->first_row_count : row_count;
+  std::optional<program::KeyRange> remainder;
+  if (continuation) {
+    remainder = {std::move(continuation->next_key), range.end};
+    continuation.reset();
+  }
+  store.visit_range(remainder ? *remainder : range, [&](const state::RowEntry& entry) {
+    if (cost >= max_cost) {
+      continuation = {program::Key(state::RowStore::Map::get_key(entry)), first_row_count};
+      return false;
+    }
     program::StoredRow row = read_row(*this, entry);
     newest_write = std::max(newest_write, row.version);
-    last_key = state::RowStore::Map::get_key(entry);
+    cost += 1 + (row.row.size() / kBytesPerCost);
     if (row.row.empty()) {
       return true;
     }

@@ -32,27 +32,44 @@ struct Reader {
   }
 };
 
+/// What one task may read, about 0.1 ms. A key costs 1, and 1 more for each 64 bytes of its row.
+inline constexpr std::size_t kMaxStepCost = 1024;
+/// The keys and rows of all reads of one attempt.
+inline constexpr std::size_t kMaxAttemptReadBytes = std::size_t{32} << 20U;
+
 /// Accumulates over the ranges of one request. Its rows are complete only if is_complete().
 struct RangeRead {
+  struct Continuation {
+    program::Key next_key;
+    /// `row_count` at the start of the range.
+    std::size_t first_row_count = 0;
+  };
+
   const state::RowStore& store;
   Reader reader;
+  /// The read pauses before the next key once `cost` has reached this.
+  std::size_t max_cost = kMaxStepCost;
+  std::size_t cost = 0;
 
   std::optional<site::Cause> failure;
   Blockers blockers;
   bool has_unlogged_reading = false;
   std::size_t row_count = 0;
   std::size_t byte_count = 0;
-  /// Of the last range: the newest write in it, deletes included, and the last key visited.
+  /// The newest write that the last read_range() found, deletes included.
   Timestamp newest_write{};
-  ByteView last_key;
+  /// Set if the last read_range() paused. The next one must be for the same range, and resumes it.
+  std::optional<Continuation> continuation;
 
   /// Appends at most `row_limit` rows (0: all) to `rows`, if that is not nullptr.
   void read_range(const program::KeyRange& range, std::uint32_t row_limit,
                   std::vector<program::StoredRow>* rows);
+  /// Applies the size limits to the next range alone. Does nothing within a paused range.
+  void reset_size_limits();
   /// Counts `row` against the request's size limits.
   void count_row(const program::StoredRow& row);
 
-  [[nodiscard]] bool is_complete() const { return !failure && blockers.empty(); }
+  [[nodiscard]] bool is_complete() const { return !failure && blockers.empty() && !continuation; }
 };
 
 }  // namespace firmdb::participant

@@ -3,9 +3,19 @@
 namespace firmdb::participant {
 namespace {
 
+constexpr long kBasePausedReadCount = 64;
+constexpr long kPausedReadsPerCriticality = 8;
+/// Formatting a row of a system table takes as long as reading this many keys.
+constexpr std::size_t kSystemRowCost = 16;
+
 bool is_locking(const site::Read& request) {
   return std::ranges::any_of(
       request.items, [](const site::ReadItem& item) { return item.lock != LockMode::kNone; });
+}
+
+/// Such a read has the size limits for each range, and a reply whenever a range is complete.
+bool is_local_snapshot(const site::Read& request, SiteId site) {
+  return request.header.id.home == site && !is_locking(request);
 }
 
 std::optional<site::ShareBounds> narrow_interval(const std::optional<Interval>& interval) {
@@ -24,6 +34,43 @@ site::Barrier make_read_barrier(site::LogWriter& log, const RangeRead& read, std
   return {round, read.has_unlogged_reading ? log.get_appended_entry_count() : entry_count};
 }
 
+// Invariant: a step without blockers is final, because no later intent precedes its reader.
+template <typename Request>
+struct ReadService::Progress {
+  Request request;
+  /// The first range that is not complete.
+  std::size_t next_index = 0;
+  /// The state after the last step without blockers; nullptr before the first.
+  std::unique_ptr<RangeRead> paused_read;
+
+  void save_step(const RangeRead& read, std::size_t index) {
+    next_index = index;
+    paused_read = std::make_unique<RangeRead>(read);
+    paused_read->cost = 0;
+  }
+};
+
+struct ReadService::PendingRead : Progress<site::Read> {
+  /// The encoded rows that have not been sent.
+  std::vector<site::ReadResult> results;
+  std::size_t total_bytes = 0;
+  std::shared_ptr<std::monostate> token;
+
+  void append_results(const std::vector<site::ReadResult>& step_results, ByteWriter& scratch) {
+    for (const site::ReadResult& result : step_results) {
+      if (results.empty() || results.back().index != result.index) {
+        results.push_back({result.index});
+      }
+      scratch.clear();
+      for (const program::StoredRow& row : result.rows) {
+        encode_to(scratch, row);
+        total_bytes += row.row.size();
+      }
+      results.back().encoded_rows += scratch.get_view();
+    }
+  }
+};
+
 template <typename Reply>
 void ReadService::send_reply(const site::Barrier& barrier, Reply reply, Criticality criticality) {
   auto send = [this, reply = std::move(reply), criticality] {
@@ -37,70 +84,132 @@ void ReadService::send_reply(const site::Barrier& barrier, Reply reply, Critical
 }
 
 void ReadService::handle_read(site::Read request) {
-  const auto shared = std::make_shared<const site::Read>(std::move(request));
   // From now on no new intent can precede the snapshot, so the read waits for fewer of them.
-  context_.log.observe_timestamp(shared->snapshot);
-  conflicts_.schedule_request(shared->header, [this, shared] { serve_read(shared); });
+  context_.log.observe_timestamp(request.snapshot);
+  const auto pending = std::make_shared<PendingRead>();
+  pending->request = std::move(request);
+  conflicts_.schedule_request(pending->request.header, [this, pending] { serve_read(pending); });
 }
 
-bool ReadService::acquire_locks(const std::shared_ptr<const site::Read>& request) {
-  for (const site::ReadItem& item : request->items) {
+bool ReadService::acquire_locks(const std::shared_ptr<PendingRead>& pending) {
+  const site::Read& request = pending->request;
+  for (const site::ReadItem& item : request.items) {
     if (item.lock == LockMode::kNone || is_system_key(item.range.begin)) {
       continue;
     }
     Blockers blockers;
-    conflicts_.clear_lock_conflicts(request->header, item.range.begin, item.range.end, item.lock,
+    conflicts_.clear_lock_conflicts(request.header, item.range.begin, item.range.end, item.lock,
                                     blockers);
     if (!blockers.empty()) {
       context_.node.metrics.increment(site::Counter::kReadWaits);
-      conflicts_.wait_for(request->header, blockers, Preemption::kNone,
-                          [this, request] { serve_read(request); });
+      conflicts_.wait_for(request.header, blockers, Preemption::kNone,
+                          [this, pending] { serve_read(pending); });
       return false;
     }
-    conflicts_.add_lock(request->header, item.range, item.lock);
+    conflicts_.add_lock(request.header, item.range, item.lock);
   }
   return true;
 }
 
-void ReadService::serve_read(const std::shared_ptr<const site::Read>& request) {
-  const AttemptHeader& header = request->header;
-  if (!conflicts_.check_active(header) || !acquire_locks(request)) {
-    return;
-  }
-  const bool has_locks = is_locking(*request);
-  site::ReadReply reply{header.id, has_locks ? context_.log.assign_timestamp() : request->snapshot};
-  RangeRead read{context_.state.rows, Reader::make_snapshot(header.id, reply.read_at)};
-  reply.results.reserve(request->items.size());
-  for (const site::ReadItem& item : request->items) {
-    auto& rows = reply.results.emplace_back(site::ReadResult{item.index}).rows;
+std::size_t ReadService::read_items(const PendingRead& pending, RangeRead& read,
+                                    std::vector<site::ReadResult>& results) {
+  const std::vector<site::ReadItem>& items = pending.request.items;
+  const bool has_limits_per_range = is_local_snapshot(pending.request, context_.get_site());
+  std::size_t index = pending.next_index;
+  results.reserve(items.size() - index);
+  while (index < items.size() && !read.failure && read.cost < read.max_cost) {
+    const site::ReadItem& item = items[index];
+    auto& rows = results.emplace_back(site::ReadResult{item.index}).rows;
+    if (has_limits_per_range) {
+      read.reset_size_limits();
+    }
     if (is_system_key(item.range.begin)) {
       rows = read_system_table_(item.range);
+      read.cost += kSystemRowCost * (1 + rows.size());
       rows.resize(item.row_limit == 0 ? rows.size()
                                       : std::min<std::size_t>(rows.size(), item.row_limit));
       std::ranges::for_each(rows, [&](const program::StoredRow& row) { read.count_row(row); });
     } else {
       read.read_range(item.range, item.row_limit, &rows);
     }
-    if (read.failure) {
-      break;
-    }
+    index += read.continuation ? 0 : 1;
   }
-  context_.node.charge_rows(read.row_count, read.byte_count);
-  if (read.failure) {
-    conflicts_.reject_attempt(header.id, *read.failure, header.criticality);
+  context_.node.charge_rows(read.cost, 0);
+  return index;
+}
+
+void ReadService::serve_read(const std::shared_ptr<PendingRead>& pending) {
+  const site::Read& request = pending->request;
+  const AttemptHeader& header = request.header;
+  const bool is_first_step = !pending->paused_read;
+  if (!conflicts_.check_active(header) || (is_first_step && !acquire_locks(pending))) {
     return;
   }
-  if (read.blockers.empty()) {
-    // Invariant: no later leader writes at or below the logged ceiling, so a deposed leader returns
-    // the same snapshot as its successor. Only a read at the site's own timestamp can be outdated.
-    const std::uint64_t round = has_locks ? context_.log.request_confirmation() : 0;
-    send_reply(make_read_barrier(context_.log, read, round), std::move(reply), header.criticality);
-    return;
+  const auto begin_read = [&] {
+    const Timestamp read_at =
+        is_locking(request) ? context_.log.assign_timestamp() : request.snapshot;
+    return RangeRead{context_.state.rows, Reader::make_snapshot(header.id, read_at)};
+  };
+  RangeRead read = is_first_step ? begin_read() : RangeRead(*pending->paused_read);
+  std::vector<site::ReadResult> results;
+  const std::size_t next_index = read_items(*pending, read, results);
+  const bool is_last_step = next_index == request.items.size();
+  if (read.failure || pending->total_bytes > kMaxAttemptReadBytes) {
+    conflicts_.reject_attempt(header.id, read.failure.value_or(Cause::kReadTooLarge),
+                              header.criticality);
+  } else if (!read.blockers.empty()) {
+    wait_for_blockers(pending, read.blockers);
+  } else if (is_first_step && is_last_step) {
+    send_rows(request, read, std::move(results));
+  } else if (is_last_step) {
+    pending->append_results(results, context_.scratch);
+    send_rows(request, read, std::move(pending->results));
+  } else {
+    pending->append_results(results, context_.scratch);
+    pending->save_step(read, next_index);
+    continue_read(pending);
+  }
+}
+
+void ReadService::wait_for_blockers(const std::shared_ptr<PendingRead>& pending,
+                                    const Blockers& blockers) {
+  const bool has_locks = is_locking(pending->request);
+  if (has_locks) {
+    // A locking read returns the latest rows, so it starts again after the blockers' timestamps.
+    *pending = {{std::move(pending->request)}};
   }
   context_.node.metrics.increment(site::Counter::kReadWaits);
-  conflicts_.wait_for(header, read.blockers,
+  conflicts_.wait_for(pending->request.header, blockers,
                       has_locks ? Preemption::kOutranked : Preemption::kLessCritical,
-                      [this, request] { serve_read(request); });
+                      [this, pending] { serve_read(pending); });
+}
+
+void ReadService::continue_read(const std::shared_ptr<PendingRead>& pending) {
+  const AttemptHeader& header = pending->request.header;
+  if (!pending->token &&
+      paused_read_token_.use_count() >
+          kBasePausedReadCount + (kPausedReadsPerCriticality * header.criticality)) {
+    conflicts_.reject_attempt(header.id, Cause::kOverload, header.criticality);
+    return;
+  }
+  pending->token = paused_read_token_;
+  if (pending->results.size() > 1 && is_local_snapshot(pending->request, context_.get_site())) {
+    std::vector<site::ReadResult> complete_results = std::exchange(pending->results, {});
+    pending->results.push_back(std::move(complete_results.back()));
+    complete_results.pop_back();
+    send_rows(pending->request, *pending->paused_read, std::move(complete_results));
+  }
+  conflicts_.schedule_request(header, [this, pending] { serve_read(pending); });
+}
+
+void ReadService::send_rows(const site::Read& request, const RangeRead& read,
+                            std::vector<site::ReadResult> results) {
+  // Invariant: no later leader writes at or below the logged ceiling, so a deposed leader returns
+  // the same snapshot as its successor. Only a read at the site's own timestamp can be outdated.
+  const std::uint64_t round = is_locking(request) ? context_.log.request_confirmation() : 0;
+  send_reply(make_read_barrier(context_.log, read, round),
+             site::ReadReply{request.header.id, read.reader.position.first, std::move(results)},
+             request.header.criticality);
 }
 
 void ReadService::handle_validate(site::Validate request) {
@@ -111,41 +220,54 @@ void ReadService::handle_validate(site::Validate request) {
     attempt->validated_timestamp = request.timestamp;
   }
   conflicts_.release_attempt(request.header.id);
-  serve_validation(std::make_shared<const site::Validate>(std::move(request)));
+  serve_validation(std::make_shared<PendingValidation>(PendingValidation{std::move(request)}));
 }
 
-void ReadService::serve_validation(const std::shared_ptr<const site::Validate>& request) {
-  const AttemptHeader& header = request->header;
+void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pending) {
+  const site::Validate& request = pending->request;
+  const AttemptHeader& header = request.header;
   if (!conflicts_.check_active(header)) {
     return;
   }
-  RangeRead read{context_.state.rows,
-                 request->is_writer ? Reader{header.id, {request->timestamp, header.transaction}}
-                                    : Reader::make_snapshot(header.id, request->timestamp)};
-  for (const site::ValidatedRead& validated : request->reads) {
+  const Reader reader = request.is_writer
+                            ? Reader{header.id, {request.timestamp, header.transaction}}
+                            : Reader::make_snapshot(header.id, request.timestamp);
+  RangeRead read = pending->paused_read ? RangeRead(*pending->paused_read)
+                                        : RangeRead{context_.state.rows, reader};
+  std::size_t index = pending->next_index;
+  bool is_valid = true;
+  while (index < request.reads.size() && is_valid && read.cost < read.max_cost) {
+    const site::ValidatedRead& validated = request.reads[index];
     // Each range was within the size limits when it was read; their total need not be.
-    read.row_count = read.byte_count = 0;
+    read.reset_size_limits();
     read.read_range(validated.range, validated.row_limit, nullptr);
-    if (read.failure || read.newest_write > validated.read_at) {
-      conflicts_.reject_attempt(header.id, read.failure.value_or(Cause::kConflict),
-                                header.criticality);
-      return;
-    }
+    is_valid = !read.failure && read.newest_write <= validated.read_at;
+    index += read.continuation ? 0 : 1;
+  }
+  context_.node.charge_rows(read.cost, 0);
+  if (!is_valid) {
+    conflicts_.reject_attempt(header.id, read.failure.value_or(Cause::kConflict),
+                              header.criticality);
+    return;
   }
   site::Validated reply{header.id};
   if (!read.blockers.empty()) {
     context_.node.metrics.increment(site::Counter::kValidationWaits);
     conflicts_.wait_for(header, read.blockers, Preemption::kLessCritical,
-                        [this, request] { serve_validation(request); });
-  } else if (bound_shares(request, read.reader, reply)) {
+                        [this, pending] { serve_validation(pending); });
+  } else if (index < request.reads.size()) {
+    pending->save_step(read, index);
+    conflicts_.schedule_request(header, [this, pending] { serve_validation(pending); });
+  } else if (bound_shares(pending, read.reader, reply)) {
     send_reply(make_read_barrier(context_.log, read, 0), std::move(reply), header.criticality);
   }
 }
 
-bool ReadService::bound_shares(const std::shared_ptr<const site::Validate>& request,
+bool ReadService::bound_shares(const std::shared_ptr<PendingValidation>& pending,
                                const Reader& reader, site::Validated& reply) {
-  const PreparedAttempt* attempt = context_.state.intents.find_attempt(request->header.id);
-  if (!request->needs_bounds || attempt == nullptr || attempt->is_committed) {
+  const site::Validate& request = pending->request;
+  const PreparedAttempt* attempt = context_.state.intents.find_attempt(request.header.id);
+  if (!request.needs_bounds || attempt == nullptr || attempt->is_committed) {
     return true;
   }
   guards_.begin_for_position(reader);
@@ -157,12 +279,12 @@ bool ReadService::bound_shares(const std::shared_ptr<const site::Validate>& requ
   const bool is_bounded = reply.shares.size() == attempt->work.guards.size();
   if (!guards_.get_uncertain_attempts().empty()) {
     context_.node.metrics.increment(site::Counter::kValidationWaits);
-    conflicts_.wait_for(request->header, guards_.get_uncertain_attempts(),
-                        request->should_preempt ? Preemption::kLessCritical : Preemption::kNone,
-                        [this, request] { serve_validation(request); });
+    conflicts_.wait_for(request.header, guards_.get_uncertain_attempts(),
+                        request.should_preempt ? Preemption::kLessCritical : Preemption::kNone,
+                        [this, pending] { serve_validation(pending); });
   } else if (!is_bounded) {
-    conflicts_.reject_attempt(request->header.id, Cause::kNeedsExactRead,
-                              request->header.criticality);
+    conflicts_.reject_attempt(request.header.id, Cause::kNeedsExactRead,
+                              request.header.criticality);
   }
   return is_bounded;
 }

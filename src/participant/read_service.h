@@ -1,4 +1,5 @@
-// Serves a site's rows to transactions: snapshot reads, locking reads and validation.
+// Serves a site's rows to transactions: snapshot reads, locking reads and validation. A large
+// request is served in steps, each of which is a task: journal/large-statements.md.
 #pragma once
 
 #include <functional>
@@ -31,10 +32,22 @@ class ReadService {
   void handle_validate(site::Validate request);
 
  private:
-  void serve_read(const std::shared_ptr<const site::Read>& request);
-  bool acquire_locks(const std::shared_ptr<const site::Read>& request);
-  void serve_validation(const std::shared_ptr<const site::Validate>& request);
-  bool bound_shares(const std::shared_ptr<const site::Validate>& request, const Reader& reader,
+  template <typename Request>
+  struct Progress;
+  struct PendingRead;
+  using PendingValidation = Progress<site::Validate>;
+
+  void serve_read(const std::shared_ptr<PendingRead>& pending);
+  bool acquire_locks(const std::shared_ptr<PendingRead>& pending);
+  /// Returns the index of the first item that is not complete.
+  std::size_t read_items(const PendingRead& pending, RangeRead& read,
+                         std::vector<site::ReadResult>& results);
+  void wait_for_blockers(const std::shared_ptr<PendingRead>& pending, const Blockers& blockers);
+  void continue_read(const std::shared_ptr<PendingRead>& pending);
+  void send_rows(const site::Read& request, const RangeRead& read,
+                 std::vector<site::ReadResult> results);
+  void serve_validation(const std::shared_ptr<PendingValidation>& pending);
+  bool bound_shares(const std::shared_ptr<PendingValidation>& pending, const Reader& reader,
                     site::Validated& reply);
   template <typename Reply>
   void send_reply(const site::Barrier& barrier, Reply reply, Criticality criticality);
@@ -43,6 +56,8 @@ class ReadService {
   ConflictManager& conflicts_;
   SystemTableReader read_system_table_;
   GuardEvaluator guards_;
+  /// Each read that holds rows between steps has a copy, so use_count() bounds their number.
+  std::shared_ptr<std::monostate> paused_read_token_ = std::make_shared<std::monostate>();
 };
 
 }  // namespace firmdb::participant

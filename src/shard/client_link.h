@@ -18,7 +18,7 @@ class ClientLink {
     return envelope_.get_view();
   }
 
-  void send_encoded(PeerId peer, ByteView reply, Priority priority = kCompletionPriority) {
+  void send_encoded(PeerId peer, ByteView reply, Priority priority = kCompletionPriority) const {
     constexpr Duration kLifetime = std::chrono::seconds(2);
     network_.send_message(peer, reply, {priority, kLifetime, priority >= kMaxCriticality});
   }

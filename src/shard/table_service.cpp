@@ -4,12 +4,6 @@
 #include "program/key.h"
 
 namespace firmdb::shard {
-namespace {
-
-constexpr std::uint32_t kScanRowsPerStep = 16;
-constexpr std::size_t kScanPageBytes = std::size_t{48} << 10U;
-
-}  // namespace
 
 std::optional<Error> TableService::check_scan(const Caller& caller, const protocol::Scan& request,
                                               const program::Table* table) {
@@ -40,17 +34,13 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
     return Handling::kDone;
   }
   const program::Key prefix = program::make_table_prefix(table->id);
-  program::KeyRange range{std::max(prefix, request.start_key), program::make_prefix_end(prefix)};
+  const program::KeyRange range{std::max(prefix, request.start_key),
+                                program::make_prefix_end(prefix)};
   participant::RangeRead read{context_.state.rows,
                               participant::Reader::make_snapshot({}, request.timestamp)};
   std::vector<program::StoredRow> rows;
-  bool has_more = true;
-  while (has_more && read.is_complete() && read.byte_count < kScanPageBytes) {
-    const std::size_t full_size = rows.size() + kScanRowsPerStep;
-    read.read_range(range, kScanRowsPerStep, &rows);
-    has_more = rows.size() == full_size;
-    range.begin = program::Key(read.last_key) + '\0';
-  }
+  read.read_range(range, 0, &rows);
+  context_.node.charge_rows(read.cost, 0);
   if (read.failure) {
     reply.error = {Reason::kConflict,
                    "the table was dropped, or the scan's timestamp is no longer readable"};
@@ -60,7 +50,7 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
     for (program::StoredRow& row : rows) {
       reply.rows.push_back(std::move(row.row));
     }
-    reply.next_key = has_more ? range.begin : program::Key();
+    reply.next_key = read.continuation ? read.continuation->next_key : program::Key();
   }
   context_.log.run_after(
       make_read_barrier(context_.log, read, context_.log.request_confirmation()),

@@ -1,5 +1,7 @@
 #include "shard/transaction_service.h"
 
+#include "shard/background_work.h"
+
 namespace firmdb::shard {
 namespace {
 
@@ -11,6 +13,35 @@ constexpr std::size_t kMaxUnloggedAnswers = 500'000;
 /// again.
 constexpr std::size_t kMaxSmallAnswerBytes = 512;
 constexpr std::size_t kMaxLargeAnswerTotalBytes = std::size_t{16} << 20U;
+/// A reply with more values is encoded and destroyed in the background.
+constexpr std::size_t kMaxInlineValueCount = 2048;
+constexpr std::size_t kValuesPerReading = 4;
+
+std::size_t count_values(const ResultSet& result) {
+  return result.rows.size() * result.columns.size();
+}
+
+/// `encoded_reply`, if it is not nullptr, receives what was sent.
+template <typename Reply>
+void send_large_reply(site::LeaderContext& context, const txn::Transaction& transaction,
+                      Reply reply, std::shared_ptr<Bytes> encoded_reply) {
+  compute_in_background(
+      context.background,
+      [term = context.term, reply = std::move(reply)] {
+        ByteWriter envelope;
+        protocol::encode_envelope<protocol::Reply>(envelope, term, reply);
+        return Bytes(envelope.get_view());
+      },
+      // If the term has ended by now, this is like a delay in the network.
+      [link = ClientLink(context.node.network, context.term), peer = transaction.client->peer,
+       priority = transaction.info.criticality,
+       encoded_reply = std::move(encoded_reply)](Bytes encoded) {
+        link.send_encoded(peer, encoded, priority);
+        if (encoded_reply) {
+          *encoded_reply = std::move(encoded);
+        }
+      });
+}
 
 }  // namespace
 
@@ -146,7 +177,9 @@ Handling TransactionService::continue_transaction(txn::Transaction& transaction,
   if (request.mode == ExecuteMode::kRollback && transaction.can_abort()) {
     coordinator_.abort_transaction(transaction, {Reason::kRolledBack});
   } else if (transaction.phase == txn::Phase::kIdle && request.step == client.step) {
-    on_statement_done(transaction);
+    if (client.statement_reply && !client.statement_reply->empty()) {
+      link_.send_encoded(client.peer, *client.statement_reply, transaction.info.criticality);
+    }
   } else if (transaction.phase == txn::Phase::kIdle && request.step == client.step + 1 &&
              request.mode >= ExecuteMode::kStatement) {
     std::optional<Step> step =
@@ -179,12 +212,17 @@ void TransactionService::run_step(txn::Transaction& transaction, protocol::Execu
   }
 }
 
-void TransactionService::on_statement_done(const txn::Transaction& transaction) {
-  const txn::ClientRequest& client = *transaction.client;
-  link_.send_reply(
-      client.peer,
-      protocol::StatementReply{transaction.info.id, client.step, transaction.attempt.result},
-      transaction.info.criticality);
+void TransactionService::on_statement_done(txn::Transaction& transaction) {
+  txn::ClientRequest& client = *transaction.client;
+  protocol::StatementReply reply{transaction.info.id, client.step,
+                                 std::exchange(transaction.attempt.result, {})};
+  client.statement_reply = std::make_shared<Bytes>();
+  if (count_values(reply.result) > kMaxInlineValueCount) {
+    send_large_reply(context_, transaction, std::move(reply), client.statement_reply);
+    return;
+  }
+  *client.statement_reply = link_.encode_reply(reply);
+  link_.send_encoded(client.peer, *client.statement_reply, transaction.info.criticality);
 }
 
 void TransactionService::on_decision(const txn::Transaction& transaction, Decision decision,
@@ -195,9 +233,18 @@ void TransactionService::on_decision(const txn::Transaction& transaction, Decisi
     // The refusal may be due to an outdated estimate, which only a log write corrects.
     context_.log.refresh_latency();
   }
-  const ByteView answer = link_.encode_reply(protocol::Answer{info.id, std::move(decision)});
   // Running a read-only transaction again is harmless.
-  if (!is_logged && (!client.is_read_only || client.is_interactive())) {
+  const bool must_remember = !is_logged && (!client.is_read_only || client.is_interactive());
+  if (!must_remember &&
+      count_values(decision.result) + (kValuesPerReading * decision.readings.size()) >
+          kMaxInlineValueCount &&
+      client.is_read_only) {
+    send_large_reply(context_, transaction, protocol::Answer{info.id, std::move(decision)},
+                     nullptr);
+    return;
+  }
+  const ByteView answer = link_.encode_reply(protocol::Answer{info.id, std::move(decision)});
+  if (must_remember) {
     remember_answer(info.id, answer);
   }
   link_.send_encoded(client.peer, answer,

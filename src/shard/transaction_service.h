@@ -20,7 +20,7 @@ class TransactionService final : public txn::ClientListener {
   Handling handle_execute(const Caller& caller, protocol::Execute& request);
   void handle_get_outcome(const Caller& caller, const protocol::GetOutcome& request);
 
-  void on_statement_done(const txn::Transaction& transaction) override;
+  void on_statement_done(txn::Transaction& transaction) override;
   void on_decision(const txn::Transaction& transaction, Decision decision, bool is_logged) override;
 
  private:

@@ -49,6 +49,8 @@ struct Read {
 struct ReadResult {
   std::uint32_t index = 0;
   std::vector<program::StoredRow> rows;
+  /// Replaces `rows` in a large reply, so that the home's shard thread need not decode them.
+  Bytes encoded_rows;
 };
 
 struct ReadReply {

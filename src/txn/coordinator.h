@@ -18,7 +18,7 @@ class ClientListener {
   virtual ~ClientListener() = default;
 
   /// The result is `transaction.attempt.result`.
-  virtual void on_statement_done(const Transaction& transaction) = 0;
+  virtual void on_statement_done(Transaction& transaction) = 0;
   virtual void on_decision(const Transaction& transaction, Decision decision, bool is_logged) = 0;
 };
 
@@ -165,7 +165,8 @@ class Coordinator {
   ByteWriter payloads_;
   /// The attempts that wait for the background thread, by negated criticality and deadline.
   std::set<std::tuple<int, WallTime, AttemptId>> background_queue_;
-  bool is_background_busy_ = false;
+  /// Bit `i` is set while a background run has criticality `i`.
+  std::uint32_t running_criticalities_ = 0;
   /// A background run's completion holds it weakly, because it can outlive the term.
   std::shared_ptr<Coordinator*> handle_ = std::make_shared<Coordinator*>(this);
 };

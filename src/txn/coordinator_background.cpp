@@ -1,4 +1,5 @@
-// Runs long programs on the background thread, one at a time and the most critical first.
+// Runs long programs in the background, the most critical first. A run cannot be preempted, so a
+// more critical one starts beside it.
 #include "txn/coordinator.h"
 
 namespace firmdb::txn {
@@ -6,6 +7,12 @@ namespace {
 
 constexpr std::size_t kBaseQueueCapacity = 64;
 constexpr std::size_t kQueueCapacityPerCriticality = 8;
+/// The top criticality may add one more.
+constexpr int kMaxConcurrentRuns = 2;
+
+std::uint32_t get_criticality_bit(int criticality) {
+  return 1U << static_cast<unsigned>(std::min<int>(criticality, kMaxCriticality));
+}
 
 }  // namespace
 
@@ -28,13 +35,21 @@ struct Coordinator::BackgroundRun final : program::ReadSource {
 
   const std::vector<program::StoredRow>* read_rows(const program::ReadRequest& request) override {
     const ReadSet::Entry* entry = reads.find_or_add(request, locks_all_reads).first;
-    return entry->read_at ? &entry->rows : nullptr;
+    if (entry->encoded_rows.empty()) {
+      return entry->read_at ? &entry->rows : nullptr;
+    }
+    std::vector<program::StoredRow>& rows = decoded_rows[entry];
+    if (rows.empty()) {
+      rows = entry->decode_rows();
+    }
+    return &rows;
   }
 
   void run_program() {
     result = std::make_unique<program::ExecutionResult>(
         code != nullptr ? execute_program(*code, info.arguments, execution, *this, effects)
                         : execute_deferred(execution, *this, effects));
+    decoded_rows.clear();
   }
 
   AttemptId attempt;
@@ -45,6 +60,8 @@ struct Coordinator::BackgroundRun final : program::ReadSource {
   program::ExecutionContext execution;
   bool locks_all_reads;
   ReadSet reads;
+  /// Not stored in `reads`, which the shard's thread destroys.
+  std::unordered_map<const ReadSet::Entry*, std::vector<program::StoredRow>> decoded_rows;
   program::Effects effects;
   std::unique_ptr<program::ExecutionResult> result;
 };
@@ -62,13 +79,19 @@ void Coordinator::queue_background_run(Transaction& transaction) {
 }
 
 void Coordinator::start_next_background_run() {
-  while (!is_background_busy_ && !background_queue_.empty()) {
+  while (!background_queue_.empty()) {
+    const int criticality = -std::get<int>(*background_queue_.begin());
+    if (running_criticalities_ >= get_criticality_bit(criticality) ||
+        (std::popcount(running_criticalities_) >= kMaxConcurrentRuns &&
+         criticality < kMaxCriticality)) {
+      return;
+    }
     Transaction* transaction = find_attempt(std::get<AttemptId>(*background_queue_.begin()));
     background_queue_.erase(background_queue_.begin());
     if (transaction == nullptr) {
       continue;
     }
-    is_background_busy_ = true;
+    running_criticalities_ |= get_criticality_bit(transaction->info.criticality);
     const auto run =
         std::make_shared<BackgroundRun>(*transaction, make_execution_context(*transaction));
     auto complete = [run, handle = std::weak_ptr(handle_)] {
@@ -94,7 +117,7 @@ void Coordinator::finish_background_run(BackgroundRun& run) {
     attempt.background_result = std::move(run.result);
     enqueue_transaction(*transaction);
   }
-  is_background_busy_ = false;
+  running_criticalities_ &= ~get_criticality_bit(run.info.criticality);
   start_next_background_run();
 }
 

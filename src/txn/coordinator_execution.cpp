@@ -86,7 +86,8 @@ std::optional<program::ExecutionResult> Coordinator::execute_step(Transaction& t
     execution.max_steps = kMaxInlineSteps;
   }
   AttemptReadSource source(context_, attempt.reads, attempt.header.id, attempt.snapshot,
-                           transaction.is_interactive() || transaction.locks_all_reads);
+                           transaction.is_interactive() || transaction.locks_all_reads,
+                           can_use_background);
   // Only a finished run may change the effects of the earlier statements.
   program::Effects effects = attempt.effects;
   program::ExecutionResult result =
@@ -98,7 +99,7 @@ std::optional<program::ExecutionResult> Coordinator::execute_step(Transaction& t
   if (source.has_unlogged_reading() && transaction.client) {
     attempt.barrier.entry_count = context_.log.get_appended_entry_count();
   }
-  if (can_use_background && result.step_count > kMaxInlineSteps) {
+  if (can_use_background && (result.step_count > kMaxInlineSteps || source.has_withheld_rows())) {
     return std::nullopt;
   }
   if (result.status != ExecutionStatus::kNeedsRows) {

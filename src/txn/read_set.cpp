@@ -5,6 +5,8 @@
 namespace firmdb::txn {
 namespace {
 
+using participant::kMaxStepCost;
+
 constexpr std::size_t kMaxUnindexedEntries = 32;
 
 std::size_t hash_request(const program::ReadRequest& request) {
@@ -12,6 +14,14 @@ std::size_t hash_request(const program::ReadRequest& request) {
 }
 
 }  // namespace
+
+std::vector<program::StoredRow> ReadSet::Entry::decode_rows() const {
+  std::vector<program::StoredRow> decoded;
+  for (ByteReader reader(encoded_rows); !reader.is_at_end() && !reader.has_failed();) {
+    decode_from(reader, decoded.emplace_back());
+  }
+  return decoded;
+}
 
 ReadSet::Entry* ReadSet::find_entry(const program::ReadRequest& request) {
   if (entries_.size() <= kMaxUnindexedEntries) {
@@ -58,6 +68,7 @@ void ReadSet::prefetch_entries() const {
 
 void ReadSet::complete_entry(Entry& entry, Timestamp read_at) {
   entry.read_at = read_at;
+  byte_count_ += entry.encoded_rows.size();
   for (const program::StoredRow& row : entry.rows) {
     byte_count_ += row.row.size();
   }
@@ -68,6 +79,7 @@ void ReadSet::add_reply(SiteId site, site::ReadReply& reply) {
     Entry* entry = result.index < entries_.size() ? entries_[result.index].get() : nullptr;
     if (entry != nullptr && entry->request.site == site && !entry->read_at) {
       entry->rows = std::move(result.rows);
+      entry->encoded_rows = std::move(result.encoded_rows);
       complete_entry(*entry, reply.read_at);
     }
   }
@@ -119,24 +131,37 @@ std::vector<site::ValidatedRead> ReadSet::list_completed_reads(SiteId site) cons
   return reads;
 }
 
+void AttemptReadSource::read_local_rows(ReadSet::Entry& entry, bool is_bounded) {
+  participant::RangeRead read{
+      context_.state.rows, participant::Reader::make_snapshot(attempt_, snapshot_),
+      is_bounded ? kMaxStepCost - std::min(range_cost_, kMaxStepCost) : SIZE_MAX};
+  read.read_range(entry.request.range, entry.request.row_limit, &entry.rows);
+  context_.node.charge_rows(read.cost, 0);
+  range_cost_ += is_bounded ? read.cost : 0;
+  if (read.is_complete()) {
+    reads_.complete_entry(entry, snapshot_);
+    has_unlogged_reading_ |= read.has_unlogged_reading;
+  } else {
+    // The read service repeats the read, and these rows are not counted.
+    entry.rows = std::vector<program::StoredRow>();
+  }
+}
+
 const std::vector<program::StoredRow>* AttemptReadSource::read_rows(
     const program::ReadRequest& request) {
   const auto [entry, is_new] = reads_.find_or_add(request, locks_all_reads_);
+  const bool is_bounded = is_bounded_ && !request.range.is_point();
   if (is_new && entry->lock == site::LockMode::kNone && request.site == context_.get_site() &&
       !reads_.is_full() && !participant::is_system_key(request.range.begin)) {
-    participant::RangeRead read{context_.state.rows,
-                                participant::Reader::make_snapshot(attempt_, snapshot_)};
-    read.read_range(request.range, request.row_limit, &entry->rows);
-    context_.node.charge_rows(read.row_count, read.byte_count);
-    if (read.is_complete()) {
-      reads_.complete_entry(*entry, snapshot_);
-      has_unlogged_reading_ |= read.has_unlogged_reading;
-    } else {
-      // The read service repeats the read, and these rows are not counted.
-      entry->rows = std::vector<program::StoredRow>();
-    }
+    read_local_rows(*entry, is_bounded);
+  } else if (is_bounded && entry->read_at) {
+    range_cost_ += entry->rows.size();
+    has_withheld_rows_ |= range_cost_ > kMaxStepCost || !entry->encoded_rows.empty();
+  } else if (!entry->encoded_rows.empty()) {
+    entry->rows = entry->decode_rows();
+    Bytes().swap(entry->encoded_rows);
   }
-  return entry->read_at ? &entry->rows : nullptr;
+  return entry->read_at && !has_withheld_rows_ ? &entry->rows : nullptr;
 }
 
 }  // namespace firmdb::txn

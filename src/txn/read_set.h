@@ -4,6 +4,7 @@
 #include <memory>
 #include <unordered_map>
 
+#include "participant/range_read.h"
 #include "program/executor.h"
 #include "site/leader_context.h"
 
@@ -11,7 +12,7 @@ namespace firmdb::txn {
 
 class ReadSet {
  public:
-  static constexpr std::size_t kMaxBytes = std::size_t{32} << 20U;
+  static constexpr std::size_t kMaxBytes = participant::kMaxAttemptReadBytes;
 
   struct Entry {
     program::ReadRequest request;
@@ -19,6 +20,10 @@ class ReadSet {
     /// nullopt until the rows arrive.
     std::optional<Timestamp> read_at;
     std::vector<program::StoredRow> rows;
+    /// See site::ReadResult.
+    Bytes encoded_rows;
+
+    [[nodiscard]] std::vector<program::StoredRow> decode_rows() const;
   };
 
   /// Returns the entry for `request` and whether it is new. Entries never move.
@@ -54,26 +59,35 @@ class ReadSet {
   std::size_t byte_count_ = 0;
 };
 
-/// Serves one run of the executor. A snapshot read of the home site completes at once.
+/// Serves one run of the executor. A small snapshot read of the home site completes at once.
 class AttemptReadSource final : public program::ReadSource {
  public:
+  /// With `is_bounded`, all range reads of the run together cost at most one step.
   AttemptReadSource(site::LeaderContext& context, ReadSet& reads, const state::AttemptId& attempt,
-                    Timestamp snapshot, bool locks_all_reads)
+                    Timestamp snapshot, bool locks_all_reads, bool is_bounded)
       : context_(context),
         reads_(reads),
         attempt_(attempt),
         snapshot_(snapshot),
-        locks_all_reads_(locks_all_reads) {}
+        locks_all_reads_(locks_all_reads),
+        is_bounded_(is_bounded) {}
 
   const std::vector<program::StoredRow>* read_rows(const program::ReadRequest& request) override;
   [[nodiscard]] bool has_unlogged_reading() const { return has_unlogged_reading_; }
+  /// Rows that have arrived were withheld because of the bound, so the run's result is void.
+  [[nodiscard]] bool has_withheld_rows() const { return has_withheld_rows_; }
 
  private:
+  void read_local_rows(ReadSet::Entry& entry, bool is_bounded);
+
   site::LeaderContext& context_;
   ReadSet& reads_;
   state::AttemptId attempt_;
   Timestamp snapshot_;
   bool locks_all_reads_;
+  bool is_bounded_;
+  std::size_t range_cost_ = 0;
+  bool has_withheld_rows_ = false;
   bool has_unlogged_reading_ = false;
 };
 

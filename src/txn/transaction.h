@@ -102,6 +102,8 @@ struct ClientRequest {
   bool is_declared_read_only = false;
   /// The compiled SQL of the current step.
   std::shared_ptr<const program::Program> statement;
+  /// The reply to the last statement. It is empty while it is encoded in the background.
+  std::shared_ptr<Bytes> statement_reply;
 
   [[nodiscard]] bool is_interactive() const { return mode >= protocol::ExecuteMode::kStatement; }
 };
