@@ -11,9 +11,12 @@ namespace {
 
 constexpr int kUsageExitCode = 2;
 constexpr std::size_t kMaxPrintedViolations = 3;
+/// Indexed by Variant.
+constexpr std::array<const char*, 3> kVariantNames{"standard", "dense_faults", "contended_cpus"};
 
 struct CommandOptions {
   std::string seeds;
+  Variant variant = Variant::kStandard;
   SiteId scale_site_count = 0;
   unsigned job_count = std::max(1U, std::thread::hardware_concurrency());
   std::int64_t duration_ms = kDefaultLoadDuration / 1ms;
@@ -44,7 +47,7 @@ int run_seed_range(const CommandOptions& options) {
   std::uint64_t seed_count = 0;
   std::set<std::uint64_t> failed_seeds;
   const auto run_seed = [&](std::uint64_t seed) {
-    Scenario scenario = draw_scenario(seed, options.duration_ms * 1ms);
+    Scenario scenario = draw_scenario(seed, options.duration_ms * 1ms, options.variant);
     scenario.cluster.is_tracing = options.is_tracing;
     return Simulation(scenario).run();
   };
@@ -70,9 +73,19 @@ int run_seed_range(const CommandOptions& options) {
     return 0;
   }
   fmt::print(
-      "{} of {} seeds failed; reproduce with: firmdb-sim --seeds {} --duration-ms {} --trace\n",
-      failed_seeds.size(), seed_count, *failed_seeds.begin(), options.duration_ms);
+      "{} of {} seeds failed; reproduce with: firmdb-sim --seeds {} --variant {} --duration-ms {} "
+      "--trace\n",
+      failed_seeds.size(), seed_count, *failed_seeds.begin(),
+      kVariantNames.at(static_cast<std::size_t>(options.variant)), options.duration_ms);
   return 1;
+}
+
+void add_variant_option(CLI::App& app, Variant& variant) {
+  const auto set_variant = [&variant](const std::string& name) {
+    variant = static_cast<Variant>(std::ranges::find(kVariantNames, name) - kVariantNames.begin());
+  };
+  app.add_option_function<std::string>("--variant", set_variant, "How to change each scenario")
+      ->check(CLI::IsMember(std::vector<std::string>(kVariantNames.begin(), kVariantNames.end())));
 }
 
 void print_traffic(std::string_view label, const TrafficReport& traffic) {
@@ -102,6 +115,7 @@ int main(int argc, char** argv) {
   mode->add_option("--scale", options.scale_site_count,
                    "Report the cost per node of this many sites")
       ->check(CLI::Range(2U, firmdb::kMaxSiteCount));
+  firmdb::sim::add_variant_option(app, options.variant);
   app.add_option("--jobs", options.job_count, "Number of processes")->check(CLI::Range(1, 1'000));
   app.add_option("--duration-ms", options.duration_ms, "Simulated time under load for each seed")
       ->check(CLI::Range(1, 3'600'000))

@@ -87,9 +87,26 @@ FaultGeneratorOptions draw_faults(Random& random) {
           .max_duration = random.draw_choice<Duration>({60ms, 200ms, 400ms})};
 }
 
+void use_dense_faults(Random& random, Scenario& scenario) {
+  ClusterOptions& cluster = scenario.cluster;
+  while (cluster.replica_count == 1) {
+    cluster = draw_cluster(random);
+  }
+  cluster.links.loss_ratio = 0;
+  FaultGeneratorOptions& faults = scenario.faults;
+  for (faults = {}; faults.kinds.empty();) {
+    faults = draw_faults(random);
+    std::erase_if(faults.kinds, [](FaultKind kind) {
+      return kind == FaultKind::kClockStep || kind == FaultKind::kSessionReset ||
+             kind > FaultKind::kSitePause;
+    });
+  }
+  faults.mean_interval = 60ms;
+}
+
 }  // namespace
 
-Scenario draw_scenario(std::uint64_t seed, Duration load_duration) {
+Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant variant) {
   Random random(seed);
   const auto scale = static_cast<int>(std::max<std::int64_t>(1, load_duration / 1s));
   Scenario scenario{draw_cluster(random), load_duration, draw_transactions(random)};
@@ -103,6 +120,11 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration) {
   scenario.burst_count = random.draw_boolean(0.15) ? scale : 0;
   scenario.has_lagging_subscriber = random.draw_boolean(0.3);
   scenario.faults = draw_faults(random);
+  if (variant == Variant::kDenseFaults) {
+    use_dense_faults(random, scenario);
+  } else if (variant == Variant::kContendedCpus) {
+    scenario.contended_ratio = random.draw_choice({0.2, 0.6, 1.0});
+  }
   return scenario;
 }
 

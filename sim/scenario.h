@@ -22,10 +22,22 @@ struct Scenario {
   int burst_count = 0;
   bool has_lagging_subscriber = false;
   FaultGeneratorOptions faults;
+  /// The share of the time in which a node is told that its CPU is contended.
+  double contended_ratio = 0;
+};
+
+/// A change to the scenario that a seed draws.
+enum class Variant : std::uint8_t {
+  kStandard,
+  /// Frequent faults in a replicated cluster, and nothing that suspends P2's time limits.
+  kDenseFaults,
+  /// Nodes enter and leave the mode of Shard::set_cpu_contended().
+  kContendedCpus,
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of
 /// them rarely reaches the states that a few of them lead to.
-Scenario draw_scenario(std::uint64_t seed, Duration load_duration = kDefaultLoadDuration);
+Scenario draw_scenario(std::uint64_t seed, Duration load_duration = kDefaultLoadDuration,
+                       Variant variant = Variant::kStandard);
 
 }  // namespace firmdb::sim

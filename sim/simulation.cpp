@@ -97,6 +97,9 @@ void Simulation::start_workloads(WallTime end_time) {
   if (scenario_.has_lagging_subscriber) {
     start_lagging_subscriber(cluster_, end_time, history_);
   }
+  if (scenario_.contended_ratio > 0) {
+    draw_contended_nodes();
+  }
   fault_generator_.start(end_time);
   lock_monitor_.start();
 }
@@ -110,6 +113,17 @@ void Simulation::schedule_burst(WallTime end_time) {
     injector_.slow_cpus(cluster_.list_replicas(site), random.draw_duration(10us, 150us), 100ms);
     transactions_.submit_burst(site, static_cast<int>(random.draw_integer(90, 300)));
   });
+}
+
+void Simulation::draw_contended_nodes() {
+  Random& random = cluster_.get_random();
+  for (Node& node : cluster_.get_nodes()) {
+    if (node.get_process().is_running()) {
+      node.get_shard().set_cpu_contended(random.draw_boolean(scenario_.contended_ratio));
+    }
+  }
+  cluster_.get_scheduler().schedule_after(random.draw_exponential(100ms),
+                                          [this] { draw_contended_nodes(); });
 }
 
 bool Simulation::expect_progress(std::string_view check, const std::function<bool()>& condition) {
