@@ -1,0 +1,24 @@
+#include <gtest/gtest.h>
+
+#include "sim/simulation.h"
+
+namespace firmdb::sim {
+namespace {
+
+SimulationResult run_seed(std::uint64_t seed, Variant variant) {
+  return Simulation(draw_scenario(seed, kDefaultLoadDuration, variant)).run();
+}
+
+using ContendedCpusTest = testing::TestWithParam<int>;
+
+// A contended participant defers recovery, so docs/promises.md excludes its lock release time.
+TEST_P(ContendedCpusTest, ViolatesAtMostTheLockReleaseTime) {
+  for (const Violation& violation : run_seed(GetParam(), Variant::kContendedCpus).violations) {
+    EXPECT_EQ(violation.check, "P2.locks_released") << violation.description;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ContendedCpusTest, testing::Range(1, 31));
+
+}  // namespace
+}  // namespace firmdb::sim
