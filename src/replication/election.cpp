@@ -47,14 +47,26 @@ void Election::on_leader_contact(ReplicaIndex leader) {
     context_.health.record_silence(context_.get_time() - last_contact_ -
                                    context_.get_max_round_trip());
   }
+  context_.log.set_next_term_reserved(false);
   last_leader_ = leader;
   last_leader_term_ = context_.log.get_term();
   timer_start_ = last_contact_ = context_.get_time();
   has_participated_ = context_.get_time() < in_progress_until_;
   yield_until_.reset();
+  quorum_lost_at_.reset();
   pre_vote_.reset();
   vote_.reset();
   pre_vote_requests_ = {};
+}
+
+// The leader has already waited for two heartbeat intervals without hearing a majority. Its first
+// report does not count, because this replica's reply to it may restore the majority.
+void Election::on_quorum_lost() {
+  quorum_lost_at_ = quorum_lost_at_.value_or(context_.get_time());
+  if (!is_candidate() && context_.get_time() >= *quorum_lost_at_ + get_stagger_interval()) {
+    timer_start_ =
+        std::min(timer_start_, last_contact_ - (context_.options.min_election_timeout / 3));
+  }
 }
 
 void Election::on_vote_request(ReplicaIndex candidate, const VoteRequest& request) {
@@ -66,6 +78,11 @@ void Election::on_vote_request(ReplicaIndex candidate, const VoteRequest& reques
     unsent_grant_ = request.token;
     record_participation();
     pre_vote_.reset();
+  } else if (vote_) {
+    // The vote may be split. Of two rivals, exactly one starts the next term without a timeout.
+    vote_->has_weaker_rival =
+        vote_->has_weaker_rival || std::pair(request.last_position, context_.self) <
+                                       std::pair(context_.log.get_last_position(), candidate);
   } else if (!voted_for_ && !pre_vote_ && !is_impaired_ && last_leader_ != context_.self) {
     // The log of `candidate` is too short, so its election may fail.
     start_pre_vote();
@@ -96,10 +113,12 @@ void Election::record_participation() {
 }
 
 void Election::answer_pre_vote_requests() {
-  // The requesters have not voted for this candidate, which yields only if it cannot win.
+  // The requesters have not voted for this candidate, which yields only if it cannot win or its
+  // votes are overdue.
   const auto refusal_count = std::ranges::count_if(
       pre_vote_requests_, [](const auto& request) { return request.has_value(); });
-  if (vote_ && !pre_vote_ && std::cmp_less(refusal_count, context_.quorum_size)) {
+  if (vote_ && !pre_vote_ && std::cmp_less(refusal_count, context_.quorum_size) &&
+      !context_.check_deadline(vote_->durable_at + get_stagger_interval())) {
     return;
   }
   for (const ReplicaIndex peer : context_.peers) {
@@ -160,13 +179,21 @@ Election::Outcome Election::poll() {
       timer_start_ = last_contact_ = context_.get_time();
     }
   }
+  if (vote_ && is_term_durable) {
+    vote_->durable_at = std::min(vote_->durable_at, context_.get_time());
+  }
   if (vote_ && poll_ballot(*vote_, false)) {
     return Outcome::kWonVote;
+  }
+  if (vote_ && vote_->has_weaker_rival && is_term_durable &&
+      context_.check_deadline(vote_->durable_at + (context_.options.heartbeat_interval / 2))) {
+    return Outcome::kWonPreVote;
   }
   if (vote_ && !is_term_durable) {
     // The voters' disks are probably as slow, and a new term would restart their writes.
     timer_start_ = std::max(timer_start_, context_.get_time());
   }
+  context_.log.set_next_term_reserved(is_election_likely());
   if (is_term_durable) {
     answer_pre_vote_requests();
     if (context_.check_deadline(get_deadline())) {
@@ -174,6 +201,14 @@ Election::Outcome Election::poll() {
     }
   }
   return pre_vote_ && poll_ballot(*pre_vote_, true) ? Outcome::kWonPreVote : Outcome::kNone;
+}
+
+// A longer silence without a new term means that only this replica has lost the leader.
+bool Election::is_election_likely() {
+  return last_leader_term_ == context_.log.get_term() &&
+         context_.check_deadline(get_silence_deadline()) &&
+         context_.get_time() < last_contact_ + (2 * context_.get_election_timeout()) +
+                                   context_.get_shard_round_trip();
 }
 
 void Election::start_pre_vote() {

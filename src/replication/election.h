@@ -20,6 +20,8 @@ class Election {
   void on_peer_heard(ReplicaIndex peer);
   /// Restarts the election timer. `leader` is this replica when it steps down.
   void on_leader_contact(ReplicaIndex leader);
+  /// The leader reports that it hears no majority. Shortens the election timeout.
+  void on_quorum_lost();
   /// Both messages must be of the current term.
   void on_vote_request(ReplicaIndex candidate, const VoteRequest& request);
   void on_vote_grant(ReplicaIndex voter, const VoteGrant& grant);
@@ -44,11 +46,17 @@ class Election {
     Token first_token = 0;
     RunningTime started_at;
     RunningTime next_request;
+    /// When the term of a vote became durable.
+    RunningTime durable_at = RunningTime::max();
+    /// Another candidate of the term has a shorter log, or an equal log and a higher index.
+    bool has_weaker_rival = false;
     std::bitset<kMaxReplicaCount> grants;
   };
 
   void answer_pre_vote_requests();
   void answer_pre_vote_request(ReplicaIndex candidate, const VoteRequest& request);
+  /// Also requests a poll at the time at which it becomes true.
+  bool is_election_likely();
   void start_pre_vote();
   void record_participation();
   [[nodiscard]] Duration get_delay_allowance() const;
@@ -75,6 +83,8 @@ class Election {
   /// The last time that a leader was heard or a vote was sent.
   RunningTime last_contact_;
   RunningTime timer_start_;
+  /// The first heartbeat without a quorum since last_contact_.
+  std::optional<RunningTime> quorum_lost_at_;
   /// Set once between two contacts, so a candidate that cannot win does not block the others.
   std::optional<RunningTime> yield_until_;
   /// Requests that wait until the leader has been silent for long enough.

@@ -86,8 +86,21 @@ void EntryLog::flush_writes() {
 
 void EntryLog::set_term(Term term) {
   FIRMDB_ASSERT(term > term_);
+  if (next_term_sequence_ && term == get_next_term(term_)) {
+    term_sequence_ = *next_term_sequence_;
+  } else {
+    term_sequence_ = last_sequence_ = store_.write_term(term);
+  }
   term_ = term;
-  term_sequence_ = last_sequence_ = store_.write_term(term);
+  next_term_sequence_.reset();
+}
+
+// Invariant: no write after term_sequence_ stores a term below term_.
+void EntryLog::set_next_term_reserved(bool is_reserved) {
+  if (is_reserved != next_term_sequence_.has_value()) {
+    last_sequence_ = store_.write_term(is_reserved ? get_next_term(term_) : term_);
+    next_term_sequence_ = is_reserved ? std::optional(last_sequence_) : std::nullopt;
+  }
 }
 
 void EntryLog::append_entry(LogPosition position, ByteView payload) {

@@ -11,6 +11,8 @@ namespace firmdb::replication {
 /// The size that an entry counts for in every byte limit.
 constexpr std::size_t get_entry_cost(ByteView payload) { return payload.size() + 64; }
 
+constexpr Term get_next_term(Term term) { return Term{static_cast<std::uint32_t>(term) + 1}; }
+
 class EntryLog {
  public:
   /// Loads the recovered log, and discards it unless it continues the recovered checkpoint.
@@ -21,6 +23,9 @@ class EntryLog {
   void flush_writes();
 
   void set_term(Term term);
+  /// With `is_reserved`, stores the term after the current one, so that entering it needs no write.
+  /// A restart would enter it, so the caller ends the reservation once no election is likely.
+  void set_next_term_reserved(bool is_reserved);
   /// Replaces the entries at and after position.index, none of which may be committed.
   void append_entry(LogPosition position, ByteView payload);
   void raise_commit_index(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
@@ -80,6 +85,8 @@ class EntryLog {
   std::deque<PendingWrite> pending_writes_;
   std::size_t unsynced_bytes_ = 0;
   WriteSequence term_sequence_ = 0;
+  /// Set while the latest term write is that of term_ + 1.
+  std::optional<WriteSequence> next_term_sequence_;
   WriteSequence last_sequence_ = 0;
   WriteSequence flushed_sequence_ = 0;
 };

@@ -31,7 +31,13 @@ void HealthMonitor::advance_time(MonotonicTime now) {
   last_event_ = now;
   const Duration lateness = std::min(elapsed, now - std::min(now, expected_poll_));
   const bool is_late = lateness > options_.stall_threshold;
-  const Duration busy_time = sample_busy_time(now, is_late);
+  const Duration tolerance = options_.stall_threshold / 4;
+  const bool is_heartbeat_late =
+      std::min(lateness, elapsed - options_.heartbeat_interval) > tolerance;
+  const Duration busy_time = sample_busy_time(now, is_late || is_heartbeat_late);
+  if (is_heartbeat_late && elapsed - busy_time > options_.heartbeat_interval + tolerance) {
+    record_stall({now - elapsed, now, std::min(lateness, elapsed - busy_time)});
+  }
   if (is_late) {
     // Some time must pass, or the timers of a continually stalled process would never expire.
     elapsed = std::min(elapsed, options_.heartbeat_interval);
@@ -52,6 +58,18 @@ void HealthMonitor::advance_time(MonotonicTime now) {
     *bucket = std::clamp(*bucket - leaked, Duration::zero(), 10 * options_.min_election_timeout);
   }
   adjust_backoff(-std::chrono::duration<double>(elapsed) / options_.timeout_half_life);
+}
+
+// A single stall is over when it is noticed. Consecutive ones predict more, and every step of a
+// decision would wait for one.
+void HealthMonitor::record_stall(const Stall& stall) {
+  const Duration lateness = stall.lateness + last_stall_.value_or(Stall()).lateness;
+  if (last_stall_ && stall.begin - last_stall_->end < lateness / 2 &&
+      lateness > 3 * options_.stall_threshold / 2) {
+    cpu_starved_until_ = running_time_ + (10 * options_.min_election_timeout);
+    cpu_contended_until_ = running_time_ + kStarvationPenalty;
+  }
+  last_stall_ = stall;
 }
 
 Duration HealthMonitor::sample_busy_time(MonotonicTime now, bool is_late) {
@@ -109,7 +127,8 @@ Duration HealthMonitor::get_silence_timeout() const {
 }
 
 bool HealthMonitor::is_cpu_starved() const {
-  return recent_starved_time_ > 2 * options_.min_election_timeout;
+  return recent_starved_time_ > 2 * options_.min_election_timeout ||
+         running_time_ < cpu_starved_until_;
 }
 
 }  // namespace firmdb::replication

@@ -29,7 +29,8 @@ class HealthMonitor {
   [[nodiscard]] RunningTime get_running_time() const { return running_time_; }
   /// min_election_timeout times the backoff.
   [[nodiscard]] Duration get_silence_timeout() const;
-  /// The process has recently been stalled, and not busy, for more than about a fifth of the time.
+  /// The process has recently been stalled, and not busy, twice in succession or for more than
+  /// about a fifth of the time.
   [[nodiscard]] bool is_cpu_starved() const;
   [[nodiscard]] bool is_disk_stalled() const { return running_time_ < disk_stalled_until_; }
   /// Milder and longer-lasting forms of the two conditions. They disqualify a successor, so that a
@@ -38,8 +39,16 @@ class HealthMonitor {
   [[nodiscard]] bool is_disk_slow() const { return running_time_ < disk_slow_until_; }
 
  private:
+  /// The interval before a late event, if the thread did no work for over a heartbeat interval.
+  struct Stall {
+    MonotonicTime begin;
+    MonotonicTime end;
+    Duration lateness{};
+  };
+
   /// The increase of ReplicaOptions::read_busy_time since about the previous event, if it is known.
   Duration sample_busy_time(MonotonicTime now, bool is_late);
+  void record_stall(const Stall& stall);
   void adjust_backoff(double change);
 
   const ReplicaOptions& options_;
@@ -58,6 +67,8 @@ class HealthMonitor {
   double backoff_level_ = 0;
   WriteSequence watched_write_ = 0;
   RunningTime watched_since_;
+  std::optional<Stall> last_stall_;
+  RunningTime cpu_starved_until_;
   RunningTime cpu_contended_until_;
   RunningTime disk_slow_until_;
   RunningTime disk_stalled_until_;

@@ -10,6 +10,10 @@ constexpr Duration kMaxHedgeDelay = std::chrono::milliseconds(8);
 constexpr Duration kEagerSyncPeriod = std::chrono::milliseconds(10);
 constexpr std::size_t kMaxDeferredBytes = std::size_t{256} << 10U;
 
+Duration get_reply_timeout(const Context& context) {
+  return (context.options.heartbeat_interval / 2) + (2 * context.get_max_round_trip());
+}
+
 }  // namespace
 
 Leader::Leader(Context& context, ConfirmationRounds& rounds)
@@ -79,6 +83,9 @@ void Leader::advance_commit_index() {
 }
 
 void Leader::send_messages() {
+  if (handover_ && context_.check_deadline(handover_->retry_at)) {
+    replace_silent_successor();
+  }
   if (rounds_.requested > rounds_.started && rounds_.confirmed == rounds_.started) {
     ++rounds_.started;
     round_token_ = context_.issue_token();
@@ -143,9 +150,31 @@ std::optional<ReplicaIndex> Leader::find_successor(std::optional<ReplicaIndex> t
 }
 
 void Leader::start_handover(ReplicaIndex successor) {
-  handover_ = {successor, context_.get_time() + context_.get_election_timeout()};
-  context_.issue_token();  // Makes the next heartbeat due.
+  // A new token makes the next heartbeat due.
+  handover_ = {successor, context_.issue_token(), context_.get_time() + get_reply_timeout(context_),
+               context_.get_time() + context_.get_election_timeout()};
   ++context_.counters.handovers;
+}
+
+// Every follower acknowledges the token of a handover at once.
+void Leader::replace_silent_successor() {
+  std::optional<ReplicaIndex> replacement;
+  for (const FollowerStream& stream : streams_) {
+    if (stream.get_voter_ack().token < handover_->token) {
+      continue;
+    }
+    if (stream.get_peer() == handover_->successor) {
+      return;
+    }
+    if (stream.get_voter_ack().readiness >= Readiness::kHealthy && !stream.is_catching_up()) {
+      replacement = stream.get_peer();
+    }
+  }
+  if (replacement) {
+    handover_->successor = *replacement;
+    handover_->retry_at = RunningTime::max();
+    context_.issue_token();
+  }
 }
 
 bool Leader::must_step_down() const {

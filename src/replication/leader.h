@@ -51,10 +51,14 @@ class Leader {
   };
   struct Handover {
     ReplicaIndex successor = 0;
+    Token token = 0;
+    /// When to select another successor, if this one has been silent.
+    RunningTime retry_at;
     RunningTime deadline;
   };
 
   /// The greatest value that a majority has reached.
+  void replace_silent_successor();
   template <typename Value, typename Getter>
   Value get_quorum_value(Value own_value, Getter get_value) const;
   void confirm_round();

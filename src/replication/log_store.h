@@ -72,6 +72,7 @@ class LogStore {
   /// The cause of StoreProgress::has_failed.
   [[nodiscard]] virtual std::string get_failure() const = 0;
 
+  /// Replaces the stored term, also with a lower one.
   virtual WriteSequence write_term(Term term) = 0;
   /// Atomically removes the entries at and after position.index and appends a copy of `payload`,
   /// which may be empty. Unless the log is empty, position.index is at most the last index + 1.

@@ -46,6 +46,9 @@ class Replica : public ReplicatedLog {
   /// Has the contract of Actor::poll. Call it also when the store completes an operation.
   MonotonicTime poll(Instant now);
 
+  /// Starts a handover that is due. After a stall, that must not wait for the queued messages.
+  void check_health(Instant now);
+
   void propose_entry(ByteView entry) override;
   std::uint64_t request_confirmation() override;
   [[nodiscard]] std::uint64_t get_confirmed_round() const override;

@@ -6,6 +6,9 @@ namespace firmdb::replication {
 namespace {
 
 constexpr Duration kTransferRequestLifetime = std::chrono::seconds(1);
+/// A leader with a wrong clock or a stalled disk still commits. It first settles the transactions
+/// that its election has delayed.
+constexpr Duration kMinTermDuration = std::chrono::milliseconds(100);
 constexpr std::string_view kCpuStarved = "cpu_starved";
 
 }  // namespace
@@ -31,6 +34,16 @@ MonotonicTime ReplicaCore::poll(Instant now) {
     run_steps();
   }
   return context_.health.schedule_poll(context_.next_poll);
+}
+
+void ReplicaCore::check_health(Instant now) {
+  now_ = now;
+  context_.health.advance_time(now.monotonic);
+  auto* const leader = std::get_if<Leader>(&role_);
+  if (leader != nullptr && !leader->is_handing_over() && context_.health.is_cpu_starved()) {
+    consider_handover(*leader);
+    leader->send_messages();
+  }
 }
 
 void ReplicaCore::run_steps() {
@@ -103,6 +116,7 @@ void ReplicaCore::poll_election() {
   } else if (outcome == Election::Outcome::kWonVote) {
     copy_sender_.cancel_copies();
     role_.emplace<Leader>(context_, rounds_);
+    elected_at_ = context_.get_time();
   }
 }
 
@@ -132,6 +146,9 @@ void ReplicaCore::consider_handover(Leader& leader) {
     successor = leader.find_successor(transfer_request_.target, Readiness::kImpaired);
   } else if (now >= next_health_handover_ && is_impaired()) {
     cause = *find_impairment();
+    if (!context_.health.is_cpu_starved() && now < elected_at_ + kMinTermDuration) {
+      return;
+    }
     successor = leader.find_successor(
         std::nullopt, cause == kCpuStarved ? Readiness::kUncontended : Readiness::kHealthy);
     if (successor) {
@@ -164,7 +181,7 @@ void ReplicaCore::enter_term(Term term) {
 }
 
 void ReplicaCore::start_election() {
-  enter_term(Term{static_cast<std::uint32_t>(get_term()) + 1});
+  enter_term(get_next_term(get_term()));
   election_.start_vote();
 }
 
@@ -187,6 +204,12 @@ void ReplicaCore::stop_serving(std::string_view cause) {
 
 void ReplicaCore::enter_failed_state(std::string cause) {
   stop_serving("storage_failed");
+  if (auto* const leader = std::get_if<Leader>(&role_)) {
+    if (const auto successor = leader->find_successor(std::nullopt, Readiness::kImpaired)) {
+      leader->start_handover(*successor);
+      leader->send_messages();
+    }
+  }
   leave_role();
   checkpointer_.cancel_snapshot();
   role_.emplace<Failed>(Failed{std::move(cause)});

@@ -19,6 +19,7 @@ class ReplicaCore {
 
   void on_message(ReplicaIndex from, ByteView encoded, Instant now);
   MonotonicTime poll(Instant now);
+  void check_health(Instant now);
   void propose_entry(ByteView entry);
   void transfer_leadership(std::optional<ReplicaIndex> target);
 
@@ -91,6 +92,7 @@ class ReplicaCore {
   std::string_view leadership_loss_cause_;
   TransferRequest transfer_request_;
   RunningTime next_health_handover_;
+  RunningTime elected_at_;
   Instant now_{};
 };
 

@@ -142,8 +142,12 @@ void ReplicaCore::handle_message(ReplicaIndex from, const Append& append) {
     return;
   }
   auto& follower = std::get<Follower>(role_);
-  if (follower.record_sequence(append) && (is_new_leader || append.has_quorum)) {
-    election_.on_leader_contact(from);
+  if (follower.record_sequence(append)) {
+    if (is_new_leader || append.has_quorum) {
+      election_.on_leader_contact(from);
+    } else {
+      election_.on_quorum_lost();
+    }
   }
   follower.on_append(append);
 }

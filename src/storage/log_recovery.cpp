@@ -38,7 +38,7 @@ void replay_records(const ParsedSegment& segment, replication::RecoveredLog& log
     if (const EntryRecord* entry = replay_record(record, log.first_index, log.entry_terms)) {
       log.entry_terms.push_back(entry->position.term);
     } else if (const auto* term_record = std::get_if<TermRecord>(&record)) {
-      log.term = std::max(log.term, term_record->term);
+      log.term = term_record->term;
     }
   }
 }

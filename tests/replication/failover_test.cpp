@@ -57,7 +57,7 @@ TEST(FailoverTest, LeaderThatCannotReceive) {
   EXPECT_LE(measure_failover([](TestShard& shard, Machine& leader) {
               shard.isolate_machine(leader, false, true);
             }),
-            20ms);
+            15ms);
 }
 
 TEST(FailoverTest, IntermittentlySlowLeader) {
@@ -67,6 +67,36 @@ TEST(FailoverTest, IntermittentlySlowLeader) {
               }),
               stop_time > 10ms ? 15ms : 100ms);
   }
+}
+
+TEST(FailoverTest, LeaderHandsOverAfterTwoConsecutiveStalls) {
+  EXPECT_LE(measure_failover([&](TestShard& shard, Machine& leader) {
+              pause_repeatedly(shard, leader, [] { return 200us; }, [] { return 5ms; });
+            }),
+            15ms);
+}
+
+TEST(FailoverTest, LeaderHandsOverWhenItsDiskFails) {
+  TestShard shard({});
+  shard.scheduler.run_for(100ms);
+  Machine& leader = shard.wait_until_stable();
+  leader.disk.inject_failure();
+  EXPECT_LE(shard.wait_for_failover(leader), 5ms);
+  EXPECT_EQ(leader.get_role(), "failed");
+}
+
+TEST(FailoverTest, ElectionWaitsForOnlyOneSync) {
+  EXPECT_LE(measure_failover(crash_leader, {.sync_delay = 2500us}), 14500us);
+}
+
+TEST(FailoverTest, HandoverReplacesAPausedSuccessor) {
+  EXPECT_LE(measure_failover([](TestShard& shard, Machine& leader) {
+              Machine& target = shard.get_peer(leader);
+              target.process.pause();
+              leader.node->get_replica().transfer_leadership(target.index);
+              leader.process.request_poll();
+            }),
+            5ms);
 }
 
 TEST(FailoverTest, DeadLeaderAcrossSites) {
@@ -83,7 +113,7 @@ TEST(FailoverTest, LateDuplicatesDoNotHideALeaderThatCannotReceive) {
       return message.to == leader.index;
     };
   };
-  EXPECT_LE(measure_failover(drop_input, {.replay_ratio = 0.3}), 20ms);
+  EXPECT_LE(measure_failover(drop_input, {.replay_ratio = 0.3}), 15ms);
 }
 
 TEST(FailoverTest, RestartOfTheOldLeaderDoesNotDelayTheElection) {
@@ -173,6 +203,26 @@ TEST_F(StabilityTest, ReturningFollowerDoesNotDisturbTheLeader) {
   EXPECT_LE(shard_.measure_commit_gap(200ms), 2ms);
   EXPECT_EQ(follower_.get_role(), "follower");
   EXPECT_EQ(shard_.checker.get_leader_count(), 1);
+}
+
+TEST_F(StabilityTest, RestartAfterASilenceDoesNotEnterTheReservedTerm) {
+  const Term term = follower_.disk.get_image().term;
+  shard_.isolate_machine(follower_);
+  shard_.scheduler.run_for(9ms);
+  EXPECT_GT(follower_.disk.get_image().term, term);
+  shard_.scheduler.run_for(30ms);
+  follower_.crash_node();
+  shard_.cut_links.clear();
+  follower_.start_node();
+  EXPECT_LE(shard_.measure_commit_gap(200ms), 2ms);
+  EXPECT_EQ(follower_.disk.get_image().term, term);
+}
+
+TEST_F(StabilityTest, NewLeaderWithAStalledDiskPostponesItsHandover) {
+  leader_.node->get_replica().transfer_leadership(follower_.index);
+  shard_.wait_for_failover(leader_);
+  follower_.disk.add_sync_delay(500ms);
+  EXPECT_GE(shard_.wait_for_failover(follower_), 95ms);
 }
 
 TEST_F(StabilityTest, WakingLeaderDoesNotDisturbItsSuccessor) {

@@ -40,6 +40,16 @@ TEST_F(HealthMonitorTest, RepeatedPausesOfABusyThreadAreStarvation) {
   EXPECT_TRUE(monitor_.is_cpu_starved());
 }
 
+TEST_F(HealthMonitorTest, OnlyConsecutiveStallsAreStarvationAtOnce) {
+  run_polls(20, 1ms, 1ms);
+  run_polls(1, 8ms, {});
+  run_polls(20, 1ms, 1ms);
+  run_polls(1, 4ms, {});
+  EXPECT_FALSE(monitor_.is_cpu_starved());
+  run_polls(1, 4ms, {});
+  EXPECT_TRUE(monitor_.is_cpu_starved());
+}
+
 TEST_F(HealthMonitorTest, ReadsTheBusyTimeOnlyForAWhileAfterALatePoll) {
   run_polls(1000, 1ms, 1ms);
   EXPECT_EQ(read_count_, 0);

@@ -104,5 +104,15 @@ TEST_F(TranscriptTest, CountsAndDropsMalformedMessages) {
   EXPECT_EQ(machine_.node->get_status().last_index, LogIndex{0});
 }
 
+TEST_F(TranscriptTest, OnlyTheStrongerRivalEndsASplitVote) {
+  answer_probe(wait_for_probe(), 1);
+  shard_.wait_until([&] { return find_sent<VoteRequest>(1).has_value(); });
+  receive_message(1, 1, VoteGrant{find_sent<VoteRequest>(1)->token, true});
+  receive_message(2, 2, VoteRequest{7, false, make_position(1, 1)}, 4ms);
+  EXPECT_EQ(machine_.node->get_replica().get_term(), Term{2});
+  receive_message(1, 2, VoteRequest{7, false, {}}, kBeforeSync);
+  EXPECT_EQ(machine_.node->get_replica().get_term(), Term{3});
+}
+
 }  // namespace
 }  // namespace firmdb::replication

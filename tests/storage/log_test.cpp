@@ -24,6 +24,15 @@ TEST_F(LogTest, RecoversTermAndEntriesAcrossSegments) {
   }
 }
 
+TEST_F(LogTest, RecoversTheLatestTermEvenIfItIsLower) {
+  reopen_store();
+  store_->write_term(Term{8});
+  write_entries(7, 1, 50);
+  sync_through(store_->write_term(Term{7}));
+  reopen_store();
+  EXPECT_EQ(recovered_.term, Term{7});
+}
+
 TEST_F(LogTest, StoresAnEntryLargerThanASegment) {
   reopen_store();
   const Bytes payload(replication::kMaxEntryBytes, 'y');
