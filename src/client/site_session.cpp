@@ -72,7 +72,10 @@ void SiteSession::update_rejection(const protocol::LeaderInfo& info) {
 }
 
 void SiteSession::handle_disconnect(ReplicaIndex replica) {
-  replicas_[replica].has_accepted_hello = false;
+  if (std::exchange(replicas_[replica].has_accepted_hello, false)) {
+    // The replica may have restarted, and can be elected at any time.
+    next_hello_time_ = MonotonicTime::min();
+  }
   if (replica == leader_) {
     forget_leader();
   } else if (!leader_) {

@@ -5,6 +5,10 @@ namespace {
 
 constexpr Duration kResendInterval = std::chrono::milliseconds(100);
 
+WallTime decode_deadline(const state::Firing& firing) {
+  return decode_bytes<state::Description>(firing.description)->info.deadline;
+}
+
 }  // namespace
 
 HandoffService::HandoffService(site::LeaderContext& context) : context_(context) {
@@ -16,8 +20,10 @@ HandoffService::HandoffService(site::LeaderContext& context) : context_(context)
 }
 
 void HandoffService::send_firing(const state::Firing& firing) {
-  if (context_.router.is_reachable(firing.id.get_home())) {
-    context_.send_completion(firing.id.get_home(), site::Handoff{firing, context_.log.get_clock()});
+  const SiteId home = firing.id.get_home();
+  if (context_.router.is_reachable(home)) {
+    context_.send_completion(home, site::Handoff{firing, context_.log.get_clock()}, 0,
+                             context_.router.is_deadline_near(home, decode_deadline(firing)));
   }
 }
 

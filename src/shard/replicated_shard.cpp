@@ -10,6 +10,8 @@ constexpr std::size_t kTypicalRecordBytes = 128;
 constexpr int kMaxReplicaPolls = 8;
 /// A follower keeps a recovery message for this many failover times.
 constexpr int kBufferedFailoverCount = 4;
+/// A leader that has had no event for this long may have been stalled.
+constexpr Duration kHealthCheckGap = std::chrono::milliseconds(2);
 constexpr Duration kCatalogTimeout = std::chrono::milliseconds(250);
 
 replication::ReplicaOptions make_replica_options(const ShardOptions& options) {
@@ -48,6 +50,9 @@ void ReplicatedShard::set_time(Instant now) {
 }
 
 void ReplicatedShard::on_message(PeerId peer, ByteView message, Instant now) {
+  if (leader_ && now.monotonic - machine_time_.monotonic > kHealthCheckGap) {
+    replica_.check_health(now);
+  }
   set_time(now);
   ++node_.work_count;
   const auto channel = static_cast<Channel>(ByteReader(message).read_byte());
@@ -108,6 +113,11 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
 
   programs_.compile_catalog(state_->catalog);
   if (!leader_) {
+    // The new leader cannot tell a client that has not reconnected since that replica's restart.
+    if (announced_term_ < replica_.get_term() &&
+        replica_.get_leader().value_or(node_.id.replica) != node_.id.replica) {
+      announce_term();
+    }
     return std::min(replica_time, router_.send_heartbeats({}));
   }
   hand_over_if_catalog_is_missing();
@@ -147,6 +157,11 @@ void ReplicatedShard::on_leadership_gained(state::Term term) {
   for (site::FailoverBuffer::Entry& entry : failover_buffer_.take_entries(node_.now.monotonic)) {
     leader_->queue_site_message(entry.sender, std::move(entry.message));
   }
+  announce_term();
+}
+
+void ReplicatedShard::announce_term() {
+  announced_term_ = replica_.get_term();
   ClientLink link = make_link();
   for (const auto& [peer, connection] : connections_) {
     if (!connection.role.empty()) {

@@ -58,6 +58,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
 
   // shard_clients.cpp
   bool handle_client_message(PeerId peer, ByteView message);
+  void announce_term();
   void handle_hello(PeerId peer, Connection& connection, const protocol::Hello& hello);
   void handle_transfer(PeerId peer, const Connection& connection,
                        const protocol::TransferLeadership& request);
@@ -83,6 +84,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   std::size_t handover_count_ = 0;
   /// The machine's clocks at the event being handled.
   Instant machine_time_;
+  /// The latest term that the connected clients were told of.
+  state::Term announced_term_{};
   /// Set when the replica changes something that the leader must act on.
   bool has_replica_progress_ = false;
 };

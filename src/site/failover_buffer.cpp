@@ -11,7 +11,7 @@ bool holds_any_of(const Message& message) {
 }  // namespace
 
 void FailoverBuffer::add_entry(Entry entry) {
-  if (!holds_any_of<Resolve, Inquire, Forgotten, BallotMessage, Recover>(entry.message)) {
+  if (!holds_any_of<Resolve, Inquire, Forgotten, BallotMessage, Recover, Handoff>(entry.message)) {
     return;
   }
   if (entries_.size() == kCapacity) {

@@ -153,5 +153,34 @@ TEST_F(DeposedLeaderTest, ServesNoSnapshotThatLacksPartOfATransfer) {
   EXPECT_GT(get_load(3, 0), kInitialLoad);
 }
 
+TEST_F(FailoverTest, ClientFindsALeaderThatHasJustRestarted) {
+  for (int round = 0; round < 5; ++round) {
+    Node& leader = get_leader(0);
+    const auto successor = static_cast<ReplicaIndex>((leader.get_id().replica + 1) % 3);
+    Node& restarted = cluster.get_node({0, successor});
+    restarted.crash();
+    restarted.start();
+    while (restarted.get_shard().get_status().role == "recovering") {
+      run_for(1ms);
+    }
+    faults.pause_nodes({&leader}, 100ms);
+    const Submission call = submit_call(0, "shed", {0, 0, 1}, {150ms});
+    EXPECT_THAT(wait_for_answer(call), is_committed());
+    EXPECT_LT(call.get_latency(), 20ms);
+    run_until(call.submitted_at + 510ms);
+  }
+}
+
+TEST_F(FailoverTest, NewLeaderStartsAChildFromItsBufferedHandoff) {
+  define(R"(CREATE PROCEDURE delegate() LANGUAGE plpgsql AS $$ BEGIN
+              PERFORM trigger_transaction(shed(2, 0, 10), site => 2);
+            END $$;)");
+  run_for(100ms);
+  faults.pause_nodes({&get_leader(2)}, kFaultDuration);
+  EXPECT_THAT(run_sql(0, "CALL delegate()", {22ms}), is_committed());
+  run_for(100ms);
+  EXPECT_THAT(get_only_outcome("shed").decision, is_committed());
+}
+
 }  // namespace
 }  // namespace firmdb::sim
