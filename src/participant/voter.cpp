@@ -32,7 +32,7 @@ Voter::Voter(site::LeaderContext& context, ConflictManager& conflicts)
     // This term's clock may be below a timestamp that the node learned in an earlier term.
     attempt.validated_timestamp.reset();
     const AttemptHeader& header = attempt.vote.header;
-    schedule_recovery(header, kEarlyRecoveryLead);
+    schedule_recovery(header, context_.router.get_max_live_silence());
     if (!attempt.is_committed) {
       inquiries[header.id.home].attempts.push_back(header.id);
     }
@@ -87,7 +87,7 @@ void Voter::serve_prepare(site::Prepare request) {
       intents.expect_vote_record(*attempt);
       context_.log.append_record(
           state::VoteRecord{encode_temporary(attempt->vote, context_.scratch)});
-      schedule_recovery(header, kEarlyRecoveryLead);
+      schedule_recovery(header, context_.router.get_max_live_silence());
       return;
     } else {
       context_.node.metrics.increment(site::Counter::kPrepareWaits);
@@ -255,7 +255,10 @@ MonotonicTime Voter::poll() {
     }
     const AttemptHeader& header = attempt->vote.header;
     if (!needs_recovery(header)) {
-      schedule_recovery(header, kMinRecoveryInterval);
+      const site::SiteRouter& router = context_.router;
+      const Duration silence =
+          header.id.home == context_.get_site() ? Duration() : router.get_silence(header.id.home);
+      schedule_recovery(header, router.get_max_live_silence() - silence);
       return;
     }
     // A home that is only short of CPU decides by itself, and recovery would take more CPU from it.

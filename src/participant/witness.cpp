@@ -57,6 +57,7 @@ void Witness::handle_recover(SiteId sender, const site::Recover& request) {
     recovery.deadline = header.deadline;
     if (header.witnesses.front() == own_site) {
       recovery.partner = header.witnesses.back();
+      await_proposal(header, recovery);
     }
     recovery_expiries_.add_timer(context_.node.now.monotonic + kRecoveryLifetime, header.id);
   }
@@ -72,7 +73,28 @@ void Witness::handle_recover(SiteId sender, const site::Recover& request) {
   }
 }
 
+// A ballot now would reject a proposal that home sends at its control point. If none arrives, the
+// outcome is abort, which the second witness announces a round trip sooner than a commit.
+void Witness::await_proposal(const state::AttemptHeader& header, Recovery& recovery) {
+  const SiteId home = header.id.home;
+  if (context_.state.witnessed_attempts.find(header.id) != nullptr ||
+      !context_.router.has_heard_recently(home) ||
+      !context_.node.is_plausible_deadline(header.deadline)) {
+    return;
+  }
+  const Instant now = context_.node.now;
+  const WallTime recovery_time =
+      header.deadline - std::clamp(header.recovery_lead, -kMaxTimeout, kMaxTimeout);
+  const Duration delay = (5 * context_.router.get_round_trip(home) / 8) +
+                         context_.log.get_latency() -
+                         std::max(now.wall - recovery_time, Duration());
+  recovery.is_awaiting_proposal = true;
+  recovery.next_ballot_at = now.monotonic + delay;
+  proposal_timeouts_.add_timer(recovery.next_ballot_at, header.id);
+}
+
 void Witness::run_ballot(const state::AttemptId& id, Recovery& recovery) {
+  recovery.is_awaiting_proposal = false;
   const Duration ballot_time =
       context_.router.get_round_trip(*recovery.partner) + (3 * context_.log.get_latency()) + 2ms;
   recovery.ballot_count = std::min(recovery.ballot_count + 1, kMaxBackoffFactor);
@@ -114,10 +136,16 @@ void Witness::send_ballot(const state::AttemptId& id, Recovery& recovery,
 
 void Witness::resend_to_site(SiteId site) {
   for (auto& [id, recovery] : recoveries_) {
-    if (recovery.partner == site) {
+    if (recovery.partner == site && !recovery.is_awaiting_proposal) {
       run_ballot(id, recovery);
     }
   }
+}
+
+void Witness::report_to_home(const state::AttemptId& id, WallTime deadline,
+                             const state::DeciderState& decider) {
+  context_.send_recovery(
+      id.home, site::BallotMessage{id, deadline, kMaxCriticality, BallotStep::kLearn, decider});
 }
 
 bool Witness::finish_recovery(const state::AttemptId& id, const state::DeciderState& decider) {
@@ -133,8 +161,7 @@ bool Witness::finish_recovery(const state::AttemptId& id, const state::DeciderSt
     context_.send_recovery(requester,
                            site::Resolve{{id, recovery.deadline, decider.get_commit_timestamp()}});
   }
-  context_.send_recovery(id.home, site::BallotMessage{id, recovery.deadline, kMaxCriticality,
-                                                      BallotStep::kLearn, decider});
+  report_to_home(id, recovery.deadline, decider);
   recoveries_.erase(entry);
   return true;
 }
@@ -148,12 +175,21 @@ void Witness::on_ballot_logged(const state::BallotRecord& record,
                                                  request.criticality, BallotStep::kLearn, decider},
                              request.criticality, decider.promised != state::kCommitBallot);
   }
+  if (request.step == BallotStep::kJoin && record.partner != request.attempt.home &&
+      !decider.has_accepted_abort() && !context_.node.is_overloaded) {
+    // If the first witness fails now, home needs a ballot of its own, and no revocation.
+    report_to_home(request.attempt, request.deadline, decider);
+  }
   finish_recovery(request.attempt, decider);
   const auto entry = recoveries_.find(request.attempt);
   if (entry == recoveries_.end() || !entry->second.partner) {
     return;
   }
   Recovery& recovery = entry->second;
+  if (recovery.is_awaiting_proposal) {
+    run_ballot(request.attempt, recovery);
+    return;
+  }
   const bool has_started = request.step == BallotStep::kStart;
   recovery.is_starting = recovery.is_starting && !has_started;
   if ((has_started || decider.promised == state::kOverrideBallot) &&
@@ -179,7 +215,14 @@ void Witness::handle_forgotten(const site::Forgotten& message) {
 MonotonicTime Witness::poll() {
   recovery_expiries_.run_due_timers(context_.node.now.monotonic,
                                     [&](const state::AttemptId& id) { recoveries_.erase(id); });
-  return std::min(recovery_expiries_.get_next_time(), collect_garbage());
+  proposal_timeouts_.run_due_timers(context_.node.now.monotonic, [&](const state::AttemptId& id) {
+    if (const auto entry = recoveries_.find(id);
+        entry != recoveries_.end() && entry->second.is_awaiting_proposal) {
+      run_ballot(id, entry->second);
+    }
+  });
+  return std::min(
+      {recovery_expiries_.get_next_time(), proposal_timeouts_.get_next_time(), collect_garbage()});
 }
 
 MonotonicTime Witness::collect_garbage() {

@@ -33,11 +33,16 @@ class Witness {
     unsigned ballot_count = 0;
     /// The promise of a new ballot is appended, but not yet logged.
     bool is_starting = false;
+    /// The first ballot waits for home's proposal, at most until `next_ballot_at`.
+    bool is_awaiting_proposal = false;
   };
 
+  void await_proposal(const state::AttemptHeader& header, Recovery& recovery);
   void run_ballot(const state::AttemptId& id, Recovery& recovery);
   void send_ballot(const state::AttemptId& id, Recovery& recovery,
                    const state::DeciderState& decider);
+  void report_to_home(const state::AttemptId& id, WallTime deadline,
+                      const state::DeciderState& decider);
   /// If `decider` proves the outcome of a recovery, announces it, ends the recovery and returns
   /// true.
   bool finish_recovery(const state::AttemptId& id, const state::DeciderState& decider);
@@ -47,6 +52,7 @@ class Witness {
   site::LeaderContext& context_;
   absl::btree_map<state::AttemptId, Recovery> recoveries_;
   sched::TimerQueue<state::AttemptId> recovery_expiries_;
+  sched::TimerQueue<state::AttemptId> proposal_timeouts_;
   std::size_t collection_cursor_ = 0;
   MonotonicTime next_collection_at_;
 };

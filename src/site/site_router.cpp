@@ -224,7 +224,7 @@ void SiteRouter::select_witnesses() {
   const std::vector<SiteId>& neighbors = node_.topology[node_.id.site].neighbors;
   std::ranges::partial_sort(contacts_, contacts_.begin() + 2, {}, [&](SiteId site) {
     return std::tuple(!peers_[site].is_reachable, std::ranges::count(neighbors, site) == 0,
-                      peers_[site].round_trip, site);
+                      !has_heard_recently(site), peers_[site].round_trip, site);
   });
   witnesses_.assign(contacts_.begin(), contacts_.begin() + 2);
 }
@@ -243,12 +243,12 @@ Duration SiteRouter::get_replica_round_trip(SiteId site) const {
 
 // A follower's timeout ends two round trips after the failure, including the last heartbeat and a
 // change of candidate. The pre-vote, the vote and the first entry take one each, and so does the
-// election slot of a second failed replica.
+// election slot of a second failed replica. That replica can also be the successor.
 Duration SiteRouter::get_failover_time(SiteId site) const {
   const auto max_failed_count = std::ssize(node_.topology[site].replica_locations) / 2;
-  return max_failed_count == 0
-             ? Duration()
-             : kLocalFailoverTime + ((4 + max_failed_count) * get_replica_round_trip(site));
+  return max_failed_count == 0 ? Duration()
+                               : (max_failed_count * kLocalFailoverTime) +
+                                     ((4 + max_failed_count) * get_replica_round_trip(site));
 }
 
 bool SiteRouter::is_reachable(SiteId site) const {
@@ -260,7 +260,11 @@ Duration SiteRouter::get_silence(SiteId site) const {
 }
 
 bool SiteRouter::has_heard_recently(SiteId site) const {
-  return get_silence(site) <= 2 * kHeartbeatInterval;
+  return get_silence(site) < get_max_live_silence();
+}
+
+Duration SiteRouter::get_max_live_silence() const {
+  return node_.is_overloaded ? 2 * kHeartbeatInterval : 5 * kHeartbeatInterval / 4;
 }
 
 sched::AdmissionLevel SiteRouter::get_max_admission_level() const {

@@ -76,6 +76,8 @@ class SiteRouter {
   bool prepare_contact(SiteId site);
   /// If false, a message to `site` may go to a former leader.
   [[nodiscard]] bool has_heard_recently(SiteId site) const;
+  /// The silence at which has_heard_recently() becomes false.
+  [[nodiscard]] Duration get_max_live_silence() const;
   /// The time since the last message from the leader of `site`.
   [[nodiscard]] Duration get_silence(SiteId site) const;
   /// How long an unreachable site has been silent; 0 for a reachable one.

@@ -142,7 +142,10 @@ CommitTiming estimate_timing(const site::LeaderContext& context, Duration round_
   // is silent, home must notice that in time to revoke the proposal.
   const Duration control_lead = std::max(
       {decide_time + clock_error, recovery_lead - log_time, revocation_lead + farther + log_time});
-  return {round_trip, recovery_lead, control_lead, decide_time, revocation_lead};
+  const bool can_recover = context.router.has_heard_recently(witnesses.front()) &&
+                           context.router.has_heard_recently(witnesses.back());
+  return {round_trip,  recovery_lead,   control_lead,
+          decide_time, revocation_lead, can_recover ? Duration() : farther + log_time};
 }
 
 Duration estimate_child_lead(const site::LeaderContext& context,
@@ -181,8 +184,10 @@ Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& s
   // arrives. The successor then logs it.
   const Duration decide_time = std::max(timing.decide_time, shards.write_time);
   const Duration release_time = (timing.vote_time + shards.replica_round_trip) / 2;
+  const Duration takeover_time =
+      shards.reserved_time > Duration() ? timing.takeover_time : Duration();
   const Duration answer_time = shards.replica_round_trip + protocol::kAnswerMargin;
-  return decide_time + shards.reserved_time + shards.write_time +
+  return decide_time + shards.reserved_time + takeover_time + shards.write_time +
          std::max(release_time, answer_time) - kAnswerGrace;
 }
 

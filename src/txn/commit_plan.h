@@ -31,6 +31,9 @@ struct CommitTiming {
   Duration decide_time{};
   /// With witnesses, home must revoke a proposal this long before the deadline.
   Duration revocation_lead{};
+  /// The revocation by home's next leader, if a witness is silent. Otherwise the witnesses'
+  /// recovery decides during the failover, and this is 0.
+  Duration takeover_time{};
 };
 
 /// `round_trip` is the longest to any participant.

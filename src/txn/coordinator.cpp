@@ -48,6 +48,7 @@ Coordinator::Coordinator(site::LeaderContext& context, const CatalogCache& catal
     transaction.attempt.header = header;
     transaction.verdict.timeline.attempt_count = 1;
     transaction.phase = Phase::kRevoking;
+    record_revoked_outcome(header.id);
   });
   context_.state.firings.visit_all([&](const state::Firing& firing) {
     if (firing.id.get_home() == context_.get_site()) {

@@ -216,9 +216,17 @@ void Coordinator::handle_report(SiteId witness, const site::BallotMessage& repor
 
 // The outcome follows the decision in the same entry, which saves an overdue answer one log write.
 void Coordinator::record_revoked_outcome(const AttemptId& id) {
-  Transaction* transaction = find_attempt(id);
-  if (transaction != nullptr && transaction->phase == Phase::kRevoking && !transaction->client &&
-      transaction->attempt.early_children.empty() && settler_.has_learned_abort(id)) {
+  if (!settler_.has_learned_abort(id)) {
+    return;
+  }
+  const state::AttemptHeader& header = context_.state.home_attempts.find(id)->record.header;
+  Transaction* transaction = transactions_.find(header.transaction);
+  // An inherited attempt is restarted if its deadline allows.
+  if (transaction != nullptr && transaction->phase == Phase::kRevoking &&
+      transaction->attempt.header.id == id && !header.transaction.is_from_client() &&
+      transaction->attempt.early_children.empty() &&
+      (id.term == context_.term ||
+       transaction->info.deadline - transaction->contingency_reserve <= get_time())) {
     release_locks(transaction->attempt);
     transaction->attempt.completion = {};
     finish_transaction(*transaction, Status::kAborted, {Reason::kDeadlineMissed});
@@ -248,7 +256,9 @@ void Coordinator::on_attempt_chosen(const state::HomeAttempt& chosen) {
   }
   // The settler tells the participants.
   if (transaction.phase == Phase::kRecording) {
-    attempts_.erase(header.id.sequence);
+    if (!is_inherited) {
+      attempts_.erase(header.id.sequence);
+    }
     return;
   }
   transaction.attempt.has_participants = false;

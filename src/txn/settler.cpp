@@ -1,5 +1,7 @@
 #include "txn/settler.h"
 
+#include "protocol/client_messages.h"
+
 namespace firmdb::txn {
 namespace {
 
@@ -10,6 +12,7 @@ using state::HomeAttempt;
 
 constexpr Duration kOutcomeResendInterval = 100ms;
 constexpr Duration kForgetDelay = 4ms;
+constexpr Duration kReplyMargin = 1ms;
 constexpr unsigned kMaxBackoffFactor = 10;
 
 bool contains_site(const state::SiteList& sites, SiteId site) {
@@ -47,7 +50,7 @@ void Settler::append_step(const state::AttemptHeader& header, BallotStep step,
 void Settler::start_ballot(const state::AttemptHeader& header, Settlement& settlement,
                            SiteId witness) {
   context_.node.metrics.increment(site::Counter::kHomeBallots);
-  settlement.has_own_ballot = true;
+  settlement.partner = witness;
   append_step(header, BallotStep::kStart, {settlement.highest_ballot}, witness);
 }
 
@@ -60,18 +63,40 @@ void Settler::revoke_attempt(const state::AttemptHeader& header) {
     const state::DeciderState aborted{.accepted = state::Acceptance{state::kRevokeBallot}};
     announce_outcome(attempt, aborted);
     append_step(header, BallotStep::kAccept, aborted, context_.get_site());
+    settlements_.find_or_insert(header.id).has_learned_abort = true;
     return;
   }
   Settlement& settlement = settlements_.find_or_insert(header.id);
   const bool has_own_ballot = attempt.decider.promised > state::kRevokeBallot;
   settlement.stage = has_own_ballot ? Stage::kRecovering : Stage::kRevoking;
-  for (const SiteId witness : header.witnesses) {
-    send_revocation(header, witness);
-  }
-  if (has_own_ballot) {
-    start_ballot(header, settlement, header.witnesses.back());
-  }
+  unsent_revocations_.push_back(header.id);
+  settlement.revoked_at = context_.node.now.monotonic;
   schedule_retry(attempt, settlement);
+}
+
+// A new leader handles its buffered reports first. If the second witness has accepted commit in a
+// recovery, a revocation would only keep the first witness from completing that recovery.
+void Settler::send_new_revocations() {
+  for (const AttemptId& id : unsent_revocations_) {
+    Settlement* settlement = settlements_.find(id);
+    const HomeAttempt* attempt = context_.state.home_attempts.find(id);
+    if (settlement == nullptr || settlement->stage == Stage::kLearned ||
+        attempt->decider.is_chosen) {
+      continue;
+    }
+    if (settlement->stage == Stage::kRevoking && settlement->partner) {
+      settlement->stage = Stage::kRecovering;
+      continue;
+    }
+    const state::AttemptHeader& header = attempt->record.header;
+    for (const SiteId witness : header.witnesses) {
+      send_revocation(header, witness);
+    }
+    if (settlement->stage == Stage::kRecovering && !settlement->partner) {
+      start_ballot(header, *settlement, header.witnesses.back());
+    }
+  }
+  unsent_revocations_.clear();
 }
 
 void Settler::send_revocation(const state::AttemptHeader& header, SiteId witness) {
@@ -93,6 +118,8 @@ void Settler::send_join(const HomeAttempt& attempt, Settlement& settlement, Site
   settlement.stage = Stage::kRecovering;
   context_.send_recovery(witness, site::BallotMessage{header.id, header.deadline, kMaxCriticality,
                                                       BallotStep::kJoin, attempt.decider});
+  // The next ballot invalidates this one, so it waits for at least two intervals.
+  settlement.retry_count = std::max(settlement.retry_count, 1U);
   schedule_retry(attempt, settlement);
 }
 
@@ -100,11 +127,36 @@ void Settler::send_join(const HomeAttempt& attempt, Settlement& settlement, Site
 // that reply is overdue.
 void Settler::on_ballot_logged(const state::BallotRecord& record) {
   Settlement* settlement = settlements_.find(record.request.attempt);
-  if (record.request.step == BallotStep::kStart && settlement != nullptr &&
-      (settlement->stage == Stage::kRecovering ||
-       (settlement->stage == Stage::kRevoking && settlement->retry_count > 0))) {
-    send_join(*context_.state.home_attempts.find(record.request.attempt), *settlement,
-              record.partner);
+  if (record.request.step != BallotStep::kStart || settlement == nullptr ||
+      settlement->stage == Stage::kLearned) {
+    return;
+  }
+  const HomeAttempt& attempt = *context_.state.home_attempts.find(record.request.attempt);
+  if (settlement->stage == Stage::kRecovering || settlement->retry_count > 0) {
+    send_join(attempt, *settlement, record.partner);
+  }
+}
+
+// The first witness's reply counts as overdue sooner if the ballot can then still end in time: for
+// the participants if possible, and otherwise for the answer.
+void Settler::advance_retry(const HomeAttempt& attempt, Settlement& settlement) {
+  const state::AttemptHeader& header = attempt.record.header;
+  const site::SiteRouter& router = context_.router;
+  const Duration log_time = context_.log.get_latency();
+  const MonotonicTime reply_at = settlement.revoked_at +
+                                 router.get_round_trip(header.witnesses.front()) + log_time +
+                                 kReplyMargin;
+  const MonotonicTime answer_limit =
+      context_.node.to_monotonic(header.deadline + kAnswerGrace) - protocol::kAnswerMargin -
+      router.get_round_trip(header.witnesses.back()) - (2 * log_time) - kReplyMargin;
+  Duration release_time{};
+  for (const SiteId participant : attempt.record.participants) {
+    release_time = std::max(release_time, (router.get_round_trip(participant) / 2) + log_time);
+  }
+  if (answer_limit + kReplyMargin >= reply_at) {
+    settlement.retry_at =
+        std::min(settlement.retry_at, std::max(reply_at, answer_limit - release_time));
+    retries_.add_timer(settlement.retry_at, header.id);
   }
 }
 
@@ -166,9 +218,12 @@ void Settler::advance_revocation(const HomeAttempt& attempt, Settlement& settlem
     settlement.highest_ballot = other.promised;
     settlement.stage = Stage::kRecovering;
     start_ballot(header, settlement, witness);
-  } else if (witness == header.witnesses.back() && !settlement.has_own_ballot) {
+  } else if (witness == header.witnesses.back() && !settlement.partner) {
     // It has accepted commit in a ballot of the first witness, which has not replied to home.
     start_ballot(header, settlement, witness);
+    if (!context_.node.is_overloaded) {
+      advance_retry(attempt, settlement);
+    }
   }
 }
 
@@ -217,7 +272,7 @@ void Settler::schedule_retry(const HomeAttempt& attempt, Settlement& settlement)
       attempt.decider.is_chosen
           ? kOutcomeResendInterval
           : (3 * context_.router.get_round_trip(attempt.record.header.witnesses.back()) / 2) +
-                (2 * context_.log.get_latency()) + 1ms;
+                (2 * context_.log.get_latency()) + kReplyMargin;
   settlement.retry_at = context_.node.now.monotonic +
                         (interval * std::min(settlement.retry_count + 1, kMaxBackoffFactor));
   retries_.add_timer(settlement.retry_at, attempt.record.header.id);
@@ -240,8 +295,9 @@ void Settler::retry_settlement(const HomeAttempt& attempt, Settlement& settlemen
     } else if (settlement.stage == Stage::kRevoking) {
       send_revocation(header, site);
     } else if (settlement.stage == Stage::kRecovering &&
-               site == sites[settlement.retry_count % sites.size()]) {
+               (site != settlement.partner || sites.size() == 1)) {
       start_ballot(header, settlement, site);
+      return;
     }
   }
 }
@@ -261,6 +317,7 @@ void Settler::resend_to_site(SiteId site) {
 
 MonotonicTime Settler::poll() {
   const MonotonicTime now = context_.node.now.monotonic;
+  send_new_revocations();
   retries_.run_due_timers(now, [&](const AttemptId& id) {
     if (Settlement* settlement = settlements_.find(id);
         settlement != nullptr && settlement->retry_at <= now) {

@@ -46,13 +46,15 @@ class Settler {
     state::SiteList unacknowledged;
     state::Ballot highest_ballot = state::kOverrideBallot;
     Stage stage = Stage::kRevoking;
-    /// Home has appended the promise of a ballot above kOverrideBallot.
-    bool has_own_ballot = false;
+    /// The witness of the latest ballot above kOverrideBallot whose promise home has appended.
+    std::optional<SiteId> partner;
     bool has_learned_abort = false;
     unsigned retry_count = 0;
+    MonotonicTime revoked_at;
     MonotonicTime retry_at;
   };
 
+  void send_new_revocations();
   void send_revocation(const state::AttemptHeader& header, SiteId witness);
   void start_ballot(const state::AttemptHeader& header, Settlement& settlement, SiteId witness);
   void send_join(const state::HomeAttempt& attempt, Settlement& settlement, SiteId witness);
@@ -63,6 +65,7 @@ class Settler {
   void learn_outcome(const state::AttemptHeader& header, state::DeciderState proof, SiteId witness);
   void forget_attempt(const state::AttemptId& id);
   void retry_settlement(const state::HomeAttempt& attempt, Settlement& settlement);
+  void advance_retry(const state::HomeAttempt& attempt, Settlement& settlement);
   void schedule_retry(const state::HomeAttempt& attempt, Settlement& settlement);
   void append_step(const state::AttemptHeader& header, state::BallotStep step,
                    const state::DeciderState& input, SiteId partner);
@@ -71,6 +74,7 @@ class Settler {
   site::LeaderContext& context_;
   state::StableMap<state::AttemptId, Settlement> settlements_;
   sched::TimerQueue<state::AttemptId> retries_;
+  std::vector<state::AttemptId> unsent_revocations_;
   state::ForgetRecord forgotten_;
   MonotonicTime forget_at_ = MonotonicTime::max();
 };

@@ -93,6 +93,75 @@ TEST_F(RecoveryTest, SilentHomeLeavesTimeForAFailoverAtEachOtherSite) {
   EXPECT_LE(cluster.get_time(), call.deadline + kAnswerGrace);
 }
 
+// The participant's request for recovery reaches the first witness before the proposal.
+TEST_F(RecoveryTest, RecoveryDoesNotRejectAProposalAtTheControlPoint) {
+  const Duration control_point = wait_for_answer(submit_write(50ms)).timeline.control_point;
+  faults.slow_disks(cluster.list_nodes_at(3), control_point - kRoundTrip - 3ms, kRoundTrip);
+  const Submission call = submit_write(50ms);
+  pause_site(2);
+  EXPECT_THAT(wait_for_answer(call), is_committed());
+}
+
+TEST_F(RecoveryTest, NewHomeLeaderCompletesARecoveryInOneRoundTrip) {
+  const Submission call = submit_write(50ms);
+  run_until_sent<site::BallotMessage>(0);
+  pause_leader(0);
+  // The election follows the second witness's acceptance in the recovery.
+  faults.pause_nodes(cluster.list_nodes_at(0), 23ms);
+  run_until_sent<site::Recover>(3);
+  run_until_sent<site::BallotMessage>(1);
+  pause_site(1);
+  EXPECT_THAT(wait_for_answer(call), is_committed());
+  EXPECT_EQ(get_counter("home_ballots"), 1);
+}
+
+TEST_F(RecoveryTest, SilentWitnessIsReplacedBeforeItIsUnreachable) {
+  pause_site(1);
+  run_for(50ms);
+  submit_write(50ms);
+  run_until_sent<site::YesVote>(3);
+  EXPECT_THAT(get_leader(3).get_shard().list_locks().at(0).witnesses, testing::ElementsAre(2, 3));
+}
+
+class ThreeSiteRecoveryTest : public EngineTest {
+ public:
+  ThreeSiteRecoveryTest()
+      : EngineTest([](ClusterOptions& options) {
+          options.site_count = 3;
+          options.links.base_round_trip = 6ms;
+        }) {}
+};
+
+TEST_F(ThreeSiteRecoveryTest, SilentWitnessReservesARevocationByTheNextLeader) {
+  const auto measure_control_point = [&] {
+    return run_sql(0, "CALL shed(1, 0, 1)", {50ms}).timeline.control_point;
+  };
+  const Duration control_point = measure_control_point();
+  faults.pause_nodes(cluster.list_nodes_at(2), 1s);
+  run_for(30ms);
+  EXPECT_LT(measure_control_point(), control_point - 1ms);
+}
+
+class FiveReplicaTest : public EngineTest {
+ public:
+  FiveReplicaTest() : EngineTest([](ClusterOptions& options) { options.replica_count = 5; }) {}
+};
+
+TEST_F(FiveReplicaTest, AnswersAreKnownIfTheSuccessorFailsToo) {
+  std::vector<Submission> calls;
+  for (Duration timeout = 1ms; timeout < 40ms; timeout += 1ms) {
+    calls.push_back(submit_call(0, "shed", {0, 0, 1}, {timeout}));
+  }
+  faults.kill_nodes({&get_leader(0)}, 1s);
+  while (cluster.find_leader(0) == nullptr) {
+    run_for(100us);
+  }
+  faults.kill_nodes({&get_leader(0)}, 1s);
+  for (const Submission& call : calls) {
+    EXPECT_NE(wait_for_answer(call).status, Status::kOutcomeUnknown);
+  }
+}
+
 template <unsigned kFailoverCount>
 class FailoverReserveTest : public EngineTest {
  public:
