@@ -204,11 +204,11 @@ TEST_F(RuleTest, ContingencyRunsIfTheActionCannotBeEvaluated) {
 
 class OverloadedRuleTest : public RuleTest {
  protected:
-  /// Overloads site 0 for `duration`, and fires a less critical rule 80 ms after the start.
-  void fire_rule_in_overload(Duration duration) {
-    define_overload_rule("shed(0, 0, 1), criticality => 1");
-    faults.slow_cpus(cluster.list_replicas(0), 30us, duration + 50ms);
-    for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
+  /// Overloads site 0 for 100 ms, and fires a less critical rule 80 ms after the start.
+  void fire_rule_in_overload(const std::string& deadline) {
+    define_overload_rule("shed(0, 0, 1), criticality => 1, deadline => '" + deadline + "'");
+    faults.slow_cpus(cluster.list_replicas(0), 30us, 150ms);
+    for (Duration elapsed{}; elapsed < 100ms; elapsed += 1ms) {
       for (int count = 0; count < 8; ++count) {
         submit_call(0, "shed_pair", {1, -1}, {150ms, 8});
       }
@@ -222,14 +222,14 @@ class OverloadedRuleTest : public RuleTest {
 };
 
 TEST_F(OverloadedRuleTest, FiringIsHeldUntilAShortOverloadEnds) {
-  fire_rule_in_overload(100ms);
+  fire_rule_in_overload("300ms");
   const Outcome outcome = get_only_outcome("shed");
   EXPECT_THAT(outcome.decision, is_committed());
   EXPECT_GT(outcome.decision.timeline.started_at - outcome.info.event_time, 20ms);
 }
 
 TEST_F(OverloadedRuleTest, ShedFiringHasAnOutcomeAndIsRetriedByTheNextLeader) {
-  fire_rule_in_overload(300ms);
+  fire_rule_in_overload("60ms");
   EXPECT_THAT(get_only_outcome("shed").decision, ends_with(Status::kRefused, Reason::kOverload));
 
   faults.kill_nodes({&get_leader(0)}, 1s);
