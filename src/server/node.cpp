@@ -13,6 +13,7 @@
 #include "server/config_watcher.h"
 #include "server/control_signals.h"
 #include "server/disk_interrupt.h"
+#include "server/host_settings.h"
 #include "server/process_tuning.h"
 #include "server/runtime_metrics.h"
 #include "server/shard_host.h"
@@ -161,6 +162,9 @@ int run_node(const std::filesystem::path& cluster_file, NodeId node) {
                     {"address", config::format_address(config.get_replica(node).address)},
                     {"directory", config.get_node_directory(node)},
                     {"pid", ::getpid()}});
+    for (const std::string& message : diagnose_host_settings()) {
+      log.write_info("host_setting", {{"message", message}});
+    }
     server.run_until_stopped();
   } catch (const std::runtime_error& error) {
     log.write_error("failed", {{"message", error.what()}});
