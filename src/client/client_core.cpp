@@ -223,7 +223,7 @@ class Core final : public ClientCore {
     SiteSession* session = context_.find_session(peer);
     auto envelope = decode_bytes<protocol::Envelope<protocol::Reply>>(message);
     if (session != nullptr && envelope && envelope->channel == Channel::kClient) {
-      session->record_reply(to_node_id(peer).replica, envelope->term);
+      session->record_reply(to_node_id(peer).replica, envelope->term, context_.get_time());
       dispatch_reply(*session, to_node_id(peer), envelope->term, envelope->body);
     }
   }

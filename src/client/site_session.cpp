@@ -23,12 +23,19 @@ SiteSession::SiteSession(SiteId site, std::size_t replica_count, std::string act
       replicas_(replica_count),
       search_interval_(kFirstSearchInterval) {}
 
-void SiteSession::record_reply(ReplicaIndex replica, protocol::Term term) {
+void SiteSession::record_reply(ReplicaIndex replica, protocol::Term term, MonotonicTime now) {
   replicas_[replica].term = term;
+  last_reply_time_ = now;
   if (replica == leader_) {
     unanswered_since_.reset();
   }
 }
+
+MonotonicTime SiteSession::get_silence_deadline() const {
+  return last_reply_time_ + kHelloInterval + get_hello_timeout();
+}
+
+Duration SiteSession::get_hello_timeout() const { return (kHelloInterval / 2) + (2 * round_trip_); }
 
 bool SiteSession::handle_leader_info(ReplicaIndex replica, protocol::Term term,
                                      const protocol::LeaderInfo& info) {
@@ -110,7 +117,7 @@ MonotonicTime SiteSession::poll(MonotonicTime now) {
     round_trip_ = network_.get_round_trip(to_peer_id({site_, *leader_})).value_or(Duration{});
     unanswered_since_ = unanswered_since_.value_or(now);
     // Holding new transactions back from a silent leader lets them end as refused, not unknown.
-    if (now - *unanswered_since_ >= kHelloInterval / 2 + 2 * round_trip_) {
+    if (now - *unanswered_since_ >= get_hello_timeout()) {
       restart_search();
     }
   }

@@ -18,7 +18,7 @@ class SiteSession {
   SiteSession(SiteId site, std::size_t replica_count, std::string acting_role, Network& network);
 
   /// Records any reply. Call it before handle_leader_info().
-  void record_reply(ReplicaIndex replica, protocol::Term term);
+  void record_reply(ReplicaIndex replica, protocol::Term term, MonotonicTime now);
   /// Returns true if requests that could not be sent, or must be sent again, can be sent now.
   bool handle_leader_info(ReplicaIndex replica, protocol::Term term,
                           const protocol::LeaderInfo& info);
@@ -41,6 +41,8 @@ class SiteSession {
   [[nodiscard]] std::size_t get_replica_count() const { return replicas_.size(); }
   /// To the latest known leader; 0 if unknown.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  /// Without another reply, every replica has left a Hello unanswered by this time.
+  [[nodiscard]] MonotonicTime get_silence_deadline() const;
   /// LeaderInfo::min_timeout of the latest known leader.
   [[nodiscard]] Duration get_min_timeout() const { return min_timeout_; }
   /// Set while the leader or a majority of the replicas rejects this client's Hello.
@@ -55,6 +57,7 @@ class SiteSession {
     bool has_rejected_hello = false;
   };
 
+  [[nodiscard]] Duration get_hello_timeout() const;
   void forget_leader();
   void restart_search();
   void update_rejection(const protocol::LeaderInfo& info);
@@ -70,6 +73,7 @@ class SiteSession {
   Epoch epoch_ = 1;
   /// When the oldest Hello after the leader's last reply was sent.
   std::optional<MonotonicTime> unanswered_since_;
+  MonotonicTime last_reply_time_;
   MonotonicTime next_hello_time_ = MonotonicTime::min();
   Duration search_interval_;
   Duration round_trip_{};

@@ -13,6 +13,9 @@ using protocol::ExecuteMode;
 
 /// Time after the deadline at which the client answers by itself.
 constexpr Duration kExpiryDelay = kAnswerGrace - protocol::kAnswerMargin;
+/// The same if no replica of the home site replies. It leaves a gateway or a busy machine more
+/// time.
+constexpr Duration kSilentSiteExpiryDelay = 11ms;
 /// After the deadline the answer exists, so a lost one is requested again at this interval.
 constexpr Duration kOverdueResendInterval = 6ms;
 
@@ -178,8 +181,12 @@ void TransactionTable::send_request(Entry& entry) {
   }
 }
 
-MonotonicTime TransactionTable::get_expiry(const Entry& entry) {
-  return entry.ticket.deadline + (entry.sent_term == protocol::Term{} ? 0ms : kExpiryDelay);
+MonotonicTime TransactionTable::get_expiry(const Entry& entry) const {
+  const MonotonicTime deadline = entry.ticket.deadline;
+  return entry.sent_term == protocol::Term{}
+             ? deadline
+             : std::clamp(session_.get_silence_deadline(), deadline + kSilentSiteExpiryDelay,
+                          deadline + kExpiryDelay);
 }
 
 void TransactionTable::schedule_timer(Entry& entry) {

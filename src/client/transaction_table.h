@@ -55,7 +55,7 @@ class TransactionTable {
   void start_step(Entry& entry, protocol::ExecuteMode mode, std::string text, Row arguments);
   void send_request(Entry& entry);
   void schedule_timer(Entry& entry);
-  [[nodiscard]] static MonotonicTime get_expiry(const Entry& entry);
+  [[nodiscard]] MonotonicTime get_expiry(const Entry& entry) const;
   void expire_entry(const Entry& entry);
   /// Erases the entry and defers its callbacks.
   void finish_locally(TransactionId id, Status status, Error error);

@@ -134,6 +134,22 @@ TEST_F(TransactionTest, UnansweredWriteIsUnknownWithinGrace) {
   expect_one_result(Status::kOutcomeUnknown, Reason::kSiteUnreachable);
 }
 
+TEST_F(TransactionTest, SilentSiteIsNotAwaitedForTheWholeGrace) {
+  submit_call();
+  advance_time(112ms);
+  expect_one_result(Status::kOutcomeUnknown, Reason::kSiteUnreachable);
+}
+
+TEST_F(TransactionTest, SiteWithAReplyingFollowerIsAwaitedForTheWholeGrace) {
+  submit_call();
+  advance_time(50ms);
+  deliver_reply(kSecondLeader, 1, protocol::LeaderInfo{});
+  advance_time(66ms);
+  EXPECT_THAT(results_, IsEmpty());
+  advance_time(3ms);
+  expect_one_result(Status::kOutcomeUnknown, Reason::kSiteUnreachable);
+}
+
 TEST_F(TransactionTest, UnansweredReadOnlyCallIsAborted) {
   submit_call({.timeout = 100ms, .is_read_only = true});
   advance_time(119ms);
