@@ -7,6 +7,7 @@ using protocol::StreamKind;
 
 constexpr std::size_t kMaxSubscriptions = 256;
 constexpr std::size_t kMaxBatchBytes = std::size_t{60} << 10U;
+constexpr std::size_t kMaxHiddenCount = 1024;
 constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 20U;
 
 bool can_read_record(const program::Role& role, const program::Catalog& catalog, StreamKind kind,
@@ -77,6 +78,7 @@ void StreamService::send_batch(const SubscriptionKey& key, Subscription& subscri
   batch_.missed_count = batch_.first_sequence - sequence;
   batch_.records.clear();
   std::size_t byte_count = 0;
+  bool has_visible_record = false;
   for (sequence = batch_.first_sequence;
        sequence < ring.get_end_sequence() && byte_count < kMaxBatchBytes; ++sequence) {
     const ByteView record = ring.get_record(sequence);
@@ -84,6 +86,18 @@ void StreamService::send_batch(const SubscriptionKey& key, Subscription& subscri
         role != nullptr && can_read_record(*role, catalog, subscription.kind, record);
     batch_.records.push_back(is_visible ? record : ByteView());
     byte_count += record.size();
+    has_visible_record |= is_visible;
+  }
+  const std::uint64_t hidden_count = std::exchange(subscription.hidden_count, 0);
+  if (batch_.missed_count > 0) {
+    batch_.missed_count += hidden_count;
+  } else if (!has_visible_record && context_.node.now.monotonic < subscription.heartbeat_at &&
+             hidden_count < kMaxHiddenCount) {
+    subscription.hidden_count = hidden_count + batch_.records.size();
+    return;
+  } else {
+    batch_.first_sequence -= hidden_count;
+    batch_.records.insert(batch_.records.begin(), hidden_count, ByteView());
   }
   link_.send_reply(key.first, batch_);
   subscription.heartbeat_at = context_.node.now.monotonic + protocol::kStreamHeartbeatInterval;

@@ -29,6 +29,8 @@ class StreamService {
     std::string role;
     std::uint64_t next_sequence = 0;
     MonotonicTime heartbeat_at;
+    /// Unsent records before `next_sequence`, which the role may not read.
+    std::uint64_t hidden_count = 0;
   };
 
   [[nodiscard]] const state::RecordRing& get_ring(protocol::StreamKind kind) const;

@@ -35,6 +35,34 @@ TEST_F(StreamTest, ResumingBeyondTheEndIsAnError) {
   EXPECT_THAT(*message, testing::HasSubstr("start_sequence 1000 is beyond the end"));
 }
 
+TEST_F(StreamTest, HiddenRecordsCostNoMessageOfTheirOwn) {
+  define(R"(CREATE TABLE note (site integer PRIMARY KEY) WITH (site_column = site);
+            CREATE ROLE viewer; GRANT SELECT ON note TO viewer)");
+  const auto count_replies = [&] {
+    int reply_count = 0;
+    cluster.get_world().send_observer = [&](const Host& host, ByteView message) {
+      reply_count += host.node && static_cast<Channel>(message.front()) == Channel::kClient ? 1 : 0;
+    };
+    for (int count = 0; count < 100; ++count) {
+      submit_call(0, "shed", {0, 0, 0});
+      run_for(3ms);
+    }
+    cluster.get_world().send_observer = nullptr;
+    return reply_count;
+  };
+  const int count_without_viewer = count_replies();
+  Subscription subscription{0};
+  follow_streams(cluster, connect_client(0, "viewer"), subscription);
+  EXPECT_LT(count_replies(), count_without_viewer + 100);
+
+  query_rows(0, "INSERT INTO note VALUES (0)");
+  run_for(3ms);
+  ASSERT_EQ(subscription.changes.entries.size(), 1);
+  EXPECT_EQ(subscription.changes.entries[0].sequence,
+            subscriptions[0].changes.entries.back().sequence);
+  EXPECT_EQ(subscription.changes.missed_count, 0);
+}
+
 TEST_F(StreamTest, SlowSubscriberDelaysNoCommitAndLearnsOfItsGap) {
   define("CREATE TABLE note (site integer PRIMARY KEY, body text) WITH (site_column = site)");
   query_rows(0, "INSERT INTO note VALUES (0, '')");
