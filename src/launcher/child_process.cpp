@@ -38,7 +38,7 @@ struct ExecParameters {
       (output < 0 || (::dup2(output, STDOUT_FILENO) >= 0 && ::dup2(output, STDERR_FILENO) >= 0)) &&
       (CPU_COUNT(&parameters.cpus) == 0 ||
        ::sched_setaffinity(0, sizeof parameters.cpus, &parameters.cpus) == 0) &&
-      ::setpgid(0, 0) == 0 && ::sigprocmask(SIG_SETMASK, &parameters.signal_mask, nullptr) == 0) {
+      ::setsid() > 0 && ::sigprocmask(SIG_SETMASK, &parameters.signal_mask, nullptr) == 0) {
     ::execv(parameters.argv[0], parameters.argv);
   }
   ::_exit(kExecFailureExitCode);

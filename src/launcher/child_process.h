@@ -25,7 +25,8 @@ struct ChildOptions {
 
 class ChildProcess {
  public:
-  /// Starts the child in its own process group, so that it receives no signal from the terminal.
+  /// Starts the child in its own session, so that it receives no signal from the terminal and has
+  /// its own CPU share where the kernel groups threads by session.
   /// Throws std::system_error.
   explicit ChildProcess(const ChildOptions& options);
   ChildProcess(const ChildProcess&) = delete;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <thread>
@@ -38,6 +39,11 @@ TEST(ChildProcessTest, OutlivesTheThreadThatStartedIt) {
   child->send_signal(SIGTERM);
   ASSERT_TRUE(wait_until([&] { return child->has_exited(); }));
   EXPECT_EQ(child->describe_exit(), "was terminated by signal 15");
+}
+
+TEST(ChildProcessTest, LeadsItsOwnSession) {
+  const ChildProcess child({"/bin/sleep", {"600"}});
+  EXPECT_EQ(::getsid(child.get_pid()), child.get_pid());
 }
 
 TEST(ChildProcessTest, NamesAMissingProgram) {
