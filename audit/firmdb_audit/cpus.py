@@ -5,22 +5,23 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-_MIN_CPUS_TO_DIVIDE = 8
+_MIN_CPUS_TO_DIVIDE = 16
 
 
 @dataclass(frozen=True)
 class CpuAssignment:
-    # Also for the gateways, the subscribers and the fault injector.
+    # Also for the gateways and the fault injector.
     client_cpus: list[int]
+    # Also for the stream subscribers, whose timing is not checked.
     generator_cpus: list[int]
     server_cpus: list[int]
 
 
 def assign_cpus(cpus: list[int]) -> CpuAssignment:
-    """Give the nodes the last 5/8 of `cpus`, as firmdb-bench does for demo-large on 32 CPUs."""
+    """Of 32 CPUs the nodes get the last 25, with which each of 12 leaders has its own."""
     if len(cpus) < _MIN_CPUS_TO_DIVIDE:
         return CpuAssignment(cpus, cpus, cpus)
-    first_generator, first_server = len(cpus) // 4, len(cpus) * 3 // 8
+    first_generator, first_server = len(cpus) // 8, len(cpus) * 7 // 32
     return CpuAssignment(
         cpus[:first_generator], cpus[first_generator:first_server], cpus[first_server:]
     )

@@ -93,7 +93,9 @@ def _record_until_idle(
     injector = FaultInjector(cluster, target, history)
     probe_jobs: list[Job] = [(workers.probe_client_cpu, cpu) for cpu in options.cpus.client_cpus]
     probe_jobs += [(workers.probe_server_cpu, cpu) for cpu in options.cpus.server_cpus]
-    with WorkerGroup(_list_stream_jobs(target, options) + probe_jobs) as observers:
+    with use_cpus(options.cpus.generator_cpus):
+        observers = WorkerGroup(_list_stream_jobs(target, options) + probe_jobs)
+    with observers:
         with WorkerGroup(_list_client_jobs(target)) as clients:
             with _run_storm(target.cluster_file, options):
                 injector.inject_faults(options.faults, options.round_count)
