@@ -1,18 +1,14 @@
 #include "replication/health_monitor.h"
 
-#include <cmath>
-
 namespace firmdb::replication {
 namespace {
 
-/// Levels up to this one leave the timeout unchanged, so isolated faults do not slow a failover.
-constexpr double kFreeBackoffLevel = 1.0;
-constexpr double kMaxBackoffLevel = 7.0;
 constexpr double kElectionBackoff = 0.5;
 constexpr double kSilenceBackoff = 0.25;
 constexpr int kStallLeakDivisor = 5;
 /// How long a slow write counts against the disk.
 constexpr Duration kDiskPenalty = std::chrono::seconds(1);
+constexpr Duration kFirstContentionPenalty = std::chrono::milliseconds(250);
 constexpr Duration kContentionPenalty = std::chrono::seconds(2);
 /// Long, because the cause may be the leader's load, which a handover only moves.
 constexpr Duration kStarvationPenalty = std::chrono::seconds(30);
@@ -21,7 +17,8 @@ constexpr Duration kBusySamplingPeriod = std::chrono::milliseconds(250);
 
 }  // namespace
 
-HealthMonitor::HealthMonitor(const ReplicaOptions& options) : options_(options) {}
+HealthMonitor::HealthMonitor(const ReplicaOptions& options)
+    : options_(options), backoff_(options.timeout_half_life) {}
 
 void HealthMonitor::advance_time(MonotonicTime now) {
   Duration elapsed = now - last_event_.value_or(now);
@@ -46,9 +43,7 @@ void HealthMonitor::advance_time(MonotonicTime now) {
         std::clamp(lateness - busy_time, Duration(), options_.min_election_timeout);
     record_silence(lateness);
     if (recent_stall_time_ > 2 * options_.stall_threshold) {
-      cpu_contended_until_ =
-          std::max(cpu_contended_until_,
-                   running_time_ + (is_cpu_starved() ? kStarvationPenalty : kContentionPenalty));
+      record_contention();
     }
   }
   const Duration leaked = (running_time_ + elapsed).time_since_epoch() / kStallLeakDivisor -
@@ -57,7 +52,15 @@ void HealthMonitor::advance_time(MonotonicTime now) {
   for (Duration* bucket : {&recent_stall_time_, &recent_starved_time_}) {
     *bucket = std::clamp(*bucket - leaked, Duration::zero(), 10 * options_.min_election_timeout);
   }
-  adjust_backoff(-std::chrono::duration<double>(elapsed) / options_.timeout_half_life);
+  backoff_.advance_time(elapsed);
+}
+
+void HealthMonitor::record_contention() {
+  const bool is_repeated =
+      running_time_ < std::exchange(last_contention_at_, running_time_) + kContentionPenalty;
+  const Duration penalty = is_repeated ? kContentionPenalty : kFirstContentionPenalty;
+  cpu_contended_until_ = std::max(
+      cpu_contended_until_, running_time_ + (is_cpu_starved() ? kStarvationPenalty : penalty));
 }
 
 // A single stall is over when it is noticed. Consecutive ones predict more, and every step of a
@@ -107,21 +110,14 @@ void HealthMonitor::record_disk_progress(WriteSequence flushed, WriteSequence du
 
 void HealthMonitor::record_silence(Duration silence) {
   if (silence > get_silence_timeout() * 3 / 4) {
-    adjust_backoff(kSilenceBackoff);
+    backoff_.raise_level(kSilenceBackoff);
   }
 }
 
-void HealthMonitor::record_election() { adjust_backoff(kElectionBackoff); }
-
-void HealthMonitor::adjust_backoff(double change) {
-  backoff_level_ = std::clamp(backoff_level_ + change, 0.0, kMaxBackoffLevel);
-}
+void HealthMonitor::record_election() { backoff_.raise_level(kElectionBackoff); }
 
 Duration HealthMonitor::get_silence_timeout() const {
-  if (backoff_level_ <= kFreeBackoffLevel) {
-    return options_.min_election_timeout;
-  }
-  const auto raised = options_.min_election_timeout * std::exp2(backoff_level_ - kFreeBackoffLevel);
+  const auto raised = options_.min_election_timeout * backoff_.get_factor();
   return std::min(std::chrono::duration_cast<Duration>(raised),
                   std::max(options_.min_election_timeout, options_.max_election_timeout));
 }

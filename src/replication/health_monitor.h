@@ -5,6 +5,7 @@
 
 #include "replication/log_store.h"
 #include "replication/replica_options.h"
+#include "replication/timeout_backoff.h"
 
 namespace firmdb::replication {
 
@@ -49,7 +50,7 @@ class HealthMonitor {
   /// The increase of ReplicaOptions::read_busy_time since about the previous event, if it is known.
   Duration sample_busy_time(MonotonicTime now, bool is_late);
   void record_stall(const Stall& stall);
-  void adjust_backoff(double change);
+  void record_contention();
 
   const ReplicaOptions& options_;
   /// Starts far from zero, so a default RunningTime is long ago.
@@ -63,12 +64,12 @@ class HealthMonitor {
   /// Leaky buckets of stalled time, and of its part in which the thread was not busy.
   Duration recent_stall_time_{};
   Duration recent_starved_time_{};
-  /// The timeout is multiplied by 2 to the power of the excess over 1.
-  double backoff_level_ = 0;
+  TimeoutBackoff backoff_;
   WriteSequence watched_write_ = 0;
   RunningTime watched_since_;
   std::optional<Stall> last_stall_;
   RunningTime cpu_starved_until_;
+  RunningTime last_contention_at_;
   RunningTime cpu_contended_until_;
   RunningTime disk_slow_until_;
   RunningTime disk_stalled_until_;

@@ -50,6 +50,29 @@ TEST_F(HealthMonitorTest, OnlyConsecutiveStallsAreStarvationAtOnce) {
   EXPECT_TRUE(monitor_.is_cpu_starved());
 }
 
+TEST_F(HealthMonitorTest, OnlyRecurringBurstsOfStallsRaiseTheTimeoutForLong) {
+  const auto run_burst = [this] {
+    run_polls(12, 20ms, 20ms);
+    EXPECT_GT(monitor_.get_silence_timeout(), 2 * options_.min_election_timeout);
+    run_polls(250, 1ms, 1ms);
+  };
+  run_burst();
+  EXPECT_EQ(monitor_.get_silence_timeout(), options_.min_election_timeout);
+  for (int count = 0; count < 5; ++count) {
+    run_burst();
+  }
+  EXPECT_GT(monitor_.get_silence_timeout(), 2 * options_.min_election_timeout);
+}
+
+TEST_F(HealthMonitorTest, OnlyARepeatedPauseDisqualifiesASuccessorForLong) {
+  for (const bool is_repeated : {false, true}) {
+    run_polls(1, 1ms, 1ms);
+    run_polls(1, 50ms, {});
+    run_polls(300, 1ms, 1ms);
+    EXPECT_EQ(monitor_.is_cpu_contended(), is_repeated);
+  }
+}
+
 TEST_F(HealthMonitorTest, ReadsTheBusyTimeOnlyForAWhileAfterALatePoll) {
   run_polls(1000, 1ms, 1ms);
   EXPECT_EQ(read_count_, 0);
