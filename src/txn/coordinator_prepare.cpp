@@ -192,7 +192,10 @@ void Coordinator::send_commit_requests(Transaction& transaction, std::optional<S
         {.accepted = state::Acceptance{state::kCommitBallot, value}}};
     for (const SiteId witness : header.witnesses) {
       if (only_site.value_or(witness) == witness) {
-        context_.send_completion(witness, proposal, header.criticality);
+        // Near the recovery time, the witness's next leader could not get the proposal in time.
+        context_.send_completion(
+            witness, proposal, header.criticality,
+            context_.router.is_deadline_near(witness, header.deadline - header.recovery_lead));
       }
     }
     return;
