@@ -18,6 +18,9 @@ constexpr Duration kPollSlice = std::chrono::microseconds(400);
 /// pause of this process does not look like the silence of its peers.
 constexpr Duration kMaxInputAge = std::chrono::microseconds(500);
 constexpr int kMaxReceiveBatchCount = 8;
+/// Heartbeats leave only between reads of the socket, so a backlog must not prolong one. The second
+/// batch is exempt, because of kMaxInputAge.
+constexpr Duration kMaxDrainTime = std::chrono::milliseconds(2);
 
 constexpr Duration kMaxMaintenanceInterval = std::chrono::seconds(1);
 constexpr unsigned long kTimerSlackNs = 10'000;
@@ -74,11 +77,12 @@ class Endpoint::Loop {
 
  private:
   void drain_socket() {
-    context.refresh_now();
+    const MonotonicTime end_time = context.refresh_now().monotonic + kMaxDrainTime;
     for (int count = 0; count < kMaxReceiveBatchCount; ++count) {
       const MonotonicTime start = context.now.monotonic;
       const bool has_more = transport.receive_datagrams();
-      if (context.refresh_now().monotonic - start < kMaxInputAge && !has_more) {
+      const MonotonicTime now = context.refresh_now().monotonic;
+      if ((now - start < kMaxInputAge && !has_more) || (count > 0 && now >= end_time)) {
         break;
       }
     }
@@ -130,7 +134,8 @@ void Endpoint::run(Actor& actor) {
       break;
     }
     const MonotonicTime now = context.now.monotonic;
-    loop_->transport.set_busy(load.update_state(now));
+    // With contended CPUs, the datagrams would wait for the helper thread.
+    loop_->transport.set_busy(load.update_state(now) && pacer.get_pacing() != Pacing::kCoarse);
     // After a lone datagram the loop is nearly idle, and reacts to the next one at once.
     const MonotonicTime paced_start = start + pacer.get_interval();
     if (deadline > now && paced_start > now &&

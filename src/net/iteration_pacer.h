@@ -16,11 +16,14 @@ class IterationPacer {
 
   /// The least time from the start of one iteration to the next, unless work is ready.
   [[nodiscard]] Duration get_interval() const {
-    if (pacing_ != Pacing::kAdaptive) {
-      return pacing_ == Pacing::kCoarse ? kMaxInterval : Duration();
+    if (pacing_ == Pacing::kNone) {
+      return {};
     }
-    return std::clamp(kLatenessFactor * mean_lateness_, kMinInterval, kMaxInterval);
+    return std::clamp(kLatenessFactor * mean_lateness_,
+                      pacing_ == Pacing::kCoarse ? kMinCoarseInterval : kMinInterval, kMaxInterval);
   }
+
+  [[nodiscard]] Pacing get_pacing() const { return pacing_; }
   void set_pacing(Pacing pacing) { pacing_ = pacing; }
 
   /// Late wake-ups mean that the CPUs are contended, and larger batches then cost less than waiting
@@ -30,6 +33,7 @@ class IterationPacer {
   }
 
  private:
+  static constexpr Duration kMinCoarseInterval = std::chrono::microseconds(1000);
   static constexpr Duration kMaxInterval = std::chrono::microseconds(2000);
   static constexpr int kLatenessFactor = 5;
 

@@ -20,10 +20,11 @@ bool should_preempt(const AttemptHeader& requester, const AttemptHeader& holder,
 
 }  // namespace
 
-void ConflictManager::schedule_request(const AttemptHeader& header, sched::RunQueue::Task task) {
+void ConflictManager::schedule_request(const AttemptHeader& header, sched::RunQueue::Task task,
+                                       WallTime due_at) {
   if (context_.queue.has_capacity(header.criticality)) {
-    context_.queue.push_task(header.criticality, header.deadline, context_.node.now.monotonic,
-                             std::move(task));
+    context_.queue.push_task(header.criticality, std::min(header.deadline, due_at),
+                             context_.node.now.monotonic, std::move(task));
   } else {
     reject_attempt(header.id, Cause::kOverload, header.criticality);
   }

@@ -27,7 +27,9 @@ class ConflictManager {
   explicit ConflictManager(site::LeaderContext& context) : context_(context) {}
 
   /// Queues `task` at the attempt's criticality, or rejects the attempt if the queue is full.
-  void schedule_request(const AttemptHeader& header, sched::RunQueue::Task task);
+  /// It is ordered by the earlier of `due_at` and the attempt's deadline.
+  void schedule_request(const AttemptHeader& header, sched::RunQueue::Task task,
+                        WallTime due_at = WallTime::max());
   /// Returns false, and rejects the attempt if home does not know, once it has ended or is overdue.
   bool check_active(const AttemptHeader& header);
   void reject_attempt(const AttemptId& attempt, Cause cause, Criticality criticality);

@@ -88,7 +88,12 @@ void ReadService::handle_read(site::Read request) {
   context_.log.observe_timestamp(request.snapshot);
   const auto pending = std::make_shared<PendingRead>();
   pending->request = std::move(request);
-  conflicts_.schedule_request(pending->request.header, [this, pending] { serve_read(pending); });
+  // A triggered transaction's children may be due before it is, so its first step does not wait for
+  // earlier deadlines of the same criticality.
+  const AttemptHeader& header = pending->request.header;
+  conflicts_.schedule_request(
+      header, [this, pending] { serve_read(pending); },
+      header.transaction.is_from_client() ? WallTime::max() : context_.node.now.wall);
 }
 
 bool ReadService::acquire_locks(const std::shared_ptr<PendingRead>& pending) {

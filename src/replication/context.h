@@ -58,6 +58,9 @@ class Context {
   /// Includes the backoff.
   [[nodiscard]] Duration get_election_timeout() const;
 
+  /// See Replica::set_timeouts_relaxed().
+  void set_timeouts_relaxed(bool is_relaxed);
+
   Token issue_token() { return ++token_; }
   [[nodiscard]] Token get_token() const { return token_; }
   /// True if `token` was issued after the last change of a peer's restart epoch.
@@ -93,7 +96,9 @@ class Context {
   const ReplicaIndex self;
   const std::vector<ReplicaIndex> peers;
   const std::size_t quorum_size;
-  const ReplicaOptions options;
+  const ReplicaOptions configured_options;
+  /// `configured_options` after set_timeouts_relaxed().
+  ReplicaOptions options;
   LogStore& store;
   EntryLog log;
   HealthMonitor health;

@@ -21,6 +21,7 @@ class ReplicaCore {
   MonotonicTime poll(Instant now);
   void check_health(Instant now);
   void propose_entry(ByteView entry);
+  void set_timeouts_relaxed(bool is_relaxed) { context_.set_timeouts_relaxed(is_relaxed); }
   void transfer_leadership(std::optional<ReplicaIndex> target);
 
   [[nodiscard]] ConfirmationRounds& get_rounds() { return rounds_; }

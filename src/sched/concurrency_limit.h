@@ -31,6 +31,7 @@ class ConcurrencyLimit {
     mean_fan_out_ += (static_cast<double>(child_count) - mean_fan_out_) / 32;
   }
 
+  [[nodiscard]] bool expects_children() const { return mean_fan_out_ > 0.5; }
   /// `delay` is the time that a ballot took beyond the network's round trip.
   void add_delay_sample(Duration delay);
 

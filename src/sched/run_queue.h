@@ -50,6 +50,9 @@ class RunQueue {
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] std::size_t size() const { return size_; }
 
+  /// Counts the started work of kMaxCriticality.
+  [[nodiscard]] std::size_t count_top_tasks() const { return levels_.back().entries.size(); }
+
   /// One above the highest criticality whose tasks wait too long. It depends only on the present
   /// queue, so it rises within a burst and falls as soon as the backlog is gone.
   [[nodiscard]] Admission get_admission(MonotonicTime now) const;

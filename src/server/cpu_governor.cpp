@@ -14,11 +14,14 @@ constexpr Duration kSampleInterval = 10ms;
 constexpr Duration kPinDelay = 30ms;
 /// An allowance for the log's thread, which runs on the same CPU.
 constexpr double kLogRunShare = 0.03;
+/// A thread this busy would also use the time that it waits, so it claims that too.
+constexpr double kBusyRunShare = 0.5;
 
 constexpr double kContendedWaitShare = 0.15;
 constexpr double kStillContendedWaitShare = 0.08;
-constexpr double kContendedUtilization = 0.65;
-constexpr double kStillContendedUtilization = 0.55;
+constexpr double kSaturatedUtilization = 0.6;
+constexpr double kContendedUtilization = 0.55;
+constexpr double kStillContendedUtilization = 0.4;
 constexpr Duration kContentionHoldTime = 100ms;
 
 }  // namespace
@@ -51,9 +54,14 @@ bool CpuGovernor::poll(MonotonicTime now) {
   }
   const std::chrono::duration<double> elapsed = now - std::exchange(sampled_at_, now);
   const ThreadTimes previous = std::exchange(times_, read_thread_times());
-  run_share_ += (((times_.run_time - previous.run_time) / elapsed) - run_share_) / 3;
+  // It rises faster than it falls, because a burst is over within 200 ms.
+  const double run_change = ((times_.run_time - previous.run_time) / elapsed) - run_share_;
+  run_share_ += run_change / (run_change > 0 ? 2 : 4);
   wait_share_ += (((times_.wait_time - previous.wait_time) / elapsed) - wait_share_) / 6;
   const double utilization = host_load_ ? rebalance_node(now) : 0;
+  if (utilization > kSaturatedUtilization) {
+    saturated_until_ = now + kContentionHoldTime;
+  }
   if (wait_share_ > (is_contended() ? kStillContendedWaitShare : kContendedWaitShare) ||
       utilization > (is_contended() ? kStillContendedUtilization : kContendedUtilization)) {
     contended_until_ = now + kContentionHoldTime;
@@ -62,8 +70,8 @@ bool CpuGovernor::poll(MonotonicTime now) {
 }
 
 double CpuGovernor::rebalance_node(MonotonicTime now) {
-  const NodeLoad own{balanced_cpu_.value_or(*placement_.first_balanced_cpu),
-                     run_share_ + kLogRunShare};
+  const double demand = run_share_ + (run_share_ > kBusyRunShare ? wait_share_ : 0);
+  const NodeLoad own{balanced_cpu_.value_or(*placement_.first_balanced_cpu), demand + kLogRunShare};
   const CpuBalance balance =
       balance_cpus(placement_.shared_cpus, own, host_load_->list_other_loads(now));
   host_load_->publish_load({balance.cpu, own.run_share}, now);

@@ -18,6 +18,8 @@ class CpuGovernor {
   bool poll(MonotonicTime now);
 
   [[nodiscard]] bool is_contended() const { return sampled_at_ < contended_until_; }
+  /// The nodes on this machine together use most of its CPU time.
+  [[nodiscard]] bool is_host_saturated() const { return sampled_at_ < saturated_until_; }
 
  private:
   /// Returns CpuBalance::utilization.
@@ -37,6 +39,7 @@ class CpuGovernor {
   double run_share_ = 0;
   double wait_share_ = 0;
   MonotonicTime contended_until_;
+  MonotonicTime saturated_until_;
 };
 
 }  // namespace firmdb::server

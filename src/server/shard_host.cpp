@@ -94,9 +94,11 @@ void ShardHost::check_leadership(MonotonicTime now) {
 void ShardHost::check_cpu_load(MonotonicTime now) {
   if (CpuGovernor& governor = components_.governor; governor.poll(now)) {
     components_.shard.set_cpu_contended(governor.is_contended());
-    // A follower is normally paced by its leader's entries.
-    const net::Pacing normal_pacing = is_leader_ ? net::Pacing::kAdaptive : net::Pacing::kNone;
-    components_.endpoint.set_pacing(governor.is_contended() ? net::Pacing::kCoarse : normal_pacing);
+    components_.shard.set_timeouts_relaxed(governor.is_host_saturated());
+    // A follower is paced by its leader's entries.
+    const net::Pacing leader_pacing =
+        governor.is_contended() ? net::Pacing::kCoarse : net::Pacing::kAdaptive;
+    components_.endpoint.set_pacing(is_leader_ ? leader_pacing : net::Pacing::kNone);
   }
 }
 

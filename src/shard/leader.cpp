@@ -198,14 +198,17 @@ sched::AdmissionLevel Leader::update_admission() {
   site::NodeContext& node = context_.node;
   const sched::Admission open = context_.concurrency.update_admission(
       now, {queued.level > 0 || node.is_cpu_contended, node.is_cpu_contended});
-  const sched::AdmissionLevel remote_level = std::max(queued.remote_level, open.remote_level);
-  const sched::AdmissionLevel peak_level = peak_level_.update_level(
-      std::max(remote_level, context_.router.get_max_admission_level()), now);
-  node.is_overloaded = node.is_cpu_contended || peak_level > 0;
+  // Work that is less critical than a refused firing stays shed between two refusals.
+  const sched::AdmissionLevel refused_level = context_.refused_level.update_level(0, now);
+  const sched::AdmissionLevel remote_level =
+      std::max({queued.remote_level, open.remote_level, refused_level});
+  const sched::AdmissionLevel contact_level = context_.router.get_max_admission_level();
+  node.is_overloaded = peak_level_.update_level(std::max(remote_level, contact_level), now) > 0 ||
+                       node.is_cpu_contended;
   // Where CPUs are contended, work whose children another site would shed only takes CPU from it.
-  context_.admission_level =
-      std::max({queued.level, open.level, coordinator_.get_backlog().get_max_criticality(),
-                node.is_cpu_contended ? peak_level : sched::AdmissionLevel{}});
+  context_.admission_level = std::max(
+      {queued.level, open.level, refused_level, coordinator_.get_backlog().get_max_criticality(),
+       node.is_cpu_contended ? contact_level : sched::AdmissionLevel{}});
   return remote_level;
 }
 

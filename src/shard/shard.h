@@ -42,6 +42,8 @@ class Shard : public Actor {
 
   /// While other threads compete for its CPU, a leader sheds less critical work sooner.
   virtual void set_cpu_contended(bool is_contended) = 0;
+  /// See replication::Replica::set_timeouts_relaxed().
+  virtual void set_timeouts_relaxed(bool is_relaxed) = 0;
 
   [[nodiscard]] virtual bool is_leader() const = 0;
   /// Why is_leader() last became false, or empty.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sched/concurrency_limit.h"
+#include "sched/peak_level.h"
 #include "sched/run_queue.h"
 #include "site/log_writer.h"
 #include "site/site_router.h"
@@ -20,6 +21,8 @@ struct LeaderContext {
   sched::ConcurrencyLimit concurrency;
   /// Recomputed in each poll.
   sched::AdmissionLevel admission_level = 0;
+  /// The highest criticality of a recently refused firing.
+  sched::PeakLevel refused_level;
   /// For encode_temporary().
   ByteWriter scratch;
 

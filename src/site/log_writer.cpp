@@ -19,7 +19,8 @@ constexpr std::size_t kMaxRetainedSnapshots = 4096;
 constexpr Duration kInitialLatency = 1ms;
 constexpr Duration kLatencyWindow = 100ms;
 constexpr Duration kMaxEntryInterval = 1ms;
-constexpr Duration kContendedEntryInterval = 3ms;
+/// Just under two iterations of the loop, at net::Pacing::kCoarse.
+constexpr Duration kContendedEntryInterval = 1900us;
 /// The first entries of a term settle transactions that the failover has already delayed.
 constexpr std::uint64_t kUnspacedEntryCount = 128;
 constexpr Duration kMaxConfirmingLatency = 8ms;

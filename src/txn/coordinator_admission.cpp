@@ -14,6 +14,7 @@ constexpr int kHoldTimeDivisor = 3;
 /// Held firings start gradually, because their children load the site only a round trip later.
 constexpr Duration kBacklogStartInterval = 400us;
 constexpr int kMaxBacklogStartsPerPoll = 4;
+constexpr std::size_t kMaxOvertakenTasks = 256;
 
 }  // namespace
 
@@ -34,6 +35,7 @@ void Coordinator::refuse_firing(const FiringBacklog::Entry& entry) {
   const state::Verdict verdict = state::make_overload_verdict(get_time());
   context_.log.append_record(state::FinishRecord{entry.work.id, verdict});
   context_.node.metrics.count_outcome({.criticality = entry.criticality}, verdict);
+  context_.refused_level.update_level(entry.criticality, context_.node.now.monotonic);
 }
 
 MonotonicTime Coordinator::poll_backlog() {
@@ -78,15 +80,23 @@ void Coordinator::enqueue_transaction(Transaction& transaction) {
   if (transaction.attempt.header.id.sequence == 0) {
     set_initial_control_point(transaction);
   }
+  // A rule's children may have earlier deadlines than its own transaction, so that one runs first.
+  // In the top class, it also runs ahead of a moderate backlog of started work.
+  const bool is_rule_root = transaction.ticket.is_rule_root;
+  const bool is_new =
+      transaction.is_new_root() && (!is_rule_root || info.criticality < kMaxCriticality ||
+                                    context_.queue.count_top_tasks() > kMaxOvertakenTasks);
   context_.queue.push_task(
-      info.criticality, info.deadline, context_.node.now.monotonic,
+      info.criticality,
+      is_rule_root && context_.concurrency.expects_children() ? info.event_time : info.deadline,
+      context_.node.now.monotonic,
       [this, slot = &transaction] {
         // The slot outlives the transaction, and is idle while it is free.
         if (slot->phase == Phase::kQueued) {
           run_or_shed_transaction(*slot);
         }
       },
-      transaction.is_new_root() ? sched::Progress::kNew : sched::Progress::kStarted);
+      is_new ? sched::Progress::kNew : sched::Progress::kStarted);
 }
 
 void Coordinator::run_or_shed_transaction(Transaction& transaction) {
