@@ -178,6 +178,9 @@ void Session::execute_setting(const sql::Statement& statement, Frontend& fronten
 
 TransactionOptions Session::make_transaction_options(Duration default_deadline) {
   TransactionOptions options = settings_.make_options(default_deadline);
+  // The user's deadline includes the time from and to the front end: journal/late-locks.md.
+  constexpr Duration kMaxTransitAllowance = std::chrono::milliseconds(2);
+  options.timeout -= std::min(options.timeout / 20, kMaxTransitAllowance);
   options.timeout -= std::exchange(description_time_, {});
   return options;
 }
