@@ -1,4 +1,4 @@
-"""Gives the nodes, the storm's generator and the audit's clients separate CPUs."""
+"""Gives the nodes and the audit's clients separate CPUs."""
 
 import os
 from collections.abc import Iterator
@@ -10,21 +10,17 @@ _MIN_CPUS_TO_DIVIDE = 16
 
 @dataclass(frozen=True)
 class CpuAssignment:
-    # Also for the gateways and the fault injector.
+    # Also for the gateways, the fault injector and the storm's generator.
     client_cpus: list[int]
-    # Also for the stream subscribers, whose timing is not checked.
-    generator_cpus: list[int]
     server_cpus: list[int]
 
 
 def assign_cpus(cpus: list[int]) -> CpuAssignment:
     """Of 32 CPUs the nodes get the last 25, with which each of 12 leaders has its own."""
     if len(cpus) < _MIN_CPUS_TO_DIVIDE:
-        return CpuAssignment(cpus, cpus, cpus)
-    first_generator, first_server = len(cpus) // 8, len(cpus) * 7 // 32
-    return CpuAssignment(
-        cpus[:first_generator], cpus[first_generator:first_server], cpus[first_server:]
-    )
+        return CpuAssignment(cpus, cpus)
+    client_count = len(cpus) * 7 // 32
+    return CpuAssignment(cpus[:client_count], cpus[client_count:])
 
 
 @contextmanager

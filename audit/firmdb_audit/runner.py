@@ -93,9 +93,7 @@ def _record_until_idle(
     injector = FaultInjector(cluster, target, history)
     probe_jobs: list[Job] = [(workers.probe_client_cpu, cpu) for cpu in options.cpus.client_cpus]
     probe_jobs += [(workers.probe_server_cpu, cpu) for cpu in options.cpus.server_cpus]
-    with use_cpus(options.cpus.generator_cpus):
-        observers = WorkerGroup(_list_stream_jobs(target, options) + probe_jobs)
-    with observers:
+    with WorkerGroup(_list_stream_jobs(target, options) + probe_jobs) as observers:
         with WorkerGroup(_list_client_jobs(target)) as clients:
             with _run_storm(target.cluster_file, options):
                 injector.inject_faults(options.faults, options.round_count)
@@ -196,9 +194,9 @@ def _run_storm(cluster_file: Path, options: RunOptions) -> Iterator[None]:
         return
     command = [str(options.server.with_name("firmdb-bench")), "run", *options.storm_arguments]
     command += ["--cluster", str(cluster_file)]
-    with use_cpus(options.cpus.generator_cpus):
-        process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
-    with process:
+    # The clients, whose timing is checked, preempt it at once.
+    command = ["chrt", "--idle", "0", *command]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             output_lines = iter(process.stdout or ())
             _wait_for_storm_start(output_lines)
