@@ -10,8 +10,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSampleInterval = 10ms;
-/// The cause of an election may be that the leader's CPU is stalled.
-constexpr Duration kPinDelay = 30ms;
 /// An allowance for the log's thread, which runs on the same CPU.
 constexpr double kLogRunShare = 0.03;
 /// A thread this busy would also use the time that it waits, so it claims that too.
@@ -35,19 +33,15 @@ CpuGovernor::CpuGovernor(CpuPlacement placement,
 }
 
 void CpuGovernor::set_leader(bool is_leader, MonotonicTime now) {
-  if (placement_.leader_cpus.empty()) {
-    return;
-  }
-  pin_time_ = is_leader ? now + kPinDelay : MonotonicTime::max();
-  if (!is_leader) {
-    set_allowed_cpus(placement_.shared_cpus);
+  if (!placement_.leader_cpus.empty()) {
+    pin_schedule_.set_leader(is_leader, now);
   }
 }
 
 bool CpuGovernor::poll(MonotonicTime now) {
-  if (now >= pin_time_) {
-    pin_time_ = MonotonicTime::max();
-    set_allowed_cpus(placement_.leader_cpus);
+  if (pin_schedule_.should_pin(now) != is_pinned_) {
+    is_pinned_ = !is_pinned_;
+    set_allowed_cpus(is_pinned_ ? placement_.leader_cpus : placement_.shared_cpus);
   }
   if (now < sampled_at_ + kSampleInterval) {
     return false;
@@ -58,6 +52,9 @@ bool CpuGovernor::poll(MonotonicTime now) {
   const double run_change = ((times_.run_time - previous.run_time) / elapsed) - run_share_;
   run_share_ += run_change / (run_change > 0 ? 2 : 4);
   wait_share_ += (((times_.wait_time - previous.wait_time) / elapsed) - wait_share_) / 6;
+  if (placement_.is_pin_revocable && wait_share_ > kContendedWaitShare) {
+    pin_schedule_.record_contention(now);
+  }
   const double utilization = host_load_ ? rebalance_node(now) : 0;
   if (utilization > kSaturatedUtilization) {
     saturated_until_ = now + kContentionHoldTime;

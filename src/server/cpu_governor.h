@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "server/cpu_balancer.h"
+#include "server/pin_schedule.h"
 #include "server/thread_time.h"
 
 namespace firmdb::server {
@@ -28,7 +29,8 @@ class CpuGovernor {
   const CpuPlacement placement_;
   const std::function<void(const CpuList&)> confine_log_thread_;
 
-  MonotonicTime pin_time_ = MonotonicTime::max();
+  PinSchedule pin_schedule_;
+  bool is_pinned_ = false;
   /// These two are used with CpuPlacement::first_balanced_cpu.
   std::optional<HostLoad> host_load_;
   std::optional<int> balanced_cpu_;

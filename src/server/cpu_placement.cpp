@@ -7,13 +7,16 @@ namespace firmdb::server {
 CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node,
                                 CpuList allowed_cpus, std::optional<int> interrupt_cpu) {
   constexpr std::size_t kMinCpusToSpareOne = 12;
+  constexpr std::size_t kMinCpusForLoneSite = 4;
   const std::string& host = config.get_replica(node).address.host;
   const auto is_on_host = [&](const auto& site) {
     return std::ranges::any_of(site.replicas,
                                [&](const auto& replica) { return replica.address.host == host; });
   };
   const auto site_count = std::ranges::count_if(config.sites, is_on_host);
-  if (!config.process.pin_leaders || site_count < 2) {
+  const bool is_lone_site = site_count == 1;
+  if (!config.process.pin_leaders || config.sites.size() == 1 ||
+      (is_lone_site && allowed_cpus.size() < kMinCpusForLoneSite)) {
     return {};
   }
   if (interrupt_cpu && allowed_cpus.size() >= kMinCpusToSpareOne) {
@@ -24,8 +27,9 @@ CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node
   if (std::ssize(allowed_cpus) < 2 * site_count) {
     return {{}, allowed_cpus, *(allowed_cpus.begin() + (site_index % std::ssize(allowed_cpus)))};
   }
-  return {{*(allowed_cpus.begin() + site_index)},
-          {allowed_cpus.begin() + site_count, allowed_cpus.end()}};
+  return {.leader_cpus = {*(allowed_cpus.begin() + site_index)},
+          .shared_cpus = {allowed_cpus.begin() + site_count, allowed_cpus.end()},
+          .is_pin_revocable = is_lone_site};
 }
 
 }  // namespace firmdb::server

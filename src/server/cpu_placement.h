@@ -1,5 +1,5 @@
-// Divides a machine that hosts several sites among them, so that cache contents survive between
-// wake-ups and two leaders never wait for one CPU: journal/cpu-placement.md.
+// Divides a machine's CPUs among its nodes, so that cache contents survive between wake-ups and
+// two leaders never wait for one CPU: journal/cpu-placement.md.
 #pragma once
 
 #include <optional>
@@ -20,12 +20,16 @@ struct CpuPlacement {
   /// If set, the threads of the shard and the log always run on one of `shared_cpus`, which
   /// balance_cpus() selects, and start on this one.
   std::optional<int> first_balanced_cpu;
+  /// The leader moves to `shared_cpus` while its own CPU is contended. Containers with different
+  /// host names may share one machine, and their leaders then select the same CPU.
+  bool is_pin_revocable = false;
 };
 
 /// If several sites have a replica on the host of `node`, reserves one of `allowed_cpus` for each
 /// site's leader, or balances the nodes if fewer CPUs than that would remain. The sites' syncs keep
 /// `interrupt_cpu` so busy that threads stall on it, so it stays unused unless CPUs are few:
-/// journal/shared-disk.md.
+/// journal/shared-disk.md. A host's only site also gets a leader CPU, if the cluster has other
+/// sites and the host has at least 4 CPUs: journal/multi-machine.md.
 CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node,
                                 CpuList allowed_cpus,
                                 std::optional<int> interrupt_cpu = std::nullopt);

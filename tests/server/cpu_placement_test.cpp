@@ -23,9 +23,17 @@ TEST(CpuPlacement, ReservesOneCpuForEachSiteOnTheHost) {
   EXPECT_THAT(placement.shared_cpus, ElementsAre(6, 7));
 }
 
-TEST(CpuPlacement, LeavesALoneSiteOrASmallMachineToTheKernel) {
+TEST(CpuPlacement, GivesTheOnlySiteOnAHostARevocablePin) {
+  const CpuPlacement placement = plan_cpu_placement(make_config({"a", "b"}), {1, 0}, {0, 1, 2, 3});
+  EXPECT_THAT(placement.leader_cpus, ElementsAre(0));
+  EXPECT_THAT(placement.shared_cpus, ElementsAre(1, 2, 3));
+  EXPECT_TRUE(placement.is_pin_revocable);
+}
+
+TEST(CpuPlacement, LeavesAOneSiteClusterOrASmallMachineToTheKernel) {
   const config::ClusterConfig config = make_config({"a", "b", "a"});
-  EXPECT_THAT(plan_cpu_placement(config, {1, 0}, {0, 1, 2, 3}).leader_cpus, IsEmpty());
+  EXPECT_THAT(plan_cpu_placement(make_config({"a"}), {0, 0}, {0, 1, 2, 3}).leader_cpus, IsEmpty());
+  EXPECT_THAT(plan_cpu_placement(config, {1, 0}, {0, 1, 2}).leader_cpus, IsEmpty());
   EXPECT_THAT(plan_cpu_placement(config, {0, 0}, {0, 1, 2}).leader_cpus, IsEmpty());
 }
 
