@@ -11,6 +11,7 @@ from firmdb_audit.history import History, Interval
 _GRACE_SECONDS = 0.02
 # A fault ends when its nodes report ready. Clients and other sites reconnect within this time.
 _RECONNECT_SECONDS = 0.5
+_WINDOW_SECONDS = 0.1
 _COMMIT_SHARE_TOLERANCE = 0.1
 
 
@@ -84,6 +85,19 @@ def check_lock_times(history: History) -> Iterator[TimingFinding]:
             yield _create_finding(
                 history, "P2.late_release", subject, excess, start - _GRACE_SECONDS, end
             )
+
+
+def compute_stalled_share(history: History) -> float:
+    """Return the share of the faults' 100 ms windows in which stalls excuse outcome_unknown."""
+    if not history.faults:
+        return 0.0
+    first_time = history.faults[0].started_at
+    window_count = 1 + int((history.faults[-1].ended_at - first_time) / _WINDOW_SECONDS)
+    boundaries = (first_time + index * _WINDOW_SECONDS for index in range(window_count + 1))
+    return mean(
+        _create_finding(history, "", "", _GRACE_SECONDS / 2, start, end).is_covered_by_stall()
+        for start, end in pairwise(boundaries)
+    )
 
 
 def compute_overload_commit_shares(history: History) -> dict[int, float]:

@@ -72,6 +72,8 @@ def _print_coverage(history: History) -> None:
             f"  {len(stalls)} stalls of {name} CPUs, {long_count} of {_LONG_STALL_MS} ms or more, "
             f"the longest {max(durations_ms, default=0):.0f} ms"
         )
+    stalled_share = check_timing.compute_stalled_share(history)
+    print(f"  stalls would excuse outcome_unknown in {stalled_share:.0%} of the faults' time")
 
 
 def report_history(history: History, is_safety_only: bool) -> bool:

@@ -3,6 +3,7 @@
 import copy
 import unittest
 
+from firmdb_audit.check_timing import compute_stalled_share
 from firmdb_audit.history import (
     History,
     Interval,
@@ -237,6 +238,11 @@ class TimingTest(unittest.TestCase):
         self.assert_findings(history, [("P2.unknown_with_quorum", False)])
         operation.home_site = 1
         self.assert_findings(history, [])
+
+    def test_stalled_share_counts_windows_with_10_ms_of_stalls(self):
+        history = History(faults=[Interval(1, 1.35)], server_stalls=[Interval(1.01, 1.03)])
+        history.client_stalls.append(Interval(1.11, 1.115))
+        self.assertEqual(compute_stalled_share(history), 0.25)
 
     def test_late_release(self):
         history = History(
