@@ -37,6 +37,9 @@ class Handshaker {
   void receive_datagram(const SocketAddress& source, const Envelope& envelope, ByteView body);
 
  private:
+  /// After a restart, the handshakes of all peers must not delay the established sessions.
+  static constexpr int kNiceIncrement = 5;
+
   struct Handshake {
     HandshakeResult result;
     std::vector<Bytes> last_flight;
@@ -62,7 +65,7 @@ class Handshaker {
   std::map<SessionId, Handshake> handshakes_;
   /// Recently removed, so that a late copy of a ClientHello does not start its handshake again.
   std::set<SessionId> removed_ids_;
-  TaskThread thread_{"firmdb-dtls"};
+  TaskThread thread_{"firmdb-dtls", kNiceIncrement};
 };
 
 }  // namespace firmdb::net

@@ -1,23 +1,28 @@
 #include "net/task_thread.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 
 #include <csignal>
+#include <tuple>
 
 namespace firmdb::net {
 
-TaskThread::TaskThread(const char* name) {
+TaskThread::TaskThread(const char* name, int nice_increment) {
   sigset_t all_signals;
   sigset_t previous_signals;
   ::sigfillset(&all_signals);
   ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   pool_ = std::make_unique<boost::asio::thread_pool>(1);
   ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  post_task([name] { ::pthread_setname_np(::pthread_self(), name); });
+  post_task([name, nice_increment] {
+    std::ignore = ::nice(nice_increment);
+    ::pthread_setname_np(::pthread_self(), name);
+  });
 }
 
 TaskThread::~TaskThread() = default;

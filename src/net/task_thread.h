@@ -15,7 +15,8 @@ namespace firmdb::net {
 
 class TaskThread {
  public:
-  explicit TaskThread(const char* name);
+  /// `nice_increment` lowers the priority of the thread and of those that it starts: see nice(2).
+  explicit TaskThread(const char* name, int nice_increment = 0);
   /// Waits for the running task and discards the others.
   ~TaskThread();
 

@@ -1,9 +1,6 @@
 #include "net/worker_pool.h"
 
-#include <unistd.h>
-
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 namespace firmdb::net {
@@ -14,10 +11,7 @@ WorkerPool::Worker& WorkerPool::choose_worker() {
   if (!workers_.empty() && (least_busy->task_count == 0 || workers_.size() == kMaxThreadCount)) {
     return *least_busy;
   }
-  Worker& worker = workers_.emplace_back();
-  // On Linux, each thread has its own nice value, which the threads that it starts inherit.
-  worker.thread.post_task([increment = nice_increment_] { std::ignore = ::nice(increment); });
-  return worker;
+  return workers_.emplace_back(nice_increment_);
 }
 
 void WorkerPool::submit_work(std::function<void()> work, std::function<void()> completion) {

@@ -11,7 +11,7 @@ namespace firmdb::net {
 
 class WorkerPool {
  public:
-  /// `nice_increment` lowers the priority of the threads, as in nice(2).
+  /// `nice_increment` is that of TaskThread.
   WorkerPool(Poller& poller, int nice_increment)
       : poller_(poller), nice_increment_(nice_increment) {}
 
@@ -23,9 +23,11 @@ class WorkerPool {
 
  private:
   struct Worker {
+    explicit Worker(int nice_increment) : thread("firmdb-worker", nice_increment) {}
+
     /// Tasks that have been posted and have not completed.
     std::size_t task_count = 0;
-    TaskThread thread{"firmdb-worker"};
+    TaskThread thread;
   };
 
   /// Starts a thread if all are busy.

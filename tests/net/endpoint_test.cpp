@@ -1,6 +1,8 @@
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
+#include <fstream>
+
 #include "net/descriptor.h"
 #include "tests/net/endpoint_fixture.h"
 
@@ -98,6 +100,28 @@ TEST_F(EndpointTest, SessionSurvivesAPause) {
   EXPECT_THAT(client.disconnected_peers, IsEmpty());
 }
 
+TEST_F(EndpointTest, BacklogOfSlowMessagesDoesNotPostponeThePoll) {
+  struct SlowActor : RecordingActor {
+    void on_message(PeerId peer, ByteView message, Instant now) override {
+      std::this_thread::sleep_for(100us);
+      RecordingActor::on_message(peer, message, now);
+    }
+  };
+  constexpr std::size_t kMessageCount = 128;
+  TestProcess& node = start_node(kFirstNode);
+  TestProcess& client = start_process(make_client_options(node));
+  expect_delivery(client, node, "before");
+  for (std::size_t count = 0; count < kMessageCount; ++count) {
+    client.endpoint.send_message(to_peer_id(kFirstNode), "backlog", kReliable);
+    client.endpoint.run_iteration(client);
+  }
+  SlowActor actor;
+  node.endpoint.run_iteration(actor);
+  EXPECT_LE(actor.messages.size(), kMessageCount / 2);
+  node.messages = actor.messages;
+  EXPECT_TRUE(run_until([&] { return node.messages.size() == kMessageCount; }));
+}
+
 TEST_F(EndpointTest, HandshakeAndMessagesSurviveEmulatedLoss) {
   emulation_ = LinkEmulation::create_in_memory({.rtt_ms = {{0, 10}, {10, 0}}, .loss_ratio = 0.3});
   TestProcess& first = start_node(kFirstNode);
@@ -172,6 +196,19 @@ TEST_F(EndpointTest, OnlyLowPriorityWorkHasAHigherNiceValue) {
       record_nice, [&] { endpoint.submit_work(record_nice, [&] { endpoint.stop(); }); });
   endpoint.run(node);
   EXPECT_THAT(nice_values, ElementsAre(std::min(initial_nice + 10, 19), initial_nice));
+}
+
+TEST_F(EndpointTest, HandshakesHaveAHigherNiceValue) {
+  TestProcess& node = start_node(kFirstNode);
+  expect_delivery(start_process(make_client_options(node)), node, "request");
+  std::vector<int> nice_values;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    if (std::string name; std::ifstream(task.path() / "comm") >> name && name == "firmdb-dtls") {
+      nice_values.push_back(::getpriority(PRIO_PROCESS, std::stoi(task.path().filename())));
+    }
+  }
+  const int expected = std::min(::getpriority(PRIO_PROCESS, 0) + 5, 19);
+  EXPECT_THAT(nice_values, ElementsAre(expected, expected));
 }
 
 TEST_F(EndpointTest, AddsTheEmulatedClockOffset) {
