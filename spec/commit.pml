@@ -7,14 +7,14 @@
 
 mtype = {
   /* Mutations. */
-  propose_before_logged, abort_after_proposal, revoke_after_commit_record, revoke_without_witness,
+  propose_before_logged, abort_after_proposal, revoke_before_promise, revoke_without_witness,
   serve_before_catch_up, ignore_inherited_attempt, leader_forgets_answer,
   client_accepts_earlier_term, child_precedes_parent_record, earlier_term_answers_forgotten,
   forgotten_before_logged, forget_unacknowledged, acknowledge_without_logging,
   participant_times_out, no_tombstone, no_horizon, witness_ignores_promise,
   witnesses_ignore_ballot_0, two_partners, learn_despite_promise, witness_forgets_before_home,
   no_witness_recovery, no_home_ballot, override_after_own_ballot, override_at_second_witness,
-  first_witness_announces_abort, unlogged_ballot_without_acceptance,
+  first_witness_announces_abort, unlogged_ballot_without_acceptance, commit_despite_promise,
   /* Cases. */
   deposed_leader_aborts, accepted_fenced_and_silent, prepare_follows_abort, retry_races_attempt,
   parent_lost_after_child_started, decision_collected_while_paused,

@@ -82,7 +82,7 @@ inline join_ballot(a, w, ballot) {
    (HAS(attempt[a].sent.witness_decisions, value) || \
     COMPLETES_BALLOT(a, HOME, attempt[a].decider[HOME].promised, value) || \
     (COMPLETES_BALLOT(a, HOME, 3, value) && \
-     (attempt[a].decider[HOME].promised == 0 || MUTATED(override_after_own_ballot)))))
+     (attempt[a].decider[HOME].promised <= 1 || MUTATED(override_after_own_ballot)))))
 inline learn_at_home(a, value) {
   choose_at_home(a, value)
 }

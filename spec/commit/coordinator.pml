@@ -54,15 +54,11 @@ inline answer_forgotten(t, a) {
   attempt[a].sent.forgotten = true
 }
 
-#define can_revoke_attempt(t) \
-  (leader[t].state == proposed || leader[t].state == inherited || \
-   (leader[t].state == committing && MUTATED(revoke_after_commit_record)))
+#define can_revoke_attempt(t) (leader[t].state == proposed || leader[t].state == inherited)
 inline revoke_attempt(t) {
   leader[t].state = revoking;
-  if
-  :: HAS_WITNESSES && !MUTATED(revoke_without_witness) -> send_revocation(leader[t].own_attempt)
-  :: else -> append_record(t, revoke_record, leader[t].own_attempt)
-  fi
+  WHEN(MUTATED(revoke_before_promise), send_revocation(leader[t].own_attempt));
+  append_record(t, revoke_record, leader[t].own_attempt)
 }
 
 /* The remaining steps only append, so a deposed leader that takes them has no effect. */
@@ -71,7 +67,10 @@ inline revoke_attempt(t) {
 #define COMMIT_ACCEPTANCES 87380
 
 #define can_accept_commit(a) \
-  (CURRENT.state == proposed && CURRENT.own_attempt == a && \
+  ((CURRENT.state == proposed || \
+    (CURRENT.state == inherited && \
+     (attempt[a].decider[HOME].promised == 0 || MUTATED(commit_despite_promise)))) && \
+   CURRENT.own_attempt == a && \
    (((attempt[a].sent.reports[W1] | attempt[a].sent.reports[W2]) & COMMIT_ACCEPTANCES) != 0 || \
     HAS(attempt[a].sent.witness_decisions, COMMIT)))
 inline accept_commit(a) {

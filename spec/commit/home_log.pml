@@ -40,7 +40,15 @@ inline apply_attempt_record(a) {
     CURRENT.recorded_attempts = CURRENT.recorded_attempts & ~BIT(a);
     clear_decider(a, HOME)
   :: applied_kind == commit_record && IS_UNDECIDED(a) -> choose_at_home(a, COMMIT)
-  :: applied_kind == revoke_record && IS_UNDECIDED(a) -> choose_at_home(a, ABORT)
+  :: applied_kind == revoke_record && IS_UNDECIDED(a) ->
+    if
+    :: HAS_WITNESSES && !MUTATED(revoke_without_witness) ->
+      WHEN(attempt[a].decider[HOME].promised == 0,
+        attempt[a].decider[HOME].promised = 1;
+        attempt[a].decider[HOME].accepted = ACCEPTANCE(1, ABORT));
+      send_home_state(a)
+    :: else -> choose_at_home(a, ABORT)
+    fi
   :: else -> skip
   fi
 }

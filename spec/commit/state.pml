@@ -83,7 +83,8 @@ bool is_reported_aborted;
 #define IS_READY (CURRENT.state != 0)
 #define IS_RECORDED(a) HAS(CURRENT.recorded_attempts, a)
 #define IS_UNDECIDED(a) (IS_RECORDED(a) && !attempt[a].decider[HOME].is_chosen)
-#define IS_REVOKING(a) (CURRENT.state == revoking && CURRENT.own_attempt == a)
+#define IS_REVOKING(a) \
+  (CURRENT.state == revoking && CURRENT.own_attempt == a && attempt[a].decider[HOME].promised != 0)
 
 inline clear_decider(a, site) {
   attempt[a].decider[site].promised = 0;

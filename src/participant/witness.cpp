@@ -170,10 +170,16 @@ void Witness::on_ballot_logged(const state::BallotRecord& record,
                                const state::DeciderState& decider) {
   const site::BallotMessage& request = record.request;
   if (request.step == BallotStep::kAccept || request.step == BallotStep::kJoin) {
+    // With the reply, home's next leader can commit without a round trip.
+    const bool is_for_all_replicas =
+        decider.promised != state::kCommitBallot ||
+        context_.router.is_deadline_near(record.partner,
+                                         request.deadline - site::kLocalFailoverTime -
+                                             context_.router.get_round_trip(record.partner));
     context_.send_completion(record.partner,
                              site::BallotMessage{request.attempt, request.deadline,
                                                  request.criticality, BallotStep::kLearn, decider},
-                             request.criticality, decider.promised != state::kCommitBallot);
+                             request.criticality, is_for_all_replicas);
   }
   if (request.step == BallotStep::kJoin && record.partner != request.attempt.home &&
       !decider.has_accepted_abort() && !context_.node.is_overloaded) {

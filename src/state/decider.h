@@ -11,7 +11,7 @@ namespace firmdb::state {
 using Ballot = std::uint32_t;
 inline constexpr Ballot kCommitBallot = 0;
 /// Home revokes a proposal in these two ballots, with the second and with the first witness. Their
-/// value is always abort, so home need not log them.
+/// value is always abort, so they need no first phase.
 inline constexpr Ballot kRevokeBallot = 1;
 inline constexpr Ballot kOverrideBallot = 3;
 /// The first ballot of the first witness.

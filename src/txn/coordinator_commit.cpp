@@ -200,7 +200,7 @@ void Coordinator::handle_report(SiteId witness, const site::BallotMessage& repor
       accept_commit(*transaction);
     }
   }
-  if (report.input.promised == state::kCommitBallot) {
+  if (report.input.promised == state::kCommitBallot && report.attempt.term == context_.term) {
     return;
   }
   settler_.handle_report(witness, report);

@@ -1,7 +1,5 @@
 #include "txn/settler.h"
 
-#include "protocol/client_messages.h"
-
 namespace firmdb::txn {
 namespace {
 
@@ -12,8 +10,8 @@ using state::HomeAttempt;
 
 constexpr Duration kOutcomeResendInterval = 100ms;
 constexpr Duration kForgetDelay = 4ms;
-constexpr Duration kReplyMargin = 1ms;
 constexpr unsigned kMaxBackoffFactor = 10;
+constexpr state::DeciderState kRevoked{.accepted = state::Acceptance{state::kRevokeBallot}};
 
 bool contains_site(const state::SiteList& sites, SiteId site) {
   return std::ranges::find(sites, site) != sites.end();
@@ -54,52 +52,65 @@ void Settler::start_ballot(const state::AttemptHeader& header, Settlement& settl
   append_step(header, BallotStep::kStart, {settlement.highest_ballot}, witness);
 }
 
-// Invariant: only the leader that started an attempt accepts ballot 0 for home. It has not done so
-// in a record that can still be logged, so the revocation needs no logged promise.
 void Settler::revoke_attempt(const state::AttemptHeader& header) {
   context_.node.metrics.increment(site::Counter::kRevocations);
   const HomeAttempt& attempt = *context_.state.home_attempts.find(header.id);
   if (header.witnesses.empty()) {
-    const state::DeciderState aborted{.accepted = state::Acceptance{state::kRevokeBallot}};
-    announce_outcome(attempt, aborted);
-    append_step(header, BallotStep::kAccept, aborted, context_.get_site());
+    // Invariant: without witnesses, only the leader that started an attempt can commit it.
+    announce_outcome(attempt, kRevoked);
+    append_step(header, BallotStep::kAccept, kRevoked, context_.get_site());
     settlements_.find_or_insert(header.id).has_learned_abort = true;
     return;
   }
   Settlement& settlement = settlements_.find_or_insert(header.id);
-  const bool has_own_ballot = attempt.decider.promised > state::kRevokeBallot;
-  settlement.stage = has_own_ballot ? Stage::kRecovering : Stage::kRevoking;
-  unsent_revocations_.push_back(header.id);
-  settlement.revoked_at = context_.node.now.monotonic;
-  schedule_retry(attempt, settlement);
+  const state::Ballot promised = attempt.decider.promised;
+  if (promised != state::kCommitBallot) {
+    settlement.stage = promised == state::kRevokeBallot ? Stage::kRevoking : Stage::kRecovering;
+  }
+  new_revocations_.push_back(header.id);
 }
 
-// A new leader handles its buffered reports first. If the second witness has accepted commit in a
-// recovery, a revocation would only keep the first witness from completing that recovery.
-void Settler::send_new_revocations() {
-  for (const AttemptId& id : unsent_revocations_) {
+// This waits for the end of the poll, so that a new leader handles its buffered reports first.
+void Settler::start_revocations() {
+  for (const AttemptId& id : std::exchange(new_revocations_, {})) {
     Settlement* settlement = settlements_.find(id);
     const HomeAttempt* attempt = context_.state.home_attempts.find(id);
     if (settlement == nullptr || settlement->stage == Stage::kLearned ||
         attempt->decider.is_chosen) {
       continue;
     }
-    if (settlement->stage == Stage::kRevoking && settlement->partner) {
-      settlement->stage = Stage::kRecovering;
-      continue;
-    }
-    const state::AttemptHeader& header = attempt->record.header;
-    for (const SiteId witness : header.witnesses) {
-      send_revocation(header, witness);
-    }
-    if (settlement->stage == Stage::kRecovering && !settlement->partner) {
-      start_ballot(header, *settlement, header.witnesses.back());
+    if (settlement->stage == Stage::kUnpromised) {
+      settlement->stage = Stage::kRevoking;
+      append_step(attempt->record.header, BallotStep::kAccept, kRevoked, context_.get_site());
+    } else {
+      send_first_revocations(*attempt, *settlement);
     }
   }
-  unsent_revocations_.clear();
 }
 
-void Settler::send_revocation(const state::AttemptHeader& header, SiteId witness) {
+void Settler::send_first_revocations(const HomeAttempt& attempt, Settlement& settlement) {
+  schedule_retry(attempt, settlement);
+  if (settlement.partner) {
+    // A recovery is under way, which a revocation would only keep the first witness from
+    // completing.
+    settlement.stage = Stage::kRecovering;
+    return;
+  }
+  const state::AttemptHeader& header = attempt.record.header;
+  for (const SiteId witness : header.witnesses) {
+    send_revocation(attempt, witness);
+  }
+  if (settlement.stage == Stage::kRecovering) {
+    start_ballot(header, settlement, header.witnesses.back());
+  }
+}
+
+// Invariant: a revocation follows a logged promise, so no later leader accepts commit.
+void Settler::send_revocation(const HomeAttempt& attempt, SiteId witness) {
+  if (attempt.decider.promised == state::kCommitBallot) {
+    return;
+  }
+  const state::AttemptHeader& header = attempt.record.header;
   const state::Acceptance abort{witness == header.witnesses.front() ? state::kOverrideBallot
                                                                     : state::kRevokeBallot};
   context_.send_recovery(
@@ -127,36 +138,15 @@ void Settler::send_join(const HomeAttempt& attempt, Settlement& settlement, Site
 // that reply is overdue.
 void Settler::on_ballot_logged(const state::BallotRecord& record) {
   Settlement* settlement = settlements_.find(record.request.attempt);
-  if (record.request.step != BallotStep::kStart || settlement == nullptr ||
-      settlement->stage == Stage::kLearned) {
+  if (settlement == nullptr || settlement->stage == Stage::kLearned) {
     return;
   }
   const HomeAttempt& attempt = *context_.state.home_attempts.find(record.request.attempt);
-  if (settlement->stage == Stage::kRecovering || settlement->retry_count > 0) {
+  if (record.request.step == BallotStep::kAccept) {
+    send_first_revocations(attempt, *settlement);
+  } else if (record.request.step == BallotStep::kStart &&
+             (settlement->stage == Stage::kRecovering || settlement->retry_count > 0)) {
     send_join(attempt, *settlement, record.partner);
-  }
-}
-
-// The first witness's reply counts as overdue sooner if the ballot can then still end in time: for
-// the participants if possible, and otherwise for the answer.
-void Settler::advance_retry(const HomeAttempt& attempt, Settlement& settlement) {
-  const state::AttemptHeader& header = attempt.record.header;
-  const site::SiteRouter& router = context_.router;
-  const Duration log_time = context_.log.get_latency();
-  const MonotonicTime reply_at = settlement.revoked_at +
-                                 router.get_round_trip(header.witnesses.front()) + log_time +
-                                 kReplyMargin;
-  const MonotonicTime answer_limit =
-      context_.node.to_monotonic(header.deadline + kAnswerGrace) - protocol::kAnswerMargin -
-      router.get_round_trip(header.witnesses.back()) - (2 * log_time) - kReplyMargin;
-  Duration release_time{};
-  for (const SiteId participant : attempt.record.participants) {
-    release_time = std::max(release_time, (router.get_round_trip(participant) / 2) + log_time);
-  }
-  if (answer_limit + kReplyMargin >= reply_at) {
-    settlement.retry_at =
-        std::min(settlement.retry_at, std::max(reply_at, answer_limit - release_time));
-    retries_.add_timer(settlement.retry_at, header.id);
   }
 }
 
@@ -201,7 +191,12 @@ void Settler::handle_report(SiteId witness, const site::BallotMessage& report) {
       (witness == header.witnesses.back() && other.has_accepted_abort())) {
     announce_outcome(*attempt, other);
     learn_outcome(header, other, witness);
-  } else if (settlement != nullptr) {
+  } else if (settlement != nullptr && settlement->stage == Stage::kUnpromised) {
+    // Invariant: once a witness has accepted commit in any ballot, only home can bring about abort.
+    if (other.accepted && other.accepted->commit) {
+      learn_outcome(header, other, witness);
+    }
+  } else if (settlement != nullptr && other.promised != state::kCommitBallot) {
     advance_revocation(*attempt, *settlement, witness, other);
   }
 }
@@ -221,9 +216,6 @@ void Settler::advance_revocation(const HomeAttempt& attempt, Settlement& settlem
   } else if (witness == header.witnesses.back() && !settlement.partner) {
     // It has accepted commit in a ballot of the first witness, which has not replied to home.
     start_ballot(header, settlement, witness);
-    if (!context_.node.is_overloaded) {
-      advance_retry(attempt, settlement);
-    }
   }
 }
 
@@ -272,7 +264,7 @@ void Settler::schedule_retry(const HomeAttempt& attempt, Settlement& settlement)
       attempt.decider.is_chosen
           ? kOutcomeResendInterval
           : (3 * context_.router.get_round_trip(attempt.record.header.witnesses.back()) / 2) +
-                (2 * context_.log.get_latency()) + kReplyMargin;
+                (2 * context_.log.get_latency()) + 1ms;
   settlement.retry_at = context_.node.now.monotonic +
                         (interval * std::min(settlement.retry_count + 1, kMaxBackoffFactor));
   retries_.add_timer(settlement.retry_at, attempt.record.header.id);
@@ -293,7 +285,7 @@ void Settler::retry_settlement(const HomeAttempt& attempt, Settlement& settlemen
                attempt.decider.promised > state::kOverrideBallot) {
       send_join(attempt, settlement, site);
     } else if (settlement.stage == Stage::kRevoking) {
-      send_revocation(header, site);
+      send_revocation(attempt, site);
     } else if (settlement.stage == Stage::kRecovering &&
                (site != settlement.partner || sites.size() == 1)) {
       start_ballot(header, settlement, site);
@@ -310,14 +302,14 @@ void Settler::resend_to_site(SiteId site) {
       send_resolve(site, make_resolve(*attempt), 0);
     } else if (attempt != nullptr && !attempt->decider.is_chosen &&
                contains_site(attempt->record.header.witnesses, site)) {
-      send_revocation(attempt->record.header, site);
+      send_revocation(*attempt, site);
     }
   });
 }
 
 MonotonicTime Settler::poll() {
   const MonotonicTime now = context_.node.now.monotonic;
-  send_new_revocations();
+  start_revocations();
   retries_.run_due_timers(now, [&](const AttemptId& id) {
     if (Settlement* settlement = settlements_.find(id);
         settlement != nullptr && settlement->retry_at <= now) {

@@ -33,6 +33,8 @@ class Settler {
 
  private:
   enum class Stage : std::uint8_t {
+    /// No leader of home has promised a ballot above 0, so home can still accept commit.
+    kUnpromised,
     /// Home uses kRevokeBallot and kOverrideBallot.
     kRevoking,
     /// Home may have sent a higher ballot.
@@ -45,17 +47,17 @@ class Settler {
     /// Once the outcome is chosen: the participants that have not acknowledged it.
     state::SiteList unacknowledged;
     state::Ballot highest_ballot = state::kOverrideBallot;
-    Stage stage = Stage::kRevoking;
+    Stage stage = Stage::kUnpromised;
     /// The witness of the latest ballot above kOverrideBallot whose promise home has appended.
     std::optional<SiteId> partner;
     bool has_learned_abort = false;
     unsigned retry_count = 0;
-    MonotonicTime revoked_at;
     MonotonicTime retry_at;
   };
 
-  void send_new_revocations();
-  void send_revocation(const state::AttemptHeader& header, SiteId witness);
+  void start_revocations();
+  void send_first_revocations(const state::HomeAttempt& attempt, Settlement& settlement);
+  void send_revocation(const state::HomeAttempt& attempt, SiteId witness);
   void start_ballot(const state::AttemptHeader& header, Settlement& settlement, SiteId witness);
   void send_join(const state::HomeAttempt& attempt, Settlement& settlement, SiteId witness);
   void advance_revocation(const state::HomeAttempt& attempt, Settlement& settlement, SiteId witness,
@@ -65,7 +67,6 @@ class Settler {
   void learn_outcome(const state::AttemptHeader& header, state::DeciderState proof, SiteId witness);
   void forget_attempt(const state::AttemptId& id);
   void retry_settlement(const state::HomeAttempt& attempt, Settlement& settlement);
-  void advance_retry(const state::HomeAttempt& attempt, Settlement& settlement);
   void schedule_retry(const state::HomeAttempt& attempt, Settlement& settlement);
   void append_step(const state::AttemptHeader& header, state::BallotStep step,
                    const state::DeciderState& input, SiteId partner);
@@ -74,7 +75,7 @@ class Settler {
   site::LeaderContext& context_;
   state::StableMap<state::AttemptId, Settlement> settlements_;
   sched::TimerQueue<state::AttemptId> retries_;
-  std::vector<state::AttemptId> unsent_revocations_;
+  std::vector<state::AttemptId> new_revocations_;
   state::ForgetRecord forgotten_;
   MonotonicTime forget_at_ = MonotonicTime::max();
 };

@@ -96,23 +96,37 @@ TEST_F(RecoveryTest, SilentHomeLeavesTimeForAFailoverAtEachOtherSite) {
 // The participant's request for recovery reaches the first witness before the proposal.
 TEST_F(RecoveryTest, RecoveryDoesNotRejectAProposalAtTheControlPoint) {
   const Duration control_point = wait_for_answer(submit_write(50ms)).timeline.control_point;
+  run_for(3 * kRoundTrip);
   faults.slow_disks(cluster.list_nodes_at(3), control_point - kRoundTrip - 3ms, kRoundTrip);
   const Submission call = submit_write(50ms);
   pause_site(2);
   EXPECT_THAT(wait_for_answer(call), is_committed());
 }
 
-TEST_F(RecoveryTest, NewHomeLeaderCompletesARecoveryInOneRoundTrip) {
+TEST_F(RecoveryTest, NewHomeLeaderCommitsOnABufferedAcceptance) {
   const Submission call = submit_write(50ms);
   run_until_sent<site::BallotMessage>(0);
+  run_for(kRoundTrip / 2);
   pause_leader(0);
-  // The election follows the second witness's acceptance in the recovery.
-  faults.pause_nodes(cluster.list_nodes_at(0), 23ms);
-  run_until_sent<site::Recover>(3);
-  run_until_sent<site::BallotMessage>(1);
+  run_for(2ms);
   pause_site(1);
+  pause_site(2);
   EXPECT_THAT(wait_for_answer(call), is_committed());
-  EXPECT_EQ(get_counter("home_ballots"), 1);
+  EXPECT_LT(measure_release_time(), kRoundTrip);
+}
+
+TEST_F(RecoveryTest, NewHomeLeaderIgnoresAnAcceptanceAfterARevocation) {
+  faults.slow_disks(cluster.list_nodes_at(1), 27ms, 20ms);
+  pause_site(2);
+  const Submission call = submit_write(50ms);
+  run_until_sent<site::BallotMessage>(0);
+  run_for(5ms);
+  run_until_sent<site::BallotMessage>(0);
+  run_until_sent<site::BallotMessage>(1);
+  pause_leader(0);
+  EXPECT_NE(wait_for_answer(call).status, Status::kCommitted);
+  run_for(100ms);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad);
 }
 
 TEST_F(RecoveryTest, SilentWitnessIsReplacedBeforeItIsUnreachable) {
