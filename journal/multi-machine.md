@@ -2,7 +2,7 @@
 
 One machine has one clock and one page cache, and cannot run 288 loaded nodes. These runs used
 virtual machines to find what it hides. [docs/multi-machine.md](../docs/multi-machine.md) has the
-layouts and the current figures. The figures here are from earlier commits, one run each. Four
+layouts and the current figures. The figures here are from earlier commits, one run each unless stated. Four
 percentages in a row are the on-time shares of the four classes, top class first.
 
 ## Imposing the delays
@@ -108,20 +108,75 @@ latency at the hot sites.
   received nothing for 40 ms. At a third of the catch-up rate, the stall came at the same instant, which
   was 2.03 s after the old replica had been killed. That is the delay of the kernel's free page reporting.
   An unrelated process that freed 120 MB reproduced a 38 ms stall, at the balloon device's interrupt.
-  The measured replacements still include it.
 - **The 3 ms time slice causes the 10 ms stalls**, which look like scheduler ticks. Three runs with it had
   46 to 63 windows with a stall, and four with 0.3 ms had 56 to 64. They were the page faults above.
 
-## Result and open questions
+## Halted virtual CPUs
 
-With synchronized clocks and one machine a node, commit 58258ad had 98.3 / 97.3 / 73.2 / 36.4% on time
-and 10 late answers in a run without faults. Commit aefccaf has at least 99.83% of the top class and no late
-answer in three runs. At 96 sites, late answers fell from 250 to 1.
+After those changes (aefccaf), none of 23 runs met its `[pass]` table. With one machine a site, the top
+class had 99.92 to 99.97% and a p99 of 51 to 57 ms. A rolling restart had 99.81% and a replacement 99.63%.
+With one machine a node, the third class fell to between 37 and 54%. I expected to need a handover that
+drains its transactions and a slower catch-up. Neither was built, because the cause was elsewhere.
 
-- On 36 machines, the major class fell from 73% to between 37 and 54%, with less CPU in use. I suspect that
-  the concurrency limit takes the jitter between replicas for overload. It was not traced.
-- A rolling restart reached 99.91% and two replacements 99.96 and 99.93% with traced builds of 3257710
-  (1 ms linger; the replacements with 16 MiB/s of catch-up). Two replacements at the default rate had 99.53 and
-  99.34%, and the final runs 99.81 and 99.63%. In the traces, one failover of a hot site cost about 10
-  top-class actions, or 0.02%. Most misses were at whichever site had the most steal time.
+A loop of 100 us sleeps on 14 idle machines woke 36 to 79 us late at the median, and 0.1 to 2.1 ms late
+at p99. The guests use the `haltpoll` idle governor with `guest_halt_poll_ns = 0`, so an idle CPU halts
+at once, and the host must schedule it again. One log write wakes about five threads in sequence, and
+one packet passes two tunnel processes. Most of what I had called steal time was that wait.
+
+Commit bb1686b ran `storm.toml` with three settings in turn, three times each:
+
+| Guest setting | Steal, cores | Top class, % | Minor, % | Checks, % | Top p50, ms | Top p99, ms | Passed |
+|---|---|---|---|---|---|---|---|
+| No polling, 8 CPUs | 3.3 to 6.9 | 99.53 to 99.99 | 58 to 81 | 79 to 82 | 32.1 to 35.7 | 49 to 67 | 0 |
+| 200 us, 8 CPUs | 1.2 to 1.4 | 100 | 98.9 to 99.6 | 97.5 to 99.2 | 25.9 to 26.9 | 36 to 44 | 1 |
+| 2 ms, 6 of 8 CPUs online | 0.3 to 0.4 | 100 | 99.3 to 99.9 | 98.5 to 99.4 | 25.5 to 25.6 | 37 to 39 | 2 |
+
+Polling for 2 ms on all 8 CPUs was worse than none: every process stalled for 10 to 14 ms, at multiples
+of 100 ms, and one run had 36 elections. That looks like a CPU quota on the host which the device
+threads share. With 6 CPUs online, the stalls were gone. The remaining failures in the table were
+checks that the concurrency limit refused while leaders were 60 to 75% busy; see
+[overload control](overload-control.md).
+
+With polling, the same engine kept the top class at 99.995% in a rolling restart and 99.998% in a
+replacement, one run each. A handover took 1.2 to 4.7 ms. A node now logs `host_setting` if polling is off.
+
+## Two errors in the imposed delays
+
+- The idle round trips were 1.1 to 1.5 ms above the configured ones, and an action has three in
+  sequence. The configured values are now lower, so that the measured medians match the workload.
+- I had paired adjacent sites in a zone. Sites with equal distances to the hot sites are better pairs. A
+  search of all partitions into 8 zones lowered the traffic-weighted RMS error from 0.98 to 0.47 ms, and
+  the workload file now runs with its own matrix.
+
+Both corrections apply to every row of the previous table. Alone, they did not make a run pass.
+
+## A CPU for the leader
+
+At 48 sites with polling, the top class passed, but the minor class had 68 and 74%. A hot leader's loop
+was busy for about 92% of the time and ran for about 82%. The kernel placed it freely, because leaders
+were pinned only on a host with several sites.
+
+| Option | Load | Minor, % | Checks, % | Top p99, ms |
+|---|---|---|---|---|
+| Not pinned | Growth, 48 sites | 73.7, 68.2 | 85.8, 85.5 | 52.1, 55.1 |
+| Nice value -15 | The same | 67.7 | 83.9 | 66.0 |
+| Pinned with `sched_setaffinity` | The same | 96.1 | 95.6 | 51.3 |
+| `pin_leaders = false` | 1.5 times the storm | 91.7, 77.4, 72.4 | 86.5, 81.0, 81.3 | 41.8, 42.6, 53.0 |
+| `pin_leaders = true` | The same, alternately | 95.6, 93.7, 95.9 | 95.5, 93.2, 92.3 | 45.9, 42.8, 44.5 |
+
+In the pinned runs, the generator also kept off the leader's CPU. Pinning is now the default for a
+host's only site. Containers with different host names can share a machine, and their leaders would all
+select its first CPU. Such a pin therefore ends when the leader waits for its CPU 15% of the time, and
+returns with exponential backoff.
+
+## What still misses
+
+- **Stalled machines.** All 10 top-class misses of one traced run came while one machine's packets were
+  20 to 43 ms late. Elections without a fault followed stalls of 10 to 25 ms. One machine lost 14% of a busy
+  loop to its host, and the top class had 98.1 to 99.8% until it was replaced.
+- **An election in a calm phase** aborts that site's interactive transactions. The first calm phase scores
+  about 90 of them, so two aborts fail `min_calm_ratio`.
+- **Distant replicas.** With the hot sites' replicas 3.5 to 4.7 ms apart under load, a log write takes 3 to
+  5 ms. Three quarters of the misses then have deadlines under 70 ms. A fixed concurrency limit of 2,000
+  raised the checks from 95.6 to 99.5%, and lowered the top class from 99.90 to 99.84%.
 - Adding a site under load last ran at c2b0f77, where it committed a two-site write within 3.4 s.
