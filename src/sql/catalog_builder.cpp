@@ -94,16 +94,20 @@ class CatalogBuilder {
   /// Rules need the signatures of procedures, whose bodies need the rules of their tables.
   void compile_definitions() {
     visit_definitions(DefinitionKind::kTable, &CatalogBuilder::add_table);
-    visit_definitions(DefinitionKind::kProcedure, &CatalogBuilder::add_signature);
+    const bool has_inherited_procedures = try_inherit_procedures();
+    if (!has_inherited_procedures) {
+      compile_signatures();
+    }
     inherit_rules();
     precompiled_rules_ =
         precompile_rules(catalog_, definitions_.list_definitions(DefinitionKind::kRule));
     visit_definitions(DefinitionKind::kRule, &CatalogBuilder::add_rule);
     attach_rules();
-    if (!try_inherit_procedures()) {
-      visit_definitions(DefinitionKind::kProcedure, &CatalogBuilder::add_body);
-      propagate_effects();
-      catalog_.procedure_tables = catalog_.tables;
+    if (!has_inherited_procedures) {
+      compile_bodies();
+    } else if (!are_procedure_tables_current()) {
+      compile_signatures();
+      compile_bodies();
     }
     catalog_.roles = RoleSet(definitions_).list_roles();
     for (const auto& role : catalog_.roles) {
@@ -168,27 +172,43 @@ class CatalogBuilder {
     index_table(table);
   }
 
-  /// A procedure's body depends on other procedures, on tables, and on the rules of durable ones.
+  /// Procedures point to each other, so they are inherited only if none has changed.
   bool try_inherit_procedures() {
     const Catalog* const previous = inheritance_.catalog;
-    const auto is_unchanged = [&](const auto& object) {
-      return unchanged_ids_.contains(object->id);
+    const auto is_unchanged = [&](const auto& procedure) {
+      return unchanged_ids_.contains(procedure->id);
     };
-    const auto is_usable = [&](const std::shared_ptr<Table>& table) {
-      return table->kind == program::TableKind::kDurable
-                 ? catalog_.find_table(table->id) == table.get()
-                 : is_unchanged(table);
-    };
-    if (previous == nullptr || previous->procedures.size() != catalog_.procedures.size() ||
-        !std::ranges::all_of(previous->procedures, is_unchanged) ||
-        !std::ranges::all_of(previous->procedure_tables, is_usable)) {
+    if (previous == nullptr ||
+        previous->procedures.size() !=
+            definitions_.list_definitions(DefinitionKind::kProcedure).size() ||
+        !std::ranges::all_of(previous->procedures, is_unchanged)) {
       return false;
     }
-    compilers_.clear();
     catalog_.procedures = previous->procedures;
     catalog_.procedures_by_name = previous->procedures_by_name;
     catalog_.procedure_tables = previous->procedure_tables;
     return true;
+  }
+
+  /// A procedure's body depends on its tables, and on the rules of the durable ones.
+  [[nodiscard]] bool are_procedure_tables_current() const {
+    return std::ranges::all_of(catalog_.procedure_tables, [&](const std::shared_ptr<Table>& table) {
+      return table->kind == program::TableKind::kDurable
+                 ? catalog_.find_table(table->id) == table.get()
+                 : unchanged_ids_.contains(table->id);
+    });
+  }
+
+  void compile_signatures() {
+    catalog_.procedures_by_name.clear();
+    catalog_.procedures.clear();
+    visit_definitions(DefinitionKind::kProcedure, &CatalogBuilder::add_signature);
+  }
+
+  void compile_bodies() {
+    visit_definitions(DefinitionKind::kProcedure, &CatalogBuilder::add_body);
+    propagate_effects();
+    catalog_.procedure_tables = catalog_.tables;
   }
 
   void add_signature(const Definition& definition) {
