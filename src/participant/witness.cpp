@@ -85,8 +85,8 @@ void Witness::await_proposal(const state::AttemptHeader& header, Recovery& recov
   const Instant now = context_.node.now;
   const WallTime recovery_time =
       header.deadline - std::clamp(header.recovery_lead, -kMaxTimeout, kMaxTimeout);
-  const Duration delay = (5 * context_.router.get_round_trip(home) / 8) +
-                         context_.log.get_latency() -
+  const Duration delay = (context_.router.get_round_trip(home) / 2) +
+                         context_.node.options.max_clock_error + context_.log.get_latency() -
                          std::max(now.wall - recovery_time, Duration());
   recovery.is_awaiting_proposal = true;
   recovery.next_ballot_at = now.monotonic + delay;

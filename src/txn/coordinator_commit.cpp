@@ -22,7 +22,11 @@ WallTime find_revocation_time(const site::LeaderContext& context, const Attempt&
     round_trip = std::max(round_trip, context.router.get_round_trip(participant));
   }
   const Duration lead = estimate_timing(context, round_trip, header.witnesses).revocation_lead;
-  return std::min(overdue_at, header.deadline - std::max(lead, Duration()));
+  // The promise is logged first, but not while a reply can still be on time.
+  const WallTime promise_at =
+      std::max(header.deadline - lead - context.log.get_latency(),
+               context.node.now.wall + estimate_reply_time(context, header));
+  return std::min({overdue_at, promise_at, header.deadline - std::max(lead, Duration())});
 }
 
 }  // namespace
@@ -206,10 +210,15 @@ void Coordinator::handle_report(SiteId witness, const site::BallotMessage& repor
   settler_.handle_report(witness, report);
   record_revoked_outcome(report.attempt);
   Transaction* transaction = find_attempt(report.attempt);
-  if (transaction != nullptr && transaction->phase == Phase::kProposed &&
-      !context_.router.has_heard_recently(transaction->attempt.header.witnesses.back())) {
-    // The first witness is recovering and the second is silent, so neither will accept.
-    transaction->control_point = get_time();
+  if (transaction != nullptr && transaction->phase == Phase::kProposed) {
+    // The first witness is recovering, so only the second can accept.
+    const state::AttemptHeader& header = transaction->attempt.header;
+    const Timeline& timeline = transaction->verdict.timeline;
+    const WallTime reply_at =
+        context_.router.has_heard_recently(header.witnesses.back())
+            ? timeline.started_at + timeline.proposed + estimate_reply_time(context_, header)
+            : get_time();
+    transaction->control_point = std::min(transaction->control_point, reply_at);
     arm_timer(*transaction);
   }
 }

@@ -103,6 +103,19 @@ TEST_F(RecoveryTest, RecoveryDoesNotRejectAProposalAtTheControlPoint) {
   EXPECT_THAT(wait_for_answer(call), is_committed());
 }
 
+TEST_F(RecoveryTest, RejectedProposalIsRevokedWhenTheSecondReplyIsDue) {
+  const Duration control_point = wait_for_answer(submit_write(50ms)).timeline.control_point;
+  run_for(3 * kRoundTrip);
+  faults.slow_disks(cluster.list_nodes_at(2), 1s, 1s);
+  const Submission call = submit_write(50ms);
+  run_until_sent<site::Prepare>(0);
+  // The first witness does not wait for the proposal of a silent home.
+  faults.pause_nodes(cluster.list_nodes_at(0), control_point - 1ms);
+  const Decision answer = wait_for_answer(call);
+  EXPECT_THAT(answer, is_aborted(Reason::kDeadlineMissed));
+  EXPECT_LT(call.get_latency(), answer.timeline.proposed + (2 * kRoundTrip) + 5ms);
+}
+
 TEST_F(RecoveryTest, NewHomeLeaderCommitsOnABufferedAcceptance) {
   const Submission call = submit_write(50ms);
   run_until_sent<site::BallotMessage>(0);
