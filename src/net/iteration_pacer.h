@@ -33,7 +33,7 @@ class IterationPacer {
   }
 
  private:
-  static constexpr Duration kMinCoarseInterval = std::chrono::microseconds(1000);
+  static constexpr Duration kMinCoarseInterval = std::chrono::microseconds(1500);
   static constexpr Duration kMaxInterval = std::chrono::microseconds(2000);
   static constexpr int kLatenessFactor = 5;
 

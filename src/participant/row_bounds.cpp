@@ -132,6 +132,12 @@ void GuardEvaluator::begin(const std::optional<Reader>& reader) {
 }
 
 void GuardEvaluator::compute_bounds(const state::RowEntry& row, RowBounds& bounds) {
+  for (const state::Intent& intent : row.intents) {
+    prefetch_object(*intent.owner);
+  }
+  for (const state::Intent& intent : row.intents) {
+    prefetch_elements(intent.operation->payload);
+  }
   bounds.reset(row.get_latest_row());
   // Committed intents apply exactly until the first undecided one that may precede them.
   std::optional<Bytes> exact_row;

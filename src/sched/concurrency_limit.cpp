@@ -7,10 +7,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kWindow = 12ms;
 constexpr Duration kMaxExtraDelay = 6ms;
-/// Shedding certainly shortens a delay that is due to load, so it starts sooner.
-constexpr Duration kMaxOverloadedExtraDelay = 3500us;
+
 constexpr Duration kMaxTopExtraDelay = 10ms;
-constexpr std::size_t kMaxContendedLimit = 512;
+constexpr std::size_t kMaxContendedLimit = 700;
 /// A failover or a disk stall delays the samples of fewer consecutive windows than this.
 constexpr int kSlowWindowCount = 3;
 constexpr Duration kBaseRisePerWindow = 2us;
@@ -49,17 +48,17 @@ void ConcurrencyLimit::update_base_delay() {
                     : smoothed_delay_;
 }
 
-void ConcurrencyLimit::adjust_limits(Pressure pressure) {
-  if (pressure.is_cpu_contended && limit_ == kMinLimit && is_window_slow(kMaxTopExtraDelay)) {
+void ConcurrencyLimit::adjust_limits(bool is_cpu_contended) {
+  if (is_cpu_contended && limit_ == kMinLimit && is_window_slow(kMaxTopExtraDelay)) {
     top_limit_ =
         std::max(std::min(top_limit_, get_weight(kMaxCriticality)) * 15 / 16, 2 * kMinLimit);
   } else {
     top_limit_ = std::min(top_limit_ + (top_limit_ / 16), kMaxLimit);
   }
-  const bool is_slow =
-      is_window_slow(pressure.is_overloaded ? kMaxOverloadedExtraDelay : kMaxExtraDelay);
+  const bool is_slow = is_window_slow(kMaxExtraDelay);
   slow_window_count_ = is_slow ? slow_window_count_ + 1 : 0;
-  if (slow_window_count_ >= kSlowWindowCount) {
+  const bool has_top_miss = std::exchange(has_top_miss_, false);
+  if (slow_window_count_ >= kSlowWindowCount || (has_top_miss && is_cpu_contended)) {
     std::size_t open_count = 0;
     for (Criticality criticality = 0; criticality <= kMaxCriticality; ++criticality) {
       open_count += get_weight(criticality);
@@ -73,13 +72,13 @@ void ConcurrencyLimit::adjust_limits(Pressure pressure) {
   window_sample_count_ = 0;
 }
 
-Admission ConcurrencyLimit::update_admission(MonotonicTime now, Pressure pressure) {
+Admission ConcurrencyLimit::update_admission(MonotonicTime now, bool is_cpu_contended) {
   if (now >= window_end_) {
     window_end_ = now + kWindow;
-    adjust_limits(pressure);
+    adjust_limits(is_cpu_contended);
   }
   // A burst would be over before the samples had brought the limit down.
-  if (pressure.is_cpu_contended) {
+  if (is_cpu_contended) {
     limit_ = std::min(limit_, kMaxContendedLimit);
   }
   std::size_t open_count = get_weight(kMaxCriticality);

@@ -9,13 +9,6 @@
 
 namespace firmdb::sched {
 
-/// Other evidence that a delay is due to load.
-struct Pressure {
-  /// This site has less CPU time than its work needs.
-  bool is_overloaded = false;
-  bool is_cpu_contended = false;
-};
-
 class ConcurrencyLimit {
  public:
   /// How a transaction is counted.
@@ -34,16 +27,18 @@ class ConcurrencyLimit {
   [[nodiscard]] bool expects_children() const { return mean_fan_out_ > 0.5; }
   /// `delay` is the time that a ballot took beyond the network's round trip.
   void add_delay_sample(Duration delay);
+  /// A transaction of the top class ran out of time. On contended CPUs, that lowers the limit.
+  void record_top_miss() { has_top_miss_ = true; }
 
   /// A criticality is admitted while fewer transactions than the limit are open at or above it.
   /// The limit follows the samples; the counts are the present ones.
-  Admission update_admission(MonotonicTime now, Pressure pressure = {});
+  Admission update_admission(MonotonicTime now, bool is_cpu_contended = false);
 
  private:
   static constexpr std::size_t kMinLimit = 128;
   static constexpr std::size_t kMaxLimit = 32'768;
 
-  void adjust_limits(Pressure pressure);
+  void adjust_limits(bool is_cpu_contended);
   void update_base_delay();
   [[nodiscard]] bool is_window_slow(Duration max_extra_delay) const;
   std::size_t& get_count(Ticket ticket) {
@@ -65,6 +60,7 @@ class ConcurrencyLimit {
   Duration window_delay_{};
   int window_sample_count_ = 0;
   int slow_window_count_ = 0;
+  bool has_top_miss_ = false;
   /// A running mean over the windows that had samples.
   Duration smoothed_delay_{};
   int smoothed_window_count_ = 0;

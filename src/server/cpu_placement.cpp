@@ -6,7 +6,7 @@ namespace firmdb::server {
 
 CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node,
                                 CpuList allowed_cpus, std::optional<int> interrupt_cpu) {
-  constexpr std::size_t kMinCpusToSpareOne = 12;
+  constexpr std::size_t kMinCpusToSpareOne = 8;
   constexpr std::size_t kMinCpusForLoneSite = 4;
   const std::string& host = config.get_replica(node).address.host;
   const auto is_on_host = [&](const auto& site) {

@@ -10,6 +10,7 @@ namespace {
 /// A poll with this much NodeContext::work_count ended in a task of a millisecond or more.
 constexpr std::uint64_t kLongPollWork = 256;
 constexpr Duration kMaxPause = std::chrono::milliseconds(50);
+
 /// Site messages whose cache misses are overlapped.
 constexpr std::size_t kMaxQueuedMessages = 16;
 /// New work stops while this much of the log is unapplied, which makes the run queue shed load.
@@ -72,6 +73,11 @@ void Leader::prefetch_site_message(const site::Message& message, PrefetchStage s
           [&](const site::YesVote& body) { coordinator_.prefetch_attempt(body.attempt, stage); },
           [&](const site::BallotMessage& body) {
             coordinator_.prefetch_attempt(body.attempt, stage);
+          },
+          [&](const site::Forgotten& body) {
+            if (stage == PrefetchStage::kNode) {
+              context_.state.witnessed_attempts.prefetch_all(body.attempts);
+            }
           },
           [](const auto&) {}),
       message);
@@ -194,10 +200,9 @@ void Leader::run_tasks() {
 
 sched::AdmissionLevel Leader::update_admission() {
   const MonotonicTime now = context_.node.now.monotonic;
-  const sched::Admission queued = context_.queue.get_admission(now);
   site::NodeContext& node = context_.node;
-  const sched::Admission open = context_.concurrency.update_admission(
-      now, {queued.level > 0 || node.is_cpu_contended, node.is_cpu_contended});
+  const sched::Admission queued = context_.queue.get_admission(now);
+  const sched::Admission open = context_.concurrency.update_admission(now, node.is_cpu_contended);
   // Work that is less critical than a refused firing stays shed between two refusals.
   const sched::AdmissionLevel refused_level = context_.refused_level.update_level(0, now);
   const sched::AdmissionLevel remote_level =

@@ -20,7 +20,7 @@ constexpr Duration kInitialLatency = 1ms;
 constexpr Duration kLatencyWindow = 100ms;
 constexpr Duration kMaxEntryInterval = 1ms;
 /// Just under two iterations of the loop, at net::Pacing::kCoarse.
-constexpr Duration kContendedEntryInterval = 1900us;
+constexpr Duration kContendedEntryInterval = 2900us;
 /// The first entries of a term settle transactions that the failover has already delayed.
 constexpr std::uint64_t kUnspacedEntryCount = 128;
 constexpr Duration kMaxConfirmingLatency = 8ms;
@@ -76,7 +76,9 @@ void LogWriter::seal_entry() {
   advance_oldest_readable();
   encode_alternative<state::Record>(entry_, sealed_clock_);
   FIRMDB_ASSERT(entry_.size() <= replication::kMaxEntryBytes);
-  log_.propose_entry(state::compress_entry(entry_.get_view(), compressed_entry_));
+  log_.propose_entry(node_.is_cpu_contended
+                         ? entry_.get_view()
+                         : state::compress_entry(entry_.get_view(), compressed_entry_));
   unapplied_entries_.push_back({node_.now.monotonic, entry_.size()});
   unapplied_bytes_ += entry_.size();
   node_.metrics.increment(Counter::kLogBytes, entry_.size());

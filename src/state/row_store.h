@@ -76,6 +76,13 @@ class RowStore {
       return;
     }
     auto entry = ordered_rows_.lower_bound(ByteView(range.begin));
+    constexpr int kPrefetchedRowCount = 16;
+    auto next = entry;
+    for (int count = 0;
+         count < kPrefetchedRowCount && next != ordered_rows_.end() && next->first < range.end;
+         ++count, ++next) {
+      prefetch_object(*next->second);
+    }
     while (entry != ordered_rows_.end() && entry->first < range.end && visit(*entry->second)) {
       ++entry;
     }

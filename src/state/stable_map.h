@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "state/hash_index.h"
@@ -27,6 +28,15 @@ class StableMap {
       index_.prefetch_node(key);
     }
     return stage == PrefetchStage::kContents ? find(key) : nullptr;
+  }
+
+  /// Overlaps the cache misses of calling find() for each of `keys`.
+  void prefetch_all(std::span<const KeyView> keys) const {
+    for (const PrefetchStage stage : {PrefetchStage::kBucket, PrefetchStage::kNode}) {
+      for (const KeyView& key : keys) {
+        prefetch(key, stage);
+      }
+    }
   }
 
   Mapped* find_for_update(const KeyView& key) {

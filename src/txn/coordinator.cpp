@@ -187,6 +187,10 @@ void Coordinator::finish_transaction(Transaction& transaction, Status status, Er
   verdict.status = status;
   verdict.error = std::move(error);
   verdict.decided_at = get_time();
+  if (status == Status::kAborted && verdict.error.reason == Reason::kDeadlineMissed &&
+      transaction.info.criticality == kMaxCriticality) {
+    context_.concurrency.record_top_miss();
+  }
   Attempt& attempt = transaction.attempt;
   if (transaction.parent_sequence != 0) {
     transaction.phase = Phase::kAwaitingParent;

@@ -20,12 +20,12 @@ struct OpenTransactions : testing::Test {
     run_for(100ms, 1ms);
   }
 
-  AdmissionLevel run_for(Duration duration, Duration delay, Pressure pressure = {}) {
+  AdmissionLevel run_for(Duration duration, Duration delay, bool is_cpu_contended = false) {
     for (const MonotonicTime end = now + duration; now < end; now += 1ms) {
       limit.add_delay_sample(delay);
-      limit.update_admission(now, pressure);
+      limit.update_admission(now, is_cpu_contended);
     }
-    return limit.update_admission(now, pressure).level;
+    return limit.update_admission(now, is_cpu_contended).level;
   }
 };
 
@@ -38,17 +38,25 @@ TEST_F(OpenTransactions, LastingDelayShedsLowestFirstAndNeverTheTopClass) {
   EXPECT_EQ(run_for(700ms, 1ms), 0);
 }
 
-TEST_F(OpenTransactions, AModerateDelayShedsOnlyInOverload) {
-  EXPECT_EQ(run_for(500ms, 6ms), 0);
-  EXPECT_EQ(run_for(500ms, 6ms, {.is_overloaded = true}), kMaxCriticality);
-}
+TEST_F(OpenTransactions, AModerateDelayShedsNothing) { EXPECT_EQ(run_for(500ms, 6ms), 0); }
 
 TEST_F(OpenTransactions, ContendedCpusShedAtOnceAndLimitTheTopClassLast) {
-  constexpr Pressure kContended{.is_overloaded = true, .is_cpu_contended = true};
-  EXPECT_EQ(run_for(1ms, 1ms, kContended), 9);
+  constexpr bool kContended = true;
+  EXPECT_EQ(run_for(1ms, 1ms, kContended), 3);
   EXPECT_EQ(run_for(500ms, 8ms, kContended), kMaxCriticality);
   EXPECT_EQ(run_for(50ms, 20ms, kContended), kMaxCriticality + 1);
   EXPECT_EQ(run_for(700ms, 1ms), 0);
+}
+
+TEST_F(OpenTransactions, TopClassMissesShedOnlyOnContendedCpus) {
+  for (const bool is_cpu_contended : {false, true}) {
+    AdmissionLevel level = 0;
+    for (int count = 0; count < 10; ++count) {
+      limit.record_top_miss();
+      level = run_for(12ms, 1ms, is_cpu_contended);
+    }
+    EXPECT_EQ(level, is_cpu_contended ? kMaxCriticality : 0);
+  }
 }
 
 TEST(ConcurrencyLimit, ASlowPathWithJitterShedsOnlyWhenLoadSlowsItFurther) {
@@ -74,11 +82,11 @@ TEST(ConcurrencyLimit, ARulesTransactionCountsForItsExpectedChildren) {
   for (int count = 0; count < 100; ++count) {
     limit.add_transaction({5, true});
   }
-  EXPECT_EQ(limit.update_admission({}, {.is_cpu_contended = true}).level, 0);
+  EXPECT_EQ(limit.update_admission({}, true).level, 0);
   for (int count = 0; count < 100; ++count) {
     limit.add_fan_out_sample(10);
   }
-  EXPECT_EQ(limit.update_admission({}, {.is_cpu_contended = true}).level, 6);
+  EXPECT_EQ(limit.update_admission({}, true).level, 6);
 }
 
 }  // namespace
