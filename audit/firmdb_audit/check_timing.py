@@ -12,6 +12,7 @@ _GRACE_SECONDS = 0.02
 # A fault ends when its nodes report ready. Clients and other sites reconnect within this time.
 _RECONNECT_SECONDS = 0.5
 _WINDOW_SECONDS = 0.1
+_MIN_STORM_SHARE = 0.6
 _COMMIT_SHARE_TOLERANCE = 0.1
 
 
@@ -113,3 +114,12 @@ def check_shedding_order(history: History) -> Iterator[TimingFinding]:
     shares = compute_overload_commit_shares(history)
     if any(lower > higher + _COMMIT_SHARE_TOLERANCE for lower, higher in pairwise(shares.values())):
         yield TimingFinding("P5.wrong_shedding_order", f"commit shares by criticality: {shares}")
+
+
+def check_storm_load(history: History) -> Iterator[TimingFinding]:
+    """Other programs can starve the generator, and the run would then pass without load."""
+    rates = sorted(history.storm_reading_rates)
+    if rates and (quartile := rates[len(rates) * 3 // 4]) <= _MIN_STORM_SHARE * rates[-1]:
+        yield TimingFinding(
+            "audit.weak_storm", f"upper quartile of {quartile} readings/s, peak of {rates[-1]}"
+        )

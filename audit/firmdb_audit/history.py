@@ -106,6 +106,8 @@ class History:
     faults: list[Interval] = field(default_factory=list)
     client_stalls: list[Interval] = field(default_factory=list)
     server_stalls: list[Interval] = field(default_factory=list)
+    # The readings that the nodes accepted from the storm in each second.
+    storm_reading_rates: list[int] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
     # The remaining fields are read after a last power loss of every node.
     replayed_streams: list[StreamLog] = field(default_factory=list)

@@ -21,6 +21,7 @@ _TIMING_CHECKS = (
     check_timing.check_answer_times,
     check_timing.check_lock_times,
     check_timing.check_shedding_order,
+    check_timing.check_storm_load,
 )
 
 

@@ -21,6 +21,7 @@ from firmdb_local_cluster import LocalCluster
 _SETTLE_SECONDS = 2
 # firmdb-bench prints the header of its progress table when its load starts.
 _STORM_PROGRESS_HEADER = "time_s"
+_STORM_READING_RATE = re.compile(r"^ +\d+ +(\d+) ", re.MULTILINE)
 
 
 @dataclass
@@ -95,7 +96,7 @@ def _record_until_idle(
     probe_jobs += [(workers.probe_server_cpu, cpu) for cpu in options.cpus.server_cpus]
     with WorkerGroup(_list_stream_jobs(target, options) + probe_jobs) as observers:
         with WorkerGroup(_list_client_jobs(target)) as clients:
-            with _run_storm(target.cluster_file, options):
+            with _run_storm(target.cluster_file, options, history):
                 injector.inject_faults(options.faults, options.round_count)
             time.sleep(_SETTLE_SECONDS)
             clients.collect_records(history)
@@ -112,7 +113,7 @@ def _record_until_kill(
     """Ends by killing every node under load, while the witnesses of a paused site recover."""
     injector = FaultInjector(cluster, target, history)
     with WorkerGroup(_list_client_jobs(target)) as clients:
-        with _run_storm(target.cluster_file, options):
+        with _run_storm(target.cluster_file, options, history):
             injector.inject_faults(options.faults, options.round_count)
             injector.kill_cluster_during_recovery()
         clients.collect_records(history)
@@ -187,7 +188,7 @@ def _wait_for_storm_start(output_lines: Iterator[str]) -> None:
 
 
 @contextmanager
-def _run_storm(cluster_file: Path, options: RunOptions) -> Iterator[None]:
+def _run_storm(cluster_file: Path, options: RunOptions, history: History) -> Iterator[None]:
     """Run firmdb-bench as load. Its checks do not know of the faults, so they do not run."""
     if not options.storm_arguments:
         yield
@@ -203,7 +204,9 @@ def _run_storm(cluster_file: Path, options: RunOptions) -> Iterator[None]:
             yield
         finally:
             process.kill()
-        print("".join(output_lines), end="")
+        output = "".join(output_lines)
+        print(output, end="")
+        history.storm_reading_rates += map(int, _STORM_READING_RATE.findall(output))
 
 
 def _list_stream_jobs(target: Target, options: RunOptions) -> list[Job]:

@@ -244,6 +244,11 @@ class TimingTest(unittest.TestCase):
         history.client_stalls.append(Interval(1.11, 1.115))
         self.assertEqual(compute_stalled_share(history), 0.25)
 
+    def test_storm_must_last(self):
+        self.assert_findings(History(storm_reading_rates=[200, 0, 0, 250, 210]), [])
+        history = History(storm_reading_rates=[200, 50, 10, 0, 0])
+        self.assert_findings(history, [("audit.weak_storm", False)])
+
     def test_late_release(self):
         history = History(
             overdue_locks=[OverdueLock(0, "a", 1, 1.01), OverdueLock(0, "b", 1, 1.03)]
