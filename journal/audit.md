@@ -166,7 +166,8 @@ After the last engine change, the engine's author ran the audit once more, on 3c
 `same_site` and one disk. It found no safety violation in 23,494 operations and 13 faults, and **failed** with
 32 of 54 timing findings not covered by a stall. About 0.4 s into `kill_site`, two sites held 40 locks up to
 60 ms late. Their homes were running and included those sites themselves, which again suggests a stalled
-log. Both runs with many late locks had most of them during `kill_site`, so start there.
+log. Both runs with many late locks had most of them during `kill_site`.
+[late-locks.md](late-locks.md) has the cause, and all later runs.
 
 Three runs with `--upgrade-to` wrote their data with 58258ad, and found no violation:
 

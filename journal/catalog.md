@@ -14,8 +14,7 @@ sent and compiled all of it, and every client fetched all of it.
 | A log of changes as opaque bytes | Chosen. Logging, copying and checkpoints share one 48 KiB chunk type, and the shard's thread decodes nothing. Site 0 rewrites the log when half of it is obsolete. |
 
 The first two were rejected by argument. A compiled rule names its procedure instead of pointing to it, so
-versions share rules, and copy only the index partitions that they change. Tables and procedures are still
-compiled again for each version.
+versions share rules, and copy only the index partitions that they change.
 
 ## Results
 
@@ -37,10 +36,27 @@ deadline. Restart is the time from starting all nodes to the first commit.
 One more `CREATE RULE` takes 20 to 23 ms both before and after. A node then uses 410 MiB.
 [ingest.md](ingest.md#cost) has the cost of a reading.
 
-**The goal of no election is not met on this machine.** In the second run, `perf` showed no shard thread
+**The goal of no election was not met in these runs.** In the second run, `perf` showed no shard thread
 busy for more than 2.5 ms, but `schedstat` showed 20 run queue waits of 8 to 88 ms. Nine nodes compile at
 once at the priority of the shard threads. A lower priority, an idle machine and separate machines were not
 tried.
+
+## Compiling beside critical work
+
+The same experiment on a quiet machine, one run each:
+
+| Change | 100,000 rules, s | Critical calls failed | p99, longest in ms | Elections |
+|---|---|---|---|---|
+| None | 30 | 11 of 8,101 | 10.3, 103 | 1 |
+| Compile at nice value 10; share unchanged tables and procedures | 30 | 14 of 8,583 | 12.0, 107 | 1, before the load |
+| Announce only the compiled version to clients | 27 | 0 of 9,078 | 3.4, 7.7 | 0 |
+
+I had blamed the CPU for the failed calls. But the leader announced the logged version, the client then required
+it, and its calls waited for another client's script to compile.
+
+The first change matters where nodes share CPUs: [late-locks.md](late-locks.md). `SCHED_IDLE` would yield more,
+but a saturated node would never finish, and an unprivileged thread cannot raise its priority again. Procedures
+point to each other and to tables, so they are shared all together or not at all.
 
 ## Wrong guesses
 

@@ -29,8 +29,35 @@ against a median of 2.3 ms (two runs each).
 An `INSERT` is checked before it reads its keys, but after its compilation, which takes 0.3 to 0.7 s for
 19,000 rows.
 
-Two cases still hold the thread for milliseconds: a range read of up to 20,000 rows a site, and a long program with more than
-four rounds of dependent reads.
+## Large reads
+
+A range read of 20,000 rows was one task, and so were its validation, the decoding of a remote reply and the
+encoding of the result.
+
+| Option | Verdict |
+|---|---|
+| The home requests pages | 40 round trips between sites. Rejected by argument. |
+| The participant sends each step | Needs reassembly, and the home still decodes every row. Rejected by argument. |
+| Steps at one timestamp, and one reply of encoded rows | Chosen. A step without blockers is final, because no later intent precedes the reader. A background thread decodes the rows, runs the program and encodes the answer. |
+
+`experiments/large_reads/measure_calls.py` repeats a query of 19,000 rows of 80 bytes beside critical calls.
+Three sites on tmpfs, on a quiet 32-vCPU virtual machine, one run of 1.5 s each; before and after, in ms:
+
+| Query | Its median time | Critical p99 | Most CPU time of a loop iteration |
+|---|---|---|---|
+| One row | 1.5, 1.4 | 3.5, 3.5 | |
+| `SELECT sum(...)` | 6.0, 9.0 | 9.1, 5.6 | 8.0, 1.3 |
+| `SELECT *` | 31, 28 | 13.5, 4.6 | 9.5, 1.4 |
+| `SELECT *` from another site | 33, 28 | 7.6, 3.7 | 11.2, 1.1 |
+| A sum that is stored, and so validated | 14, 16 | 9.8, 4.5 | 6.8, 1.3 |
+
+An iteration has several steps. With a step of 2 keys instead of 1,024, 1,500 simulator seeds passed. In
+`LargeReadTest`, a critical call took up to 217 ms before, and about 12 ms after. I had guessed 12 ms for that
+test's limit, and then derived 20 ms from the poll budget.
+
+These still hold the thread for about a millisecond or more: a long program with more than four rounds of
+dependent reads, 65,536 steps or 4,096 single keys of an inline run, 200 rows of a system table, and 1,024
+written rows.
 
 ## Compilation order
 
