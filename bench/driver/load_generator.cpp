@@ -12,11 +12,11 @@ constexpr Duration kMinRecordedIngestGap = std::chrono::milliseconds(2);
 
 }  // namespace
 
-LoadGenerator::LoadGenerator(SiteContext& context)
+LoadGenerator::LoadGenerator(SiteContext& context, FeedCursor feed)
     : context_(context),
       trace_(context.trace),
       end_(get_feed_end(trace_)),
-      feed_(trace_, context.site) {}
+      feed_(std::move(feed)) {}
 
 void LoadGenerator::start_load() {
   context_.schedule_task(-trace_.workload.warmup, [this] { send_due_work(); });

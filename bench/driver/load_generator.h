@@ -11,7 +11,7 @@ namespace firmdb::bench {
 /// Used only on the context's I/O thread. It must outlive the context's client.
 class LoadGenerator {
  public:
-  explicit LoadGenerator(SiteContext& context);
+  LoadGenerator(SiteContext& context, FeedCursor feed);
 
   /// Schedules the whole load, from the start of warm-up to the end of the feed.
   void start_load();

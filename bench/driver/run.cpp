@@ -44,9 +44,12 @@ class Runner {
   checker::History perform_run() {
     const ProbePlan probes = plan_lock_probes(trace_);
     const std::vector<SiteId> sites = list_own_sites();
+    // Both take longer than kStartDelay for a long trace.
     RunRecord records(sites.size());
+    std::vector<std::optional<FeedCursor>> feeds(sites.size());
     run_in_parallel(sites.size(), [&](std::size_t index) {
       records[index] = allocate_record(trace_, sites[index]);
+      feeds[index].emplace(trace_, sites[index]);
     });
     if (options_.cluster_file.empty()) {
       start_cluster();
@@ -62,8 +65,9 @@ class Runner {
                          workload_.warmup);
     drivers_.resize(connections.size());
     run_concurrently(drivers_.size(), [&](std::size_t index) {
-      drivers_[index] = std::make_unique<SiteDriver>(trace_, clock, std::move(connections[index]),
-                                                     std::move(records[index]));
+      drivers_[index] =
+          std::make_unique<SiteDriver>(trace_, clock, std::move(connections[index]),
+                                       std::move(records[index]), std::move(*feeds[index]));
       drivers_[index]->follow_streams();
     });
     // An action changes rows at other sites, so every stream must be live before any load starts.

@@ -37,7 +37,7 @@ Duration get_quiet_time(const Trace& trace) {
 }
 
 SiteDriver::SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection connection,
-                       SiteRecord record)
+                       SiteRecord record, FeedCursor feed)
     : connection_(std::move(connection)),
       context_{trace,
                clock,
@@ -45,7 +45,7 @@ SiteDriver::SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection
                *connection_.client,
                *connection_.io_thread,
                std::move(record)},
-      load_(context_) {}
+      load_(context_, std::move(feed)) {}
 
 SiteDriver::~SiteDriver() {
   run_on_io_thread([this] { context_.cancel_tasks(); });

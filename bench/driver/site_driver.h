@@ -20,7 +20,7 @@ class SiteDriver {
  public:
   /// `trace` must outlive the driver. `record` comes from allocate_record().
   SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection connection,
-             SiteRecord record);
+             SiteRecord record, FeedCursor feed);
   SiteDriver(const SiteDriver&) = delete;
   SiteDriver& operator=(const SiteDriver&) = delete;
   ~SiteDriver();
