@@ -50,7 +50,8 @@ Only the disk pacing was measured by itself. The host's steal time varied
 
 ## Runs
 
-Every run is listed. None has a safety violation. All ran under `perf record`, with `same_site` placement.
+Every run is listed. None has a safety violation. All had `same_site` placement, and all but the last ran
+under `perf record`.
 "All" is one round of all 13 faults; the others are short reproductions, some with a repeated seed.
 
 | Run | Change before it | Faults | Seed | Steal, s | Timing findings | Not covered by a stall |
@@ -75,10 +76,11 @@ Every run is listed. None has a safety violation. All ran under `perf record`, w
 | 18 | Experiment: one CPU for each follower. Void: a build starved the generator. | 10 | 1502766473 | 4 | 0 | 0 |
 | 19 | The same experiment | 10 | 1502766473 | 8 | 25 | 23 |
 | 20 | Without it | 10 | 1502766473 | 5 | 0 | 0 |
+| 21 | None: 241d4f4, with the other eight kinds of fault | 8 | 4227552664 | 4 | 1 | 1 |
 
-Runs 17 and 20 committed about 50,000 actions/s, and stalls would have excused an `outcome_unknown` in 4% and
-3% of their time. They had no `kill_cluster`. **The last run with all faults, 16, failed**, and none was made
-after the last change.
+Runs 17, 20 and 21 committed about 50,000 actions/s, and stalls would have excused an `outcome_unknown` in 3 to
+6% of their time. **The last run failed:** one lock was 6.7 ms late, just after `step_clock` had ended at its site,
+and 65 ms before an election at a neighbor of its home. It has no trace, so its cause is unknown.
 
 ## Not fixed
 
