@@ -135,7 +135,7 @@ void Endpoint::run(Actor& actor) {
     }
     const MonotonicTime now = context.now.monotonic;
     // With contended CPUs, the datagrams would wait for the helper thread.
-    loop_->transport.set_busy(load.update_state(now) && pacer.get_pacing() != Pacing::kCoarse);
+    loop_->transport.set_busy(load.update_state(now) && !pacer.is_coarse());
     // After a lone datagram the loop is nearly idle, and reacts to the next one at once.
     const MonotonicTime paced_start = start + pacer.get_interval();
     if (deadline > now && paced_start > now &&

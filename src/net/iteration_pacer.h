@@ -8,7 +8,7 @@
 
 namespace firmdb::net {
 
-enum class Pacing : std::uint8_t { kNone, kAdaptive, kCoarse };
+enum class Pacing : std::uint8_t { kNone, kAdaptive, kCoarse, kCoarsest };
 
 class IterationPacer {
  public:
@@ -19,11 +19,12 @@ class IterationPacer {
     if (pacing_ == Pacing::kNone) {
       return {};
     }
+    const Duration coarse_interval(pacing_ == Pacing::kCoarsest ? 1500 : 1000);
     return std::clamp(kLatenessFactor * mean_lateness_,
-                      pacing_ == Pacing::kCoarse ? kMinCoarseInterval : kMinInterval, kMaxInterval);
+                      is_coarse() ? coarse_interval : kMinInterval, kMaxInterval);
   }
 
-  [[nodiscard]] Pacing get_pacing() const { return pacing_; }
+  [[nodiscard]] bool is_coarse() const { return pacing_ >= Pacing::kCoarse; }
   void set_pacing(Pacing pacing) { pacing_ = pacing; }
 
   /// Late wake-ups mean that the CPUs are contended, and larger batches then cost less than waiting
@@ -33,7 +34,6 @@ class IterationPacer {
   }
 
  private:
-  static constexpr Duration kMinCoarseInterval = std::chrono::microseconds(1500);
   static constexpr Duration kMaxInterval = std::chrono::microseconds(2000);
   static constexpr int kLatenessFactor = 5;
 

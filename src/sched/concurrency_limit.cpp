@@ -9,7 +9,10 @@ constexpr Duration kWindow = 12ms;
 constexpr Duration kMaxExtraDelay = 6ms;
 
 constexpr Duration kMaxTopExtraDelay = 10ms;
-constexpr std::size_t kMaxContendedLimit = 700;
+/// On contended CPUs, reaching the first limit shows overload, during which the second applies.
+constexpr std::size_t kMaxContendedLimit = 900;
+constexpr std::size_t kMaxSheddingLimit = 600;
+constexpr Duration kSheddingHoldTime = 50ms;
 /// A failover or a disk stall delays the samples of fewer consecutive windows than this.
 constexpr int kSlowWindowCount = 3;
 constexpr Duration kBaseRisePerWindow = 2us;
@@ -79,7 +82,7 @@ Admission ConcurrencyLimit::update_admission(MonotonicTime now, bool is_cpu_cont
   }
   // A burst would be over before the samples had brought the limit down.
   if (is_cpu_contended) {
-    limit_ = std::min(limit_, kMaxContendedLimit);
+    limit_ = std::min(limit_, now < shedding_until_ ? kMaxSheddingLimit : kMaxContendedLimit);
   }
   std::size_t open_count = get_weight(kMaxCriticality);
   if (open_count >= top_limit_) {
@@ -89,6 +92,7 @@ Admission ConcurrencyLimit::update_admission(MonotonicTime now, bool is_cpu_cont
     const AdmissionLevel remote_level = open_count >= limit_ ? level : level - 1;
     open_count += get_weight(level - 1);
     if (open_count >= limit_) {
+      shedding_until_ = now + kSheddingHoldTime;
       return {level, remote_level};
     }
   }

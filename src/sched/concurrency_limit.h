@@ -56,6 +56,7 @@ class ConcurrencyLimit {
   std::size_t limit_ = kMaxLimit;
   /// Applies to the top class, which only contended CPUs limit.
   std::size_t top_limit_ = kMaxLimit;
+  MonotonicTime shedding_until_;
   MonotonicTime window_end_;
   Duration window_delay_{};
   int window_sample_count_ = 0;

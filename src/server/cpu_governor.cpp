@@ -17,7 +17,8 @@ constexpr double kBusyRunShare = 0.5;
 
 constexpr double kContendedWaitShare = 0.15;
 constexpr double kStillContendedWaitShare = 0.08;
-constexpr double kSaturatedUtilization = 0.6;
+constexpr double kSaturatedUtilization = 0.68;
+constexpr double kStillSaturatedUtilization = 0.6;
 constexpr double kContendedUtilization = 0.55;
 constexpr double kStillContendedUtilization = 0.4;
 constexpr Duration kContentionHoldTime = 100ms;
@@ -56,7 +57,7 @@ bool CpuGovernor::poll(MonotonicTime now) {
     pin_schedule_.record_contention(now);
   }
   const double utilization = host_load_ ? rebalance_node(now) : 0;
-  if (utilization > kSaturatedUtilization) {
+  if (utilization > (is_host_saturated() ? kStillSaturatedUtilization : kSaturatedUtilization)) {
     saturated_until_ = now + kContentionHoldTime;
   }
   if (wait_share_ > (is_contended() ? kStillContendedWaitShare : kContendedWaitShare) ||

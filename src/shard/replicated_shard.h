@@ -25,7 +25,10 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   }
 
   void set_cpu_contended(bool is_contended) override { node_.is_cpu_contended = is_contended; }
-  void set_timeouts_relaxed(bool is_relaxed) override { replica_.set_timeouts_relaxed(is_relaxed); }
+  void set_host_saturated(bool is_saturated) override {
+    node_.is_host_saturated = is_saturated;
+    replica_.set_timeouts_relaxed(is_saturated);
+  }
 
   // shard_status.cpp
   [[nodiscard]] bool is_leader() const override { return leader_ != nullptr; }

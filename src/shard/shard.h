@@ -42,8 +42,9 @@ class Shard : public Actor {
 
   /// While other threads compete for its CPU, a leader sheds less critical work sooner.
   virtual void set_cpu_contended(bool is_contended) = 0;
-  /// See replication::Replica::set_timeouts_relaxed().
-  virtual void set_timeouts_relaxed(bool is_relaxed) = 0;
+  /// While the machine's nodes use most of its CPU time, log entries are larger and replication
+  /// timeouts longer.
+  virtual void set_host_saturated(bool is_saturated) = 0;
 
   [[nodiscard]] virtual bool is_leader() const = 0;
   /// Why is_leader() last became false, or empty.

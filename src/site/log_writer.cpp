@@ -19,8 +19,9 @@ constexpr std::size_t kMaxRetainedSnapshots = 4096;
 constexpr Duration kInitialLatency = 1ms;
 constexpr Duration kLatencyWindow = 100ms;
 constexpr Duration kMaxEntryInterval = 1ms;
-/// Just under two iterations of the loop, at net::Pacing::kCoarse.
-constexpr Duration kContendedEntryInterval = 2900us;
+/// Just under two iterations of the loop, at net::Pacing::kCoarse and kCoarsest.
+constexpr Duration kContendedEntryInterval = 1900us;
+constexpr Duration kSaturatedEntryInterval = 2900us;
 /// The first entries of a term settle transactions that the failover has already delayed.
 constexpr std::uint64_t kUnspacedEntryCount = 128;
 constexpr Duration kMaxConfirmingLatency = 8ms;
@@ -57,8 +58,10 @@ MonotonicTime LogWriter::poll() {
       applied_count_ >= kUnspacedEntryCount) {
     const Duration interval =
         std::min((latency_ - node_.replica_round_trip) / 3, kMaxEntryInterval);
+    const Duration contended_interval =
+        node_.is_host_saturated ? kSaturatedEntryInterval : kContendedEntryInterval;
     const MonotonicTime due =
-        last_sealed_at_ + (node_.is_cpu_contended ? kContendedEntryInterval : interval);
+        last_sealed_at_ + (node_.is_cpu_contended ? contended_interval : interval);
     if (due > node_.now.monotonic) {
       return due;
     }
@@ -76,9 +79,7 @@ void LogWriter::seal_entry() {
   advance_oldest_readable();
   encode_alternative<state::Record>(entry_, sealed_clock_);
   FIRMDB_ASSERT(entry_.size() <= replication::kMaxEntryBytes);
-  log_.propose_entry(node_.is_cpu_contended
-                         ? entry_.get_view()
-                         : state::compress_entry(entry_.get_view(), compressed_entry_));
+  log_.propose_entry(state::compress_entry(entry_.get_view(), compressed_entry_));
   unapplied_entries_.push_back({node_.now.monotonic, entry_.size()});
   unapplied_bytes_ += entry_.size();
   node_.metrics.increment(Counter::kLogBytes, entry_.size());

@@ -36,7 +36,9 @@ struct NodeContext {
   absl::btree_map<std::uint32_t, RuleStatistics> rule_statistics;
   /// The longest measured round trip between two of this shard's replicas.
   Duration replica_round_trip{};
-  /// The shard's thread has repeatedly waited for a CPU.
+  /// The nodes of this machine together use most of its CPU time. It implies the next field.
+  bool is_host_saturated = false;
+  /// The shard's thread competes with other threads for a CPU.
   bool is_cpu_contended = false;
   /// That, or this leader or one of its contacts has recently shed work. A late decision is then
   /// due to load, which redundant messages would add to.

@@ -29,6 +29,17 @@ WallTime find_revocation_time(const site::LeaderContext& context, const Attempt&
   return std::min({overdue_at, promise_at, header.deadline - std::max(lead, Duration())});
 }
 
+/// On contended CPUs, a late acceptance is on its way, and a revocation would end three log writes
+/// later. Home then waits this long past the deadline, as a recovery would also choose commit.
+constexpr Duration kContendedAcceptanceGrace = kAnswerGrace / 2;
+
+bool can_accept_after_deadline(const site::NodeContext& node, const Transaction& transaction) {
+  const WallTime deadline = transaction.attempt.header.deadline;
+  return node.is_cpu_contended && deadline == transaction.info.deadline &&
+         transaction.attempt.effects.readings.empty() &&
+         deadline + kContendedAcceptanceGrace <= transaction.lineage.data_deadline;
+}
+
 }  // namespace
 
 void Coordinator::handle_vote(SiteId sender, const site::YesVote& vote) {
@@ -173,7 +184,9 @@ void Coordinator::propose_commit(Transaction& transaction) {
   // From here the control point is the time at which the proposal is revoked.
   const Duration reply_time = estimate_reply_time(context_, header);
   transaction.control_point =
-      find_revocation_time(context_, transaction.attempt, get_time() + (3 * reply_time / 2));
+      can_accept_after_deadline(context_.node, transaction)
+          ? header.deadline + kContendedAcceptanceGrace
+          : find_revocation_time(context_, transaction.attempt, get_time() + (3 * reply_time / 2));
   transaction.phase = Phase::kProposed;
   // One acceptance is enough, so with time to spare the second witness is asked only if the first
   // is late.
@@ -195,7 +208,7 @@ void Coordinator::handle_report(SiteId witness, const site::BallotMessage& repor
   if (accepted && accepted->commit) {
     Transaction* transaction = find_attempt(report.attempt);
     if (transaction != nullptr && transaction->phase == Phase::kProposed &&
-        get_time() <= transaction->attempt.header.deadline) {
+        get_time() <= std::max(transaction->attempt.header.deadline, transaction->control_point)) {
       if (context_.node.options.scheduling_policy == SchedulingPolicy::kCriticality) {
         context_.concurrency.add_delay_sample(get_age(*transaction) -
                                               transaction->verdict.timeline.proposed -
@@ -244,9 +257,16 @@ void Coordinator::record_revoked_outcome(const AttemptId& id) {
 
 void Coordinator::accept_commit(Transaction& transaction) {
   transaction.phase = Phase::kCommitting;
-  context_.log.append_record(state::CommitRecord{transaction.attempt.header.id,
-                                                 {transaction.attempt.timestamp, get_time()},
-                                                 transaction.verdict.timeline});
+  const Attempt& attempt = transaction.attempt;
+  const Timeline& timeline = transaction.verdict.timeline;
+  // After the deadline, the value is the proposed one, as in a recovery.
+  const WallTime decided_at =
+      get_time() <= attempt.header.deadline ? get_time() : timeline.started_at + timeline.proposed;
+  context_.log.append_record(
+      state::CommitRecord{attempt.header.id, {attempt.timestamp, decided_at}, timeline});
+  if (get_time() > attempt.header.deadline) {
+    context_.log.expedite_entry(attempt.header.deadline);
+  }
 }
 
 void Coordinator::on_attempt_chosen(const state::HomeAttempt& chosen) {

@@ -42,7 +42,7 @@ TEST_F(OpenTransactions, AModerateDelayShedsNothing) { EXPECT_EQ(run_for(500ms, 
 
 TEST_F(OpenTransactions, ContendedCpusShedAtOnceAndLimitTheTopClassLast) {
   constexpr bool kContended = true;
-  EXPECT_EQ(run_for(1ms, 1ms, kContended), 3);
+  EXPECT_EQ(run_for(1ms, 1ms, kContended), 9);
   EXPECT_EQ(run_for(500ms, 8ms, kContended), kMaxCriticality);
   EXPECT_EQ(run_for(50ms, 20ms, kContended), kMaxCriticality + 1);
   EXPECT_EQ(run_for(700ms, 1ms), 0);
