@@ -6,8 +6,10 @@ namespace {
 constexpr double kElectionBackoff = 0.5;
 constexpr double kSilenceBackoff = 0.25;
 constexpr int kStallLeakDivisor = 5;
-/// How long a slow write counts against the disk.
-constexpr Duration kDiskPenalty = std::chrono::seconds(1);
+/// How long a slow write disqualifies a successor.
+constexpr Duration kSlowDiskPenalty = std::chrono::seconds(2);
+/// Short, because it delays the replica's candidacy even if no other replica can lead.
+constexpr Duration kStalledDiskPenalty = std::chrono::milliseconds(100);
 constexpr Duration kFirstContentionPenalty = std::chrono::milliseconds(250);
 constexpr Duration kContentionPenalty = std::chrono::seconds(2);
 /// Long, because the cause may be the leader's load, which a handover only moves.
@@ -101,10 +103,10 @@ void HealthMonitor::record_disk_progress(WriteSequence flushed, WriteSequence du
   }
   const Duration delay = running_time_ - watched_since_;
   if (delay > options_.disk_stall_timeout / 2) {
-    disk_slow_until_ = running_time_ + 2 * kDiskPenalty;
+    disk_slow_until_ = running_time_ + kSlowDiskPenalty;
   }
   if (delay > options_.disk_stall_timeout) {
-    disk_stalled_until_ = running_time_ + kDiskPenalty;
+    disk_stalled_until_ = running_time_ + kStalledDiskPenalty;
   }
 }
 

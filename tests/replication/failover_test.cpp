@@ -85,6 +85,19 @@ TEST(FailoverTest, LeaderHandsOverWhenItsDiskFails) {
   EXPECT_EQ(leader.get_role(), "failed");
 }
 
+TEST(FailoverTest, PastDiskStallsDoNotDelayTheElection) {
+  const Fault crash_after_stall = [](TestShard& shard, Machine& leader) {
+    for (const Duration delay : {80ms, -80ms}) {
+      for (Machine& machine : shard.machines) {
+        machine.disk.add_sync_delay(delay);
+      }
+      shard.scheduler.run_for(250ms);
+    }
+    leader.crash_node();
+  };
+  EXPECT_LE(measure_failover(crash_after_stall), 15ms);
+}
+
 TEST(FailoverTest, ElectionWaitsForOnlyOneSync) {
   EXPECT_LE(measure_failover(crash_leader, {.sync_delay = 2500us}), 14500us);
 }
