@@ -97,14 +97,57 @@ to 5,000, 272 failed before the change and 32 after it. I did not measure it on 
   applies the initial load at its timestamps, and `P3.follows_load` checks the order that is promised.
 - In seed 2094798, two slow disk faults added up, and one sync outlasted both fault records.
 
+## From 16 to 2 failing seeds in 100,000
+
+Eight of the 16 had a slow leader, and most others two faults near one deadline. One failure cost ten
+CPU minutes to find, so I temporarily used a stress scenario: at most 4 sites, 200 ms of load with
+timeouts of 5 to 100 ms, a fault every 20 ms, and only P2's checks. It found one every 6 CPU seconds.
+
+| Round | Failing stress seeds | Per 100,000 |
+|---|---|---|
+| Start | 132 of 30,000 | 440 |
+| A leader hands over after two consecutive stalls, not after 20 ms of them | 90 of 30,000 | 300 |
+| The handover precedes the queued messages; a silent successor is replaced; split votes; a leader that cannot receive; buffered handoffs; clients find a restarted leader; five replicas reserve two failovers | 52 of 30,000 | 173 |
+| W1 waits for a proposal before it starts a recovery | 47 of 40,000 | 118 |
+| The next term is stored in advance; a site is silent after 25 ms; a reserve for a silent witness | 28 of 40,000 | 70 |
+| A leader with a failed disk hands over; a burst raises the timeout briefly; late proposals are buffered | 52 of 60,000 | 87 |
+| Home's next leader commits on a buffered acceptance | 19 of 60,000 | 32 |
+| A rejected proposal is revoked sooner | 21 of 60,000 | 35 |
+
+The changes of one round were not measured separately. The counts are noisy: a run within the sixth round
+had 37. That round and the last show no gain here; their causes came from traces of longer seeds, where
+a burst had left the election timeout at 28 ms, for example.
+
+**Commit by the next leader.** A new leader of home revoked every inherited attempt while the witnesses
+were recovering it toward commit. If W1 then failed, home needed a second ballot. No rule lets home finish
+in one round with either witness while it proposes the opposite value, so the fix is to agree with them.
+The cost is a log write before each revocation, which tells later leaders that commit is no longer
+allowed. The control point did not move for it.
+
+| Tried or considered | Result |
+|---|---|
+| Send ballot 5 at once, or as soon as W1's reply is due | Removed. It invalidates that reply, and seed 4015105 missed P2 with one fault and jitter. |
+| W1 waits a full round trip for the proposal | Shortened. It delayed recovery when home was lost but not yet silent. |
+| A `fault_reserve` up to 10 ms larger for low criticalities | 31 against 52 of 60,000. Not adopted: it aborts more work and does nothing for the top class. |
+| Grant votes before the term is durable | Not built. A delayed message across a whole-shard restart could give a term two leaders. |
+| Check each lock against its transaction's deadline, not its attempt's | Not done. It would have excused 4 of 16 traced locks, which a contingency made due early. The check stays stricter than P2. |
+
+In three alternating 15 s storms, the top class had 100%, 99.989% and 100% on time without these changes,
+and 99.993%, 99.996% and 100% with them. The servers used 14.3 to 14.9 and 14.8 to 15.1 cores. My one run
+of `leader_faults.toml` had 59 s of hypervisor steal and no baseline. It failed with 99.44%, 21 late answers
+and one late lock.
+
 ## What remains
 
-[The remaining misses](../docs/simulator.md#results) have an overloaded home, a slow leader, or
-overlapping faults. I have no proof that every protocol must miss there: one without leaders would not wait for a
-timeout at all. With leaders, each further fault costs a failure detection, and a leader that runs just
-fast enough to send heartbeats is never detected. A lower threshold for a slow leader would also replace
-a merely busy one at the peak of a storm; I did not measure that.
+[The remaining misses](../docs/simulator.md#results) mostly have two or three faults within about 40 ms
+of one deadline, a slow leader that then fails, or a failover while overload disables the messages to
+followers. I have no proof that every protocol must miss there: one without leaders would not wait for a
+timeout at all. With leaders, each further fault costs a failure detection of 10 ms.
 
-Two further changes would each remove a few, and are not built. W1 need not start a ballot while W2 is
-silent and home is not, which now forces a revocation. With three replicas, a restart need only discard
-the restarted replica's acknowledgements, because it must reach both peers.
+The simulator's slow CPU counts as stolen time. A real leader that is slow because of its own work does
+not hand over, because its successor would get the same work.
+
+Three further changes would each remove a few, and are not built. A participant could release its
+intents when the decision arrives, not when it is logged. A new leader could put its buffered decisions
+into its first entry. With three replicas, a restart need only discard the restarted replica's
+acknowledgements, because it must reach both peers.
