@@ -127,7 +127,8 @@ struct Decision {
   Error error;
   /// Serialization point of a commit, or the snapshot at which a guard or constraint failed.
   Timestamp timestamp{};
-  /// Site time at which the deciding log record or answer was issued.
+  /// Site time at which the deciding log record or answer was issued. For a commit that recovery
+  /// chose, or that home logged after the deadline, the time of its proposal.
   WallTime decided_at;
   Timeline timeline;
   std::vector<ReadingUse> readings;

@@ -57,8 +57,8 @@ class Leader {
     RunningTime deadline;
   };
 
-  /// The greatest value that a majority has reached.
   void replace_silent_successor();
+  /// The greatest value that a majority has reached.
   template <typename Value, typename Getter>
   Value get_quorum_value(Value own_value, Getter get_value) const;
   void confirm_round();

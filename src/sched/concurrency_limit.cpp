@@ -8,10 +8,12 @@ using namespace std::chrono_literals;
 constexpr Duration kWindow = 12ms;
 constexpr Duration kMaxExtraDelay = 6ms;
 
+/// On a saturated machine, shedding certainly shortens the delay, so it starts sooner.
+constexpr Duration kMaxSaturatedExtraDelay = 3ms;
 constexpr Duration kMaxTopExtraDelay = 10ms;
 /// On contended CPUs, reaching the first limit shows overload, during which the second applies.
 constexpr std::size_t kMaxContendedLimit = 900;
-constexpr std::size_t kMaxSheddingLimit = 600;
+constexpr std::size_t kMaxSheddingLimit = 480;
 constexpr Duration kSheddingHoldTime = 50ms;
 /// A failover or a disk stall delays the samples of fewer consecutive windows than this.
 constexpr int kSlowWindowCount = 3;
@@ -51,14 +53,14 @@ void ConcurrencyLimit::update_base_delay() {
                     : smoothed_delay_;
 }
 
-void ConcurrencyLimit::adjust_limits(bool is_cpu_contended) {
+void ConcurrencyLimit::adjust_limits(bool is_cpu_contended, Duration max_extra_delay) {
   if (is_cpu_contended && limit_ == kMinLimit && is_window_slow(kMaxTopExtraDelay)) {
     top_limit_ =
         std::max(std::min(top_limit_, get_weight(kMaxCriticality)) * 15 / 16, 2 * kMinLimit);
   } else {
     top_limit_ = std::min(top_limit_ + (top_limit_ / 16), kMaxLimit);
   }
-  const bool is_slow = is_window_slow(kMaxExtraDelay);
+  const bool is_slow = is_window_slow(max_extra_delay);
   slow_window_count_ = is_slow ? slow_window_count_ + 1 : 0;
   const bool has_top_miss = std::exchange(has_top_miss_, false);
   if (slow_window_count_ >= kSlowWindowCount || (has_top_miss && is_cpu_contended)) {
@@ -75,10 +77,11 @@ void ConcurrencyLimit::adjust_limits(bool is_cpu_contended) {
   window_sample_count_ = 0;
 }
 
-Admission ConcurrencyLimit::update_admission(MonotonicTime now, bool is_cpu_contended) {
+Admission ConcurrencyLimit::update_admission(MonotonicTime now, bool is_cpu_contended,
+                                             bool is_host_saturated) {
   if (now >= window_end_) {
     window_end_ = now + kWindow;
-    adjust_limits(is_cpu_contended);
+    adjust_limits(is_cpu_contended, is_host_saturated ? kMaxSaturatedExtraDelay : kMaxExtraDelay);
   }
   // A burst would be over before the samples had brought the limit down.
   if (is_cpu_contended) {

@@ -1,6 +1,7 @@
 #include "server/cpu_placement.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace firmdb::server {
 
@@ -9,10 +10,11 @@ CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node
   constexpr std::size_t kMinCpusToSpareOne = 8;
   constexpr std::size_t kMinCpusForLoneSite = 4;
   const std::string& host = config.get_replica(node).address.host;
-  const auto is_on_host = [&](const auto& site) {
-    return std::ranges::any_of(site.replicas,
-                               [&](const auto& replica) { return replica.address.host == host; });
+  const auto count_local_nodes = [&](const auto& site) {
+    return std::ranges::count_if(site.replicas,
+                                 [&](const auto& replica) { return replica.address.host == host; });
   };
+  const auto is_on_host = [&](const auto& site) { return count_local_nodes(site) > 0; };
   const auto site_count = std::ranges::count_if(config.sites, is_on_host);
   const bool is_lone_site = site_count == 1;
   if (!config.process.pin_leaders || config.sites.size() == 1 ||
@@ -24,7 +26,9 @@ CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node
   }
   const auto site_index =
       std::count_if(config.sites.begin(), config.sites.begin() + node.site, is_on_host);
-  if (std::ssize(allowed_cpus) < 2 * site_count) {
+  const auto follower_count = std::transform_reduce(config.sites.begin(), config.sites.end(),
+                                                    -site_count, std::plus(), count_local_nodes);
+  if (std::ssize(allowed_cpus) < site_count + std::max(site_count, follower_count / 2)) {
     return {{}, allowed_cpus, *(allowed_cpus.begin() + (site_index % std::ssize(allowed_cpus)))};
   }
   return {.leader_cpus = {*(allowed_cpus.begin() + site_index)},

@@ -26,10 +26,10 @@ struct CpuPlacement {
 };
 
 /// If several sites have a replica on the host of `node`, reserves one of `allowed_cpus` for each
-/// site's leader, or balances the nodes if fewer CPUs than that would remain. The sites' syncs keep
-/// `interrupt_cpu` so busy that threads stall on it, so it stays unused unless CPUs are few:
-/// journal/shared-disk.md. A host's only site also gets a leader CPU, if the cluster has other
-/// sites and the host has at least 4 CPUs: journal/multi-machine.md.
+/// site's leader, or balances the nodes if fewer CPUs would remain than sites, or than half the
+/// followers. The sites' syncs keep `interrupt_cpu` so busy that threads stall on it, so it stays
+/// unused unless CPUs are few: journal/shared-disk.md. A host's only site also gets a leader CPU,
+/// if the cluster has other sites and the host has at least 4 CPUs: journal/multi-machine.md.
 CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node,
                                 CpuList allowed_cpus,
                                 std::optional<int> interrupt_cpu = std::nullopt);

@@ -202,7 +202,8 @@ sched::AdmissionLevel Leader::update_admission() {
   const MonotonicTime now = context_.node.now.monotonic;
   site::NodeContext& node = context_.node;
   const sched::Admission queued = context_.queue.get_admission(now);
-  const sched::Admission open = context_.concurrency.update_admission(now, node.is_cpu_contended);
+  const sched::Admission open =
+      context_.concurrency.update_admission(now, node.is_cpu_contended, node.is_host_saturated);
   // Work that is less critical than a refused firing stays shed between two refusals.
   const sched::AdmissionLevel refused_level = context_.refused_level.update_level(0, now);
   const sched::AdmissionLevel remote_level =

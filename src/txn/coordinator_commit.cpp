@@ -29,15 +29,15 @@ WallTime find_revocation_time(const site::LeaderContext& context, const Attempt&
   return std::min({overdue_at, promise_at, header.deadline - std::max(lead, Duration())});
 }
 
-/// On contended CPUs, a late acceptance is on its way, and a revocation would end three log writes
+/// In overload, a late acceptance is on its way, and a revocation would end three log writes
 /// later. Home then waits this long past the deadline, as a recovery would also choose commit.
-constexpr Duration kContendedAcceptanceGrace = kAnswerGrace / 2;
+constexpr Duration kOverloadAcceptanceGrace = kAnswerGrace / 2;
 
 bool can_accept_after_deadline(const site::NodeContext& node, const Transaction& transaction) {
   const WallTime deadline = transaction.attempt.header.deadline;
-  return node.is_cpu_contended && deadline == transaction.info.deadline &&
+  return node.is_overloaded && deadline == transaction.info.deadline &&
          transaction.attempt.effects.readings.empty() &&
-         deadline + kContendedAcceptanceGrace <= transaction.lineage.data_deadline;
+         deadline + kOverloadAcceptanceGrace <= transaction.lineage.data_deadline;
 }
 
 }  // namespace
@@ -185,7 +185,7 @@ void Coordinator::propose_commit(Transaction& transaction) {
   const Duration reply_time = estimate_reply_time(context_, header);
   transaction.control_point =
       can_accept_after_deadline(context_.node, transaction)
-          ? header.deadline + kContendedAcceptanceGrace
+          ? header.deadline + kOverloadAcceptanceGrace
           : find_revocation_time(context_, transaction.attempt, get_time() + (3 * reply_time / 2));
   transaction.phase = Phase::kProposed;
   // One acceptance is enough, so with time to spare the second witness is asked only if the first

@@ -20,12 +20,13 @@ struct OpenTransactions : testing::Test {
     run_for(100ms, 1ms);
   }
 
-  AdmissionLevel run_for(Duration duration, Duration delay, bool is_cpu_contended = false) {
+  AdmissionLevel run_for(Duration duration, Duration delay, bool is_cpu_contended = false,
+                         bool is_host_saturated = false) {
     for (const MonotonicTime end = now + duration; now < end; now += 1ms) {
       limit.add_delay_sample(delay);
-      limit.update_admission(now, is_cpu_contended);
+      limit.update_admission(now, is_cpu_contended, is_host_saturated);
     }
-    return limit.update_admission(now, is_cpu_contended).level;
+    return limit.update_admission(now, is_cpu_contended, is_host_saturated).level;
   }
 };
 
@@ -38,7 +39,10 @@ TEST_F(OpenTransactions, LastingDelayShedsLowestFirstAndNeverTheTopClass) {
   EXPECT_EQ(run_for(700ms, 1ms), 0);
 }
 
-TEST_F(OpenTransactions, AModerateDelayShedsNothing) { EXPECT_EQ(run_for(500ms, 6ms), 0); }
+TEST_F(OpenTransactions, AModerateDelayShedsOnlyOnASaturatedHost) {
+  EXPECT_EQ(run_for(500ms, 6ms), 0);
+  EXPECT_EQ(run_for(500ms, 6ms, true, true), kMaxCriticality);
+}
 
 TEST_F(OpenTransactions, ContendedCpusShedAtOnceAndLimitTheTopClassLast) {
   constexpr bool kContended = true;

@@ -37,6 +37,17 @@ TEST(CpuPlacement, LeavesAOneSiteClusterOrASmallMachineToTheKernel) {
   EXPECT_THAT(plan_cpu_placement(config, {0, 0}, {0, 1, 2}).leader_cpus, IsEmpty());
 }
 
+TEST(CpuPlacement, BalancesNodesIfMoreThanTwoFollowersWouldShareACpu) {
+  config::ClusterConfig config = make_config({"a", "a"});
+  for (const std::size_t replica_count : {3, 5}) {
+    for (auto& site : config.sites) {
+      site.replicas.resize(replica_count, site.replicas.front());
+    }
+    EXPECT_EQ(plan_cpu_placement(config, {1, 0}, {4, 5, 6, 7}).first_balanced_cpu,
+              replica_count == 5 ? std::optional(5) : std::nullopt);
+  }
+}
+
 TEST(CpuPlacement, SparesTheDisksInterruptCpuUnlessCpusAreFew) {
   const config::ClusterConfig config = make_config({"a", "a"});
   EXPECT_THAT(
