@@ -167,7 +167,7 @@ After the last engine change, the engine's author ran the audit once more, on 3c
 32 of 54 timing findings not covered by a stall. About 0.4 s into `kill_site`, two sites held 40 locks up to
 60 ms late. Their homes were running and included those sites themselves, which again suggests a stalled
 log. Both runs with many late locks had most of them during `kill_site`.
-[late-locks.md](late-locks.md) has the cause, and all later runs.
+[late-locks.md](late-locks.md) has the cause, and the runs that followed its fixes.
 
 Three runs with `--upgrade-to` wrote their data with 58258ad, and found no violation:
 
@@ -178,3 +178,73 @@ Three runs with `--upgrade-to` wrote their data with 58258ad, and found no viola
 | ecda4a0 | 12 x 3 | `same_site` | Yes, but short of CPU: about 100 actions/s or fewer committed | 2772303875 | 6,500 |
 
 At ecda4a0, one run of the tests under ASan with UBSan and one under TSan each passed 716 and skipped one.
+
+## Fourth review
+
+It covered the changes from bb1686b to a8075e7, by reading, and found no safety defect. CPU placement, the
+concurrency limit and timeout backoff were read only in part.
+
+| Change | Why it is safe |
+|---|---|
+| The next term is stored in advance, and the latest term record wins | No record stores a term below one that the replica has entered. A vote still waits for its term's sync, and a restarted replica never votes in its stored term. |
+| Home's next leader commits on a buffered acceptance | Only while the log has no promise, and a revocation is sent only after its promise is applied. An older build's unlogged revocation cannot meet such an acceptance, because an upgrade stops all nodes. |
+| A contended home accepts up to 10 ms after the deadline | The witness still accepts before the deadline. The attempt has no reading, and its ancestors' readings outlast the 10 ms. |
+| Reads and validation in steps | The clock passes the read's timestamp before the first step. A step with blockers is repeated, and each step checks the oldest readable timestamp and the freed deletes. |
+| Held firings | The firing is appended before it is held, so the next leader inherits it. It leaves the backlog once, to start or to be refused. |
+| Compressed entries | The tag is no record's, and decompression is bounded and checks the size. |
+
+Three findings are open:
+
+- **The 10 ms cost P2 some margin.** In simulated time, with contended nodes and 10 ms round trips, both witnesses
+  were paused from the proposal until d ms after the deadline, in steps of 2 ms. The answer was `outcome_unknown` from
+  d = 5, against 11 without the wait, and a lock was late from d = 9, against never up to 13. For d < 0 the wait turned
+  aborts into commits. Of 2,000 `contended_cpus` seeds, the same one failed with and without it.
+- No test or simulator variant has a saturated host, whose election timeout exceeds the reserved failover time.
+- Compression raised no format version. By the code, an older build fails an assertion on such a log instead of
+  refusing it.
+
+### Changed checks
+
+| Change | Verdict |
+|---|---|
+| `ContendedCpusTest` ignores every `P2.locks_released` | **Looser than P2**, which has no exception for that mode. `firmdb-sim --variant contended_cpus` does report them. |
+| `decided_at` is the proposal's time after a late acceptance | As after a recovery. No check of that field sees when home accepted; the benchmark scores by the answer's arrival. |
+| `descendant_escalation` in the benchmark's schema | Accepted. The design raises a parent to its most critical child from admission, where that is known. The value is a constant of the rule, reveals no event, and changes no scored class or deadline. But criticality no longer follows from the reading's value alone, so a comparison with older commits includes this change. |
+| The benchmark checks reading versions in batches, and sorts events earlier | As strict: every site is in one batch, and the schedule is the same. |
+| Only the relevant CPUs' stalls excuse an audit finding; real-time probes | Stricter. A stall on any one CPU still excuses `outcome_unknown`. |
+| The audit's nodes have their own CPUs and pinned leaders, and its generator has idle priority | The same limits. The generator can starve, so the runs below give their load. |
+| `audit.weak_storm` | New, and weak: it checks only readings, in a quarter of the seconds. It missed a generator that had exited, whose seconds now count as 0. |
+| The shed firing's test has a 60 ms deadline | As strict: the same assertions, and a second test for a held firing. |
+| `AModerateDelayShedsNothing`: 6 ms instead of 8, and no case for overload; `CpuPlacement` | They follow changed policies, not promises. The tests of the shedding order are unchanged. |
+| Two failover bounds fall from 20 to 15 ms | Stricter |
+| The Spin mutation `revoke_after_commit_record` is replaced by two; one planted bug is adapted | As strict: the log now orders a revocation after a commit record, and the new mutations cover both sides of the promise. |
+| `sim/checks/` and the standard scenarios | Unchanged |
+
+### Runs
+
+Every run is listed. Each had 12 sites, a fresh seed, one round of all 13 faults and a storm throughout, on 32 vCPUs
+and one disk with other builds suspended. **None has a safety violation.** The median rate includes the seconds
+in which the cluster was down.
+
+| Run | Commit | Replicas | Placement | Seed | Operations | Median actions/s | Steal, s | Timing findings | Not covered by a stall |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 8a50a2f | 3 | `same_site` | 2603560736 | 22,011 | 49,900 | 3 | 0 | 0 |
+| 2 | 8a50a2f | 3 | `nearest_sites` | 1620075073 | 23,644 | 44,200 | 5 | 1 | 0 |
+| 3 | 8a50a2f | 5 | `same_site` | 1336944917 | 31,697 | 20,900 | 12 | 226 | **221** |
+| 4 | bb1686b, opened by 8a50a2f | 3 | `same_site` | 1181758591 | 18,198 | 42,100 | 2 | Not checked | |
+| 5 | 58258ad, opened by a8075e7 | 3 | `same_site` | 2329260017 | 14,936 | 35,900 | 6 | Not checked | |
+| 6 | a8075e7 | 3 | `same_site` | 427857805 | 25,120 | 31,100 | 77 | 22 | **5** |
+| 7 | a8075e7 | 5 | `same_site` | 3620162391 | 34,736 | 15,000 | 20 | 375 | **363** |
+
+- In runs 1 and 2, stalls would have excused `outcome_unknown` in 5% of the time. Run 2's finding is a gateway answer
+  3 ms late during `kill_cluster`.
+- Run 6 had 8,403 stalls of the nodes' CPUs, against 420 in run 1, and 28 leader changes. Stalls of 6 to 18 ms overlap
+  all five uncovered findings, so steal is the likely cause. There is no trace that proves it.
+- Run 7 repeated run 3's configuration to sample the CPUs. `pin_leaders` counts sites, not replicas, and left 48 followers
+  12 CPUs. Those were over 90% busy in the storm and over 80% before it, while most leaders' CPUs were half idle and a
+  disk write took about 0.5 ms. Runs 3 and 7 had 41 and 50 leader changes, and findings between faults too.
+- Runs 4 and 5 read their streams only after the upgrade, when retention had dropped most records. Run 5 had no
+  `lose_packets`, which that build's binding lacks.
+- Two more runs ended in usage errors without a result: seed 2064695099 lacked `--set cluster.replicas=5`, and
+  seed 1226268517 asked 58258ad for `lose_packets`.
+- A run on 4 sites with a deliberately short storm (seed 428619649) failed only as `audit.weak_storm`, as it must.

@@ -201,12 +201,16 @@ def _run_storm(cluster_file: Path, options: RunOptions, history: History) -> Ite
         try:
             output_lines = iter(process.stdout or ())
             _wait_for_storm_start(output_lines)
+            started_at = time.monotonic()
             yield
+            second_count = int(time.monotonic() - started_at)
         finally:
             process.kill()
         output = "".join(output_lines)
         print(output, end="")
-        history.storm_reading_rates += map(int, _STORM_READING_RATE.findall(output))
+        rates = [int(rate) for rate in _STORM_READING_RATE.findall(output)]
+        # A generator that has exited prints no rate.
+        history.storm_reading_rates += rates + [0] * (second_count - len(rates))
 
 
 def _list_stream_jobs(target: Target, options: RunOptions) -> list[Job]:
