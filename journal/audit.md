@@ -181,25 +181,26 @@ At ecda4a0, one run of the tests under ASan with UBSan and one under TSan each p
 
 ## Fourth review
 
-It covered the changes from bb1686b to a8075e7, by reading, and found no safety defect. CPU placement, the
+It covered the changes from bb1686b to 9ced1f4, by reading, and found no safety defect. CPU placement, the
 concurrency limit and timeout backoff were read only in part.
 
 | Change | Why it is safe |
 |---|---|
 | The next term is stored in advance, and the latest term record wins | No record stores a term below one that the replica has entered. A vote still waits for its term's sync, and a restarted replica never votes in its stored term. |
 | Home's next leader commits on a buffered acceptance | Only while the log has no promise, and a revocation is sent only after its promise is applied. An older build's unlogged revocation cannot meet such an acceptance, because an upgrade stops all nodes. |
-| A contended home accepts up to 10 ms after the deadline | The witness still accepts before the deadline. The attempt has no reading, and its ancestors' readings outlast the 10 ms. |
+| An overloaded home accepts up to 10 ms after the deadline | The witness still accepts before the deadline. The attempt has no reading, and its ancestors' readings outlast the 10 ms. |
 | Reads and validation in steps | The clock passes the read's timestamp before the first step. A step with blockers is repeated, and each step checks the oldest readable timestamp and the freed deletes. |
 | Held firings | The firing is appended before it is held, so the next leader inherits it. It leaves the backlog once, to start or to be refused. |
 | Compressed entries | The tag is no record's, and decompression is bounded and checks the size. |
 
-Three findings are open:
+Three findings are open, besides those of the [runs](#runs):
 
 - **The 10 ms cost P2 some margin.** In simulated time, with contended nodes and 10 ms round trips, both witnesses
   were paused from the proposal until d ms after the deadline, in steps of 2 ms. The answer was `outcome_unknown` from
   d = 5, against 11 without the wait, and a lock was late from d = 9, against never up to 13. For d < 0 the wait turned
-  aborts into commits. Of 2,000 `contended_cpus` seeds, the same one failed with and without it.
-- No test or simulator variant has a saturated host, whose election timeout exceeds the reserved failover time.
+  aborts into commits. Of 2,000 `contended_cpus` seeds, the same one failed with and without it. Both experiments ran at
+  8a50a2f; 9ced1f4 extends the wait to every overload.
+- No failover test or simulator variant has a saturated host, whose election timeout exceeds the reserved failover time.
 - Compression raised no format version. By the code, an older build fails an assertion on such a log instead of
   refusing it.
 
@@ -215,7 +216,7 @@ Three findings are open:
 | The audit's nodes have their own CPUs and pinned leaders, and its generator has idle priority | The same limits. The generator can starve, so the runs below give their load. |
 | `audit.weak_storm` | New, and weak: it checks only readings, in a quarter of the seconds. It missed a generator that had exited, whose seconds now count as 0. |
 | The shed firing's test has a 60 ms deadline | As strict: the same assertions, and a second test for a held firing. |
-| `AModerateDelayShedsNothing`: 6 ms instead of 8, and no case for overload; `CpuPlacement` | They follow changed policies, not promises. The tests of the shedding order are unchanged. |
+| `AModerateDelayShedsOnlyOnASaturatedHost`, with 6 ms instead of 8; `CpuPlacement` | They follow changed policies, not promises. The tests of the shedding order are unchanged. |
 | Two failover bounds fall from 20 to 15 ms | Stricter |
 | The Spin mutation `revoke_after_commit_record` is replaced by two; one planted bug is adapted | As strict: the log now orders a revocation after a commit record, and the new mutations cover both sides of the promise. |
 | `sim/checks/` and the standard scenarios | Unchanged |
@@ -235,14 +236,25 @@ in which the cluster was down.
 | 5 | 58258ad, opened by a8075e7 | 3 | `same_site` | 2329260017 | 14,936 | 35,900 | 6 | Not checked | |
 | 6 | a8075e7 | 3 | `same_site` | 427857805 | 25,120 | 31,100 | 77 | 22 | **5** |
 | 7 | a8075e7 | 5 | `same_site` | 3620162391 | 34,736 | 15,000 | 20 | 375 | **363** |
+| 8 | 9ced1f4 | 3 | `same_site` | 4249140703 | 17,283 | 32,700 | 2 | 49 | **48** |
+| 9 | 9ced1f4 | 5 | `same_site` | 2552321156 | 40,669 | 13,100 | 5 | 3 | **1** |
 
 - In runs 1 and 2, stalls would have excused `outcome_unknown` in 5% of the time. Run 2's finding is a gateway answer
   3 ms late during `kill_cluster`.
 - Run 6 had 8,403 stalls of the nodes' CPUs, against 420 in run 1, and 28 leader changes. Stalls of 6 to 18 ms overlap
   all five uncovered findings, so steal is the likely cause. There is no trace that proves it.
-- Run 7 repeated run 3's configuration to sample the CPUs. `pin_leaders` counts sites, not replicas, and left 48 followers
+- Run 7 repeated run 3's configuration to sample the CPUs. `pin_leaders` counted sites, not replicas, and left 48 followers
   12 CPUs. Those were over 90% busy in the storm and over 80% before it, while most leaders' CPUs were half idle and a
   disk write took about 0.5 ms. Runs 3 and 7 had 41 and 50 leader changes, and findings between faults too.
+- **Run 8 probably shows a defect, which is open.** Site 1's leader was paused for 30 ms, about 130 ms after a
+  follower's restart. It woke to a higher term, and the next leader, that follower, served only 193 ms later. Site 5 was
+  partitioned meanwhile. All 47 late lock observations have one of these two homes, and end within 50 ms of site 1's
+  return. A backlog of unapplied entries only delays a candidacy, and `consider_handover` ignores it, so a replica that
+  is elected during its replay neither serves nor hands over. That is from the logs and the code; there is no
+  reproduction yet. The 48th finding, an unknown outcome between faults, has no known cause.
+- Run 9 had the balanced placement that 9ced1f4 selects for 5 replicas. No lock was late, but the load was light: nearly
+  every check of the storm failed while the nodes' CPUs were half idle. The uncovered finding is a gateway answer
+  20 ms late during `kill_cluster`, of unknown cause.
 - Runs 4 and 5 read their streams only after the upgrade, when retention had dropped most records. Run 5 had no
   `lose_packets`, which that build's binding lacks.
 - Two more runs ended in usage errors without a result: seed 2064695099 lacked `--set cluster.replicas=5`, and
