@@ -3,62 +3,57 @@
 ## Problem
 
 A benchmark run lasts 20 s, which is too short to show a leak in outcomes, tombstones, row versions or
-log segments.
+log segments. [docs/multi-machine.md](../docs/multi-machine.md#thirty-minutes) has the current run.
 
-## Method
+## Sizing the workload
 
-One run of `firmdb-bench run` on real processes, built near commit 7489c10: 4 sites x 3 replicas on 4
-CPUs, with 10,000 readings/s, 1,500 checks/s and a constant 2,500 actions/s for 1,800 s, two thirds of them
-from site 1. The data directories were on tmpfs. Resident memory and disk use were sampled every 10 s.
+The checker holds the whole history, and the largest machine had 32 GiB. Thirty minutes of the
+reference checks are 54 million transactions and about 12 GB of records. A continuous storm would add
+90 million actions, so `bench/workloads/soak.toml` has a full storm every two minutes, and 10 million.
 
-This is **a twentieth of the reference load, on a busy machine**: 32 AMD EPYC vCPUs shared with builds,
-at a load average that rose from 13 to over 350. It says nothing about latency or about a real disk.
+The check of reading versions copied every observation, an estimated 11 GB more. It now takes a batch of
+sites at a time. The check then peaked at 25.7 GiB, and took 7 minutes on 8 cores with the transfer.
 
-## Memory and disk
+## Runs
 
-A site's cell lists the resident MiB of its three replicas.
+| | Near 7489c10 | bb1686b | a9145b7 with the pinned leader |
+|---|---|---|---|
+| Load | A twentieth, constant | `soak.toml` | `soak.toml` |
+| Machines | 4 CPUs of a busy one; tmpfs | 12, without halt polling | 12, with it |
+| Memory at the end, over that at two thirds | 1.003 | 1.008 | 1.006 |
+| The same for disk use | 1.017 | 1.008 | 1.005 |
+| Most memory and disk of a node, MiB | 121, 174 | 127, 192 | 128, 184 |
+| Top class on time, % | 89.5 (void) | 99.968 | 99.986 |
+| Leader changes | 446 | 21 | 13 |
+| Late answers | 13,781 | 3 | 0 |
+| Safety violations | 2, below | 0 | 0 |
 
-| Time, s | Site 0 | Site 1 | Site 2 | Site 3 | Disk of all nodes, MiB |
-|---|---|---|---|---|---|
-| 10 | 113, 115, 112 | 112, 113, 116 | 112, 116, 112 | 112, 112, 116 | 672 |
-| 299 | 115, 118, 114 | 117, 117, 119 | 114, 117, 114 | 115, 114, 118 | 1,351 |
-| 599 | 116, 118, 115 | 118, 118, 120 | 115, 118, 115 | 115, 115, 118 | 1,806 |
-| 903 | 117, 119, 116 | 119, 119, 121 | 116, 118, 116 | 116, 116, 119 | 1,954 |
-| 1,204 | 117, 119, 116 | 119, 119, 121 | 116, 119, 116 | 116, 116, 119 | 1,998 |
-| 1,502 | 117, 119, 116 | 119, 119, 121 | 116, 119, 116 | 116, 116, 119 | 2,011 |
-| 1,804 | 117, 120, 116 | 120, 119, 121 | 116, 119, 117 | 117, 116, 120 | 2,032 |
+A node prefaults 80 MiB of heap, which can hide a small leak. In the last two runs, one hot and one cool
+site therefore ran with `prefault_heap_bytes = 4096`. Their ratio was 1.009 in both.
 
-- **Memory is flat.** The end over two thirds of the run is 1.003, against a `max_memory_growth_ratio`
-  of 1.05. A node is already at 112 MiB after 10 s, so a leak smaller than the free part of that would not show.
-- **Disk use levels off at 166 to 174 MiB a node.** The replicas of site 1 stay at 166, 173 and 174 MiB
-  from 616 s to 1,669 s; the first then grows to 171. The other sites approach the same size more
-  slowly, which is most of the 1.7% growth in the last third.
+## Resident memory still rises slowly
 
-## Verdict of the benchmark
+In the second run, a hot site's nodes gained 1 to 3 MiB in the last 20 minutes, in steps and without an
+election. To tell a leak from fragmentation, a private build of 77321a5 counted the bytes allocated and
+not freed. It ran 24 storms of 10,000 actions/s on 4 sites in 12 minutes, 7.9 million transactions in all.
+This is the hot site's first leader:
 
-The run is **void and fails**: the generator's send lag was 8.4 ms at p99.9.
+| Time, s | 70 | 190 | 310 | 430 | 550 | 670 |
+|---|---|---|---|---|---|---|
+| Live heap, MiB | 59.0 | 59.1 | 58.5 | 58.6 | 58.6 | 58.7 |
+| Resident, MiB | 101.1 | 107.4 | 108.1 | 108.5 | 108.9 | 109.1 |
 
-| Measure | Result |
-|---|---|
-| Transactions checked | 8,222,969 |
-| On time, from emergency to minor | 89.5%, 91.6%, 93.2%, 88.9% |
-| Other failed criteria | Top-class p99, checks (89.1%), freshness (99.88%), shedding order |
-| Leader changes, with no injected fault | 446 |
-| Node crashes, unanswered actions, unacknowledged readings | 0 |
-| Timeliness violations | 13,781 |
-| Atomicity and serializability violations | 1 each |
+The live heap is flat, and within 1 MiB on the other two replicas. The allocator is configured never to
+return pages, so resident memory is a high-water mark. Nothing was changed. No run longer than 30
+minutes shows where it ends.
 
-The misses and leader changes are probably due to CPU starvation; the run was not repeated on an idle
-machine.
+## Violations that were the benchmark's
 
-## The two safety violations were the benchmark's
-
-An action 142 ms into warm-up had no change record at site 1, and the next writer of that key stored 8
-where the replay expected 7. So the write was applied, but not recorded. The generator started each
-site's load as soon as that site's own streams were live, so an action could change a row at a site
-whose change stream was not yet followed.
-
-| Delay injected before site 1's subscription | Each site starts alone | All streams are live before any load |
-|---|---|---|
-| 390 ms | The same two violations: same actions, key and values | No safety violation |
-| 420 ms | 5 of each kind | No safety violation |
+- **A stream that started late.** In the first run, an action 142 ms into warm-up had no change record at
+  site 1, and the next writer of that key stored 8 where the replay expected 7. The generator started each
+  site's load as soon as that site's own streams were live. Delaying site 1's subscription by 390 ms
+  reproduced the same two violations, and 420 ms gave ten. All streams are now live before any load, and
+  neither delay causes one.
+- **A generator that started late.** The 12-minute run had 226 late answers, and the ten listed were its
+  first checks. The generator sorted a site's events after fixing the start time, which took too long for
+  500,000 of them. It now sorts first. A 5-minute run with as many events then had no violation.
