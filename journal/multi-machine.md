@@ -167,7 +167,8 @@ were pinned only on a host with several sites.
 In the pinned runs, the generator also kept off the leader's CPU. Pinning is now the default for a
 host's only site. Containers with different host names can share a machine, and their leaders would all
 select its first CPU. Such a pin therefore ends when the leader waits for its CPU 15% of the time, and
-returns with exponential backoff.
+returns with exponential backoff. With four such sites on one machine, the leaders left the CPU during a
+storm, and the top class's p99 was 17.4 and 15.5 ms, against 16.5 and 16.2 ms without pinning.
 
 ## What still misses
 
@@ -179,4 +180,10 @@ returns with exponential backoff.
 - **Distant replicas.** With the hot sites' replicas 3.5 to 4.7 ms apart under load, a log write takes 3 to
   5 ms. Three quarters of the misses then have deadlines under 70 ms. A fixed concurrency limit of 2,000
   raised the checks from 95.6 to 99.5%, and lowered the top class from 99.90 to 99.84%.
+- **One unexplained outage** (8a50a2f, seed 425). Two seconds after a partition healed, the top class had a
+  window of 72.6%. Every class lost about 1.1% and the checks 0.2%, with no violation, so it was not
+  shedding. Site 10 had an election in that run, and a stall of its machine would fit, but so would a bug.
+  I discarded the machines before saving the logs. Two more runs, one with that seed, did not reproduce it.
+- **Power loss of a leader** missed the top class and the p99 in all four runs, with an ingest gap like that
+  of the other faults. In at least three, the worst top-class window was not at the failover. They were not traced.
 - Adding a site under load last ran at c2b0f77, where it committed a two-site write within 3.4 s.
