@@ -68,3 +68,37 @@ shed gave that class 77% instead of 67% and made the two middle classes worse, s
 For a while participants also deferred their recovery whenever a contact shed, to spare saturated leaders
 on separate machines. In 11 of 100,000 seeds that released a lock up to 4 ms late, so it now applies only
 on a contended CPU. The simulator has no CPU contention, so it does not cover that mode.
+
+## From 99% to 99.98% of the top class on 12 cores
+
+`cpu-placement.md` has the first step. These are single runs, mostly cut to 6 s, each pair on one machine.
+
+| Finding | Change | Without | With |
+|---|---|---|---|
+| About 600 of 660 top-class misses were escalated children of shed parents | The benchmark's parents run at their descendants' criticality, as the design says | 99.5% | Not timed by itself |
+| A check is due with its latest child, so earliest-deadline order starved it and its earliest child missed | A rule's transaction and its reads run first within a class; in the top class, also ahead of up to 256 started tasks | 99.86% without the latter | 99.98% |
+| A hot leader that shares a CPU reports less load than it has | It also claims its waiting time | Second class 32% | 38% |
+| A level that was held for 100 ms shed the marginal class needlessly | Only lower classes stay shed | Second class 10% | 24% |
+| Late answers were revocations of proposals whose acceptance was on its way | Wait until 10 ms after the deadline | 61 in a full run | 0 to 7 |
+| The base delay was the fastest single ballot, so jitter looked like congestion | The least smoothed mean | | `multi-machine.md` |
+
+Shed firings are now held instead of refused. The shedding-order check had failed in the second after the
+storm, where one refused rule is 5% of a class, and it now passed in three full runs. That includes the
+other changes, so I do not know the share of this one.
+
+A shorter bound on the delay of started work (7 and 12 ms instead of 25) only lowered the second class. Short
+time slices for the followers and log threads changed nothing. Neither did more prefetching, measurably.
+
+The limit on open transactions trades the first two classes:
+
+| Limit, tolerated extra delay, pacing | Top class | Second class | Late answers |
+|---|---|---|---|
+| 300, 3.5 ms, 1 ms | 100% | 6% | 0 |
+| 480, 3 ms, 1.5 ms (chosen; three full runs) | 99.98% to 99.99% | 29% to 31% | 0 |
+| 700, 6 ms, 1.5 ms (four short runs) | 99.88% to 99.95% | 43% to 55% | 0 to 6 |
+
+One of those short runs met the whole `[pass]` table, but no full run did. I chose the top class and
+promise P2 over the second class's limit.
+
+On 26 cores, on-time commits at 326,000 offered fell from 137,000 to 112,000 a second, in one run each. I
+suspect that sites now refuse remote work below their own refused firings.

@@ -1,0 +1,65 @@
+# Placing 36 nodes on 12 CPUs
+
+## Problem
+
+In `overload.toml`, a quarter of the CPU time was idle while hot leaders got 60% to 73% of a CPU and had a
+queue of top-class work. Admitting only the top class did not help, so admission was not the cause. Each
+wake-up could move a thread to another CPU, with a cold cache and an inter-processor interrupt, and at
+times the kernel queued so many threads on one CPU that a leader waited 38 ms.
+
+## Options
+
+Single runs of `overload.toml` cut to 6 s, with only the top class admitted, unless stated. The host's
+speed varied between runs, so only large differences mean anything.
+
+| Placement | Top class on time | p99, ms | Cores | Late answers |
+|---|---|---|---|---|
+| The kernel's | 98.7% | 92 | 7.5 | 5 |
+| Each leader pinned | 99.2% | 67 | 7.4 | 0 |
+| Three CPUs reserved for the hot leaders | 97.9% | Infinite | 7.1 | 64 |
+| Each site's nodes and log threads on one CPU, hot followers excepted | 99.3% | 61 | 6.6 | 3 |
+| `SCHED_RR`; 11.5 s, all classes | 90.9%, against 97.5% | Infinite | 10.2 | 9,278 |
+
+I had expected real-time priority to win, because its balancing is work-conserving. It probably starves
+the kernel's disk worker.
+
+Keeping a site together is cheapest, but a hot site does not fit on one CPU. Three ways to split it:
+
+1. **A follower that waits too long floats.** Hot followers rarely left: the scheduler favors threads
+   that sleep.
+2. **A busy leader asks its followers to float.** The floating threads queued on a few CPUs, and most runs had
+   18 to 56 elections.
+3. **Every node is always on one CPU, and the lightest node of a busy CPU moves.** Chosen. The nodes
+   share their loads through shared memory, which also gives all of them the machine's utilization within
+   10 ms. A leader's own wait was a poor signal: 3% to 7% while its log threads waited 16% to 27%.
+
+Elections remained, in chains: a new leader's long iterations on a shared CPU outlasted the next timeout.
+Tripling the timeouts on a saturated machine took one run from 6 elections and 54 late answers to none.
+The price is a slow failover there, which no simulator variant covers.
+
+## Elsewhere
+
+- On 26 cores, this placement used 11.4 cores instead of 12.6 in one storm. I kept the leaders' own CPUs
+  there, because a stalled virtual CPU would stop a whole site instead of one replica.
+- With 5 replicas on 26 cores, it took a shortened storm from 96.4% of the top class and 64 late answers to
+  99.1% and none, but the lowest class from 87% to 69% and the checks from 93% to 59%.
+- On 8 cores, the late answers that I traced came from the site on the disk's interrupt CPU, so that CPU is
+  now spared from 8 CPUs on.
+
+## A contended hypervisor
+
+My first measurement of the reference workloads, at 8a50a2f with seeds 201 to 203, met heavy steal. Each cell
+has the steal in percent, the top class on time in percent, and the late answers and locks. None had a safety
+violation. The engine then changed, and `docs/performance.md` has the next measurement.
+
+| Workload | 201 | 202 | 203 |
+|---|---|---|---|
+| storm | 15.7, 89.6, 1,073 (void) | 4.1, 99.91, 9 | 1.8, 100, 0 |
+| leader_faults | 15.3, 96.8, 344 (void) | 0.3, 99.985, 0 | 0.3, 99.986, 0 |
+| site_pause | 15.1, 91.3, 633 (void) | 7.5, 97.8, 178 | 0.3, 100, 0 |
+| hot_keys | 1.8, 99.35, 38 | 2.9, 99.69, 21 | 0.3, 100, 0 |
+| tight_guards | 0.2, 99.97, 0 | 5.9, 97.3, 120 | 12.1, 93.3, 312 |
+| capacity | 0.9, 99.996, 1 | 11.6, 91.7, 2,921 (void) | 2.8, 98.9, 355 |
+| storm, 8 cores | 0.0, 99.36, 5 | 0.2, 99.70, 3 | 0.1, 99.50, 6 |
+| overload | 2.0, 98.6, 18 | 0.6, 99.82, 2 | 0.2, 99.40, 67 |
+| overload at bb1686b, alternating | 0.8, 97.2, 30 | 0.1, 98.5, 23 | 0.3, 95.4, 12 |
