@@ -7,7 +7,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kWindow = 12ms;
 constexpr Duration kMaxExtraDelay = 6ms;
-
 /// On a saturated machine, shedding certainly shortens the delay, so it starts sooner.
 constexpr Duration kMaxSaturatedExtraDelay = 3ms;
 constexpr Duration kMaxTopExtraDelay = 10ms;

@@ -103,7 +103,6 @@ void ShardHost::check_cpu_load(MonotonicTime now) {
     components_.shard.set_cpu_contended(governor.is_contended());
     components_.shard.set_host_saturated(governor.is_host_saturated());
     // A follower is paced by its leader's entries.
-
     components_.endpoint.set_pacing(is_leader_ ? select_leader_pacing(governor)
                                                : net::Pacing::kNone);
   }
