@@ -51,6 +51,7 @@ one transport, which is the next design to try.
 | Goal | Measured | Floor or limit | Bottleneck |
 |---|---|---|---|
 | 320,000 actions/s | 98,000 | 8 cores | At saturation the three hot leaders use 100% of a CPU, the nine others 55% to 88%, and the followers 5.5 cores together. By my estimate, perfect sharding would reach about 200,000 on 26 cores, so the cost per action must fall too |
+| PostgreSQL x50 and x200 | x13 and x73, with 2.4% steal. At d4a9e3c, FirmDB had 92,314 and 81,063 actions/s, beside 5,200 and 969 in the same `make compare` | 323,000 and 202,000 actions/s | The same thread. On uniform keys, single late answers ended the search |
 | p99 within 8 ms of the floor | 20 to 23 ms | Unchanged | Unchanged |
 | The storm on 8 cores | 99.78% of the top class, 48% of the lowest | 1.9 cores | It needs about 8 cores on average at 1 ms pacing, 4 times the floor, and gets 7 beside the disk's interrupts |
 | `overload.toml` | 99.98% of the top class, 29% of the second | About 3 cores | CPU. The second class reached 55% in short runs, at the cost of the top class: `overload-control.md` |
