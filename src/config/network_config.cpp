@@ -83,6 +83,12 @@ NetworkModel read_network_config(TomlTable& table, std::size_t site_count) {
   if (grid) {
     grid->read_table(
         [&](TomlTable& keys) { network.rtt_ms = read_grid(keys, static_cast<int>(site_count)); });
+    for (const std::vector<double>& row : network.rtt_ms) {
+      if (const double max_rtt_ms = std::ranges::max(row); max_rtt_ms > kMaxRoundTripMs) {
+        grid->throw_error(fmt::format("gives a round trip of {} ms, but the limit is {} ms",
+                                      max_rtt_ms, kMaxRoundTripMs));
+      }
+    }
   } else {
     network.rtt_ms = read_matrix(table.get_value("rtt_ms"), site_count);
   }

@@ -43,7 +43,8 @@ TEST(ChildProcessTest, OutlivesTheThreadThatStartedIt) {
 
 TEST(ChildProcessTest, LeadsItsOwnSession) {
   const ChildProcess child({"/bin/sleep", {"600"}});
-  EXPECT_EQ(::getsid(child.get_pid()), child.get_pid());
+  // ThreadSanitizer replaces vfork() with fork(), which returns before the child calls setsid().
+  EXPECT_TRUE(wait_until([&] { return ::getsid(child.get_pid()) == child.get_pid(); }));
 }
 
 TEST(ChildProcessTest, NamesAMissingProgram) {
