@@ -210,8 +210,7 @@ void Coordinator::handle_report(SiteId witness, const site::BallotMessage& repor
     if (transaction != nullptr && transaction->phase == Phase::kProposed &&
         get_time() <= std::max(transaction->attempt.header.deadline, transaction->control_point)) {
       if (context_.node.options.scheduling_policy == SchedulingPolicy::kCriticality) {
-        context_.concurrency.add_delay_sample(get_age(*transaction) -
-                                              transaction->verdict.timeline.proposed -
+        context_.concurrency.add_delay_sample(get_time() - transaction->get_proposal_time() -
                                               context_.router.get_round_trip(witness));
       }
       accept_commit(*transaction);
@@ -226,10 +225,9 @@ void Coordinator::handle_report(SiteId witness, const site::BallotMessage& repor
   if (transaction != nullptr && transaction->phase == Phase::kProposed) {
     // The first witness is recovering, so only the second can accept.
     const state::AttemptHeader& header = transaction->attempt.header;
-    const Timeline& timeline = transaction->verdict.timeline;
     const WallTime reply_at =
         context_.router.has_heard_recently(header.witnesses.back())
-            ? timeline.started_at + timeline.proposed + estimate_reply_time(context_, header)
+            ? transaction->get_proposal_time() + estimate_reply_time(context_, header)
             : get_time();
     transaction->control_point = std::min(transaction->control_point, reply_at);
     arm_timer(*transaction);
@@ -258,13 +256,12 @@ void Coordinator::record_revoked_outcome(const AttemptId& id) {
 void Coordinator::accept_commit(Transaction& transaction) {
   transaction.phase = Phase::kCommitting;
   const Attempt& attempt = transaction.attempt;
-  const Timeline& timeline = transaction.verdict.timeline;
+  const bool is_late = get_time() > attempt.header.deadline;
   // After the deadline, the value is the proposed one, as in a recovery.
-  const WallTime decided_at =
-      get_time() <= attempt.header.deadline ? get_time() : timeline.started_at + timeline.proposed;
-  context_.log.append_record(
-      state::CommitRecord{attempt.header.id, {attempt.timestamp, decided_at}, timeline});
-  if (get_time() > attempt.header.deadline) {
+  const WallTime decided_at = is_late ? transaction.get_proposal_time() : get_time();
+  context_.log.append_record(state::CommitRecord{
+      attempt.header.id, {attempt.timestamp, decided_at}, transaction.verdict.timeline});
+  if (is_late) {
     context_.log.expedite_entry(attempt.header.deadline);
   }
 }

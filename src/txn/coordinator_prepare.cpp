@@ -182,8 +182,7 @@ void Coordinator::send_commit_requests(Transaction& transaction, std::optional<S
   const Attempt& attempt = transaction.attempt;
   const state::AttemptHeader& header = attempt.header;
   if (transaction.phase == Phase::kProposed) {
-    const Timeline& timeline = transaction.verdict.timeline;
-    const state::CommitValue value{attempt.timestamp, timeline.started_at + timeline.proposed};
+    const state::CommitValue value{attempt.timestamp, transaction.get_proposal_time()};
     const site::BallotMessage proposal{
         header.id,
         header.deadline,

@@ -141,6 +141,9 @@ struct Transaction {
   [[nodiscard]] bool is_new_root() const {
     return info.depth == 0 && verdict.timeline.attempt_count == 0;
   }
+  [[nodiscard]] WallTime get_proposal_time() const {
+    return verdict.timeline.started_at + verdict.timeline.proposed;
+  }
   [[nodiscard]] bool can_abort() const { return phase < Phase::kProposed; }
   [[nodiscard]] bool is_interactive() const { return client && client->is_interactive(); }
   [[nodiscard]] bool is_in_statement() const {
