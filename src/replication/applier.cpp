@@ -3,14 +3,13 @@
 namespace firmdb::replication {
 
 Applier::Applier(Context& context, StateMachine& state_machine)
-    : context_(context), state_machine_(state_machine) {}
+    : context_(context),
+      state_machine_(state_machine),
+      recovered_index_(context.log.get_last_index()),
+      watched_index_(recovered_index_) {}
 
 bool Applier::apply_committed(std::size_t budget_bytes) {
   EntryLog& log = context_.log;
-  if (applied_index_ >= watched_commit_index_) {
-    watched_commit_index_ = log.get_commit_index();
-    watched_since_ = context_.get_time();
-  }
   if (applied_index_ < log.get_progress().checkpoint.position.index) {
     return restore_next_chunk(log.get_progress().checkpoint);
   }
@@ -55,10 +54,24 @@ bool Applier::restore_next_chunk(const CheckpointInfo& checkpoint) {
   return true;
 }
 
-bool Applier::has_backlog() const {
-  return applied_index_ < context_.log.get_progress().checkpoint.position.index ||
-         (applied_index_ < watched_commit_index_ &&
-          context_.get_time() - watched_since_ > context_.options.heartbeat_interval);
+// Only a prompt measurement ends a backlog, because a slow one leaves the entries that were
+// committed meanwhile.
+void Applier::measure_backlog() {
+  const EntryLog& log = context_.log;
+  const LogIndex target_index = std::max({log.get_commit_index(), leader_commit_index_,
+                                          std::min(recovered_index_, log.get_last_index())});
+  const bool is_late = context_.get_time() - watched_since_ > context_.options.heartbeat_interval;
+  const bool has_pending_work = state_machine_.has_pending_work();
+  if (applied_index_ >= target_index && !has_pending_work) {
+    has_backlog_ = false;
+    watched_index_.reset();
+  } else if (!watched_index_ || (applied_index_ >= watched_index_ && !has_pending_work)) {
+    has_backlog_ = watched_index_ && is_late;
+    watched_index_ = target_index;
+    watched_since_ = context_.get_time();
+  } else if (is_late) {
+    has_backlog_ = true;
+  }
 }
 
 }  // namespace firmdb::replication

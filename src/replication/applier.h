@@ -13,12 +13,18 @@ class Applier {
   /// Restores one chunk, or applies entries until `budget_bytes` is used. Returns false if the
   /// state machine rejected a chunk, after which its state is undefined.
   [[nodiscard]] bool apply_committed(std::size_t budget_bytes);
+  /// Updates has_backlog().
+  void measure_backlog();
+  void observe_leader_commit_index(LogIndex index) {
+    leader_commit_index_ = std::max(leader_commit_index_, index);
+  }
 
   [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
   /// Total cost of the applied entries.
   [[nodiscard]] std::uint64_t get_applied_bytes() const { return applied_bytes_; }
-  /// True if entries that were committed a heartbeat interval ago are still unapplied.
-  [[nodiscard]] bool has_backlog() const;
+  /// True if the state machine is over a heartbeat interval behind the shard's committed entries,
+  /// whether or not this replica has received them.
+  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
 
  private:
   bool restore_next_chunk(const CheckpointInfo& checkpoint);
@@ -29,8 +35,13 @@ class Applier {
   std::uint64_t applied_bytes_ = 0;
   LogPosition restoring_position_;
   std::uint64_t restored_chunk_count_ = 0;
-  LogIndex watched_commit_index_{};
+  /// The end of the log at the start. All of those entries may be committed.
+  LogIndex recovered_index_;
+  LogIndex leader_commit_index_{};
+  /// What was left to apply at watched_since_, if anything.
+  std::optional<LogIndex> watched_index_;
   RunningTime watched_since_;
+  bool has_backlog_ = true;
 };
 
 }  // namespace firmdb::replication

@@ -75,6 +75,8 @@ void ReplicaCore::run_steps() {
     enter_failed_state("the state machine rejected a checkpoint chunk");
     return;
   }
+  applier_.measure_backlog();
+  is_lagging_ = applier_.has_backlog() && (is_lagging_ || !is_serving_);
   checkpointer_.poll(leader != nullptr ? leader->is_serving_catch_up() : copy_sender_.has_copies());
   if (leader != nullptr) {
     poll_leader(*leader);
@@ -144,6 +146,9 @@ void ReplicaCore::consider_handover(Leader& leader) {
   std::string_view cause = "transfer_requested";
   if (now < transfer_request_.expiry) {
     successor = leader.find_successor(transfer_request_.target, Readiness::kImpaired);
+  } else if (is_lagging_) {
+    cause = "lagging";
+    successor = leader.find_successor(std::nullopt, Readiness::kImpaired);
   } else if (now >= next_health_handover_ && is_impaired()) {
     cause = *find_impairment();
     if (!context_.health.is_cpu_starved() && now < elected_at_ + kMinTermDuration) {
@@ -205,7 +210,7 @@ void ReplicaCore::stop_serving(std::string_view cause) {
 void ReplicaCore::enter_failed_state(std::string cause) {
   stop_serving("storage_failed");
   if (auto* const leader = std::get_if<Leader>(&role_)) {
-    if (const auto successor = leader->find_successor(std::nullopt, Readiness::kImpaired)) {
+    if (const auto successor = leader->find_successor(std::nullopt, Readiness::kLagging)) {
       leader->start_handover(*successor);
       leader->send_messages();
     }

@@ -90,6 +90,9 @@ class ReplicaCore {
   std::variant<Leaderless, CopyReceiver, Follower, Leader, Failed> role_;
   /// Between on_leadership_gained() and on_leadership_lost().
   bool is_serving_ = false;
+  /// The applier has a backlog that started before this replica served. A later one is due to the
+  /// leader's load, which a handover only moves.
+  bool is_lagging_ = false;
   std::string_view leadership_loss_cause_;
   TransferRequest transfer_request_;
   RunningTime next_health_handover_;

@@ -150,6 +150,7 @@ void ReplicaCore::handle_message(ReplicaIndex from, const Append& append) {
     }
   }
   follower.on_append(append);
+  applier_.observe_leader_commit_index(append.commit_index);
 }
 
 void ReplicaCore::handle_message(ReplicaIndex from, const CheckpointChunk& chunk) {

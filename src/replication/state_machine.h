@@ -18,6 +18,8 @@ class StateMachine {
 
   /// Applies a proposed entry that is durable on a majority. Entries arrive in log order.
   virtual void apply_entry(ByteView entry) = 0;
+  /// True while applied entries still need background work before this replica could serve them.
+  [[nodiscard]] virtual bool has_pending_work() const { return false; }
 
   /// This replica leads `term`, has committed an entry in it and has applied all earlier entries.
   /// Until on_leadership_lost(), apply_entry() receives exactly its own proposals, in order.

@@ -12,7 +12,6 @@ constexpr int kMaxReplicaPolls = 8;
 constexpr int kBufferedFailoverCount = 4;
 /// A leader that has had no event for this long may have been stalled.
 constexpr Duration kHealthCheckGap = std::chrono::milliseconds(2);
-constexpr Duration kCatalogTimeout = std::chrono::milliseconds(250);
 
 replication::ReplicaOptions make_replica_options(const ShardOptions& options) {
   replication::ReplicaOptions replica_options = options.replication;
@@ -84,20 +83,9 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
   return true;
 }
 
-// A large catalog takes seconds to compile after a restart, and another replica may have it.
-void ReplicatedShard::hand_over_if_catalog_is_missing() {
-  if (node_.now.monotonic < next_handover_at_) {
-    return;
-  }
-  const std::size_t replica_count = node_.topology[node_.id.site].replica_locations.size();
-  if (replica_count == 1 || programs_.get_catalogs().has_reached(required_catalog_version_)) {
-    next_handover_at_ = MonotonicTime::max();
-    return;
-  }
-  next_handover_at_ = node_.now.monotonic + kCatalogTimeout;
-  const std::size_t distance = 1 + (handover_count_++ % (replica_count - 1));
-  replica_.transfer_leadership(
-      static_cast<ReplicaIndex>((node_.id.replica + distance) % replica_count));
+// A large catalog takes seconds to compile.
+bool ReplicatedShard::has_pending_work() const {
+  return !programs_.get_catalogs().has_reached(state_->catalog.get_version());
 }
 
 MonotonicTime ReplicatedShard::poll(Instant now) {
@@ -120,7 +108,6 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
     }
     return std::min(replica_time, router_.send_heartbeats({}));
   }
-  hand_over_if_catalog_is_missing();
   const MonotonicTime leader_time = leader_->poll();
   // The second poll sends and writes what the leader proposed.
   has_replica_progress_ = false;
@@ -149,9 +136,6 @@ void ReplicatedShard::on_leadership_gained(state::Term term) {
   set_time(machine_time_);
   node_.metrics.increment(site::Counter::kLeaderships);
   router_.set_own_term(term);
-  required_catalog_version_ = state_->catalog.get_version();
-  next_handover_at_ = node_.now.monotonic + kCatalogTimeout;
-  handover_count_ = 0;
   leader_ = std::make_unique<Leader>(
       LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
   for (site::FailoverBuffer::Entry& entry : failover_buffer_.take_entries(node_.now.monotonic)) {
@@ -183,6 +167,11 @@ bool ReplicatedShard::write_snapshot_chunk(ByteWriter& chunk) {
     snapshot_.reset();
   }
   return is_last;
+}
+
+bool ReplicatedShard::restore_chunk(ByteView chunk) {
+  node_.work_count += 1 + (chunk.size() / kTypicalRecordBytes);
+  return state::restore_chunk(*state_, chunk);
 }
 
 void ReplicatedShard::begin_restore() {

@@ -47,17 +47,17 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   };
 
   void apply_entry(ByteView entry) override;
+  [[nodiscard]] bool has_pending_work() const override;
   void on_leadership_gained(state::Term term) override;
   void on_leadership_lost() override;
   void begin_snapshot() override { snapshot_.emplace(*state_); }
   bool write_snapshot_chunk(ByteWriter& chunk) override;
   void cancel_snapshot() override { snapshot_.reset(); }
   void begin_restore() override;
-  bool restore_chunk(ByteView chunk) override { return state::restore_chunk(*state_, chunk); }
+  bool restore_chunk(ByteView chunk) override;
   void finish_restore() override { state_->rows.finish_restore(state_->clock.ceiling); }
 
   void set_time(Instant now);
-  void hand_over_if_catalog_is_missing();
   bool handle_site_message(NodeId sender, ByteView message);
 
   // shard_clients.cpp
@@ -82,10 +82,6 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   absl::btree_map<PeerId, Connection> connections_;
   replication::Replica replica_;
   std::unique_ptr<Leader> leader_;
-  /// The catalog version that the leader needs to serve, and when it hands over without that.
-  program::CatalogVersion required_catalog_version_ = 0;
-  MonotonicTime next_handover_at_;
-  std::size_t handover_count_ = 0;
   /// The machine's clocks at the event being handled.
   Instant machine_time_;
   /// The latest term that the connected clients were told of.

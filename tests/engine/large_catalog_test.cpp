@@ -99,17 +99,35 @@ TEST_F(LargeCatalogTest, IsolatedSiteCatchesUpAfterTheLogIsRewritten) {
   EXPECT_EQ(get_counter("rule_firings"), 1);
 }
 
-TEST_F(LargeCatalogTest, LeaderThatIsStillCompilingHandsOver) {
+TEST_F(LargeCatalogTest, ReplicaThatIsStillCompilingIsNoSuccessor) {
   Node& leader = get_leader(2);
-  const std::vector<Node*> replicas = cluster.list_replicas(2);
-  for (Node* node : replicas) {
+  for (Node* node : cluster.list_replicas(2)) {
     node->get_process().set_extra_background_delay(node == &leader ? 0s : 60s);
   }
   define(make_script(0));
-  faults.transfer_leadership(leader);
   run_for(100ms);
-  ASSERT_NE(&get_leader(2), &leader);
-  run_for(1s);
+  faults.transfer_leadership(leader);
+  const std::uint64_t leadership_count = get_counter("leaderships");
+  run_for(100ms);
+  EXPECT_EQ(get_counter("leaderships"), leadership_count);
+  expect_rule_fires(2, 0);
+}
+
+TEST_F(LargeCatalogTest, LeaderThatIsStillCompilingHandsOver) {
+  Node& leader = get_leader(2);
+  Node& compiling = *cluster.list_replicas(2)[(leader.get_id().replica + 1) % 3];
+  Node& ready = *cluster.list_replicas(2)[(leader.get_id().replica + 2) % 3];
+  compiling.get_process().set_extra_background_delay(60s);
+  define(make_script(0));
+  run_for(100ms);
+  const std::uint64_t handover_count = get_counter("replication_handovers");
+  // Only `compiling` has the last entry, so it must be elected.
+  faults.isolate_from_replicas(ready, 6ms);
+  ASSERT_THAT(wait_for_answer(submit_call(2, "shed", {2, 0, 1})), is_committed());
+  faults.kill_nodes({&leader}, 60s);
+  run_for(20ms);
+  EXPECT_TRUE(ready.get_shard().is_leader());
+  EXPECT_EQ(get_counter("replication_handovers"), handover_count + 1);
   expect_rule_fires(2, 0);
 }
 

@@ -52,6 +52,7 @@ void TestNode::apply_entry(ByteView entry) {
                    "a leader applied an entry that is not its next proposal");
     unapplied_proposals_.pop_front();
   }
+  work_time_ += load_.apply_time;
   state_ = get_next_state(state_, entry);
   checker_.record_state(state_, replica_.get_term());
 }
@@ -93,6 +94,7 @@ bool TestNode::restore_chunk(ByteView encoded) {
   check_property(chunk.chunk_index == restore_.value().chunk_index &&
                      (chunk.chunk_index == 0 || chunk.snapshot_id == restore_->snapshot_id),
                  "chunks are out of order or from two snapshots");
+  work_time_ += load_.apply_time;
   restore_ = chunk;
   ++restore_->chunk_index;
   return true;

@@ -14,6 +14,8 @@ struct TestLoad {
   std::size_t entry_bytes = 100;
   std::uint64_t snapshot_chunk_count = 4;
   std::size_t snapshot_chunk_bytes = 200;
+  /// CPU time to apply one entry or to restore one chunk.
+  Duration apply_time{};
 };
 
 struct SnapshotChunk {
@@ -40,6 +42,8 @@ class TestNode final : public Actor, private StateMachine {
   [[nodiscard]] bool is_serving() const { return is_serving_; }
   [[nodiscard]] std::uint64_t get_process_id() const { return process_id_; }
   [[nodiscard]] std::uint64_t get_applied_count() const { return state_.entry_count; }
+  /// Microseconds of CPU time used so far.
+  [[nodiscard]] std::uint64_t get_work_count() const { return work_time_.count(); }
   [[nodiscard]] std::uint64_t get_counter(std::string_view name) const;
 
  private:
@@ -60,6 +64,7 @@ class TestNode final : public Actor, private StateMachine {
   Replica replica_;
   std::uint64_t next_id_;
   AppliedState state_;
+  Duration work_time_{};
   bool is_serving_ = false;
   std::deque<Bytes> unapplied_proposals_;
   /// A round that must never be confirmed, because a later leader existed when it was requested.

@@ -17,7 +17,7 @@ void Machine::start_node() {
     has_sent_voter_ack_ = false;
     node.emplace(index, options.replica_count, options.replica, shard_.random.draw_bits(),
                  static_cast<Network&>(*this), disk, options.load, shard_.checker);
-    process.start(*node, [] { return 0; });
+    process.start(*node, [this] { return node->get_work_count(); });
   }
 }
 

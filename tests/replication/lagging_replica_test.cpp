@@ -1,0 +1,102 @@
+// Failover while one follower is far behind in applying or receiving the log, in simulated time.
+#include <gtest/gtest.h>
+
+#include "tests/replication/test_shard.h"
+
+namespace firmdb::replication {
+namespace {
+
+/// A replay of the log takes 200 ms, and so does a restore of a checkpoint.
+class LaggingReplicaTest : public testing::Test {
+ protected:
+  explicit LaggingReplicaTest(const ReplicaOptions& options = {})
+      : shard_(
+            {.replica = options,
+             .load = {.entry_bytes = 8'000, .snapshot_chunk_count = 2'000, .apply_time = 100us}}) {
+    shard_.scheduler.run_for(2s);
+  }
+
+  void restart_lagging_replica() {
+    lagging_.crash_node();
+    lagging_.start_node();
+    shard_.wait_until([&] { return lagging_.get_role() != "recovering"; });
+  }
+
+  /// Crashes the leader when `ready_` lacks its last entries.
+  Duration measure_failover_to_shorter_log() {
+    shard_.cut_links = {{leader_.index, ready_.index}};
+    shard_.scheduler.run_for(2ms);
+    EXPECT_GT(lagging_.node->get_status().last_index, ready_.node->get_status().last_index);
+    leader_.crash_node();
+    return shard_.wait_for_failover(leader_);
+  }
+
+  TestShard shard_;
+  Machine& leader_ = shard_.wait_until_stable();
+  /// It would time out first.
+  Machine& lagging_ = shard_.get_peer(leader_, 1);
+  Machine& ready_ = shard_.get_peer(leader_, 2);
+};
+
+TEST_F(LaggingReplicaTest, ReplayingReplicaWithTheLongestLogHandsOver) {
+  restart_lagging_replica();
+  EXPECT_LE(measure_failover_to_shorter_log().count(), 17'000);
+  EXPECT_EQ(shard_.find_leader(), &ready_);
+  EXPECT_LE(shard_.measure_commit_gap(500ms), 3ms);
+}
+
+TEST_F(LaggingReplicaTest, ReplicaThatHasNotLearnedTheCommitIndexDoesNotCampaignFirst) {
+  shard_.options.load.proposal_interval = {};
+  shard_.scheduler.run_for(5ms);
+  shard_.should_drop = [&](const TestShard::SentMessage& message, const MessageBody& body) {
+    return message.from == leader_.index && message.to == lagging_.index &&
+           std::holds_alternative<Append>(body);
+  };
+  restart_lagging_replica();
+  shard_.scheduler.run_for(5ms);
+  leader_.crash_node();
+  EXPECT_LE(shard_.wait_for_failover(leader_).count(), 15'000);
+  EXPECT_EQ(lagging_.node->get_counter("elections"), 0);
+}
+
+TEST_F(LaggingReplicaTest, ReplayingReplicaIsNoSuccessorUntilItHasFinished) {
+  restart_lagging_replica();
+  leader_.node->get_replica().transfer_leadership(lagging_.index);
+  EXPECT_LE(shard_.measure_commit_gap(500ms).count(), 5'000);
+  EXPECT_EQ(shard_.find_leader(), &lagging_);
+}
+
+TEST_F(LaggingReplicaTest, ReplicaIsNoSuccessorUntilItHasCaughtUpAfterAPartition) {
+  shard_.isolate_machine(lagging_);
+  shard_.scheduler.run_for(1s);
+  shard_.options.load.apply_time = 300us;
+  shard_.cut_links.clear();
+  leader_.node->get_replica().transfer_leadership(lagging_.index);
+  EXPECT_LE(shard_.measure_commit_gap(900ms).count(), 5'000);
+  EXPECT_EQ(shard_.find_leader(), &lagging_);
+}
+
+TEST_F(LaggingReplicaTest, ReplayOnAllReplicasDoesNotRotateLeadership) {
+  for (Machine& machine : shard_.machines) {
+    machine.crash_node();
+    machine.start_node();
+  }
+  EXPECT_LE(shard_.measure_commit_gap(1s).count(), 300'000);
+  EXPECT_LE(shard_.checker.get_leader_count(), 3);
+}
+
+class RestoringReplicaTest : public LaggingReplicaTest {
+ protected:
+  RestoringReplicaTest()
+      : LaggingReplicaTest({.checkpoint_log_bytes = 4 << 20, .checkpoint_chunk_interval = 10us}) {}
+};
+
+TEST_F(RestoringReplicaTest, RestoringReplicaWithTheLongestLogHandsOver) {
+  restart_lagging_replica();
+  ASSERT_GT(lagging_.node->get_status().checkpoint_index,
+            lagging_.node->get_status().applied_index);
+  EXPECT_LE(measure_failover_to_shorter_log().count(), 17'000);
+}
+
+}  // namespace
+}  // namespace firmdb::replication
