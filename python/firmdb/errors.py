@@ -14,6 +14,10 @@ class Error(Exception):
         self.transaction_id = transaction_id
         self.position = position
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Unpickle without calling __init__, whose parameters differ among the subclasses."""
+        return Exception.__new__, (type(self), *self.args), self.__dict__
+
 
 class OutcomeUnknownError(Error):
     """The transaction may have committed. Client.get_outcome(transaction_id) resolves it."""

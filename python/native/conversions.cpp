@@ -3,6 +3,7 @@
 #include <datetime.h>
 #include <fmt/format.h>
 #include <pybind11/stl.h>
+#include <cmath>
 
 namespace firmdb::python {
 namespace {
@@ -54,8 +55,9 @@ Value to_value(py::handle object) {
   if (object.is_none()) {
     return Null{};
   }
-  if (PyBool_Check(pointer)) {
-    return pointer == Py_True;
+  if (PyBool_Check(pointer) ||
+      std::string_view(Py_TYPE(pointer)->tp_name).starts_with("numpy.bool")) {
+    return object.cast<bool>();
   }
   if (PyIndex_Check(pointer) != 0) {
     const std::int64_t integer = PyLong_AsLongLong(pointer);
@@ -77,7 +79,11 @@ Value to_value(py::handle object) {
     return read_timedelta(object);
   }
   if (PyNumber_Check(pointer) != 0) {
-    return PyFloat_AsDouble(take_reference(PyNumber_Float(pointer)).ptr());
+    const double number = PyFloat_AsDouble(take_reference(PyNumber_Float(pointer)).ptr());
+    // A double would round a Decimal or a Fraction in this part of the bigint range.
+    const bool needs_integer =
+        !PyFloat_Check(pointer) && std::abs(number) >= 0x1p53 && std::abs(number) <= 0x1p63;
+    return needs_integer ? to_value(take_reference(PyNumber_Long(pointer))) : number;
   }
   throw py::type_error(fmt::format("FirmDB has no type for {}", Py_TYPE(pointer)->tp_name));
 }
@@ -124,8 +130,10 @@ std::optional<std::string> format_id(std::optional<TransactionId> id) {
 void initialize_conversions() { get_constants(); }
 
 Row to_row(py::handle values) {
-  if (py::isinstance<py::str>(values) || py::isinstance<py::dict>(values)) {
-    throw py::type_error("expected a tuple or list of values, not a str or dict");
+  if (py::isinstance<py::str>(values) || py::isinstance<py::bytes>(values) ||
+      py::isinstance<py::dict>(values) || PyAnySet_Check(values.ptr())) {
+    throw py::type_error(
+        fmt::format("expected a tuple or list of values, not {}", Py_TYPE(values.ptr())->tp_name));
   }
   Row row;
   row.reserve(py::len_hint(values));

@@ -1,4 +1,5 @@
 // The extension module firmdb._native. python/firmdb/_native.pyi declares its interface.
+#include <fmt/format.h>
 #include <pybind11/stl.h>
 
 #include "firmdb/blocking.h"
@@ -69,11 +70,25 @@ py::object get_committed_result(const TransactionResult& result) {
   return to_python(result.decision.result, result.id);
 }
 
-ClientPointer connect_client(const std::string& cluster_file, SiteId site, const std::string& role,
-                             double timeout) {
+/// pybind11's own range error names neither the parameter nor the range.
+template <typename Integer>
+Integer narrow_argument(std::string_view name, std::int64_t value, std::int64_t maximum) {
+  if (value < 0 || value > maximum) {
+    throw SqlError(Error{Reason::kInvalidRequest,
+                         fmt::format("{} {} is outside 0 to {}", name, value, maximum)});
+  }
+  return static_cast<Integer>(value);
+}
+
+SiteId to_site_id(std::int64_t site) {
+  return narrow_argument<SiteId>("site", site, kMaxSiteCount - 1);
+}
+
+ClientPointer connect_client(const std::string& cluster_file, std::int64_t site,
+                             const std::string& role, double timeout) {
   const ClientOptions options{.cluster_file = cluster_file,
                               .role = role,
-                              .home_site = site,
+                              .home_site = to_site_id(site),
                               .connect_timeout = to_duration(timeout),
                               .request_timeout = to_duration(timeout)};
   return get_or_throw(invoke_without_gil(Client::connect, options));
@@ -113,8 +128,11 @@ py::object get_outcome(Client& client, const std::string& text) {
 
 void bind_client(py::module_& module) {
   py::class_<TransactionOptions>(module, "TransactionOptions")
-      .def(py::init([](double timeout, Criticality criticality, bool is_read_only) {
-        return TransactionOptions{to_duration(timeout), criticality, is_read_only};
+      .def(py::init([](double timeout, std::int64_t criticality, bool is_read_only) {
+        return TransactionOptions{
+            to_duration(timeout),
+            narrow_argument<Criticality>("criticality", criticality, kMaxCriticality),
+            is_read_only};
       }));
   py::class_<Client, ClientPointer>(module, "Client")
       .def(py::init(&connect_client))
@@ -186,9 +204,17 @@ template <typename Record>
 void bind_stream_reader(py::module_& module, const char* name) {
   using Self = Synchronized<StreamReader<Record>>;
   py::class_<Self>(module, name)
-      .def(py::init([](const ClientPointer& client, std::optional<SiteId> site,
-                       std::optional<std::uint64_t> start_sequence) {
-        return std::make_unique<Self>(client, StreamOptions{site, start_sequence});
+      .def(py::init([](const ClientPointer& client, std::optional<std::int64_t> site,
+                       std::optional<std::int64_t> start_sequence) {
+        StreamOptions options;
+        if (site) {
+          options.site = to_site_id(*site);
+        }
+        if (start_sequence) {
+          options.start_sequence =
+              narrow_argument<std::uint64_t>("start_sequence", *start_sequence, INT64_MAX);
+        }
+        return std::make_unique<Self>(client, options);
       }))
       .def("read_event", read_stream_event<Record>);
 }

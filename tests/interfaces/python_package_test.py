@@ -1,10 +1,13 @@
 """The firmdb Python package against a real cluster."""
 
 import itertools
+import pickle
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 
+import numpy as np
 from cluster_test_case import TIMEOUT_SECONDS, ClusterTestCase
 
 import firmdb
@@ -30,6 +33,33 @@ class PythonPackageTest(ClusterTestCase):
         naive_time = datetime.now(UTC).replace(tzinfo=None)
         for value, exception in ((2**63, OverflowError), (naive_time, ValueError), ([], TypeError)):
             self.assertRaises(exception, self.client.execute_sql, "SELECT $1::text", [value])
+
+    def test_other_number_types_convert_without_loss(self) -> None:
+        values = [Decimal(2**53 + 1), Decimal("0.5"), np.True_, np.int32(7)]
+        result = self.client.execute_sql("SELECT $1::bigint, $2::float8, $3::bool, $4::int", values)
+        self.assertEqual(result.rows, [(2**53 + 1, 0.5, True, 7)])
+
+    def test_set_and_bytes_are_not_rows(self) -> None:
+        for parameters in ({1}, b"a"):
+            self.assertRaises(TypeError, self.client.execute_sql, "SELECT $1::int", parameters)
+
+    def test_negative_arguments_are_named(self) -> None:
+        with self.assertRaisesRegex(firmdb.InvalidRequestError, "criticality -1 is outside"):
+            self.client.execute_sql("SELECT 1", criticality=-1)
+        with self.assertRaisesRegex(firmdb.InvalidRequestError, "site -1 is outside"):
+            firmdb.Client(self.cluster_file, site=-1)
+        with self.assertRaisesRegex(firmdb.InvalidRequestError, "start_sequence -1 is outside"):
+            self.client.follow_changes(0, -1)
+
+    def test_errors_survive_pickling(self) -> None:
+        for error in (
+            firmdb.OutcomeUnknownError("no answer", "site_unreachable", "1-2"),
+            firmdb.PublishError("refused", "overload", firmdb.PublishResult(1, 0, 1, 0)),
+            firmdb.StreamGapError(3, 4),
+            firmdb.StreamSilenceError(),
+        ):
+            copy = pickle.loads(pickle.dumps(error))
+            self.assertEqual((repr(copy), vars(copy)), (repr(error), vars(error)))
 
     def test_failures_have_distinct_exceptions(self) -> None:
         self.insert_feeder(1)
