@@ -11,6 +11,7 @@
 #include "bench/driver/node_monitor.h"
 #include "bench/driver/site_driver.h"
 #include "bench/record/parallel.h"
+#include "net/clocks.h"
 #include "server/process_tuning.h"
 
 namespace firmdb::bench {
@@ -28,8 +29,6 @@ constexpr std::array kProgressCounters{
     &SiteProgress::reading_count, &SiteProgress::committed_check_count,
     &SiteProgress::failed_check_count, &SiteProgress::committed_action_count,
     &SiteProgress::failed_action_count};
-
-WallTime get_wall_time() { return std::chrono::floor<Duration>(std::chrono::system_clock::now()); }
 
 class Runner {
  public:
@@ -56,12 +55,12 @@ class Runner {
     }
     std::vector<SiteConnection> connections = connect_sites(sites);
     load_database(connections);
-    if (options_.start_time && get_wall_time() + kStartDelay > *options_.start_time) {
-      throw std::runtime_error(
-          fmt::format("the set-up needs --start-at to be at least {} ms later",
-                      (get_wall_time() + kStartDelay - *options_.start_time) / milliseconds(1)));
+    if (options_.start_time && net::read_wall_clock() + kStartDelay > *options_.start_time) {
+      throw std::runtime_error(fmt::format(
+          "the set-up needs --start-at to be at least {} ms later",
+          (net::read_wall_clock() + kStartDelay - *options_.start_time) / milliseconds(1)));
     }
-    const RunClock clock(options_.start_time.value_or(get_wall_time() + kStartDelay) +
+    const RunClock clock(options_.start_time.value_or(net::read_wall_clock() + kStartDelay) +
                          workload_.warmup);
     drivers_.resize(connections.size());
     run_concurrently(drivers_.size(), [&](std::size_t index) {
@@ -137,7 +136,7 @@ class Runner {
     log_ << fmt::format("Loading {} rules with {} actions\n", trace_.rules.size(),
                         trace_.actions.size())
          << std::flush;
-    const WallTime start_time = options_.start_time.value_or(get_wall_time());
+    const WallTime start_time = options_.start_time.value_or(net::read_wall_clock());
     const std::int64_t run_id = start_time.time_since_epoch().count();
     if (options_.generator_index == 0) {
       install_schema(*connections.front().client, workload_, options_.schema, run_id);

@@ -1,4 +1,5 @@
 #include "bench/score/criteria.h"
+#include "base/milliseconds.h"
 
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
@@ -108,7 +109,7 @@ Criterion evaluate_shedding_order(const Workload& workload, const Score& score) 
 
 double to_milliseconds(Duration duration) {
   return duration == kInfiniteLatency ? std::numeric_limits<double>::infinity()
-                                      : std::chrono::duration<double, std::milli>(duration).count();
+                                      : Milliseconds(duration).count();
 }
 
 Tally sum_storm_phases(const Workload& workload, const WorkScore& work) {

@@ -1,6 +1,7 @@
 // Readers for the value types of a workload file. They throw config::ConfigError.
 #pragma once
 
+#include "base/milliseconds.h"
 #include "bench/workload/workload.h"
 #include "config/toml_reader.h"
 
@@ -10,8 +11,7 @@ using config::TomlTable;
 using config::TomlValue;
 
 inline constexpr double kMaxRunTimeMs = 24 * 3600 * 1000.0;
-inline constexpr double kMaxTimeoutMs =
-    std::chrono::duration<double, std::milli>(kMaxTimeout).count();
+inline constexpr double kMaxTimeoutMs = Milliseconds(kMaxTimeout).count();
 inline constexpr double kMaxRatePerS = 1e8;
 inline constexpr double kMaxWeight = 1e9;
 

@@ -12,8 +12,6 @@ namespace firmdb::backup {
 namespace {
 
 constexpr std::size_t kMaxConcurrentInserts = 16;
-constexpr std::size_t kMaxInsertValues = 1024;
-constexpr std::size_t kMaxInsertBytes = std::size_t{128} << 10U;
 constexpr int kMaxAttempts = 20;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 constexpr TransactionOptions kInsertOptions{.timeout = std::chrono::seconds(10)};
@@ -44,8 +42,7 @@ void RowLoader::load_batch(const RowBatch& batch) {
     }
     values.insert(values.end(), row.begin(), row.end());
     byte_count += client::get_max_encoded_size(row);
-    if (values.size() >= kMaxInsertValues || byte_count >= kMaxInsertBytes ||
-        &row == &batch.rows.back()) {
+    if (session::is_insert_full(values.size(), byte_count) || &row == &batch.rows.back()) {
       std::string statement = format_insert(batch.table, row.size(), values.size());
       start_insert({std::move(statement), std::exchange(values, {})});
       byte_count = 0;

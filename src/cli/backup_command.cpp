@@ -4,7 +4,7 @@
 #include "backup/backup.h"
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "launcher/unwrap_result.h"
+#include "session/sql_error.h"
 
 namespace firmdb::cli {
 namespace {
@@ -20,7 +20,7 @@ void configure_command(CLI::App& command, decltype(&backup::write_backup) operat
   command.add_option("FILE", arguments->file, "The backup file")->required();
   add_cluster_option(command, arguments->client.cluster_file);
   command.callback([=] {
-    const auto client = launcher::unwrap_result(Client::connect(arguments->client));
+    const auto client = session::get_or_throw(Client::connect(arguments->client));
     const backup::BackupSummary summary = operation(*client, arguments->file);
     fmt::print("{} {} definitions and {} rows, as of timestamp {}.\n", summary_verb,
                summary.definition_count, summary.row_count,

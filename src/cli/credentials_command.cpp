@@ -25,8 +25,12 @@ void initialize_credentials(const CredentialsArguments& arguments) {
 }
 
 void issue_certificate(const CredentialsArguments& arguments) {
-  const std::filesystem::path directory =
-      config::load_cluster_config(arguments.cluster_file).credentials_directory;
+  const config::ClusterConfig config = config::load_cluster_config(arguments.cluster_file);
+  if (arguments.node && !config.has_node(*arguments.node)) {
+    throw std::runtime_error(fmt::format("{} has no node {}", arguments.cluster_file.string(),
+                                         config::format_node(*arguments.node)));
+  }
+  const std::filesystem::path& directory = config.credentials_directory;
   const std::filesystem::path file = arguments.node
                                          ? net::issue_node_certificate(directory, *arguments.node)
                                          : net::issue_role_certificate(directory, arguments.role);

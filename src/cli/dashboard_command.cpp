@@ -1,35 +1,27 @@
 // `firmdb dashboard`: serves the live page and the Prometheus metrics.
 #include <fmt/core.h>
 
-#include "cli/cluster_health.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/supervisor.h"
 #include "dashboard/dashboard.h"
 #include "server/control_signals.h"
 
 namespace firmdb::cli {
 namespace {
 
-dashboard::HealthSummary summarize_health(const config::ClusterConfig& config,
-                                          const std::vector<launcher::NodeReport>& reports) {
-  Diagnosis diagnosis = diagnose_cluster(config, reports);
-  return {std::string(to_string(diagnosis.health)), std::move(diagnosis.problems)};
-}
-
 void run_dashboard_command(const dashboard::DashboardOptions& options) {
   server::block_control_signals();
   const dashboard::Dashboard dashboard(options);
   fmt::print("Listening on {0} and {0}metrics\n", dashboard.get_url());
   std::fflush(stdout);
-  while (server::wait_for_control_signal(std::chrono::hours(1)) != server::ControlSignal::kStop) {
-  }
+  wait_for_stop_signal();
 }
 
 }  // namespace
 
 void add_dashboard_command(CLI::App& app) {
   const auto options = std::make_shared<dashboard::DashboardOptions>();
-  options->monitor.summarize_health = summarize_health;
   CLI::App& command =
       *app.add_subcommand("dashboard", "Serve a live web page and Prometheus metrics");
   command.footer(

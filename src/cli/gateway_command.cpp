@@ -2,7 +2,9 @@
 #include <fmt/core.h>
 
 #include "cli/commands.h"
+#include "cli/connection_hints.h"
 #include "cli/options.h"
+#include "cli/supervisor.h"
 #include "gateway/gateway.h"
 #include "server/control_signals.h"
 
@@ -13,10 +15,10 @@ void run_gateway_command(const gateway::GatewayOptions& options) {
   server::block_control_signals();
   const gateway::Gateway gateway(options);
   fmt::print("Listening on port {}. Log in with:\n  {}\n", gateway.get_port(),
-             gateway.format_login_hint());
+             format_psql_command(config::load_cluster_config(options.client.cluster_file),
+                                 {options.listen_host, gateway.get_port()}));
   std::fflush(stdout);
-  while (server::wait_for_control_signal(std::chrono::hours(1)) != server::ControlSignal::kStop) {
-  }
+  wait_for_stop_signal();
 }
 
 }  // namespace

@@ -2,13 +2,17 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include "cli/cluster_health.h"
+#include "base/milliseconds.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "launcher/cluster_health.h"
 
 namespace firmdb::cli {
 namespace {
 
+using launcher::ClockOffset;
+using launcher::Diagnosis;
+using launcher::Health;
 using launcher::NodeReport;
 using Json = nlohmann::ordered_json;
 
@@ -44,10 +48,6 @@ std::vector<NodeReport> collect_reports(const launcher::StatusProbe& probe,
   return reports;
 }
 
-double to_milliseconds(Duration duration) {
-  return std::chrono::duration<double, std::milli>(duration).count();
-}
-
 Json make_node_json(const config::ReplicaConfig& replica, const NodeReport& report) {
   Json node = {{"site", report.node.site},
                {"replica", report.node.replica},
@@ -55,8 +55,8 @@ Json make_node_json(const config::ReplicaConfig& replica, const NodeReport& repo
                {"location", replica.location},
                {"role", report.get_role()}};
   if (const std::optional<ClockOffset> offset = measure_clock_offset(report)) {
-    node["clock_offset_ms"] = {{"min", to_milliseconds(offset->minimum)},
-                               {"max", to_milliseconds(offset->maximum)}};
+    node["clock_offset_ms"] = {{"min", Milliseconds(offset->minimum).count()},
+                               {"max", Milliseconds(offset->maximum).count()}};
   }
   if (const auto* status = std::get_if<NodeStatus>(&report.status)) {
     node["term"] = status->term;
@@ -93,10 +93,11 @@ void print_table(const config::ClusterConfig& config, const std::vector<NodeRepo
     const std::string address = config::format_address(config.get_replica(report.node).address);
     if (const auto* status = std::get_if<NodeStatus>(&report.status)) {
       const std::optional<ClockOffset> offset = measure_clock_offset(report);
-      fmt::print(kRowFormat, node, status->role, status->term, status->applied_index,
-                 status->catalog_version,
-                 offset ? fmt::format("{:+.1f}", to_milliseconds(offset->get_midpoint())) : "-",
-                 address);
+      fmt::print(
+          kRowFormat, node, status->role, status->term, status->applied_index,
+          status->catalog_version,
+          offset ? fmt::format("{:+.1f}", Milliseconds(offset->get_midpoint()).count()) : "-",
+          address);
     } else {
       fmt::print(kRowFormat, node, report.get_role(), "-", "-", "-", "-", address);
     }

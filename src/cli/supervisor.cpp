@@ -30,4 +30,9 @@ void supervise_nodes(launcher::NodeProcesses& processes, const std::vector<NodeI
   }
 }
 
+void wait_for_stop_signal() {
+  while (server::wait_for_control_signal(std::chrono::hours(1)) != server::ControlSignal::kStop) {
+  }
+}
+
 }  // namespace firmdb::cli

@@ -1,4 +1,5 @@
-// The main loop of the commands that run several nodes.
+// The main loops of the commands that run until they are stopped. They require
+// server::block_control_signals().
 #pragma once
 
 #include <functional>
@@ -9,8 +10,11 @@
 namespace firmdb::cli {
 
 /// Until SIGTERM or SIGINT: reports and restarts each node that exits, forwards SIGHUP, and calls
-/// `on_tick` (if set) every second. Then stops `nodes`. Requires server::block_control_signals().
+/// `on_tick` (if set) every second. Then stops `nodes`.
 void supervise_nodes(launcher::NodeProcesses& processes, const std::vector<NodeId>& nodes,
                      const std::function<void()>& on_tick = {});
+
+/// Returns at SIGTERM or SIGINT.
+void wait_for_stop_signal();
 
 }  // namespace firmdb::cli

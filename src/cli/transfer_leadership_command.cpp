@@ -8,7 +8,7 @@
 #include "config/cluster_config.h"
 #include "firmdb/blocking.h"
 #include "launcher/status_probe.h"
-#include "launcher/unwrap_result.h"
+#include "session/sql_error.h"
 
 namespace firmdb::cli {
 namespace {
@@ -22,7 +22,7 @@ struct TransferArguments {
 
 void transfer_leadership(const TransferArguments& arguments) {
   const SiteId site = arguments.client.home_site;
-  const auto client = launcher::unwrap_result(Client::connect(arguments.client));
+  const auto client = session::get_or_throw(Client::connect(arguments.client));
   const launcher::StatusProbe probe(arguments.client.cluster_file, arguments.client.role);
   std::vector<NodeId> nodes =
       config::load_cluster_config(arguments.client.cluster_file).list_nodes();

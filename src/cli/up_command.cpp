@@ -7,8 +7,11 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/connection_hints.h"
 #include "cli/options.h"
 #include "cli/supervisor.h"
+#include "dashboard/http_server.h"
+#include "gateway/gateway.h"
 #include "launcher/child_process.h"
 #include "launcher/local_cluster.h"
 #include "server/control_signals.h"
@@ -24,35 +27,59 @@ constexpr auto kServicePollInterval = std::chrono::milliseconds(10);
 struct Service {
   std::string name;
   std::uint16_t port = 0;
-  /// A line of the connection instructions, with {0} for the port and {1} for the credentials
-  /// directory.
-  std::string_view instructions;
+  /// Returns a line of the connection instructions.
+  std::string (*format_hint)(const config::ClusterConfig&, const config::Address&) = nullptr;
   std::unique_ptr<launcher::ChildProcess> process;
+};
+
+/// The options that were given; the others have the defaults of config::LocalLayout.
+struct LayoutOptions {
+  std::optional<SiteId> site_count;
+  std::optional<unsigned> replica_count;
+  std::optional<std::uint16_t> first_port;
+
+  bool operator==(const LayoutOptions&) const = default;
 };
 
 struct UpArguments {
   std::filesystem::path cluster_file;
-  config::LocalLayout layout;
-  unsigned replica_count = layout.replica_count;
-  bool has_layout_options = false;
+  LayoutOptions layout;
   std::list<Service> services;
 };
 
+std::string format_gateway_hint(const config::ClusterConfig& config,
+                                const config::Address& address) {
+  return "PostgreSQL  " + format_psql_command(config, address);
+}
+
+std::string format_dashboard_hint(const config::ClusterConfig& /*config*/,
+                                  const config::Address& address) {
+  return fmt::format("Dashboard   http://{}/", config::format_address(address));
+}
+
+bool matches_layout(const config::ClusterConfig& config, const LayoutOptions& layout) {
+  const auto has_replica_count = [&](const config::SiteConfig& site) {
+    return site.replicas.size() == layout.replica_count;
+  };
+  return (!layout.site_count || layout.site_count == config.sites.size()) &&
+         (!layout.replica_count || std::ranges::all_of(config.sites, has_replica_count)) &&
+         (layout.first_port.value_or(0) == 0 ||
+          layout.first_port == config.get_replica({}).address.port);
+}
+
 /// Returns the configuration to write, or nullopt to use the existing cluster file.
 std::optional<config::ClusterConfig> make_new_config(const UpArguments& arguments) {
-  const bool exists = std::filesystem::exists(arguments.cluster_file);
-  if (!arguments.has_layout_options && (exists || arguments.cluster_file != kDefaultClusterFile)) {
-    return std::nullopt;
+  const LayoutOptions& layout = arguments.layout;
+  if (!std::filesystem::exists(arguments.cluster_file) &&
+      (layout != LayoutOptions() || arguments.cluster_file == kDefaultClusterFile)) {
+    const config::LocalLayout defaults;
+    return config::make_local_config(
+        {.site_count = layout.site_count.value_or(defaults.site_count),
+         .replica_count =
+             static_cast<ReplicaIndex>(layout.replica_count.value_or(defaults.replica_count)),
+         .first_port = layout.first_port.value_or(defaults.first_port)});
   }
-  config::LocalLayout layout = arguments.layout;
-  layout.replica_count = static_cast<ReplicaIndex>(arguments.replica_count);
-  config::ClusterConfig config = config::make_local_config(layout);
-  if (!exists) {
-    return config;
-  }
-  const config::ClusterConfig existing = config::load_cluster_config(arguments.cluster_file);
-  if (existing.list_nodes() != config.list_nodes() ||
-      (layout.first_port != 0 && layout.first_port != existing.get_replica({}).address.port)) {
+  if (!matches_layout(config::load_cluster_config(arguments.cluster_file), layout)) {
     throw std::runtime_error(fmt::format(
         "{} exists and differs from --sites, --replicas or --first-port; omit them to start that "
         "cluster, or create another with --cluster DIRECTORY/cluster.toml",
@@ -110,17 +137,14 @@ void run_up_command(UpArguments& arguments) {
   cluster.start_nodes();
   cluster.wait_until_ready();
 
-  const std::string cluster_option = arguments.cluster_file == kDefaultClusterFile
-                                         ? ""
-                                         : " --cluster " + arguments.cluster_file.string();
-  fmt::print("  SQL         firmdb sql{0}\n  Health      firmdb status{0}\n", cluster_option);
+  fmt::print("  SQL         firmdb sql{0}\n  Health      firmdb status{0}\n",
+             format_cluster_option(arguments.cluster_file));
   for (Service& service : arguments.services) {
     if (service.port == 0) {
       continue;
     }
     if (start_service(service, cluster)) {
-      fmt::print(fmt::runtime(service.instructions), service.port,
-                 cluster.get_config().credentials_directory.string());
+      fmt::print("  {}\n", service.format_hint(cluster.get_config(), {.port = service.port}));
     } else {
       fmt::print("  The {} is not listening on port {}; see its log\n", service.name, service.port);
     }
@@ -141,11 +165,6 @@ void add_service(CLI::App& command, UpArguments& arguments, Service service) {
       ->capture_default_str();
 }
 
-bool has_subcommand(const CLI::App& app, const std::string& name) {
-  return !app.get_subcommands([&](const CLI::App* command) { return command->check_name(name); })
-              .empty();
-}
-
 }  // namespace
 
 void add_up_command(CLI::App& app) {
@@ -155,28 +174,24 @@ void add_up_command(CLI::App& app) {
       "Creates the default cluster file if it is missing, and any missing credentials. Restarts a\n"
       "node that exits. Running it again continues with the same data.");
   add_cluster_option(command, arguments->cluster_file);
+  add_service(command, *arguments, {"gateway", gateway::kDefaultPort, format_gateway_hint});
   add_service(command, *arguments,
-              {"gateway", 5433,
-               "  PostgreSQL  PGPASSWORD=$(cat '{1}/admin.password') "
-               "psql -h 127.0.0.1 -p {0} -U admin\n"});
-  add_service(command, *arguments, {"dashboard", 7380, "  Dashboard   http://127.0.0.1:{}/\n"});
+              {"dashboard", dashboard::HttpOptions().port, format_dashboard_hint});
 
   CLI::App& layout = *command.add_option_group("New cluster", "These create the cluster file");
-  layout.option_defaults()->always_capture_default();
+  const config::LocalLayout defaults;
   layout.add_option("--sites", arguments->layout.site_count, "Number of sites")
-      ->check(CLI::Range(1, 1000));
-  layout.add_option("--replicas", arguments->replica_count, "Replicas of each site")
-      ->check(CLI::IsMember({1, 3, 5}));
+      ->check(CLI::Range(1, 1000))
+      ->default_str(std::to_string(defaults.site_count));
+  layout.add_option("--replicas", arguments->layout.replica_count, "Replicas of each site")
+      ->check(CLI::IsMember({1, 3, 5}))
+      ->default_str(std::to_string(defaults.replica_count));
   layout
       .add_option("--first-port", arguments->layout.first_port,
                   "First UDP port of the nodes; 0 chooses free ports")
-      ->check(CLI::Range(0, 60'000));
-  command.callback([arguments, &app, &layout] {
-    arguments->has_layout_options = layout.count_all() > 0;
-    arguments->services.remove_if(
-        [&](const Service& service) { return !has_subcommand(app, service.name); });
-    run_up_command(*arguments);
-  });
+      ->check(CLI::Range(0, 60'000))
+      ->default_str(std::to_string(defaults.first_port));
+  command.callback([arguments] { run_up_command(*arguments); });
 }
 
 }  // namespace firmdb::cli

@@ -27,18 +27,14 @@ constexpr std::size_t kInlineCapacity = 16;
 
 }  // namespace
 
-IoLoop::IoLoop() : wake_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  if (wake_descriptor_ < 0) {
-    throw std::system_error(errno, std::generic_category(), "eventfd");
-  }
-  thread_ = std::thread([this] { run_loop(); });
-}
+IoLoop::IoLoop()
+    : wake_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an eventfd"),
+      thread_([this] { run_loop(); }) {}
 
 IoLoop::~IoLoop() {
   is_stopping_ = true;
-  eventfd_write(wake_descriptor_, 1);
+  eventfd_write(wake_descriptor_.get(), 1);
   thread_.join();
-  close(wake_descriptor_);
 }
 
 void IoLoop::schedule_task(std::chrono::steady_clock::time_point time, std::function<void()> task) {
@@ -59,7 +55,7 @@ void IoLoop::run_and_wait(const std::function<void()>& task) {
 
 void IoLoop::wake() {
   if (is_blocked_ && is_blocked_.exchange(false)) {
-    eventfd_write(wake_descriptor_, 1);
+    eventfd_write(wake_descriptor_.get(), 1);
   }
 }
 
@@ -110,7 +106,7 @@ void IoLoop::wait_for_events() {
     next_time = std::min(next_time, entry.source->has_queued_work() ? now : entry.next_time);
     descriptors.push_back({entry.source->get_descriptor(), POLLIN, 0});
   }
-  descriptors.push_back({wake_descriptor_, POLLIN, 0});
+  descriptors.push_back({wake_descriptor_.get(), POLLIN, 0});
   if (const std::lock_guard lock(tasks_mutex_); !tasks_.empty()) {
     next_time = std::min(next_time, tasks_.begin()->first);
   }
@@ -125,7 +121,7 @@ void IoLoop::wait_for_events() {
   }
   if (descriptors.back().revents != 0) {
     eventfd_t wake_count = 0;
-    eventfd_read(wake_descriptor_, &wake_count);
+    eventfd_read(wake_descriptor_.get(), &wake_count);
   }
 }
 

@@ -9,6 +9,7 @@
 
 #include "base/actor.h"
 #include "firmdb/client.h"
+#include "net/descriptor.h"
 
 namespace firmdb::client {
 
@@ -52,7 +53,7 @@ class IoLoop final : public IoThread {
   void run_due_tasks();
   void wait_for_events();
 
-  int wake_descriptor_;
+  net::Descriptor wake_descriptor_;
   std::atomic<bool> is_blocked_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::vector<SourceEntry> sources_;

@@ -155,7 +155,7 @@ class ThreadedClient final : public Client, private IoSource {
 
   [[nodiscard]] WallTime get_site_time() const override {
     const std::optional<WallTime> site_time = core_->get_site_time(read_monotonic_clock());
-    return site_time ? *site_time : std::chrono::floor<Duration>(std::chrono::system_clock::now());
+    return site_time ? *site_time : net::read_wall_clock();
   }
 
   [[nodiscard]] std::uint64_t get_catalog_version() const override {

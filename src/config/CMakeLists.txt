@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED GLOBAL)
-firmdb_add_library(config firmdb_base tomlplusplus::tomlplusplus)
+firmdb_add_library(config firmdb_net tomlplusplus::tomlplusplus)

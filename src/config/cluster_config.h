@@ -93,7 +93,8 @@ ClusterConfig parse_cluster_config(std::string_view text, const std::filesystem:
 
 /// Lists every site, and omits the tunables that have their default value.
 std::string format_cluster_config(const ClusterConfig& config);
-/// Replaces the file atomically, so a running node never reads part of it.
+/// Replaces the file atomically, so a running node never reads part of it. Throws
+/// std::system_error.
 void write_cluster_config(const ClusterConfig& config, const std::filesystem::path& path);
 
 /// Returns every other site, nearest first.

@@ -2,13 +2,11 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
-#include <cerrno>
-#include <fstream>
 #include <sstream>
-#include <system_error>
 
 #include "config/cluster_config.h"
 #include "config/tunables.h"
+#include "net/descriptor.h"
 
 namespace firmdb::config {
 namespace {
@@ -60,14 +58,7 @@ std::string format_cluster_config(const ClusterConfig& config) {
 }
 
 void write_cluster_config(const ClusterConfig& config, const std::filesystem::path& path) {
-  const std::string temporary_path = path.string() + ".new";
-  std::ofstream file(temporary_path);
-  file << format_cluster_config(config);
-  file.close();
-  if (!file || std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    throw ConfigError(
-        fmt::format("cannot write {}: {}", path.string(), std::generic_category().message(errno)));
-  }
+  net::replace_file(path, format_cluster_config(config), 0644);
 }
 
 }  // namespace firmdb::config

@@ -4,7 +4,7 @@
 
 namespace firmdb::config {
 
-/// A configuration file is unreadable, unwritable or invalid. The message names the file.
+/// A configuration file is unreadable or invalid. The message names the file.
 class ConfigError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;

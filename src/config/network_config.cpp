@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdlib>
 
+#include "base/milliseconds.h"
 #include "config/toml_reader.h"
 
 namespace firmdb::config {
@@ -58,8 +59,7 @@ RoundTripMatrix read_grid(TomlTable& grid, int site_count) {
       const Duration round_trip =
           base + per_column * std::abs(source % column_count - target % column_count) +
           per_row * std::abs(source / column_count - target / column_count);
-      matrix[source][target] =
-          source == target ? 0 : std::chrono::duration<double, std::milli>(round_trip).count();
+      matrix[source][target] = source == target ? 0 : Milliseconds(round_trip).count();
     }
   }
   return matrix;

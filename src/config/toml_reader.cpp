@@ -1,4 +1,5 @@
 #include "config/toml_reader.h"
+#include "base/milliseconds.h"
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
@@ -67,8 +68,7 @@ double TomlValue::get_number(double minimum, double maximum) const {
 }
 
 Duration TomlValue::get_milliseconds(double minimum_ms, double maximum_ms) const {
-  return std::chrono::round<Duration>(
-      std::chrono::duration<double, std::milli>(get_number(minimum_ms, maximum_ms)));
+  return std::chrono::round<Duration>(Milliseconds(get_number(minimum_ms, maximum_ms)));
 }
 
 bool TomlValue::get_boolean() const {
@@ -195,10 +195,6 @@ std::string read_config_text(const std::filesystem::path& path) {
     error.assign(errno, std::generic_category());
   }
   throw ConfigError(fmt::format("cannot read {}: {}", path.string(), error.message()));
-}
-
-void read_toml_file(const std::filesystem::path& path, const TableReader& reader) {
-  read_toml_text(read_config_text(path), path.string(), reader);
 }
 
 void read_toml_text(std::string_view text, const std::string& source_name,

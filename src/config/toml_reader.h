@@ -22,7 +22,7 @@ class TomlTable;
 /// When the reader returns, any key that it has not asked for is reported as unknown.
 using TableReader = std::function<void(TomlTable&)>;
 
-/// A view of one value, valid until read_toml_file() or read_toml_text() returns.
+/// A view of one value, valid until read_toml_text() returns.
 class TomlValue {
  public:
   TomlValue(const toml::node& node, std::string key_path);
@@ -79,7 +79,7 @@ class TomlTable {
 
 /// Returns the contents of a regular file of at most 16 MiB.
 std::string read_config_text(const std::filesystem::path& path);
-void read_toml_file(const std::filesystem::path& path, const TableReader& reader);
+
 /// `source_name` replaces the file name in errors.
 void read_toml_text(std::string_view text, const std::string& source_name,
                     const TableReader& reader);

@@ -6,6 +6,7 @@
 #include <span>
 #include <variant>
 
+#include "base/milliseconds.h"
 #include "config/toml_reader.h"
 
 namespace firmdb::config {
@@ -66,9 +67,7 @@ void read_field(const TomlValue& value, SchedulingPolicy& field) {
   field = value.get_enumerator<SchedulingPolicy>(kPolicyNames);
 }
 
-std::string format_field(Duration field) {
-  return fmt::to_string(std::chrono::duration<double, std::milli>(field).count());
-}
+std::string format_field(Duration field) { return fmt::to_string(Milliseconds(field).count()); }
 std::string format_field(std::integral auto field) { return fmt::format("{}", field); }
 std::string format_field(SchedulingPolicy field) {
   return fmt::format("\"{}\"", std::data(kPolicyNames)[static_cast<std::size_t>(field)]);

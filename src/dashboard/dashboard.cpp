@@ -4,7 +4,7 @@
 
 #include "dashboard/prometheus.h"
 #include "dashboard/timeline.h"
-#include "launcher/unwrap_result.h"
+#include "session/sql_error.h"
 
 namespace firmdb::dashboard {
 namespace {
@@ -17,7 +17,7 @@ constexpr std::string_view kTimelinePrefix = "/api/timeline/";
 std::unique_ptr<Client> connect_client(ClientOptions options) {
   options.connect_timeout = Duration::zero();
   options.request_timeout = kRequestTimeout;
-  return launcher::unwrap_result(Client::connect(options));
+  return session::get_or_throw(Client::connect(options));
 }
 
 HttpResponse serve_page_file(std::string_view path) {

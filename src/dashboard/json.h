@@ -4,11 +4,11 @@
 
 #include <chrono>
 #include <string>
+#include "base/milliseconds.h"
 
 namespace firmdb::dashboard {
 
 using Json = nlohmann::json;
-using Milliseconds = std::chrono::duration<double, std::milli>;
 
 /// Replaces invalid UTF-8 instead of throwing.
 inline std::string serialize_json(const Json& document) {

@@ -1,4 +1,5 @@
 #include "dashboard/monitor.h"
+#include "launcher/cluster_health.h"
 
 #include <condition_variable>
 
@@ -73,14 +74,14 @@ void Monitor::poll_cluster() {
   std::vector<launcher::NodeReport> reports = probe_.query_nodes(config_.list_nodes());
   record_activity(tracker_.measure_activity(reports), polled_at_ - previous_poll_at);
 
-  HealthSummary summary = options_.summarize_health(config_, reports);
+  launcher::Diagnosis diagnosis = launcher::diagnose_cluster(config_, reports);
   rule_warnings_.poll_next_site();
-  rule_warnings_.append_warnings(summary.problems);
+  rule_warnings_.append_warnings(diagnosis.problems);
   std::string state = serialize_json({{"cluster", config_.name},
                                       {"time_ms", history_.back()["time_ms"]},
                                       {"poll_interval_ms", options_.poll_interval_ms},
-                                      {"health", summary.health},
-                                      {"warnings", summary.problems},
+                                      {"health", to_string(diagnosis.health)},
+                                      {"warnings", diagnosis.problems},
                                       {"sites", describe_sites(reports)},
                                       {"history", history_}});
   const std::lock_guard lock(mutex_);

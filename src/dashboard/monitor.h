@@ -14,18 +14,10 @@
 
 namespace firmdb::dashboard {
 
-struct HealthSummary {
-  std::string health;
-  std::vector<std::string> problems;
-};
-
 struct MonitorOptions {
   ClientOptions client;
   /// Also the timeout after which a node is unreachable.
   unsigned poll_interval_ms = 500;
-  std::function<HealthSummary(const config::ClusterConfig&,
-                              const std::vector<launcher::NodeReport>&)>
-      summarize_health;
 };
 
 class Monitor {

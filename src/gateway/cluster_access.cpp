@@ -35,7 +35,7 @@ ScramVerifier ClusterAccess::find_verifier(const std::string& role) {
   if (text.empty() && role == program::kAdministratorRole) {
     text = initial_verifier_;
   }
-  return parse_scram_verifier(text).value_or(make_unmatchable_verifier(salt_secret_, role));
+  return sql::parse_scram_verifier(text).value_or(make_unmatchable_verifier(salt_secret_, role));
 }
 
 std::shared_ptr<RoleClient> ClusterAccess::connect_as(const std::string& role,

@@ -1,6 +1,5 @@
 #include "gateway/gateway.h"
 
-#include <absl/strings/str_replace.h>
 #include <spdlog/spdlog.h>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -61,10 +60,10 @@ tcp::acceptor open_acceptor(asio::io_context& io, const GatewayOptions& options)
 class Gateway::Server {
  public:
   Server(const GatewayOptions& options, const std::filesystem::path& credentials_directory)
-      : password_file_(credentials_directory / "admin.password"),
-        acceptor_(open_acceptor(io_, options)),
+      : acceptor_(open_acceptor(io_, options)),
         address_(acceptor_.local_endpoint()),
-        services_{ClusterAccess(options.client, load_or_create_password(password_file_)),
+        services_{ClusterAccess(options.client,
+                                load_or_create_password(credentials_directory / kPasswordFileName)),
                   make_tls_context(options, credentials_directory),
                   options.is_tls_required || !address_.address().is_loopback(),
                   options.max_connection_count} {
@@ -81,7 +80,6 @@ class Gateway::Server {
   }
 
   [[nodiscard]] const tcp::endpoint& get_address() const { return address_; }
-  [[nodiscard]] const std::filesystem::path& get_password_file() const { return password_file_; }
 
  private:
   void accept_next_connection() {
@@ -125,7 +123,6 @@ class Gateway::Server {
     }
   }
 
-  const std::filesystem::path password_file_;
   asio::io_context io_;
   tcp::acceptor acceptor_;
   const tcp::endpoint address_;
@@ -145,11 +142,5 @@ Gateway::Gateway(const GatewayOptions& options)
 Gateway::~Gateway() = default;
 
 std::uint16_t Gateway::get_port() const { return server_->get_address().port(); }
-
-std::string Gateway::format_login_hint() const {
-  return fmt::format("PGPASSWORD=$(cat '{}') psql -h {} -p {} -U admin",
-                     absl::StrReplaceAll(server_->get_password_file().string(), {{"'", "'\\''"}}),
-                     server_->get_address().address().to_string(), get_port());
-}
 
 }  // namespace firmdb::gateway

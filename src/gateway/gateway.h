@@ -38,8 +38,6 @@ class Gateway {
   ~Gateway();
 
   [[nodiscard]] std::uint16_t get_port() const;
-  /// A psql command that logs in with the initial password.
-  [[nodiscard]] std::string format_login_hint() const;
 
  private:
   class Server;

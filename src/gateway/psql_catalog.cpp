@@ -66,6 +66,11 @@ TableConstraints find_constraints(const Catalog& catalog, const Table& table) {
 }
 
 Rows list_tables(const std::string& query, const Catalog& catalog) {
+  if (absl::StrContains(query, "c.relacl")) {
+    throw session::SqlError(
+        session::sqlstate::kFeatureNotSupported,
+        R"(\dp is not supported; \d ROLE in `firmdb sql` prints a role's privileges)");
+  }
   const std::string kinds = find_between(query, "c.relkind IN (", ")").value_or("");
   Rows rows;
   for (const auto& table : catalog.tables) {

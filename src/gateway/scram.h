@@ -5,19 +5,11 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include "sql/scram.h"
 
 namespace firmdb::gateway {
 
-struct ScramVerifier {
-  std::string iteration_count;
-  /// In base64.
-  std::string salt;
-  std::string stored_key;
-  std::string server_key;
-};
-
-/// Parses PostgreSQL's "SCRAM-SHA-256$iterations:salt$stored key:server key".
-std::optional<ScramVerifier> parse_scram_verifier(std::string_view text);
+using sql::ScramVerifier;
 
 /// A verifier that no password matches. Its salt depends only on the arguments, so a client cannot
 /// tell a role without a password from a wrong password.

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "session/utf8.h"
+#include "program/utf8.h"
 
 namespace firmdb::gateway {
 namespace {
@@ -14,7 +14,7 @@ constexpr std::size_t kBufferBytes = std::size_t{64} << 10U;
 }  // namespace
 
 void check_encoding(std::string_view text) {
-  if (const auto offset = session::find_invalid_utf8(text)) {
+  if (const auto offset = program::find_invalid_utf8(text)) {
     throw SqlError(sqlstate::kInvalidEncoding,
                    fmt::format("byte {} of the text is not valid UTF-8", *offset + 1));
   }
@@ -112,7 +112,7 @@ void write_error(MessageStream& stream, std::string_view severity, const SqlErro
   append_field('D', error.format_detail());
   if (error.position > 0 && !sql_text.empty()) {
     const std::string_view prefix = sql_text.substr(0, error.position - 1);
-    append_field('P', std::to_string(session::count_characters(prefix) + 1));
+    append_field('P', std::to_string(program::count_characters(prefix) + 1));
   }
   stream.write_message(severity == "WARNING" ? 'N' : 'E', payload += '\0');
 }

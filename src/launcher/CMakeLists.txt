@@ -1,1 +1,1 @@
-firmdb_add_library(launcher firmdb_client firmdb_config firmdb_net)
+firmdb_add_library(launcher firmdb_config firmdb_net firmdb_session)

@@ -1,17 +1,14 @@
 #include "launcher/status_probe.h"
 
 #include "firmdb/blocking.h"
-#include "launcher/unwrap_result.h"
+#include "net/clocks.h"
+#include "session/sql_error.h"
 
 namespace firmdb::launcher {
 namespace {
 
 /// Outside the emulated network, so that its delays and partitions do not affect the probe.
 constexpr SiteId kProbeLocation = kMaxSiteCount - 1;
-
-WallTime read_wall_clock() {
-  return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
-}
 
 }  // namespace
 
@@ -22,20 +19,20 @@ std::string_view NodeReport::get_role() const {
 
 StatusProbe::StatusProbe(const std::filesystem::path& cluster_file, std::string role,
                          Duration timeout)
-    : client_(unwrap_result(Client::connect({.cluster_file = cluster_file,
-                                             .role = std::move(role),
-                                             .location = kProbeLocation,
-                                             .connect_timeout = Duration::zero(),
-                                             .request_timeout = timeout}))) {}
+    : client_(session::get_or_throw(Client::connect({.cluster_file = cluster_file,
+                                                     .role = std::move(role),
+                                                     .location = kProbeLocation,
+                                                     .connect_timeout = Duration::zero(),
+                                                     .request_timeout = timeout}))) {}
 
 std::vector<NodeReport> StatusProbe::query_nodes(const std::vector<NodeId>& nodes) const {
   std::vector<Future<NodeReport>> futures;
   for (const NodeId node : nodes) {
     client_->get_node_status(
         node.site, node.replica,
-        [node, sent_at = read_wall_clock(),
+        [node, sent_at = net::read_wall_clock(),
          callback = futures.emplace_back().get_callback()](Result<NodeStatus>&& status) {
-          callback({node, std::move(status), sent_at, read_wall_clock()});
+          callback({node, std::move(status), sent_at, net::read_wall_clock()});
         });
   }
   std::vector<NodeReport> reports;

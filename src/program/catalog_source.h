@@ -16,6 +16,11 @@ inline constexpr std::size_t kMaxRuleSetBytes = std::size_t{64} << 20U;
 
 enum class DefinitionKind : std::uint8_t { kTable, kProcedure, kRule, kRole, kMaxValue = kRole };
 
+inline std::string_view get_kind_name(DefinitionKind kind) {
+  static constexpr std::string_view kNames[] = {"table", "procedure", "rule", "role"};
+  return kNames[static_cast<std::size_t>(kind)];
+}
+
 struct Definition {
   DefinitionKind kind = DefinitionKind::kTable;
   /// Unique among all definitions and never reused. CREATE OR REPLACE keeps it.

@@ -65,6 +65,7 @@ inline Datum make_text(std::string_view text) {
 }
 
 inline bool is_integer_type(Type type) { return type >= Type::kSmallint && type <= Type::kBigint; }
+inline bool is_number_type(Type type) { return type >= Type::kSmallint && type <= Type::kDouble; }
 
 inline DatumKind get_datum_kind(Type type) {
   using enum DatumKind;

@@ -3,11 +3,10 @@
 #include <algorithm>
 
 #include "program/operators.h"
+#include "program/utf8.h"
 
 namespace firmdb::program {
 namespace {
-
-bool is_character_start(char byte) { return (static_cast<std::uint8_t>(byte) & 0xC0U) != 0x80U; }
 
 void skip_character(std::string_view& text) {
   do {
@@ -94,7 +93,7 @@ Datum apply_text_operator(Execution& execution, Operation operation, Datum left,
     case Operation::kLike:
       return match_like(execution, text, right.get_text());
     case Operation::kLength:
-      return make_integer(std::ranges::count_if(text, is_character_start));
+      return make_integer(static_cast<std::int64_t>(count_characters(text)));
     default:
       return convert_case(execution, text, operation == Operation::kUpper);
   }

@@ -105,7 +105,8 @@ std::optional<WallTime> parse_timestamp(std::string_view text) {
   boost::replace_last(input, "UTC", "Z");
   for (const char* format :
        {"%Y-%m-%d %H:%M:%E*S %Ez", "%Y-%m-%dT%H:%M:%E*S %Ez", "%Y-%m-%d %H:%M:%E*S",
-        "%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%d %H:%M %Ez", "%Y-%m-%d %H:%M", "%Y-%m-%d"}) {
+        "%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%d %H:%M %Ez", "%Y-%m-%dT%H:%M %Ez", "%Y-%m-%d %H:%M",
+        "%Y-%m-%dT%H:%M", "%Y-%m-%d"}) {
     absl::Time time;
     if (absl::ParseTime(format, input, &time, nullptr)) {
       const std::int64_t rounded = absl::ToUnixMicros(time + absl::Nanoseconds(500));

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <charconv>
 
+#include "program/utf8.h"
 #include "program/value_text.h"
 #include "session/sql_error.h"
-#include "session/utf8.h"
 
 namespace firmdb::session {
 namespace {
@@ -55,8 +55,8 @@ void throw_copy_error(std::size_t line_number, std::string_view problem) {
 }
 
 CopyReader::CopyReader(std::string_view data, const sql::CopyOptions& options)
-    : data_(skip_byte_order_mark(data)), options_(options) {
-  if (const auto offset = find_invalid_utf8(data_)) {
+    : data_(program::skip_byte_order_mark(data)), options_(options) {
+  if (const auto offset = program::find_invalid_utf8(data_)) {
     throw_copy_error(1 + std::ranges::count(data_.substr(0, *offset), '\n'),
                      "the input is not UTF-8 text; save the file with that encoding");
   }

@@ -15,8 +15,6 @@
 namespace firmdb::session {
 namespace {
 
-constexpr std::size_t kMaxBatchValues = 1024;
-constexpr std::size_t kMaxBatchBytes = std::size_t{128} << 10U;
 constexpr std::size_t kMaxConcurrentBatches = 8;
 constexpr std::size_t kPublishRowCount = 4096;
 constexpr Duration kOverloadRetryDelay = std::chrono::milliseconds(50);
@@ -143,8 +141,7 @@ std::optional<CopyLoader::Batch> CopyLoader::read_batch() {
   Batch batch;
   Row values;
   std::size_t byte_count = 0;
-  while (batch.parameters.size() < kMaxBatchValues && byte_count < kMaxBatchBytes &&
-         !unread_rows_.is_at_end()) {
+  while (!is_insert_full(batch.parameters.size(), byte_count) && !unread_rows_.is_at_end()) {
     batch.lines.push_back(read_row(values).value());
     byte_count += client::get_max_encoded_size(values);
     std::ranges::move(values, std::back_inserter(batch.parameters));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/milliseconds.h"
 #include "firmdb/blocking.h"
 #include "program/value_text.h"
 #include "session/sql_error.h"
@@ -19,10 +20,6 @@ std::string format_row(const Row& row) {
   std::vector<std::string> values;
   std::ranges::transform(row, std::back_inserter(values), program::format_value);
   return fmt::format("({})", fmt::join(values, ", "));
-}
-
-double to_milliseconds(Duration duration) {
-  return std::chrono::duration<double, std::milli>(duration).count();
 }
 
 std::string_view describe_criticality_source(const TransactionInfo& info) {
@@ -78,7 +75,7 @@ class SectionWriter {
   }
 
   [[nodiscard]] std::string format_offset(WallTime time) const {
-    return fmt::format("{:+.3f} ms", to_milliseconds(time - outcome_.info.event_time));
+    return fmt::format("{:+.3f} ms", Milliseconds(time - outcome_.info.event_time).count());
   }
 
   void write_reading(std::string_view name, const ReadingUse& reading) {
@@ -112,7 +109,7 @@ class SectionWriter {
                   fmt::format("{}: the deadline minus {:.3f} ms to decide or recover, including "
                               "max_clock_error",
                               format_offset(control_point),
-                              to_milliseconds(outcome_.info.deadline - control_point)));
+                              Milliseconds(outcome_.info.deadline - control_point).count()));
     }
     if (timeline.attempt_count > 0) {
       write_field("started", fmt::format("{} (attempt {})", format_offset(timeline.started_at),

@@ -5,9 +5,10 @@
 
 #include <algorithm>
 
+#include "program/datum.h"
+#include "program/utf8.h"
 #include "program/value_text.h"
 #include "session/copy_format.h"
-#include "session/utf8.h"
 
 namespace firmdb::session {
 namespace {
@@ -24,17 +25,13 @@ std::vector<CopyFields> format_records(const ResultSet& result) {
   return records;
 }
 
-bool is_numeric(Type type) {
-  return type == Type::kSmallint || type == Type::kInteger || type == Type::kBigint ||
-         type == Type::kDouble;
-}
-
 void print_table(const std::vector<ResultColumn>& columns, const std::vector<CopyFields>& records,
                  std::ostream& output) {
   std::vector<std::size_t> widths(columns.size());
   for (const CopyFields& record : records) {
     for (std::size_t index = 0; index < widths.size(); ++index) {
-      widths[index] = std::max(widths[index], count_characters(record.at(index).value_or("")));
+      widths[index] =
+          std::max(widths[index], program::count_characters(record.at(index).value_or("")));
     }
   }
   for (const CopyFields& record : records) {
@@ -42,9 +39,9 @@ void print_table(const std::vector<ResultColumn>& columns, const std::vector<Cop
     std::string rule;
     for (std::size_t index = 0; index < widths.size(); ++index) {
       const std::string text = record[index].value_or("");
-      const std::string padding(widths[index] - count_characters(text), ' ');
+      const std::string padding(widths[index] - program::count_characters(text), ' ');
       line += index == 0 ? " " : " | ";
-      line += is_numeric(columns[index].type) ? padding + text : text + padding;
+      line += program::is_number_type(columns[index].type) ? padding + text : text + padding;
       rule.append(index == 0 ? "" : "+").append(widths[index] + 2, '-');
     }
     output << absl::StripTrailingAsciiWhitespace(line) << '\n';
@@ -85,7 +82,8 @@ void print_error(const SqlError& error, const SourceText& source, std::ostream& 
     std::ranges::replace(line, '\t', ' ');
     const std::string label = fmt::format("LINE {}: ", line_number);
     output << label << absl::StripTrailingAsciiWhitespace(line) << '\n'
-           << std::string(label.size() + count_characters(prefix.substr(line_start)), ' ') << "^\n";
+           << std::string(label.size() + program::count_characters(prefix.substr(line_start)), ' ')
+           << "^\n";
   }
   if (const std::string detail = error.format_detail(); !detail.empty()) {
     output << "DETAIL: " << detail << '\n';

@@ -46,8 +46,6 @@ class Session {
   void rollback_block(Frontend& frontend);
   /// Aborts an open block after an error that the front end raised itself.
   void fail_block();
-  /// Requires an open block. Starts its transaction, which fixes deadline and criticality.
-  TransactionId get_transaction_id() { return get_transaction().get_id(); }
 
   [[nodiscard]] BlockState get_block_state() const;
   Settings& get_settings() { return settings_; }

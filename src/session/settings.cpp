@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/milliseconds.h"
 #include "program/value_text.h"
 #include "session/sql_error.h"
 
@@ -114,7 +115,7 @@ void Settings::reset_value(const std::string& name) {
 
 std::string Settings::get_value(const std::string& name) const {
   if (name == "deadline") {
-    const std::chrono::duration<double, std::milli> deadline = deadline_.value_or(Duration{});
+    const Milliseconds deadline = deadline_.value_or(Duration{});
     return deadline_ ? fmt::format("{}ms", deadline.count()) : "default";
   }
   if (name == "criticality") {

@@ -8,7 +8,7 @@
 #include <array>
 #include <sstream>
 
-#include "session/utf8.h"
+#include "program/utf8.h"
 
 namespace firmdb::session {
 namespace {
@@ -84,7 +84,8 @@ bool Shell::run_input(Input input) {
     has_line = read_line(input.lines, line);
     try {
       if (has_line) {
-        handle_line(++input.line_count == 1 ? std::string(skip_byte_order_mark(line)) : line);
+        handle_line(++input.line_count == 1 ? std::string(program::skip_byte_order_mark(line))
+                                            : line);
       } else {
         run_pending_statements();
       }
@@ -117,7 +118,7 @@ void Shell::handle_line(const std::string& line) {
     has_quit_ = input.is_interactive && trimmed == "\\q";
   }
   input.pending.append(line).push_back('\n');
-  if (find_invalid_utf8(line)) {
+  if (program::find_invalid_utf8(line)) {
     throw SqlError(sqlstate::kSyntaxError,
                    fmt::format("line {} is not UTF-8 text; save the file with that encoding",
                                input.line_count));

@@ -83,14 +83,12 @@ void Shell::run_copy_command(const std::string& command) {
 }
 
 void Shell::print_definitions(const std::string& name) {
-  constexpr std::array kKindNames{"table", "procedure", "rule", "role"};
   const program::CatalogSource source = catalogs_.fetch_definitions();
   ResultSet listing{.columns = {{"name"}, {"kind"}, {"enabled", Type::kBoolean}}};
   std::string statements;
   for (const program::Definition& definition : source.definitions) {
-    listing.rows.push_back({definition.name,
-                            kKindNames.at(static_cast<std::size_t>(definition.kind)),
-                            definition.is_enabled});
+    listing.rows.push_back(
+        {definition.name, std::string(get_kind_name(definition.kind)), definition.is_enabled});
     if (absl::EqualsIgnoreCase(definition.name, name)) {
       statements += definition.sql + '\n';
     }

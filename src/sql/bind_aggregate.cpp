@@ -65,7 +65,7 @@ const Expression* try_bind_aggregate(Scope& scope, const Node& node) {
     const Operation operation = name == "min" ? Operation::kLeast : Operation::kGreatest;
     return add_aggregate(scope, {operation, {}, argument->type, argument});
   }
-  if (!is_number_type(argument->type) && argument->type != Type::kInterval) {
+  if (!program::is_number_type(argument->type) && argument->type != Type::kInterval) {
     node.throw_error("function {}({}) does not exist", name,
                      program::get_type_name(argument->type));
   }

@@ -67,7 +67,8 @@ const Expression* try_bind_polymorphic(Scope& scope, const Node& node, std::stri
                          node.get_position());
   }
   if (name == "abs" && arguments.size() == 1) {
-    const Type type = is_number_type(arguments[0]->type) ? arguments[0]->type : Type::kDouble;
+    const Type type =
+        program::is_number_type(arguments[0]->type) ? arguments[0]->type : Type::kDouble;
     return make_operation(scope, kAbs, type, {coerce_expression(scope, arguments[0], type)});
   }
   if (arguments.size() != 2) {

@@ -5,6 +5,7 @@ namespace firmdb::sql {
 namespace {
 
 using program::is_integer_type;
+using program::is_number_type;
 using enum Operation;
 
 struct BinaryOperator {

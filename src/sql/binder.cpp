@@ -2,6 +2,7 @@
 
 #include "program/value_text.h"
 #include "sql/compile_limits.h"
+#include "sql/construct_names.h"
 
 namespace firmdb::sql {
 namespace {
@@ -207,7 +208,7 @@ const Expression* bind_expression(Scope& scope, const Node& node) {
       return binder(scope, node);
     }
   }
-  node.throw_unsupported(node.get_type());
+  node.throw_unsupported(describe_construct(node.get_type()));
 }
 
 ExpressionList bind_list(Scope& scope, const Node& list) {

@@ -1,7 +1,5 @@
 #include "sql/catalog_builder.h"
 
-#include <future>
-
 #include "program/rule_set.h"
 #include "sql/compile_limits.h"
 #include "sql/compiler.h"
@@ -17,47 +15,6 @@ using program::Catalog;
 using program::Definition;
 using program::DefinitionKind;
 using program::Program;
-
-using RulePointer = std::shared_ptr<const program::Rule>;
-
-RulePointer compile_rule_definition(const Catalog& catalog, const Definition& definition) {
-  auto rule = std::make_shared<program::Rule>(program::Rule{.id = definition.id,
-                                                            .name = definition.name,
-                                                            .is_enabled = definition.is_enabled,
-                                                            .sql = definition.sql});
-  compile_rule(catalog, ParseTree(definition.sql, 1).get_root(), *rule);
-  return rule;
-}
-
-/// Compiles very many `definitions`, as after a restart, on several threads. The result, by id,
-/// lacks a rule that does not compile, and is empty for fewer definitions.
-absl::flat_hash_map<program::RuleId, RulePointer> precompile_rules(
-    const Catalog& catalog, const std::vector<const Definition*>& definitions) {
-  constexpr std::size_t kMinRuleCount = 8192;
-  constexpr std::size_t kThreadCount = 4;
-  const auto compile_slice = [&](std::size_t first_index) {
-    std::vector<RulePointer> slice;
-    for (std::size_t index = first_index; index < definitions.size(); index += kThreadCount) {
-      auto rule = catch_compile_error(
-          [&] { return compile_rule_definition(catalog, *definitions[index]); });
-      if (auto* pointer = std::get_if<RulePointer>(&rule)) {
-        slice.push_back(std::move(*pointer));
-      }
-    }
-    return slice;
-  };
-  std::vector<std::future<std::vector<RulePointer>>> slices;
-  while (definitions.size() >= kMinRuleCount && slices.size() < kThreadCount) {
-    slices.push_back(std::async(std::launch::async, compile_slice, slices.size()));
-  }
-  absl::flat_hash_map<program::RuleId, RulePointer> rules;
-  for (auto& slice : slices) {
-    for (const RulePointer& rule : slice.get()) {
-      rules[rule->id] = rule;
-    }
-  }
-  return rules;
-}
 
 /// Returns the ids of the tables, procedures and roles that `previous` defines in the same way.
 absl::flat_hash_set<std::uint32_t> list_unchanged_ids(const program::CatalogSource& source,

@@ -6,6 +6,7 @@ namespace firmdb::sql {
 namespace {
 
 constexpr std::pair<std::string_view, std::string_view> kDescriptions[] = {
+    {"ACL_TARGET_ALL_IN_SCHEMA", "ALL ... IN SCHEMA"},
     {"AEXPR_BETWEEN_SYM", "BETWEEN SYMMETRIC"},
     {"AEXPR_ILIKE", "ILIKE"},
     {"AEXPR_OP_ALL", "ALL (array)"},
@@ -13,6 +14,7 @@ constexpr std::pair<std::string_view, std::string_view> kDescriptions[] = {
     {"AEXPR_SIMILAR", "SIMILAR TO"},
     {"AT_AddColumn", "ADD COLUMN"},
     {"AT_AddConstraint", "ADD CONSTRAINT"},
+    {"AT_AlterColumnType", "ALTER COLUMN"},
     {"AT_DropColumn", "DROP COLUMN"},
     {"A_ArrayExpr", "an array"},
     {"A_Indirection", "a subscript or field selection"},
@@ -23,14 +25,17 @@ constexpr std::pair<std::string_view, std::string_view> kDescriptions[] = {
     {"CollateClause", "COLLATE"},
     {"DROP_CASCADE", "CASCADE"},
     {"FUNC_PARAM_VARIADIC", "VARIADIC"},
+    {"GroupingSet", "a grouping set"},
     {"IndexStmt", "CREATE INDEX"},
     {"JoinExpr", "a join"},
+    {"LCS_FORKEYSHARE", "FOR KEY SHARE"},
     {"LCS_FORSHARE", "FOR SHARE"},
     {"LIMIT_OPTION_WITH_TIES", "WITH TIES"},
     {"LockWaitError", "NOWAIT"},
     {"LockWaitSkip", "SKIP LOCKED"},
     {"MultiAssignRef", "assignment to a column list"},
     {"NamedArgExpr", "a named argument"},
+    {"ROLESPEC_PUBLIC", "the role PUBLIC"},
     {"RangeFunction", "a function in FROM"},
     {"RangeSubselect", "a subquery"},
     {"RenameStmt", "RENAME"},
@@ -40,9 +45,12 @@ constexpr std::pair<std::string_view, std::string_view> kDescriptions[] = {
     {"SETOP_UNION", "UNION"},
     {"SVFOP_CURRENT_DATE", "current_date"},
     {"SVFOP_CURRENT_SCHEMA", "current_schema"},
+    {"SVFOP_CURRENT_TIME", "current_time"},
     {"SVFOP_CURRENT_USER", "current_user"},
+    {"SVFOP_LOCALTIMESTAMP", "localtimestamp"},
     {"SVFOP_SESSION_USER", "session_user"},
     {"SubLink", "a subquery"},
+    {"TableLikeClause", "LIKE in CREATE TABLE"},
     {"TruncateStmt", "TRUNCATE"},
     {"ViewStmt", "CREATE VIEW"},
     {"agg_distinct", "DISTINCT in an aggregate"},
@@ -61,6 +69,7 @@ constexpr std::pair<std::string_view, std::string_view> kDescriptions[] = {
     {"relpersistence", "a temporary or unlogged table"},
     {"schemaname", "a schema other than public"},
     {"typmods", "a type modifier"},
+    {"usingClause", "USING"},
     {"valuesLists", "VALUES outside INSERT"},
     {"whereClause", "WHERE in this context"},
     {"withClause", "WITH"},
@@ -74,7 +83,7 @@ std::string_view describe_construct(std::string_view construct) {
       return description;
     }
   }
-  return construct;
+  return "this syntax";
 }
 
 }  // namespace firmdb::sql

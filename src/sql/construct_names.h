@@ -5,7 +5,7 @@
 
 namespace firmdb::sql {
 
-/// Returns the SQL name of a node type, field or enumerator, or `construct` if it has none.
+/// Returns the SQL name of a node type, field or enumerator, or a generic description.
 std::string_view describe_construct(std::string_view construct);
 
 }  // namespace firmdb::sql

@@ -48,8 +48,8 @@ CopyOptions parse_copy_options(const Node& statement) {
   statement.check_fields({"relation", "attlist", "is_from", "options"});
   std::map<std::string_view, Node> options;
   for (const Node& option : statement["options"].get_items()) {
-    option.check_value("defname",
-                       {"format", "header", "delimiter", "quote", "escape", "null", "encoding"});
+    option.check_option_name(
+        {"format", "header", "delimiter", "quote", "escape", "null", "encoding"});
     if (!options.emplace(option["defname"].get_text(), option).second) {
       option.throw_error("conflicting or redundant options");
     }

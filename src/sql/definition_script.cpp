@@ -10,6 +10,7 @@
 #include "sql/compiler.h"
 #include "sql/roles.h"
 #include "sql/scope.h"
+#include "sql/statement_class.h"
 
 namespace firmdb::sql {
 namespace {
@@ -25,6 +26,7 @@ class CatalogEditor {
 
   void apply_statement(const ParseTree& tree) {
     const Node statement = tree.get_root();
+    check_statement_kind(statement, StatementKind::kDefinition);
     const std::string_view type = statement.get_type();
     if (type == "CreateStmt") {
       create_object(tree, DefinitionKind::kTable, get_relation_name(statement["relation"]));

@@ -6,11 +6,6 @@ namespace firmdb::sql {
 
 using program::Definition;
 
-std::string_view get_kind_name(program::DefinitionKind kind) {
-  static constexpr std::string_view kNames[] = {"table", "procedure", "rule", "role"};
-  return kNames[static_cast<std::size_t>(kind)];
-}
-
 DefinitionSet::DefinitionSet(const program::CatalogSource& source) : next_id_(source.next_id) {
   for (const Definition& definition : list_system_tables()) {
     insert_definition(definition);

@@ -10,9 +10,6 @@
 
 namespace firmdb::sql {
 
-/// Such as "table".
-std::string_view get_kind_name(program::DefinitionKind kind);
-
 /// A pointer to a definition is valid until it is erased.
 class DefinitionSet {
  public:

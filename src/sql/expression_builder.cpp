@@ -8,6 +8,7 @@ namespace firmdb::sql {
 namespace {
 
 using program::is_integer_type;
+using program::is_number_type;
 
 /// Folding repeat() must not make a small statement large.
 constexpr std::uint32_t kMaxFoldedBytes = 4096;

@@ -24,6 +24,4 @@ const Expression* resolve_untyped(Scope& scope, const Expression* expression);
 /// Converts `expressions` to their common type and returns it.
 Type unify_types(Scope& scope, std::span<const Expression*> expressions);
 
-inline bool is_number_type(Type type) { return type >= Type::kSmallint && type <= Type::kDouble; }
-
 }  // namespace firmdb::sql

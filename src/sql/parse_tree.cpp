@@ -96,7 +96,7 @@ std::string_view Node::get_name() const {
   const std::vector<Node> parts = get_items();
   if (parts.size() != 1 &&
       (parts.size() != 2 || !contains_word({"pg_catalog", "public"}, parts[0].get_text()))) {
-    throw_unsupported("schemaname");
+    throw_unsupported(describe_construct("schemaname"));
   }
   return parts.back().get_text();
 }
@@ -131,7 +131,7 @@ void Node::check_fields(Words supported) const {
     if (entry.key() != "location" && !contains_word(supported, entry.key())) {
       const Node field = (*this)[entry.key()];
       const std::vector<Node> items = field.get_items();
-      (items.empty() ? field : items.front()).throw_unsupported(entry.key());
+      (items.empty() ? field : items.front()).throw_unsupported(describe_construct(entry.key()));
     }
   }
 }
@@ -139,18 +139,25 @@ void Node::check_fields(Words supported) const {
 void Node::check_value(std::string_view field, Words supported) const {
   if (const Node value = (*this)[field]; value && !contains_word(supported, value.get_text())) {
     // A one-letter code says less than its field.
-    throw_unsupported(value.get_text().size() > 1 ? value.get_text() : field);
+    throw_unsupported(describe_construct(value.get_text().size() > 1 ? value.get_text() : field));
   }
 }
 
 void Node::check_type(std::string_view supported) const {
   if (type_ != supported) {
-    throw_unsupported(type_);
+    throw_unsupported(describe_construct(type_));
   }
 }
 
-void Node::throw_unsupported(std::string_view construct) const {
-  throw_error("{} is not supported", describe_construct(construct));
+void Node::check_option_name(Words supported) const {
+  if (const std::string_view name = (*this)["defname"].get_text();
+      !contains_word(supported, name)) {
+    throw_error("option {} is not supported; the options are {}", name, fmt::join(supported, ", "));
+  }
+}
+
+void Node::throw_unsupported(std::string_view description) const {
+  throw_error("{} is not supported", description);
 }
 
 ParseTree::ParseTree(Tokens tokens) : tokens_(tokens.begin(), tokens.end()) { parse_tokens(); }

@@ -43,14 +43,15 @@ class Node {
   void check_value(std::string_view field, Words supported) const;
   /// Rejects a node of any other type.
   void check_type(std::string_view supported) const;
+  /// Rejects a DefElem node with any other name.
+  void check_option_name(Words supported) const;
 
   template <typename... Arguments>
   [[noreturn]] void throw_error(fmt::format_string<Arguments...> format,
                                 Arguments&&... arguments) const {
     sql::throw_error(position_, format, std::forward<Arguments>(arguments)...);
   }
-  /// `construct` is a node type, field or enumerator of the parse tree, or a description.
-  [[noreturn]] void throw_unsupported(std::string_view construct) const;
+  [[noreturn]] void throw_unsupported(std::string_view description) const;
 
  private:
   const ParseTree* tree_ = nullptr;

@@ -54,7 +54,7 @@ void apply_role_options(const Node& options, Role& role) {
     const Node value = option["arg"];
     if (name == "password") {
       const std::string password = value.get_literal();
-      role.password_verifier = password.empty() || is_scram_verifier(password)
+      role.password_verifier = password.empty() || parse_scram_verifier(password)
                                    ? password
                                    : make_scram_verifier(password);
     } else if (name == "superuser" && (value.is_true() || role.name != kAdministratorRole)) {

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <cmath>
+#include <future>
 #include <map>
 #include <set>
 
@@ -14,6 +15,8 @@
 namespace firmdb::sql {
 namespace {
 
+using program::Catalog;
+using program::Definition;
 using program::QuietRange;
 using program::RuleEvent;
 
@@ -115,8 +118,6 @@ program::TriggerCall compile_action(Scope& scope, const Node& statement, program
   return action;
 }
 
-}  // namespace
-
 void compile_rule(const program::Catalog& catalog, const Node& statement, program::Rule& rule) {
   statement.check_type("RuleStmt");
   statement.check_fields({"relation", "rulename", "whereClause", "event", "actions", "replace"});
@@ -144,6 +145,45 @@ void compile_rule(const program::Catalog& catalog, const Node& statement, progra
     code->quiet_range = find_quiet_range(*predicates.conjuncts[index]);
   }
   rule.code = code;
+}
+
+}  // namespace
+
+RulePointer compile_rule_definition(const Catalog& catalog, const Definition& definition) {
+  auto rule = std::make_shared<program::Rule>(program::Rule{.id = definition.id,
+                                                            .name = definition.name,
+                                                            .is_enabled = definition.is_enabled,
+                                                            .sql = definition.sql});
+  compile_rule(catalog, ParseTree(definition.sql, 1).get_root(), *rule);
+  return rule;
+}
+
+absl::flat_hash_map<program::RuleId, RulePointer> precompile_rules(
+    const Catalog& catalog, const std::vector<const Definition*>& definitions) {
+  constexpr std::size_t kMinRuleCount = 8192;
+  constexpr std::size_t kThreadCount = 4;
+  const auto compile_slice = [&](std::size_t first_index) {
+    std::vector<RulePointer> slice;
+    for (std::size_t index = first_index; index < definitions.size(); index += kThreadCount) {
+      auto rule = catch_compile_error(
+          [&] { return compile_rule_definition(catalog, *definitions[index]); });
+      if (auto* pointer = std::get_if<RulePointer>(&rule)) {
+        slice.push_back(std::move(*pointer));
+      }
+    }
+    return slice;
+  };
+  std::vector<std::future<std::vector<RulePointer>>> slices;
+  while (definitions.size() >= kMinRuleCount && slices.size() < kThreadCount) {
+    slices.push_back(std::async(std::launch::async, compile_slice, slices.size()));
+  }
+  absl::flat_hash_map<program::RuleId, RulePointer> rules;
+  for (auto& slice : slices) {
+    for (const RulePointer& rule : slice.get()) {
+      rules[rule->id] = rule;
+    }
+  }
+  return rules;
 }
 
 }  // namespace firmdb::sql

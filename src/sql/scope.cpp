@@ -2,6 +2,7 @@
 
 #include "program/value_text.h"
 #include "sql/compile_limits.h"
+#include "sql/construct_names.h"
 
 namespace firmdb::sql {
 
@@ -49,7 +50,7 @@ std::string_view get_relation_name(const Node& relation) {
   relation.check_fields({"schemaname", "relname", "inh", "relpersistence", "alias"});
   relation.check_value("relpersistence", {"p"});
   if (relation["schemaname"] && relation["schemaname"].get_text() != "public") {
-    relation.throw_unsupported("schemaname");
+    relation.throw_unsupported(describe_construct("schemaname"));
   }
   return relation["relname"].get_text();
 }

@@ -7,53 +7,12 @@
 
 #include "sql/binder.h"
 #include "sql/copy_options.h"
+#include "sql/statement_class.h"
 
 namespace firmdb::sql {
 namespace {
 
 using enum StatementKind;
-
-struct StatementClass {
-  std::string_view node_type;
-  /// The node's `kind` or `removeType` field, if it has one.
-  std::string_view subtype;
-  StatementKind kind;
-  std::string_view command_tag;
-};
-
-constexpr StatementClass kClasses[] = {
-    {"SelectStmt", "", kQuery, "SELECT"},
-    {"InsertStmt", "", kQuery, "INSERT"},
-    {"UpdateStmt", "", kQuery, "UPDATE"},
-    {"DeleteStmt", "", kQuery, "DELETE"},
-    {"CallStmt", "", kQuery, "CALL"},
-    {"DoStmt", "", kQuery, "DO"},
-    {"CreateStmt", "", kDefinition, "CREATE TABLE"},
-    {"CreateFunctionStmt", "", kDefinition, "CREATE PROCEDURE"},
-    {"RuleStmt", "", kDefinition, "CREATE RULE"},
-    {"AlterTableStmt", "", kDefinition, "ALTER TABLE"},
-    {"DropStmt", "OBJECT_TABLE", kDefinition, "DROP TABLE"},
-    {"DropStmt", "OBJECT_PROCEDURE", kDefinition, "DROP PROCEDURE"},
-    {"DropStmt", "OBJECT_RULE", kDefinition, "DROP RULE"},
-    {"CreateRoleStmt", "", kDefinition, "CREATE ROLE"},
-    {"AlterRoleStmt", "", kDefinition, "ALTER ROLE"},
-    {"AlterRoleSetStmt", "", kDefinition, "ALTER ROLE"},
-    {"DropRoleStmt", "", kDefinition, "DROP ROLE"},
-    {"GrantStmt", "", kDefinition, "REVOKE"},
-    {"TransactionStmt", "TRANS_STMT_BEGIN", kBegin, "BEGIN"},
-    {"TransactionStmt", "TRANS_STMT_START", kBegin, "START TRANSACTION"},
-    {"TransactionStmt", "TRANS_STMT_COMMIT", kCommit, "COMMIT"},
-    {"TransactionStmt", "TRANS_STMT_ROLLBACK", kRollback, "ROLLBACK"},
-    {"VariableSetStmt", "VAR_SET_VALUE", kSet, "SET"},
-    {"VariableSetStmt", "VAR_SET_MULTI", kSet, "SET"},
-    {"VariableSetStmt", "VAR_SET_DEFAULT", kReset, "SET"},
-    {"VariableSetStmt", "VAR_RESET", kReset, "RESET"},
-    {"VariableSetStmt", "VAR_RESET_ALL", kReset, "RESET"},
-    {"VariableShowStmt", "", kShow, "SHOW"},
-    {"CopyStmt", "", kCopy, "COPY"},
-    {"DeallocateStmt", "", kOther, "DEALLOCATE"},
-    {"DiscardStmt", "", kOther, "DISCARD"},
-};
 
 bool has_read_only_mode(const Node& modes) {
   bool is_read_only = false;
@@ -78,12 +37,9 @@ Statement classify_statement(Tokens tokens) {
   const ParseTree tree(tokens);
   const Node node = tree.get_root();
   Statement statement{kOther, std::string(get_source_text(tokens)), tokens.front().position - 1};
-  const std::string_view subtype = node[node["kind"] ? "kind" : "removeType"].get_text();
-  for (const StatementClass& candidate : kClasses) {
-    if (candidate.node_type == node.get_type() && candidate.subtype == subtype && !node["chain"]) {
-      statement.kind = candidate.kind;
-      statement.command_tag = node["is_grant"] ? "GRANT" : candidate.command_tag;
-    }
+  if (const StatementClass* statement_class = find_statement_class(node)) {
+    statement.kind = statement_class->kind;
+    statement.command_tag = node["is_grant"] ? "GRANT" : statement_class->command_tag;
   }
   if (node.get_type() == "InsertStmt") {
     statement.insert_table = node["relation"]["relname"].get_text();

@@ -1,4 +1,5 @@
 #include "sql/compile_limits.h"
+#include "sql/construct_names.h"
 #include "sql/query_compiler.h"
 
 namespace firmdb::sql {
@@ -170,7 +171,7 @@ void compile_source(Scope& scope, const Node& statement, program::Scan& scan) {
     return;
   }
   if (relations.size() > 1) {
-    relations[1].throw_unsupported("JoinExpr");
+    relations[1].throw_unsupported(describe_construct("JoinExpr"));
   }
   relations[0].check_type("RangeVar");
   scan.table = &add_row_source(scope, relations[0]);

@@ -6,6 +6,7 @@
 #include "sql/procedure_compiler.h"
 #include "sql/query_compiler.h"
 #include "sql/script.h"
+#include "sql/statement_class.h"
 
 namespace firmdb::sql {
 namespace {
@@ -52,6 +53,7 @@ std::shared_ptr<const Program> build_program(const program::Catalog& catalog,
                                              std::string_view text) {
   const ParseTree tree(std::string(text), 1);
   const Node statement = tree.get_root();
+  check_statement_kind(statement, StatementKind::kQuery);
   auto compiled = std::make_shared<Program>();
   const auto code = std::make_shared<program::Code>();
   Scope scope{.catalog = catalog,

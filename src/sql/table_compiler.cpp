@@ -107,7 +107,7 @@ class TableCompiler {
     std::map<std::string_view, Node> options;
     for (const Node& option : statement["options"].get_items()) {
       option.check_fields({"defname", "arg", "defaction"});
-      option.check_value("defname", {"site_column", "time_column", "valid_for"});
+      option.check_option_name({"site_column", "time_column", "valid_for"});
       if (!option["arg"] || !options.emplace(option["defname"].get_text(), option["arg"]).second) {
         option.throw_error("option {} needs exactly one value", option["defname"].get_text());
       }

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/assert.h"
+#include "program/utf8.h"
 #include "sql/compile_limits.h"
 
 namespace firmdb::sql {
@@ -68,9 +69,8 @@ std::vector<Token> scan_tokens(std::string_view text, Position position) {
 }
 
 std::vector<Token> scan_script(std::string_view script) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  const std::size_t offset = script.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
-  return scan_tokens(script.substr(offset), offset + 1);
+  const std::string_view text = program::skip_byte_order_mark(script);
+  return scan_tokens(text, script.size() - text.size() + 1);
 }
 
 std::vector<Tokens> split_statements(Tokens tokens) {
@@ -100,8 +100,7 @@ void throw_library_error(const PgQueryError& error, std::string_view text, Posit
   // The library counts UTF-8 characters from 1.
   std::size_t offset = 0;
   for (int character_count = 0; offset < text.size(); ++offset) {
-    const bool is_continuation = (static_cast<std::uint8_t>(text[offset]) & 0xC0U) == 0x80U;
-    if (!is_continuation && ++character_count >= error.cursorpos) {
+    if (program::is_character_start(text[offset]) && ++character_count >= error.cursorpos) {
       break;
     }
   }

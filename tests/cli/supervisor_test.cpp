@@ -35,9 +35,9 @@ class SupervisorTest : public ::testing::Test {
         get_firmdb_program(), add_cluster_option(std::move(arguments)), output_file_});
   }
 
-  void start_up_command() {
-    start_supervisor({"up", "--sites=1", "--replicas=1", "--first-port=0", "--gateway-port=0",
-                      "--dashboard-port=0"});
+  void start_up_command(Arguments options = {"--sites=1", "--replicas=1", "--first-port=0"}) {
+    options.insert(options.begin(), {"up", "--gateway-port=0", "--dashboard-port=0"});
+    start_supervisor(std::move(options));
     ASSERT_TRUE(
         wait_until([&] { return read_file(output_file_).find("Ready.") != std::string::npos; }));
   }
@@ -67,7 +67,8 @@ TEST_F(SupervisorTest, UpKeepsDataAcrossARestart) {
   stop_supervisor();
 
   EXPECT_THAT(run_command({"up", "--sites=2"}).output, HasSubstr("exists and differs"));
-  start_up_command();
+  EXPECT_THAT(run_command({"up", "--replicas=3"}).output, HasSubstr("exists and differs"));
+  start_up_command({"--sites=1"});
   EXPECT_THAT(run_command(create_table).output, HasSubstr("already exists"));
 }
 
@@ -108,6 +109,8 @@ TEST_F(SupervisorTest, InvalidArgumentsNameTheCause) {
   EXPECT_THAT(run_command({"up"}).output, HasSubstr("cluster.toml: No such file or directory"));
   write_file(cluster_file_, "local.sites = 1");
   EXPECT_THAT(run_command({"node", "--node=1.0"}).output, HasSubstr("has no node 1.0"));
+  EXPECT_THAT(run_command({"credentials", "issue", "--node=1.0"}).output,
+              HasSubstr("has no node 1.0"));
   EXPECT_THAT(run_command({"node", "--node=1"}).output, HasSubstr("expected SITE.REPLICA"));
   EXPECT_THAT(run_command({"node", "--host=other"}).output, HasSubstr("has the host \"other\""));
   EXPECT_EQ(run_command({"node"}).exit_code, 2);

@@ -44,6 +44,25 @@ TEST_F(TransactionTest, DeadlineUsesSiteClock) {
             now_.monotonic.time_since_epoch() + kSiteOffset + 100ms);
 }
 
+TEST_F(TransactionTest, OverloadRefusalIsRepeatedLocallyUpToItsCriticality) {
+  const TransactionId id = submit_call({.timeout = 100ms, .criticality = 5});
+  deliver_reply(kFirstLeader, 1,
+                protocol::Answer{id, {.status = Status::kRefused, .error = {Reason::kOverload}}});
+  results_.clear();
+  take_requests<Execute>();
+
+  advance_time(9ms);
+  submit_call({.timeout = 100ms, .criticality = 5});
+  expect_one_result(Status::kRefused, Reason::kOverload);
+  EXPECT_THAT(take_requests<Execute>(), IsEmpty());
+  submit_call({.timeout = 100ms, .criticality = 6});
+  EXPECT_THAT(take_requests<Execute>(), SizeIs(1));
+
+  advance_time(1ms);
+  submit_call({.timeout = 100ms, .criticality = 5});
+  EXPECT_THAT(take_requests<Execute>(), SizeIs(1));
+}
+
 TEST_F(TransactionTest, TimeoutBelowTheSiteMinimumIsRefusedLocally) {
   deliver_reply(kFirstLeader, 1, protocol::LeaderInfo{.is_leader = true, .min_timeout = 50ms});
   submit_call({.timeout = 51ms});

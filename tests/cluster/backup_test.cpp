@@ -3,7 +3,7 @@
 
 #include <fstream>
 
-#include "launcher/unwrap_result.h"
+#include "session/sql_error.h"
 #include "tests/cluster/transfer_fixture.h"
 
 namespace firmdb::test_support {
@@ -42,7 +42,7 @@ class BackupTest : public TransferFixture {
 
   std::set<std::pair<std::string, bool>> list_definitions() {
     const CatalogSnapshot catalog =
-        launcher::unwrap_result(BlockingClient(get_client()).fetch_catalog());
+        session::get_or_throw(BlockingClient(get_client()).fetch_catalog());
     std::set<std::pair<std::string, bool>> definitions;
     for (const CatalogDefinition& definition : catalog.definitions) {
       definitions.emplace(definition.sql, definition.is_enabled);

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
-#include "launcher/unwrap_result.h"
 #include "session/catalog_cache.h"
 #include "session/copy_from.h"
+#include "session/sql_error.h"
 #include "tests/support/cluster_fixture.h"
 
 namespace firmdb::test_support {
@@ -27,7 +27,7 @@ TEST_F(CopyTest, RepeatsBatchesThatAreRefusedForOverload) {
   start_cluster(make_test_config(1, 1));
   apply_definitions(kItemTable);
   // This client refuses a batch while another is running.
-  const auto client = launcher::unwrap_result(Client::connect(
+  const auto client = session::get_or_throw(Client::connect(
       {.cluster_file = get_cluster().get_cluster_file(), .max_outstanding_requests = 1}));
   const auto table = session::CatalogCache(get_client()).get_table("item");
 

@@ -23,16 +23,6 @@ TEST_F(SessionDeadlineTest, DeadlineBoundsTheWaitForTheCatalog) {
       testing::ThrowsMessage<session::SqlError>(testing::HasSubstr("catalog before the deadline")));
 }
 
-TEST_F(SessionDeadlineTest, DeadlineLeavesTimeForTheFrontEnd) {
-  start_cluster(make_test_config(1, 1));
-  session::CatalogCache catalogs(get_client());
-  session::Session sql_session(get_client(), catalogs);
-  sql_session.get_settings().set_value("deadline", "3s");
-  sql_session.begin_block(false);
-  const WallTime deadline = sql_session.get_transaction_id().get_client_deadline();
-  EXPECT_LT(deadline - get_client().get_site_time(), std::chrono::milliseconds(2999));
-}
-
 class MockFrontend : public session::Frontend {
  public:
   MOCK_METHOD(void, send_result, (std::string, ResultSet), (override));

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "launcher/unwrap_result.h"
+#include "session/sql_error.h"
 
 namespace firmdb::test_support {
 
@@ -61,7 +61,7 @@ std::vector<Row> TransferFixture::scan_site(SiteId site, const std::string& tabl
   std::vector<Row> rows;
   ScanPage page;
   do {
-    page = launcher::unwrap_result(
+    page = session::get_or_throw(
         BlockingClient(get_client()).scan_table({site, table, page.timestamp, page.next_key}));
     rows.insert(rows.end(), page.rows.begin(), page.rows.end());
   } while (!page.next_key.empty());

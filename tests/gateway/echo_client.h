@@ -10,8 +10,11 @@ namespace firmdb::gateway {
 
 class EchoClient final : public Client {
  public:
-  TransactionId execute_sql(std::string, Row parameters, const TransactionOptions&,
+  [[nodiscard]] Duration get_last_timeout() const { return last_timeout_; }
+
+  TransactionId execute_sql(std::string, Row parameters, const TransactionOptions& options,
                             Callback<TransactionResult> callback) override {
+    last_timeout_ = options.timeout;
     callback({{}, {.status = Status::kCommitted, .result = make_result(parameters)}});
     return {};
   }
@@ -79,6 +82,7 @@ class EchoClient final : public Client {
   }
 
   Callback<TransactionResult> on_decision_;
+  Duration last_timeout_{};
 };
 
 }  // namespace firmdb::gateway

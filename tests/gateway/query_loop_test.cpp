@@ -27,7 +27,7 @@ Request make_bind(std::uint16_t parameter_count) {
 Request make_execute(char row_limit = 0) { return {'E', "\0\0\0\0"s + row_limit}; }
 
 /// Returns the type bytes of the replies, with ReadyForQuery's status in brackets.
-std::string exchange_messages(std::initializer_list<Request> requests) {
+std::string exchange_messages(std::initializer_list<Request> requests, EchoClient& client) {
   MemoryTransport encoder("");
   MessageStream request_stream(encoder);
   for (const auto& [type, payload] : requests) {
@@ -37,7 +37,6 @@ std::string exchange_messages(std::initializer_list<Request> requests) {
 
   MemoryTransport server(encoder.output);
   MessageStream stream(server);
-  EchoClient client;
   session::CatalogCache catalogs(client);
   EXPECT_THROW(QueryLoop(stream, client, catalogs, {}).serve_messages(), ConnectionClosed);
 
@@ -48,6 +47,19 @@ std::string exchange_messages(std::initializer_list<Request> requests) {
     types += type == "Z" ? fmt::format("[{}]", payload) : type;
   }
   return types;
+}
+
+std::string exchange_messages(std::initializer_list<Request> requests) {
+  EchoClient client;
+  return exchange_messages(requests, client);
+}
+
+TEST(QueryLoopTest, DeadlineLeavesTimeForTheFrontEnd) {
+  EchoClient client;
+  exchange_messages({make_query("SET deadline = '3s'"), make_query("SELECT 1")}, client);
+  EXPECT_EQ(client.get_last_timeout(), std::chrono::milliseconds(2998));
+  exchange_messages({make_query("SET deadline = '20ms'"), make_query("SELECT 1")}, client);
+  EXPECT_EQ(client.get_last_timeout(), std::chrono::milliseconds(19));
 }
 
 TEST(QueryLoopTest, RowLimitSuspendsPortal) {

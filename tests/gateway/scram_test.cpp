@@ -22,12 +22,12 @@ ScramExchange start_exchange(ScramVerifier verifier, std::string server_nonce = 
 }
 
 TEST(ScramTest, CorrectProofYieldsServerSignature) {
-  const auto exchange = start_exchange(parse_scram_verifier(kVerifier).value());
+  const auto exchange = start_exchange(sql::parse_scram_verifier(kVerifier).value());
   EXPECT_EQ(exchange.handle_final_message(kFinalMessage), kServerSignature);
 }
 
 TEST(ScramTest, ReplayedProofIsRejected) {
-  const auto exchange = start_exchange(parse_scram_verifier(kVerifier).value(), "second");
+  const auto exchange = start_exchange(sql::parse_scram_verifier(kVerifier).value(), "second");
   EXPECT_THROW(std::ignore = exchange.handle_final_message(kFinalMessage), SqlError);
 }
 

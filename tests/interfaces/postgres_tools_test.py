@@ -29,6 +29,10 @@ class PostgresToolsTest(GatewayTestCase):
         self.assertIn("add_load||integer, integer, bigint", self.run_psql(r"\df"))
         self.assertIn("admin|Superuser", self.run_psql(r"\du"))
 
+    def test_psql_privilege_listing_is_refused(self) -> None:
+        result = run_program("psql", "-X", self.format_connection_string(), stdin=r"\dp")
+        self.assertIn(r"\dp is not supported", result.stderr)
+
     def test_psql_describes_table(self) -> None:
         description = self.run_psql(r"\d feeder")
         self.assertIn("load_kw|bigint||not null|0\n", description)

@@ -128,11 +128,11 @@ TEST_F(DefinitionsTest, ReplaceKeepsTheIdAndRecreationDoesNot) {
 
 TEST_F(DefinitionsTest, StoresOnlyThePasswordVerifier) {
   const std::string verifier = database.catalog->find_role("Op\"1")->password_verifier;
-  EXPECT_TRUE(is_scram_verifier(verifier));
+  EXPECT_TRUE(parse_scram_verifier(verifier));
   EXPECT_THAT(database.catalog->source.definitions.back().sql, testing::Not(HasSubstr("secret")));
   EXPECT_EQ(apply_script("ALTER ROLE admin PASSWORD 'it''s'"), "");
   EXPECT_EQ(database.catalog->find_role("Op\"1")->password_verifier, verifier);
-  EXPECT_TRUE(is_scram_verifier(database.catalog->find_role("admin")->password_verifier));
+  EXPECT_TRUE(parse_scram_verifier(database.catalog->find_role("admin")->password_verifier));
   EXPECT_NE(apply_script("DROP ROLE admin"), "");
   EXPECT_NE(apply_script("ALTER ROLE admin NOSUPERUSER"), "");
   EXPECT_EQ(apply_script(R"(DROP ROLE "Op""1")"), "");

@@ -45,6 +45,19 @@ TEST(ErrorsTest, RejectsInvalidQueries) {
                "only if its parent does");
 }
 
+TEST(ErrorsTest, NamesTheOperationThatRunsAStatement) {
+  expect_error("^BEGIN", "use begin_transaction");
+  expect_error("^DROP TABLE t", "use apply_definitions");
+  expect_error("CREATE ROLE a; ^SELECT 1", "use execute_sql");
+}
+
+TEST(ErrorsTest, DescribesUnsupportedSyntaxWithoutParserNames) {
+  expect_error("^VACUUM", "this syntax is not supported");
+  expect_error("CREATE TABLE u (site int PRIMARY KEY) WITH (^site_colum = site)",
+               "option site_colum is not supported; the options are site_column");
+  expect_error("SELECT ^'01/02/2024'::timestamptz", "expected YYYY-MM-DD");
+}
+
 TEST(ErrorsTest, LocatesErrorsInsideBodies) {
   expect_error("DO $body$ BEGIN IF ^x THEN END IF; END $body$", "\"x\" does not exist");
   expect_error("DO $$ DECLARE n int; BEGIN SELECT 1 INTO n FROM t WHERE ^n = 1; END $$",

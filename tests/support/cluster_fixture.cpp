@@ -5,7 +5,7 @@
 #include <cstdio>
 
 #include "launcher/child_process.h"
-#include "launcher/unwrap_result.h"
+#include "session/sql_error.h"
 
 namespace firmdb::test_support {
 namespace {
@@ -64,16 +64,16 @@ void ClusterFixture::TearDown() {
 Client& ClusterFixture::get_client(SiteId home_site) {
   std::unique_ptr<Client>& client = clients_[home_site];
   if (!client) {
-    client = launcher::unwrap_result(Client::connect({.cluster_file = cluster_->get_cluster_file(),
-                                                      .home_site = home_site,
-                                                      .connect_timeout = kTestTimeout,
-                                                      .request_timeout = kTestTimeout / 3}));
+    client = session::get_or_throw(Client::connect({.cluster_file = cluster_->get_cluster_file(),
+                                                    .home_site = home_site,
+                                                    .connect_timeout = kTestTimeout,
+                                                    .request_timeout = kTestTimeout / 3}));
   }
   return *client;
 }
 
 void ClusterFixture::apply_definitions(const std::string& script) {
-  launcher::unwrap_result(BlockingClient(get_client()).apply_definitions(script));
+  session::get_or_throw(BlockingClient(get_client()).apply_definitions(script));
 }
 
 Decision ClusterFixture::resolve_outcome(const TransactionResult& result) {
@@ -129,8 +129,8 @@ NodeId ClusterFixture::wait_for_leader(SiteId site) {
 
 void ClusterFixture::wait_until_caught_up(NodeId node) {
   const BlockingClient client(get_client(node.site));
-  const NodeStatus leader = launcher::unwrap_result(
-      client.get_node_status(node.site, wait_for_leader(node.site).replica));
+  const NodeStatus leader =
+      session::get_or_throw(client.get_node_status(node.site, wait_for_leader(node.site).replica));
   require_condition(fmt::format("node {} is caught up", config::format_node(node)), [&] {
     const Result<NodeStatus> result = client.get_node_status(node.site, node.replica);
     const auto* status = std::get_if<NodeStatus>(&result);
@@ -140,7 +140,7 @@ void ClusterFixture::wait_until_caught_up(NodeId node) {
 }
 
 double ClusterFixture::read_metric(NodeId node, std::string_view name_part) {
-  const NodeStatus status = launcher::unwrap_result(
+  const NodeStatus status = session::get_or_throw(
       BlockingClient(get_client(node.site)).get_node_status(node.site, node.replica));
   for (const NodeStatus::Metric& metric : status.metrics) {
     if (metric.name.find(name_part) != std::string::npos) {

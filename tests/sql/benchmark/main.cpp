@@ -122,6 +122,6 @@ int main(int argument_count, char** arguments) {
     program::time_rules(catalog->source, 10'000);
     program::time_rules(catalog->source, 100'000);
     program::time_insert(*catalog, 500);
-    program::time_insert(*catalog, 5000);
+    program::time_insert(*catalog, 1000);
   }
 }

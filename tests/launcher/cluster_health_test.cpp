@@ -1,17 +1,17 @@
-#include "cli/cluster_health.h"
+#include "launcher/cluster_health.h"
 
 #include <gmock/gmock.h>
 
 #include "server/runtime_metrics.h"
 
-namespace firmdb::cli {
+namespace firmdb::launcher {
 namespace {
 
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
 /// The request is sent at time 0 on the local clock.
-launcher::NodeReport make_leader_report(SiteId site, double node_time_ms, int round_trip_ms) {
+NodeReport make_leader_report(SiteId site, double node_time_ms, int round_trip_ms) {
   const NodeStatus::Metric clock{.name = std::string(server::kWallClockMetric),
                                  .value = node_time_ms / 1000};
   return {.node = {site, 0},
@@ -41,4 +41,4 @@ TEST(ClusterHealthTest, ReportsTheProvenPartOfAClockError) {
 }
 
 }  // namespace
-}  // namespace firmdb::cli
+}  // namespace firmdb::launcher

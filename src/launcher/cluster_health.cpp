@@ -1,17 +1,15 @@
-#include "cli/cluster_health.h"
+#include "launcher/cluster_health.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 
+#include "base/milliseconds.h"
 #include "server/runtime_metrics.h"
 
-namespace firmdb::cli {
+namespace firmdb::launcher {
 namespace {
-
-using launcher::NodeReport;
-using Milliseconds = std::chrono::duration<double, std::milli>;
 
 std::string describe_node(const config::ClusterConfig& config, NodeId node) {
   return fmt::format("node {} ({})", config::format_node(node),
@@ -98,7 +96,7 @@ Diagnosis diagnose_cluster(const config::ClusterConfig& config,
                            const std::vector<NodeReport>& reports) {
   Diagnosis diagnosis;
   for (std::size_t site = 0; site < config.sites.size(); ++site) {
-    if (!launcher::find_reported_leader(reports, static_cast<SiteId>(site))) {
+    if (!find_reported_leader(reports, static_cast<SiteId>(site))) {
       diagnosis.health = Health::kUnavailable;
       diagnosis.problems.push_back(fmt::format("site {} has no leader", site));
     }
@@ -113,4 +111,4 @@ Diagnosis diagnose_cluster(const config::ClusterConfig& config,
   return diagnosis;
 }
 
-}  // namespace firmdb::cli
+}  // namespace firmdb::launcher

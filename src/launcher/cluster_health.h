@@ -8,7 +8,7 @@
 #include "config/cluster_config.h"
 #include "launcher/status_probe.h"
 
-namespace firmdb::cli {
+namespace firmdb::launcher {
 
 enum class Health : std::uint8_t {
   kHealthy,
@@ -33,9 +33,9 @@ struct Diagnosis {
 
 std::string_view to_string(Health health);
 /// nullopt if the node did not answer.
-std::optional<ClockOffset> measure_clock_offset(const launcher::NodeReport& report);
+std::optional<ClockOffset> measure_clock_offset(const NodeReport& report);
 /// `reports` has an element for every node of `config`.
 Diagnosis diagnose_cluster(const config::ClusterConfig& config,
-                           const std::vector<launcher::NodeReport>& reports);
+                           const std::vector<NodeReport>& reports);
 
-}  // namespace firmdb::cli
+}  // namespace firmdb::launcher

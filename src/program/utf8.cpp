@@ -1,17 +1,13 @@
-#include "session/utf8.h"
-
-#include <boost/locale/utf.hpp>
+#include "program/utf8.h"
 
 #include <algorithm>
 
-namespace firmdb::session {
-
-using Utf8 = boost::locale::utf::utf_traits<char>;
+namespace firmdb::program {
 
 std::optional<std::size_t> find_invalid_utf8(std::string_view text) {
   for (const char* cursor = text.begin(); cursor != text.end();) {
     const auto offset = static_cast<std::size_t>(cursor - text.begin());
-    const auto code_point = Utf8::decode(cursor, text.end());
+    const auto code_point = boost::locale::utf::utf_traits<char>::decode(cursor, text.end());
     if (code_point == 0 || !boost::locale::utf::is_valid_codepoint(code_point)) {
       return offset;
     }
@@ -20,7 +16,7 @@ std::optional<std::size_t> find_invalid_utf8(std::string_view text) {
 }
 
 std::size_t count_characters(std::string_view text) {
-  return std::ranges::count_if(text, Utf8::is_lead);
+  return std::ranges::count_if(text, is_character_start);
 }
 
 std::string_view skip_byte_order_mark(std::string_view text) {
@@ -28,4 +24,4 @@ std::string_view skip_byte_order_mark(std::string_view text) {
   return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
 }
 
-}  // namespace firmdb::session
+}  // namespace firmdb::program
