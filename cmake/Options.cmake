@@ -1,4 +1,5 @@
 option(FIRMDB_BUILD_TESTS "Build the tests" ON)
+set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The interpreter for the package and tests")
 option(FIRMDB_LTO "Link the programs with ThinLTO if the compiler is Clang and lld exists" ON)
 option(FIRMDB_FUZZ "Build the libFuzzer targets in tests/fuzz (requires Clang)" OFF)
 set(FIRMDB_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,undefined")

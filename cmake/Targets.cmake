@@ -37,6 +37,19 @@ function(firmdb_add_test name)
                        DISCOVERY_TIMEOUT 120)
 endfunction()
 
+# Adds the test <name>, which runs the current directory's unittest module <module>_test.py.
+# The remaining arguments are environment variables, as NAME=VALUE.
+function(firmdb_add_python_test name module)
+  set(module_path tests/interfaces examples/grid audit bench/postgres)
+  list(TRANSFORM module_path PREPEND ${PROJECT_SOURCE_DIR}/)
+  string(JOIN : module_path ${CMAKE_BINARY_DIR}/python ${module_path})
+  add_test(NAME ${name} COMMAND ${Python_EXECUTABLE} -m unittest -v ${module}_test
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_property(TEST ${name} PROPERTY TIMEOUT 300)
+  set_property(TEST ${name} PROPERTY ENVIRONMENT FIRMDB_EXECUTABLE=$<TARGET_FILE:firmdb>
+               PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=${module_path} ${ARGN})
+endfunction()
+
 # Links the given targets with link-time optimization, if it is available.
 function(firmdb_enable_lto)
   foreach(target ${ARGN})

@@ -5,7 +5,6 @@ if(NOT FIRMDB_BUILD_PYTHON OR FIRMDB_SANITIZERS OR FIRMDB_FUZZ)
   return()
 endif()
 
-set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The interpreter for the Python package")
 find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(pybind11 REQUIRED)
 

@@ -1,8 +1,4 @@
-set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "An interpreter that has psycopg 3")
-
-add_test(NAME audit.checker COMMAND ${Python_EXECUTABLE} -B -m unittest -v checker_test
-         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(audit.checker PROPERTIES ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/audit)
+firmdb_add_python_test(audit.checker checker)
 
 if(TARGET firmdb_local_cluster)
   add_test(NAME audit.safety_under_faults

@@ -67,7 +67,3 @@ class DriverTest(unittest.TestCase):
         self.assertGreater(score["on_time"], 0)
         self.assertGreater(score["guard_failed"], 0)
         self.assertEqual(score["on_time"] + score["guard_failed"], score["total"])
-
-
-if __name__ == "__main__":
-    unittest.main()
