@@ -20,11 +20,6 @@ inline constexpr std::size_t kMaxVarintBytes = 10;
 /// Append-only buffer. clear() keeps the allocation, so a reused writer does not allocate.
 class ByteWriter {
  public:
-  void write_byte(std::uint8_t value) {
-    *reserve_tail(1) = static_cast<char>(value);
-    ++size_;
-  }
-
   void write_varint(std::uint64_t value) {
     char* const begin = reserve_tail(kMaxVarintBytes);
     char* cursor = begin;

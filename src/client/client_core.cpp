@@ -33,14 +33,10 @@ Result<ScanPage> to_scan_page(protocol::ScanReply& reply) {
 }
 
 NodeStatus to_node_status(protocol::StatusReply& reply, protocol::Term term) {
-  // The two metric types have the same fields, and therefore the same encoding.
-  return {std::move(reply.role),
-          static_cast<std::uint32_t>(term),
-          reply.applied_index,
-          reply.catalog_version,
-          std::move(reply.warnings),
-          std::move(reply.unreachable_sites),
-          decode_bytes<std::vector<NodeStatus::Metric>>(encode_bytes(reply.metrics)).value()};
+  return {std::move(reply.role),     static_cast<std::uint32_t>(term),
+          reply.applied_index,       reply.catalog_version,
+          std::move(reply.warnings), std::move(reply.unreachable_sites),
+          std::move(reply.metrics)};
 }
 
 class Core final : public ClientCore {

@@ -6,7 +6,7 @@
 #include <array>
 
 #include "base/milliseconds.h"
-#include "server/runtime_metrics.h"
+#include "protocol/client_messages.h"
 
 namespace firmdb::launcher {
 namespace {
@@ -83,7 +83,7 @@ std::optional<ClockOffset> measure_clock_offset(const NodeReport& report) {
     return std::nullopt;
   }
   const auto metric =
-      std::ranges::find(status->metrics, server::kWallClockMetric, &NodeStatus::Metric::name);
+      std::ranges::find(status->metrics, protocol::kWallClockMetric, &NodeStatus::Metric::name);
   if (metric == status->metrics.end()) {
     return std::nullopt;
   }

@@ -13,7 +13,7 @@
 
 #include "base/actor.h"
 #include "base/codec.h"
-#include "firmdb/outcome.h"
+#include "firmdb/client_types.h"
 #include "program/catalog_source.h"
 #include "program/operations.h"
 #include "replication/state_machine.h"
@@ -241,15 +241,10 @@ struct GetStatus {
 };
 
 /// A Prometheus sample. Counters end in _total and histograms in _bucket, _sum and _count.
-struct Metric {
-  struct Label {
-    std::string name;
-    std::string value;
-  };
-  std::string name;
-  std::vector<Label> labels;
-  double value = 0;
-};
+using Metric = NodeStatus::Metric;
+
+/// The node's wall clock, as Unix time, when it answered the status request.
+inline constexpr std::string_view kWallClockMetric = "firmdb_wall_clock_seconds";
 
 struct StatusReply {
   RequestId request_id = 0;

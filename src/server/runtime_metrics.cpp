@@ -80,7 +80,7 @@ void append_runtime_metrics(const net::Endpoint& endpoint, const storage::FileLo
   for (const auto& [name, value] : log_store.get_counters()) {
     metrics.push_back(make_storage_metric(name, value));
   }
-  add_metric(kWallClockMetric,
+  add_metric(protocol::kWallClockMetric,
              std::chrono::duration<double>(endpoint.read_clocks().wall.time_since_epoch()).count());
 }
 

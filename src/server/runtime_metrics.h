@@ -1,7 +1,6 @@
 // Metrics of the parts of a node that are outside its shard.
 #pragma once
 
-#include <string_view>
 #include <vector>
 
 #include "net/endpoint.h"
@@ -9,9 +8,6 @@
 #include "storage/file_log_store.h"
 
 namespace firmdb::server {
-
-/// The node's wall clock, as Unix time, when it answered the status request.
-inline constexpr std::string_view kWallClockMetric = "firmdb_wall_clock_seconds";
 
 /// Appends the process, transport and storage metrics. Call it on the endpoint's loop thread.
 void append_runtime_metrics(const net::Endpoint& endpoint, const storage::FileLogStore& log_store,

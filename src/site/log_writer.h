@@ -60,7 +60,7 @@ class LogWriter {
         is_expedited_ ||
         deadline < node_.now.wall + (node_.is_cpu_contended ? Duration() : 4 * latency_);
   }
-  [[nodiscard]] bool is_entry_needed() const { return is_entry_needed_; }
+
   void on_entry_applied();
 
   /// Returns a timestamp above all that this shard has assigned or observed, in any term.

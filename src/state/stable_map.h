@@ -83,7 +83,6 @@ class StableMap {
   }
 
   [[nodiscard]] std::size_t size() const { return nodes_.size() - free_nodes_.size(); }
-  [[nodiscard]] std::size_t get_slot_count() const { return nodes_.size(); }
 
   /// Visits the values in up to `slot_count` slots from `cursor` and returns the next cursor, which
   /// is 0 after the last slot. `visit` may insert and erase.

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "server/runtime_metrics.h"
+#include "protocol/client_messages.h"
 
 namespace firmdb::launcher {
 namespace {
@@ -12,7 +12,7 @@ using ::testing::HasSubstr;
 
 /// The request is sent at time 0 on the local clock.
 NodeReport make_leader_report(SiteId site, double node_time_ms, int round_trip_ms) {
-  const NodeStatus::Metric clock{.name = std::string(server::kWallClockMetric),
+  const NodeStatus::Metric clock{.name = std::string(protocol::kWallClockMetric),
                                  .value = node_time_ms / 1000};
   return {.node = {site, 0},
           .status = NodeStatus{.role = "leader", .metrics = {clock}},
