@@ -10,7 +10,7 @@ namespace firmdb::storage {
 struct CheckpointHeader {
   static constexpr std::uint64_t kMagic = 0x504B435F4D524946;  // "FIRM_CKP"
 
-  std::uint32_t version = kFormatVersion;
+  std::uint32_t version = kFileVersion;
   std::uint64_t salt = 0;
   replication::CheckpointInfo info;
 };

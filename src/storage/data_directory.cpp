@@ -5,12 +5,27 @@
 
 #include <fstream>
 
-#include "storage/frame.h"
-
 namespace firmdb::storage {
 namespace {
 
 using std::filesystem::path;
+
+/// Raise it whenever an earlier build could not read a log entry or a snapshot of this one.
+constexpr int kFormatVersion = 2;
+constexpr int kOldestFormatVersion = 1;
+constexpr const char* kIdentityFileName = "IDENTITY";
+
+std::string format_identity(const FileLogStoreOptions& options, int version = kFormatVersion) {
+  return fmt::format("FirmDB format {}, cluster \"{}\", site {}, replica {}, replica count {}",
+                     version, absl::Utf8SafeCEscape(options.cluster_name), options.node.site,
+                     options.node.replica, options.replica_count);
+}
+
+std::string read_identity(const FileLogStoreOptions& options) {
+  std::string identity;
+  std::getline(std::ifstream(path(options.directory) / kIdentityFileName), identity);
+  return identity;
+}
 
 void create_directory_durably(const path& directory) {
   if (!std::filesystem::exists(directory)) {
@@ -20,7 +35,9 @@ void create_directory_durably(const path& directory) {
   }
 }
 
-void write_identity(const path& identity_path, const std::string& identity) {
+void write_identity(const FileLogStoreOptions& options) {
+  const std::string identity = format_identity(options);
+  const path identity_path = path(options.directory) / kIdentityFileName;
   const path temporary_path = identity_path.string() + ".tmp";
   const File file = File::open_direct(temporary_path);
   AlignedBuffer block;
@@ -41,21 +58,23 @@ File open_data_directory(const FileLogStoreOptions& options) {
   if (!directory.try_lock()) {
     throw std::runtime_error("it is locked by another process");
   }
-  const std::string expected =
-      fmt::format("FirmDB format {}, cluster \"{}\", site {}, replica {}, replica count {}",
-                  kFormatVersion, absl::Utf8SafeCEscape(options.cluster_name), options.node.site,
-                  options.node.replica, options.replica_count);
-  const path identity_path = directory_path / "IDENTITY";
-  if (!std::filesystem::exists(identity_path)) {
-    write_identity(identity_path, expected);
+  if (!std::filesystem::exists(directory_path / kIdentityFileName)) {
+    write_identity(options);
   }
-  std::string stored;
-  std::getline(std::ifstream(identity_path), stored);
-  if (stored != expected) {
-    throw std::runtime_error(
-        fmt::format("its IDENTITY file says [{}], but this node is [{}]", stored, expected));
+  const std::string stored = read_identity(options);
+  for (int version = kOldestFormatVersion; version <= kFormatVersion; ++version) {
+    if (stored == format_identity(options, version)) {
+      return directory;
+    }
   }
-  return directory;
+  throw std::runtime_error(fmt::format("its IDENTITY file says [{}], but this node is [{}]", stored,
+                                       format_identity(options)));
+}
+
+void upgrade_format_version(const FileLogStoreOptions& options) {
+  if (read_identity(options) != format_identity(options)) {
+    write_identity(options);
+  }
 }
 
 }  // namespace firmdb::storage

@@ -69,6 +69,7 @@ class DirectoryStore final : public FileLogStore {
         std::filesystem::remove(path);
       }
     }
+    upgrade_format_version(options);
     directory_.sync_contents();
     recovered_log_ = std::move(log_scan.log);
     checkpoints_.emplace(options.directory, std::move(checkpoint_scan.latest), background_);

@@ -9,7 +9,8 @@
 namespace firmdb::storage {
 
 inline constexpr std::size_t kFrameHeaderBytes = 24;
-inline constexpr std::uint32_t kFormatVersion = 1;
+/// Covers headers and frames. The version in data_directory.cpp also covers their payloads.
+inline constexpr std::uint32_t kFileVersion = 1;
 
 /// A random non-zero value that distinguishes a file's frames from those of its earlier uses.
 std::uint64_t generate_salt();
@@ -30,7 +31,7 @@ template <typename Header>
 std::optional<Header> parse_header(ByteView bytes) {
   const std::optional<ByteView> payload = parse_frame(bytes, Header::kMagic);
   const std::optional<Header> header = payload ? decode_bytes<Header>(*payload) : std::nullopt;
-  return header && header->version == kFormatVersion ? header : std::nullopt;
+  return header && header->version == kFileVersion ? header : std::nullopt;
 }
 
 /// True if the file that starts with `bytes` has no header, as opposed to a corrupt one.

@@ -22,7 +22,7 @@ struct SegmentEnd {
 struct SegmentHeader {
   static constexpr std::uint64_t kMagic = 0x474F4C5F4D524946;  // "FIRM_LOG"
 
-  std::uint32_t version = kFormatVersion;
+  std::uint32_t version = kFileVersion;
   std::uint64_t sequence = 0;
   std::uint64_t salt = 0;
   SegmentEnd previous;

@@ -3,6 +3,7 @@
 import ipaddress
 import os
 import re
+import shutil
 import subprocess
 import tempfile
 import unittest
@@ -64,12 +65,18 @@ class ClusterTestCase(unittest.TestCase):
 
     @classmethod
     def setUpClass(cls) -> None:
+        cls.start_cluster()
+        result = cls.run_sql("-c", SCHEMA)
+        assert result.returncode == 0, result.stderr
+
+    @classmethod
+    def start_cluster(cls, data_archive: Path | None = None) -> None:
         cls.directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         cls.cluster_file = cls.directory / "cluster.toml"
         cls.cluster_file.write_text(format_cluster_file())
+        if data_archive:
+            shutil.unpack_archive(data_archive, cls.directory)
         cls.start_service("Ready", "up", "--gateway-port=0", "--dashboard-port=0")
-        result = cls.run_sql("-c", SCHEMA)
-        assert result.returncode == 0, result.stderr
 
     @classmethod
     def start_service(cls, ready_pattern: str, *arguments: str) -> re.Match[str]:

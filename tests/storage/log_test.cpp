@@ -106,7 +106,7 @@ TEST_F(LogTest, DropsATornTailWithoutAWarning) {
 TEST_F(LogTest, KeepsThePrefixBeforeACorruptFrame) {
   for (const std::size_t segment_bytes : {16384, 1 << 20}) {
     options_.segment_bytes = segment_bytes;
-    options_.directory = root_ / std::to_string(segment_bytes);
+    options_.directory = root_.get_path() / std::to_string(segment_bytes);
     reopen_store();
     write_entries(1, 1, 50);
     corrupt_text("<1:20>");
@@ -181,6 +181,42 @@ TEST_F(LogTest, RefusesALockedOrForeignDirectory) {
   options_.replica_count = 3;
   options_.cluster_name = "other";
   EXPECT_THAT(try_reopen(), HasSubstr("cluster \"grid\""));
+}
+
+class FormatVersionTest : public StoreFixture {
+ protected:
+  FormatVersionTest() {
+    options_.replica_count = 1;
+    reopen_store();
+    write_entries(1, 1, 3);
+  }
+
+  static std::string format_identity(int version) {
+    return "FirmDB format " + std::to_string(version) +
+           ", cluster \"grid\", site 4, replica 1, replica count 1\n";
+  }
+
+  std::filesystem::path identity_path_ = std::filesystem::path(options_.directory) / "IDENTITY";
+};
+
+TEST_F(FormatVersionTest, UpgradesVersion1) {
+  test_support::write_file(identity_path_, format_identity(1));
+  reopen_store();
+  EXPECT_EQ(read_entry(1, 3), make_payload(1, 3));
+  EXPECT_EQ(test_support::read_file(identity_path_), format_identity(2));
+}
+
+TEST_F(FormatVersionTest, KeepsVersion1IfRecoveryFails) {
+  test_support::write_file(identity_path_, format_identity(1));
+  corrupt_text("<1:1>");
+  EXPECT_NE(try_reopen(), "");
+  EXPECT_EQ(test_support::read_file(identity_path_), format_identity(1));
+}
+
+TEST_F(FormatVersionTest, RefusesALaterVersion) {
+  test_support::write_file(identity_path_, format_identity(3));
+  EXPECT_THAT(try_reopen(), testing::AllOf(HasSubstr("format 3"), HasSubstr("format 2")));
+  EXPECT_EQ(test_support::read_file(identity_path_), format_identity(3));
 }
 
 }  // namespace

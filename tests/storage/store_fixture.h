@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "storage/file_log_store.h"
+#include "tests/support/temporary_directory.h"
 
 namespace firmdb::storage {
 
@@ -19,17 +20,11 @@ using replication::Term;
 class StoreFixture : public testing::Test {
  protected:
   StoreFixture() {
-    std::string pattern = testing::TempDir() + "firmdb-storage-XXXXXX";
-    root_ = ::mkdtemp(pattern.data());
-    options_ = {.directory = root_ / "site" / "node",
+    options_ = {.directory = root_.get_path() / "site" / "node",
                 .cluster_name = "grid",
                 .node = {4, 1},
                 .replica_count = 3,
                 .segment_bytes = 16384};
-  }
-  ~StoreFixture() override {
-    store_.reset();
-    std::filesystem::remove_all(root_);
   }
 
   /// Closes the store, if it is open, and opens it. Returns the error message, or "".
@@ -104,8 +99,7 @@ class StoreFixture : public testing::Test {
   /// The file that contains `text`, and the offset of `text` in it.
   [[nodiscard]] std::pair<std::filesystem::path, std::size_t> find_text(ByteView text) const {
     for (const auto& item : std::filesystem::directory_iterator(options_.directory)) {
-      std::ifstream stream(item.path(), std::ios::binary);
-      const Bytes contents(std::istreambuf_iterator<char>(stream), {});
+      const Bytes contents = test_support::read_file(item.path());
       if (const std::size_t offset = contents.find(text); offset != Bytes::npos) {
         return {item.path(), offset};
       }
@@ -119,7 +113,7 @@ class StoreFixture : public testing::Test {
     stream.seekp(static_cast<std::streamoff>(offset)).put('!');
   }
 
-  std::filesystem::path root_;
+  test_support::TemporaryDirectory root_;
   FileLogStoreOptions options_;
   std::unique_ptr<FileLogStore> store_;
   replication::RecoveredLog recovered_;
