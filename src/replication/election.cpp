@@ -83,7 +83,7 @@ void Election::on_vote_request(ReplicaIndex candidate, const VoteRequest& reques
     vote_->has_weaker_rival =
         vote_->has_weaker_rival || std::pair(request.last_position, context_.self) <
                                        std::pair(context_.log.get_last_position(), candidate);
-  } else if (!voted_for_ && !pre_vote_ && !is_impaired_ && last_leader_ != context_.self) {
+  } else if (!voted_for_ && !pre_vote_ && !is_impaired_) {
     // The log of `candidate` is too short, so its election may fail.
     start_pre_vote();
   }
@@ -140,8 +140,9 @@ void Election::answer_pre_vote_request(ReplicaIndex candidate, const VoteRequest
   if (request.last_position < threshold || (pre_vote_ && request.last_position == threshold &&
                                             get_rank(context_.self) < get_rank(candidate) &&
                                             now < pre_vote_->started_at + get_stagger_interval())) {
-    if (pre_vote_) {
-      // The request shows that `candidate` would grant this replica's.
+    if (pre_vote_ && request.token != granted_pre_vote_token_) {
+      // The request shows that `candidate` would grant this replica's, unless a grant is in
+      // transit.
       pre_vote_->grants.set(candidate);
     }
     return;
@@ -151,6 +152,7 @@ void Election::answer_pre_vote_request(ReplicaIndex candidate, const VoteRequest
     yield_until_ = now + 2 * get_stagger_interval();
     pre_vote_.reset();
   }
+  granted_pre_vote_token_ = request.token;
   context_.send_message(candidate, VoteGrant{request.token, true}, kVoteSend);
 }
 
@@ -254,7 +256,10 @@ int Election::get_rank(ReplicaIndex replica) const {
 RunningTime Election::get_deadline() const {
   const int replica_count = static_cast<int>(context_.peers.size()) + 1;
   const int slot = get_rank(context_.self) + (is_impaired_ ? 2 * replica_count : 0);
-  return std::max(timer_start_ + context_.health.get_silence_timeout() + get_delay_allowance() +
+  // A delayed heartbeat needs no allowance here, because the pre-vote's round trip provides it.
+  const Duration allowance =
+      last_leader_term_ == context_.log.get_term() ? Duration() : get_delay_allowance();
+  return std::max(timer_start_ + context_.health.get_silence_timeout() + allowance +
                       slot * get_stagger_interval(),
                   yield_until_.value_or(RunningTime{}));
 }

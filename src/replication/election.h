@@ -73,6 +73,7 @@ class Election {
   std::optional<ReplicaIndex> voted_for_;
   /// The token of a granted request whose reply waits for the term to be durable.
   std::optional<Token> unsent_grant_;
+  std::optional<Token> granted_pre_vote_token_;
   /// Both can be open: a candidate that times out still accepts late votes.
   std::optional<Ballot> pre_vote_;
   std::optional<Ballot> vote_;

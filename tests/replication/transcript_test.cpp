@@ -32,6 +32,24 @@ TEST_F(TranscriptTest, CountsAPreVoteRequestWithAShorterLogAsAGrant) {
   EXPECT_FALSE(find_sent<VoteRequest>(2).value().is_pre_vote);
 }
 
+TEST_F(TranscriptTest, DoesNotCountAPreVoteRequestThatItHasGranted) {
+  answer_probe(wait_for_probe(), 0);
+  receive_message(2, 1, Append{}, 8ms);
+  const VoteRequest request{.token = 7, .is_pre_vote = true};
+  receive_message(1, 1, request, kBeforeSync);
+  ASSERT_TRUE(find_sent<VoteGrant>(1));
+  shard_.wait_until([&] { return find_sent<VoteRequest>(1).has_value(); });
+  receive_message(1, 1, request, kBeforeSync);
+  EXPECT_EQ(machine_.node->get_replica().get_term(), Term{1});
+}
+
+TEST_F(TranscriptTest, LeaderDeposedByAShorterLogCampaignsWithoutATimeout) {
+  answer_probe(wait_for_probe(), 1);
+  win_election(1);
+  receive_message(2, 3, VoteRequest{}, kBeforeSync);
+  EXPECT_TRUE(find_sent<VoteRequest>(2));
+}
+
 TEST_F(TranscriptTest, ReordersAppendsAndConfirmsBeforeTheSync) {
   answer_probe(wait_for_probe(), 0);
   receive_message(1, 1,
