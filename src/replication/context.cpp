@@ -33,7 +33,6 @@ Context::Context(NodeId node, ReplicaIndex replica_count, const ReplicaOptions& 
       network_(network),
       random_(random_seed),
       token_(draw_nonce()),
-      first_valid_token_(token_),
       restart_epoch_(draw_nonce()) {}
 
 std::size_t Context::get_backlog_bytes(ReplicaIndex peer) const {
@@ -67,12 +66,13 @@ bool Context::observe_restart_epoch(ReplicaIndex peer, std::uint64_t epoch) {
   if (std::exchange(peer_epochs_[peer], epoch) == epoch) {
     return false;
   }
-  first_valid_token_ = issue_token();
+  epoch_tokens_[peer] = issue_token();
   return true;
 }
 
 void Context::observe_incarnation(ReplicaIndex peer, std::uint64_t incarnation) {
-  if (std::exchange(peer_incarnations_[peer], incarnation) != incarnation) {
+  // One of three replicas recovers only after both peers have seen its new epoch.
+  if (std::exchange(peer_incarnations_[peer], incarnation) != incarnation && peers.size() > 2) {
     change_restart_epoch();
   }
 }

@@ -63,9 +63,12 @@ class Context {
 
   Token issue_token() { return ++token_; }
   [[nodiscard]] Token get_token() const { return token_; }
-  /// True if `token` was issued after the last change of a peer's restart epoch.
+  /// The token that was issued at the last change of the restart epoch of `peer`. A reply of `peer`
+  /// counts only in a quorum whose replies all echo this token or a later one.
+  [[nodiscard]] Token get_epoch_token(ReplicaIndex peer) const { return epoch_tokens_[peer]; }
+  /// True if a reply with `token` counts in any quorum.
   [[nodiscard]] bool is_token_valid(Token token) const {
-    return token >= first_valid_token_ && token <= token_;
+    return token >= std::ranges::max(epoch_tokens_) && token <= token_;
   }
   [[nodiscard]] bool is_restart_epoch_current(ReplicaIndex peer, std::uint64_t epoch) const {
     return peer_epochs_[peer] == epoch;
@@ -75,10 +78,10 @@ class Context {
     constexpr std::uint64_t kMaxChangeCount = 1024;
     return epoch < peer_epochs_[peer] && peer_epochs_[peer] - epoch <= kMaxChangeCount;
   }
-  /// Returns true if the epoch changed. The caller must then discard all votes and
-  /// acknowledgements, because their senders may have restarted and forgotten them.
+  /// Returns true if the epoch changed. The caller must then discard all votes, and the
+  /// acknowledgement of `peer`, because their senders may have restarted and forgotten them.
   bool observe_restart_epoch(ReplicaIndex peer, std::uint64_t epoch);
-  /// Changes this replica's restart epoch if `incarnation` is new.
+  /// Changes this replica's restart epoch if `incarnation` is new and another peer may not know it.
   void observe_incarnation(ReplicaIndex peer, std::uint64_t incarnation);
   /// Makes the peers discard this replica's earlier votes and acknowledgements.
   void change_restart_epoch() { ++restart_epoch_; }
@@ -111,7 +114,7 @@ class Context {
   std::mt19937_64 random_;
   ByteWriter buffer_;
   Token token_;
-  Token first_valid_token_;
+  PerReplica<Token> epoch_tokens_{};
   std::uint64_t restart_epoch_;
   PerReplica<std::uint64_t> peer_epochs_{};
   PerReplica<std::uint64_t> peer_incarnations_{};

@@ -36,7 +36,7 @@ void FollowerStream::on_ack(const Ack& ack) {
   if (ack.readiness != Readiness::kRecovering) {
     last_voter_contact_ = last_contact_;
   }
-  if (!context_.is_token_valid(ack.token)) {
+  if (ack.token < context_.get_epoch_token(peer_) || ack.token > context_.get_token()) {
     return;
   }
   ack_ = ack;

@@ -35,6 +35,23 @@ Value Leader::get_quorum_value(Value own_value, Getter get_value) const {
   return values[context_.quorum_size - 1];
 }
 
+// Invariant: a follower that has answered a restarted peer has a new epoch, so its acknowledgement
+// is never combined with one of that peer's earlier incarnation.
+template <typename Value>
+Value Leader::get_acknowledged_value(Value own_value, Value Ack::* field) const {
+  Value value = streams_.empty() ? own_value : Value{};
+  for (const FollowerStream& latest : streams_) {
+    const Token token = context_.get_epoch_token(latest.get_peer());
+    const auto get_value = [&](const FollowerStream& stream) {
+      const Ack& ack = stream.get_voter_ack();
+      return context_.get_epoch_token(stream.get_peer()) <= token && ack.token >= token ? ack.*field
+                                                                                        : Value{};
+    };
+    value = std::max(value, get_quorum_value(own_value, get_value));
+  }
+  return value;
+}
+
 void Leader::propose_entry(ByteView payload) {
   EntryLog& log = context_.log;
   log.append_entry({log.get_term(), log.get_last_index() + 1}, payload);
@@ -46,20 +63,13 @@ void Leader::propose_entry(ByteView payload) {
 }
 
 void Leader::on_ack(ReplicaIndex peer, const Ack& ack) {
-  streams_[peer < context_.self ? peer : peer - 1].on_ack(ack);
+  get_stream(peer).on_ack(ack);
   confirm_round();
 }
 
-void Leader::discard_acks() {
-  for (FollowerStream& stream : streams_) {
-    stream.discard_ack();
-  }
-}
-
 void Leader::confirm_round() {
-  const auto get_token = [](const FollowerStream& stream) { return stream.get_voter_ack().token; };
   if (rounds_.confirmed != rounds_.started &&
-      get_quorum_value(context_.get_token(), get_token) >= round_token_) {
+      get_acknowledged_value(context_.get_token(), &Ack::token) >= round_token_) {
     rounds_.confirmed = rounds_.started;
     context_.request_poll();
   }
@@ -67,9 +77,8 @@ void Leader::confirm_round() {
 
 void Leader::advance_commit_index() {
   EntryLog& log = context_.log;
-  const LogIndex durable_index = get_quorum_value(
-      log.get_durable_index(),
-      [](const FollowerStream& stream) { return stream.get_voter_ack().durable_index; });
+  const LogIndex durable_index =
+      get_acknowledged_value(log.get_durable_index(), &Ack::durable_index);
   // An entry of an earlier term can be on a majority and still be replaced.
   if (durable_index >= first_index_) {
     log.raise_commit_index(durable_index);

@@ -22,7 +22,7 @@ class Leader {
 
   void propose_entry(ByteView payload);
   void on_ack(ReplicaIndex peer, const Ack& ack);
-  void discard_acks();
+  void discard_ack(ReplicaIndex peer) { get_stream(peer).discard_ack(); }
   void advance_commit_index();
   void send_messages();
   /// Flushes the log, unless leader_sync_interval defers that.
@@ -61,6 +61,12 @@ class Leader {
   /// The greatest value that a majority has reached.
   template <typename Value, typename Getter>
   Value get_quorum_value(Value own_value, Getter get_value) const;
+  /// The same for a `field` of acknowledgements that no restart separates.
+  template <typename Value>
+  Value get_acknowledged_value(Value own_value, Value Ack::* field) const;
+  FollowerStream& get_stream(ReplicaIndex peer) {
+    return streams_[peer < context_.self ? peer : peer - 1];
+  }
   void confirm_round();
   [[nodiscard]] std::size_t count_current_followers() const;
   [[nodiscard]] RunningTime get_quorum_contact() const;

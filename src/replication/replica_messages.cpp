@@ -48,7 +48,7 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
   }
 }
 
-// Another restart epoch discards all votes and acknowledgements. Ignoring the message that has it
+// Another restart epoch discards all votes. Ignoring the message that has it
 // is as safe as losing it.
 bool ReplicaCore::should_ignore_epoch(ReplicaIndex from, const Message& message) const {
   return context_.is_restart_epoch_outdated(from, message.header.restart_epoch) ||
@@ -60,7 +60,7 @@ void ReplicaCore::handle_epoch_change(ReplicaIndex peer) {
   recovery_.on_epoch_changed(now_.monotonic);
   election_.discard_grants();
   if (auto* leader = std::get_if<Leader>(&role_)) {
-    leader->discard_acks();
+    leader->discard_ack(peer);
   }
   // Two incarnations of a source can have different checkpoints at one position.
   const auto* receiver = std::get_if<CopyReceiver>(&role_);

@@ -113,7 +113,7 @@ TEST(FailoverTest, HandoverReplacesAPausedSuccessor) {
 }
 
 TEST(FailoverTest, DeadLeaderAcrossSites) {
-  EXPECT_LE(measure_failover(crash_leader, {.round_trip = 10ms, .jitter = 200us}), 70ms);
+  EXPECT_LE(measure_failover(crash_leader, {.round_trip = 10ms, .jitter = 200us}), 50ms);
 }
 
 TEST(FailoverTest, LateDuplicatesDoNotHideADeadLeader) {
@@ -135,7 +135,21 @@ TEST(FailoverTest, RestartOfTheOldLeaderDoesNotDelayTheElection) {
     shard.scheduler.schedule_after(shard.random.draw_duration(15ms, 50ms),
                                    [&leader] { leader.start_node(); });
   };
-  EXPECT_LE(measure_failover(restart_leader, {.round_trip = 10ms, .jitter = 200us}), 56ms);
+  EXPECT_LE(measure_failover(restart_leader, {.round_trip = 10ms, .jitter = 200us}), 50ms);
+}
+
+TEST(FailoverTest, RestartOfAFollowerDelaysCommitsOnlyWithFiveReplicas) {
+  TestShardOptions options{.round_trip = 10ms, .jitter = 50us};
+  for (options.seed = 1; options.seed <= 20; ++options.seed) {
+    options.replica_count = options.seed % 2 == 0 ? 3 : 5;
+    TestShard shard(options);
+    shard.scheduler.run_for(shard.random.draw_duration(500ms, 600ms));
+    Machine& follower = shard.get_peer(shard.wait_until_stable());
+    follower.crash_node();
+    follower.start_node();
+    EXPECT_LE(shard.measure_commit_gap(300ms).count(), options.replica_count == 3 ? 2'000 : 13'000);
+    EXPECT_EQ(follower.get_role(), "follower");
+  }
 }
 
 TEST(FailoverTest, RepeatedCrashesDoNotRaiseTheTimeout) {
@@ -277,6 +291,32 @@ TEST_F(StabilityTest, TimeoutRisesOnSaturatedCoresAndDecays) {
   Machine& leader = shard_.wait_until_stable();
   leader.crash_node();
   EXPECT_LE(shard_.wait_for_failover(leader), 15ms);
+}
+
+TEST_F(StabilityTest, RelaxedTimeoutsTolerateAStallAndTripleTheFailoverTime) {
+  const auto set_timeouts_relaxed = [&](bool is_relaxed) {
+    for (Machine& machine : shard_.machines) {
+      machine.node->get_replica().set_timeouts_relaxed(is_relaxed);
+    }
+    shard_.scheduler.run_for(100ms);
+  };
+  set_timeouts_relaxed(true);
+  leader_.process.pause();
+  shard_.scheduler.run_for(20ms);
+  leader_.process.resume();
+  shard_.scheduler.run_for(100ms);
+  EXPECT_EQ(shard_.checker.get_leader_count(), 1);
+
+  leader_.process.pause();
+  const Duration relaxed_time = shard_.wait_for_failover(leader_);
+  EXPECT_GE(relaxed_time, 29ms);
+  EXPECT_LE(relaxed_time, 35ms);
+
+  leader_.process.resume();
+  set_timeouts_relaxed(false);
+  Machine& successor = shard_.wait_until_stable();
+  successor.crash_node();
+  EXPECT_LE(shard_.wait_for_failover(successor), 15ms);
 }
 
 TEST_F(StabilityTest, ContentionThatHitsTheLeaderHardestDoesNotRotateLeadership) {
