@@ -15,6 +15,7 @@ mtype = {
   witnesses_ignore_ballot_0, two_partners, learn_despite_promise, witness_forgets_before_home,
   no_witness_recovery, no_home_ballot, override_after_own_ballot, override_at_second_witness,
   first_witness_announces_abort, unlogged_ballot_without_acceptance, commit_despite_promise,
+  commit_after_revocation,
   /* Cases. */
   deposed_leader_aborts, accepted_fenced_and_silent, prepare_follows_abort, retry_races_attempt,
   parent_lost_after_child_started, decision_collected_while_paused,
@@ -48,7 +49,7 @@ mtype = {
 
 #define ATTEMPT_STEPS(a) \
   STEP(accept_commit, a) STEP(forget_at_home, a) STEP(send_unlogged_ballot, a) \
-  STEP(request_recovery, a) STEP(start_ballot, a, W1, W2, 0, MAX_BALLOT) \
+  STEP(finish_promise, a) STEP(request_recovery, a) STEP(start_ballot, a, W1, W2, 0, MAX_BALLOT) \
   STEP(learn_at_home, a, COMMIT) STEP(learn_at_home, a, ABORT) \
   STEP(learn_at_witness, a, COMMIT) STEP(learn_at_witness, a, ABORT) \
   WITNESS_STEPS(a, W1) WITNESS_STEPS(a, W2) PARTICIPANT_STEPS(a, 0)

@@ -56,9 +56,18 @@ inline answer_forgotten(t, a) {
 
 #define can_revoke_attempt(t) (leader[t].state == proposed || leader[t].state == inherited)
 inline revoke_attempt(t) {
-  leader[t].state = revoking;
+  leader[t].state =
+    (t == current_term && OWN(t).decider[HOME].promised == 0 -> promising : revoking);
   WHEN(MUTATED(revoke_before_promise), send_revocation(leader[t].own_attempt));
   append_record(t, revoke_record, leader[t].own_attempt)
+}
+
+/* A deposed leader's revocation is the same as a delayed one. */
+#define can_finish_promise(a) \
+  (CURRENT.state == promising && CURRENT.own_attempt == a && attempt[a].decider[HOME].promised != 0)
+inline finish_promise(a) {
+  CURRENT.state = revoking;
+  send_revocation(a)
 }
 
 /* The remaining steps only append, so a deposed leader that takes them has no effect. */
@@ -67,7 +76,8 @@ inline revoke_attempt(t) {
 #define COMMIT_ACCEPTANCES 87380
 
 #define can_accept_commit(a) \
-  ((CURRENT.state == proposed || \
+  ((CURRENT.state == proposed || CURRENT.state == promising || \
+    (CURRENT.state == revoking && MUTATED(commit_after_revocation)) || \
     (CURRENT.state == inherited && \
      (attempt[a].decider[HOME].promised == 0 || MUTATED(commit_despite_promise)))) && \
    CURRENT.own_attempt == a && \

@@ -41,6 +41,7 @@ inline settle_with_home(a, w) {
   RUN(abort_attempt, current_term);
   RUN(revoke_attempt, current_term);
   apply_all_records();
+  RUN(finish_promise, a);
   send_home_state(a);
   RUN(receive_proposal, a, w, 1);
   RUN(receive_proposal, a, w, 3);

@@ -13,7 +13,7 @@
 /* The progress check may use two more ballots than the largest MAX_BALLOT. */
 #define BALLOT_SLOTS 8
 
-mtype:phase = { idle, voting, proposed, committing, inherited, revoking, answered };
+mtype:phase = { idle, voting, proposed, committing, inherited, promising, revoking, answered };
 mtype:record = { attempt_record, commit_record, revoke_record, forget_record, parent_record,
                  child_abort_record };
 

@@ -34,8 +34,7 @@ class SiteRouter {
   void set_own_term(state::Term term);
 
   /// With `is_for_all_replicas`, the followers get the message too and keep it for their next
-  /// leader. Beyond kMaxBroadcastCount messages in a heartbeat interval, or in overload, only the
-  /// leader gets it.
+  /// leader. Beyond a limit for each heartbeat interval, only the leader gets it.
   template <typename Body>
   void send_message(SiteId site, const Body& body, const SendOptions& options,
                     bool is_for_all_replicas = false) {
@@ -44,9 +43,9 @@ class SiteRouter {
     } else if (site < peers_.size()) {
       mark_needed(site);
       encode_envelope(body);
-      transmit_envelope(
-          site, options,
-          is_for_all_replicas && !node_.is_overloaded && broadcast_count_++ < kMaxBroadcastCount);
+      const std::size_t limit =
+          node_.is_overloaded ? kMaxOverloadedBroadcastCount : kMaxBroadcastCount;
+      transmit_envelope(site, options, is_for_all_replicas && broadcast_count_++ < limit);
     }
   }
 
@@ -93,6 +92,7 @@ class SiteRouter {
 
  private:
   static constexpr std::size_t kMaxBroadcastCount = 256;
+  static constexpr std::size_t kMaxOverloadedBroadcastCount = 32;
 
   struct Peer {
     state::Term term{};

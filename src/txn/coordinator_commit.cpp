@@ -204,6 +204,7 @@ void Coordinator::propose_commit(Transaction& transaction) {
 
 void Coordinator::handle_report(SiteId witness, const site::BallotMessage& report) {
   const std::optional<state::Acceptance>& accepted = report.input.accepted;
+  bool can_cancel_revocation = false;
   // Invariant: once a witness has accepted commit in any ballot, only home can bring about abort.
   if (accepted && accepted->commit) {
     Transaction* transaction = find_attempt(report.attempt);
@@ -215,8 +216,11 @@ void Coordinator::handle_report(SiteId witness, const site::BallotMessage& repor
       }
       accept_commit(*transaction);
     }
+    can_cancel_revocation = transaction != nullptr && transaction->phase == Phase::kRevoking &&
+                            get_time() <= transaction->attempt.header.deadline;
   }
-  if (report.input.promised == state::kCommitBallot && report.attempt.term == context_.term) {
+  if (report.input.promised == state::kCommitBallot && report.attempt.term == context_.term &&
+      !can_cancel_revocation) {
     return;
   }
   settler_.handle_report(witness, report);

@@ -79,8 +79,7 @@ void Settler::start_revocations() {
         attempt->decider.is_chosen) {
       continue;
     }
-    if (settlement->stage == Stage::kUnpromised) {
-      settlement->stage = Stage::kRevoking;
+    if (settlement->stage == Stage::kUnrevoked) {
       append_step(attempt->record.header, BallotStep::kAccept, kRevoked, context_.get_site());
     } else {
       send_first_revocations(*attempt, *settlement);
@@ -96,6 +95,7 @@ void Settler::send_first_revocations(const HomeAttempt& attempt, Settlement& set
     settlement.stage = Stage::kRecovering;
     return;
   }
+  settlement.stage = std::max(settlement.stage, Stage::kRevoking);
   const state::AttemptHeader& header = attempt.record.header;
   for (const SiteId witness : header.witnesses) {
     send_revocation(attempt, witness);
@@ -105,7 +105,8 @@ void Settler::send_first_revocations(const HomeAttempt& attempt, Settlement& set
   }
 }
 
-// Invariant: a revocation follows a logged promise, so no later leader accepts commit.
+// Invariant: a revocation follows a logged promise, so no later leader accepts commit. None is sent
+// in Stage::kLearned, whose record may choose commit.
 void Settler::send_revocation(const HomeAttempt& attempt, SiteId witness) {
   if (attempt.decider.promised == state::kCommitBallot) {
     return;
@@ -191,7 +192,7 @@ void Settler::handle_report(SiteId witness, const site::BallotMessage& report) {
       (witness == header.witnesses.back() && other.has_accepted_abort())) {
     announce_outcome(*attempt, other);
     learn_outcome(header, other, witness);
-  } else if (settlement != nullptr && settlement->stage == Stage::kUnpromised) {
+  } else if (settlement != nullptr && settlement->stage == Stage::kUnrevoked) {
     // Invariant: once a witness has accepted commit in any ballot, only home can bring about abort.
     if (other.accepted && other.accepted->commit) {
       learn_outcome(header, other, witness);
@@ -301,6 +302,7 @@ void Settler::resend_to_site(SiteId site) {
     if (contains_site(settlement.unacknowledged, site)) {
       send_resolve(site, make_resolve(*attempt), 0);
     } else if (attempt != nullptr && !attempt->decider.is_chosen &&
+               settlement.stage != Stage::kLearned &&
                contains_site(attempt->record.header.witnesses, site)) {
       send_revocation(*attempt, site);
     }

@@ -33,8 +33,8 @@ class Settler {
 
  private:
   enum class Stage : std::uint8_t {
-    /// No leader of home has promised a ballot above 0, so home can still accept commit.
-    kUnpromised,
+    /// No leader of home has sent a revocation, so home can still accept commit.
+    kUnrevoked,
     /// Home uses kRevokeBallot and kOverrideBallot.
     kRevoking,
     /// Home may have sent a higher ballot.
@@ -47,7 +47,7 @@ class Settler {
     /// Once the outcome is chosen: the participants that have not acknowledged it.
     state::SiteList unacknowledged;
     state::Ballot highest_ballot = state::kOverrideBallot;
-    Stage stage = Stage::kUnpromised;
+    Stage stage = Stage::kUnrevoked;
     /// The witness of the latest ballot above kOverrideBallot whose promise home has appended.
     std::optional<SiteId> partner;
     bool has_learned_abort = false;

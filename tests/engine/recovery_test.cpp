@@ -142,6 +142,29 @@ TEST_F(RecoveryTest, NewHomeLeaderIgnoresAnAcceptanceAfterARevocation) {
   EXPECT_EQ(get_load(3, 0), kInitialLoad);
 }
 
+TEST_F(RecoveryTest, AcceptanceCancelsARevocationThatIsNotYetSent) {
+  faults.slow_disks(cluster.list_nodes_at(1), 27ms, 20ms);
+  pause_site(2);
+  const Submission call = submit_write(50ms);
+  run_until_sent<site::BallotMessage>(0);
+  faults.slow_disks(cluster.list_nodes_at(0), 15ms, 30ms);
+  EXPECT_THAT(wait_for_answer(call), is_committed());
+  EXPECT_EQ(get_counter("revocations"), 1);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
+}
+
+TEST_F(RecoveryTest, OverloadedParticipantAlsoAsksTheFollowersOfAWitness) {
+  submit_write(50ms);
+  run_until_sent<site::YesVote>(3);
+  pause_site(0);
+  get_leader(3).get_shard().set_cpu_contended(true);
+  run_until_sent<site::Recover>(3);
+  pause_site(3);
+  pause_leader(1);
+  run_for(20ms);
+  EXPECT_EQ(get_counter("witness_ballots"), 1);
+}
+
 TEST_F(RecoveryTest, SilentWitnessIsReplacedBeforeItIsUnreachable) {
   pause_site(1);
   run_for(50ms);
