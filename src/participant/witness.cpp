@@ -35,9 +35,7 @@ void Witness::handle_ballot(SiteId sender, const site::BallotMessage& request) {
       return;
     }
   }
-  const bool is_commit_proposal = request.step == BallotStep::kAccept && request.input.accepted &&
-                                  request.input.accepted->ballot == state::kCommitBallot;
-  if (is_commit_proposal &&
+  if (request.is_commit_proposal() &&
       request.deadline <= std::max(context_.node.now.wall, context_.log.get_horizon())) {
     return;
   }

@@ -16,7 +16,7 @@ Duration get_reply_timeout(const Context& context) {
 
 }  // namespace
 
-Leader::Leader(Context& context, ConfirmationRounds& rounds)
+Leader::Leader(Context& context, ConfirmationRounds& rounds, ByteView first_entry)
     : context_(context),
       rounds_(rounds),
       first_index_(context.log.get_last_index() + 1),
@@ -24,7 +24,7 @@ Leader::Leader(Context& context, ConfirmationRounds& rounds)
   for (const ReplicaIndex peer : context_.peers) {
     streams_.emplace_back(context_, peer);
   }
-  propose_entry({});
+  propose_entry(first_entry);
 }
 
 template <typename Value, typename Getter>

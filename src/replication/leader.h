@@ -17,8 +17,8 @@ struct ConfirmationRounds {
 
 class Leader {
  public:
-  /// Appends the empty entry that starts the term.
-  Leader(Context& context, ConfirmationRounds& rounds);
+  /// Appends `first_entry`, which starts the term.
+  Leader(Context& context, ConfirmationRounds& rounds, ByteView first_entry);
 
   void propose_entry(ByteView payload);
   void on_ack(ReplicaIndex peer, const Ack& ack);

@@ -51,7 +51,7 @@ struct TermNotice {};
 
 struct EntryView {
   Term term{};
-  /// Empty in the entry that starts a term.
+  /// May be empty in the entry that starts a term.
   ByteView payload;
 };
 

@@ -117,7 +117,7 @@ void ReplicaCore::poll_election() {
     start_election();
   } else if (outcome == Election::Outcome::kWonVote) {
     copy_sender_.cancel_copies();
-    role_.emplace<Leader>(context_, rounds_);
+    role_.emplace<Leader>(context_, rounds_, state_machine_.make_first_entry());
     elected_at_ = context_.get_time();
   }
 }

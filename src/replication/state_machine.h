@@ -21,6 +21,9 @@ class StateMachine {
   /// True while applied entries still need background work before this replica could serve them.
   [[nodiscard]] virtual bool has_pending_work() const { return false; }
 
+  /// The entry that starts a term which this replica has just won; it may be empty. Earlier entries
+  /// may be unapplied, so it must be valid in any state.
+  virtual Bytes make_first_entry() { return {}; }
   /// This replica leads `term`, has committed an entry in it and has applied all earlier entries.
   /// Until on_leadership_lost(), apply_entry() receives exactly its own proposals, in order.
   virtual void on_leadership_gained(Term term) = 0;

@@ -45,6 +45,16 @@ void Leader::queue_site_message(SiteId sender, site::Message&& message) {
   }
 }
 
+void Leader::handle_buffered_message(site::FailoverBuffer::Entry entry) {
+  const auto* ballot = std::get_if<site::BallotMessage>(&entry.message);
+  if (ballot != nullptr && entry.is_encoded) {
+    witness_.on_ballot_logged({*ballot, entry.sender},
+                              context_.state.witnessed_attempts.find(ballot->attempt)->decider);
+  } else {
+    queue_site_message(entry.sender, std::move(entry.message));
+  }
+}
+
 void Leader::handle_queued_messages() {
   for (const PrefetchStage stage : kPrefetchStages) {
     for (const auto& [sender, message] : queued_messages_) {

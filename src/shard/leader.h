@@ -13,6 +13,7 @@
 #include "shard/stream_service.h"
 #include "shard/table_service.h"
 #include "shard/transaction_service.h"
+#include "site/failover_buffer.h"
 
 namespace firmdb::shard {
 
@@ -32,6 +33,8 @@ class Leader final : public state::StateObserver {
 
   /// The message is handled with a batch of others, at the latest in the next poll.
   void queue_site_message(SiteId sender, site::Message&& message);
+  /// Call before the first poll. An encoded `entry` must be in the entry that started the term.
+  void handle_buffered_message(site::FailoverBuffer::Entry entry);
   /// `byte_count` is the size of the encoded request.
   void handle_client_request(PeerId peer, const std::string& role, protocol::Request& request,
                              std::size_t byte_count);

@@ -139,7 +139,7 @@ void ReplicatedShard::on_leadership_gained(state::Term term) {
   leader_ = std::make_unique<Leader>(
       LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
   for (site::FailoverBuffer::Entry& entry : failover_buffer_.take_entries(node_.now.monotonic)) {
-    leader_->queue_site_message(entry.sender, std::move(entry.message));
+    leader_->handle_buffered_message(std::move(entry));
   }
   announce_term();
 }

@@ -1,5 +1,7 @@
 #include "site/failover_buffer.h"
 
+#include "base/codec.h"
+
 namespace firmdb::site {
 namespace {
 
@@ -18,6 +20,31 @@ void FailoverBuffer::add_entry(Entry entry) {
     entries_.pop_front();
   }
   entries_.push_back(std::move(entry));
+}
+
+Bytes FailoverBuffer::encode_records(SiteId own_site, MonotonicTime now) {
+  ByteWriter records;
+  state::ClockRecord clock;
+  for (Entry& entry : entries_) {
+    const auto* resolve = std::get_if<Resolve>(&entry.message);
+    const auto* ballot = std::get_if<BallotMessage>(&entry.message);
+    entry.is_encoded =
+        entry.expires_at > now &&
+        (resolve != nullptr ||
+         (ballot != nullptr && ballot->attempt.home != own_site && !ballot->is_commit_proposal()));
+    if (entry.is_encoded && resolve != nullptr) {
+      encode_alternative<state::Record>(records, resolve->resolution);
+      // Invariant: every later vote proposes above a commit timestamp in the log.
+      clock.ceiling =
+          std::max(clock.ceiling, resolve->resolution.commit_timestamp.value_or(Timestamp{}));
+    } else if (entry.is_encoded) {
+      encode_alternative<state::Record>(records, state::BallotRecord{*ballot, entry.sender});
+    }
+  }
+  if (!records.empty()) {
+    encode_alternative<state::Record>(records, clock);
+  }
+  return Bytes(records.get_view());
 }
 
 std::deque<FailoverBuffer::Entry> FailoverBuffer::take_entries(MonotonicTime now) {

@@ -16,10 +16,15 @@ class FailoverBuffer {
     SiteId sender = 0;
     Message message;
     MonotonicTime expires_at;
+    /// The message's record is in the latest result of encode_records().
+    bool is_encoded = false;
   };
 
   /// Ignores a message that is no part of recovery. Beyond kCapacity, drops the oldest entry.
   void add_entry(Entry entry);
+  /// Returns a log entry with the decisions, and the ballot steps for `own_site` as a witness,
+  /// whose records do not depend on the state. It is empty if there are none.
+  Bytes encode_records(SiteId own_site, MonotonicTime now);
   /// Empties the buffer. Returns the entries that expire after `now`, in arrival order.
   std::deque<Entry> take_entries(MonotonicTime now);
 

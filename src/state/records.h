@@ -104,6 +104,10 @@ struct BallotRequest {
   Criticality criticality = 0;
   BallotStep step = BallotStep::kAccept;
   DeciderState input;
+
+  [[nodiscard]] bool is_commit_proposal() const {
+    return step == BallotStep::kAccept && input.accepted && input.accepted->ballot == kCommitBallot;
+  }
 };
 
 struct BallotRecord {

@@ -12,6 +12,13 @@ class RecoveryTest : public EngineTest {
   void pause_site(SiteId site) { faults.pause_nodes(cluster.list_nodes_at(site), 1s); }
   void pause_leader(SiteId site) { faults.pause_nodes({&get_leader(site)}, 1s); }
 
+  /// Returns when the next leader of `site` has just started to serve.
+  void replace_leader(SiteId site) {
+    faults.kill_nodes({&get_leader(site)}, 1s);
+    ASSERT_TRUE(cluster.get_scheduler().run_until(
+        [&] { return cluster.find_leader(site) != nullptr; }, 1s));
+  }
+
   /// Returns the time until `site` has a running leader without locks.
   Duration measure_release_time(SiteId site = 3) {
     const WallTime start_time = cluster.get_time();
@@ -79,6 +86,26 @@ TEST_F(RecoveryTest, FailoverOfTheParticipantLosesNoDecision) {
   EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
 }
 
+TEST_F(RecoveryTest, NewLeaderLogsABufferedDecisionInItsFirstEntry) {
+  submit_write(50ms);
+  run_until_sent<site::BallotMessage>(0);
+  pause_site(0);
+  run_until_sent<site::Resolve>(1);
+  replace_leader(3);
+  EXPECT_EQ(count_locks(3), 0);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
+}
+
+TEST_F(RecoveryTest, NewLeaderLogsABufferedBallotInItsFirstEntry) {
+  submit_write(50ms);
+  run_until_sent<site::Prepare>(0);
+  pause_site(0);
+  run_until_sent<site::BallotMessage>(1);
+  replace_leader(2);
+  pause_site(2);
+  EXPECT_LT(measure_release_time(), kRoundTrip);
+}
+
 TEST_F(RecoveryTest, SilentHomeLeavesTimeForAFailoverAtEachOtherSite) {
   const Submission call = submit_write(110ms);
   run_until_sent<site::BallotMessage>(0);
@@ -143,10 +170,10 @@ TEST_F(RecoveryTest, NewHomeLeaderIgnoresAnAcceptanceAfterARevocation) {
 }
 
 TEST_F(RecoveryTest, AcceptanceCancelsARevocationThatIsNotYetSent) {
-  faults.slow_disks(cluster.list_nodes_at(1), 27ms, 20ms);
   pause_site(2);
   const Submission call = submit_write(50ms);
   run_until_sent<site::BallotMessage>(0);
+  faults.slow_disks(cluster.list_nodes_at(1), 18ms, 10ms);
   faults.slow_disks(cluster.list_nodes_at(0), 15ms, 30ms);
   EXPECT_THAT(wait_for_answer(call), is_committed());
   EXPECT_EQ(get_counter("revocations"), 1);
