@@ -12,6 +12,10 @@ void check_timeliness(const Audit& audit);
 /// P1, P3 and P4: a replay in the serial order reproduces every result, change, guard failure and
 /// child, and the final rows.
 void check_serializability(const Audit& audit);
+/// P3: a client's transaction is serialized after the commits that the client had been answered
+/// with.
+void check_session_order(const Audit& audit);
+
 /// P3: every reading used was published, current in the serial order, and fresh.
 void check_readings(const Audit& audit);
 /// P4: children commit only after their parents, and rules fire as their repeat policy states.
@@ -22,8 +26,9 @@ void check_shedding_order(const Audit& audit);
 void check_streams(const Audit& audit);
 
 inline void check_history(const Audit& audit) {
-  for (const auto check : {check_atomicity, check_serializability, check_readings, check_triggers,
-                           check_streams, check_timeliness, check_shedding_order}) {
+  for (const auto check :
+       {check_atomicity, check_serializability, check_session_order, check_readings, check_triggers,
+        check_streams, check_timeliness, check_shedding_order}) {
     check(audit);
   }
 }

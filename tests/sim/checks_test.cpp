@@ -77,6 +77,12 @@ TEST_F(ChecksTest, DetectsAWrongFinalRow) {
   EXPECT_THAT(list_failed_checks(), Contains("P1.final_row"));
 }
 
+TEST_F(ChecksTest, DetectsACommitThatDoesNotFollowItsClientsPreviousOne) {
+  ClientTransaction& transaction = find_commit("set_tags");
+  transaction.session_timestamp = transaction.answer.value->timestamp;
+  EXPECT_THAT(list_failed_checks(), Contains("P3.session_order"));
+}
+
 TEST_F(ChecksTest, DetectsALateAnswer) {
   ClientTransaction& transaction = find_commit("set_tags");
   transaction.answer.completed_at = transaction.deadline + kAnswerGrace + 1us;
