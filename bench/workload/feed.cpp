@@ -29,9 +29,7 @@ Delivery make_delivery(const Trace& trace, SensorIndex sensor, Duration sampled_
 }
 
 Delivery make_event_start(const Trace& trace, const Event& event) {
-  Delivery delivery = make_delivery(trace, event.sensor, event.t0);
-  delivery.starts_event = true;
-  return delivery;
+  return make_delivery(trace, event.sensor, event.t0);
 }
 
 /// Visits the zero, one or two deliveries of a periodic sample.

@@ -19,8 +19,6 @@ struct Delivery {
   Duration delivered_at{};
   Duration sampled_at{};
   SensorIndex sensor = 0;
-  /// The first reading of an event.
-  bool starts_event = false;
 
   auto operator<=>(const Delivery&) const = default;
 };

@@ -69,8 +69,6 @@ struct ExpectedChild {
   Arguments arguments;
   /// nullopt: the parent's home.
   std::optional<std::int64_t> home;
-  /// This child is the contingency of the one before it.
-  bool is_contingency = false;
 };
 
 /// One transaction's private copy of the database, and its other effects.

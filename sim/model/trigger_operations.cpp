@@ -40,7 +40,7 @@ std::int64_t trigger_contingency(ModelTransaction& transaction, const Arguments&
   Arguments rotated = arguments.rotate_keys();
   transaction.children.push_back({"transfer_balance", rotated, arguments.first.site});
   rotated.amount = 0;
-  transaction.children.push_back({"set_tags", rotated, arguments.first.site, true});
+  transaction.children.push_back({"set_tags", rotated, arguments.first.site});
   return arguments.amount;
 }
 

@@ -2,10 +2,11 @@
 
 #include <xxhash.h>
 
+#include "base/milliseconds.h"
+
 namespace firmdb::sim {
 
 std::string format_time(WallTime time) {
-  using Milliseconds = std::chrono::duration<double, std::milli>;
   return fmt::format("{:.3f}", Milliseconds(std::max(time, WallTime{}) - kStartTime).count());
 }
 
