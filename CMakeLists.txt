@@ -12,7 +12,7 @@ find_package(fmt REQUIRED)
 find_package(Threads REQUIRED)
 include(cmake/PrecompiledHeaders.cmake)
 
-firmdb_add_subdirectories(src/* sim bench python audit)
+firmdb_add_subdirectories(src/* sim bench python audit experiments/*)
 firmdb_enable_lto(firmdb firmdb-bench)
 include(cmake/Install.cmake)
 

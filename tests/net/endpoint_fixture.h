@@ -2,13 +2,13 @@
 #pragma once
 
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <list>
 #include <thread>
 
 #include "net/clocks.h"
 #include "net/endpoint.h"
+#include "tests/support/temporary_directory.h"
 
 namespace firmdb::net {
 
@@ -52,8 +52,6 @@ struct TestProcess : RecordingActor {
 
 class EndpointTest : public testing::Test {
  protected:
-  ~EndpointTest() override { std::filesystem::remove_all(directory_); }
-
   EndpointOptions make_node_options(NodeId node, const std::string& authority = "main") {
     create_authority(directory_ / authority);
     issue_node_certificate(directory_ / authority, node);
@@ -128,8 +126,8 @@ class EndpointTest : public testing::Test {
         << process.errors;
   }
 
-  const std::filesystem::path directory_ =
-      std::filesystem::path(testing::TempDir()) / ("firmdb-net-" + std::to_string(::getpid()));
+  test_support::TemporaryDirectory root_;
+  const std::filesystem::path directory_ = root_.get_path();
   /// These apply to the processes that start later.
   std::shared_ptr<LinkEmulation> emulation_;
   TransportOptions transport_;

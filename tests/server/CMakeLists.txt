@@ -1,2 +1,1 @@
 firmdb_add_test(server firmdb_server firmdb_test_support)
-add_subdirectory(${PROJECT_SOURCE_DIR}/experiments/wakeup_latency wakeup_latency)

@@ -1,5 +1,4 @@
 firmdb_add_test(sim firmdb_sim)
-add_subdirectory(${PROJECT_SOURCE_DIR}/experiments/policies policies)
 
 add_test(NAME sim.quick_seeds COMMAND firmdb-sim --seeds 1..200 --jobs 2)
 set_tests_properties(sim.quick_seeds PROPERTIES PROCESSORS 2 TIMEOUT 1200)

@@ -8,9 +8,9 @@
 #include <random>
 #include <thread>
 
+#include "experiments/transport/measurement.h"
 #include "net/clocks.h"
 #include "net/endpoint.h"
-#include "tests/net/benchmark/measurement.h"
 
 namespace firmdb::net {
 namespace {

@@ -4,10 +4,10 @@
 #include <random>
 
 #include "base/assert.h"
+#include "experiments/transport/measurement.h"
 #include "net/clocks.h"
 #include "net/peer.h"
 #include "net/udp_socket.h"
-#include "tests/net/benchmark/measurement.h"
 
 namespace firmdb::net {
 namespace {

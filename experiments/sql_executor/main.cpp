@@ -1,5 +1,5 @@
-// Times the executor and the compiler. Usage: sql_benchmark [--executor-only] <
-// tests/sql/actions.sql
+// Times the executor and the compiler.
+// Usage: sql_benchmark [--executor-only] < tests/sql/actions.sql
 #include <fmt/format.h>
 
 #include <iostream>
