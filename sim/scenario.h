@@ -31,7 +31,7 @@ enum class Variant : std::uint8_t {
   kStandard,
   /// Frequent faults in a replicated cluster, and nothing that suspends P2's time limits.
   kDenseFaults,
-  /// Nodes enter and leave the mode of Shard::set_cpu_contended().
+  /// Nodes enter and leave CpuPressure::kContended.
   kContendedCpus,
 };
 

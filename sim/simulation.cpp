@@ -119,7 +119,9 @@ void Simulation::draw_contended_nodes() {
   Random& random = cluster_.get_random();
   for (Node& node : cluster_.get_nodes()) {
     if (node.get_process().is_running()) {
-      node.get_shard().set_cpu_contended(random.draw_boolean(scenario_.contended_ratio));
+      node.get_shard().set_cpu_pressure(random.draw_boolean(scenario_.contended_ratio)
+                                            ? CpuPressure::kContended
+                                            : CpuPressure::kNone);
     }
   }
   cluster_.get_scheduler().schedule_after(random.draw_exponential(100ms),

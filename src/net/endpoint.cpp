@@ -140,7 +140,7 @@ void Endpoint::run(Actor& actor) {
     const MonotonicTime paced_start = start + pacer.get_interval();
     if (deadline > now && paced_start > now &&
         (deadline <= paced_start || context.counters.datagrams_received > received_count + 1)) {
-      loop_->transport.flush_peers(paced_start - IterationPacer::kMinInterval);
+      loop_->transport.flush_peers(paced_start - get_min_loop_interval(CpuPressure::kNone));
       start = wait_until(paced_start, -1);
       if (start >= paced_start) {
         pacer.record_lateness(start - paced_start);
@@ -174,7 +174,9 @@ void Endpoint::post(std::function<void()> function) {
 
 void Endpoint::wake() { loop_->context.poller.wake_loop(); }
 
-void Endpoint::set_pacing(Pacing pacing) { loop_->pacer.set_pacing(pacing); }
+void Endpoint::set_pacing(bool is_enabled, CpuPressure pressure) {
+  loop_->pacer.set_pacing(is_enabled, pressure);
+}
 
 void Endpoint::watch_descriptor(int descriptor, std::function<void()> on_readable) {
   loop_->context.poller.watch_descriptor(descriptor, std::move(on_readable));

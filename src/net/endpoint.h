@@ -10,8 +10,8 @@
 #include <string_view>
 
 #include "base/actor.h"
+#include "base/cpu_pressure.h"
 #include "net/endpoint_options.h"
-#include "net/iteration_pacer.h"
 
 namespace firmdb::net {
 
@@ -39,8 +39,8 @@ class Endpoint final : public Network, public BackgroundExecutor {
   void post(std::function<void()> function);
   /// Any thread. Causes a call of Actor::poll. It makes a system call only if the loop is blocked.
   void wake();
-  /// Selects how run() trades latency for larger batches.
-  void set_pacing(Pacing pacing);
+  /// Selects whether run() trades latency for larger batches, which grow with `pressure`.
+  void set_pacing(bool is_enabled, CpuPressure pressure);
 
   /// Calls `on_readable`, followed by Actor::poll, while `descriptor` is readable. The caller owns
   /// the descriptor. A thread of this process reaches the loop sooner with wake().

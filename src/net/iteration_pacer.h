@@ -5,27 +5,26 @@
 #include <algorithm>
 
 #include "base/actor.h"
+#include "base/cpu_pressure.h"
 
 namespace firmdb::net {
 
-enum class Pacing : std::uint8_t { kNone, kAdaptive, kCoarse, kCoarsest };
-
 class IterationPacer {
  public:
-  static constexpr Duration kMinInterval = std::chrono::microseconds(400);
-
   /// The least time from the start of one iteration to the next, unless work is ready.
   [[nodiscard]] Duration get_interval() const {
-    if (pacing_ == Pacing::kNone) {
+    if (!is_enabled_) {
       return {};
     }
-    const Duration coarse_interval(pacing_ == Pacing::kCoarsest ? 1500 : 1000);
-    return std::clamp(kLatenessFactor * mean_lateness_,
-                      is_coarse() ? coarse_interval : kMinInterval, kMaxInterval);
+    return std::clamp(kLatenessFactor * mean_lateness_, get_min_loop_interval(pressure_),
+                      kMaxInterval);
   }
 
-  [[nodiscard]] bool is_coarse() const { return pacing_ >= Pacing::kCoarse; }
-  void set_pacing(Pacing pacing) { pacing_ = pacing; }
+  [[nodiscard]] bool is_coarse() const { return pressure_ >= CpuPressure::kContended; }
+  void set_pacing(bool is_enabled, CpuPressure pressure) {
+    is_enabled_ = is_enabled;
+    pressure_ = pressure;
+  }
 
   /// Late wake-ups mean that the CPUs are contended, and larger batches then cost less than waiting
   /// for a CPU more often.
@@ -38,7 +37,8 @@ class IterationPacer {
   static constexpr int kLatenessFactor = 5;
 
   Duration mean_lateness_{};
-  Pacing pacing_ = Pacing::kAdaptive;
+  bool is_enabled_ = true;
+  CpuPressure pressure_ = CpuPressure::kNone;
 };
 
 }  // namespace firmdb::net

@@ -262,7 +262,7 @@ MonotonicTime Voter::poll() {
       return;
     }
     // A home that is only short of CPU decides by itself, and recovery would take more CPU from it.
-    if (context_.node.is_cpu_contended && now.wall < header.deadline &&
+    if (context_.node.is_cpu_contended() && now.wall < header.deadline &&
         (header.id.home == context_.get_site() ||
          context_.router.get_silence(header.id.home) < kMaxLiveSilence)) {
       recovery_timers_.add_timer(now.monotonic + kMaxLiveSilence, id);

@@ -52,14 +52,16 @@ void ConcurrencyLimit::update_base_delay() {
                     : smoothed_delay_;
 }
 
-void ConcurrencyLimit::adjust_limits(bool is_cpu_contended, Duration max_extra_delay) {
+void ConcurrencyLimit::adjust_limits(CpuPressure pressure) {
+  const bool is_cpu_contended = pressure >= CpuPressure::kContended;
   if (is_cpu_contended && limit_ == kMinLimit && is_window_slow(kMaxTopExtraDelay)) {
     top_limit_ =
         std::max(std::min(top_limit_, get_weight(kMaxCriticality)) * 15 / 16, 2 * kMinLimit);
   } else {
     top_limit_ = std::min(top_limit_ + (top_limit_ / 16), kMaxLimit);
   }
-  const bool is_slow = is_window_slow(max_extra_delay);
+  const bool is_slow = is_window_slow(pressure == CpuPressure::kSaturated ? kMaxSaturatedExtraDelay
+                                                                          : kMaxExtraDelay);
   slow_window_count_ = is_slow ? slow_window_count_ + 1 : 0;
   const bool has_top_miss = std::exchange(has_top_miss_, false);
   if (slow_window_count_ >= kSlowWindowCount || (has_top_miss && is_cpu_contended)) {
@@ -76,14 +78,13 @@ void ConcurrencyLimit::adjust_limits(bool is_cpu_contended, Duration max_extra_d
   window_sample_count_ = 0;
 }
 
-Admission ConcurrencyLimit::update_admission(MonotonicTime now, bool is_cpu_contended,
-                                             bool is_host_saturated) {
+Admission ConcurrencyLimit::update_admission(MonotonicTime now, CpuPressure pressure) {
   if (now >= window_end_) {
     window_end_ = now + kWindow;
-    adjust_limits(is_cpu_contended, is_host_saturated ? kMaxSaturatedExtraDelay : kMaxExtraDelay);
+    adjust_limits(pressure);
   }
   // A burst would be over before the samples had brought the limit down.
-  if (is_cpu_contended) {
+  if (pressure >= CpuPressure::kContended) {
     limit_ = std::min(limit_, now < shedding_until_ ? kMaxSheddingLimit : kMaxContendedLimit);
   }
   std::size_t open_count = get_weight(kMaxCriticality);

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "base/cpu_pressure.h"
 #include "sched/run_queue.h"
 
 namespace firmdb::sched {
@@ -32,14 +33,13 @@ class ConcurrencyLimit {
 
   /// A criticality is admitted while fewer transactions than the limit are open at or above it.
   /// The limit follows the samples; the counts are the present ones.
-  Admission update_admission(MonotonicTime now, bool is_cpu_contended = false,
-                             bool is_host_saturated = false);
+  Admission update_admission(MonotonicTime now, CpuPressure pressure = CpuPressure::kNone);
 
  private:
   static constexpr std::size_t kMinLimit = 128;
   static constexpr std::size_t kMaxLimit = 32'768;
 
-  void adjust_limits(bool is_cpu_contended, Duration max_extra_delay);
+  void adjust_limits(CpuPressure pressure);
   void update_base_delay();
   [[nodiscard]] bool is_window_slow(Duration max_extra_delay) const;
   std::size_t& get_count(Ticket ticket) {

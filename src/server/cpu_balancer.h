@@ -1,4 +1,4 @@
-// Selects a node's one CPU on a machine with few CPUs for its nodes. The kernel would instead move
+// Selects a node's one CPU on a machine that runs several sites. The kernel would instead move
 // threads at each wake-up, and at times queue many on one CPU: journal/cpu-placement.md.
 #pragma once
 

@@ -34,9 +34,19 @@ CpuGovernor::CpuGovernor(CpuPlacement placement,
 }
 
 void CpuGovernor::set_leader(bool is_leader, MonotonicTime now) {
-  if (!placement_.leader_cpus.empty()) {
-    pin_schedule_.set_leader(is_leader, now);
+  has_leader_cpu_ = is_leader && !placement_.leader_cpus.empty();
+  pin_schedule_.set_leader(has_leader_cpu_, now);
+  if (has_leader_cpu_ && std::exchange(balanced_cpu_, std::nullopt)) {
+    confine_log_thread_(placement_.shared_cpus);
+    set_allowed_cpus(placement_.shared_cpus);
   }
+}
+
+CpuPressure CpuGovernor::get_pressure() const {
+  if (is_host_saturated()) {
+    return CpuPressure::kSaturated;
+  }
+  return is_contended() ? CpuPressure::kContended : CpuPressure::kNone;
 }
 
 bool CpuGovernor::poll(MonotonicTime now) {
@@ -56,7 +66,9 @@ bool CpuGovernor::poll(MonotonicTime now) {
   if (placement_.is_pin_revocable && wait_share_ > kContendedWaitShare) {
     pin_schedule_.record_contention(now);
   }
-  const double utilization = host_load_ ? rebalance_node(now) : 0;
+  const double shared_utilization = host_load_ && !has_leader_cpu_ ? rebalance_node(now) : 0;
+  // Busy followers do not make a machine short of CPUs while it has one for each leader.
+  const double utilization = placement_.leader_cpus.empty() ? shared_utilization : 0;
   if (utilization > (is_host_saturated() ? kStillSaturatedUtilization : kSaturatedUtilization)) {
     saturated_until_ = now + kContentionHoldTime;
   }

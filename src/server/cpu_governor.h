@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/cpu_pressure.h"
 #include "server/cpu_balancer.h"
 #include "server/pin_schedule.h"
 #include "server/thread_time.h"
@@ -18,11 +19,11 @@ class CpuGovernor {
   /// Returns true if it took a sample.
   bool poll(MonotonicTime now);
 
-  [[nodiscard]] bool is_contended() const { return sampled_at_ < contended_until_; }
-  /// The nodes on this machine together use most of its CPU time.
-  [[nodiscard]] bool is_host_saturated() const { return sampled_at_ < saturated_until_; }
+  [[nodiscard]] CpuPressure get_pressure() const;
 
  private:
+  [[nodiscard]] bool is_contended() const { return sampled_at_ < contended_until_; }
+  [[nodiscard]] bool is_host_saturated() const { return sampled_at_ < saturated_until_; }
   /// Returns CpuBalance::utilization.
   double rebalance_node(MonotonicTime now);
 
@@ -30,6 +31,8 @@ class CpuGovernor {
   const std::function<void(const CpuList&)> confine_log_thread_;
 
   PinSchedule pin_schedule_;
+  /// The node leads, and has a CPU reserved for that.
+  bool has_leader_cpu_ = false;
   bool is_pinned_ = false;
   /// These two are used with CpuPlacement::first_balanced_cpu.
   std::optional<HostLoad> host_load_;

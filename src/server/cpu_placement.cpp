@@ -9,6 +9,7 @@ CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node
                                 CpuList allowed_cpus, std::optional<int> interrupt_cpu) {
   constexpr std::size_t kMinCpusToSpareOne = 8;
   constexpr std::size_t kMinCpusForLoneSite = 4;
+  constexpr int kMaxFollowersPerCpu = 4;
   const std::string& host = config.get_replica(node).address.host;
   const auto count_local_nodes = [&](const auto& site) {
     return std::ranges::count_if(site.replicas,
@@ -28,12 +29,21 @@ CpuPlacement plan_cpu_placement(const config::ClusterConfig& config, NodeId node
       std::count_if(config.sites.begin(), config.sites.begin() + node.site, is_on_host);
   const auto follower_count = std::transform_reduce(config.sites.begin(), config.sites.end(),
                                                     -site_count, std::plus(), count_local_nodes);
-  if (std::ssize(allowed_cpus) < site_count + std::max(site_count, follower_count / 2)) {
+  if (std::ssize(allowed_cpus) <
+      site_count + std::max(site_count, follower_count / kMaxFollowersPerCpu)) {
     return {{}, allowed_cpus, *(allowed_cpus.begin() + (site_index % std::ssize(allowed_cpus)))};
   }
-  return {.leader_cpus = {*(allowed_cpus.begin() + site_index)},
-          .shared_cpus = {allowed_cpus.begin() + site_count, allowed_cpus.end()},
-          .is_pin_revocable = is_lone_site};
+  CpuPlacement placement{.leader_cpus = {*(allowed_cpus.begin() + site_index)},
+                         .shared_cpus = {allowed_cpus.begin() + site_count, allowed_cpus.end()},
+                         .is_pin_revocable = is_lone_site};
+  if (!is_lone_site) {
+    // A site's replicas start on different CPUs, so that one stalled CPU does not stop a majority.
+    const std::size_t cpu_count = placement.shared_cpus.size();
+    const std::size_t offset = node.replica * cpu_count / config.sites[node.site].replicas.size();
+    placement.first_balanced_cpu = placement.shared_cpus[(site_index + offset) % cpu_count];
+    placement.are_shared_cpus_crowded = follower_count > 2 * std::ssize(placement.shared_cpus);
+  }
+  return placement;
 }
 
 }  // namespace firmdb::server

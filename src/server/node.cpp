@@ -154,7 +154,11 @@ int run_node(const std::filesystem::path& cluster_file, NodeId node) {
                            find_disk_interrupt_cpu(config.get_node_directory(node)));
 
     confine_threads(placement.shared_cpus);
-    Node server(watcher, config::make_node_endpoint_options(config, node), log, placement);
+    net::EndpointOptions endpoint_options = config::make_node_endpoint_options(config, node);
+    if (placement.are_shared_cpus_crowded) {
+      endpoint_options.transport.use_send_thread = false;
+    }
+    Node server(watcher, endpoint_options, log, placement);
     prefault_heap(config.process.prefault_heap_bytes);
     enable_block_cache();
     log.write_info("started",

@@ -20,13 +20,6 @@ std::string make_warning_key(std::string warning) {
   return warning;
 }
 
-net::Pacing select_leader_pacing(const CpuGovernor& governor) {
-  if (governor.is_host_saturated()) {
-    return net::Pacing::kCoarsest;
-  }
-  return governor.is_contended() ? net::Pacing::kCoarse : net::Pacing::kAdaptive;
-}
-
 }  // namespace
 
 ShardHost::ShardHost(const Components& components)
@@ -100,11 +93,9 @@ void ShardHost::check_leadership(MonotonicTime now) {
 
 void ShardHost::check_cpu_load(MonotonicTime now) {
   if (CpuGovernor& governor = components_.governor; governor.poll(now)) {
-    components_.shard.set_cpu_contended(governor.is_contended());
-    components_.shard.set_host_saturated(governor.is_host_saturated());
+    components_.shard.set_cpu_pressure(governor.get_pressure());
     // A follower is paced by its leader's entries.
-    components_.endpoint.set_pacing(is_leader_ ? select_leader_pacing(governor)
-                                               : net::Pacing::kNone);
+    components_.endpoint.set_pacing(is_leader_, governor.get_pressure());
   }
 }
 

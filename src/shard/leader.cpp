@@ -212,19 +212,18 @@ sched::AdmissionLevel Leader::update_admission() {
   const MonotonicTime now = context_.node.now.monotonic;
   site::NodeContext& node = context_.node;
   const sched::Admission queued = context_.queue.get_admission(now);
-  const sched::Admission open =
-      context_.concurrency.update_admission(now, node.is_cpu_contended, node.is_host_saturated);
+  const sched::Admission open = context_.concurrency.update_admission(now, node.cpu_pressure);
   // Work that is less critical than a refused firing stays shed between two refusals.
   const sched::AdmissionLevel refused_level = context_.refused_level.update_level(0, now);
   const sched::AdmissionLevel remote_level =
       std::max({queued.remote_level, open.remote_level, refused_level});
   const sched::AdmissionLevel contact_level = context_.router.get_max_admission_level();
   node.is_overloaded = peak_level_.update_level(std::max(remote_level, contact_level), now) > 0 ||
-                       node.is_cpu_contended;
+                       node.is_cpu_contended();
   // Where CPUs are contended, work whose children another site would shed only takes CPU from it.
   context_.admission_level = std::max(
       {queued.level, open.level, refused_level, coordinator_.get_backlog().get_max_criticality(),
-       node.is_cpu_contended ? contact_level : sched::AdmissionLevel{}});
+       node.is_cpu_contended() ? contact_level : sched::AdmissionLevel{}});
   return remote_level;
 }
 

@@ -24,10 +24,9 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
     replica_.transfer_leadership(target);
   }
 
-  void set_cpu_contended(bool is_contended) override { node_.is_cpu_contended = is_contended; }
-  void set_host_saturated(bool is_saturated) override {
-    node_.is_host_saturated = is_saturated;
-    replica_.set_timeouts_relaxed(is_saturated);
+  void set_cpu_pressure(CpuPressure pressure) override {
+    node_.cpu_pressure = pressure;
+    replica_.set_timeouts_relaxed(pressure == CpuPressure::kSaturated);
   }
 
   // shard_status.cpp

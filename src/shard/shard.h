@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/actor.h"
+#include "base/cpu_pressure.h"
 #include "base/engine_options.h"
 #include "protocol/client_messages.h"
 #include "replication/log_store.h"
@@ -40,11 +41,9 @@ class Shard : public Actor {
   /// Starts a handover if this replica leads. nullopt selects the most up-to-date follower.
   virtual void transfer_leadership(std::optional<ReplicaIndex> target) = 0;
 
-  /// While other threads compete for its CPU, a leader sheds less critical work sooner.
-  virtual void set_cpu_contended(bool is_contended) = 0;
-  /// While the machine's nodes use most of its CPU time, log entries are larger and replication
-  /// timeouts longer.
-  virtual void set_host_saturated(bool is_saturated) = 0;
+  /// Selects how a leader trades latency for CPU time. CpuPressure::kSaturated also lengthens the
+  /// replication timeouts.
+  virtual void set_cpu_pressure(CpuPressure pressure) = 0;
 
   [[nodiscard]] virtual bool is_leader() const = 0;
   /// Why is_leader() last became false, or empty.

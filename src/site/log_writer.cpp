@@ -18,10 +18,9 @@ constexpr Duration kVersionRetention = 1s;
 constexpr std::size_t kMaxRetainedSnapshots = 4096;
 constexpr Duration kInitialLatency = 1ms;
 constexpr Duration kLatencyWindow = 100ms;
-constexpr Duration kMaxEntryInterval = 1ms;
-/// Just under two iterations of the loop, at net::Pacing::kCoarse and kCoarsest.
-constexpr Duration kContendedEntryInterval = 1900us;
-constexpr Duration kSaturatedEntryInterval = 2900us;
+constexpr Duration kMaxEntryInterval = 2200us;
+/// The part of a log write's latency that is not the followers' sync: wake-ups and loop pacing.
+constexpr Duration kWriteOverhead = 600us;
 /// The first entries of a term settle transactions that the failover has already delayed.
 constexpr std::uint64_t kUnspacedEntryCount = 128;
 constexpr Duration kMaxConfirmingLatency = 8ms;
@@ -33,6 +32,16 @@ Timestamp to_timestamp(WallTime time) {
 
 Timestamp add_ticks(Timestamp timestamp, std::uint64_t tick_count) {
   return Timestamp{static_cast<std::uint64_t>(timestamp) + tick_count};
+}
+
+// An entry that arrives during a follower's sync waits for the next sync anyway, so entries are
+// one sync time apart. Each one saved is several wake-ups less on every replica.
+Duration compute_entry_interval(const NodeContext& node, Duration latency) {
+  if (node.is_cpu_contended()) {
+    // Just under two iterations of the loop.
+    return (2 * get_min_loop_interval(node.cpu_pressure)) - 100us;
+  }
+  return std::min(latency - node.replica_round_trip - kWriteOverhead, kMaxEntryInterval);
 }
 
 }  // namespace
@@ -48,20 +57,13 @@ LogWriter::LogWriter(NodeContext& node, replication::ReplicatedLog& log,
   retained_snapshots_[logged_clock.oldest_readable] = node.now.monotonic + kVersionRetention;
 }
 
-// An entry that arrives during a follower's sync waits for the next sync anyway, so entries are
-// spaced in proportion to the sync time. Each one saved is a wake-up less on every replica.
 MonotonicTime LogWriter::poll() {
   if (!is_entry_needed_) {
     return MonotonicTime::max();
   }
-  if (!is_expedited_ && (!unapplied_entries_.empty() || node_.is_cpu_contended) &&
+  if (!is_expedited_ && (!unapplied_entries_.empty() || node_.is_cpu_contended()) &&
       applied_count_ >= kUnspacedEntryCount) {
-    const Duration interval =
-        std::min((latency_ - node_.replica_round_trip) / 3, kMaxEntryInterval);
-    const Duration contended_interval =
-        node_.is_host_saturated ? kSaturatedEntryInterval : kContendedEntryInterval;
-    const MonotonicTime due =
-        last_sealed_at_ + (node_.is_cpu_contended ? contended_interval : interval);
+    const MonotonicTime due = last_sealed_at_ + compute_entry_interval(node_, latency_);
     if (due > node_.now.monotonic) {
       return due;
     }

@@ -58,7 +58,7 @@ class LogWriter {
   void expedite_entry(WallTime deadline) {
     is_expedited_ =
         is_expedited_ ||
-        deadline < node_.now.wall + (node_.is_cpu_contended ? Duration() : 4 * latency_);
+        deadline < node_.now.wall + (node_.is_cpu_contended() ? Duration() : 4 * latency_);
   }
 
   void on_entry_applied();

@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <fmt/format.h>
 
+#include "base/cpu_pressure.h"
 #include "base/engine_options.h"
 #include "site/metrics.h"
 
@@ -36,13 +37,12 @@ struct NodeContext {
   absl::btree_map<std::uint32_t, RuleStatistics> rule_statistics;
   /// The longest measured round trip between two of this shard's replicas.
   Duration replica_round_trip{};
-  /// The nodes of this machine together use most of its CPU time. It implies the next field.
-  bool is_host_saturated = false;
-  /// The shard's thread competes with other threads for a CPU.
-  bool is_cpu_contended = false;
-  /// That, or this leader or one of its contacts has recently shed work. A late decision is then
-  /// due to load, which redundant messages would add to.
+  CpuPressure cpu_pressure = CpuPressure::kNone;
+  /// The CPU is contended, or this leader or one of its contacts has recently shed work. A late
+  /// decision is then due to load, which redundant messages would add to.
   bool is_overloaded = false;
+
+  [[nodiscard]] bool is_cpu_contended() const { return cpu_pressure >= CpuPressure::kContended; }
 
   /// These count a large task as several typical ones, so that it ends the leader's poll.
   void charge_steps(std::size_t step_count) { work_count += step_count / 512; }

@@ -101,7 +101,7 @@ void Coordinator::enqueue_transaction(Transaction& transaction) {
 
 void Coordinator::run_or_shed_transaction(Transaction& transaction) {
   // A contended CPU is needed elsewhere, even if this site's queue has nothing more critical.
-  if (context_.node.is_cpu_contended && transaction.is_new_root() &&
+  if (context_.node.is_cpu_contended() && transaction.is_new_root() &&
       transaction.info.criticality + 1 < context_.admission_level) {
     refuse_transaction(transaction, {Reason::kOverload});
   } else {

@@ -184,7 +184,7 @@ TEST_F(RecoveryTest, OverloadedParticipantAlsoAsksTheFollowersOfAWitness) {
   submit_write(50ms);
   run_until_sent<site::YesVote>(3);
   pause_site(0);
-  get_leader(3).get_shard().set_cpu_contended(true);
+  get_leader(3).get_shard().set_cpu_pressure(CpuPressure::kContended);
   run_until_sent<site::Recover>(3);
   pause_site(3);
   pause_leader(1);

@@ -20,13 +20,13 @@ struct OpenTransactions : testing::Test {
     run_for(100ms, 1ms);
   }
 
-  AdmissionLevel run_for(Duration duration, Duration delay, bool is_cpu_contended = false,
-                         bool is_host_saturated = false) {
+  AdmissionLevel run_for(Duration duration, Duration delay,
+                         CpuPressure pressure = CpuPressure::kNone) {
     for (const MonotonicTime end = now + duration; now < end; now += 1ms) {
       limit.add_delay_sample(delay);
-      limit.update_admission(now, is_cpu_contended, is_host_saturated);
+      limit.update_admission(now, pressure);
     }
-    return limit.update_admission(now, is_cpu_contended, is_host_saturated).level;
+    return limit.update_admission(now, pressure).level;
   }
 };
 
@@ -41,11 +41,11 @@ TEST_F(OpenTransactions, LastingDelayShedsLowestFirstAndNeverTheTopClass) {
 
 TEST_F(OpenTransactions, AModerateDelayShedsOnlyOnASaturatedHost) {
   EXPECT_EQ(run_for(500ms, 6ms), 0);
-  EXPECT_EQ(run_for(500ms, 6ms, true, true), kMaxCriticality);
+  EXPECT_EQ(run_for(500ms, 6ms, CpuPressure::kSaturated), kMaxCriticality);
 }
 
 TEST_F(OpenTransactions, ContendedCpusShedAtOnceAndLimitTheTopClassLast) {
-  constexpr bool kContended = true;
+  constexpr CpuPressure kContended = CpuPressure::kContended;
   EXPECT_EQ(run_for(1ms, 1ms, kContended), 9);
   EXPECT_EQ(run_for(500ms, 8ms, kContended), kMaxCriticality);
   EXPECT_EQ(run_for(50ms, 20ms, kContended), kMaxCriticality + 1);
@@ -57,7 +57,7 @@ TEST_F(OpenTransactions, TopClassMissesShedOnlyOnContendedCpus) {
     AdmissionLevel level = 0;
     for (int count = 0; count < 10; ++count) {
       limit.record_top_miss();
-      level = run_for(12ms, 1ms, is_cpu_contended);
+      level = run_for(12ms, 1ms, is_cpu_contended ? CpuPressure::kContended : CpuPressure::kNone);
     }
     EXPECT_EQ(level, is_cpu_contended ? kMaxCriticality : 0);
   }
@@ -86,11 +86,11 @@ TEST(ConcurrencyLimit, ARulesTransactionCountsForItsExpectedChildren) {
   for (int count = 0; count < 100; ++count) {
     limit.add_transaction({5, true});
   }
-  EXPECT_EQ(limit.update_admission({}, true).level, 0);
+  EXPECT_EQ(limit.update_admission({}, CpuPressure::kContended).level, 0);
   for (int count = 0; count < 100; ++count) {
     limit.add_fan_out_sample(10);
   }
-  EXPECT_EQ(limit.update_admission({}, true).level, 6);
+  EXPECT_EQ(limit.update_admission({}, CpuPressure::kContended).level, 6);
 }
 
 }  // namespace

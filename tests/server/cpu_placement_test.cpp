@@ -28,6 +28,7 @@ TEST(CpuPlacement, GivesTheOnlySiteOnAHostARevocablePin) {
   EXPECT_THAT(placement.leader_cpus, ElementsAre(0));
   EXPECT_THAT(placement.shared_cpus, ElementsAre(1, 2, 3));
   EXPECT_TRUE(placement.is_pin_revocable);
+  EXPECT_FALSE(placement.first_balanced_cpu);
 }
 
 TEST(CpuPlacement, LeavesAOneSiteClusterOrASmallMachineToTheKernel) {
@@ -37,15 +38,29 @@ TEST(CpuPlacement, LeavesAOneSiteClusterOrASmallMachineToTheKernel) {
   EXPECT_THAT(plan_cpu_placement(config, {0, 0}, {0, 1, 2}).leader_cpus, IsEmpty());
 }
 
-TEST(CpuPlacement, BalancesNodesIfMoreThanTwoFollowersWouldShareACpu) {
+TEST(CpuPlacement, BalancesLeadersTooIfASiteHasFewerThanTwoCpus) {
   config::ClusterConfig config = make_config({"a", "a"});
   for (const std::size_t replica_count : {3, 5}) {
     for (auto& site : config.sites) {
       site.replicas.resize(replica_count, site.replicas.front());
     }
-    EXPECT_EQ(plan_cpu_placement(config, {1, 0}, {4, 5, 6, 7}).first_balanced_cpu,
-              replica_count == 5 ? std::optional(5) : std::nullopt);
+    const CpuPlacement placement = plan_cpu_placement(config, {1, 0}, {4, 5, 6, 7});
+    EXPECT_THAT(placement.leader_cpus, ElementsAre(5));
+    EXPECT_EQ(placement.are_shared_cpus_crowded, replica_count == 5);
   }
+  const CpuPlacement placement = plan_cpu_placement(config, {1, 0}, {4, 5, 6});
+  EXPECT_THAT(placement.leader_cpus, IsEmpty());
+  EXPECT_EQ(placement.first_balanced_cpu, 5);
+}
+
+TEST(CpuPlacement, StartsTheFollowersOfASiteOnDifferentSharedCpus) {
+  config::ClusterConfig config = make_config({"a", "a"});
+  config.sites[1].replicas.resize(3, config.sites[1].replicas.front());
+  std::vector<std::optional<int>> cpus;
+  for (const ReplicaIndex replica : {0, 1, 2}) {
+    cpus.push_back(plan_cpu_placement(config, {1, replica}, {3, 4, 5, 6, 7}).first_balanced_cpu);
+  }
+  EXPECT_THAT(cpus, ElementsAre(6, 7, 5));
 }
 
 TEST(CpuPlacement, SparesTheDisksInterruptCpuUnlessCpusAreFew) {
