@@ -158,7 +158,7 @@ void Connection::write_packets(MonotonicTime now, ByteWriter& scratch, Sink send
   queue_.drop_expired(now);
   is_blocked_ = !queue_.empty() || in_flight_.find_due_entry(now) != nullptr;
   if (in_flight_.has_pending_copies()) {
-    resume_time_ = now + kCopyDelay;
+    resume_time_ = now + copy_delay_;
   } else {
     resume_time_ = is_blocked_ ? now + kBlockedInterval : kNever;
   }

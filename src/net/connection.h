@@ -15,7 +15,7 @@ namespace firmdb::net {
 
 /// How long an acknowledgement waits for a packet to share.
 inline constexpr Duration kAckDelay = std::chrono::milliseconds(2);
-/// How long the copy of a redundant message waits for a packet to share.
+/// How long the copy of a redundant message waits for a packet to share, by default.
 inline constexpr Duration kCopyDelay = std::chrono::microseconds(700);
 
 struct ConnectionOptions {
@@ -44,6 +44,7 @@ class Connection {
 
   /// Makes the next write_packets() ask the peer for an immediate acknowledgement.
   void request_ack();
+  void set_copy_delay(Duration delay) { copy_delay_ = delay; }
   /// Returns the unacknowledged chunks to the queue. The connection must not be used afterwards.
   void restore_chunks() { in_flight_.restore_chunks(queue_); }
 
@@ -86,6 +87,7 @@ class Connection {
   unsigned probe_count_ = 0;
   /// Grows while busy event loops delay acknowledgements past the probe timeout.
   Duration extra_probe_margin_{};
+  Duration copy_delay_ = kCopyDelay;
   bool is_ack_requested_ = false;
   /// The next packet is a probe, whose retransmissions ignore the window.
   bool is_probing_ = false;

@@ -12,9 +12,12 @@ constexpr std::size_t kMaxPaddingBytes = 200;
 }  // namespace
 
 Transport::Transport(LoopContext& context)
-    : context_(context), peers_(context, schedule_, [this](Peer& peer, const EarlyRecord& early) {
-        handle_record(peer, early.record, early.arrived_at);
-      }) {
+    : context_(context),
+      peers_(context, schedule_,
+             [this](Peer& peer, const EarlyRecord& early) {
+               handle_record(peer, early.record, early.arrived_at);
+             }),
+      linger_policy_(context.options.transport) {
   if (context.options.emulation) {
     delay_queue_.emplace(*context.options.emulation, context.options.location,
                          std::random_device()());
@@ -30,21 +33,20 @@ void Transport::send_message(PeerId id, ByteView message, SendOptions options, M
       return;
     }
   }
-  const bool is_remote = peer->session && peer->session->is_remote;
-  options.is_redundant = options.is_redundant && is_remote;
-  peer->queue.push_message(message, options, now);
-  schedule_.schedule_peer(*peer, options.is_urgent ? now : get_linger_end(is_remote, now));
-}
-
-/// Peers share the interval that the first message starts, so one wake-up and one system call serve
-/// them all.
-MonotonicTime Transport::get_linger_end(bool is_remote, MonotonicTime now) {
-  MonotonicTime& end = linger_ends_[is_remote ? 1 : 0];
-  if (end < now) {
-    const TransportOptions& options = context_.options.transport;
-    end = now + linger_factor_ * (is_remote ? options.remote_linger : options.local_linger);
+  auto linger = LingerPolicy::Linger::kLocal;
+  if (peer->session && peer->session->is_remote) {
+    Connection& connection = peer->session->connection;
+    linger =
+        linger_policy_.add_remote_message(connection.get_round_trip().value_or(Duration()), now);
+    // A copy that left sooner would end the linger of all other messages.
+    connection.set_copy_delay(linger == LingerPolicy::Linger::kLong ? LingerPolicy::kLongLinger
+                                                                    : kCopyDelay);
+  } else {
+    options.is_redundant = false;
   }
-  return end;
+  peer->queue.push_message(message, options, now);
+  schedule_.schedule_peer(*peer,
+                          options.is_urgent ? now : linger_policy_.join_interval(linger, now));
 }
 
 bool Transport::receive_datagrams() {

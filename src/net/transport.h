@@ -3,6 +3,7 @@
 #pragma once
 
 #include "net/delay_queue.h"
+#include "net/linger_policy.h"
 #include "net/peer_table.h"
 
 namespace firmdb::net {
@@ -17,9 +18,9 @@ class Transport {
   /// Serves the peers that are due by `horizon`.
   void flush_peers(MonotonicTime horizon);
 
-  /// While the loop is busy, messages linger twice as long and the send thread is used.
+  /// While the loop is busy, messages linger longer and the send thread is used.
   void set_busy(bool is_busy) {
-    linger_factor_ = is_busy ? 2 : 1;
+    linger_policy_.set_busy(is_busy);
     context_.socket.set_offloaded(is_busy && context_.options.transport.use_send_thread);
   }
   /// When flush_peers() or receive_datagrams() next has work without new input.
@@ -31,7 +32,6 @@ class Transport {
   void handle_unknown_record(Peer* peer, const ReceivedDatagram& datagram, SessionId id);
   void handle_reset(Peer& peer);
   void handle_record(Peer& peer, ByteView record, MonotonicTime arrived_at);
-  MonotonicTime get_linger_end(bool is_remote, MonotonicTime now);
   void flush_peer(Peer& peer, MonotonicTime now);
   void send_packet(const Session& session, ByteView packet);
 
@@ -39,9 +39,7 @@ class Transport {
   std::optional<DelayQueue> delay_queue_;
   FlushSchedule schedule_;
   PeerTable peers_;
-  int linger_factor_ = 1;
-  /// The end of the current linger interval for local and for remote peers.
-  std::array<MonotonicTime, 2> linger_ends_{};
+  LingerPolicy linger_policy_;
   ByteWriter packet_;
   std::array<char, kMaxDatagramBytes> plaintext_{};
 };

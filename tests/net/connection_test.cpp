@@ -74,6 +74,15 @@ TEST_F(ConnectionTest, RedundantCopyRepairsALossWithoutARoundTrip) {
   EXPECT_THAT(receiver_.messages, ElementsAre("lost"));
 }
 
+TEST_F(ConnectionTest, RedundantCopyWaitsForTheConfiguredDelay) {
+  sender_.connection.set_copy_delay(2ms);
+  send_and_lose("lost", {.is_redundant = true});
+  run_for(kDelay + 1500us);
+  EXPECT_THAT(receiver_.messages, IsEmpty());
+  run_for(500us);
+  EXPECT_THAT(receiver_.messages, ElementsAre("lost"));
+}
+
 TEST_F(ConnectionTest, DoesNotRetransmitAfterTheLifetime) {
   send_and_lose("unreliable", {});
   send_and_lose("expired", {.lifetime = kDelay});
