@@ -104,8 +104,10 @@ std::optional<Duration> Endpoint::get_round_trip(PeerId peer) const {
   if (entry == sessions_.end() || entry->second->state != Session::State::kEstablished) {
     return std::nullopt;
   }
-  const bool is_local = entry->second->remote->host_.location == host_.location;
-  return entry->second->round_trip + (is_local ? 0 : 2) * world_.links.get_options().mean_jitter;
+  const Host& remote = entry->second->remote->host_;
+  const bool is_local = remote.location == host_.location;
+  return entry->second->round_trip + (is_local ? 0 : 2) * world_.links.get_options().mean_jitter +
+         world_.links.get_queue_delay(host_, remote) + world_.links.get_queue_delay(remote, host_);
 }
 
 std::size_t Endpoint::get_backlog_bytes(PeerId peer) const {

@@ -13,6 +13,16 @@ Duration LinkOptions::get_round_trip(SiteId from, SiteId to) const {
   return base_round_trip + step_count * step_round_trip;
 }
 
+Duration Links::get_queue_delay(const Host& sender, const Host& receiver) const {
+  Duration delay{};
+  for (const auto& [id, fault] : faults_) {
+    if (fault.queue_delay > Duration() && fault.matches(sender, receiver)) {
+      delay += fault.queue_delay;
+    }
+  }
+  return delay;
+}
+
 Links::FaultId Links::add_fault(LinkFault fault) {
   faults_.emplace(next_fault_id_, std::move(fault));
   return next_fault_id_++;
@@ -39,7 +49,7 @@ std::optional<Links::Transmission> Links::draw_transmission(const Host& sender,
     if (random_.draw_boolean(fault.loss_ratio)) {
       return std::nullopt;
     }
-    transmission.delay += random_.draw_duration({}, fault.max_extra_delay);
+    transmission.delay += fault.queue_delay + random_.draw_duration({}, fault.max_extra_delay);
     transmission.is_reordered = true;
   }
   return transmission;

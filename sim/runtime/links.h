@@ -42,6 +42,8 @@ struct LinkFault {
   double loss_ratio = 1;
   /// Each message is delayed by a uniform share of this.
   Duration max_extra_delay{};
+  /// Delays each message, and is part of the round trips that endpoints measure.
+  Duration queue_delay{};
 };
 
 class Links {
@@ -55,6 +57,8 @@ class Links {
   };
 
   Links(const LinkOptions& options, Random& random) : options_(options), random_(random) {}
+
+  [[nodiscard]] Duration get_queue_delay(const Host& sender, const Host& receiver) const;
 
   FaultId add_fault(LinkFault fault);
   void remove_fault(FaultId id) { faults_.erase(id); }

@@ -62,6 +62,14 @@ void SiteRouter::transmit_envelope(SiteId site, const SendOptions& options,
   }
 }
 
+// Delay brings more transactions near their deadlines, and their copies would add to its cause.
+std::size_t SiteRouter::get_broadcast_limit(SiteId site) const {
+  if (peers_[site].path_delay.is_congested(node_.now.monotonic)) {
+    return kMaxCongestedBroadcastCount;
+  }
+  return node_.is_overloaded ? kMaxOverloadedBroadcastCount : kMaxBroadcastCount;
+}
+
 bool SiteRouter::prepare_contact(SiteId site) {
   if (site == node_.id.site || site >= peers_.size()) {
     return site == node_.id.site;
@@ -110,7 +118,9 @@ bool SiteRouter::observe_envelope(NodeId sender, const Envelope& envelope) {
     events_.push_back({sender.site, true, envelope.term});
   }
   peer.term = envelope.term;
-  peer.leader = sender.replica;
+  if (std::exchange(peer.leader, sender.replica) != sender.replica) {
+    peer.path_delay = {};
+  }
   peer.last_heard_at = node_.now.monotonic;
   return is_leading && (heartbeat == nullptr || observe_heartbeat(sender.site, *heartbeat));
 }
@@ -182,8 +192,10 @@ MonotonicTime SiteRouter::send_heartbeats(Heartbeat own) {
 void SiteRouter::send_heartbeat(SiteId site, Heartbeat& own) {
   const MonotonicTime now = node_.now.monotonic;
   Peer& peer = peers_[site];
-  peer.round_trip =
-      node_.network.get_round_trip(to_peer_id({site, peer.leader})).value_or(peer.round_trip);
+  if (const auto round_trip = node_.network.get_round_trip(to_peer_id({site, peer.leader}))) {
+    peer.round_trip = *round_trip;
+    peer.path_delay.add_round_trip(*round_trip, now);
+  }
   peer.inquiry_lead = (2 * get_failover_time(site)) + (3 * peer.round_trip / 2) - kAnswerGrace;
   own.is_needed = now < peer.needed_until;
   own.recovery_partner = find_recovery_partner(site);
@@ -231,6 +243,10 @@ void SiteRouter::select_witnesses() {
 
 Duration SiteRouter::get_round_trip(SiteId site) const {
   return site < peers_.size() ? peers_[site].round_trip : kUnmeasuredRoundTrip;
+}
+
+Duration SiteRouter::get_min_round_trip(SiteId site) const {
+  return std::min(peers_[site].round_trip, peers_[site].path_delay.get_min_round_trip());
 }
 
 Duration SiteRouter::get_replica_round_trip(SiteId site) const {

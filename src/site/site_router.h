@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "site/messages.h"
 #include "site/node_context.h"
+#include "site/path_delay.h"
 
 namespace firmdb::site {
 
@@ -43,9 +44,8 @@ class SiteRouter {
     } else if (site < peers_.size()) {
       mark_needed(site);
       encode_envelope(body);
-      const std::size_t limit =
-          node_.is_overloaded ? kMaxOverloadedBroadcastCount : kMaxBroadcastCount;
-      transmit_envelope(site, options, is_for_all_replicas && broadcast_count_++ < limit);
+      transmit_envelope(site, options,
+                        is_for_all_replicas && broadcast_count_++ < get_broadcast_limit(site));
     }
   }
 
@@ -61,6 +61,8 @@ class SiteRouter {
   std::vector<SiteEvent> take_events() { return std::exchange(events_, {}); }
 
   [[nodiscard]] Duration get_round_trip(SiteId site) const;
+  /// The round trip without the queueing of the last second.
+  [[nodiscard]] Duration get_min_round_trip(SiteId site) const;
   /// The longest round trip between two replicas of `site`; 0 if they share one location.
   [[nodiscard]] Duration get_replica_round_trip(SiteId site) const;
   /// From the failure of the leader of `site` until its successor serves; 0 with one replica.
@@ -93,6 +95,7 @@ class SiteRouter {
  private:
   static constexpr std::size_t kMaxBroadcastCount = 256;
   static constexpr std::size_t kMaxOverloadedBroadcastCount = 32;
+  static constexpr std::size_t kMaxCongestedBroadcastCount = 8;
 
   struct Peer {
     state::Term term{};
@@ -101,6 +104,7 @@ class SiteRouter {
     bool is_reachable = true;
     sched::AdmissionLevel admission_level = 0;
     Duration round_trip{};
+    PathDelay path_delay;
     std::optional<Duration> replica_round_trip;
     /// For is_deadline_near().
     Duration inquiry_lead = kLocalFailoverTime;
@@ -124,6 +128,7 @@ class SiteRouter {
   }
 
   void transmit_envelope(SiteId site, const SendOptions& options, bool is_for_all_replicas);
+  [[nodiscard]] std::size_t get_broadcast_limit(SiteId site) const;
   void mark_needed(SiteId site);
   void add_contact(SiteId site);
   bool observe_heartbeat(SiteId site, const Heartbeat& heartbeat);

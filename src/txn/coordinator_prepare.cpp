@@ -100,6 +100,7 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
   Attempt& attempt = transaction.attempt;
   const TransactionInfo& info = transaction.info;
   Duration round_trip{};
+  Duration min_round_trip{};
   for (const SiteProgress& progress : attempt.sites) {
     if (progress.site == context_.get_site()) {
       continue;
@@ -108,6 +109,7 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
       return false;
     }
     round_trip = std::max(round_trip, context_.router.get_round_trip(progress.site));
+    min_round_trip = std::max(min_round_trip, context_.router.get_min_round_trip(progress.site));
     attempt.header.witnesses = context_.router.get_witnesses();
   }
   const WallTime deadline =
@@ -125,7 +127,10 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
   const Duration needed_time = timing.vote_time + data_lead;
   const Duration min_deadline =
       get_time() + timing.vote_time + (deadline - control_point) - info.event_time;
-  const bool is_infeasible = get_time() + timing.vote_time > control_point;
+  // The queueing in a measured round trip has often ended, so the top class tries anyway.
+  const Duration min_vote_time =
+      info.criticality == kMaxCriticality ? min_round_trip : timing.vote_time;
+  const bool is_infeasible = get_time() + min_vote_time > control_point;
   if (is_infeasible || !attempt.sites.empty()) {
     context_.node.record_min_deadline(transaction.lineage.root_rule, min_deadline, is_infeasible);
   }

@@ -5,15 +5,22 @@
 namespace firmdb::site {
 namespace {
 
-/// The round trip to site n is n ms.
+using namespace std::chrono_literals;
+
+/// The round trip to site n is n ms plus `queue_delay`.
 class LinearNetwork final : public Network {
  public:
   void send_message(PeerId /*peer*/, ByteView /*message*/,
-                    const SendOptions& /*options*/) override {}
+                    const SendOptions& /*options*/) override {
+    ++message_count;
+  }
   [[nodiscard]] std::optional<Duration> get_round_trip(PeerId peer) const override {
-    return std::chrono::milliseconds(to_node_id(peer).site);
+    return std::chrono::milliseconds(to_node_id(peer).site) + queue_delay;
   }
   [[nodiscard]] std::size_t get_backlog_bytes(PeerId /*peer*/) const override { return 0; }
+
+  Duration queue_delay{};
+  int message_count = 0;
 };
 
 // A witness outside the neighbors would become their contact too, and so on across the cluster.
@@ -47,6 +54,54 @@ TEST(SiteRouterTest, CountsTheSilenceOfASiteOnlyWhileItAsksForHeartbeats) {
   EXPECT_TRUE(router.is_reachable(1));
   advance_time(60);
   EXPECT_FALSE(router.is_reachable(1));
+}
+
+class QueueingPathTest : public testing::Test {
+ protected:
+  QueueingPathTest() {
+    router_.set_own_term(state::Term{1});
+    router_.prepare_contact(1);
+    router_.observe_envelope({1, 0}, {.term = state::Term{1}, .message = Heartbeat{}});
+    run_for(100ms, 0ms);
+  }
+
+  void run_for(Duration duration, Duration queue_delay) {
+    network_.queue_delay = queue_delay;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
+      node_.now.monotonic += 20ms;
+      router_.send_heartbeats({});
+    }
+  }
+
+  /// Returns how many of 100 messages for all replicas reach the followers.
+  int count_broadcasts() {
+    network_.message_count = 0;
+    for (int index = 0; index < 100; ++index) {
+      router_.send_message(1, Inquire{}, {}, true);
+    }
+    return (network_.message_count - 100) / 2;
+  }
+
+  LinearNetwork network_;
+  NodeContext node_{.topology = Topology(2, {.replica_locations = {1, 1, 1}}), .network = network_};
+  SiteRouter router_{node_};
+};
+
+TEST_F(QueueingPathTest, LimitsCopiesToFollowersWhileThePathQueues) {
+  run_for(20ms, 2ms);
+  EXPECT_EQ(count_broadcasts(), 100);
+  run_for(20ms, 5ms);
+  EXPECT_EQ(count_broadcasts(), 8);
+  run_for(100ms, 0ms);
+  EXPECT_EQ(count_broadcasts(), 100);
+}
+
+TEST_F(QueueingPathTest, TreatsALastingDelayAsALongerRoute) {
+  run_for(900ms, 20ms);
+  EXPECT_EQ(router_.get_min_round_trip(1), 1ms);
+  run_for(1300ms, 20ms);
+  EXPECT_EQ(router_.get_min_round_trip(1), 21ms);
+  EXPECT_EQ(count_broadcasts(), 100);
 }
 
 }  // namespace
