@@ -11,7 +11,7 @@ namespace firmdb::net {
 class LingerPolicy {
  public:
   /// The linger under heavy load, for a remote peer whose round trip is at least this long.
-  static constexpr Duration kLongLinger = std::chrono::milliseconds(2);
+  static constexpr Duration kLongLinger = std::chrono::milliseconds(3);
 
   enum class Linger : std::uint8_t { kLocal, kRemote, kLong };
 

@@ -44,8 +44,10 @@ struct LeaderContext {
                        bool is_for_all_replicas = false) {
     constexpr Duration kLifetime = std::chrono::milliseconds(200);
     const bool is_top = criticality == kMaxCriticality;
+    // Followers get a message only near its deadline, which reserves no time for a linger.
+    const bool is_urgent = is_top || (is_for_all_replicas && !node.is_overloaded);
     router.send_message(site, body,
-                        {kCompletionPriority, kLifetime, is_top, is_top && !node.is_overloaded},
+                        {kCompletionPriority, kLifetime, is_urgent, is_top && !node.is_overloaded},
                         is_for_all_replicas);
   }
 

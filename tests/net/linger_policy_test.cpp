@@ -26,7 +26,7 @@ class LingerPolicyTest : public testing::Test {
 
 TEST_F(LingerPolicyTest, LingersLongerOnlyWhileTheLoadIsHeavy) {
   EXPECT_EQ(measure_max_wait(250us), 800us);
-  EXPECT_EQ(measure_max_wait(150us), 2ms);
+  EXPECT_EQ(measure_max_wait(150us), 3ms);
   EXPECT_EQ(measure_max_wait(250us), 800us);
 }
 
@@ -38,7 +38,7 @@ TEST_F(LingerPolicyTest, HeavyLoadDoesNotDelayNearPeers) {
 TEST_F(LingerPolicyTest, ABusyLoopDoublesOnlyTheShortLingers) {
   policy_.set_busy(true);
   EXPECT_EQ(measure_max_wait(250us), 1600us);
-  EXPECT_EQ(measure_max_wait(50us), 2ms);
+  EXPECT_EQ(measure_max_wait(50us), 3ms);
   EXPECT_EQ(policy_.join_interval(LingerPolicy::Linger::kLocal, now_), now_ + 200us);
 }
 
