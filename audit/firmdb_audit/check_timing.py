@@ -9,6 +9,9 @@ from statistics import mean
 from firmdb_audit.history import History, Interval
 
 _GRACE_SECONDS = 0.02
+# The excess of outcome_unknown cannot be measured. A stall of this length, added to a failover,
+# explains it.
+_UNKNOWN_EXCESS_SECONDS = _GRACE_SECONDS / 2
 # A fault ends when its nodes report ready. Clients and other sites reconnect within this time.
 _RECONNECT_SECONDS = 0.5
 _WINDOW_SECONDS = 0.1
@@ -37,16 +40,21 @@ def _list_relevant_stalls(history: History, kind: str) -> list[Interval]:
     return history.client_stalls + history.server_stalls
 
 
+def _compute_stall_seconds(stalls: list[Interval], start: float, end: float) -> float:
+    stall_totals = defaultdict[str, float](float)
+    for stall in stalls:
+        if stall.started_at < end and stall.ended_at > start:
+            stall_totals[stall.description] += stall.measure_overlap(start, end)
+    return max(stall_totals.values(), default=0.0)
+
+
 def _create_finding(
     history: History, kind: str, subject: str, excess: float, start: float, end: float
 ) -> TimingFinding:
-    stall_totals = defaultdict[str, float](float)
-    for stall in _list_relevant_stalls(history, kind):
-        if stall.started_at < end and stall.ended_at > start:
-            stall_totals[stall.description] += stall.measure_overlap(start, end)
+    stall_seconds = _compute_stall_seconds(_list_relevant_stalls(history, kind), start, end)
     faults = [fault.description for fault in history.faults if fault.measure_overlap(start, end)]
     description = f"{subject} during {', '.join(faults) or 'no fault'}"
-    return TimingFinding(kind, description, excess, max(stall_totals.values(), default=0.0))
+    return TimingFinding(kind, description, excess, stall_seconds)
 
 
 def _list_isolated_sites(history: History, start: float, end: float) -> set[int]:
@@ -70,10 +78,8 @@ def check_answer_times(history: History) -> Iterator[TimingFinding]:
             and operation.client
             and operation.home_site not in _list_isolated_sites(history, start, end)
         ):
-            # The client gave up, so the excess is unknown. A stall of half the grace period, added
-            # to a failover, explains it.
             yield _create_finding(
-                history, "P2.unknown_with_quorum", subject, _GRACE_SECONDS / 2, start, end
+                history, "P2.unknown_with_quorum", subject, _UNKNOWN_EXCESS_SECONDS, start, end
             )
 
 
@@ -95,8 +101,9 @@ def compute_stalled_share(history: History) -> float:
     first_time = history.faults[0].started_at
     window_count = 1 + int((history.faults[-1].ended_at - first_time) / _WINDOW_SECONDS)
     boundaries = (first_time + index * _WINDOW_SECONDS for index in range(window_count + 1))
+    stalls = _list_relevant_stalls(history, "P2.unknown_with_quorum")
     return mean(
-        _create_finding(history, "", "", _GRACE_SECONDS / 2, start, end).is_covered_by_stall()
+        _compute_stall_seconds(stalls, start, end) >= _UNKNOWN_EXCESS_SECONDS
         for start, end in pairwise(boundaries)
     )
 
@@ -117,9 +124,16 @@ def check_shedding_order(history: History) -> Iterator[TimingFinding]:
 
 
 def check_storm_load(history: History) -> Iterator[TimingFinding]:
-    """Other programs can starve the generator, and the run would then pass without load."""
-    rates = sorted(history.storm_reading_rates)
-    if rates and (quartile := rates[len(rates) * 3 // 4]) <= _MIN_STORM_SHARE * rates[-1]:
+    """A run would otherwise pass with a starved generator, or with nodes that shed the storm."""
+    if not history.storm_seconds:
+        return
+    rates = sorted(second.reading_count for second in history.storm_seconds)
+    shares = sorted(second.compute_check_commit_share() for second in history.storm_seconds)
+    quartile_index = len(rates) * 3 // 4
+    rate, share = rates[quartile_index], shares[quartile_index]
+    if rate <= _MIN_STORM_SHARE * rates[-1] or share <= _MIN_STORM_SHARE:
         yield TimingFinding(
-            "audit.weak_storm", f"upper quartile of {quartile} readings/s, peak of {rates[-1]}"
+            "audit.weak_storm",
+            f"upper quartiles of {rate} readings/s (peak {rates[-1]}) "
+            f"and {share:.0%} committed checks",
         )

@@ -97,6 +97,20 @@ class OverdueLock:
 
 
 @dataclass
+class StormSecond:
+    """The storm's results in one second, in the column order of firmdb-bench's progress table."""
+
+    reading_count: int = 0
+    committed_check_count: int = 0
+    failed_check_count: int = 0
+    committed_action_count: int = 0
+
+    def compute_check_commit_share(self) -> float:
+        check_count = self.committed_check_count + self.failed_check_count
+        return self.committed_check_count / max(check_count, 1)
+
+
+@dataclass
 class History:
     operations: list[Operation] = field(default_factory=list)
     overdue_locks: list[OverdueLock] = field(default_factory=list)
@@ -106,8 +120,7 @@ class History:
     faults: list[Interval] = field(default_factory=list)
     client_stalls: list[Interval] = field(default_factory=list)
     server_stalls: list[Interval] = field(default_factory=list)
-    # The readings that the nodes accepted from the storm in each second.
-    storm_reading_rates: list[int] = field(default_factory=list)
+    storm_seconds: list[StormSecond] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
     # The remaining fields are read after a last power loss of every node.
     replayed_streams: list[StreamLog] = field(default_factory=list)

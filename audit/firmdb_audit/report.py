@@ -1,6 +1,7 @@
 """Runs every check on a history and prints the result."""
 
 from collections import Counter
+from statistics import median
 
 from firmdb_audit import check_rules, check_streams, check_timing, check_transactions
 from firmdb_audit.history import History, Violation
@@ -65,6 +66,8 @@ def _print_coverage(history: History) -> None:
     record_count = sum(len(stream.records) for stream in history.streams)
     missed_count = sum(stream.missed_count for stream in history.streams)
     print(f"  {record_count} stream records, {missed_count} reported as missed")
+    if action_rates := [second.committed_action_count for second in history.storm_seconds]:
+        print(f"  the storm committed a median of {median(action_rates):.0f} actions/s")
     print(f"  overload commit shares: {check_timing.compute_overload_commit_shares(history)}")
     for name, stalls in (("client", history.client_stalls), ("server", history.server_stalls)):
         durations_ms = [(stall.ended_at - stall.started_at) * 1e3 for stall in stalls]

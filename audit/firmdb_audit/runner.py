@@ -12,7 +12,13 @@ import firmdb
 from firmdb_audit import workers
 from firmdb_audit.cpus import CpuAssignment, use_cpus
 from firmdb_audit.faults import FaultInjector
-from firmdb_audit.history import INITIAL_BALANCE, STREAMED_TABLES, VALID_FOR_SECONDS, History
+from firmdb_audit.history import (
+    INITIAL_BALANCE,
+    STREAMED_TABLES,
+    VALID_FOR_SECONDS,
+    History,
+    StormSecond,
+)
 from firmdb_audit.sessions import Target
 from firmdb_audit.worker_group import Job, WorkerGroup, call_with_module_path
 from firmdb_local_cluster import LocalCluster
@@ -21,7 +27,7 @@ from firmdb_local_cluster import LocalCluster
 _SETTLE_SECONDS = 2
 # firmdb-bench prints the header of its progress table when its load starts.
 _STORM_PROGRESS_HEADER = "time_s"
-_STORM_READING_RATE = re.compile(r"^ +\d+ +(\d+) ", re.MULTILINE)
+_STORM_PROGRESS_ROW = re.compile(r"^ +\d+ +(\d+) +(\d+) +(\d+) +(\d+) ", re.MULTILINE)
 
 
 @dataclass
@@ -208,9 +214,9 @@ def _run_storm(cluster_file: Path, options: RunOptions, history: History) -> Ite
             process.kill()
         output = "".join(output_lines)
         print(output, end="")
-        rates = [int(rate) for rate in _STORM_READING_RATE.findall(output)]
-        # A generator that has exited prints no rate.
-        history.storm_reading_rates += rates + [0] * (second_count - len(rates))
+        seconds = [StormSecond(*map(int, row)) for row in _STORM_PROGRESS_ROW.findall(output)]
+        # A generator that has exited prints no row.
+        history.storm_seconds += seconds + [StormSecond()] * (second_count - len(seconds))
 
 
 def _list_stream_jobs(target: Target, options: RunOptions) -> list[Job]:

@@ -9,6 +9,7 @@ from firmdb_audit.history import (
     Interval,
     Operation,
     OverdueLock,
+    StormSecond,
     StreamedChange,
     StreamedOutcome,
     StreamLog,
@@ -245,9 +246,14 @@ class TimingTest(unittest.TestCase):
         self.assertEqual(compute_stalled_share(history), 0.25)
 
     def test_storm_must_last(self):
-        self.assert_findings(History(storm_reading_rates=[200, 0, 0, 250, 210]), [])
-        history = History(storm_reading_rates=[200, 50, 10, 0, 0])
-        self.assert_findings(history, [("audit.weak_storm", False)])
+        seconds = [StormSecond(rate, 30, 0) for rate in (200, 0, 0, 250, 210)]
+        self.assert_findings(History(storm_seconds=seconds), [])
+        seconds = [StormSecond(rate, 30, 0) for rate in (200, 50, 10, 0, 0)]
+        self.assert_findings(History(storm_seconds=seconds), [("audit.weak_storm", False)])
+
+    def test_storm_checks_must_commit(self):
+        seconds = [StormSecond(200, count, 30 - count) for count in (30, 18, 10, 0, 0)]
+        self.assert_findings(History(storm_seconds=seconds), [("audit.weak_storm", False)])
 
     def test_late_release(self):
         history = History(
