@@ -16,6 +16,14 @@ struct RuleStatistics {
   Duration min_deadline{};
   /// That transaction had less, and was refused.
   bool is_infeasible = false;
+  /// The time from start to deadline that the fastest of the rule's recent children needed.
+  std::optional<Duration> min_child_time;
+
+  void record_child_time(Duration time) {
+    constexpr int kSmoothedSampleCount = 64;
+    const Duration previous = min_child_time.value_or(time);
+    min_child_time = std::min(time, previous + ((time - previous) / kSmoothedSampleCount));
+  }
 };
 
 inline std::string describe_min_deadline(Duration min_deadline) {
@@ -54,7 +62,8 @@ struct NodeContext {
   void record_min_deadline(std::uint32_t rule, Duration min_deadline, bool is_infeasible) {
     if (rule != 0) {
       RuleStatistics& statistics = rule_statistics[rule];
-      statistics = {statistics.firing_count, min_deadline, is_infeasible};
+      statistics.min_deadline = min_deadline;
+      statistics.is_infeasible = is_infeasible;
     }
   }
 

@@ -56,6 +56,25 @@ ControlLeads estimate_control_leads(const site::LeaderContext& context,
   return leads;
 }
 
+/// How long a rule's check needs its readings to stay fresh, so that its children can commit.
+/// Returns 0 if a newer sample could not give them that time, or a contingency covers the failure.
+Duration estimate_child_freshness(const site::NodeContext& node, const Transaction& check) {
+  const std::vector<program::Trigger>& triggers = check.attempt.effects.triggers;
+  if (!check.ticket.is_rule_root || triggers.empty() ||
+      std::ranges::any_of(triggers,
+                          [](const auto& trigger) { return trigger.contingency.has_value(); })) {
+    return {};
+  }
+  const auto statistics = node.rule_statistics.find(check.lineage.root_rule);
+  if (statistics == node.rule_statistics.end()) {
+    return {};
+  }
+  // The margin is for more distant participants. A larger one makes a check of many readings wait
+  // for one after the other.
+  const Duration time = statistics->second.min_child_time.value_or(Duration()) * 5 / 4;
+  return node.now.wall + time < check.info.deadline ? time : Duration();
+}
+
 }  // namespace
 
 void Coordinator::begin_commit(Transaction& transaction) {
@@ -139,11 +158,14 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
                        {Reason::kDeadlineMissed, site::describe_min_deadline(min_deadline)});
     return false;
   }
-  if (get_time() + needed_time > data_deadline) {
-    // The next attempt treats the reading as expired, and so waits for its successor.
-    transaction.freshness_margin = needed_time;
-    restart_transaction(transaction,
-                        {Reason::kStaleReading, "a reading expires before the commit"});
+  if (info.depth == 1 && transaction.lineage.root_rule != 0) {
+    context_.node.rule_statistics[transaction.lineage.root_rule].record_child_time(
+        needed_time + (2 * context_.log.get_latency()));
+  }
+  const Duration freshness =
+      std::max(needed_time, estimate_child_freshness(context_.node, transaction));
+  if (get_time() + freshness > data_deadline) {
+    require_freshness(transaction, freshness);
     return false;
   }
   const WallTime attempt_deadline = std::min(deadline, data_deadline);
@@ -153,6 +175,21 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
       timing.recovery_lead, attempt.header.witnesses.empty() ? lead - timing.decide_time : lead);
   set_control_point(transaction, attempt_deadline, lead);
   return true;
+}
+
+// The next run uses the same rows. It treats the reading as expired, and so waits for its
+// successor.
+void Coordinator::require_freshness(Transaction& transaction, Duration margin) {
+  if (transaction.is_interactive()) {
+    abort_transaction(transaction, {Reason::kStaleReading, "a reading expires before the commit"});
+    return;
+  }
+  transaction.freshness_margin = margin;
+  Attempt& attempt = transaction.attempt;
+  attempt.effects = {};
+  attempt.sites.clear();
+  attempt.header.witnesses.clear();
+  enqueue_transaction(transaction);
 }
 
 bool Coordinator::build_completion(Transaction& transaction, WallTime data_deadline) {

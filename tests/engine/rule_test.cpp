@@ -89,6 +89,41 @@ TEST_F(RuleTest, ChildDeadlineIsTheLeastOfItsThreeTerms) {
   EXPECT_THAT(deadlines[2], testing::Pair(kValidity - kMaxClockError, DeadlineSource::kData));
 }
 
+/// The rule has fired once, and a reading of its check expires in 20 ms.
+class ExpiringReadingTest : public RuleTest {
+ public:
+  void SetUp() override {
+    RuleTest::SetUp();
+    define(R"(CREATE PROCEDURE check_line() LANGUAGE plpgsql AS $$
+            DECLARE flow_mw double precision;
+            BEGIN
+              SELECT mw INTO flow_mw FROM flow WHERE site = 0 AND line = 1;
+              IF flow_mw > 0 THEN PERFORM trigger_transaction(shed_pair(0, 10)); END IF;
+            END $$;)");
+    define_overload_rule("check_line(), repeat => 'once'");
+    publish_flow(0, 1, 500);
+    const WallTime expires_at = cluster.get_time() + kValidity;
+    publish_series({1100, 500});
+    run_until(expires_at - 20ms);
+  }
+};
+
+TEST_F(ExpiringReadingTest, CheckWaitsForTheNextSampleSoThatItsChildCanCommit) {
+  publish_flow(0, 0, 1100);
+  run_for(5ms);
+  publish_flow(0, 1, 600);
+  run_for(100ms);
+  EXPECT_EQ(get_counter("forced_waits"), 1);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 20);
+}
+
+TEST_F(ExpiringReadingTest, CheckAbortsIfNoSampleArrives) {
+  publish_flow(0, 0, 1100);
+  run_for(kValidity);
+  EXPECT_THAT(list_outcomes("check_line").back().decision, is_aborted(Reason::kStaleReading));
+  EXPECT_THAT(list_outcomes("shed_pair"), SizeIs(1));
+}
+
 TEST_F(RuleTest, OutcomeNamesItsRuleReadingAndParent) {
   define_check({"shed_pair(0, 10)"});
   define_overload_rule("check_line()");
