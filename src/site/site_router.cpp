@@ -207,8 +207,11 @@ void SiteRouter::send_heartbeat(SiteId site, Heartbeat& own) {
     peer.next_probe_at = now + kProbeInterval;
     transmit_envelope(site, {kControlPriority, kSilenceTimeout, true}, true);
   } else if (is_leading) {
-    // The site may have a new leader that has no session with this one.
-    transmit_envelope(site, {kControlPriority}, own.silence > 2 * kHeartbeatInterval);
+    // The site may have a new leader that has no session with this one. A lasting silence is normal
+    // for a leader that is not asked for heartbeats.
+    const bool is_reply_expected = own.is_needed || own.silence < kProbeInterval;
+    transmit_envelope(site, {kControlPriority},
+                      is_reply_expected && own.silence > 2 * kHeartbeatInterval);
   }
   if (is_leading) {
     update_reachability(site);

@@ -56,6 +56,25 @@ TEST(SiteRouterTest, CountsTheSilenceOfASiteOnlyWhileItAsksForHeartbeats) {
   EXPECT_FALSE(router.is_reachable(1));
 }
 
+TEST(SiteRouterTest, SearchesForTheLeaderOfASilentSiteOnlyIfItNeedsThatSite) {
+  LinearNetwork network;
+  NodeContext node{.topology = Topology(2, {.replica_locations = {1, 1, 1}}), .network = network};
+  SiteRouter router(node);
+  router.set_own_term(state::Term{1});
+  const auto count_heartbeats_after = [&](Duration delay) {
+    node.now.monotonic += delay;
+    network.message_count = 0;
+    router.send_heartbeats({});
+    return network.message_count;
+  };
+  router.observe_envelope({1, 0},
+                          {.term = state::Term{1}, .message = Heartbeat{.is_needed = true}});
+  EXPECT_EQ(count_heartbeats_after(1500ms), 3);
+  EXPECT_EQ(count_heartbeats_after(20ms), 1);
+  router.prepare_contact(1);
+  EXPECT_EQ(count_heartbeats_after(20ms), 3);
+}
+
 class QueueingPathTest : public testing::Test {
  protected:
   QueueingPathTest() {
