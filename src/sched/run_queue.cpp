@@ -62,11 +62,12 @@ void RunQueue::pause_last_level(MonotonicTime time) {
   }
 }
 
-Admission RunQueue::get_admission(MonotonicTime now) const {
+Admission RunQueue::get_admission(MonotonicTime now, Duration max_lower_delay) const {
   for (auto end = static_cast<unsigned>(std::bit_width(occupied_levels_)); end > 0; --end) {
     const Level& level = levels_[end - 1];
     const Duration delay = now - level.waiting_since;
-    if (level.entries.empty() || delay <= kMaxQueueDelay) {
+    const bool is_lower = policy_ == SchedulingPolicy::kCriticality && end <= 2U * kMaxCriticality;
+    if (level.entries.empty() || delay <= (is_lower ? max_lower_delay : kMaxQueueDelay)) {
       continue;
     }
     if (policy_ != SchedulingPolicy::kCriticality) {
