@@ -254,18 +254,17 @@ MonotonicTime Voter::poll() {
       return;
     }
     const AttemptHeader& header = attempt->vote.header;
+    const site::SiteRouter& router = context_.router;
+    const Duration silence =
+        header.id.home == context_.get_site() ? Duration() : router.get_silence(header.id.home);
     if (!needs_recovery(header)) {
-      const site::SiteRouter& router = context_.router;
-      const Duration silence =
-          header.id.home == context_.get_site() ? Duration() : router.get_silence(header.id.home);
       schedule_recovery(header, router.get_max_live_silence() - silence);
       return;
     }
     // A home that is only short of CPU decides by itself, and recovery would take more CPU from it.
     if (context_.node.is_cpu_contended() && now.wall < header.deadline &&
-        (header.id.home == context_.get_site() ||
-         context_.router.get_silence(header.id.home) < kMaxLiveSilence)) {
-      recovery_timers_.add_timer(now.monotonic + kMaxLiveSilence, id);
+        silence < kMaxLiveSilence) {
+      recovery_timers_.add_timer(now.monotonic + kMaxLiveSilence - silence, id);
       return;
     }
     request_recovery(header);

@@ -11,10 +11,9 @@ SimulationResult run_seed(std::uint64_t seed, Variant variant) {
 
 using ContendedCpusTest = testing::TestWithParam<int>;
 
-// A contended participant defers recovery, so docs/promises.md excludes its lock release time.
-TEST_P(ContendedCpusTest, ViolatesAtMostTheLockReleaseTime) {
+TEST_P(ContendedCpusTest, ViolatesNoCheck) {
   for (const Violation& violation : run_seed(GetParam(), Variant::kContendedCpus).violations) {
-    EXPECT_EQ(violation.check, "P2.locks_released") << violation.description;
+    ADD_FAILURE() << violation.check << ": " << violation.description;
   }
 }
 
