@@ -131,6 +131,11 @@ void ReplicatedShard::apply_entry(ByteView entry) {
   }
 }
 
+Bytes ReplicatedShard::make_first_entry() {
+  node_.elected_at = node_.now.monotonic;
+  return failover_buffer_.encode_records(node_.id.site, node_.now.monotonic);
+}
+
 void ReplicatedShard::on_leadership_gained(state::Term term) {
   has_replica_progress_ = true;
   set_time(machine_time_);

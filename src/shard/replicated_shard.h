@@ -47,9 +47,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
 
   void apply_entry(ByteView entry) override;
   [[nodiscard]] bool has_pending_work() const override;
-  Bytes make_first_entry() override {
-    return failover_buffer_.encode_records(node_.id.site, node_.now.monotonic);
-  }
+  Bytes make_first_entry() override;
   void on_leadership_gained(state::Term term) override;
   void on_leadership_lost() override;
   void begin_snapshot() override { snapshot_.emplace(*state_); }

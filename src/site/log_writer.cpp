@@ -16,7 +16,8 @@ constexpr std::uint64_t kLogicalCeilingLead = 100'000;
 constexpr Duration kHorizonLag = kAnswerGrace + 5ms;
 constexpr Duration kVersionRetention = 1s;
 constexpr std::size_t kMaxRetainedSnapshots = 4096;
-constexpr Duration kInitialLatency = 1ms;
+/// The time from the election to serving is one log write, but can include a catch-up.
+constexpr Duration kMaxInitialLatency = 3ms;
 constexpr Duration kLatencyWindow = 100ms;
 constexpr Duration kMaxEntryInterval = 2200us;
 /// The part of a log write's latency that is not the followers' sync: wake-ups and loop pacing.
@@ -53,7 +54,7 @@ LogWriter::LogWriter(NodeContext& node, replication::ReplicatedLog& log,
       logged_clock_(logged_clock),
       sealed_clock_(logged_clock),
       clock_(logged_clock.ceiling),
-      latency_(kInitialLatency) {
+      latency_(std::min(node.now.monotonic - node.elected_at, kMaxInitialLatency)) {
   retained_snapshots_[logged_clock.oldest_readable] = node.now.monotonic + kVersionRetention;
 }
 

@@ -45,6 +45,8 @@ struct NodeContext {
   absl::btree_map<std::uint32_t, RuleStatistics> rule_statistics;
   /// The longest measured round trip between two of this shard's replicas.
   Duration replica_round_trip{};
+  /// When this node last appended the first entry of a term.
+  MonotonicTime elected_at;
   CpuPressure cpu_pressure = CpuPressure::kNone;
   /// The CPU is contended, or this leader or one of its contacts has recently shed work. A late
   /// decision is then due to load, which redundant messages would add to.

@@ -29,15 +29,23 @@ WallTime find_revocation_time(const site::LeaderContext& context, const Attempt&
   return std::min({overdue_at, promise_at, header.deadline - std::max(lead, Duration())});
 }
 
-/// In overload, a late acceptance is on its way, and a revocation would end three log writes
-/// later. Home then waits this long past the deadline, as a recovery would also choose commit.
-constexpr Duration kOverloadAcceptanceGrace = kAnswerGrace / 2;
+/// Home may use a witness's acceptance this long past the deadline, as a recovery would also choose
+/// commit, and a revocation would end three log writes later. In overload it waits for one.
+constexpr Duration kAcceptanceGrace = kAnswerGrace / 2;
 
-bool can_accept_after_deadline(const site::NodeContext& node, const Transaction& transaction) {
+bool can_accept_after_deadline(const Transaction& transaction) {
   const WallTime deadline = transaction.attempt.header.deadline;
-  return node.is_overloaded && deadline == transaction.info.deadline &&
-         transaction.attempt.effects.readings.empty() &&
-         deadline + kOverloadAcceptanceGrace <= transaction.lineage.data_deadline;
+  return deadline == transaction.info.deadline && transaction.attempt.effects.readings.empty() &&
+         deadline + kAcceptanceGrace <= transaction.lineage.data_deadline;
+}
+
+bool is_acceptance_in_time(const site::LeaderContext& context, const Transaction& transaction) {
+  const state::AttemptHeader& header = transaction.attempt.header;
+  const WallTime now = context.node.now.wall;
+  const auto is_live = [&](SiteId witness) { return context.router.has_heard_recently(witness); };
+  return now <= std::max(header.deadline, transaction.control_point) ||
+         (now <= header.deadline + kAcceptanceGrace && can_accept_after_deadline(transaction) &&
+          std::ranges::all_of(header.witnesses, is_live));
 }
 
 }  // namespace
@@ -184,8 +192,8 @@ void Coordinator::propose_commit(Transaction& transaction) {
   // From here the control point is the time at which the proposal is revoked.
   const Duration reply_time = estimate_reply_time(context_, header);
   transaction.control_point =
-      can_accept_after_deadline(context_.node, transaction)
-          ? header.deadline + kOverloadAcceptanceGrace
+      context_.node.is_overloaded && can_accept_after_deadline(transaction)
+          ? header.deadline + kAcceptanceGrace
           : find_revocation_time(context_, transaction.attempt, get_time() + (3 * reply_time / 2));
   transaction.phase = Phase::kProposed;
   // One acceptance is enough, so with time to spare the second witness is asked only if the first
@@ -204,28 +212,25 @@ void Coordinator::propose_commit(Transaction& transaction) {
 
 void Coordinator::handle_report(SiteId witness, const site::BallotMessage& report) {
   const std::optional<state::Acceptance>& accepted = report.input.accepted;
-  bool can_cancel_revocation = false;
+  Transaction* transaction = find_attempt(report.attempt);
   // Invariant: once a witness has accepted commit in any ballot, only home can bring about abort.
-  if (accepted && accepted->commit) {
-    Transaction* transaction = find_attempt(report.attempt);
-    if (transaction != nullptr && transaction->phase == Phase::kProposed &&
-        get_time() <= std::max(transaction->attempt.header.deadline, transaction->control_point)) {
-      if (context_.node.options.scheduling_policy == SchedulingPolicy::kCriticality) {
-        context_.concurrency.add_delay_sample(get_time() - transaction->get_proposal_time() -
-                                              context_.router.get_round_trip(witness));
-      }
-      accept_commit(*transaction);
+  const bool can_commit = transaction != nullptr && accepted && accepted->commit &&
+                          is_acceptance_in_time(context_, *transaction);
+  if (can_commit && transaction->phase == Phase::kProposed) {
+    if (context_.node.options.scheduling_policy == SchedulingPolicy::kCriticality) {
+      context_.concurrency.add_delay_sample(get_time() - transaction->get_proposal_time() -
+                                            context_.router.get_round_trip(witness));
     }
-    can_cancel_revocation = transaction != nullptr && transaction->phase == Phase::kRevoking &&
-                            get_time() <= transaction->attempt.header.deadline;
+    accept_commit(*transaction);
   }
+  const bool can_cancel_revocation = can_commit && transaction->phase == Phase::kRevoking;
   if (report.input.promised == state::kCommitBallot && report.attempt.term == context_.term &&
       !can_cancel_revocation) {
     return;
   }
   settler_.handle_report(witness, report);
   record_revoked_outcome(report.attempt);
-  Transaction* transaction = find_attempt(report.attempt);
+  transaction = find_attempt(report.attempt);
   if (transaction != nullptr && transaction->phase == Phase::kProposed) {
     // The first witness is recovering, so only the second can accept.
     const state::AttemptHeader& header = transaction->attempt.header;

@@ -44,6 +44,29 @@ TEST_F(RecoveryTest, RevocationOverridesARecoveryInOneRoundTrip) {
   EXPECT_EQ(get_counter("home_ballots"), 0);
 }
 
+TEST_F(RecoveryTest, SlightlyLateHomeDoesNotOverrideARecoveryOfLiveWitnesses) {
+  const Submission call = submit_write(50ms);
+  run_until_sent<site::BallotMessage>(0);
+  faults.pause_nodes(cluster.list_nodes_at(0), call.deadline + 1ms - cluster.get_time());
+  run_until_sent<site::BallotMessage>(1);
+  faults.slow_disks(cluster.list_nodes_at(2), 100ms, 100ms);
+  EXPECT_THAT(wait_for_answer(call), is_committed());
+  EXPECT_EQ(get_counter("revocations"), 0);
+}
+
+TEST_F(RecoveryTest, NewLeaderReservesItsMeasuredLogWriteTime) {
+  faults.slow_disks(cluster.list_nodes_at(0), 1500us, 10s);
+  Duration control_point{};
+  for (int count = 0; count < 20; ++count) {
+    control_point = wait_for_answer(submit_write(60ms)).timeline.control_point;
+  }
+  pause_leader(0);
+  const Submission call = submit_write(60ms);
+  const Timeline timeline = wait_for_answer(call).timeline;
+  EXPECT_NEAR((timeline.started_at + timeline.control_point - call.submitted_at) / 1.0ms,
+              control_point / 1.0ms, 2.5);
+}
+
 TEST_F(RecoveryTest, SecondWitnessAnnouncesAbortWithoutTheFirst) {
   submit_write(50ms);
   run_until_sent<site::Prepare>(0);
