@@ -264,7 +264,8 @@ MonotonicTime Voter::poll() {
     // A home that is only short of CPU decides by itself, and recovery would take more CPU from it.
     if (context_.node.is_cpu_contended() && now.wall < header.deadline &&
         silence < kMaxLiveSilence) {
-      recovery_timers_.add_timer(now.monotonic + kMaxLiveSilence - silence, id);
+      recovery_timers_.add_timer(
+          now.monotonic + std::min(kMaxLiveSilence - silence, header.deadline - now.wall), id);
       return;
     }
     request_recovery(header);

@@ -107,14 +107,13 @@ void Witness::run_ballot(const state::AttemptId& id, Recovery& recovery) {
     send_ballot(id, recovery, decider);
     return;
   }
-  if (std::exchange(recovery.is_starting, true)) {
-    return;
+  if (!std::exchange(recovery.is_starting, true)) {
+    context_.node.metrics.increment(site::Counter::kWitnessBallots);
+    context_.log.append_record(state::BallotRecord{
+        {id, recovery.deadline, kMaxCriticality, BallotStep::kStart, {recovery.highest_ballot}},
+        *recovery.partner});
+    context_.log.expedite_entry(recovery.deadline);
   }
-  context_.node.metrics.increment(site::Counter::kWitnessBallots);
-  context_.log.append_record(state::BallotRecord{
-      {id, recovery.deadline, kMaxCriticality, BallotStep::kStart, {recovery.highest_ballot}},
-      *recovery.partner});
-  context_.log.expedite_entry(recovery.deadline);
   if (decider.promised == state::kCommitBallot && decider.accepted) {
     // Invariant: the promise of kRecoveryBallot excludes only ballot 0, which is already accepted.
     decider.promised = state::kRecoveryBallot;
