@@ -67,7 +67,9 @@ std::size_t SiteRouter::get_broadcast_limit(SiteId site) const {
   if (peers_[site].path_delay.is_congested(node_.now.monotonic)) {
     return kMaxCongestedBroadcastCount;
   }
-  return node_.is_overloaded ? kMaxOverloadedBroadcastCount : kMaxBroadcastCount;
+  const bool is_either_overloaded =
+      node_.is_cpu_contended() || announced_level_ > 0 || peers_[site].admission_level > 0;
+  return is_either_overloaded ? kMaxOverloadedBroadcastCount : kMaxBroadcastCount;
 }
 
 bool SiteRouter::prepare_contact(SiteId site) {

@@ -86,17 +86,19 @@ TEST_F(RecoveryTest, FailoverOfTheSecondWitnessLosesNoBallot) {
   EXPECT_LT(measure_release_time(), 15ms + (kRoundTrip / 2));
 }
 
-// The ballot is lost, and the second witness's next leader appears before its promise is logged.
+// Too many ballots for copies to the followers go to the second witness's failed leader. The next
+// one appears before their promises are logged.
 TEST_F(RecoveryTest, UnloggedBallotIsRepeatedForANewLeader) {
-  submit_write(50ms);
-  run_until_sent<site::BallotMessage>(0);
-  pause_site(0);
+  for (int count = 0; count < 300; ++count) {
+    submit_call(0, "shed", {3, count % 4, -1}, {50ms, kMaxCriticality});
+  }
   run_until_sent<site::BallotMessage>(1);
+  run_for(kRoundTrip / 4);
+  pause_site(0);
   run_until_sent<site::Recover>(3);
   faults.slow_disks(cluster.list_nodes_at(1), 20ms, 10ms);
-  faults.isolate_sites({2}, Direction::kIncoming, 8ms);
   pause_leader(2);
-  EXPECT_LT(measure_release_time().count(), 45'000);
+  EXPECT_LT(measure_release_time().count(), 42'000);
 }
 
 // Site 1 is also the only participant, so its followers have received no Recover.
