@@ -62,12 +62,11 @@ void RunQueue::pause_last_level(MonotonicTime time) {
   }
 }
 
-Admission RunQueue::get_admission(MonotonicTime now, Duration max_lower_delay) const {
+Admission RunQueue::get_admission(MonotonicTime now) const {
   for (auto end = static_cast<unsigned>(std::bit_width(occupied_levels_)); end > 0; --end) {
     const Level& level = levels_[end - 1];
     const Duration delay = now - level.waiting_since;
-    const bool is_lower = policy_ == SchedulingPolicy::kCriticality && end <= 2U * kMaxCriticality;
-    if (level.entries.empty() || delay <= (is_lower ? max_lower_delay : kMaxQueueDelay)) {
+    if (level.entries.empty() || delay <= kMaxQueueDelay) {
       continue;
     }
     if (policy_ != SchedulingPolicy::kCriticality) {

@@ -55,9 +55,7 @@ class RunQueue {
 
   /// One above the highest criticality whose tasks wait too long. It depends only on the present
   /// queue, so it rises within a burst and falls as soon as the backlog is gone.
-  /// `max_lower_delay` replaces kMaxQueueDelay below the top class.
-  [[nodiscard]] Admission get_admission(MonotonicTime now,
-                                        Duration max_lower_delay = kMaxQueueDelay) const;
+  [[nodiscard]] Admission get_admission(MonotonicTime now) const;
   /// The bound on the queue's length, which is higher for more critical work.
   [[nodiscard]] bool has_capacity(Criticality criticality) const;
 

@@ -11,8 +11,6 @@ namespace {
 constexpr std::uint64_t kLongPollWork = 256;
 constexpr Duration kMaxPause = std::chrono::milliseconds(50);
 
-/// A busy leader needs about this long to clear the backlog of a failover.
-constexpr Duration kMaxUncontendedQueueDelay = std::chrono::milliseconds(45);
 /// Site messages whose cache misses are overlapped.
 constexpr std::size_t kMaxQueuedMessages = 16;
 /// New work stops while this much of the log is unapplied, which makes the run queue shed load.
@@ -213,8 +211,7 @@ void Leader::run_tasks() {
 sched::AdmissionLevel Leader::update_admission() {
   const MonotonicTime now = context_.node.now.monotonic;
   site::NodeContext& node = context_.node;
-  const sched::Admission queued = context_.queue.get_admission(
-      now, node.is_cpu_contended() ? sched::kMaxQueueDelay : kMaxUncontendedQueueDelay);
+  const sched::Admission queued = context_.queue.get_admission(now);
   const sched::Admission open = context_.concurrency.update_admission(now, node.cpu_pressure);
   // Work that is less critical than a refused firing stays shed between two refusals.
   const sched::AdmissionLevel refused_level = context_.refused_level.update_level(0, now);

@@ -112,9 +112,8 @@ void Coordinator::run_or_shed_transaction(Transaction& transaction) {
 // Running it now would spend CPU on a transaction that is unlikely to finish.
 bool Coordinator::try_refuse_overdue_root(Transaction& transaction) {
   const Duration time_left = transaction.info.deadline - get_time();
-  const bool may_still_run = context_.admission_level <= transaction.info.criticality &&
-                             get_time() < transaction.control_point;
-  if (transaction.phase != Phase::kQueued || !transaction.is_new_root() || may_still_run ||
+  if (transaction.phase != Phase::kQueued || !transaction.is_new_root() ||
+      context_.admission_level <= transaction.info.criticality ||
       get_age(transaction) <= std::max(time_left, sched::kMaxQueueDelay)) {
     return false;
   }

@@ -84,15 +84,6 @@ TEST(RunQueue, OtherSitesShedACriticalityOnlyIfItsStartedWorkWaits) {
   EXPECT_EQ(queue.get_admission(MonotonicTime(30ms)).remote_level, 5);
 }
 
-TEST(RunQueue, ALongerDelayLimitAppliesOnlyBelowTheTopClass) {
-  RunQueue queue(SchedulingPolicy::kCriticality);
-  queue.push_task(4, {}, {}, [] {}, Progress::kNew);
-  EXPECT_EQ(queue.get_admission(MonotonicTime(30ms), 45ms).level, 0);
-  EXPECT_EQ(queue.get_admission(MonotonicTime(50ms), 45ms).level, 5);
-  queue.push_task(kMaxCriticality, {}, {}, [] {}, Progress::kNew);
-  EXPECT_EQ(queue.get_admission(MonotonicTime(30ms), 45ms).level, kMaxCriticality);
-}
-
 TEST(PeakLevel, RisesAtOnceAndFallsAfterTheHoldTime) {
   PeakLevel peak;
   EXPECT_EQ(peak.update_level(9, MonotonicTime(0ms)), 9);
