@@ -64,6 +64,9 @@ void SiteRouter::transmit_envelope(SiteId site, const SendOptions& options,
 
 // Delay brings more transactions near their deadlines, and their copies would add to its cause.
 std::size_t SiteRouter::get_broadcast_limit(SiteId site) const {
+  if (node_.cpu_pressure == CpuPressure::kSaturated) {
+    return 0;
+  }
   if (peers_[site].path_delay.is_congested(node_.now.monotonic)) {
     return kMaxCongestedBroadcastCount;
   }
