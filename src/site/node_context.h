@@ -6,6 +6,7 @@
 
 #include "base/cpu_pressure.h"
 #include "base/engine_options.h"
+#include "site/child_time.h"
 #include "site/metrics.h"
 
 namespace firmdb::site {
@@ -16,14 +17,7 @@ struct RuleStatistics {
   Duration min_deadline{};
   /// That transaction had less, and was refused.
   bool is_infeasible = false;
-  /// The time from start to deadline that the fastest of the rule's recent children needed.
-  std::optional<Duration> min_child_time;
-
-  void record_child_time(Duration time) {
-    constexpr int kSmoothedSampleCount = 64;
-    const Duration previous = min_child_time.value_or(time);
-    min_child_time = std::min(time, previous + ((time - previous) / kSmoothedSampleCount));
-  }
+  ChildTime child_time;
 };
 
 inline std::string describe_min_deadline(Duration min_deadline) {

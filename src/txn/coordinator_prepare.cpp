@@ -71,7 +71,11 @@ Duration estimate_child_freshness(const site::NodeContext& node, const Transacti
   }
   // The margin is for more distant participants. A larger one makes a check of many readings wait
   // for one after the other.
-  const Duration time = statistics->second.min_child_time.value_or(Duration()) * 5 / 4;
+  Duration time = statistics->second.child_time.get_minimum(node.now.monotonic) * 5 / 4;
+  // A new sample must be able to satisfy the check.
+  for (const ReadingUse& reading : check.attempt.effects.readings) {
+    time = std::min(time, (reading.expires_at - reading.sampled_at) / 2);
+  }
   return node.now.wall + time < check.info.deadline ? time : Duration();
 }
 
@@ -159,8 +163,8 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
     return false;
   }
   if (info.depth == 1 && transaction.lineage.root_rule != 0) {
-    context_.node.rule_statistics[transaction.lineage.root_rule].record_child_time(
-        needed_time + (2 * context_.log.get_latency()));
+    context_.node.rule_statistics[transaction.lineage.root_rule].child_time.add_sample(
+        needed_time + (2 * context_.log.get_latency()), context_.node.now.monotonic);
   }
   const Duration freshness =
       std::max(needed_time, estimate_child_freshness(context_.node, transaction));

@@ -124,6 +124,48 @@ TEST_F(ExpiringReadingTest, CheckAbortsIfNoSampleArrives) {
   EXPECT_THAT(list_outcomes("shed_pair"), SizeIs(1));
 }
 
+TEST_F(RuleTest, OneSlowChildDoesNotMakeLaterChecksRejectFreshReadings) {
+  define(R"(CREATE TABLE phasor (site integer PRIMARY KEY, mw double precision,
+                                 sampled_at timestamptz)
+            WITH (site_column = site, time_column = sampled_at, valid_for = '100ms');
+            CREATE PROCEDURE check_line() LANGUAGE plpgsql AS $$
+            DECLARE flow_mw double precision;
+            BEGIN
+              SELECT mw INTO flow_mw FROM phasor WHERE site = 0;
+              IF flow_mw > 0 THEN PERFORM trigger_transaction(shed_pair(0, 1)); END IF;
+            END $$;)");
+  define_overload_rule("check_line(), repeat => 'once'");
+  const auto publish_phasor = [&] {
+    const std::vector<Row> rows{{0, 1.0, cluster.get_time()}};
+    clients[0]->wait_for(clients[0]->start_request<PublishResult>(
+        &client::ClientCore::publish_readings, "phasor", rows));
+  };
+  const auto fire_rule = [&] {
+    publish_phasor();
+    publish_flow(0, 0, 1100);
+    for (int count = 0; count < 20; ++count) {
+      run_for(20ms);
+      publish_phasor();
+    }
+    publish_flow(0, 0, 500);
+  };
+  Links& links = cluster.get_world().links;
+  const auto fault = links.add_fault(
+      {.matches = [](const Host& from,
+                     const Host& to) { return from.location == 0 && to.location == 3; },
+       .loss_ratio = 0,
+       .queue_delay = 38ms});
+  run_for(200ms);
+  fire_rule();
+  links.remove_fault(fault);
+  run_for(10s);
+  const auto load = get_load(3, 0);
+  for (int count = 0; count < 5; ++count) {
+    fire_rule();
+  }
+  EXPECT_EQ(get_load(3, 0), load - 5);
+}
+
 TEST_F(RuleTest, OutcomeNamesItsRuleReadingAndParent) {
   define_check({"shed_pair(0, 10)"});
   define_overload_rule("check_line()");
