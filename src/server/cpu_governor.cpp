@@ -28,6 +28,9 @@ constexpr Duration kContentionHoldTime = 100ms;
 CpuGovernor::CpuGovernor(CpuPlacement placement,
                          std::function<void(const CpuList&)> confine_log_thread)
     : placement_(std::move(placement)), confine_log_thread_(std::move(confine_log_thread)) {
+  if (!placement_.leader_cpus.empty()) {
+    leader_cpu_probe_.emplace(placement_.leader_cpus.front());
+  }
   if (placement_.first_balanced_cpu) {
     host_load_.emplace("/firmdb-load-" + std::to_string(::geteuid()));
   }
@@ -36,6 +39,9 @@ CpuGovernor::CpuGovernor(CpuPlacement placement,
 void CpuGovernor::set_leader(bool is_leader, MonotonicTime now) {
   has_leader_cpu_ = is_leader && !placement_.leader_cpus.empty();
   pin_schedule_.set_leader(has_leader_cpu_, now);
+  if (leader_cpu_probe_) {
+    leader_cpu_probe_->reset();
+  }
   if (has_leader_cpu_ && std::exchange(balanced_cpu_, std::nullopt)) {
     confine_log_thread_(placement_.shared_cpus);
     set_allowed_cpus(placement_.shared_cpus);
@@ -50,6 +56,9 @@ CpuPressure CpuGovernor::get_pressure() const {
 }
 
 bool CpuGovernor::poll(MonotonicTime now) {
+  if (leader_cpu_probe_ && pin_schedule_.awaits_idle_cpu(now) && leader_cpu_probe_->poll()) {
+    pin_schedule_.record_idle_cpu(now);
+  }
   if (pin_schedule_.should_pin(now) != is_pinned_) {
     is_pinned_ = !is_pinned_;
     set_allowed_cpus(is_pinned_ ? placement_.leader_cpus : placement_.shared_cpus);

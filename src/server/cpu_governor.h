@@ -6,6 +6,7 @@
 
 #include "base/cpu_pressure.h"
 #include "server/cpu_balancer.h"
+#include "server/idle_cpu_probe.h"
 #include "server/pin_schedule.h"
 #include "server/thread_time.h"
 
@@ -31,6 +32,7 @@ class CpuGovernor {
   const std::function<void(const CpuList&)> confine_log_thread_;
 
   PinSchedule pin_schedule_;
+  std::optional<IdleCpuProbe> leader_cpu_probe_;
   /// The node leads, and has a CPU reserved for that.
   bool has_leader_cpu_ = false;
   bool is_pinned_ = false;

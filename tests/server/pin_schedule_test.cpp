@@ -13,10 +13,21 @@ TEST(PinSchedule, PinsOnlyALeaderAndNotAtOnce) {
   schedule.record_contention(start - 1min);
   EXPECT_FALSE(schedule.should_pin(start));
   schedule.set_leader(true, start);
-  EXPECT_FALSE(schedule.should_pin(start + 29ms));
-  EXPECT_TRUE(schedule.should_pin(start + 30ms));
+  EXPECT_FALSE(schedule.should_pin(start + 199ms));
+  EXPECT_TRUE(schedule.should_pin(start + 200ms));
   schedule.set_leader(false, start + 1s);
   EXPECT_FALSE(schedule.should_pin(start + 1s));
+}
+
+TEST(PinSchedule, PinsANewLeaderAsSoonAsItsCpuIsIdle) {
+  PinSchedule schedule;
+  const MonotonicTime start(1h);
+  schedule.set_leader(true, start);
+  EXPECT_TRUE(schedule.awaits_idle_cpu(start + 2ms));
+  schedule.record_idle_cpu(start + 2ms);
+  EXPECT_TRUE(schedule.should_pin(start + 2ms));
+  schedule.record_contention(start + 50ms);
+  EXPECT_FALSE(schedule.awaits_idle_cpu(start + 60ms));
 }
 
 TEST(PinSchedule, DoublesTheBackoffUntilAPinLasts) {
