@@ -255,12 +255,14 @@ int Election::get_rank(ReplicaIndex replica) const {
 
 RunningTime Election::get_deadline() const {
   const int replica_count = static_cast<int>(context_.peers.size()) + 1;
-  const int slot = get_rank(context_.self) + (is_impaired_ ? 2 * replica_count : 0);
+  const Duration impairment_delay =
+      (replica_count * context_.options.heartbeat_interval) + (2 * context_.get_max_round_trip());
+  const Duration delay = (get_rank(context_.self) * get_stagger_interval()) +
+                         (is_impaired_ ? impairment_delay : Duration());
   // A delayed heartbeat needs no allowance here, because the pre-vote's round trip provides it.
   const Duration allowance =
       last_leader_term_ == context_.log.get_term() ? Duration() : get_delay_allowance();
-  return std::max(timer_start_ + context_.health.get_silence_timeout() + allowance +
-                      slot * get_stagger_interval(),
+  return std::max(timer_start_ + context_.health.get_silence_timeout() + allowance + delay,
                   yield_until_.value_or(RunningTime{}));
 }
 

@@ -85,6 +85,16 @@ TEST_F(LaggingReplicaTest, ReplayOnAllReplicasDoesNotRotateLeadership) {
   EXPECT_LE(shard_.checker.get_leader_count(), 3);
 }
 
+TEST(DistantLaggingReplicasTest, DelayedCandidaciesAddLittleToAWholeShardRestart) {
+  TestShard shard({.replica_count = 5, .round_trip = 10ms});
+  shard.scheduler.run_for(1s);
+  for (Machine& machine : shard.machines) {
+    machine.crash_node();
+    machine.start_node();
+  }
+  EXPECT_LE(shard.measure_commit_gap(1s).count(), 180'000);
+}
+
 class RestoringReplicaTest : public LaggingReplicaTest {
  protected:
   RestoringReplicaTest()
