@@ -7,10 +7,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// Reports contention every 10 ms from `begin` to `end`.
+void record_contention(PinSchedule& schedule, MonotonicTime begin, MonotonicTime end) {
+  for (MonotonicTime now = begin; now <= end; now += 10ms) {
+    schedule.record_contention(now);
+  }
+}
+
 TEST(PinSchedule, PinsOnlyALeaderAndNotAtOnce) {
   PinSchedule schedule;
   const MonotonicTime start(1h);
-  schedule.record_contention(start - 1min);
+  record_contention(schedule, start - 1min, start - 59s);
   EXPECT_FALSE(schedule.should_pin(start));
   schedule.set_leader(true, start);
   EXPECT_FALSE(schedule.should_pin(start + 199ms));
@@ -26,8 +33,18 @@ TEST(PinSchedule, PinsANewLeaderAsSoonAsItsCpuIsIdle) {
   EXPECT_TRUE(schedule.awaits_idle_cpu(start + 2ms));
   schedule.record_idle_cpu(start + 2ms);
   EXPECT_TRUE(schedule.should_pin(start + 2ms));
-  schedule.record_contention(start + 50ms);
-  EXPECT_FALSE(schedule.awaits_idle_cpu(start + 60ms));
+  record_contention(schedule, start + 10ms, start + 160ms);
+  EXPECT_FALSE(schedule.awaits_idle_cpu(start + 170ms));
+}
+
+TEST(PinSchedule, KeepsThePinThroughBriefContention) {
+  PinSchedule schedule;
+  const MonotonicTime start(1h);
+  schedule.set_leader(true, start);
+  // The first 200 ms precede the pin.
+  record_contention(schedule, start, start + 300ms);
+  record_contention(schedule, start + 400ms, start + 500ms);
+  EXPECT_TRUE(schedule.should_pin(start + 500ms));
 }
 
 TEST(PinSchedule, DoublesTheBackoffUntilAPinLasts) {
@@ -35,9 +52,8 @@ TEST(PinSchedule, DoublesTheBackoffUntilAPinLasts) {
   MonotonicTime now(1h);
   schedule.set_leader(true, now - 1s);
   const auto expect_backoff = [&](Duration expected) {
-    schedule.record_contention(now);
-    schedule.record_contention(now + 10ms);
-    now += expected;
+    record_contention(schedule, now, now + 160ms);
+    now += 150ms + expected;
     EXPECT_FALSE(schedule.should_pin(now - 1us));
     EXPECT_TRUE(schedule.should_pin(now));
   };
