@@ -218,6 +218,43 @@ TEST_F(RecoveryTest, AcceptanceCancelsARevocationThatIsNotYetSent) {
   EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
 }
 
+// The second witness's new leader appears while home logs the commit that follows its promise.
+TEST_F(RecoveryTest, CancelledRevocationIsNotSentToANewLeader) {
+  const Submission call = submit_write(50ms);
+  run_until_sent<site::YesVote>(3);
+  faults.isolate_sites({2}, Direction::kIncoming, 1s);
+  run_until_sent<site::BallotMessage>(0);
+  faults.slow_disks(cluster.list_nodes_at(1), 18ms, 10ms);
+  faults.slow_disks(cluster.list_nodes_at(0), 15ms, 60ms);
+  int revocation_count = 0;
+  cluster.get_world().send_observer = [&](const Host& /*sender*/, ByteView message) {
+    if (static_cast<Channel>(message.front()) == Channel::kSite) {
+      const site::Message body = decode_bytes<site::Envelope>(message).value().message;
+      const auto* ballot = std::get_if<site::BallotMessage>(&body);
+      revocation_count += ballot != nullptr && ballot->input.has_accepted_abort() ? 1 : 0;
+    }
+  };
+  run_for(33ms);
+  faults.transfer_leadership(get_leader(2));
+  run_until(call.deadline + 100ms);
+  cluster.get_world().send_observer = nullptr;
+  EXPECT_EQ(get_counter("revocations"), 1);
+  EXPECT_EQ(revocation_count, 0);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
+}
+
+TEST_F(RecoveryTest, AcceptanceAfterTheDeadlineCancelsNoRevocationIfAWitnessIsSilent) {
+  pause_site(2);
+  const Submission call = submit_write(50ms);
+  run_until_sent<site::BallotMessage>(0);
+  // The witness has appended its acceptance, which reaches home 2 ms after the deadline.
+  run_for((kRoundTrip / 2) + 200us);
+  faults.pause_nodes(cluster.list_nodes_at(1), call.deadline - 3ms - cluster.get_time());
+  faults.slow_disks(cluster.list_nodes_at(0), 30ms, 60ms);
+  run_for(200ms);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad);
+}
+
 TEST_F(RecoveryTest, OverloadedParticipantAlsoAsksTheFollowersOfAWitness) {
   submit_write(50ms);
   run_until_sent<site::YesVote>(3);
