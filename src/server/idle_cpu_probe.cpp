@@ -11,9 +11,10 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::steady_clock;
 
-constexpr auto kProbeTime = 1ms;
+/// Longer than a time slice, because a yield does not run threads of other scheduling groups.
+constexpr auto kProbeTime = 8ms;
 /// A yield that takes longer has run another thread, or the hypervisor has stopped the CPU.
-constexpr auto kMaxYieldTime = 300us;
+constexpr auto kMaxYieldTime = 1ms;
 
 bool is_own_cpu_idle() {
   const auto start = steady_clock::now();

@@ -13,7 +13,7 @@ class IdleCpuProbe {
   explicit IdleCpuProbe(int cpu);
 
   /// Returns true if a probe has found the CPU idle since the last reset(). Otherwise starts one,
-  /// unless one is running. A probe takes about a millisecond on an idle CPU.
+  /// unless one is running. A probe takes 8 ms on an idle CPU.
   bool poll();
   void reset() { is_idle_ = false; }
 
