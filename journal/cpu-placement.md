@@ -63,3 +63,36 @@ violation. The engine then changed, and `docs/performance.md` has the next measu
 | storm, 8 cores | 0.0, 99.36, 5 | 0.2, 99.70, 3 | 0.1, 99.50, 6 |
 | overload | 2.0, 98.6, 18 | 0.6, 99.82, 2 | 0.2, 99.40, 67 |
 | overload at bb1686b, alternating | 0.8, 97.2, 30 | 0.1, 98.5, 23 | 0.3, 95.4, 12 |
+
+## Followers on a machine with enough CPUs
+
+A scheduler trace showed a follower on a different CPU after most wake-ups, and 90 to 170 us for sending one
+acknowledgement. The balancer now places the followers too, while leaders keep their own CPUs. In paired
+windows (`loop-pacing.md`):
+
+| Followers | Top class mean, ms | Leaders, cores | Followers, cores |
+|---|---|---|---|
+| Placed by the kernel | 35.6 | 7.6 | 6.6 |
+| The shard's thread on one CPU | 33.3 | 7.3 | 5.2 |
+| The log's thread on the same one (chosen) | 33.3 | 7.1 | 4.8 |
+
+That made room for the leaders' own CPUs with 5 replicas. One 6 s storm each:
+
+| 5 replicas on 26 cores | Top class | Lowest class | Checks | Elections |
+|---|---|---|---|---|
+| All nodes balanced | 99.46% | 79.7% | 42.8% | 1 |
+| Leaders pinned | 90.8% | 60.8% | 74.6% | 29 |
+| Leaders pinned, no send thread (chosen) | 99.58% | 100% | 99.4% | 0 |
+
+In the second row, the send thread had to share CPUs with four followers each, and it carries the heartbeats.
+
+`SCHED_BATCH` for the shards' threads saved 0.3 of 8.8 cores on 12 CPUs. I did not keep it: a woken follower
+would wait for a whole time slice of any other program.
+
+## A leader's CPU that another program occupies
+
+The audit saw 3 to 7 elections in a row at one site. Each successor pinned itself after 30 ms to the CPU
+on which its predecessor had just starved. A fixed delay of 200 ms would leave every new leader among the
+followers while it clears the failover's backlog. A helper thread now yields on that CPU for 8 ms, and the
+leader moves as soon as nothing else ran there, or after 200 ms. My first probe took 1 ms, and missed a busy
+process of another scheduling group in 9 of 12 trials; this one missed none.

@@ -43,3 +43,32 @@ the second was 1 to 3 ms worse on separate machines.
 With `fsync_ms = 2`, spacing entries by up to 2 ms was too much, and the emulation added its 2 ms to the
 real write instead of treating it as the least time. A bound of 1 ms and the corrected emulation together
 took the top class's median from 51 to 43 ms.
+
+## One sync between entries
+
+Seven runs of one binary gave top-class medians from 34 to 43 ms, so whole runs could not compare options.
+I switched all nodes between options every 160 ms of one steady storm of 50,000 actions/s. Each figure is the
+median of about 11 such windows, and only rows of one table compare.
+
+| Least time between entries | Top class mean, ms | Leaders, cores | Followers, cores |
+|---|---|---|---|
+| A third of the log latency, at most 1 ms | 34.3 | 8.1 | 8.7 |
+| 1.4 ms | 33.7 | 7.7 | 7.9 |
+| 1.9 ms | 34.3 | 7.7 | 7.6 |
+| 2.4 ms | 34.1 | 7.6 | 7.4 |
+
+Waiting costs nothing, because the shared disk gets faster with fewer writers. On separate machines, where a
+write takes 1 ms, 0.75 ms between entries cost 0.5 ms. The interval is therefore the log latency less 0.6 ms, up
+to 2.2 ms.
+
+| Tried and not kept | Result |
+|---|---|
+| Followers apply every 8 or 12 ms, for a warm instruction cache | From 0.1 cores more to 0.5 fewer, and 1.2 to 1.5 ms slower in two of three runs |
+| Entries of 48 KiB instead of 14 | 0.2 to 0.3 cores fewer, for a longer step without preemption |
+| Acknowledgements after 3 ms instead of 2, and fewer confirmation rounds | No gain |
+| Loop interval of 0.15 ms instead of 0.4 | 0.1 ms faster, 0.2 cores more |
+| The leader syncs every entry too, now that the disk has time | 1.4 ms slower, 0.9 cores more |
+| The program's code on huge pages, in half of the nodes | Collapsed in the page cache: no difference. As a private copy: 8% more CPU on followers |
+
+I had expected the last row to gain, because a follower spends 0.8% of its time in `__errno_location`. That
+is a cold cache, not the TLB: `cpu-placement.md`.

@@ -102,3 +102,24 @@ promise P2 over the second class's limit.
 
 On 26 cores, on-time commits at 326,000 offered fell from 137,000 to 112,000 a second, in one run each. I
 suspect that sites now refuse remote work below their own refused firings.
+
+## A longer queue, and a higher limit again
+
+After a failover, a hot leader needs longer than 25 ms for its backlog, and sheds work that would have been on
+time. With 45 ms below the top class, `leader_faults.toml` had 98.1% and 98.5% of the checks on time against
+96.9% and 97.6%, all under steal. But `ShedFiringHasAnOutcomeAndIsRetriedByTheNextLeader` then failed: the site
+started a firing with a 60 ms deadline that it could not finish. It also failed when 45 ms applied only to a
+shrinking queue. The limit stays at 25 ms; one that depends on each task's deadline is untried.
+
+On a quiet host, three alternating pairs of `overload.toml` cut to 6 s:
+
+| Limit, tolerated extra delay | Top class | Second class |
+|---|---|---|
+| 480, 3 ms (kept) | 99.96% to 99.98% | 26% to 31% |
+| 620, 4 ms | 99.87% to 99.91% | 42% to 46% |
+
+The machine matters more than the limit. Without steal, the previous engine gave the second class from 15%
+to 53% within ten minutes, as the host's CPUs got slower and faster. The first of those builds had a partly stale profile.
+
+Copies of late messages to followers, 32 in 20 ms, seemed to cost 8% to 17% more CPU in this workload: the
+difference from the previous build went away when a saturated machine stopped sending them.
