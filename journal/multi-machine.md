@@ -170,7 +170,16 @@ select its first CPU. Such a pin therefore ends when the leader waits for its CP
 returns with exponential backoff. With four such sites on one machine, the leaders left the CPU during a
 storm, and the top class's p99 was 17.4 and 15.5 ms, against 16.5 and 16.2 ms without pinning.
 
-## What still misses
+## What missed at 8a50a2f
+
+| Test | Runs that passed | Worst top class, % |
+|---|---|---|
+| Storm | 3 of 6 | 99.986 |
+| Leader paused | 2 of 2 | 99.995 |
+| Leader partitioned | 2 of 4 | 98.886 |
+| Leader without power | 0 of 4 | 99.962 |
+| Growth at 12, 24 and 48 sites | 1 of 3 | 99.937 |
+| Growth at 96 sites, with 2 and 1 late answers | 0 of 2 | 99.976 |
 
 - **Stalled machines.** All 10 top-class misses of one traced run came while one machine's packets were
   20 to 43 ms late. Elections without a fault followed stalls of 10 to 25 ms. One machine lost 14% of a busy
@@ -187,3 +196,77 @@ storm, and the top class's p99 was 17.4 and 15.5 ms, against 16.5 and 16.2 ms wi
 - **Power loss of a leader** missed the top class and the p99 in all four runs, with an ingest gap like that
   of the other faults. In at least three, the worst top-class window was not at the failover. They were not traced.
 - Adding a site under load last ran at c2b0f77, where it committed a two-site write within 3.4 s.
+
+## Queueing in the network path
+
+I suspected the log: a lone follower's sync, catch-up or a checkpoint. Six traced runs of 8232b59 showed
+none of these. A log write took 0.7 to 1.8 ms where the replicas shared a machine. The misses came while packets
+were 8 to 50 ms late, mostly on the way to one hot leader, whose own loop was on time. One tunnel thread
+carries all of a machine's packets.
+
+These paired runs measured whether FirmDB's own traffic causes that delay. Packets are those of one leader
+to other sites. A packet is late at 4 ms above its path's minimum.
+
+| Option | Packets/s | Late, % | Top mean, ms | Top over 48 ms, % |
+|---|---|---|---|---|
+| **8461dfb, 4 runs, one hot leader on its own machine** | 7,810 | 2.79 | 32.5 | 5.82 |
+| Loop pacing of 800 us | 7,590 | 3.58 | 34.8 | 7.57 |
+| Log entries 750 us apart, and a 600 us linger for clients | 7,910 | 2.92 | 33.2 | 5.25 |
+| No copies to followers, and no redundant copies | 6,670 | 1.79 | 31.4 | 2.90 |
+| The same, nothing urgent, and a 1.2 ms linger | 5,020 | 0.89 | 33.6 | 2.78 |
+| **8461dfb, 5 runs** | 7,570 | 1.35 | 27.4 | 1.04 |
+| No copies to followers | 7,400 | 1.14 | 27.1 | 0.62 |
+| The same, and no redundant copies | 6,940 | 1.11 | 26.8 | 0.61 |
+| A 2 ms linger and copy delay; the top class stays urgent | 5,570 | 0.73 | 25.9 | 0.43 |
+| The same, and no copies to followers | 5,450 | 0.55 | 25.6 | 0.10 |
+| **135d876 without 1 and 2 below, 2 runs at 24 sites** | 8,600 | 1.78 | 29.2 | 1.17 |
+| With both, and a 2 ms linger | 6,450 | 1.00 | 27.4 | 0.19 |
+| A 3.5 ms linger | 5,620 | 0.64 | 26.6 | 0.10 |
+| The same, and acknowledgements after 3.5 ms | 5,200 | 0.66 | 26.4 | 0.09 |
+
+Delaying the other classes makes the top class faster. In the last two runs, it had 18 misses without the
+changes and at most 1 with any variant. Five changes followed:
+
+1. **A long linger.** From 5,000 messages a second, a message that is not urgent waits up to 3 ms, between
+   the two values tested. A light load keeps 0.8 ms, and a message near its deadline is urgent.
+2. **Fewer copies to followers on a congested path.** Delay brought transactions near their deadlines, whose
+   messages then went to three replicas. One leader's packets to followers rose from 200 to 11,000 a second.
+   I measured removing the copies altogether; the adopted limit was measured only together with 1.
+3. **No refusal for a past delay.** A round trip measured during the queueing refused top-class actions
+   after it had ended. In a trial without that refusal, 10 of 26 such actions committed on time.
+4. **No search for the leader of a site that is not needed**, which cost about 300 packets a second at 24
+   sites. Not measured by itself.
+5. **A pin survives brief contention.** One short wait took a hot leader off its CPU for 500 ms. Among its
+   followers it stayed contended, and that run shed 0.5% of the minor class and 0.8% of the checks. I had
+   blamed the linger for raising the concurrency limit's samples, but its base delay includes the linger.
+   Not measured by itself.
+
+### All development runs
+
+Most had tracing, and the paired ones a 20 s peak. The offset is the median idle round trip less the workload's.
+
+| Build | Offset, ms | Runs and their top class, % | Passed |
+|---|---|---|---|
+| 8232b59 | 0.3 | Storm 99.983, 99.991, 100. Partition 98.785, 99.711, both after an election had replaced the leader. Power loss 98.985 | 1 of 6 |
+| 8461dfb, paired | 0.7 | 99.991, 99.996, 99.840, 97.677 | 0 of 4 |
+| 8461dfb, paired | 0.4 | 99.957, 99.988, 100, and at 1.3 times the load 100, 100 | 3 of 5 |
+| 135d876, 24 sites | 0.3 | 99.994, 99.999. Short linger 99.980. Paired 99.995, 99.997 | 2 of 5 |
+| 0b390d0 with a 2 ms linger | -0.3 | Storm 100, 100, 100. Power loss 100, 100; in the second, my script also stopped the leader in a calm phase | 4 of 5 |
+| 50a6c19 | -1.1 | Power loss 100, 100. Pause 99.998. Partition 99.991. Rolling restart 99.998. Replacement 99.991. Backup 100. All nodes without power: no violation | 5 of 8 |
+| 6832ded, a hot leader on its own machine | 0.9 | 99.895, 99.962, 99.884, 99.981, 99.858, 99.998 | 1 of 6 |
+
+Only `timeliness` and, twice in the first power loss, `lock_release` were violated. Starting `perf` on
+all machines stalled their disks for 40 ms, which caused 12 of the late answers.
+
+### What remains
+
+- **A hot leader on its own machine sends 22 MB/s**, because its log crosses the network twice. That is
+  about the limit of a tunnel on a busy host. Twice, its outgoing delay grew for 200 to 400 ms, to over 90 ms. Every class
+  lost 1 to 2.6%, with 1,014 and 1,994 late answers. The first time was just before an injected power loss, which
+  may take CPU time from the tunnel. The outage of seed 425 had no late answer, so it remains unexplained.
+- **Home assumes that witnesses write their logs as slowly as it does.** While that leader's writes took
+  13 ms, a 73 ms deadline had its control point at 24 ms. Heartbeats could carry each site's write time.
+- **Late answers without a fault.** In all four traced cases, home proposed in time, the network was
+  15 to 25 ms late, and home revoked the proposal. The revocation and the recovery then took 23 to 33 ms
+  on the same paths, and chose commit.
+- **Elections without a fault** follow 10 ms gaps in a leader's packets. In a calm phase, one fails the run.
