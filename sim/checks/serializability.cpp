@@ -183,12 +183,12 @@ void replay_loads(const History& history, Timestamp timestamp,
 void check_load_order(const Audit& audit, const SerialEntry& entry,
                       const std::map<SiteId, Timestamp>& pending_loads) {
   const TransactionRecord& record = *entry.record;
-  audit.findings.expect(
-      pending_loads.empty() ||
-          (record.client != nullptr && !pending_loads.contains(record.id.get_home()) &&
-           !audit.are_clocks_correct(record.client->answer.completed_at)),
-      "P3.follows_load", "{} at {} precedes the initial load of {} sites", record.id,
-      entry.decision->timestamp, pending_loads.size());
+  const WallTime observed_at =
+      record.client != nullptr ? record.client->answer.completed_at : record.streamed->received_at;
+  audit.findings.expect(pending_loads.empty() || (!pending_loads.contains(record.id.get_home()) &&
+                                                  !audit.are_clocks_correct(observed_at)),
+                        "P3.follows_load", "{} at {} precedes the initial load of {} sites",
+                        record.id, entry.decision->timestamp, pending_loads.size());
 }
 
 }  // namespace
