@@ -137,17 +137,75 @@ and 99.993%, 99.996% and 100% with them. The servers used 14.3 to 14.9 and 14.8 
 of `leader_faults.toml` had 59 s of hypervisor steal and no baseline. It failed with 99.44%, 21 late answers
 and one late lock.
 
+## A lagging replica
+
+An audit saw a 193 ms failover to a follower that had just restarted. With a 200 ms replay in simulated time:
+
+| Case | Without commits, before | Test's limit now |
+|---|---|---|
+| The replaying follower has the longer log, and the leader dies | 205 ms | 17 ms |
+| The same during the restore of a checkpoint | 287 ms | 17 ms |
+| A handover to the replaying follower is requested | 207 ms | 5 ms |
+| The same just after that follower's partition heals | 111 ms | 5 ms |
+
+I expected the last two to pass, because a lagging follower was no successor. But its backlog vanished for 2.5 ms
+whenever a measurement ended. One measure now covers receiving, restoring, applying and compiling, and replaces
+a separate 250 ms timer for the catalog. It could explain the multi-machine outage after a heal only together with an
+election, and that run has no logs, so its cause stays unknown.
+
+## From 3 to about 1 failing seed in 100,000
+
+| Seed | Cause | Change |
+|---|---|---|
+| 9143334, 9120405 | One restart changed epochs four times, and each change discarded every acknowledgement: no commit for 55 ms | An epoch constrains only the quorums that its sender is in |
+| 9120405 | A granted pre-vote request also counted as a grant. The vote split, and the deposed winner waited for a timeout. | Neither happens now |
+| 9137471 | Overload disabled the copies to followers, so W1's failover lost a request | A smaller limit instead of none |
+| 10013947 | A slow home overrode a recovery, although it had an acceptance from 0.6 ms after the deadline | It uses that acceptance |
+| 10146798 | My own: after a whole-shard restart all replicas lag, and each delayed its candidacy by 140 ms | The delay has two round trips, not ten |
+
+Two temporary stress scenarios found more: 1.3 to 2 ms syncs with a fault every 20 ms, and the same syncs with an
+overload burst in each seed. The changes of one round were not measured separately, and other changes to the engine lie
+between the rounds.
+
+| Round | Faults, of 30,000 | Bursts, of 12,000 |
+|---|---|---|
+| Start | 38 | |
+| Epochs; an acceptance cancels an unsent revocation (the cause of half of the traces); copies in overload; an earlier pre-vote | 21 | |
+| Buffered decisions and ballots in the first entry; split votes | 18 | 18 |
+| A new leader measures its log latency instead of assuming 1 ms; the late acceptance | | 5 |
+| Recovery starts when home has a new term (no gain, removed) | 16 | 9 |
+| A lost unlogged ballot is repeated; only the sender's or receiver's overload limits copies | | 7 of 24,000 |
+
+The copies cost a tenth more CPU time in `overload.toml`, so a saturated machine still sends none. Counting near
+misses failed as a cheaper measure: 1% of the seeds have an answer within 1.5 ms of the client's own timeout, many
+without a recent fault.
+
+Every run of 100,000 standard seeds:
+
+| Engine | First seed | Failing seeds |
+|---|---|---|
+| a1d750d | 10,000,001 | 1: 10013947 |
+| e6210fc without 50a6c19 and 7d43207 | 10,100,001 | 3: 10146798; a late firing (10181402); `P3.follows_load` (10121352) |
+| 2c0460b | 10,200,001 | 2: a late firing (10223973); `P5.shedding_order` (10248850) |
+
+I consider the last seed of each of the later runs an error of its check. In 10121352, all of a site's clocks had stepped back. The check allowed a client's
+transaction to precede another client's load then, but not its child. In 10248850, the site refused all 90 calls of the lowest class and
+62 of 94 of the top class, but the check counted 81 lost refusals as admissions.
+
 ## What remains
 
-[The remaining misses](../docs/simulator.md#results) mostly have two or three faults within about 40 ms
-of one deadline, a slow leader that then fails, or a failover while overload disables the messages to
+A **late firing** is created less than one wide-area failover before its deadline, by a late reading or by a
+parent with a later deadline. It is refused or aborted at once. If the leader fails within that log write, the outcome
+waits for the failover. No reserve helps, because the firing did not exist earlier, and P4 requires its record.
+
+[The other misses](../docs/simulator.md#results) mostly have two or three faults within about 40 ms
+of one deadline, a slow leader that then fails, or a failover while overload limits the messages to
 followers. I have no proof that every protocol must miss there: one without leaders would not wait for a
 timeout at all. With leaders, each further fault costs a failure detection of 10 ms.
 
 The simulator's slow CPU counts as stolen time. A real leader that is slow because of its own work does
 not hand over, because its successor would get the same work.
 
-Three further changes would each remove a few, and are not built. A participant could release its
-intents when the decision arrives, not when it is logged. A new leader could put its buffered decisions
-into its first entry. With three replicas, a restart need only discard the restarted replica's
-acknowledgements, because it must reach both peers.
+Two further changes would each remove a few, and are not built. A participant could release its
+intents when the decision arrives, not when it is logged. W2 could reject ballot 0 on a participant's request
+and tell W1's replicas. If W1 has no acceptance either, its next leader would then choose abort without a round trip.
