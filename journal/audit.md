@@ -260,3 +260,74 @@ in which the cluster was down.
 - Two more runs ended in usage errors without a result: seed 2064695099 lacked `--set cluster.replicas=5`, and
   seed 1226268517 asked 58258ad for `lose_packets`.
 - A run on 4 sites with a deliberately short storm (seed 428619649) failed only as `audit.weak_storm`, as it must.
+
+## Fifth review
+
+It covered the changes from 8232b59 to 1b00579 in replication, the commit protocol, storage, the simulator, the model and
+the tests, and found no safety defect. The changes to SQL, the gateway and the transport were mostly not read.
+
+| Change | Why it is safe |
+|---|---|
+| A restart epoch constrains only the quorums of its sender | With three replicas, a restarted one recovers only after both peers have seen its epoch. With five, a quorum that has its old acknowledgement includes a peer that answered it, whose new epoch outdates that acknowledgement. |
+| An acceptance cancels an unsent revocation | The step that applies the promise also sends the revocation and ends that state. Nothing is sent once the commit is appended, and a later leader that finds only the promise revokes. |
+| Buffered decisions and ballots in a term's first entry | Each record is valid in any state. Commit proposals are excluded, and the ceiling rises to every commit timestamp. |
+| An acceptance up to 10 ms late is also used outside overload | The conditions on readings and contingencies are the same. It widens the exception to "decided by the deadline", and no check sees when home accepted. |
+| A repeated unlogged ballot | It has the same precondition as the first: a logged acceptance of ballot 0. |
+| Handover by a lagging leader, shorter elections | They change only who campaigns and when. |
+
+| Finding | Evidence | State |
+|---|---|---|
+| A transient delay disabled a rule until its node restarted. A check required its readings to outlast the fastest recent child, and only a child could lower that time. | In simulated time, with readings valid for 100 ms, one firing met 32 to 44 ms of extra delay. 10 s after the repair, 0 of 5 firings committed. | Fixed in 9210cc3, with that test |
+| A successor was pinned to the CPU that had starved its predecessor. | In a CPU profile, a linker occupied one leader CPU during three elections in 131 ms. | Fixed in 6c1d3dc by a probe of that CPU |
+| That probe ran for 1 ms, and a yield does not run another scheduling group. | Beside a busy process in another session, it reported an idle CPU in 9 of 12 tries; with 8 ms, in none. | Fixed in 0436d96. Its test has only a busy thread of the same process. |
+| Four guards had no test. | Of nine mutations of the new code, four passed the engine and site tests and 400 seeds. | Tests added in 167ee86 |
+| The launcher reports a site as ready when a replica has the role `leader`, before it has replayed its log. | After a storm, all sites served only 3.5 s later. | Open. The audit's upgrade run now waits for a transaction at each site. |
+| The audit passed a run whose storm committed 3,900 actions/s. | Run 1 | `audit.weak_storm` now also requires committed checks. All three runs with five replicas of the fourth review would fail it. |
+
+### Changed checks in the fifth review
+
+| Change | Verdict |
+|---|---|
+| `P3.follows_load` lets a triggered transaction precede another site's load after a majority's clock step | **Looser, and accepted.** The old check allowed that for the parent and reported its child. P3 promises no real-time order between clients, and the replay is unchanged. |
+| `P5.shedding_order` counts only known answers (proposed) | **Looser, and accepted.** The old check counts a lost refusal as admitted: in seed 10248850, 83 of 103 unknown outcomes were refusals. A class with under 20 known answers is then not checked. |
+| A later start of `P2.outcome_in_time` for firings near their deadline (proposed) | Rejected. It would narrow P2, so those seeds count as violations. |
+| `ContendedCpusTest` no longer ignores late locks; two failover bounds fall from 70 and 56 ms to 50 ms; `P3.session_order` is new | Stricter |
+| `LeaderThatIsStillCompilingHandsOver` allows 20 ms instead of 1 s; `DeadlineLeavesTimeForTheFrontEnd` moved, and asserts exact values | Stricter |
+| The model has a state between the promise and the revocation, and a mutation for it | As strict: no assertion or bound changed. |
+| `CpuPlacement`, `PinSchedule`, `LingerPolicyTest` | They follow changed policies, not promises. |
+
+### Runs of the fifth review
+
+Every run is listed, in order. Each had 12 sites, a fresh seed and one round of all 13 faults. Runs 5 to 9 audit the
+final engine. **None has a safety violation.**
+
+| Run | Commit | Replicas | Placement | Seed | Operations | Median actions/s | Steal, s | Timing findings | Not covered by a stall |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0b390d0 | 3 | `same_site` | 3416525378 | 24,197 | 3,900 | 34 | 1 | 0 |
+| 2 | cc7b41e | 3 | `nearest_sites` | 1185214387 | 29,696 | 32,900 | 35 | 0 | 0 |
+| 3 | a2e48f8 | 5 | `same_site` | 1796790503 | 34,057 | 2,100 | 8 | 8 | **4** |
+| 4 | 6832ded | 3 | `same_site` | 3880563434 | 25,093 | 16,600 | 119 | 17 | **1** |
+| 5 | 1b00579 | 3 | `same_site` | 3900911817 | 25,968 | 33,200 | 11 | 8 | **6** |
+| 6 | 8232b59, opened by 1b00579 | 3 | `same_site` | 1446518121 | No result | 33,700 | 16 | | |
+| 7 | 1b00579 | 5 | `same_site` | 3999749140 | 58,740 | 18,300 | 39 | 93 | **84** |
+| 8 | 1b00579 | 3 | `nearest_sites` | 2531567087 | 25,596 | 25,000 | 47 | 2 | 0 |
+| 9 | 8232b59, opened by 1b00579 | 3 | `same_site` | 2573524647 | 19,456 | 49,700 | 4 | Not checked | |
+
+- A build ran on all CPUs during parts of runs 3 and 4, and run 4 was profiled. One finding each of runs 3, 4 and 7 is
+  `audit.weak_storm`, which run 1 would also have now. Run 3's three unknown outcomes preceded the build, and each fell
+  in a series of two to four elections at its home.
+- **Run 5's findings have no proven cause.** All six transactions had their home at site 5 or 6, whose leaders' CPUs were up
+  to 98% busy while 30 to 50% of the storm's checks failed. The unknown outcome followed an unplanned failover at site 1.
+  Two locks were at a site whose wiped replica was catching up, during stalls of 10 and 12 ms on two followers' CPUs. Three
+  were seen while a restarted site was ready but not serving. That fits a fault during overload; no message trace exists.
+- Run 5 also had an unplanned election about once a second, most of them 11 to 17 ms after a stall of 1 to 4 ms on that
+  leader's CPU. The periodic task was not identified. None of them started a series of elections.
+- In run 7 the followers' CPUs were over 90% busy, and leadership changed 121 times. 78 of the observations of late locks
+  are from site 2, which elected three leaders in 114 ms. Three of the four unknown outcomes fell in similar series, and one
+  in an injected failover. The storm ended at about the end of the last fault.
+- Run 6 queried every site 2 s after the launcher reported them ready, when site 1 still replayed its log. The exception
+  discarded the history. Its data directory then opened, served at all sites and had no locks. Run 9 repeated it once, with
+  the audit fixed. Retention had dropped 99% of that run's stream records.
+- **The final engine may shed more under the audit's load.** The upper quartile of committed checks per second was 75% in
+  run 5, against 94% and 100% for 8232b59 in runs 6 and 9, and 84 to 99% in the fourth review's runs of that configuration
+  with timing checks. Upgrade runs have no probes or subscribers, and the host's load differed, so that is no paired comparison.
