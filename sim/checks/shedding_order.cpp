@@ -15,7 +15,9 @@ void check_shedding_order(const Audit& audit) {
 
   std::map<int, std::map<Criticality, Tally>> bursts;
   for (const ClientTransaction& transaction : audit.history.transactions) {
-    if (transaction.burst && transaction.answer.value) {
+    // A lost answer may have been a refusal.
+    if (transaction.burst && transaction.answer.value &&
+        transaction.answer.value->status != Status::kOutcomeUnknown) {
       Tally& tally = bursts[*transaction.burst][transaction.criticality];
       ++tally.offered_count;
       tally.refused_count += transaction.answer.value->error.reason == Reason::kOverload ? 1 : 0;
