@@ -79,6 +79,7 @@ struct CheckpointChunk {
 enum class Readiness : std::uint8_t {
   /// Not caught up since its restart. It counts toward no majority.
   kRecovering,
+  /// It has a backlog, or is shutting down.
   kLagging,
   /// Up to date, but its clock, disk or CPU has recently had a problem.
   kImpaired,

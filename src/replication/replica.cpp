@@ -36,6 +36,8 @@ void Replica::transfer_leadership(std::optional<ReplicaIndex> target) {
   core_->transfer_leadership(target);
 }
 
+void Replica::begin_shutdown() { core_->begin_shutdown(); }
+
 WallTime Replica::get_site_time(Instant now) const {
   return core_->get_site_clock().get_site_time(now);
 }

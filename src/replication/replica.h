@@ -56,6 +56,8 @@ class Replica : public ReplicatedLog {
   /// Starts a handover if this replica leads. nullopt selects the most up-to-date follower. The
   /// request expires if no such follower is ready to lead within a second.
   void transfer_leadership(std::optional<ReplicaIndex> target);
+  /// From now on, this replica is no successor, and hands over whenever it leads.
+  void begin_shutdown();
   /// For a machine whose nodes together lack CPU time: triples the election timeout and halves the
   /// heartbeat rate. A leader there is often silent for longer, and a successor would be too.
   void set_timeouts_relaxed(bool is_relaxed);

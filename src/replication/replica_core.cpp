@@ -144,8 +144,9 @@ void ReplicaCore::consider_handover(Leader& leader) {
   const RunningTime now = context_.get_time();
   std::optional<ReplicaIndex> successor;
   std::string_view cause = "transfer_requested";
-  if (now < transfer_request_.expiry) {
-    successor = leader.find_successor(transfer_request_.target, Readiness::kImpaired);
+  if (is_stopping_ || now < transfer_request_.expiry) {
+    successor = leader.find_successor(is_stopping_ ? std::nullopt : transfer_request_.target,
+                                      Readiness::kImpaired);
   } else if (is_lagging_) {
     cause = "lagging";
     successor = leader.find_successor(std::nullopt, Readiness::kImpaired);
@@ -224,7 +225,7 @@ Readiness ReplicaCore::get_readiness() const {
   if (!recovery_.is_caught_up()) {
     return Readiness::kRecovering;
   }
-  if (applier_.has_backlog()) {
+  if (applier_.has_backlog() || is_stopping_) {
     return Readiness::kLagging;
   }
   if (is_impaired() || context_.health.is_disk_slow()) {

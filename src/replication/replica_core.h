@@ -23,6 +23,7 @@ class ReplicaCore {
   void propose_entry(ByteView entry);
   void set_timeouts_relaxed(bool is_relaxed) { context_.set_timeouts_relaxed(is_relaxed); }
   void transfer_leadership(std::optional<ReplicaIndex> target);
+  void begin_shutdown() { is_stopping_ = true; }
 
   [[nodiscard]] ConfirmationRounds& get_rounds() { return rounds_; }
   [[nodiscard]] Duration get_shard_round_trip() const { return context_.get_shard_round_trip(); }
@@ -93,6 +94,7 @@ class ReplicaCore {
   /// The applier has a backlog that started before this replica served. A later one is due to the
   /// leader's load, which a handover only moves.
   bool is_lagging_ = false;
+  bool is_stopping_ = false;
   std::string_view leadership_loss_cause_;
   TransferRequest transfer_request_;
   RunningTime next_health_handover_;

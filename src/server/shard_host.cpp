@@ -32,7 +32,7 @@ void ShardHost::begin_shutdown(bool has_followers) {
   components_.log.write_info("stopping", {{"handover", needs_handover}});
   stop_time_ = components_.endpoint.read_clocks().monotonic;
   if (needs_handover) {
-    components_.shard.transfer_leadership(std::nullopt);
+    components_.shard.begin_shutdown();
     stop_time_ += kHandoverTimeout;
   }
 }

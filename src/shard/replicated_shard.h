@@ -24,6 +24,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
     replica_.transfer_leadership(target);
   }
 
+  void begin_shutdown() override { replica_.begin_shutdown(); }
+
   void set_cpu_pressure(CpuPressure pressure) override {
     node_.cpu_pressure = pressure;
     replica_.set_timeouts_relaxed(pressure == CpuPressure::kSaturated);

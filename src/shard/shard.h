@@ -40,6 +40,8 @@ class Shard : public Actor {
   virtual void update_topology(Topology topology) = 0;
   /// Starts a handover if this replica leads. nullopt selects the most up-to-date follower.
   virtual void transfer_leadership(std::optional<ReplicaIndex> target) = 0;
+  /// From now on, this replica is no successor, and hands over whenever it leads.
+  virtual void begin_shutdown() = 0;
 
   /// Selects how a leader trades latency for CPU time. CpuPressure::kSaturated also lengthens the
   /// replication timeouts.

@@ -198,6 +198,16 @@ TEST_F(StabilityTest, HandoverGoesToTheRequestedReplica) {
   EXPECT_EQ(leader_.node->get_replica().get_leadership_loss_cause(), "transfer_requested");
 }
 
+TEST_F(StabilityTest, StoppingReplicaDoesNotGetTheLeadershipBack) {
+  leader_.node->get_replica().begin_shutdown();
+  shard_.wait_for_failover(leader_);
+  Machine* const successor = shard_.find_leader();
+  successor->node->get_replica().transfer_leadership(leader_.index);
+  shard_.scheduler.run_for(100ms);
+  EXPECT_EQ(shard_.find_leader(), successor);
+  EXPECT_EQ(shard_.checker.get_leader_count(), 2);
+}
+
 TEST_F(StabilityTest, StalledLeaderDiskDelaysNoCommitAndCausesOneHandover) {
   leader_.disk.add_sync_delay(500ms);
   EXPECT_LE(shard_.measure_commit_gap(2s), 5ms);
