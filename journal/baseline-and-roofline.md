@@ -55,3 +55,38 @@ one transport, which is the next design to try.
 | p99 within 8 ms of the floor | 20 to 23 ms | Unchanged | Unchanged |
 | The storm on 8 cores | 99.78% of the top class, 48% of the lowest | 1.9 cores | It needs about 8 cores on average at 1 ms pacing, 4 times the floor, and gets 7 beside the disk's interrupts |
 | `overload.toml` | 99.98% of the top class, 29% of the second | About 3 cores | CPU. The second class reached 55% in short runs, at the cost of the top class: `overload-control.md` |
+
+## Distance from the goals, at commit 1b00579
+
+Three alternating runs of each on a quiet host, seeds 204 to 206:
+
+| | 8232b59 | 1b00579 |
+|---|---|---|
+| Storm: top p99, ms | 38.1, 38.0, 37.9 | 36.1, 35.9, 35.8 |
+| Storm: cores | 12.7, 12.8, 12.8 | 11.0, 10.8, 11.0 |
+| Storm on 16 cores: top p99, ms | 42.3, 41.5, 43.3 | 42.2, 44.0, 41.8 |
+| On time of 326,000 actions/s | 116,300, 134,500, 120,600 | 111,800, 97,500 (0.9% steal), 129,900 |
+
+The fixed costs fell, and the capacity did not rise; it may have fallen a little.
+
+**What several shards per site would gain.** I measured that by giving the load to more sites, each of which is
+one shard. Each row is one run of 3 or 4 s at the peak; the last three were on a slower host.
+
+| Layout | Offered actions/s | On time |
+|---|---|---|
+| 12 shards, 3 of them hot | 326,000 | 98,000 to 130,000 |
+| 12 shards, even load | 326,000 | 183,000 |
+| 12 shards, even load | 196,000 | 90% |
+| 18 shards, even load, shedding for CPU contention off | 196,000 | 93%, and the top class fell from 99.95% to 98.9% |
+| 15 shards, 6 of them hot | 163,000 | 92% |
+
+Perfect sharding would give about 1.5 times today's rate. Beyond 12 shards there is almost no gain, because each adds three
+processes and two syncing writers to a machine that is then full. It is still not built, and alone it would not
+reach 320,000: an action costs over 100 us of CPU time at that load, four times the floor.
+
+| Goal | Measured | Floor or limit | Bottleneck |
+|---|---|---|---|
+| 320,000 actions/s | 98,000 | 8 cores | A hot site's thread, and then the machine |
+| p99 within 8 ms of the floor | 18 ms | Without any witness, the mean is still 7.8 ms over | `witness-round.md` |
+| The storm on 8 cores | 99.61% of the top class, 29% of the lowest | 1.9 cores | With the coarsest pacing, a steady storm takes 8.8 cores: 5.1 for leaders and 3.7 for followers |
+| `overload.toml` | 14% to 31% of the second class | About 3 cores | CPU: the top class alone is 82% of a storm. A cold leader spends 22% of its time sending datagrams |

@@ -209,3 +209,6 @@ not hand over, because its successor would get the same work.
 Two further changes would each remove a few, and are not built. A participant could release its
 intents when the decision arrives, not when it is logged. W2 could reject ballot 0 on a participant's request
 and tell W1's replicas. If W1 has no acceptance either, its next leader would then choose abort without a round trip.
+
+The final run of 100,000 seeds, from 11,000,001 at 588633a, had one failure. In seed 11015062, with `nearest_sites`, a parent fired a
+child 30 ms before that child's deadline, and home lost power before it had logged the outcome.
