@@ -87,6 +87,7 @@ reach 320,000: an action costs over 100 us of CPU time at that load, four times 
 | Goal | Measured | Floor or limit | Bottleneck |
 |---|---|---|---|
 | 320,000 actions/s | 98,000 | 8 cores | A hot site's thread, and then the machine |
+| PostgreSQL x50 and x200 | x16 and x87 | 323,000 and 202,000 actions/s | The same |
 | p99 within 8 ms of the floor | 18 ms | Without any witness, the mean is still 7.8 ms over | `witness-round.md` |
 | The storm on 8 cores | 99.61% of the top class, 29% of the lowest | 1.9 cores | With the coarsest pacing, a steady storm takes 8.8 cores: 5.1 for leaders and 3.7 for followers |
 | `overload.toml` | 14% to 31% of the second class | About 3 cores | CPU: the top class alone is 82% of a storm. A cold leader spends 22% of its time sending datagrams |
