@@ -243,7 +243,7 @@ changes and at most 1 with any variant. Five changes followed:
 
 ### All development runs
 
-Most had tracing, and the paired ones a 20 s peak. The offset is the median idle round trip less the workload's.
+Most had tracing, two preceded their commits, and the paired ones a 20 s peak. The offset is the median idle round trip less the workload's.
 
 | Build | Offset, ms | Runs and their top class, % | Passed |
 |---|---|---|---|
@@ -270,3 +270,21 @@ all machines stalled their disks for 40 ms, which caused 12 of the late answers.
   15 to 25 ms late, and home revoked the proposal. The revocation and the recovery then took 23 to 33 ms
   on the same paths, and chose commit.
 - **Elections without a fault** follow 10 ms gaps in a leader's packets. In a calm phase, one fails the run.
+
+## The misses at 1b00579
+
+These runs had logs and reports, but no traces.
+
+- **I did not check the first machines.** One, at a hot site, lost up to 0.94 cores to its host, and all 16
+  planned runs failed before I read a result. The second set was therefore not planned in advance.
+- **The three pause runs on the second set** had 20, 14 and 8 top-class misses, where 5 are allowed, and a p99
+  of 46 to 49 ms. About 0, 9 and 3 of them came near the failover, or the transfer before it. They ran while the
+  top class's median was 28 to 30 ms; it was 25 ms a few minutes later.
+- **Storm seed 602 on the second set** lost about 0.2% of the upper three classes within 300 ms, nearly all
+  at sites 5 and 6, without an election or a late answer. An outage of that one link would fit. The outage
+  of seed 425 also had equal losses and no late answer. Neither is confirmed.
+- **At 96 sites, the minor class fell** from 98.3 and 99.1% at 8a50a2f to between 89 and 94%. Many refusals were
+  around site 42, whose leader used a third more CPU time than the median hot leader in the last run.
+  On other machines it also fell at 48 sites, from 95.6 to 85.6%, and at 24, from 98.5 to 95.9%, where 135d876 had
+  99.6 to 100%. That suggests a regression after 135d876, such as the 3 ms linger or the longer pin. The two builds
+  have not run on the same machines.
