@@ -67,7 +67,8 @@ Three alternating runs of each on a quiet host, seeds 204 to 206:
 | Storm on 16 cores: top p99, ms | 42.3, 41.5, 43.3 | 42.2, 44.0, 41.8 |
 | On time of 326,000 actions/s | 116,300, 134,500, 120,600 | 111,800, 97,500 (0.9% steal), 129,900 |
 
-The fixed costs fell, and the capacity did not rise; it may have fallen a little.
+The fixed costs fell, and the capacity did not rise; it may have fallen a little. At ten times the sustained rate,
+the top class had 98.3% and 98.4% on time, against 99.8% at 9ced1f4. I have not traced that, or compared them in pairs.
 
 **What several shards per site would gain.** I measured that by giving the load to more sites, each of which is
 one shard. Each row is one run of 3 or 4 s at the peak; the last three were on a slower host.
