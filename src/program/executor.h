@@ -81,6 +81,8 @@ struct ExecutionContext {
   WallTime started_at;
   /// A reading is fresh if it expires after this time.
   WallTime fresh_after;
+  /// A scan that does not skip stale readings needs them to stay fresh this much longer.
+  Duration extra_freshness{};
   /// If true, updates and conditions become assignments and guards where possible, assuming that
   /// guarded rows exist, guarded columns are not NULL and additions do not overflow. When a site
   /// cannot confirm that, the transaction is run again with false, which reads every row that it

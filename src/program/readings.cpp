@@ -49,7 +49,9 @@ bool use_reading(Execution& execution, const Scan& scan, const RowView& row) {
   const Table& table = *scan.table;
   const WallTime sampled_at{Duration(row.cells[table.time_column].integer)};
   const WallTime expires_at = sampled_at + table.valid_for;
-  const bool is_fresh = expires_at > execution.context->fresh_after;
+  const Duration margin =
+      scan.skips_stale_readings ? Duration() : execution.context->extra_freshness;
+  const bool is_fresh = expires_at > execution.context->fresh_after + margin;
   if ((!is_fresh && scan.skips_stale_readings) || !execution.charge_steps(kStepsPerReading)) {
     return false;
   }

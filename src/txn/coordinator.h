@@ -128,7 +128,7 @@ class Coordinator {
   // coordinator_prepare.cpp
   void begin_commit(Transaction& transaction);
   bool plan_commit(Transaction& transaction, WallTime data_deadline);
-  void require_freshness(Transaction& transaction, Duration margin);
+  void rerun_for_freshness(Transaction& transaction);
   bool build_completion(Transaction& transaction, WallTime data_deadline);
   void send_commit_requests(Transaction& transaction, std::optional<SiteId> only_site,
                             bool is_resend);

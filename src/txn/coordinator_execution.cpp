@@ -69,6 +69,7 @@ program::ExecutionContext Coordinator::make_execution_context(
           .started_at = transaction.verdict.timeline.started_at,
           .fresh_after =
               get_time() + context_.node.options.max_clock_error + transaction.freshness_margin,
+          .extra_freshness = transaction.child_freshness_margin,
           .use_intents = context_.node.options.use_intents && !is_interactive &&
                          !transaction.needs_exact_reads && !transaction.is_recheck() &&
                          transaction.program->can_write,

@@ -166,10 +166,16 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
     context_.node.rule_statistics[transaction.lineage.root_rule].child_time.add_sample(
         needed_time + (2 * context_.log.get_latency()), context_.node.now.monotonic);
   }
-  const Duration freshness =
-      std::max(needed_time, estimate_child_freshness(context_.node, transaction));
-  if (get_time() + freshness > data_deadline) {
-    require_freshness(transaction, freshness);
+  if (get_time() + needed_time > data_deadline) {
+    transaction.freshness_margin = needed_time;
+    rerun_for_freshness(transaction);
+    return false;
+  }
+  if (const Duration child_time = estimate_child_freshness(context_.node, transaction);
+      transaction.child_freshness_margin == Duration() &&
+      child_time > transaction.freshness_margin && get_time() + child_time > data_deadline) {
+    transaction.child_freshness_margin = child_time - transaction.freshness_margin;
+    rerun_for_freshness(transaction);
     return false;
   }
   const WallTime attempt_deadline = std::min(deadline, data_deadline);
@@ -181,14 +187,12 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
   return true;
 }
 
-// The next run uses the same rows. It treats the reading as expired, and so waits for its
-// successor.
-void Coordinator::require_freshness(Transaction& transaction, Duration margin) {
+// The next run uses the same rows. With its larger margin, it waits for the next sample.
+void Coordinator::rerun_for_freshness(Transaction& transaction) {
   if (transaction.is_interactive()) {
     abort_transaction(transaction, {Reason::kStaleReading, "a reading expires before the commit"});
     return;
   }
-  transaction.freshness_margin = margin;
   Attempt& attempt = transaction.attempt;
   attempt.effects = {};
   attempt.sites.clear();

@@ -129,6 +129,8 @@ struct Transaction {
   bool locks_all_reads = false;
   /// A reading must stay fresh this much longer to be of use.
   Duration freshness_margin{};
+  /// The further time that its children need. It is set at most once.
+  Duration child_freshness_margin{};
 
   WallTime control_point;
   MonotonicTime resend_at = MonotonicTime::max();

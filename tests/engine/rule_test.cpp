@@ -92,14 +92,17 @@ TEST_F(RuleTest, ChildDeadlineIsTheLeastOfItsThreeTerms) {
 /// The rule has fired once, and a reading of its check expires in 20 ms.
 class ExpiringReadingTest : public RuleTest {
  public:
+  [[nodiscard]] virtual std::string get_filter() const { return "line = 1"; }
+
   void SetUp() override {
     RuleTest::SetUp();
-    define(R"(CREATE PROCEDURE check_line() LANGUAGE plpgsql AS $$
+    define(fmt::format(R"(CREATE PROCEDURE check_line() LANGUAGE plpgsql AS $$
             DECLARE flow_mw double precision;
             BEGIN
-              SELECT mw INTO flow_mw FROM flow WHERE site = 0 AND line = 1;
+              SELECT mw INTO flow_mw FROM flow WHERE site = 0 AND {};
               IF flow_mw > 0 THEN PERFORM trigger_transaction(shed_pair(0, 10)); END IF;
-            END $$;)");
+            END $$;)",
+                       get_filter()));
     define_overload_rule("check_line(), repeat => 'once'");
     publish_flow(0, 1, 500);
     const WallTime expires_at = cluster.get_time() + kValidity;
@@ -115,6 +118,20 @@ TEST_F(ExpiringReadingTest, CheckWaitsForTheNextSampleSoThatItsChildCanCommit) {
   run_for(100ms);
   EXPECT_EQ(get_counter("forced_waits"), 1);
   EXPECT_EQ(get_load(3, 0), kInitialLoad - 20);
+}
+
+class ExpiringOptionalReadingTest : public ExpiringReadingTest {
+ public:
+  [[nodiscard]] std::string get_filter() const override {
+    return "line = 1 AND is_fresh(sampled_at)";
+  }
+};
+
+TEST_F(ExpiringOptionalReadingTest, CheckDoesNotSkipAFreshReadingForItsChild) {
+  publish_flow(0, 0, 1100);
+  run_for(100ms);
+  EXPECT_EQ(get_counter("forced_waits"), 0);
+  EXPECT_THAT(list_outcomes("shed_pair"), SizeIs(2));
 }
 
 TEST_F(ExpiringReadingTest, CheckAbortsIfNoSampleArrives) {
