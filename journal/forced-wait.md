@@ -34,6 +34,8 @@ The audit found that one child under 38 ms of extra delay could disable its rule
 estimate then exceeded what any sample offers, every check aborted, and no child was left to lower it. It now
 expires after a second, and is at most half of a reading's validity.
 
+The margin also made a query with `is_fresh` omit a sensor that was still fresh. It no longer applies there.
+
 ## The other sets of values
 
 Before the changes of `loop-pacing.md` and after, one run each, with steal between 1% and 30%:
