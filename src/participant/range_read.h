@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "participant/pending_writes.h"
 #include "site/messages.h"
-#include "state/intent_store.h"
 
 namespace firmdb::participant {
 
@@ -14,23 +14,6 @@ using state::PreparedAttempt;
 
 /// The attempts that a request waits for. The pointers are valid until the state changes.
 using Blockers = absl::InlinedVector<const AttemptHeader*, 8>;
-
-struct Reader {
-  AttemptId attempt;
-  state::SerialPosition position;
-
-  /// A reader that follows every writer at `timestamp`.
-  static Reader make_snapshot(const AttemptId& attempt, Timestamp timestamp) {
-    return {attempt, {timestamp, {~std::uint64_t{0}, ~std::uint64_t{0}}}};
-  }
-
-  /// Whether `intent` is a write that precedes this reader if it commits at its earliest position.
-  [[nodiscard]] bool may_follow(const state::Intent& intent) const {
-    const AttemptHeader& owner = intent.owner->vote.header;
-    return intent.operation->kind && owner.id != attempt && !owner.is_child_of(attempt) &&
-           intent.owner->get_earliest_position() < position;
-  }
-};
 
 /// What one task may read, about 0.1 ms. A key costs 1, and 1 more for each 64 bytes of its row.
 inline constexpr std::size_t kMaxStepCost = 1024;

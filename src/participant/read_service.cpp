@@ -221,8 +221,9 @@ void ReadService::handle_validate(site::Validate request) {
   // Invariant: every later vote proposes above the commit timestamp, so the attempt needs neither
   // its locks nor its promise any more.
   context_.log.observe_timestamp(request.timestamp);
-  if (PreparedAttempt* attempt = context_.state.intents.find_attempt(request.header.id)) {
-    attempt->validated_timestamp = request.timestamp;
+  if (PreparedAttempt* attempt = context_.state.intents.find_attempt(request.header.id);
+      attempt != nullptr && attempt->is_undecided()) {
+    attempt->learned_timestamp = request.timestamp;
   }
   conflicts_.release_attempt(request.header.id);
   serve_validation(std::make_shared<PendingValidation>(PendingValidation{std::move(request)}));
@@ -272,7 +273,7 @@ bool ReadService::bound_shares(const std::shared_ptr<PendingValidation>& pending
                                const Reader& reader, site::Validated& reply) {
   const site::Validate& request = pending->request;
   const PreparedAttempt* attempt = context_.state.intents.find_attempt(request.header.id);
-  if (!request.needs_bounds || attempt == nullptr || attempt->is_committed) {
+  if (!request.needs_bounds || attempt == nullptr || !attempt->is_undecided()) {
     return true;
   }
   guards_.begin_for_position(reader);

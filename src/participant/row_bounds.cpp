@@ -131,6 +131,15 @@ void GuardEvaluator::begin(const std::optional<Reader>& reader) {
   }
 }
 
+ByteView GuardEvaluator::apply_exact_writes(const state::RowEntry& row,
+                                            const PendingWrites& writes) {
+  ByteView result = row.get_latest_row();
+  for (std::size_t index = 0; index < writes.exact.size(); ++index) {
+    result = state::apply_operation(result, *writes.exact[index].operation, scratch_[index % 2]);
+  }
+  return result;
+}
+
 void GuardEvaluator::compute_bounds(const state::RowEntry& row, RowBounds& bounds) {
   for (const state::Intent& intent : row.intents) {
     prefetch_object(*intent.owner);
@@ -138,24 +147,11 @@ void GuardEvaluator::compute_bounds(const state::RowEntry& row, RowBounds& bound
   for (const state::Intent& intent : row.intents) {
     prefetch_elements(intent.operation->payload);
   }
-  bounds.reset(row.get_latest_row());
-  // Committed intents apply exactly until the first undecided one that may precede them.
-  std::optional<Bytes> exact_row;
-  if (reader_) {
-    exact_row = row.get_latest_row();
-  }
-  for (const state::Intent& intent : row.intents) {
-    if (reader_ && !reader_->may_follow(intent)) {
-      continue;
-    }
-    if (exact_row && intent.owner->is_committed) {
-      exact_row = state::apply_operation(*exact_row, *intent.operation, scratch_);
-      bounds.reset(*exact_row);
-      continue;
-    }
-    exact_row.reset();
+  const PendingWrites writes = list_pending_writes(row, reader_);
+  bounds.reset(apply_exact_writes(row, writes));
+  for (const state::Intent& intent : writes.uncertain) {
     bounds.add_operation(*intent.operation);
-    if (reader_ && !intent.owner->is_committed &&
+    if (reader_ && intent.owner->is_undecided() &&
         uncertain_attempts_.size() < kMaxUncertainAttempts) {
       uncertain_attempts_.push_back(&intent.owner->vote.header);
     }

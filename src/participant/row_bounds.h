@@ -66,6 +66,10 @@ class GuardEvaluator {
   bool are_shares_safe(const PreparedAttempt& owner);
   /// Valid until the next call.
   const RowBounds& get_bounds(const state::RowEntry& row);
+  /// The row after PendingWrites::exact. Valid until the next call.
+  ByteView compute_exact_row(const state::RowEntry& row) {
+    return apply_exact_writes(row, list_pending_writes(row, reader_));
+  }
 
   [[nodiscard]] const Blockers& get_uncertain_attempts() const { return uncertain_attempts_; }
 
@@ -76,13 +80,15 @@ class GuardEvaluator {
   };
 
   void begin(const std::optional<Reader>& reader);
+  ByteView apply_exact_writes(const state::RowEntry& row, const PendingWrites& writes);
   void compute_bounds(const state::RowEntry& row, RowBounds& bounds);
 
   std::optional<Reader> reader_;
   std::array<CachedBounds, 4> cache_;
   std::size_t next_cache_index_ = 0;
   Blockers uncertain_attempts_;
-  ByteWriter scratch_;
+  /// Used alternately, because each write reads the result of the previous one.
+  std::array<ByteWriter, 2> scratch_;
 };
 
 }  // namespace firmdb::participant

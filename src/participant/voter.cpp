@@ -15,10 +15,9 @@ constexpr Duration kMaxLiveSilence = 6ms;
 constexpr Duration kMinRecoveryInterval = 10ms;
 constexpr Duration kMaxRecoveryInterval = 250ms;
 
-bool exceeds_size_limit(const state::RowEntry& row, const state::RowOperation& operation,
-                        ByteWriter& scratch) {
+bool exceeds_size_limit(ByteView row, const state::RowOperation& operation, ByteWriter& scratch) {
   RowBounds bounds;
-  bounds.reset(state::apply_operation(row.get_latest_row(), operation, scratch));
+  bounds.reset(state::apply_operation(row, operation, scratch));
   return bounds.may_exceed_size_limit();
 }
 
@@ -30,7 +29,8 @@ Voter::Voter(site::LeaderContext& context, ConflictManager& conflicts)
   absl::btree_map<SiteId, site::Inquire> inquiries;
   context_.state.intents.get_map().visit_all([&](PreparedAttempt& attempt) {
     // This term's clock may be below a timestamp that the node learned in an earlier term.
-    attempt.validated_timestamp.reset();
+    attempt.learned_timestamp.reset();
+    attempt.learned_resolution = state::Resolution::kUndecided;
     const AttemptHeader& header = attempt.vote.header;
     schedule_recovery(header, context_.router.get_max_live_silence());
     if (!attempt.is_committed) {
@@ -140,16 +140,16 @@ std::optional<Cause> Voter::check_writes(const PreparedAttempt& attempt, Blocker
     for (const state::Intent& intent : row.intents) {
       // Invariant (escrow): no intent is added that could make a promised share negative.
       const PreparedAttempt& other = *intent.owner;
-      if (&other != &attempt && !other.is_committed &&
+      if (&other != &attempt && other.is_undecided() &&
           (may_overflow || may_be_oversized ||
-           (other.vote.is_promised && !other.validated_timestamp &&
+           (other.vote.is_promised && !other.learned_timestamp &&
             !guards_.are_shares_safe(other)))) {
         blockers.push_back(&other.vote.header);
       }
     }
     if (blockers.empty() &&
-        (may_overflow ||
-         (may_be_oversized && exceeds_size_limit(row, operation, context_.scratch)))) {
+        (may_overflow || (may_be_oversized && exceeds_size_limit(guards_.compute_exact_row(row),
+                                                                 operation, context_.scratch)))) {
       return Cause::kNeedsExactRead;
     }
     conflicts_.clear_lock_conflicts(header, operation.key, {}, LockMode::kExclusive, blockers);
@@ -164,9 +164,9 @@ void Voter::send_vote(const PreparedAttempt& attempt) {
                            vote.header.criticality);
 }
 
-const PreparedAttempt* Voter::find_undecided(const AttemptId& id) const {
-  const PreparedAttempt* attempt = context_.state.intents.find_attempt(id);
-  return attempt != nullptr && !attempt->is_committed ? attempt : nullptr;
+PreparedAttempt* Voter::find_undecided(const AttemptId& id) const {
+  PreparedAttempt* attempt = context_.state.intents.find_attempt(id);
+  return attempt != nullptr && attempt->is_undecided() ? attempt : nullptr;
 }
 
 void Voter::handle_resolve(const site::Resolve& message) {
@@ -174,12 +174,18 @@ void Voter::handle_resolve(const site::Resolve& message) {
   // The tombstone takes effect now, so that a late prepare cannot follow the record in the log.
   context_.state.attempt_tombstones.insert(resolution.attempt, resolution.deadline);
   context_.log.observe_timestamp(resolution.commit_timestamp.value_or(Timestamp{}));
-  if (message.needs_acknowledgement || find_undecided(resolution.attempt) != nullptr) {
+  PreparedAttempt* attempt = find_undecided(resolution.attempt);
+  if (message.needs_acknowledgement || attempt != nullptr) {
     context_.log.append_record(resolution);
-    context_.log.expedite_entry(resolution.deadline);
-  } else {
-    conflicts_.release_attempt(resolution.attempt);
   }
+  // Invariant: the outcome is chosen, so a later leader that lacks the record learns the same one.
+  // A vote that depends on it follows the record in the log.
+  if (attempt != nullptr) {
+    attempt->learned_timestamp = resolution.commit_timestamp;
+    attempt->learned_resolution =
+        resolution.commit_timestamp ? state::Resolution::kCommitted : state::Resolution::kAborted;
+  }
+  conflicts_.release_attempt(resolution.attempt);
 }
 
 void Voter::handle_forgotten(const site::Forgotten& message) {
@@ -191,7 +197,6 @@ void Voter::handle_forgotten(const site::Forgotten& message) {
 }
 
 void Voter::on_attempt_resolved(const AttemptId& id) {
-  conflicts_.release_attempt(id);
   acknowledgements_[id.home].attempts.push_back(id);
   acknowledge_at_ = std::min(acknowledge_at_, context_.node.now.monotonic + kAcknowledgementDelay);
 }
@@ -200,7 +205,7 @@ void Voter::handle_site_event(const site::SiteEvent& event) {
   site::Inquire inquiry{.is_urgent = true};
   context_.state.intents.get_map().visit_all([&](const PreparedAttempt& attempt) {
     const AttemptHeader& header = attempt.vote.header;
-    if (attempt.is_committed) {
+    if (!attempt.is_undecided()) {
       return;
     }
     if (header.id.home == event.site && event.is_reachable) {

@@ -38,7 +38,7 @@ class Voter {
   void schedule_recovery(const AttemptHeader& header, Duration min_delay);
   [[nodiscard]] bool needs_recovery(const AttemptHeader& header) const;
   void request_recovery(const AttemptHeader& header);
-  [[nodiscard]] const PreparedAttempt* find_undecided(const AttemptId& id) const;
+  [[nodiscard]] PreparedAttempt* find_undecided(const AttemptId& id) const;
 
   site::LeaderContext& context_;
   ConflictManager& conflicts_;

@@ -64,7 +64,7 @@ class RowGenerator {
     }
     context_.state.intents.get_map().visit_all([&](const state::PreparedAttempt& attempt) {
       for (const state::RowOperation& operation : attempt.work.rows) {
-        if (!attempt.is_committed) {
+        if (attempt.is_undecided()) {
           add_lock(attempt.vote.header, {program::Key(operation.key)},
                    operation.kind ? "intent" : "guard");
         }

@@ -12,22 +12,32 @@ namespace firmdb::state {
 /// Position in the serial order.
 using SerialPosition = std::pair<Timestamp, TransactionId>;
 
+enum class Resolution : std::uint8_t { kUndecided, kCommitted, kAborted };
+
 struct PreparedAttempt {
   Vote vote;
   bool is_committed = false;
   /// False on a leader until the VoteRecord is applied.
   bool is_logged = false;
+  /// Not replicated: the outcome, once the leader has appended the ResolveRecord.
+  Resolution learned_resolution = Resolution::kUndecided;
   /// Points into `vote.work`.
   SiteWork work;
   /// The row of each operation; nullptr once its intent is gone.
   absl::InlinedVector<RowEntry*, 2> rows;
   std::uint32_t intent_count = 0;
-  /// Not replicated: the timestamp at which the attempt commits if it does, learned in validation.
-  std::optional<Timestamp> validated_timestamp;
+  /// Not replicated: the timestamp at which the attempt commits if it does, learned in validation
+  /// or with the outcome.
+  std::optional<Timestamp> learned_timestamp;
+
+  [[nodiscard]] Resolution get_resolution() const {
+    return is_committed ? Resolution::kCommitted : learned_resolution;
+  }
+  [[nodiscard]] bool is_undecided() const { return get_resolution() == Resolution::kUndecided; }
 
   /// The earliest position at which the attempt can commit.
   [[nodiscard]] SerialPosition get_earliest_position() const {
-    return {validated_timestamp.value_or(vote.timestamp), vote.header.transaction};
+    return {learned_timestamp.value_or(vote.timestamp), vote.header.transaction};
   }
 };
 
