@@ -10,7 +10,9 @@ constexpr Duration kLongCompilationTime = std::chrono::milliseconds(500);
 
 protocol::StatusReply ReplicatedShard::get_status() const {
   replication::ReplicaStatus replica = replica_.get_status();
-  protocol::StatusReply status{.role = std::string(replica.role),
+  // An elected replica may replay its log for seconds before it serves.
+  const bool is_only_elected = replica.role == "leader" && !leader_;
+  protocol::StatusReply status{.role = std::string(is_only_elected ? "candidate" : replica.role),
                                .applied_index = static_cast<std::uint64_t>(replica.applied_index),
                                .catalog_version = state_->catalog.get_version(),
                                .warnings = std::move(replica.warnings)};
@@ -50,7 +52,7 @@ std::vector<HeldLock> ReplicatedShard::list_locks() const {
         {header.transaction, header.deadline, {header.witnesses.begin(), header.witnesses.end()}});
   };
   state_->intents.get_map().visit_all([&](const state::PreparedAttempt& attempt) {
-    if (!attempt.is_committed) {
+    if (attempt.is_undecided()) {
       add_lock(attempt.vote.header);
     }
   });
