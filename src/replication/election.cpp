@@ -137,9 +137,10 @@ void Election::answer_pre_vote_request(ReplicaIndex candidate, const VoteRequest
     start_pre_vote();
   }
   // Of two simultaneous candidates with equal logs, the lower rank proceeds.
-  if (request.last_position < threshold || (pre_vote_ && request.last_position == threshold &&
-                                            get_rank(context_.self) < get_rank(candidate) &&
-                                            now < pre_vote_->started_at + get_stagger_interval())) {
+  if (request.last_position < threshold ||
+      (pre_vote_ && request.last_position == threshold &&
+       get_rank(context_.self) < get_rank(candidate) &&
+       now < pre_vote_->started_at + get_stagger_interval() + context_.get_max_round_trip())) {
     if (pre_vote_ && request.token != granted_pre_vote_token_) {
       // The request shows that `candidate` would grant this replica's, unless a grant is in
       // transit.
@@ -257,11 +258,16 @@ RunningTime Election::get_deadline() const {
   const int replica_count = static_cast<int>(context_.peers.size()) + 1;
   const Duration impairment_delay =
       (replica_count * context_.options.heartbeat_interval) + (2 * context_.get_max_round_trip());
-  const Duration delay = (get_rank(context_.self) * get_stagger_interval()) +
-                         (is_impaired_ ? impairment_delay : Duration());
-  // A delayed heartbeat needs no allowance here, because the pre-vote's round trip provides it.
+  // The requests of two followers may cross, because each counts as a grant for the better one.
+  const Duration stagger = get_stagger_interval() -
+                           (context_.quorum_size == 2 ? context_.get_max_round_trip() : Duration());
+  const Duration delay =
+      (get_rank(context_.self) * stagger) + (is_impaired_ ? impairment_delay : Duration());
+  // The first pre-vote request travels during the timeout, since its receiver checks that too.
   const Duration allowance =
-      last_leader_term_ == context_.log.get_term() ? Duration() : get_delay_allowance();
+      last_leader_term_ == context_.log.get_term()
+          ? -std::min(get_delay_allowance(), context_.options.min_election_timeout / 3)
+          : get_delay_allowance();
   return std::max(timer_start_ + context_.health.get_silence_timeout() + allowance + delay,
                   yield_until_.value_or(RunningTime{}));
 }

@@ -265,14 +265,11 @@ Duration SiteRouter::get_replica_round_trip(SiteId site) const {
   return peers_[site].replica_round_trip.value_or(node_.replica_round_trip);
 }
 
-// A follower's timeout ends two round trips after the failure, including the last heartbeat and a
-// change of candidate. The pre-vote, the vote and the first entry take one each, and so does the
-// election slot of a second failed replica. That replica can also be the successor.
+// The last heartbeat and the pre-vote request take half a round trip each, and the vote and the
+// first entry one each. A second failed replica can be the successor.
 Duration SiteRouter::get_failover_time(SiteId site) const {
   const auto max_failed_count = std::ssize(node_.topology[site].replica_locations) / 2;
-  return max_failed_count == 0 ? Duration()
-                               : (max_failed_count * kLocalFailoverTime) +
-                                     ((4 + max_failed_count) * get_replica_round_trip(site));
+  return max_failed_count * (kLocalFailoverTime + (3 * get_replica_round_trip(site)));
 }
 
 bool SiteRouter::is_reachable(SiteId site) const {

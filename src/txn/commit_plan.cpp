@@ -180,14 +180,14 @@ ShardDelays collect_shard_delays(const site::LeaderContext& context,
 }
 
 Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& shards) {
-  // Home's leader fails just before it logs the decision, or a participant's as the decision
-  // arrives. The successor then logs it.
+  // Home's leader fails just before the decision is logged, or earlier, and its successor logs it.
   const Duration decide_time = std::max(timing.decide_time, shards.write_time);
   const Duration release_time = (timing.vote_time + shards.replica_round_trip) / 2;
   const Duration takeover_time =
       shards.reserved_time > Duration() ? timing.takeover_time : Duration();
   const Duration answer_time = shards.replica_round_trip + protocol::kAnswerMargin;
-  return decide_time + shards.reserved_time + takeover_time + shards.write_time +
+  const Duration sync_time = shards.write_time - shards.replica_round_trip;
+  return decide_time + shards.reserved_time + takeover_time + sync_time +
          std::max(release_time, answer_time) - kAnswerGrace;
 }
 

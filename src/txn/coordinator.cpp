@@ -9,15 +9,15 @@ using site::Counter;
 
 constexpr std::uint8_t kMaxAttemptCount = 32;
 
-TransactionInfo decode_info(const state::Firing& firing) {
+}  // namespace
+
+TransactionInfo Coordinator::decode_info(const state::Firing& firing) {
   TransactionInfo info;
   ByteReader reader(firing.description);
   decode_from(reader, info);
   FIRMDB_ASSERT(info.id == firing.id);
   return info;
 }
-
-}  // namespace
 
 Coordinator::Coordinator(site::LeaderContext& context, const CatalogCache& catalogs,
                          Settler& settler, FiringFactory& firings, ClientListener& listener)
@@ -80,7 +80,9 @@ Transaction& Coordinator::add_firing(const state::Firing& firing, TransactionInf
   Transaction& transaction = add_transaction(std::move(info));
   transaction.lineage = firing.lineage;
   transaction.episode = firing.episode;
-  transaction.contingency_reserve = firing.get_contingency_reserve();
+  if (firing.contingency) {
+    transaction.contingency = std::make_unique<state::Contingency>(*firing.contingency);
+  }
   return transaction;
 }
 
@@ -90,44 +92,6 @@ void Coordinator::start_firing(const state::Firing& firing) {
 
 void Coordinator::abort_firing(const state::Firing& firing, Error error) {
   abort_transaction(add_firing(firing, decode_info(firing)), std::move(error));
-}
-
-// Invariant (P4): a child of a parent without participants follows the parent's FinishRecord in the
-// log. A child of any other parent stays in kVoting until on_firing_logged().
-void Coordinator::start_parallel_children(Transaction& parent,
-                                          const std::vector<state::Firing>& children) {
-  for (const state::Firing& firing : children) {
-    TransactionInfo info = decode_info(firing);
-    if (info.coupling != Coupling::kParallel || info.id.get_home() != context_.get_site()) {
-      continue;
-    }
-    Transaction& child = add_firing(firing, std::move(info));
-    if (parent.attempt.has_participants) {
-      child.parent_sequence = parent.attempt.header.id.sequence;
-      parent.attempt.early_children.push_back(firing.id);
-    }
-    // The parent may have been admitted only for the sake of a more critical child.
-    if (child.info.criticality < std::min(parent.info.criticality, context_.admission_level)) {
-      refuse_transaction(child, {Reason::kOverload});
-    } else {
-      submit_transaction(child);
-    }
-  }
-}
-
-void Coordinator::on_firing_logged(const state::Firing& firing) {
-  Transaction* transaction = transactions_.find(firing.id);
-  if (transaction == nullptr) {
-    start_firing(firing);
-  } else if (std::exchange(transaction->parent_sequence, 0) != 0) {
-    // The clock has passed the parent's commit timestamp, so the child is serialized after it.
-    transaction->attempt.timestamp = context_.log.assign_timestamp();
-    if (transaction->phase == Phase::kAwaitingParent) {
-      record_outcome(*transaction);
-    } else {
-      advance_commit(*transaction);
-    }
-  }
 }
 
 void Coordinator::abort_transaction(Transaction& transaction, Error error) {
@@ -192,7 +156,7 @@ void Coordinator::finish_transaction(Transaction& transaction, Status status, Er
     context_.concurrency.record_top_miss();
   }
   Attempt& attempt = transaction.attempt;
-  if (transaction.parent_sequence != 0) {
+  if (has_undecided_parent(transaction)) {
     transaction.phase = Phase::kAwaitingParent;
     return;
   }
@@ -218,9 +182,14 @@ void Coordinator::record_outcome(Transaction& transaction) {
   if (transaction.client && record.completion.description.empty()) {
     record.completion.description = encode_bytes(state::Description{transaction.info});
   }
+  const site::LogWriter::AtomicGroup group(context_.log);
   context_.log.append_record(record);
   transaction.phase = Phase::kRecording;
-  start_parallel_children(transaction, record.completion.children);
+  transaction.parent_sequence = 0;
+  start_children(transaction, record.completion.children);
+  if (transaction.contingency && transaction.verdict.status != Status::kCommitted) {
+    start_contingency(transaction);
+  }
 }
 
 void Coordinator::on_outcome_logged(const TransactionId& id, ByteView outcome) {

@@ -76,9 +76,10 @@ class Coordinator {
 
  private:
   // coordinator.cpp: the start, restarts and the end of a transaction.
+  static TransactionInfo decode_info(const state::Firing& firing);
   Transaction& add_transaction(TransactionInfo info);
   Transaction& add_firing(const state::Firing& firing, TransactionInfo info);
-  void start_parallel_children(Transaction& parent, const std::vector<state::Firing>& children);
+
   void restart_transaction(Transaction& transaction, Error error_if_denied);
   void release_attempt(Transaction& transaction);
   void release_locks(const Attempt& attempt);
@@ -88,6 +89,16 @@ class Coordinator {
   /// Erases a transaction that has no outcome.
   void discard_transaction(Transaction& transaction);
   [[nodiscard]] Transaction* find_attempt(const AttemptId& id) const;
+
+  // coordinator_children.cpp
+  /// Called when `parent` appends its attempt record, and when it appends its commit.
+  void start_children(Transaction& parent, const std::vector<state::Firing>& children);
+  void start_parallel_child(Transaction& parent, Transaction& child);
+  void start_contingency(Transaction& primary);
+  void refuse_late_child(Transaction& child);
+  /// Whether a transaction with `deadline` is past its control point after `delay`.
+  [[nodiscard]] bool is_too_late_to_start(WallTime deadline, Duration delay) const;
+  [[nodiscard]] bool has_undecided_parent(const Transaction& transaction) const;
 
   // coordinator_admission.cpp
   /// Starts or refuses held firings. Returns when to call it again.
@@ -128,7 +139,7 @@ class Coordinator {
   // coordinator_prepare.cpp
   void begin_commit(Transaction& transaction);
   bool plan_commit(Transaction& transaction, WallTime data_deadline);
-  void rerun_for_freshness(Transaction& transaction);
+  bool check_freshness(Transaction& transaction, Duration needed_time, WallTime data_deadline);
   bool build_completion(Transaction& transaction, WallTime data_deadline);
   void send_commit_requests(Transaction& transaction, std::optional<SiteId> only_site,
                             bool is_resend);

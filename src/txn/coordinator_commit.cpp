@@ -255,7 +255,8 @@ void Coordinator::record_revoked_outcome(const AttemptId& id) {
       transaction->attempt.header.id == id && !header.transaction.is_from_client() &&
       transaction->attempt.early_children.empty() &&
       (id.term == context_.term ||
-       transaction->info.deadline - transaction->contingency_reserve <= get_time())) {
+       transaction->info.deadline - transaction->get_contingency_reserve() <= get_time() ||
+       is_too_late_to_start(transaction->info.deadline, context_.log.get_latency()))) {
     release_locks(transaction->attempt);
     transaction->attempt.completion = {};
     finish_transaction(*transaction, Status::kAborted, {Reason::kDeadlineMissed});
@@ -268,10 +269,16 @@ void Coordinator::accept_commit(Transaction& transaction) {
   const bool is_late = get_time() > attempt.header.deadline;
   // After the deadline, the value is the proposed one, as in a recovery.
   const WallTime decided_at = is_late ? transaction.get_proposal_time() : get_time();
+  const site::LogWriter::AtomicGroup group(context_.log);
   context_.log.append_record(state::CommitRecord{
       attempt.header.id, {attempt.timestamp, decided_at}, transaction.verdict.timeline});
   if (is_late) {
     context_.log.expedite_entry(attempt.header.deadline);
+  }
+  if (!attempt.effects.triggers.empty()) {
+    start_children(
+        transaction,
+        context_.state.home_attempts.find(attempt.header.id)->record.completion.children);
   }
 }
 

@@ -115,7 +115,7 @@ void Coordinator::begin_commit(Transaction& transaction) {
   context_.log.append_record(record);
   send_requests(transaction, std::nullopt, false);
   if (transaction.parent_sequence == 0) {
-    start_parallel_children(transaction, record.completion.children);
+    start_children(transaction, record.completion.children);
   }
 }
 
@@ -147,12 +147,16 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
   control_point -=
       compute_fault_reserve(control_point - (2 * timing.vote_time) - info.event_time, shards);
   const Duration data_lead = std::max(leads.attempt_lead, leads.failover_lead);
-  const Duration needed_time = timing.vote_time + data_lead;
+  // A participant whose shard spans sites votes after a round trip to a follower.
+  const Duration vote_time =
+      round_trip + (attempt.sites.empty()
+                        ? Duration()
+                        : std::min(shards.replica_round_trip, context_.log.get_latency()));
+  const Duration needed_time = vote_time + data_lead;
   const Duration min_deadline =
-      get_time() + timing.vote_time + (deadline - control_point) - info.event_time;
+      get_time() + vote_time + (deadline - control_point) - info.event_time;
   // The queueing in a measured round trip has often ended, so the top class tries anyway.
-  const Duration min_vote_time =
-      info.criticality == kMaxCriticality ? min_round_trip : timing.vote_time;
+  const Duration min_vote_time = info.criticality == kMaxCriticality ? min_round_trip : vote_time;
   const bool is_infeasible = get_time() + min_vote_time > control_point;
   if (is_infeasible || !attempt.sites.empty()) {
     context_.node.record_min_deadline(transaction.lineage.root_rule, min_deadline, is_infeasible);
@@ -166,16 +170,7 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
     context_.node.rule_statistics[transaction.lineage.root_rule].child_time.add_sample(
         needed_time + (2 * context_.log.get_latency()), context_.node.now.monotonic);
   }
-  if (get_time() + needed_time > data_deadline) {
-    transaction.freshness_margin = needed_time;
-    rerun_for_freshness(transaction);
-    return false;
-  }
-  if (const Duration child_time = estimate_child_freshness(context_.node, transaction);
-      transaction.child_freshness_margin == Duration() &&
-      child_time > transaction.freshness_margin && get_time() + child_time > data_deadline) {
-    transaction.child_freshness_margin = child_time - transaction.freshness_margin;
-    rerun_for_freshness(transaction);
+  if (!check_freshness(transaction, needed_time, data_deadline)) {
     return false;
   }
   const WallTime attempt_deadline = std::min(deadline, data_deadline);
@@ -187,17 +182,28 @@ bool Coordinator::plan_commit(Transaction& transaction, WallTime data_deadline) 
   return true;
 }
 
-// The next run uses the same rows. With its larger margin, it waits for the next sample.
-void Coordinator::rerun_for_freshness(Transaction& transaction) {
+bool Coordinator::check_freshness(Transaction& transaction, Duration needed_time,
+                                  WallTime data_deadline) {
+  if (get_time() + needed_time > data_deadline) {
+    transaction.freshness_margin = needed_time;
+  } else if (const Duration child_time = estimate_child_freshness(context_.node, transaction);
+             transaction.child_freshness_margin == Duration() &&
+             child_time > transaction.freshness_margin && get_time() + child_time > data_deadline) {
+    transaction.child_freshness_margin = child_time - transaction.freshness_margin;
+  } else {
+    return true;
+  }
   if (transaction.is_interactive()) {
     abort_transaction(transaction, {Reason::kStaleReading, "a reading expires before the commit"});
-    return;
+    return false;
   }
+  // The next run uses the same rows. With its larger margin, it waits for the next sample.
   Attempt& attempt = transaction.attempt;
   attempt.effects = {};
   attempt.sites.clear();
   attempt.header.witnesses.clear();
   enqueue_transaction(transaction);
+  return false;
 }
 
 bool Coordinator::build_completion(Transaction& transaction, WallTime data_deadline) {

@@ -17,7 +17,7 @@ constexpr Duration kValidationResendInterval = 20ms;
 void Coordinator::set_initial_control_point(Transaction& transaction) {
   const CommitTiming timing = estimate_timing(context_, {}, {});
   const ShardDelays shards = collect_shard_delays(context_, transaction);
-  const Duration reserve = transaction.contingency_reserve;
+  const Duration reserve = transaction.get_contingency_reserve();
   const WallTime deadline = transaction.info.deadline - reserve;
   const Duration lead =
       std::max(timing.control_lead, estimate_failover_lead(timing, shards) - reserve);

@@ -114,7 +114,7 @@ struct Transaction {
   sched::ConcurrencyLimit::Ticket ticket;
   state::Lineage lineage;
   std::optional<state::EpisodeLink> episode;
-  Duration contingency_reserve{};
+  std::unique_ptr<state::Contingency> contingency;
   /// nullopt for a triggered transaction, and for an inherited one until its client resends it.
   std::optional<ClientRequest> client;
   /// The sequence of the parent's attempt while that is undecided, else 0.
@@ -142,6 +142,9 @@ struct Transaction {
   /// Overload is shed at such a transaction, where one refusal saves the most work.
   [[nodiscard]] bool is_new_root() const {
     return info.depth == 0 && verdict.timeline.attempt_count == 0;
+  }
+  [[nodiscard]] Duration get_contingency_reserve() const {
+    return contingency ? contingency->reserve : Duration();
   }
   [[nodiscard]] WallTime get_proposal_time() const {
     return verdict.timeline.started_at + verdict.timeline.proposed;

@@ -96,6 +96,30 @@ TEST_F(TriggerTest, ContingencyCommitsByTheDeadlineIfAVoteIsMissing) {
   EXPECT_THAT(get_only_outcome("shed").decision, is_committed());
 }
 
+class LateChildTest : public TriggerTest,
+                      public testing::WithParamInterface<std::tuple<std::string, std::string>> {};
+
+TEST_P(LateChildTest, OutcomeIsRecordedWithTheCommitOfItsParent) {
+  const auto& [statement, coupling] = GetParam();
+  run_block(
+      fmt::format("{} PERFORM trigger_transaction(shed_pair(1, 1), deadline => interval '2 ms', "
+                  "coupling => '{}', contingency => shed(1, 0, 30));",
+                  statement, coupling));
+  EXPECT_NE(get_only_outcome("shed_pair").decision.status, Status::kCommitted);
+  const Outcome contingency = get_only_outcome("shed");
+  EXPECT_THAT(contingency.decision, ends_with(Status::kRefused, Reason::kDeadlineMissed));
+  const auto& entries = subscriptions[0].outcomes.entries;
+  const auto& parent = entries.at(entries.size() - 3);
+  ASSERT_EQ(parent.record.info.id, contingency.info.parent);
+  EXPECT_EQ(entries.back().received_at, parent.received_at);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    WritingAndReadingParents, LateChildTest,
+    testing::Combine(testing::Values("CALL shed(3, 0, 1);",
+                                     "PERFORM load_kw FROM feeder WHERE site = 3 AND id = 0;"),
+                     testing::Values("parallel", "sequential")));
+
 TEST_F(TriggerTest, CyclicCascadeEndsAtTheDepthBound) {
   define(R"(CREATE PROCEDURE cycle_sites() LANGUAGE plpgsql AS $$ BEGIN
               PERFORM trigger_transaction(cycle_sites(), site => (current_site() + 1) % 4);
