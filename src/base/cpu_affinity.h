@@ -15,11 +15,11 @@ inline cpu_set_t make_cpu_set(const std::vector<int>& cpus) {
   return set;
 }
 
-/// Confines the calling thread, and the threads that it starts later. Returns false, and changes
+/// Confines a thread (0: the caller), and those that it starts later. Returns false, and changes
 /// nothing, if none of `cpus` is available.
-inline bool set_allowed_cpus(const std::vector<int>& cpus) {
+inline bool set_allowed_cpus(const std::vector<int>& cpus, pid_t thread_id = 0) {
   const cpu_set_t set = make_cpu_set(cpus);
-  return ::sched_setaffinity(0, sizeof set, &set) == 0;
+  return ::sched_setaffinity(thread_id, sizeof set, &set) == 0;
 }
 
 /// The CPUs that the calling thread may run on, in increasing order.

@@ -30,6 +30,7 @@ CpuGovernor::CpuGovernor(CpuPlacement placement,
     : placement_(std::move(placement)), confine_log_thread_(std::move(confine_log_thread)) {
   if (!placement_.leader_cpus.empty()) {
     leader_cpu_probe_.emplace(placement_.leader_cpus.front());
+    watchdog_.emplace(placement_.shared_cpus);
   }
   if (placement_.first_balanced_cpu) {
     host_load_.emplace("/firmdb-load-" + std::to_string(::geteuid()));
@@ -55,13 +56,28 @@ CpuPressure CpuGovernor::get_pressure() const {
   return is_contended() ? CpuPressure::kContended : CpuPressure::kNone;
 }
 
-bool CpuGovernor::poll(MonotonicTime now) {
-  if (leader_cpu_probe_ && pin_schedule_.awaits_idle_cpu(now) && leader_cpu_probe_->poll()) {
+void CpuGovernor::update_pin(MonotonicTime now) {
+  if (watchdog_->take_migration()) {
+    // The thread returns like a new leader, once its CPU is idle.
+    is_pinned_ = false;
+    balanced_cpu_.reset();
+    set_leader(has_leader_cpu_, now);
+  }
+  if (pin_schedule_.awaits_idle_cpu(now) && leader_cpu_probe_->poll()) {
     pin_schedule_.record_idle_cpu(now);
+  }
+  if (pin_schedule_.should_pin(now)) {
+    watchdog_->record_progress(now);
   }
   if (pin_schedule_.should_pin(now) != is_pinned_) {
     is_pinned_ = !is_pinned_;
     set_allowed_cpus(is_pinned_ ? placement_.leader_cpus : placement_.shared_cpus);
+  }
+}
+
+bool CpuGovernor::poll(MonotonicTime now) {
+  if (!placement_.leader_cpus.empty()) {
+    update_pin(now);
   }
   if (now < sampled_at_ + kSampleInterval) {
     return false;

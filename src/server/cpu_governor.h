@@ -8,6 +8,7 @@
 #include "server/cpu_balancer.h"
 #include "server/idle_cpu_probe.h"
 #include "server/pin_schedule.h"
+#include "server/stall_watchdog.h"
 #include "server/thread_time.h"
 
 namespace firmdb::server {
@@ -25,6 +26,7 @@ class CpuGovernor {
  private:
   [[nodiscard]] bool is_contended() const { return sampled_at_ < contended_until_; }
   [[nodiscard]] bool is_host_saturated() const { return sampled_at_ < saturated_until_; }
+  void update_pin(MonotonicTime now);
   /// Returns CpuBalance::utilization.
   double rebalance_node(MonotonicTime now);
 
@@ -33,6 +35,7 @@ class CpuGovernor {
 
   PinSchedule pin_schedule_;
   std::optional<IdleCpuProbe> leader_cpu_probe_;
+  std::optional<StallWatchdog> watchdog_;
   /// The node leads, and has a CPU reserved for that.
   bool has_leader_cpu_ = false;
   bool is_pinned_ = false;

@@ -7,12 +7,14 @@ namespace firmdb::server {
 
 using std::chrono::nanoseconds;
 
-Duration read_thread_cpu_time() {
+Duration read_cpu_time(clockid_t clock) {
   timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  ::clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) +
          std::chrono::floor<Duration>(nanoseconds(time.tv_nsec));
 }
+
+Duration read_thread_cpu_time() { return read_cpu_time(CLOCK_THREAD_CPUTIME_ID); }
 
 ThreadTimes read_thread_times() {
   // The file's CPU time lags by up to a scheduler tick.

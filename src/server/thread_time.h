@@ -1,11 +1,15 @@
 // How the scheduler has treated the calling thread since it started.
 #pragma once
 
+#include <ctime>
+
 #include "firmdb/types.h"
 
 namespace firmdb::server {
 
 Duration read_thread_cpu_time();
+/// `clock` is from pthread_getcpuclockid(3).
+Duration read_cpu_time(clockid_t clock);
 
 struct ThreadTimes {
   Duration run_time{};
