@@ -4,6 +4,7 @@ namespace firmdb::rules {
 namespace {
 
 constexpr Duration kResendInterval = std::chrono::milliseconds(100);
+constexpr Duration kMinResendInterval = std::chrono::milliseconds(10);
 
 WallTime decode_deadline(const state::Firing& firing) {
   return decode_bytes<state::Description>(firing.description)->info.deadline;
@@ -27,9 +28,26 @@ void HandoffService::send_firing(const state::Firing& firing) {
   }
 }
 
+// The link to the firing's home may be cut while both sites reach a third.
+void HandoffService::relay_firing(const state::Firing& firing) {
+  const site::RelayedHandoff message{context_.get_site(), {firing, context_.log.get_clock()}};
+  for (const SiteId neighbor : context_.node.topology[context_.get_site()].neighbors) {
+    if (neighbor != firing.id.get_home() && context_.router.is_reachable(neighbor)) {
+      context_.send_completion(neighbor, message, kMaxCriticality);
+    }
+  }
+}
+
 void HandoffService::start_handoff(const state::Firing& firing) {
   send_firing(firing);
-  resends_.add_timer(context_.node.now.monotonic + kResendInterval, firing.id);
+  const Duration reply_time =
+      context_.router.get_round_trip(firing.id.get_home()) + (2 * context_.log.get_latency());
+  const Duration time_left = decode_deadline(firing) - context_.node.now.wall;
+  const Duration delay =
+      time_left + kAnswerGrace > Duration() ? std::max(time_left / 3, reply_time) : kResendInterval;
+  resends_.add_timer(
+      context_.node.now.monotonic + std::clamp(delay, kMinResendInterval, kResendInterval),
+      firing.id);
 }
 
 void HandoffService::resend_to_site(SiteId site) {
@@ -62,6 +80,15 @@ void HandoffService::handle_handoff(SiteId source, site::Handoff& message) {
                          [this, source, reply] { context_.send_completion(source, reply); });
 }
 
+void HandoffService::handle_relayed(SiteId sender, site::RelayedHandoff& message) {
+  const SiteId home = message.handoff.firing.id.get_home();
+  if (home == context_.get_site() && message.source < context_.node.get_site_count()) {
+    handle_handoff(message.source, message.handoff);
+  } else if (sender == message.source) {
+    context_.send_completion(home, message, kMaxCriticality);
+  }
+}
+
 void HandoffService::handle_logged(SiteId sender, const site::HandoffLogged& message) {
   if (message.id.get_home() == sender) {
     context_.log.append_record(state::HandoffDoneRecord{message.id});
@@ -71,6 +98,9 @@ void HandoffService::handle_logged(SiteId sender, const site::HandoffLogged& mes
 MonotonicTime HandoffService::poll() {
   resends_.run_due_timers(context_.node.now.monotonic, [&](const TransactionId& id) {
     if (const state::Firing* firing = context_.state.firings.find(id)) {
+      if (context_.node.now.wall < decode_deadline(*firing) + kAnswerGrace) {
+        relay_firing(*firing);
+      }
       start_handoff(*firing);
     }
   });

@@ -15,12 +15,14 @@ class HandoffService {
   void start_handoff(const state::Firing& firing);
   void resend_to_site(SiteId site);
   void handle_handoff(SiteId source, site::Handoff& message);
+  void handle_relayed(SiteId sender, site::RelayedHandoff& message);
   void handle_logged(SiteId sender, const site::HandoffLogged& message);
   /// Returns when to call it again.
   MonotonicTime poll();
 
  private:
   void send_firing(const state::Firing& firing);
+  void relay_firing(const state::Firing& firing);
 
   site::LeaderContext& context_;
   sched::TimerQueue<TransactionId> resends_;

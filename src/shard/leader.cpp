@@ -124,6 +124,7 @@ void Leader::handle_site_message(SiteId sender, site::Message& message) {
           },
           [&](site::Recover& body) { witness_.handle_recover(sender, body); },
           [&](site::Handoff& body) { handoffs_.handle_handoff(sender, body); },
+          [&](site::RelayedHandoff& body) { handoffs_.handle_relayed(sender, body); },
           [&](site::HandoffLogged& body) { handoffs_.handle_logged(sender, body); },
           [&](site::CatalogRequest& body) { catalog_service_.handle_request(sender, body); },
           [&](state::CatalogChunk& body) { catalog_service_.handle_chunk(sender, body); }),

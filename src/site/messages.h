@@ -171,6 +171,12 @@ struct Handoff {
   Timestamp clock{};
 };
 
+/// An unacknowledged handoff. A neighbor of `source` forwards it to the firing's home.
+struct RelayedHandoff {
+  SiteId source = 0;
+  Handoff handoff;
+};
+
 struct HandoffLogged {
   TransactionId id;
 };
@@ -183,7 +189,7 @@ struct CatalogRequest {
 using Message =
     std::variant<Heartbeat, Read, ReadReply, AwaitReading, Prepare, YesVote, Rejection, Validate,
                  Validated, Resolve, Resolved, Inquire, Forgotten, BallotMessage, Recover, Handoff,
-                 HandoffLogged, CatalogRequest, state::CatalogChunk>;
+                 HandoffLogged, CatalogRequest, state::CatalogChunk, RelayedHandoff>;
 
 struct Envelope {
   Channel channel = Channel::kSite;

@@ -79,6 +79,17 @@ TEST_F(TriggerTest, ChildRunsAtTheRequestedSite) {
   EXPECT_EQ(get_load(2, 0), 90);
 }
 
+TEST_F(TriggerTest, ChildReachesItsSiteThroughAThirdAfterTheLinkIsCut) {
+  cluster.get_world().links.add_fault({[](const Host& sender, const Host& receiver) {
+    return sender.node && receiver.node && sender.node->site == 0 && receiver.node->site == 2;
+  }});
+  run_until(submit_block("PERFORM trigger_transaction(shed(2, 0, 10), site => 2);", 60ms).deadline);
+  EXPECT_THAT(get_only_outcome("shed").decision, is_committed());
+  run_for(1s);
+  EXPECT_EQ(get_only_outcome("shed").info.id.get_home(), 2);
+  EXPECT_EQ(get_load(2, 0), 90);
+}
+
 constexpr const char* kTriggerWithContingency =
     "PERFORM trigger_transaction(shed_pair(0, 10), contingency => shed(1, 0, 30));";
 
