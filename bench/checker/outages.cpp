@@ -53,16 +53,21 @@ struct FaultState {
                                 [&](SiteId witness) { return reaches_majority(origin, witness); }));
   }
 
+  [[nodiscard]] bool drops_messages(SiteId sender, SiteId receiver) const {
+    return std::ranges::any_of(active_faults, [&](const Fault* fault) {
+      return fault->kind == FaultKind::kPartition &&
+             (fault->is_one_way ? fault->has_directed_link(sender, receiver)
+                                : fault->has_link(sender, receiver));
+    });
+  }
+
   /// Whether a message can pass from `origin` to `destination`, through any other sites.
   [[nodiscard]] bool has_path(SiteId origin, SiteId destination) const {
     std::vector<SiteId> reached{origin};
     for (std::size_t index = 0; index < reached.size(); ++index) {
       for (SiteId site = 0; std::cmp_less(site, trace.sites.size()); ++site) {
         if (std::ranges::count(reached, site) == 0 && count_stops(site, true) == 0 &&
-            std::ranges::none_of(active_faults, [&](const Fault* fault) {
-              return fault->kind == FaultKind::kPartition &&
-                     fault->has_directed_link(reached[index], site);
-            })) {
+            !drops_messages(reached[index], site)) {
           reached.push_back(site);
         }
       }

@@ -63,9 +63,9 @@ TEST_F(CheckerTest, SitesAreDisconnectedOnlyWithoutAnyPath) {
     return !list_disconnections(trace, history, 0, 2).empty();
   };
   EXPECT_FALSE(is_disconnected({.kind = FaultKind::kPartition, .sites = {0}, .peers = {1, 2}}));
-  EXPECT_TRUE(is_disconnected({.kind = FaultKind::kPartition, .sites = {0, 1}}));
-  EXPECT_FALSE(
-      is_disconnected({.kind = FaultKind::kPartition, .sites = {2, 3}, .is_one_way = true}));
+  EXPECT_TRUE(is_disconnected({.kind = FaultKind::kPartition, .sites = {2, 3}, .peers = {0, 1}}));
+  EXPECT_FALSE(is_disconnected(
+      {.kind = FaultKind::kPartition, .sites = {2, 3}, .peers = {0, 1}, .is_one_way = true}));
 }
 
 class UnknownOutcomeTest : public CheckerTest {
