@@ -91,9 +91,15 @@ bool CpuGovernor::poll(MonotonicTime now) {
   if (placement_.is_pin_revocable && wait_share_ > kContendedWaitShare) {
     pin_schedule_.record_contention(now);
   }
-  const double shared_utilization = host_load_ && !has_leader_cpu_ ? rebalance_node(now) : 0;
-  // Busy followers do not make a machine short of CPUs while it has one for each leader.
-  const double utilization = placement_.leader_cpus.empty() ? shared_utilization : 0;
+  const double utilization = host_load_ && !has_leader_cpu_ ? rebalance_node(now) : 0;
+  // Waits among the followers say nothing about a leader that has, or is about to get, its own CPU.
+  if (placement_.leader_cpus.empty() || pin_schedule_.is_pin_suspended(now)) {
+    update_pressure(utilization, now);
+  }
+  return true;
+}
+
+void CpuGovernor::update_pressure(double utilization, MonotonicTime now) {
   if (utilization > (is_host_saturated() ? kStillSaturatedUtilization : kSaturatedUtilization)) {
     saturated_until_ = now + kContentionHoldTime;
   }
@@ -101,7 +107,6 @@ bool CpuGovernor::poll(MonotonicTime now) {
       utilization > (is_contended() ? kStillContendedUtilization : kContendedUtilization)) {
     contended_until_ = now + kContentionHoldTime;
   }
-  return true;
 }
 
 double CpuGovernor::rebalance_node(MonotonicTime now) {

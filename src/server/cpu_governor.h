@@ -27,6 +27,7 @@ class CpuGovernor {
   [[nodiscard]] bool is_contended() const { return sampled_at_ < contended_until_; }
   [[nodiscard]] bool is_host_saturated() const { return sampled_at_ < saturated_until_; }
   void update_pin(MonotonicTime now);
+  void update_pressure(double utilization, MonotonicTime now);
   /// Returns CpuBalance::utilization.
   double rebalance_node(MonotonicTime now);
 

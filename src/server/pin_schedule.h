@@ -31,6 +31,9 @@ class PinSchedule {
     }
   }
 
+  [[nodiscard]] bool is_pin_suspended(MonotonicTime now) const {
+    return pin_time_ != MonotonicTime::max() && !should_pin(now) && !awaits_idle_cpu(now);
+  }
   [[nodiscard]] bool should_pin(MonotonicTime now) const { return now >= pin_time_; }
 
  private:

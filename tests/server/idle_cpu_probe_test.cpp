@@ -2,24 +2,14 @@
 
 #include <gtest/gtest.h>
 
-#include <latch>
-#include <thread>
-
-#include "base/cpu_affinity.h"
+#include "tests/server/busy_thread.h"
 
 namespace firmdb::server {
 namespace {
 
 TEST(IdleCpuProbe, DoesNotReportACpuWithABusyThread) {
   const int cpu = list_allowed_cpus().front();
-  std::latch started(1);
-  const std::jthread busy_thread([&](const std::stop_token& stop) {
-    set_allowed_cpus({cpu});
-    started.count_down();
-    while (!stop.stop_requested()) {
-    }
-  });
-  started.wait();
+  const std::jthread busy_thread = start_busy_thread(cpu);
   IdleCpuProbe probe(cpu);
   for (int count = 0; count < 50; ++count) {
     EXPECT_FALSE(probe.poll());

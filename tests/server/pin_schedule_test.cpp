@@ -21,6 +21,7 @@ TEST(PinSchedule, PinsOnlyALeaderAndNotAtOnce) {
   EXPECT_FALSE(schedule.should_pin(start));
   schedule.set_leader(true, start);
   EXPECT_FALSE(schedule.should_pin(start + 199ms));
+  EXPECT_FALSE(schedule.is_pin_suspended(start + 199ms));
   EXPECT_TRUE(schedule.should_pin(start + 200ms));
   schedule.set_leader(false, start + 1s);
   EXPECT_FALSE(schedule.should_pin(start + 1s));
@@ -55,6 +56,7 @@ TEST(PinSchedule, DoublesTheBackoffUntilAPinLasts) {
     record_contention(schedule, now, now + 160ms);
     now += 150ms + expected;
     EXPECT_FALSE(schedule.should_pin(now - 1us));
+    EXPECT_TRUE(schedule.is_pin_suspended(now - 1us));
     EXPECT_TRUE(schedule.should_pin(now));
   };
   expect_backoff(500ms);

@@ -5,6 +5,7 @@
 
 #include "base/cpu_affinity.h"
 #include "net/clocks.h"
+#include "tests/server/busy_thread.h"
 
 namespace firmdb::server {
 namespace {
@@ -16,11 +17,7 @@ TEST(StallWatchdog, MovesAThreadOffACpuThatAnotherOccupies) {
   if (cpus.size() < 2) {
     GTEST_SKIP() << "requires two CPUs";
   }
-  const std::jthread busy_thread([&](const std::stop_token& stop) {
-    set_allowed_cpus({cpus[0]});
-    while (!stop.stop_requested()) {
-    }
-  });
+  const std::jthread busy_thread = start_busy_thread(cpus[0]);
   const std::jthread watched_thread([&] {
     StallWatchdog watchdog({cpus[1]});
     set_allowed_cpus({cpus[0]});
