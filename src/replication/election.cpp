@@ -36,6 +36,7 @@ void Election::on_term_ending(bool has_floor) {
     suspected_at_ = context_.get_time();
   }
   voted_for_.reset();
+  vote_request_due_at_ = {};
   unsent_grant_.reset();
   pre_vote_.reset();
   vote_.reset();
@@ -118,11 +119,14 @@ void Election::answer_pre_vote_requests() {
   const auto refusal_count = std::ranges::count_if(
       pre_vote_requests_, [](const auto& request) { return request.has_value(); });
   if (vote_ && !pre_vote_ && std::cmp_less(refusal_count, context_.quorum_size) &&
-      !context_.check_deadline(vote_->durable_at + get_stagger_interval())) {
+      !context_.check_deadline(vote_->durable_at + (2 * get_stagger_interval()))) {
     return;
   }
+  // Rivals in a term without a leader compare their logs at once, or both would win the pre-vote.
+  const bool has_rivals = pre_vote_ && !voted_for_ && last_leader_term_ != context_.log.get_term();
   for (const ReplicaIndex peer : context_.peers) {
-    if (pre_vote_requests_[peer] && context_.check_deadline(get_silence_deadline())) {
+    if (pre_vote_requests_[peer] &&
+        (has_rivals || context_.check_deadline(get_silence_deadline()))) {
       answer_pre_vote_request(peer, *std::exchange(pre_vote_requests_[peer], std::nullopt));
     }
   }
@@ -151,6 +155,7 @@ void Election::answer_pre_vote_request(ReplicaIndex candidate, const VoteRequest
   record_participation();
   if (!yield_until_) {
     yield_until_ = now + 2 * get_stagger_interval();
+    vote_request_due_at_ = now + get_stagger_interval() + (context_.options.heartbeat_interval / 2);
     pre_vote_.reset();
   }
   granted_pre_vote_token_ = request.token;

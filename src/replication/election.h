@@ -37,6 +37,11 @@ class Election {
   [[nodiscard]] bool is_candidate() const { return pre_vote_ || vote_; }
   /// No leader has been heard for long enough to support a candidate.
   [[nodiscard]] bool is_leader_silent() const;
+  /// This replica has just granted a pre-vote. Entries of a returning leader would now make it
+  /// refuse the vote, after the candidate has deposed that leader.
+  [[nodiscard]] bool awaits_vote_request() const {
+    return context_.get_time() < vote_request_due_at_;
+  }
   /// The leader has fallen silent, and an undisturbed successor could still be
   /// committing its first entries.
   [[nodiscard]] bool is_in_progress() const;
@@ -88,6 +93,7 @@ class Election {
   std::optional<RunningTime> quorum_lost_at_;
   /// Set once between two contacts, so a candidate that cannot win does not block the others.
   std::optional<RunningTime> yield_until_;
+  RunningTime vote_request_due_at_;
   /// Requests that wait until the leader has been silent for long enough.
   PerReplica<std::optional<VoteRequest>> pre_vote_requests_{};
   /// Set once between two leaders, so that it cannot exclude a restarted replica for long.

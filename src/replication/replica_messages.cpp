@@ -127,6 +127,9 @@ void ReplicaCore::handle_message(ReplicaIndex from, const VoteGrant& grant) {
 void ReplicaCore::handle_message(ReplicaIndex /*from*/, const TermNotice& /*notice*/) {}
 
 void ReplicaCore::handle_message(ReplicaIndex from, const Append& append) {
+  if (election_.awaits_vote_request()) {
+    return;
+  }
   if (std::holds_alternative<CopyReceiver>(role_)) {
     if (!append.has_quorum) {
       return;  // This leader sends no entries.

@@ -50,6 +50,16 @@ TEST_F(TranscriptTest, LeaderDeposedByAShorterLogCampaignsWithoutATimeout) {
   EXPECT_TRUE(find_sent<VoteRequest>(2));
 }
 
+TEST_F(TranscriptTest, EntriesOfAReturningLeaderDoNotDefeatAGrantedPreVote) {
+  answer_probe(wait_for_probe(), 0);
+  receive_message(1, 1, Append{}, 8ms);
+  receive_message(2, 1, VoteRequest{.token = 1, .is_pre_vote = true}, kBeforeSync);
+  ASSERT_TRUE(find_sent<VoteGrant>(2));
+  receive_message(1, 1, Append{.entries = {{Term{1}, "a"}}, .sequence = 1}, kBeforeSync);
+  receive_message(2, 2, VoteRequest{.token = 2});
+  EXPECT_FALSE(find_sent<VoteGrant>(2).value().is_pre_vote);
+}
+
 TEST_F(TranscriptTest, ReordersAppendsAndConfirmsBeforeTheSync) {
   answer_probe(wait_for_probe(), 0);
   receive_message(1, 1,
