@@ -22,14 +22,18 @@ void SiteClock::add_sample(MonotonicTime sent_at, WallTime site_time, MonotonicT
   const Duration previous = offset_.load(std::memory_order_relaxed);
   // A slow sample moves the estimate only as far as it proves necessary, as after a clock step.
   Duration offset = std::clamp(previous, min_offset, min_offset + round_trip);
-  if (previous == kUnknownOffset ||
-      round_trip <= round_trip_ + (received_at - sampled_at_) / kAgingDivisor) {
+  const Duration uncertainty = uncertainty_ + ((received_at - sampled_at_) / kAgingDivisor);
+  if (previous == kUnknownOffset || round_trip <= uncertainty) {
     offset = min_offset + round_trip / 2;
+    uncertainty_ = round_trip;
   } else if (offset == previous) {
     return;
+  } else {
+    // A small correction must not let the next slow sample replace the estimate.
+    uncertainty_ =
+        std::min(round_trip, uncertainty + (2 * std::min(abs(offset - previous), round_trip)));
   }
   offset_.store(offset, std::memory_order_relaxed);
-  round_trip_ = round_trip;
   sampled_at_ = received_at;
 }
 

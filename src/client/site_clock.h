@@ -20,8 +20,8 @@ class SiteClock {
   static constexpr Duration kUnknownOffset = Duration::min();
 
   std::atomic<Duration> offset_{kUnknownOffset};
-  /// Round trip and arrival time of the sample behind `offset_`.
-  Duration round_trip_{};
+  /// The width of the interval around `offset_`, as of `sampled_at_`.
+  Duration uncertainty_{};
   MonotonicTime sampled_at_;
 };
 

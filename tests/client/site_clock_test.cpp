@@ -25,6 +25,12 @@ TEST_F(SiteClockTest, DelayedReplyKeepsEstimate) {
   EXPECT_EQ(get_offset(), 1h);
 }
 
+TEST_F(SiteClockTest, SmallCorrectionDoesNotAdmitTheNextDelayedReply) {
+  clock_.add_sample(MonotonicTime(50ms), WallTime(1h + 49900us), MonotonicTime(450ms));
+  clock_.add_sample(MonotonicTime(100ms), WallTime(1h + 100ms), MonotonicTime(460ms));
+  EXPECT_EQ(get_offset(), 1h - 100us);
+}
+
 TEST_F(SiteClockTest, ClockStepIsFollowedEvenBySlowSample) {
   clock_.add_sample(MonotonicTime(50ms), WallTime(9h + 55ms), MonotonicTime(60ms));
   EXPECT_LE(std::chrono::abs(get_offset() - 9h), 5ms);
