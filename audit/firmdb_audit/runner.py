@@ -127,7 +127,6 @@ def _record_until_kill(
 
 def _read_upgraded_state(target: Target, options: RunOptions, history: History) -> History:
     with _run_cluster(target.cluster_file, options, use_free_ports=False) as cluster:
-        workers.wait_until_sites_serve(target)
         time.sleep(_SETTLE_SECONDS)
         _read_table(target, "firmdb_locks", history)
         _read_final_state(target, options, history)

@@ -8,7 +8,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
-from functools import partial
 from typing import Any, TypeAlias, TypeVar
 
 import psycopg
@@ -47,13 +46,6 @@ def _retry_connection(connect: Callable[[], _Connection]) -> _Connection:
             print(f"  connecting again after: {error}", flush=True)
             time.sleep(0.1)
     return connect()
-
-
-def wait_until_sites_serve(target: Target) -> None:
-    """A site is ready once it has elected a leader, which may replay its log for seconds more."""
-    for site in range(target.site_count):
-        with _retry_connection(partial(firmdb.Client, target.cluster_file, site=site)) as client:
-            client.execute_sql("SELECT 1", timeout=30)
 
 
 def run_transactions(should_stop: ShouldStop, target: Target, site: int, name: str) -> History:
