@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 #include <span>
-#include <utility>
 
 namespace firmdb::checker {
 namespace {
@@ -52,28 +51,6 @@ struct FaultState {
             std::ranges::any_of(witnesses,
                                 [&](SiteId witness) { return reaches_majority(origin, witness); }));
   }
-
-  [[nodiscard]] bool drops_messages(SiteId sender, SiteId receiver) const {
-    return std::ranges::any_of(active_faults, [&](const Fault* fault) {
-      return fault->kind == FaultKind::kPartition &&
-             (fault->is_one_way ? fault->has_directed_link(sender, receiver)
-                                : fault->has_link(sender, receiver));
-    });
-  }
-
-  /// Whether a message can pass from `origin` to `destination`, through any other sites.
-  [[nodiscard]] bool has_path(SiteId origin, SiteId destination) const {
-    std::vector<SiteId> reached{origin};
-    for (std::size_t index = 0; index < reached.size(); ++index) {
-      for (SiteId site = 0; std::cmp_less(site, trace.sites.size()); ++site) {
-        if (std::ranges::count(reached, site) == 0 && count_stops(site, true) == 0 &&
-            !drops_messages(reached[index], site)) {
-          reached.push_back(site);
-        }
-      }
-    }
-    return std::ranges::count(reached, destination) > 0;
-  }
 };
 
 Duration find_restart_end(const bench::SiteRecord& record, Duration repaired_at) {
@@ -90,9 +67,9 @@ Duration find_restart_end(const bench::SiteRecord& record, Duration repaired_at)
   return end;
 }
 
-template <typename Predicate>
-std::vector<Outage> list_periods_without(const bench::Trace& trace, const History& history,
-                                         SiteId origin, Predicate is_available) {
+}  // namespace
+
+std::vector<Outage> list_outages(const bench::Trace& trace, const History& history, SiteId origin) {
   const std::vector<Fault>& faults = trace.workload.faults;
   std::vector<bench::Interval> intervals = history.fault_intervals;
   std::set<Duration> boundaries;
@@ -113,7 +90,7 @@ std::vector<Outage> list_periods_without(const bench::Trace& trace, const Histor
         state.active_faults.push_back(&faults[index]);
       }
     }
-    if (!is_available(state)) {
+    if (!state.can_decide(origin)) {
       began_at = std::min(began_at, time);
       needs_restart |= std::ranges::any_of(state.active_faults, restarts_processes);
     } else if (began_at < time) {
@@ -124,20 +101,6 @@ std::vector<Outage> list_periods_without(const bench::Trace& trace, const Histor
     }
   }
   return outages;
-}
-
-}  // namespace
-
-std::vector<Outage> list_outages(const bench::Trace& trace, const History& history, SiteId origin) {
-  return list_periods_without(trace, history, origin,
-                              [&](const FaultState& state) { return state.can_decide(origin); });
-}
-
-std::vector<Outage> list_disconnections(const bench::Trace& trace, const History& history,
-                                        SiteId origin, SiteId destination) {
-  return list_periods_without(trace, history, origin, [&](const FaultState& state) {
-    return state.has_path(origin, destination);
-  });
 }
 
 }  // namespace firmdb::checker

@@ -17,8 +17,5 @@ struct Outage {
 
 /// In time order. Consecutive outages are joined.
 std::vector<Outage> list_outages(const bench::Trace& trace, const History& history, SiteId origin);
-/// The periods in which no path leads from `origin` to `destination`, in time order.
-std::vector<Outage> list_disconnections(const bench::Trace& trace, const History& history,
-                                        SiteId origin, SiteId destination);
 
 }  // namespace firmdb::checker

@@ -98,10 +98,10 @@ class TimelinessChecker {
            (parent->origin == transaction.origin ? Duration{} : context_.history.clock_tolerance);
   }
 
-  static std::optional<Duration> find_last_repair(const std::vector<Outage>& outages,
-                                                  bench::Interval interval) {
+  [[nodiscard]] std::optional<Duration> find_site_repair_time(SiteId site,
+                                                              bench::Interval interval) const {
     std::optional<Duration> repaired_at;
-    for (const Outage& outage : outages) {
+    for (const Outage& outage : outages_[site]) {
       if (outage.interval.overlaps(interval)) {
         repaired_at = outage.repaired_at;
       }
@@ -114,14 +114,10 @@ class TimelinessChecker {
   [[nodiscard]] std::optional<Duration> find_repair_time(const Transaction& transaction,
                                                          Duration limit) const {
     std::optional<Duration> repaired_at =
-        find_last_repair(outages_[transaction.origin], {transaction.start, limit});
+        find_site_repair_time(transaction.origin, {transaction.start, limit});
     if (const Transaction* const parent = find_answered_parent(transaction)) {
-      const bench::Interval handoff{parent->answer->answered_at, limit};
-      repaired_at =
-          std::max({repaired_at, find_last_repair(outages_[parent->origin], handoff),
-                    find_last_repair(list_disconnections(trace_, context_.history, parent->origin,
-                                                         transaction.origin),
-                                     handoff)});
+      repaired_at = std::max(
+          repaired_at, find_site_repair_time(parent->origin, {parent->answer->answered_at, limit}));
     }
     return repaired_at;
   }

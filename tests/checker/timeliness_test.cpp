@@ -1,4 +1,3 @@
-#include "bench/checker/outages.h"
 #include "tests/checker/checker_fixture.h"
 
 namespace firmdb::checker {
@@ -54,18 +53,6 @@ TEST_F(CheckerTest, RejectsOverdueLocks) {
 TEST_F(CheckerTest, RejectsUnprobedKeys) {
   get_site().probes[0].first_key = 2;
   expect_violation("lock_release: 2 keys of site 0 were not written after the run");
-}
-
-TEST_F(CheckerTest, SitesAreDisconnectedOnlyWithoutAnyPath) {
-  const auto is_disconnected = [&](const Fault& fault) {
-    history.fault_intervals = {{10ms, 20ms}};
-    trace.workload.faults = {fault};
-    return !list_disconnections(trace, history, 0, 2).empty();
-  };
-  EXPECT_FALSE(is_disconnected({.kind = FaultKind::kPartition, .sites = {0}, .peers = {1, 2}}));
-  EXPECT_TRUE(is_disconnected({.kind = FaultKind::kPartition, .sites = {2, 3}, .peers = {0, 1}}));
-  EXPECT_FALSE(is_disconnected(
-      {.kind = FaultKind::kPartition, .sites = {2, 3}, .peers = {0, 1}, .is_one_way = true}));
 }
 
 class UnknownOutcomeTest : public CheckerTest {
