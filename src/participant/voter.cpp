@@ -174,13 +174,25 @@ void Voter::handle_resolve(const site::Resolve& message) {
   // The tombstone takes effect now, so that a late prepare cannot follow the record in the log.
   context_.state.attempt_tombstones.insert(resolution.attempt, resolution.deadline);
   context_.log.observe_timestamp(resolution.commit_timestamp.value_or(Timestamp{}));
-  PreparedAttempt* attempt = find_undecided(resolution.attempt);
-  if (message.needs_acknowledgement || attempt != nullptr) {
+  const bool has_intents = find_undecided(resolution.attempt) != nullptr;
+  if (message.needs_acknowledgement || has_intents) {
     context_.log.append_record(resolution);
   }
-  // Invariant: the outcome is chosen, so a later leader that lacks the record learns the same one.
-  // A vote that depends on it follows the record in the log.
-  if (attempt != nullptr) {
+  if (resolution.commit_timestamp || !has_intents) {
+    release_attempt(resolution);
+    return;
+  }
+  // Invariant: a commit is forgotten, and then reported as abort, only after this shard has logged
+  // it. So an abort is true only for a replica that still leads after receiving it.
+  context_.log.expedite_entry(resolution.deadline);
+  context_.log.run_after(context_.log.request_lazy_confirmation(),
+                         [this, resolution] { release_attempt(resolution); });
+}
+
+// Invariant: the outcome is chosen, so a later leader that lacks its record learns the same one. A
+// vote that depends on it follows that record in the log.
+void Voter::release_attempt(const state::ResolveRecord& resolution) {
+  if (PreparedAttempt* attempt = find_undecided(resolution.attempt)) {
     attempt->learned_timestamp = resolution.commit_timestamp;
     attempt->learned_resolution =
         resolution.commit_timestamp ? state::Resolution::kCommitted : state::Resolution::kAborted;

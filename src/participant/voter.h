@@ -27,6 +27,7 @@ class Voter {
 
  private:
   void serve_prepare(site::Prepare request);
+  void release_attempt(const state::ResolveRecord& resolution);
   sched::RunQueue::Task make_prepare_task(site::Prepare request);
   /// Returns the cause of a no vote, or else appends the attempts that the vote must wait for.
   std::optional<Cause> check_writes(const PreparedAttempt& attempt, Blockers& blockers);

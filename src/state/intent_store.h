@@ -19,7 +19,7 @@ struct PreparedAttempt {
   bool is_committed = false;
   /// False on a leader until the VoteRecord is applied.
   bool is_logged = false;
-  /// Not replicated: the outcome, once the leader has appended the ResolveRecord.
+  /// Not replicated: the outcome, if the leader knows it before the ResolveRecord is applied.
   Resolution learned_resolution = Resolution::kUndecided;
   /// Points into `vote.work`.
   SiteWork work;
