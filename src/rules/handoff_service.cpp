@@ -5,10 +5,7 @@ namespace {
 
 constexpr Duration kResendInterval = std::chrono::milliseconds(100);
 constexpr Duration kMinResendInterval = std::chrono::milliseconds(10);
-
-WallTime decode_deadline(const state::Firing& firing) {
-  return decode_bytes<state::Description>(firing.description)->info.deadline;
-}
+constexpr int kMaxRelayCount = 3;
 
 }  // namespace
 
@@ -24,16 +21,18 @@ void HandoffService::send_firing(const state::Firing& firing) {
   const SiteId home = firing.id.get_home();
   if (context_.router.is_reachable(home)) {
     context_.send_completion(home, site::Handoff{firing, context_.log.get_clock()}, 0,
-                             context_.router.is_deadline_near(home, decode_deadline(firing)));
+                             context_.router.is_deadline_near(home, firing.decode_info().deadline));
   }
 }
 
 // The link to the firing's home may be cut while both sites reach a third.
 void HandoffService::relay_firing(const state::Firing& firing) {
   const site::RelayedHandoff message{context_.get_site(), {firing, context_.log.get_clock()}};
+  int relay_count = 0;
   for (const SiteId neighbor : context_.node.topology[context_.get_site()].neighbors) {
-    if (neighbor != firing.id.get_home() && context_.router.is_reachable(neighbor)) {
-      context_.send_completion(neighbor, message, kMaxCriticality);
+    if (neighbor != firing.id.get_home() && context_.router.is_reachable(neighbor) &&
+        context_.router.has_heard_recently(neighbor) && relay_count++ < kMaxRelayCount) {
+      context_.send_completion(neighbor, message, firing.decode_info().criticality);
     }
   }
 }
@@ -42,7 +41,7 @@ void HandoffService::start_handoff(const state::Firing& firing) {
   send_firing(firing);
   const Duration reply_time =
       context_.router.get_round_trip(firing.id.get_home()) + (2 * context_.log.get_latency());
-  const Duration time_left = decode_deadline(firing) - context_.node.now.wall;
+  const Duration time_left = firing.decode_info().deadline - context_.node.now.wall;
   const Duration delay =
       time_left + kAnswerGrace > Duration() ? std::max(time_left / 3, reply_time) : kResendInterval;
   resends_.add_timer(
@@ -98,7 +97,7 @@ void HandoffService::handle_logged(SiteId sender, const site::HandoffLogged& mes
 MonotonicTime HandoffService::poll() {
   resends_.run_due_timers(context_.node.now.monotonic, [&](const TransactionId& id) {
     if (const state::Firing* firing = context_.state.firings.find(id)) {
-      if (context_.node.now.wall < decode_deadline(*firing) + kAnswerGrace) {
+      if (context_.node.now.wall < firing->decode_info().deadline + kAnswerGrace) {
         relay_firing(*firing);
       }
       start_handoff(*firing);

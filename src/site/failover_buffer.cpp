@@ -13,7 +13,8 @@ bool holds_any_of(const Message& message) {
 }  // namespace
 
 void FailoverBuffer::add_entry(Entry entry) {
-  if (!holds_any_of<Resolve, Inquire, Forgotten, BallotMessage, Recover, Handoff>(entry.message)) {
+  if (!holds_any_of<Resolve, Inquire, Forgotten, BallotMessage, Recover, Handoff, RelayedHandoff>(
+          entry.message)) {
     return;
   }
   if (entries_.size() == kCapacity) {

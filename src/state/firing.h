@@ -6,6 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/assert.h"
+#include "base/codec.h"
 #include "firmdb/outcome.h"
 #include "program/catalog_source.h"
 #include "program/operations.h"
@@ -74,6 +76,13 @@ struct Firing {
   /// For a firing with another home: its index among those that this site sends there.
   std::uint64_t handoff_sequence = 0;
 
+  [[nodiscard]] TransactionInfo decode_info() const {
+    TransactionInfo info;
+    ByteReader reader(description);
+    decode_from(reader, info);
+    FIRMDB_ASSERT(info.id == id);
+    return info;
+  }
   [[nodiscard]] Duration get_contingency_reserve() const {
     return contingency ? contingency->reserve : Duration();
   }

@@ -11,14 +11,6 @@ constexpr std::uint8_t kMaxAttemptCount = 32;
 
 }  // namespace
 
-TransactionInfo Coordinator::decode_info(const state::Firing& firing) {
-  TransactionInfo info;
-  ByteReader reader(firing.description);
-  decode_from(reader, info);
-  FIRMDB_ASSERT(info.id == firing.id);
-  return info;
-}
-
 Coordinator::Coordinator(site::LeaderContext& context, const CatalogCache& catalogs,
                          Settler& settler, FiringFactory& firings, ClientListener& listener)
     : context_(context),
@@ -43,7 +35,7 @@ Coordinator::Coordinator(site::LeaderContext& context, const CatalogCache& catal
     context_.node.metrics.increment(Counter::kInheritedAttempts);
     settler_.revoke_attempt(header);
     Transaction& transaction = firing != nullptr
-                                   ? add_firing(*firing, decode_info(*firing))
+                                   ? add_firing(*firing, firing->decode_info())
                                    : add_client_transaction(header.transaction, header.criticality);
     transaction.attempt.header = header;
     transaction.verdict.timeline.attempt_count = 1;
@@ -87,11 +79,11 @@ Transaction& Coordinator::add_firing(const state::Firing& firing, TransactionInf
 }
 
 void Coordinator::start_firing(const state::Firing& firing) {
-  submit_transaction(add_firing(firing, decode_info(firing)));
+  submit_transaction(add_firing(firing, firing.decode_info()));
 }
 
 void Coordinator::abort_firing(const state::Firing& firing, Error error) {
-  abort_transaction(add_firing(firing, decode_info(firing)), std::move(error));
+  abort_transaction(add_firing(firing, firing.decode_info()), std::move(error));
 }
 
 void Coordinator::abort_transaction(Transaction& transaction, Error error) {

@@ -76,7 +76,6 @@ class Coordinator {
 
  private:
   // coordinator.cpp: the start, restarts and the end of a transaction.
-  static TransactionInfo decode_info(const state::Firing& firing);
   Transaction& add_transaction(TransactionInfo info);
   Transaction& add_firing(const state::Firing& firing, TransactionInfo info);
 

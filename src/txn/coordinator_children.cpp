@@ -32,7 +32,7 @@ void Coordinator::start_children(Transaction& parent, const std::vector<state::F
       }
       continue;
     }
-    TransactionInfo info = decode_info(firing);
+    TransactionInfo info = firing.decode_info();
     const bool starts_now =
         info.coupling == Coupling::kParallel && parent.phase != Phase::kCommitting;
     if (is_decided &&
@@ -61,7 +61,7 @@ void Coordinator::start_parallel_child(Transaction& parent, Transaction& child) 
 void Coordinator::start_contingency(Transaction& primary) {
   const state::Firing firing{primary.contingency->id, std::move(primary.contingency->description),
                              primary.lineage, primary.episode};
-  Transaction& contingency = add_firing(firing, decode_info(firing));
+  Transaction& contingency = add_firing(firing, firing.decode_info());
   if (is_too_late_to_start(contingency.info.deadline, {})) {
     refuse_late_child(contingency);
   } else {
