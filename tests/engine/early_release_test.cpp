@@ -46,5 +46,63 @@ TEST_F(EarlyReleaseTest, CommitIsAppliedOnceAfterItsRecordIsLost) {
   EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
 }
 
+/// The leader of site 3 misses a commit, and site 1 does not hear from its successor.
+class DeposedParticipantTest : public EngineTest {
+ public:
+  void depose_leader_after_vote(Duration timeout, Duration pause_duration) {
+    faults.slow_disks(cluster.list_nodes_at(2), 20ms, 20ms);
+    call_ = submit_sql(0, "DO $$ BEGIN CALL shed(3, 0, 10); CALL shed(2, 0, 10); END $$",
+                       {.timeout = timeout});
+    run_until_sent<site::YesVote>(3);
+    faults.pause_nodes({deposed_}, pause_duration);
+    faults.isolate_from_replicas(*deposed_, pause_duration + 100ms);
+    cut_ = links.add_fault(make_successor_fault(1));
+    repair_time_ = cluster.get_time() + pause_duration + 100ms;
+  }
+
+  [[nodiscard]] LinkFault make_successor_fault(SiteId destination) const {
+    return {[id = deposed_->get_id(), destination](const Host& sender, const Host& receiver) {
+      return sender.node && sender.node->site == 3 && *sender.node != id &&
+             receiver.location == destination;
+    }};
+  }
+
+  void expect_read_of_both_writes() {
+    const Submission read =
+        submit_sql(1, "SELECT load_kw FROM feeder WHERE site IN (2, 3) AND id = 0");
+    EXPECT_THAT(wait_for_answer(call_), is_committed());
+    run_until(repair_time_);
+    links.remove_fault(cut_);
+    EXPECT_THAT(wait_for_answer(read).result.rows,
+                testing::ElementsAre(Row{kInitialLoad - 10}, Row{kInitialLoad - 10}));
+  }
+
+  Links& links = cluster.get_world().links;
+
+ private:
+  Node* deposed_ = &get_leader(3);
+  Submission call_;
+  Links::FaultId cut_ = 0;
+  WallTime repair_time_;
+};
+
+TEST_F(DeposedParticipantTest, ReplyToADelayedInquiryDoesNotHideACommit) {
+  depose_leader_after_vote(1s, 100ms);
+  const Links::FaultId delay = links.add_fault(
+      {.matches = make_successor_fault(0).matches, .loss_ratio = 0, .queue_delay = 65ms});
+  run_until_sent<site::Inquire>(3);
+  run_for(1ms);
+  links.remove_fault(delay);
+  expect_read_of_both_writes();
+}
+
+TEST_F(DeposedParticipantTest, RecoveryOfAForgottenAttemptDoesNotHideItsCommit) {
+  depose_leader_after_vote(200ms, 600ms);
+  // Neither witness knows of the successor, so both accept the deposed leader's request.
+  links.add_fault(make_successor_fault(2));
+  run_for(15ms);
+  expect_read_of_both_writes();
+}
+
 }  // namespace
 }  // namespace firmdb::sim
