@@ -28,10 +28,13 @@ void HandoffService::send_firing(const state::Firing& firing) {
 // The link to the firing's home may be cut while both sites reach a third.
 void HandoffService::relay_firing(const state::Firing& firing) {
   const site::RelayedHandoff message{context_.get_site(), {firing, context_.log.get_clock()}};
+  const std::vector<SiteId>& neighbors = context_.node.topology[context_.get_site()].neighbors;
   int relay_count = 0;
-  for (const SiteId neighbor : context_.node.topology[context_.get_site()].neighbors) {
+  for (std::size_t count = 0; count < neighbors.size() && relay_count < kMaxRelayCount; ++count) {
+    const SiteId neighbor = neighbors[next_relay_index_++ % neighbors.size()];
     if (neighbor != firing.id.get_home() && context_.router.is_reachable(neighbor) &&
-        context_.router.has_heard_recently(neighbor) && relay_count++ < kMaxRelayCount) {
+        context_.router.has_heard_recently(neighbor)) {
+      ++relay_count;
       context_.send_completion(neighbor, message, firing.decode_info().criticality);
     }
   }

@@ -26,6 +26,7 @@ class HandoffService {
 
   site::LeaderContext& context_;
   sched::TimerQueue<TransactionId> resends_;
+  std::size_t next_relay_index_ = 0;
 };
 
 }  // namespace firmdb::rules

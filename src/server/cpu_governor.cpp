@@ -66,7 +66,8 @@ void CpuGovernor::update_pin(MonotonicTime now) {
   if (pin_schedule_.awaits_idle_cpu(now) && leader_cpu_probe_->poll()) {
     pin_schedule_.record_idle_cpu(now);
   }
-  if (pin_schedule_.should_pin(now)) {
+  // A migration would keep a revocable pin from ever being suspended.
+  if (pin_schedule_.should_pin(now) && !placement_.is_pin_revocable) {
     watchdog_->record_progress(now);
   }
   if (pin_schedule_.should_pin(now) != is_pinned_) {
