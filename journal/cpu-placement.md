@@ -96,3 +96,26 @@ on which its predecessor had just starved. A fixed delay of 200 ms would leave e
 followers while it clears the failover's backlog. A helper thread now yields on that CPU for 8 ms, and the
 leader moves as soon as nothing else ran there, or after 200 ms. My first probe took 1 ms, and missed a busy
 process of another scheduling group in 9 of 12 trials; this one missed none.
+
+## A stalled leader CPU
+
+The audit's unplanned elections came every 1.05 s, each after the leader had waited 8 to 30 ms. The kernel's `kdamond` used about
+20 ms of CPU time a second, and a pinned thread cannot be moved away from it. A watchdog thread now does that after about
+4 ms. In one audit run each with 16 injected leader faults, there were 29 leader changes and 12 waits of over 7.5 ms before, and
+22 and none afterwards. The host was also faster in the second run.
+
+## A new leader that believed it was contended
+
+After a failover with `nearest_sites`, the successor refused all but the top class for over 250 ms while its CPU was half
+idle. It had waited for a shared CPU as a follower, so it started with the contended limit on open transactions, and each
+missed top-class deadline lowered that further. A leader with a CPU of its own now ignores waits, and its run queue alone
+shows overload.
+
+| One 6 s storm with two hot leaders failing | Before | After |
+|---|---|---|
+| Third class on time | 92.3% | 99.5% |
+| Lowest class | 81.7% | 99.9% |
+| Checks | 90.6% | 99.7% |
+
+On 16 cores, restricting the contended limits and the shedding for contacts to a saturated machine changed nothing: that
+machine already counts as saturated when the host is slow.
