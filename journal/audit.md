@@ -331,3 +331,35 @@ final engine. **None has a safety violation.**
 - **The final engine may shed more under the audit's load.** The upper quartile of committed checks per second was 75% in
   run 5, against 94% and 100% for 8232b59 in runs 6 and 9, and 84 to 99% in the fourth review's runs of that configuration
   with timing checks. Upgrade runs have no probes or subscribers, and the host's load differed, so that is no paired comparison.
+
+## Sixth review
+
+It covered every change to the code from eb5bba1 to ea70cd6, and found one safety defect.
+
+| Finding | Evidence | State |
+|---|---|---|
+| **A read returned half of a committed transaction.** Home and the witnesses report a forgotten commit as abort. Since 92f17f4, a deposed participant leader acted on that without logging it, and served a snapshot without the write. | In simulated time, a committed `SELECT` returned 90 and 100 instead of 90 twice: after a delayed inquiry in 9 of 15 timings, and after the deposed leader's own recovery request. A first fix for inquiries alone missed the second path. | Fixed in fd97c8d. Both cases of `DeposedParticipantTest` fail without it. |
+| A late acknowledgement relayed a handoff through every other site, at the top criticality. | By reading | Fixed in e076022 and e7b2b29 |
+| Each migration by the watchdog restarted the contention period, so a revocable pin might never be suspended. | By reading | Fixed in e7b2b29, without a test |
+
+| Changed check | Verdict |
+|---|---|
+| `firmdb-bench` excuses a late child if no path leads to it from its parent's site | **Looser, and rejected**; reverted in 182d747. The only exception to P2 is an origin that is stopped or cut off from its deciders, and the child's site is neither. It also receives the parent's prepare, which could carry the firing. |
+| The lists of locks omit intents whose outcome is known but not logged | Accepted. They block no request. |
+| The upgrade run no longer waits for a transaction at each site | Stricter. The launcher now waits for serving leaders. |
+
+Every run is listed, in order. Each had 12 sites, a fresh seed and one round of all 13 faults. **None has a safety violation.**
+Runs 1 to 4 fail as `audit.weak_storm`.
+
+| Run | Commit | Replicas | Placement | Seed | Operations | Median actions/s | Steal, s | CPUs withheld during the faults | P2 findings | Not covered by a stall |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | ea70cd6 | 3 | `same_site` | 3813939238 | 32,570 | 1,250 | 527 | 7.0 | 12 | **2** |
+| 2 | ea70cd6 | 3 | `nearest_sites` | 2171585728 | 27,792 | 19,500 | 140 | 1.4 | 0 | 0 |
+| 3 | ea70cd6 | 3 | `same_site` | 2780837259 | 24,568 | 750 | 418 | 7.3 | 12 | **2** |
+| 4 | ea70cd6 | 5 | `same_site` | 2903030189 | 43,252 | 910 | 482 | 4.2 | 6 | 0 |
+| 5 | eb5bba1, opened by ea70cd6 | 3 | `same_site` | 3538584049 | 52,608 | 20,000 | 385 | About 5.8 | Not checked | |
+
+- Stalls would have excused `outcome_unknown` in 95 to 99% of the time in runs 1, 3 and 4, and 30% in run 2. Stalls overlap 61 to 94%
+  of the excess of each uncovered finding. The disk's mean write time was under 2 ms around the three late locks.
+- **A regression under steal is not excluded.** The older engine committed 16 times as much in run 5 as the final one in run 1.
+  That is no paired comparison, because an upgrade run has no probes or subscribers.
