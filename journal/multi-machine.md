@@ -273,7 +273,14 @@ all machines stalled their disks for 40 ms, which caused 12 of the late answers.
 
 ## The misses at 1b00579
 
-These runs had logs and reports, but no traces.
+These runs had logs and reports, but no traces. Commit b4f69ea has a row for each.
+
+| Machines | Storm | Pause | Partition | Power loss | Restart and replacement | Worst top class, % | Most late answers |
+|---|---|---|---|---|---|---|---|
+| First set (A), runs that passed | 0 of 3 | 0 of 3 | 0 of 3 | 0 of 3 | 0 of 2 | 92.480 | 431 |
+| Second set (B) | 2 of 3 | 0 of 3 | 2 of 3 | 2 of 3 | 1 of 2 | 99.772 | 0 |
+
+After a power loss of all nodes on the first set, the longest ingest gap was 4.3 s.
 
 - **I did not check the first machines.** One, at a hot site, lost up to 0.94 cores to its host, and all 16
   planned runs failed before I read a result. The second set was therefore not planned in advance.
@@ -288,3 +295,27 @@ These runs had logs and reports, but no traces.
   On other machines it also fell at 48 sites, from 95.6 to 85.6%, and at 24, from 98.5 to 95.9%, where 135d876 had
   99.6 to 100%. That suggests a regression after 135d876, such as the 3 ms linger or the longer pin. The two builds
   have not run on the same machines.
+
+## The misses at ea70cd6
+
+I checked the steal time first, and adjusted each pair of zones until the idle median matched the workload. The
+machines differ from those of 1b00579, so the two builds are not a paired comparison. The round trips were not
+measured again after the runs, during which the top class's median varied between 22 and 26 ms.
+
+| Failed run | Fault at, s | Top-class misses, by the time of their 100 ms window |
+|---|---|---|
+| Pause, seed 604 | 8.9 | 7, of which at least 6 at the start of the peak, 5.9 to 6.3 s |
+| Partition, seed 608 | 8.7 | 3 at 7.6 s, and 7 at 13.2 s, which is 1.5 s after the partition ended. Not explained |
+| Partition, seed 611 | 8.7 | 1 at an election at 7.9 s, 4 between the transfer back and the fault, and 1 at 14.8 s |
+| Power loss, seed 612 | 8.7 | 6 at the transfer back, at 8.4 s |
+
+- **A leader on its own machine lost an election without a fault** in 5 of 12 runs, once during the warmup.
+- **Three faults hit a follower.** For seeds 604 and 606, such an election had moved the leadership, and my
+  schedule injected the fault 0.3 s before the transfer back. For seed 605, the transfer in the warmup failed too.
+  All three runs passed. I repeated each once, and the repeat of 604 failed.
+- **`transfer-leadership --to 0` elected replica 2** in that warmup, and the command reported a timeout after 5 s.
+  A leader replaces a successor that does not acknowledge the handover in time, even a requested one. That
+  would fit, because replica 0 was on another machine and replica 2 was not. It was not traced.
+- **At 24 sites, the minor class rose** from 95.8 to 99.9%, and the checks from 97.3 to 99.8%, while the top
+  class's p99 rose from 40.9 to 44.0 ms. At 1b00579, a leader with its own CPU counted brief waits as CPU contention
+  and lowered its limit on open transactions. One run on other machines does not confirm that this was the cause.
