@@ -186,6 +186,18 @@ TEST_F(FailoverTest, ClientFindsALeaderThatHasJustRestarted) {
   }
 }
 
+TEST_F(FailoverTest, ElectedReplicaHasTheRoleLeaderOnlyOnceItServes) {
+  const auto successor = static_cast<ReplicaIndex>((get_leader(0).get_id().replica + 1) % 3);
+  const shard::Shard& shard = cluster.get_node({0, successor}).get_shard();
+  faults.slow_disks(cluster.list_nodes_at(0), 3ms, kFaultDuration);
+  faults.pause_nodes({&get_leader(0)}, kFaultDuration);
+  for (int step = 0; step < 50; ++step) {
+    run_for(1ms);
+    EXPECT_EQ(shard.get_status().role == "leader", shard.is_leader());
+  }
+  EXPECT_TRUE(shard.is_leader());
+}
+
 TEST_F(FailoverTest, NewLeaderStartsAChildFromItsBufferedHandoff) {
   define(R"(CREATE PROCEDURE delegate() LANGUAGE plpgsql AS $$ BEGIN
               PERFORM trigger_transaction(shed(2, 0, 10), site => 2);

@@ -26,7 +26,7 @@ class LinearNetwork final : public Network {
 // A witness outside the neighbors would become their contact too, and so on across the cluster.
 TEST(SiteRouterTest, PrefersTheNearestNeighborsToNearerContactsAsWitnesses) {
   LinearNetwork network;
-  NodeContext node{.topology = Topology(6), .network = network};
+  NodeContext node{.topology = Topology(6, {.replica_locations = {0}}), .network = network};
   node.topology[0] = {.replica_locations = {0}, .neighbors = {5, 4, 3}};
   SiteRouter router(node);
   router.prepare_contact(1);
