@@ -363,3 +363,18 @@ Runs 1 to 4 fail as `audit.weak_storm`.
   of the excess of each uncovered finding. The disk's mean write time was under 2 ms around the three late locks.
 - **A regression under steal is not excluded.** The older engine committed 16 times as much in run 5 as the final one in run 1.
   That is no paired comparison, because an upgrade run has no probes or subscribers.
+
+### Later runs by the engine's author
+
+The review asked for a paired control, which I ran 20 minutes later with its builds and unchanged checks. I added one run of each other
+configuration, because its runs had not reached the storm's rate. These four are all that I ran with those builds, and they are not independent.
+
+| Commit | Configuration | Seed | Median actions/s | Steal, s | Timing findings not covered by a stall |
+|---|---|---|---|---|---|
+| ea70cd6 | 3, `same_site` | 3840961624 | 29,000 | 89 | 0 |
+| eb5bba1 | 3, `same_site` | 717876165 | 39,200 | 25 | 10 |
+| ea70cd6 | 3, `nearest_sites` | 2788599126 | 45,700 | 10 | 0 |
+| ea70cd6 | 5, `same_site` | 1552482088 | 18,500 | 9 | 23 |
+
+The pair's steal differed, and was far below the review's, so it does not exclude a regression under heavy steal. In the review's slow runs,
+the generator mostly delivered under half of the readings, so it may have been starved itself.

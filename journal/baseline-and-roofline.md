@@ -92,3 +92,12 @@ reach 320,000: an action costs over 100 us of CPU time at that load, four times 
 | p99 within 8 ms of the floor | 18 ms | Without any witness, the mean is still 7.8 ms over | `witness-round.md` |
 | The storm on 8 cores | 99.61% of the top class, 29% of the lowest | 1.9 cores | With the coarsest pacing, a steady storm takes 8.8 cores: 5.1 for leaders and 3.7 for followers |
 | `overload.toml` | 14% to 31% of the second class | About 3 cores | CPU: the top class alone is 82% of a storm. A cold leader spends 22% of its time sending datagrams |
+
+## At commit ea70cd6
+
+Nothing in the cost of an action changed, and neither did the bottlenecks above: 98,000 actions/s, 19 to 20 ms over the floor, 99.86% and
+49% on 8 cores, and 27% to 36% of the second class in `overload.toml`. The PostgreSQL comparison was not repeated.
+
+I had suspected the top class's laxer feasibility test of the 98.4% at ten times the load. In one short run each, the top class had 99.4% with it
+and 97.5% without. The audit's 75% of checks followed the host: on a slow one, log writes took 10 to 36 ms and the sites shed; 15 minutes later,
+with two unrelated changes, nearly all checks committed.

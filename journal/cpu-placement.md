@@ -117,5 +117,8 @@ shows overload.
 | Lowest class | 81.7% | 99.9% |
 | Checks | 90.6% | 99.7% |
 
+In three alternating pairs of `leader_faults.toml` with all of these changes, the lowest class went from 99.76% to 100% in the worst run,
+and the checks from 99.34% to 99.98%. The top class had 99.993% to 99.998% before and 99.991% to 99.998% after.
+
 On 16 cores, restricting the contended limits and the shedding for contacts to a saturated machine changed nothing: that
 machine already counts as saturated when the host is slow.

@@ -14,6 +14,8 @@ participant needs no further log write. Together they cut the reserve by three r
 to 96.2%. On real processes, the successor served 24 to 25 ms after its first pre-vote request, so about 34 ms after the
 fault, against 38 ms reserved.
 
+Three alternating pairs of the full storm on a quiet host gave 84.1%, 83.2% and 83.8% for eb5bba1, and 96.7%, 97.0% and 96.7% for ea70cd6.
+
 The smaller reserve exposed an old defect. Failing seeds of a temporary scenario with only `nearest_sites` and dense faults:
 
 | Engine | Mean time between faults | Failing seeds |
@@ -44,7 +46,8 @@ first corrected it by 0.1 ms and made its own round trip the bar for replacing i
 Seed 11015062 fired a child 30 ms before its deadline, and the leader died between logging the parent's commit and the child's
 refusal. Both now share one entry, as do a failed action and its contingency's refusal. No committed state has such a firing
 without its outcome. If the leader dies while that one entry is in flight, the child's outcome still comes with its parent's,
-after the failover. That can be late for the child, and the simulator's check would report it.
+after the failover. That is late for the child in 1 of each of two ranges of 100,000 seeds (11031189 and 13047902). In both, the child's
+deadline had passed before its parent committed. Only aborting the parent would prevent it.
 
 ## Handoffs across a partition
 
