@@ -99,5 +99,5 @@ Nothing in the cost of an action changed, and neither did the bottlenecks above:
 49% on 8 cores, and 27% to 36% of the second class in `overload.toml`. The PostgreSQL comparison was not repeated.
 
 I had suspected the top class's laxer feasibility test of the 98.4% at ten times the load. In one short run each, the top class had 99.4% with it
-and 97.5% without. The audit's 75% of checks followed the host: on a slow one, log writes took 10 to 36 ms and the sites shed; 15 minutes later,
-with two unrelated changes, nearly all checks committed.
+and 97.5% without. The audit's 75% of checks seems to follow the host: on a slow one, log writes took 10 to 36 ms and the sites shed; 15 minutes later,
+with early release and the watchdog, nearly all checks committed.

@@ -106,7 +106,7 @@ The audit's unplanned elections came every 1.05 s, each after the leader had wai
 
 ## A new leader that believed it was contended
 
-After a failover with `nearest_sites`, the successor refused all but the top class for over 250 ms while its CPU was half
+After a failover with `nearest_sites`, the successor shed two or three of the four classes for over 250 ms while its CPU was half
 idle. It had waited for a shared CPU as a follower, so it started with the contended limit on open transactions, and each
 missed top-class deadline lowered that further. A leader with a CPU of its own now ignores waits, and its run queue alone
 shows overload.

@@ -20,7 +20,7 @@ for a slow write at home, so a disk that is slow for all replicas still makes an
 
 ## My first version returned wrong answers
 
-I argued that an outcome is final, so acting on it early is safe. 9,000 standard seeds and over 100,000 others agreed. The
+I argued that an outcome is final, so acting on it early is safe. 36,000 standard seeds, and more with dense faults, found no wrong answer. The
 audit's review found the hole: "abort" is also the answer for a **committed** attempt that home and the witnesses have
 forgotten. That had been harmless, because only a deposed leader could still hold the intents, and it could not log the
 abort. Now it skipped them, and served a snapshot with half of a transaction.
