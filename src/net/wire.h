@@ -7,7 +7,7 @@
 
 namespace firmdb::net {
 
-inline constexpr std::uint8_t kWireVersion = 5;
+inline constexpr std::uint8_t kWireVersion = 6;
 
 /// Sizes of a UDP payload.
 inline constexpr std::size_t kMinDatagramBytes = 512;

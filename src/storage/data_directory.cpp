@@ -11,7 +11,7 @@ namespace {
 using std::filesystem::path;
 
 /// Raise it whenever an earlier build could not read a log entry or a snapshot of this one.
-constexpr int kFormatVersion = 3;
+constexpr int kFormatVersion = 4;
 constexpr int kOldestFormatVersion = 2;
 constexpr const char* kIdentityFileName = "IDENTITY";
 

@@ -225,7 +225,7 @@ TEST_F(FormatVersionTest, UpgradesVersion2) {
   test_support::write_file(identity_path_, format_identity(2));
   reopen_store();
   EXPECT_EQ(read_entry(1, 3), make_payload(1, 3));
-  EXPECT_EQ(test_support::read_file(identity_path_), format_identity(3));
+  EXPECT_EQ(test_support::read_file(identity_path_), format_identity(4));
 }
 
 TEST_F(FormatVersionTest, KeepsVersion2IfRecoveryFails) {
@@ -237,14 +237,14 @@ TEST_F(FormatVersionTest, KeepsVersion2IfRecoveryFails) {
 
 TEST_F(FormatVersionTest, RefusesVersion1) {
   test_support::write_file(identity_path_, format_identity(1));
-  EXPECT_THAT(try_reopen(), HasSubstr("data format 1, but this build opens only formats 2 to 3"));
+  EXPECT_THAT(try_reopen(), HasSubstr("data format 1, but this build opens only formats 2 to 4"));
   EXPECT_EQ(test_support::read_file(identity_path_), format_identity(1));
 }
 
 TEST_F(FormatVersionTest, RefusesALaterVersion) {
-  test_support::write_file(identity_path_, format_identity(4));
-  EXPECT_THAT(try_reopen(), testing::AllOf(HasSubstr("format 4"), HasSubstr("format 3")));
-  EXPECT_EQ(test_support::read_file(identity_path_), format_identity(4));
+  test_support::write_file(identity_path_, format_identity(5));
+  EXPECT_THAT(try_reopen(), testing::AllOf(HasSubstr("format 5"), HasSubstr("format 4")));
+  EXPECT_EQ(test_support::read_file(identity_path_), format_identity(5));
 }
 
 }  // namespace

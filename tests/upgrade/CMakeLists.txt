@@ -2,9 +2,11 @@ if(NOT TARGET firmdb_python)
   return()
 endif()
 
-# create-archive.sh wrote both archives with commit 5550092, whose data format is 2. Its
-# CHECKPOINT_LOG_BYTES was 4096 for the first and 33554432 for the second.
-foreach(name checkpoints logs)
-  firmdb_add_python_test(upgrade.from_format2_${name} upgrade
-                         FIRMDB_DATA_ARCHIVE=archives/format2-${name}.tar.xz)
+# create-archive.sh wrote format 2 with commit 5550092, and format 3 with commit 825fe29. Its
+# CHECKPOINT_LOG_BYTES was 4096 for `checkpoints` and 33554432 for `logs`.
+foreach(format format2 format3)
+  foreach(name checkpoints logs)
+    firmdb_add_python_test(upgrade.from_${format}_${name} upgrade
+                           FIRMDB_DATA_ARCHIVE=archives/${format}-${name}.tar.xz)
+  endforeach()
 endforeach()
