@@ -50,6 +50,9 @@ struct ClientOptions {
   Duration request_timeout = std::chrono::seconds(10);
   /// Operations beyond this many unfinished ones fail at once with Reason::kOverload.
   std::size_t max_outstanding_requests = 100'000;
+  /// If not 0, the id of `acting_role`'s definition. The client then has no privileges once that
+  /// role is dropped, even if another takes its name.
+  std::uint32_t acting_role_id = 0;
 };
 
 class Client {

@@ -25,8 +25,9 @@ void add_dashboard_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("dashboard", "Serve a live web page and Prometheus metrics");
   command.footer(
-      "The page is read-only and has no login. Whoever can connect sees the arguments of the\n"
-      "transactions that --role may read.");
+      "The page is read-only. Its timelines show the arguments of the transactions that --role\n"
+      "may read, and need dashboard.token from the credentials directory, which this command\n"
+      "creates.");
   add_client_options(command, options->monitor.client);
   command.add_option("--allow-host", options->http.allowed_hosts,
                      "Host name that requests may use, besides localhost and IP addresses");

@@ -22,6 +22,7 @@ struct CoreOptions {
   std::uint64_t random_seed = 0;
   /// Empty: the identity of the connection.
   std::string acting_role;
+  std::uint32_t acting_role_id = 0;
   Duration request_timeout = std::chrono::seconds(10);
   std::size_t max_outstanding_requests = 100'000;
 };

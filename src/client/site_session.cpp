@@ -19,9 +19,10 @@ constexpr Duration kMaxLeaderlessTime = 1s;
 }  // namespace
 
 SiteSession::SiteSession(SiteId site, std::size_t replica_count, std::string acting_role,
-                         Network& network)
+                         std::uint32_t acting_role_id, Network& network)
     : site_(site),
       acting_role_(std::move(acting_role)),
+      acting_role_id_(acting_role_id),
       network_(network),
       replicas_(replica_count),
       search_interval_(kFirstSearchInterval) {}
@@ -122,7 +123,7 @@ void SiteSession::restart_search() {
 
 void SiteSession::send_hello(ReplicaIndex replica, MonotonicTime now) {
   protocol::encode_envelope<protocol::Request>(writer_, leader_term_,
-                                               protocol::Hello{acting_role_, now});
+                                               protocol::Hello{acting_role_, now, acting_role_id_});
   network_.send_message(
       to_peer_id({site_, replica}), writer_.get_view(),
       {.priority = kControlPriority, .lifetime = kHelloInterval, .is_urgent = true});

@@ -15,7 +15,8 @@ using Epoch = std::uint32_t;
 
 class SiteSession {
  public:
-  SiteSession(SiteId site, std::size_t replica_count, std::string acting_role, Network& network);
+  SiteSession(SiteId site, std::size_t replica_count, std::string acting_role,
+              std::uint32_t acting_role_id, Network& network);
 
   /// Records any reply. Call it before handle_leader_info().
   void record_reply(ReplicaIndex replica, protocol::Term term, MonotonicTime now);
@@ -70,6 +71,7 @@ class SiteSession {
 
   SiteId site_;
   std::string acting_role_;
+  std::uint32_t acting_role_id_;
   Network& network_;
   ByteWriter writer_;
   std::vector<Replica> replicas_;

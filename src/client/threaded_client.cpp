@@ -24,6 +24,7 @@ CoreOptions make_core_options(const config::ClusterConfig& cluster, const Client
           .home_site = options.home_site,
           .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy),
           .acting_role = options.acting_role,
+          .acting_role_id = options.acting_role_id,
           .request_timeout = options.request_timeout,
           .max_outstanding_requests = options.max_outstanding_requests};
 }

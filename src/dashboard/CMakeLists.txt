@@ -1,5 +1,5 @@
 find_package(nlohmann_json REQUIRED)
-firmdb_add_library(dashboard firmdb_launcher firmdb_session nlohmann_json::nlohmann_json)
+firmdb_add_library(dashboard firmdb_gateway firmdb_launcher nlohmann_json::nlohmann_json)
 
 # Embeds each file of page/ as a raw string literal. Editing one reruns the configuration.
 file(GLOB page_files CONFIGURE_DEPENDS page/*)

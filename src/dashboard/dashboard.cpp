@@ -1,10 +1,14 @@
 #include "dashboard/dashboard.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
 
+#include "config/cluster_config.h"
 #include "dashboard/prometheus.h"
 #include "dashboard/timeline.h"
+#include "gateway/initial_password.h"
 #include "session/sql_error.h"
+#include "sql/scram.h"
 
 namespace firmdb::dashboard {
 namespace {
@@ -17,6 +21,15 @@ std::unique_ptr<Client> connect_client(ClientOptions options) {
   options.connect_timeout = Duration::zero();
   options.request_timeout = kRequestTimeout;
   return session::get_or_throw(Client::connect(options));
+}
+
+Result<std::string> load_access_token(const std::filesystem::path& cluster_file) {
+  try {
+    return gateway::load_or_create_password(
+        config::load_cluster_config(cluster_file).credentials_directory / kTokenFileName);
+  } catch (const std::runtime_error& error) {
+    return Error{Reason::kPermissionDenied, error.what()};
+  }
 }
 
 HttpResponse serve_page_file(std::string_view path) {
@@ -39,12 +52,13 @@ HttpResponse serve_page_file(std::string_view path) {
 
 Dashboard::Dashboard(const DashboardOptions& options)
     : client_(connect_client(options.monitor.client)),
+      access_token_(load_access_token(options.monitor.client.cluster_file)),
       sampler_(*client_),
       monitor_(options.monitor, *client_, sampler_),
-      server_(HttpServer::create(options.http,
-                                 [this](std::string_view path) { return handle_request(path); })) {}
+      server_(HttpServer::create(options.http, std::bind_front(&Dashboard::handle_request, this))) {
+}
 
-HttpResponse Dashboard::handle_request(std::string_view path) {
+HttpResponse Dashboard::handle_request(std::string_view path, std::string_view authorization) {
   if (path == "/metrics") {
     return {200, format_prometheus_metrics(monitor_.get_reports()),
             "text/plain; version=0.0.4; charset=utf-8"};
@@ -53,12 +67,21 @@ HttpResponse Dashboard::handle_request(std::string_view path) {
     return {200, monitor_.get_state(), kJsonType};
   }
   if (path.starts_with(kTimelinePrefix)) {
-    return serve_timeline(path.substr(kTimelinePrefix.size()));
+    return serve_timeline(path.substr(kTimelinePrefix.size()), authorization);
   }
   return serve_page_file(path == "/" ? "/index.html" : path);
 }
 
-HttpResponse Dashboard::serve_timeline(std::string_view id_text) {
+HttpResponse Dashboard::serve_timeline(std::string_view id_text, std::string_view authorization) {
+  if (const auto* error = std::get_if<Error>(&access_token_)) {
+    return {503, error->message};
+  }
+  // The time of a comparison of digests reveals nothing of the token.
+  if (sql::compute_sha256(authorization) !=
+      sql::compute_sha256("Bearer " + std::get<std::string>(access_token_))) {
+    return {403, fmt::format("timelines need the access token from {} in the credentials directory",
+                             kTokenFileName)};
+  }
   if (!lookup_slots_.try_acquire()) {
     return {503, "too many timeline lookups are in progress"};
   }

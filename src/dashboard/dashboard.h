@@ -10,6 +10,9 @@
 
 namespace firmdb::dashboard {
 
+/// In the credentials directory.
+inline constexpr std::string_view kTokenFileName = "dashboard.token";
+
 struct DashboardOptions {
   MonitorOptions monitor;
   HttpOptions http;
@@ -24,10 +27,12 @@ class Dashboard {
   [[nodiscard]] std::string get_url() const { return server_->get_url(); }
 
  private:
-  HttpResponse handle_request(std::string_view path);
-  HttpResponse serve_timeline(std::string_view id_text);
+  HttpResponse handle_request(std::string_view path, std::string_view authorization);
+  HttpResponse serve_timeline(std::string_view id_text, std::string_view authorization);
 
   const std::unique_ptr<Client> client_;
+  /// Timelines show transactions' arguments, so they need it. With an error, only they fail.
+  const Result<std::string> access_token_;
   ActionSampler sampler_;
   Monitor monitor_;
   /// A lookup blocks an HTTP thread. One thread stays free for the state and the metrics.

@@ -124,7 +124,7 @@ class BeastServer final : public HttpServer {
     }
     try {
       const std::string_view target = request.target();
-      return handler_(target.substr(0, target.find('?')));
+      return handler_(target.substr(0, target.find('?')), request[http::field::authorization]);
     } catch (const std::exception& error) {
       return {503, error.what()};
     }

@@ -30,7 +30,9 @@ class HttpServer {
  public:
   static constexpr int kThreadCount = 4;
   /// Runs on up to kThreadCount threads at once. An exception becomes a response with status 503.
-  using Handler = std::function<HttpResponse(std::string_view path)>;
+  /// `authorization` is the value of that header, or empty.
+  using Handler =
+      std::function<HttpResponse(std::string_view path, std::string_view authorization)>;
 
   /// Serves until destruction. Throws std::runtime_error if it cannot listen.
   static std::unique_ptr<HttpServer> create(const HttpOptions& options, Handler handler);

@@ -6,14 +6,13 @@
 namespace firmdb::gateway {
 namespace {
 
+/// How many other sites are asked whether a home site without definitions has lost them.
+constexpr SiteId kMaxConfirmingSiteCount = 3;
+constexpr Duration kConfirmationTimeout = std::chrono::seconds(2);
+
 ClientOptions add_io_thread(ClientOptions options) {
   options.io_thread = IoThread::create();
   options.location = options.home_site;
-  return options;
-}
-
-ClientOptions disable_connect_wait(ClientOptions options) {
-  options.connect_timeout = {};
   return options;
 }
 
@@ -25,25 +24,58 @@ RoleClient::RoleClient(const ClientOptions& options)
 ClusterAccess::ClusterAccess(ClientOptions options, const std::string& initial_password)
     : options_(add_io_thread(std::move(options))),
       initial_verifier_(sql::make_scram_verifier(initial_password)),
-      salt_secret_(initial_password),
-      administrator_(disable_connect_wait(options_)) {}
+      salt_secret_(initial_password) {
+  get_administrator(options_.home_site);
+}
 
-ScramVerifier ClusterAccess::find_verifier(const std::string& role) {
-  const session::CatalogPointer catalog = administrator_.catalogs.fetch_catalog();
+RoleClient& ClusterAccess::get_administrator(SiteId site) {
+  ClientOptions options = options_;
+  options.home_site = site;
+  options.connect_timeout = {};
+  const std::lock_guard lock(mutex_);
+  return administrators_.try_emplace(site, options).first->second;
+}
+
+// A session also sends DDL, readings and scans to other sites, so a home site that has lost its
+// disks must not accept the initial password of a cluster that has replaced it.
+session::CatalogPointer ClusterAccess::fetch_login_catalog(SiteId home_site) {
+  RoleClient& home = get_administrator(home_site);
+  session::CatalogPointer catalog = home.catalogs.fetch_catalog();
+  const SiteId site_count = home.client->get_site_count();
+  for (SiteId offset = 1;
+       catalog->source.version == 0 && offset < site_count && offset <= kMaxConfirmingSiteCount;
+       ++offset) {
+    try {
+      catalog = get_administrator((home_site + offset) % site_count)
+                    .catalogs.fetch_catalog(kConfirmationTimeout);
+    } catch (const session::SqlError&) {
+      continue;
+    }
+  }
+  return catalog;
+}
+
+RoleCredentials ClusterAccess::fetch_credentials(const std::string& role,
+                                                 std::optional<SiteId> home_site) {
+  const session::CatalogPointer catalog =
+      fetch_login_catalog(home_site.value_or(options_.home_site));
   const program::Role* definition = catalog->find_role(role);
   std::string text = definition != nullptr ? definition->password_verifier : "";
   if (text.empty() && role == program::kAdministratorRole) {
     text = initial_verifier_;
   }
-  return sql::parse_scram_verifier(text).value_or(make_unmatchable_verifier(salt_secret_, role));
+  return {sql::parse_scram_verifier(text).value_or(make_unmatchable_verifier(salt_secret_, role)),
+          definition != nullptr ? definition->id : 0};
 }
 
 std::shared_ptr<RoleClient> ClusterAccess::connect_as(const std::string& role,
+                                                      std::uint32_t role_id,
                                                       std::optional<SiteId> home_site) {
   ClientOptions options = options_;
   options.acting_role = role;
+  options.acting_role_id = role_id;
   options.home_site = home_site.value_or(options.home_site);
-  const std::pair key(role, options.home_site);
+  const std::tuple key(role, role_id, options.home_site);
   std::unique_lock lock(mutex_);
   std::erase_if(clients_, [](const auto& item) { return item.second.expired(); });
   std::shared_ptr<RoleClient> client = clients_[key].lock();

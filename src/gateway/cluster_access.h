@@ -18,24 +18,36 @@ struct RoleClient {
   session::CatalogCache catalogs{*client};
 };
 
+/// What a login is checked against.
+struct RoleCredentials {
+  ScramVerifier verifier;
+  /// program::Role::id.
+  std::uint32_t role_id = 0;
+};
+
 class ClusterAccess {
  public:
   /// options.role must be an administrator. `initial_password` is that of the role "admin" for as
   /// long as the catalog has none. Does not wait for the cluster. Methods throw SqlError.
   ClusterAccess(ClientOptions options, const std::string& initial_password);
 
-  ScramVerifier find_verifier(const std::string& role);
-  /// `home_site` nullopt: the gateway's.
-  std::shared_ptr<RoleClient> connect_as(const std::string& role, std::optional<SiteId> home_site);
+  /// Asks the session's home site. `home_site` nullopt: the gateway's.
+  RoleCredentials fetch_credentials(const std::string& role, std::optional<SiteId> home_site);
+  std::shared_ptr<RoleClient> connect_as(const std::string& role, std::uint32_t role_id,
+                                         std::optional<SiteId> home_site);
 
  private:
+  /// Does not wait for the site. The client is kept until destruction.
+  RoleClient& get_administrator(SiteId site);
+  session::CatalogPointer fetch_login_catalog(SiteId home_site);
+
   const ClientOptions options_;
   const std::string initial_verifier_;
   /// Keys the salts of unmatchable verifiers. It is stable across restarts, as real salts are.
   const std::string salt_secret_;
-  RoleClient administrator_;
   std::mutex mutex_;
-  std::map<std::pair<std::string, SiteId>, std::weak_ptr<RoleClient>> clients_;
+  std::map<SiteId, RoleClient> administrators_;
+  std::map<std::tuple<std::string, std::uint32_t, SiteId>, std::weak_ptr<RoleClient>> clients_;
 };
 
 }  // namespace firmdb::gateway

@@ -67,7 +67,9 @@ void Connection::serve_client(MessageStream& stream) {
   if (!request) {
     return;
   }
-  authenticate_client(stream, request->role, services_.cluster.find_verifier(request->role));
+  const RoleCredentials credentials =
+      services_.cluster.fetch_credentials(request->role, request->home_site);
+  authenticate_client(stream, request->role, credentials.verifier);
 
   const absl::Cleanup release_session = [this] { --services_.session_count; };
   if (++services_.session_count > services_.max_session_count) {
@@ -76,7 +78,8 @@ void Connection::serve_client(MessageStream& stream) {
         fmt::format("the gateway has reached --max-connections ({})", services_.max_session_count));
   }
   is_authenticated_ = true;
-  const auto role_client = services_.cluster.connect_as(request->role, request->home_site);
+  const auto role_client =
+      services_.cluster.connect_as(request->role, credentials.role_id, request->home_site);
   write_startup_response(stream, request->settings);
   QueryLoop(stream, *role_client->client, role_client->catalogs, request->settings)
       .serve_messages();

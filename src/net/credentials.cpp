@@ -138,18 +138,36 @@ std::vector<Identity> list_identities(const fs::path& directory) {
   return identities;
 }
 
-/// Returns the authority in ca.crt that ca.key belongs to, and that key.
-std::pair<OpenSslPointer<X509>, OpenSslPointer<EVP_PKEY>> load_issuer(const fs::path& directory) {
+/// The authority in ca.crt that ca.key belongs to, and that key.
+struct Issuer {
+  OpenSslPointer<X509> certificate;
+  OpenSslPointer<EVP_PKEY> key;
+  /// Only a rotation that was interrupted between its two writes leaves a newer authority.
+  bool is_newest = true;
+};
+
+Issuer find_issuer(const fs::path& directory) {
   auto authorities = parse_certificates(read_file(directory / kAuthorityCertificateFile));
   auto key = parse_private_key(read_file(directory / kAuthorityKeyFile));
   for (OpenSslPointer<X509>& authority : authorities) {
     if (EVP_PKEY_eq(X509_get0_pubkey(authority.get()), key.get()) == 1) {
-      return {std::move(authority), std::move(key)};
+      return {std::move(authority), std::move(key), &authority == authorities.data()};
     }
   }
   throw std::runtime_error(fmt::format("{} belongs to no authority in {}",
                                        (directory / kAuthorityKeyFile).string(),
                                        kAuthorityCertificateFile));
+}
+
+std::pair<OpenSslPointer<X509>, OpenSslPointer<EVP_PKEY>> load_issuer(const fs::path& directory) {
+  Issuer issuer = find_issuer(directory);
+  if (!issuer.is_newest) {
+    throw std::runtime_error(fmt::format(
+        "{} belongs to the previous authority in {}, so a rotation did not finish; run: firmdb "
+        "credentials rotate",
+        (directory / kAuthorityKeyFile).string(), kAuthorityCertificateFile));
+  }
+  return {std::move(issuer.certificate), std::move(issuer.key)};
 }
 
 void write_certificate(const fs::path& directory, const Identity& identity, int valid_days) {
@@ -220,6 +238,12 @@ void create_authority(const fs::path& directory) {
     return;
   }
   fs::create_directories(directory);
+  if (fs::exists(directory / kAuthorityKeyFile) || !list_identities(directory).empty()) {
+    throw std::runtime_error(fmt::format(
+        "{} is missing, but the directory has keys; copy it back from a node or client, or "
+        "delete the directory to create a new authority",
+        (directory / kAuthorityCertificateFile).string()));
+  }
   const CertificateBuilder authority = make_authority();
   replace_file(directory / kAuthorityKeyFile, format_pem(nullptr, authority.key.get()),
                kPrivateMode);
@@ -230,7 +254,8 @@ void create_authority(const fs::path& directory) {
 void rotate_authority(const fs::path& directory) {
   const fs::path path = directory / kAuthorityCertificateFile;
   const auto authorities = parse_certificates(read_file(path));
-  if (authorities.size() > 1) {
+  const Issuer issuer = find_issuer(directory);
+  if (authorities.size() > 1 && issuer.is_newest) {
     throw std::runtime_error(fmt::format("{} already has {} authorities; retire one first",
                                          path.string(), authorities.size()));
   }
@@ -238,7 +263,7 @@ void rotate_authority(const fs::path& directory) {
   // In this order, ca.key belongs to an authority in ca.crt even if the second write fails.
   replace_file(path,
                format_pem(authority.certificate.get(), nullptr) +
-                   format_pem(load_issuer(directory).first.get(), nullptr),
+                   format_pem(issuer.certificate.get(), nullptr),
                kPublicMode);
   replace_file(directory / kAuthorityKeyFile, format_pem(nullptr, authority.key.get()),
                kPrivateMode);

@@ -31,6 +31,10 @@ void replace_file(const std::filesystem::path& path, ByteView contents, mode_t m
   }
   check_system_call(::fchmod(file.get(), mode) == 0 && ::fsync(file.get()) == 0, operation);
   std::filesystem::rename(temporary_path, path);
+  const Descriptor directory(
+      ::open(std::filesystem::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC),
+      operation);
+  check_system_call(::fsync(directory.get()) == 0, operation);
 }
 
 }  // namespace firmdb::net

@@ -158,6 +158,14 @@ struct Role {
   absl::flat_hash_set<std::uint32_t> executable_procedures;
   /// Ids of the tables whose rules the role may arm and disarm.
   absl::flat_hash_set<TableId> armable_tables;
+  /// Of its definition; 0 for kAdministratorRole.
+  std::uint32_t id = 0;
+
+  /// Whether any transaction of the role can have an effect.
+  [[nodiscard]] bool can_write() const {
+    return is_administrator || !insertable_tables.empty() || !updatable_tables.empty() ||
+           !deletable_tables.empty() || !executable_procedures.empty() || !armable_tables.empty();
+  }
 };
 
 struct Catalog {

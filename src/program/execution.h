@@ -53,6 +53,8 @@ struct Execution {
   std::size_t max_steps = kMaxSteps;
   std::size_t call_depth = 0;
   std::size_t inline_child_count = 0;
+  /// An immediate or deferred child is running.
+  bool is_in_inline_child = false;
   std::size_t result_bytes = 0;
   std::size_t trigger_bytes = 0;
   std::size_t guard_bytes = 0;

@@ -13,6 +13,7 @@ namespace {
 
 void run_deferred_children(Execution& execution) {
   std::vector<Invocation>& deferred = execution.effects->deferred;
+  execution.is_in_inline_child = true;
   // With reads pending, the list may lack children or arguments.
   while (!deferred.empty() && !execution.error && !execution.store->has_pending_reads()) {
     for (const Invocation& child : std::exchange(deferred, {})) {

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxQuotedNameBytes = 100;
 
 void run_arming_call(Execution& execution, const ArmingCall& call) {
   const Role* const role = execution.context->role;
-  if (role == nullptr) {
+  if (role == nullptr || execution.is_in_inline_child) {
     execution.set_error(Reason::kPermissionDenied,
                         "a triggered transaction cannot arm or disarm a rule");
     return;

@@ -123,7 +123,9 @@ void run_inline_child(Execution& execution, const TriggerCall& call, const Datum
   if (call.coupling == Coupling::kDeferred) {
     evaluate_invocation(execution, call.action, row, effects.deferred.emplace_back());
   } else {
+    const bool was_in_child = std::exchange(execution.is_in_inline_child, true);
     call_procedure(execution, call.action, row);
+    execution.is_in_inline_child = was_in_child;
   }
 }
 

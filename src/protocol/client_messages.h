@@ -36,6 +36,8 @@ struct Hello {
   /// Empty: the certificate's identity. Only an administrator may name another role.
   std::string role;
   MonotonicTime sent_at;
+  /// If not 0, the id of the role's definition. A later role of the same name is another one.
+  std::uint32_t role_id = 0;
 };
 
 /// Also pushed to every connected client by a replica that becomes the leader, and by a leader
@@ -183,7 +185,7 @@ struct OutcomeReply {
 /// Each stream starts at its own random origin, so a sequence number also identifies its stream.
 enum class StreamKind : std::uint8_t {
   /// Outcome records: every triggered transaction homed at the site, and every client
-  /// transaction that wrote or fired, or could have and was aborted.
+  /// transaction that wrote or fired, or had the right to and was aborted.
   kOutcomes,
   /// ChangeRecord records: every write to the site's durable rows.
   kChanges,

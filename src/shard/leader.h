@@ -13,6 +13,7 @@
 #include "shard/catalog_service.h"
 #include "shard/cursor_service.h"
 #include "shard/event_service.h"
+#include "shard/login.h"
 #include "shard/publish_service.h"
 #include "shard/stream_service.h"
 #include "shard/table_service.h"
@@ -47,9 +48,12 @@ class Leader final : public state::StateObserver {
   /// `step` is as returned by site::StepTracker::observe_time().
   void handle_clock_step(Duration step);
   /// `byte_count` is the size of the encoded request.
-  void handle_client_request(PeerId peer, const std::string& role, protocol::Request& request,
+  void handle_client_request(PeerId peer, const Login& login, protocol::Request& request,
                              std::size_t byte_count);
-  void remove_client(PeerId peer) { streams_.remove_peer(peer); }
+  void remove_client(PeerId peer) {
+    streams_.remove_peer(peer);
+    acting_subscribers_.erase(peer);
+  }
   /// Applies the oldest of the term's entries, and returns the size of its records.
   std::size_t apply_next_entry();
 
@@ -101,14 +105,14 @@ class Leader final : public state::StateObserver {
  private:
   struct DeferredRequest {
     PeerId peer{};
-    std::string role;
+    Login login;
     protocol::Request request;
     std::size_t byte_count = 0;
     MonotonicTime expires_at;
   };
 
   // leader_clients.cpp
-  Handling dispatch_request(PeerId peer, const std::string& role, protocol::Request& request);
+  Handling dispatch_request(PeerId peer, const Login& login, protocol::Request& request);
   MonotonicTime retry_deferred_requests();
   void adopt_compiled_catalog();
 
@@ -163,6 +167,8 @@ class Leader final : public state::StateObserver {
 
   std::vector<DeferredRequest> deferred_requests_;
   std::size_t deferred_bytes_ = 0;
+  /// The subscribers that act as a role other than their certificate's.
+  absl::flat_hash_map<PeerId, Login> acting_subscribers_;
   std::optional<MonotonicTime> long_poll_started_at_;
   sched::PollBudget poll_budget_;
   MonotonicTime retry_deferred_at_;

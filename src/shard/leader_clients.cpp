@@ -61,17 +61,24 @@ void Leader::adopt_compiled_catalog() {
     catalog_ = catalogs.get_latest();
     time_rules_.adopt_catalog(catalog_);
     coordinator_.on_catalog_compiled();
+    // A subscription looks its role up by name, which does not show that the login is void.
+    absl::erase_if(acting_subscribers_, [&](const auto& subscriber) {
+      const bool is_void = subscriber.second.find_role(*catalog_) == nullptr;
+      if (is_void) {
+        streams_.remove_peer(subscriber.first);
+      }
+      return is_void;
+    });
   }
 }
 
-Handling Leader::dispatch_request(PeerId peer, const std::string& role,
-                                  protocol::Request& request) {
+Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Request& request) {
   if (!catalog_ || (catalog_->source.version < get_min_catalog_version(request) &&
                     context_.node.now.monotonic < find_overdue_time(request, context_))) {
     return Handling::kDeferred;
   }
   static const program::Role kUnknownRole;
-  const program::Role* defined_role = catalog_->find_role(role);
+  const program::Role* defined_role = login.find_role(*catalog_);
   const Caller caller{peer, catalog_, defined_role != nullptr ? *defined_role : kUnknownRole};
   Handling handling = Handling::kDone;
   std::visit(
@@ -82,6 +89,9 @@ Handling Leader::dispatch_request(PeerId peer, const std::string& role,
           [&](protocol::GetCatalog& body) { catalog_service_.handle_get_catalog(caller, body); },
           [&](protocol::GetOutcome& body) { transactions_.handle_get_outcome(caller, body); },
           [&](protocol::Subscribe& body) {
+            if (login.role != login.identity) {
+              acting_subscribers_[peer] = login;
+            }
             handling = body.cursor.empty() ? streams_.handle_subscribe(caller, body)
                                            : cursors_.handle_open(caller, body);
           },
@@ -94,13 +104,13 @@ Handling Leader::dispatch_request(PeerId peer, const std::string& role,
   return handling;
 }
 
-void Leader::handle_client_request(PeerId peer, const std::string& role, protocol::Request& request,
+void Leader::handle_client_request(PeerId peer, const Login& login, protocol::Request& request,
                                    std::size_t byte_count) {
-  if (dispatch_request(peer, role, request) == Handling::kDeferred &&
+  if (dispatch_request(peer, login, request) == Handling::kDeferred &&
       deferred_requests_.size() < scale_bound(kMaxDeferredRequests, request) &&
       deferred_bytes_ < scale_bound(kMaxDeferredBytes, request)) {
     deferred_requests_.push_back(
-        {peer, role, std::move(request), byte_count, context_.node.now.monotonic + kMaxDeferral});
+        {peer, login, std::move(request), byte_count, context_.node.now.monotonic + kMaxDeferral});
     deferred_bytes_ += byte_count;
   }
 }
@@ -114,7 +124,7 @@ MonotonicTime Leader::retry_deferred_requests() {
     std::erase_if(deferred_requests_, [&](DeferredRequest& deferred) {
       const bool is_done =
           now >= deferred.expires_at ||
-          dispatch_request(deferred.peer, deferred.role, deferred.request) == Handling::kDone;
+          dispatch_request(deferred.peer, deferred.login, deferred.request) == Handling::kDone;
       deferred_bytes_ -= is_done ? deferred.byte_count : 0;
       return is_done;
     });

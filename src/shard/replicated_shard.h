@@ -38,11 +38,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   [[nodiscard]] std::uint64_t get_work_count() const override { return node_.work_count; }
 
  private:
-  struct Connection {
-    std::string identity;
-    /// Empty until a Hello is accepted.
-    std::string role;
-  };
+  using Connection = Login;
 
   void apply_entry(ByteView entry) override;
   [[nodiscard]] bool has_pending_work() const override;

@@ -56,7 +56,7 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message) {
   } else if (const auto* transfer = std::get_if<protocol::TransferLeadership>(&request)) {
     handle_transfer(peer, connection->second, *transfer);
   } else {
-    leader_->handle_client_request(peer, connection->second.role, request, message.size());
+    leader_->handle_client_request(peer, connection->second, request, message.size());
   }
   return true;
 }
@@ -120,6 +120,7 @@ void ReplicatedShard::handle_hello(PeerId peer, Connection& connection,
   protocol::LeaderInfo reply = make_leader_info();
   reply.hello_sent_at = hello.sent_at;
   connection.role = hello.role.empty() ? connection.identity : hello.role;
+  connection.role_id = hello.role_id;
   if (connection.role != connection.identity && !is_administrator(connection.identity)) {
     connection.role.clear();
     reply.error = {Reason::kPermissionDenied,
@@ -131,7 +132,9 @@ void ReplicatedShard::handle_hello(PeerId peer, Connection& connection,
 void ReplicatedShard::handle_transfer(PeerId peer, const Connection& connection,
                                       const protocol::TransferLeadership& request) {
   protocol::Acknowledgement reply{request.request_id};
-  if (!is_administrator(connection.role)) {
+  const txn::CatalogCache& catalogs = programs_.get_catalogs();
+  if (!is_administrator(connection.role) ||
+      (catalogs.has_reached(0) && connection.find_role(*catalogs.get_latest()) == nullptr)) {
     reply.error = {Reason::kPermissionDenied, "only an administrator may transfer leadership"};
   } else if (request.target >= node_.topology[node_.id.site].replica_locations.size()) {
     reply.error = {Reason::kInvalidRequest,

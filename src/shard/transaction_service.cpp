@@ -1,6 +1,7 @@
 #include "shard/transaction_service.h"
 
 #include "shard/background_work.h"
+#include "shard/id_fence.h"
 
 namespace firmdb::shard {
 namespace {
@@ -43,31 +44,10 @@ void send_large_reply(site::LeaderContext& context, const txn::Transaction& tran
       });
 }
 
-/// No id is fenced while a site stores this many owners.
-constexpr std::size_t kMaxOwnerCountForFence = std::size_t{1} << 18;
-
 /// A fenced id has an owner with an empty name, so has_other_owner() rejects every role's request.
 bool is_fenced(const site::LeaderContext& context, const TransactionId& id) {
   const std::string* role = context.state.outcomes.client_roles.find(id.get_client_deadline(), id);
   return role != nullptr && role->empty();
-}
-
-/// Fences `request.id` ahead of the horizon if its client has closed it or its deadline is
-/// implausible. The horizon can be late by a whole clock step, if the client sampled a steady time
-/// that no leader logged, or no replica saw the step.
-void fence_unusable_id(site::LeaderContext& context, const Caller& caller,
-                       const protocol::GetOutcome& request) {
-  const TransactionId& id = request.id;
-  const state::OutcomeStore& outcomes = context.state.outcomes;
-  const std::string* owner = outcomes.client_roles.find(id.get_client_deadline(), id);
-  if (id.is_from_client() && id.get_home() == context.get_site() &&
-      id.get_client_deadline() > context.node.get_steady_time() - site::kHorizonLag &&
-      (request.is_closed || !context.node.is_plausible_deadline(context.node.get_deadline(id))) &&
-      outcomes.client_roles.size() < kMaxOwnerCountForFence &&
-      (owner == nullptr || *owner == caller.role.name) &&
-      outcomes.client_tombstones.find(id.get_client_deadline(), id) == nullptr) {
-    context.log.append_record(state::OwnerRecord{id, {}});
-  }
 }
 
 }  // namespace
@@ -82,11 +62,13 @@ Handling TransactionService::handle_execute(const Caller& caller, protocol::Exec
   }
   txn::Transaction* transaction = coordinator_.find_transaction(id);
   if (transaction != nullptr && transaction->client) {
-    if (transaction->client->role->name != caller.role.name) {
+    // The connection of a role that has been dropped gets the denial.
+    if (transaction->client->role->name != caller.role.name &&
+        !(caller.role.name.empty() && transaction->client->peer == caller.peer)) {
       return Handling::kDone;
     }
     transaction->client->peer = caller.peer;
-    return continue_transaction(*transaction, request);
+    return continue_transaction(caller, *transaction, request);
   }
   if (has_other_owner(caller, id, transaction != nullptr)) {
     return Handling::kDone;
@@ -210,9 +192,10 @@ Handling TransactionService::start_transaction(const Caller& caller, protocol::E
   return Handling::kDone;
 }
 
-Handling TransactionService::continue_transaction(txn::Transaction& transaction,
+Handling TransactionService::continue_transaction(const Caller& caller,
+                                                  txn::Transaction& transaction,
                                                   protocol::Execute& request) {
-  const txn::ClientRequest& client = *transaction.client;
+  txn::ClientRequest& client = *transaction.client;
   if (!transaction.is_in_statement()) {
     return Handling::kDone;
   }
@@ -224,8 +207,13 @@ Handling TransactionService::continue_transaction(txn::Transaction& transaction,
     }
   } else if (transaction.stage == txn::Stage::kIdle && request.step == client.step + 1 &&
              request.mode >= ExecuteMode::kStatement) {
+    // The transaction keeps its catalog, but each statement needs the current privileges.
+    if (!caller.role.name.empty()) {
+      client.role = &caller.role;
+      client.role_catalog = caller.catalog;
+    }
     std::optional<Step> step =
-        resolve_step({client.peer, transaction.catalog, *client.role}, request);
+        resolve_step({client.peer, transaction.catalog, caller.role}, request);
     if (!step) {
       return Handling::kDeferred;
     }

@@ -47,7 +47,8 @@ class TransactionService final : public txn::ClientListener {
   std::optional<Step> resolve_step(const Caller& caller, const protocol::Execute& request);
   Handling start_transaction(const Caller& caller, protocol::Execute& request,
                              txn::Transaction* inherited);
-  Handling continue_transaction(txn::Transaction& transaction, protocol::Execute& request);
+  Handling continue_transaction(const Caller& caller, txn::Transaction& transaction,
+                                protocol::Execute& request);
   void run_step(txn::Transaction& transaction, protocol::Execute& request, Step step);
   [[nodiscard]] Decision explain_missing_outcome(const TransactionId& id) const;
 

@@ -52,18 +52,34 @@ std::vector<program::PrivilegeSet> get_privileges(const Node& list, DefinitionKi
   return privileges;
 }
 
+/// Without a verifier, kAdministratorRole logs in with the gateway's initial password. So removing
+/// its password stores the verifier of a password that nobody knows.
+void set_password(const Node& options, const std::string& password, Role& role) {
+  if (!password.empty()) {
+    role.password_verifier =
+        parse_scram_verifier(password) ? password : make_scram_verifier(password);
+    return;
+  }
+  // format_role() writes this for an administrator that still has the initial password.
+  const std::vector<Node> items = options.get_items();
+  const bool is_stored_form = role.password_verifier.empty() && items.size() == 2 &&
+                              items[0]["defname"].get_text() == "superuser" && items[1]["arg"];
+  role.password_verifier =
+      role.name == kAdministratorRole && !is_stored_form
+          ? make_scram_verifier(generate_random_bytes(ScramVerifier::kKeyBytes))
+          : "";
+}
+
 void apply_role_options(const Node& options, Role& role) {
   for (const Node& option : options.get_items()) {
     const std::string_view name = option["defname"].get_text();
     const Node value = option["arg"];
     if (name == "password") {
-      const std::string password = value.get_literal();
-      role.password_verifier = password.empty() || parse_scram_verifier(password)
-                                   ? password
-                                   : make_scram_verifier(password);
+      set_password(options, value.get_literal(), role);
     } else if (name == "superuser" && (value.is_true() || role.name != kAdministratorRole)) {
-      role.is_administrator = value.is_true();
-      role.max_criticality = role.is_administrator ? kMaxCriticality : 0;
+      if (std::exchange(role.is_administrator, value.is_true()) != value.is_true()) {
+        role.max_criticality = role.is_administrator ? kMaxCriticality : 0;
+      }
     } else if (name != "canlogin" || !value.is_true()) {
       option.throw_error("this option is not supported for role {}", role.name);
     }
@@ -207,12 +223,11 @@ std::vector<std::unique_ptr<Role>> RoleSet::list_roles() const {
   roles.reserve(roles_.size());
   for (const auto& [name, role] : roles_) {
     roles.push_back(std::make_unique<Role>(role));
+    if (name != kAdministratorRole) {
+      roles.back()->id = definitions_.get_definition(DefinitionKind::kRole, name, 0).id;
+    }
   }
-  std::ranges::sort(roles, {}, [&](const std::unique_ptr<Role>& role) {
-    return role->name == kAdministratorRole
-               ? 0
-               : definitions_.get_definition(DefinitionKind::kRole, role->name, 0).id;
-  });
+  std::ranges::sort(roles, {}, &Role::id);
   return roles;
 }
 

@@ -228,7 +228,9 @@ void Coordinator::finish_transaction(Transaction& transaction, Status status, Er
                         {status, verdict.error, verdict.timestamp, verdict.decided_at,
                          verdict.timeline, std::move(run.effects.readings), std::move(run.result)},
                         false);
-  if (status == Status::kAborted && !transaction.client->is_read_only) {
+  // The record of a request that had no right to write would only evict those of other roles.
+  if (status == Status::kAborted && !transaction.client->is_read_only &&
+      verdict.error.reason != Reason::kPermissionDenied && transaction.client->role->can_write()) {
     record_outcome(transaction);
   }
   context_.node.metrics.count_outcome(transaction.info, verdict);

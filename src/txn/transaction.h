@@ -121,8 +121,9 @@ struct ClientRequest {
   PeerId peer{};
   protocol::ExecuteMode mode = protocol::ExecuteMode::kCall;
   std::uint32_t step = 0;
-  /// Owned by Transaction::catalog.
+  /// Owned by `role_catalog` if that is set, and otherwise by Transaction::catalog.
   const program::Role* role = nullptr;
+  CatalogPointer role_catalog;
   bool is_read_only = false;
   /// The client knows that, so it can answer `aborted` by itself if this site fails.
   bool is_declared_read_only = false;

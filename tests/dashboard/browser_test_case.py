@@ -29,6 +29,9 @@ class BrowserTestCase(DashboardTestCase):
 
     def setUp(self) -> None:
         self.browser.get(f"http://127.0.0.1:{self.port}/")
+        field = self.browser.find_element("id", "access-token")
+        field.clear()
+        field.send_keys(self.token)
 
     def get_markup(self, selector: str) -> str:
         script = "return document.querySelector(arguments[0])?.outerHTML ?? ''"

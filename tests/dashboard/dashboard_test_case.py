@@ -8,6 +8,7 @@ from cluster_test_case import TIMEOUT_SECONDS, ClusterTestCase
 
 class DashboardTestCase(ClusterTestCase):
     port: int
+    token: str
 
     @classmethod
     def setUpClass(cls) -> None:
@@ -15,6 +16,7 @@ class DashboardTestCase(ClusterTestCase):
         options = ["--port", "0", "--allow-host", "control.example"]
         match = cls.start_service(r"Listening on http://127\.0\.0\.1:(\d+)/", "dashboard", *options)
         cls.port = int(match[1])
+        cls.token = (cls.directory / "credentials/dashboard.token").read_text().strip()
 
     def wait_for_text(self, expected: str, get_text: Callable[[], str]) -> str:
         end_time = time.monotonic() + TIMEOUT_SECONDS

@@ -18,6 +18,7 @@ MANUAL = Path(__file__).parents[2] / "docs/monitoring.md"
 
 class EndpointsTest(DashboardTestCase):
     def send_request(self, path: str, method: str = "GET", **options: Any) -> tuple[int, str]:
+        options.setdefault("headers", {"Authorization": f"Bearer {self.token}"})
         with closing(HTTPConnection("127.0.0.1", self.port, TIMEOUT_SECONDS)) as connection:
             connection.request(method, path, **options)
             response = connection.getresponse()
@@ -60,6 +61,18 @@ class EndpointsTest(DashboardTestCase):
                 result = run_program(EXECUTABLE, "explain", "-C", self.cluster_file, transaction_id)
                 self.assertEqual((result.returncode, result.stdout), (1, timeline["explanation"]))
                 self.assertRegex(result.stdout, r"outcome +no_record\n.*the id is mistyped")
+
+    def test_timeline_needs_the_access_token(self) -> None:
+        with firmdb.Client(self.cluster_file) as client:
+            call_id = client.call_procedure("add_load", [0, 4711, 1], timeout=20).transaction_id
+        path = f"/api/timeline/{call_id}"
+        self.wait_for_text("4711", lambda: self.send_request(path)[1])
+        for headers in ({}, {"Authorization": "Bearer "}, {"Authorization": "Bearer " + "x" * 24}):
+            for request_path in (path, "/api/timeline/recent"):
+                self.assertEqual(self.send_request(request_path, headers=headers)[0], 403)
+        self.assertEqual(self.send_request("/metrics", headers={})[0], 200)
+        token_mode = (self.directory / "credentials/dashboard.token").stat().st_mode
+        self.assertEqual(token_mode & 0o077, 0)
 
     def test_host_header_is_checked(self) -> None:
         for host, expected in {

@@ -179,6 +179,34 @@ TEST_F(SecurityTest, AcceptsThePreviousAuthorityUntilItIsRetired) {
   EXPECT_THAT(call_new_node().errors, testing::HasSubstr("certificate verify failed"));
 }
 
+TEST_F(SecurityTest, InterruptedRotationMustBeRepeated) {
+  make_node_options(kFirstNode);
+  const fs::path directory = directory_ / "main";
+  fs::copy_file(directory / "ca.key", directory_ / "old.key");
+  const fs::path old_certificate = directory_ / "old.pem";
+  fs::copy_file(issue_node_certificate(directory, kFirstNode), old_certificate);
+  rotate_authority(directory);
+  fs::rename(directory_ / "old.key", directory / "ca.key");
+  EXPECT_THAT([&] { renew_certificates(directory, 1); }, throws_error("did not finish"));
+  EXPECT_THAT([&] { retire_authority(directory); }, throws_error("did not finish"));
+
+  rotate_authority(directory);
+  renew_certificates(directory, 1);
+  retire_authority(directory);
+  fs::rename(old_certificate, issue_node_certificate(directory, kFirstNode));
+  EXPECT_THAT([&] { load_node_credentials(directory, kFirstNode); },
+              throws_error("verification against ca.crt failed"));
+}
+
+TEST_F(SecurityTest, AuthorityIsNotCreatedAgainBesideItsCertificates) {
+  make_node_options(kFirstNode);
+  const fs::path directory = directory_ / "main";
+  fs::rename(directory / "ca.crt", directory_ / "ca.crt");
+  EXPECT_THAT([&] { create_authority(directory); }, throws_error("ca.crt is missing"));
+  fs::rename(directory_ / "ca.crt", directory / "ca.crt");
+  EXPECT_EQ(renew_certificates(directory, 1), 1);
+}
+
 TEST_F(SecurityTest, KeysArePrivateAndLoadingNamesAMisplacedFile) {
   make_node_options(kFirstNode);
   make_node_options(kSecondNode, "other");

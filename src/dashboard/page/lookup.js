@@ -9,6 +9,7 @@ const FINAL_STATUSES = ["committed", "aborted", "refused"];
 
 const container = document.getElementById("timeline");
 const idField = document.getElementById("transaction-id");
+const tokenField = document.getElementById("access-token");
 let selectedId = "";
 // The latest response for selectedId: a timeline, an Error or null.
 let result = null;
@@ -26,7 +27,8 @@ async function refreshTimeline() {
   if (!result || !isPinned()) {
     const id = selectedId;
     const path = `api/timeline/${encodeURIComponent(id || "recent")}`;
-    const response = await fetchJson(path).catch((error) => error);
+    const headers = { Authorization: `Bearer ${tokenField.value.trim()}` };
+    const response = await fetchJson(path, headers).catch((error) => error);
     if (id !== selectedId || (result && isPinned())) {
       return;
     }
@@ -64,6 +66,10 @@ export function renderLookupStatus(state) {
 }
 
 export function startLookup() {
+  tokenField.value = sessionStorage.getItem("accessToken") ?? "";
+  tokenField.addEventListener("input", () => {
+    sessionStorage.setItem("accessToken", tokenField.value);
+  });
   document.getElementById("lookup").addEventListener("submit", (event) => {
     event.preventDefault();
     selectId(idField.value.trim());

@@ -2,8 +2,8 @@
 
 const REQUEST_TIMEOUT_MS = 5000;
 
-export async function fetchJson(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+export async function fetchJson(path, headers = {}) {
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (!response.ok) {
     throw new Error(await response.text());
   }

@@ -1,0 +1,88 @@
+"""Logins and open sessions of the gateway after a password or a role has been withdrawn."""
+
+import os
+import signal
+import subprocess
+import time
+
+import psycopg
+from cluster_test_case import EXECUTABLE, TIMEOUT_SECONDS, GatewayTestCase, run_program
+
+
+class LoginTestCase(GatewayTestCase):
+    def connect(self, overrides: str = "") -> psycopg.Connection:
+        text = self.format_connection_string(overrides)
+        return self.enterContext(psycopg.connect(text, autocommit=True))
+
+    def assert_login_fails(self, overrides: str = "") -> None:
+        with self.assertRaisesRegex(psycopg.OperationalError, "authentication failed"):
+            self.connect(overrides)
+
+    def find_node_process(self, site: int) -> int:
+        pattern = f"{self.cluster_file} --node {site}.0"
+        return int(self.get_output(run_program("pgrep", "-f", pattern)))
+
+
+class SessionTest(LoginTestCase):
+    def test_session_does_not_become_a_later_role_of_its_name(self) -> None:
+        admin = self.connect()
+        admin.execute("CREATE ROLE clerk PASSWORD 'leaked'")
+        old_session = self.connect("user=clerk password=leaked")
+        admin.execute("DROP ROLE clerk")
+        admin.execute("CREATE ROLE clerk PASSWORD 'fresh'; GRANT ALL ON feeder TO clerk")
+        self.connect("user=clerk password=fresh").execute("SELECT * FROM feeder")
+        with self.assertRaises(psycopg.errors.InsufficientPrivilege):
+            old_session.execute("SELECT * FROM feeder")
+
+    def test_dropped_superuser_cannot_act_as_another_role(self) -> None:
+        admin = self.connect()
+        for index in range(5):
+            role = f"contractor_{index}"
+            admin.execute(f"CREATE ROLE {role} SUPERUSER")
+            command = ["credentials", "issue", "--role", role, "-C", self.cluster_file]
+            self.get_output(run_program(EXECUTABLE, *command))
+            session = self.connect(f"port={self.start_gateway('--role', role)}")
+            session.execute("SET deadline = '1s'")
+            session.execute("UPDATE feeder SET note = 'allowed' WHERE site = 0")
+            admin.execute(f"DROP ROLE {role}")
+            with self.assertRaises(psycopg.Error):
+                session.execute("INSERT INTO feeder VALUES (0, 77)")
+        self.assertEqual(self.query_csv("SELECT id FROM feeder"), [])
+
+    def test_login_does_not_need_the_default_site(self) -> None:
+        self.connect("dbname=site1").execute("SELECT * FROM feeder WHERE site = 1")
+        process_id = self.find_node_process(0)
+        os.kill(process_id, signal.SIGSTOP)
+        self.addCleanup(os.kill, process_id, signal.SIGCONT)
+        self.assertEqual(self.connect("dbname=site1").execute("SELECT 1").fetchall(), [(1,)])
+
+
+class InitialPasswordTest(LoginTestCase):
+    def test_removing_the_password_does_not_restore_the_initial_one(self) -> None:
+        admin = self.connect()
+        admin.execute("ALTER ROLE admin SET max_criticality = 9")
+        admin.execute("CREATE ROLE unrelated")
+        self.connect()
+        for value in ("NULL", "'replacement'", "''"):
+            admin.execute(f"ALTER ROLE admin PASSWORD {value}")
+            self.assert_login_fails()
+        self.assert_login_fails("password=replacement")
+
+
+class EmptySiteTest(LoginTestCase):
+    def test_site_without_its_data_does_not_accept_the_initial_password(self) -> None:
+        self.connect().execute("ALTER ROLE admin PASSWORD 'replacement'")
+        node_id = self.find_node_process(2)
+        supervisor_id = int(subprocess.check_output(["ps", "-o", "ppid=", "-p", str(node_id)]))
+        os.kill(supervisor_id, signal.SIGSTOP)
+        try:
+            os.kill(node_id, signal.SIGKILL)
+            (self.directory / "data/node-2.0").rename(self.directory / "lost")
+        finally:
+            os.kill(supervisor_id, signal.SIGCONT)
+        end_time = time.monotonic() + TIMEOUT_SECONDS
+        while "does not exist" not in self.run_sql("--site=2", "-c", "TABLE feeder").stderr:
+            self.assertLess(time.monotonic(), end_time)
+        port = self.start_gateway("--site", "2")
+        for site in (0, 2):
+            self.assert_login_fails(f"port={port} dbname=site{site}")
