@@ -29,6 +29,9 @@ struct TransactionOptions {
   bool is_read_only = false;
   /// nullopt: the time of the call. An open-loop generator passes the scheduled time.
   std::optional<std::chrono::steady_clock::time_point> start_time;
+  /// If not 0, identifies the tables and procedures that a SQL session described its statement
+  /// with. A site that has others refuses the transaction with Reason::kCatalogChanged.
+  std::uint64_t schema_digest = 0;
 };
 
 struct TransactionResult {

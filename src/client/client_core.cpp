@@ -59,7 +59,8 @@ class Core final : public ClientCore {
             .criticality = options.criticality,
             .is_read_only = options.is_read_only,
             .has_site_time = site_deadline.has_value(),
-            .is_timeout_too_long = deadline > now + kMaxTimeout};
+            .is_timeout_too_long = deadline > now + kMaxTimeout,
+            .schema_digest = options.schema_digest};
   }
 
   void call_procedure(const TransactionTicket& ticket, std::string procedure, Row arguments,

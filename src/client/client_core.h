@@ -37,6 +37,7 @@ struct TransactionTicket {
   bool has_site_time = false;
   /// The deadline is more than kMaxTimeout away; the transaction is then refused.
   bool is_timeout_too_long = false;
+  std::uint64_t schema_digest = 0;
 };
 
 class ClientCore : public Actor {

@@ -143,7 +143,8 @@ void TransactionTable::start_step(Entry& entry, ExecuteMode mode, std::string te
                                   .min_catalog_version = context_.get_catalog_version(),
                                   .text = std::move(text),
                                   .arguments = std::move(arguments),
-                                  .is_read_only = entry.ticket.is_read_only};
+                                  .is_read_only = entry.ticket.is_read_only,
+                                  .schema_digest = entry.ticket.schema_digest};
   entry.mode = mode;
   if (mode == ExecuteMode::kRollback) {
     entry.statements.disable_replay();

@@ -1,1 +1,3 @@
-firmdb_add_library(program firmdb_base absl::time)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+firmdb_add_library(program firmdb_base absl::time PkgConfig::xxhash)

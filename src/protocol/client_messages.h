@@ -118,6 +118,8 @@ struct Execute {
   Row arguments;
   /// The transaction must abort if it writes or triggers; the client relies on that at a timeout.
   bool is_read_only = false;
+  /// 0, or the program::compute_schema_digest() of the catalog that step 0 requires.
+  std::uint64_t schema_digest = 0;
 };
 
 struct StatementReply {

@@ -1,5 +1,6 @@
 #include "shard/transaction_service.h"
 
+#include "program/schema_digest.h"
 #include "shard/background_work.h"
 #include "shard/id_fence.h"
 
@@ -140,6 +141,12 @@ std::optional<TransactionService::Step> TransactionService::resolve_step(
   if (request.mode == ExecuteMode::kCommit) {
     return Step{};
   }
+  if (request.step == 0 && request.schema_digest != 0 &&
+      request.schema_digest != get_schema_digest(*caller.catalog)) {
+    return Step{
+        .error = Error{Reason::kCatalogChanged,
+                       "DDL has changed a table or procedure since the statement was described"}};
+  }
   if (request.mode == ExecuteMode::kCall) {
     if (const program::Program* procedure = caller.catalog->find_procedure(request.text)) {
       return Step{procedure};
@@ -162,6 +169,13 @@ std::optional<TransactionService::Step> TransactionService::resolve_step(
   }
   const auto& statement = std::get<std::shared_ptr<const program::Program>>(*compiled);
   return Step{statement.get(), statement};
+}
+
+std::uint64_t TransactionService::get_schema_digest(const program::Catalog& catalog) {
+  if (std::exchange(digested_version_, catalog.source.version) != catalog.source.version) {
+    schema_digest_ = program::compute_schema_digest(catalog.source);
+  }
+  return schema_digest_;
 }
 
 Handling TransactionService::start_transaction(const Caller& caller, protocol::Execute& request,
@@ -232,7 +246,8 @@ void TransactionService::run_step(txn::Transaction& transaction, protocol::Execu
   if (!coordinator_.can_abort(transaction)) {
     // An earlier term's attempt may still commit; the request takes effect only if it aborts.
     transaction.client->error = std::move(step.error);
-  } else if (step.error && step.error->reason == Reason::kDeadlineMissed) {
+  } else if (step.error && (step.error->reason == Reason::kDeadlineMissed ||
+                            step.error->reason == Reason::kCatalogChanged)) {
     // A logged abort could contradict the commit of an earlier copy of a read-only statement.
     coordinator_.refuse_transaction(transaction, std::move(*step.error));
   } else if (step.error) {

@@ -45,6 +45,7 @@ class TransactionService final : public txn::ClientListener {
   bool repeat_answer(const Caller& caller, const TransactionId& id);
   /// Returns nullopt while the statement is being compiled.
   std::optional<Step> resolve_step(const Caller& caller, const protocol::Execute& request);
+  std::uint64_t get_schema_digest(const program::Catalog& catalog);
   Handling start_transaction(const Caller& caller, protocol::Execute& request,
                              txn::Transaction* inherited);
   Handling continue_transaction(const Caller& caller, txn::Transaction& transaction,
@@ -61,6 +62,8 @@ class TransactionService final : public txn::ClientListener {
   /// The ids and sizes of the large ones, oldest first.
   std::deque<std::pair<TransactionId, std::size_t>> large_answers_;
   std::size_t large_answer_bytes_ = 0;
+  std::optional<program::CatalogVersion> digested_version_;
+  std::uint64_t schema_digest_ = 0;
 };
 
 }  // namespace firmdb::shard

@@ -64,6 +64,7 @@ class EndpointsTest(DashboardTestCase):
 
     def test_timeline_needs_the_access_token(self) -> None:
         with firmdb.Client(self.cluster_file) as client:
+            client.execute_sql("INSERT INTO feeder VALUES (0, 4711)", timeout=20)
             call_id = client.call_procedure("add_load", [0, 4711, 1], timeout=20).transaction_id
         path = f"/api/timeline/{call_id}"
         self.wait_for_text("4711", lambda: self.send_request(path)[1])
