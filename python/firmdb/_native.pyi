@@ -1,5 +1,6 @@
 from collections.abc import Iterable, Sequence
 
+from firmdb.errors import Error
 from firmdb.records import Change, Outcome, PublishResult, Result, Row, Value
 
 class TransactionOptions:
@@ -31,15 +32,16 @@ class TableScanner:
     def __init__(self, client: Client, table: str, /) -> None: ...
     def read_page(self) -> list[Row] | None: ...
 
-# read_event returns the next sequence number when the stream becomes live, and None on timeout.
+# peek_event returns the event with this index until the next index is requested: a record, an
+# Error, or the next sequence number when the stream becomes live. It returns None on timeout.
 class OutcomeReader:
     def __init__(
         self, client: Client, site: int | None, start: int | None, cursor: str, /
     ) -> None: ...
-    def read_event(self, timeout: float, /) -> Outcome | int | None: ...
+    def peek_event(self, index: int, timeout: float, /) -> Outcome | Error | int | None: ...
 
 class ChangeReader:
     def __init__(
         self, client: Client, site: int | None, start: int | None, cursor: str, /
     ) -> None: ...
-    def read_event(self, timeout: float, /) -> Change | int | None: ...
+    def peek_event(self, index: int, timeout: float, /) -> Change | Error | int | None: ...

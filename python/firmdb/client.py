@@ -109,7 +109,7 @@ class Client:
         acknowledge = self._bind_cursor(site, cursor)
         reader = _native.OutcomeReader(self._get_native(), site, start_sequence, cursor or "")
         return Stream[Outcome](
-            reader.read_event, acknowledge, self._request_timeout, raise_on_silence
+            reader.peek_event, acknowledge, self._request_timeout, raise_on_silence
         )
 
     def follow_changes(
@@ -127,7 +127,7 @@ class Client:
         acknowledge = self._bind_cursor(site, cursor)
         reader = _native.ChangeReader(self._get_native(), site, start_sequence, cursor or "")
         return Stream[Change](
-            reader.read_event, acknowledge, self._request_timeout, raise_on_silence
+            reader.peek_event, acknowledge, self._request_timeout, raise_on_silence
         )
 
     def drop_cursor(self, cursor: str, site: int | None = None) -> None:

@@ -23,27 +23,38 @@ class Stream(Generic[Record]):
 
     def __init__(
         self,
-        read_event: Callable[[float], Record | int | None],
+        peek_event: Callable[[int, float], Record | Error | int | None],
         acknowledge: Callable[[int], None] | None,
         start_timeout: float,
         raise_on_silence: bool,
     ) -> None:
-        self._read_native_event: Callable[[float], Record | int | None] | None = read_event
+        self._peek_event: Callable[[int, float], Record | Error | int | None] | None = peek_event
+        self._next_index = 0
         self._acknowledge = acknowledge
-        self._raise_on_silence = False
-        self.is_live = False
-        start_sequence = self._read_event(time.monotonic() + start_timeout)
-        if not isinstance(start_sequence, int):
-            raise StreamSilenceError
-        self.start_sequence = start_sequence
         self._raise_on_silence = raise_on_silence
+        self.is_live = False
+        self.start_sequence = self._wait_until_live(time.monotonic() + start_timeout)
 
     def read_record(self, timeout: float = math.inf) -> Record | None:
         """Return the next record, or None after `timeout` seconds or once the stream is closed."""
         end_time = time.monotonic() + timeout
         while True:
-            event = self._read_event(end_time)
-            if not isinstance(event, int):
+            index, event = self._wait_for_event(end_time)
+            if event is None:
+                return None
+            # Invariant: no call lies between the increment of _next_index and the delivery of its
+            # event, so neither a signal handler nor another thread runs there.
+            if isinstance(event, Error):
+                is_reported = self._handle_error(event)
+                if index == self._next_index:
+                    self._next_index = index + 1
+                    if is_reported:
+                        raise event
+            elif isinstance(event, int):
+                if index == self._next_index:
+                    self._next_index, self.is_live = index + 1, True
+            elif index == self._next_index:
+                self._next_index, self.is_live = index + 1, True
                 return event
 
     def acknowledge(self, processed: Record | StreamGapError) -> None:
@@ -59,30 +70,40 @@ class Stream(Generic[Record]):
 
     def close(self) -> None:
         """End the subscription, and the iteration in any thread."""
-        self._read_native_event = None
+        self._peek_event = None
         self._acknowledge = None
         self.is_live = False
 
-    def _read_event(self, end_time: float) -> Record | int | None:
+    def _wait_for_event(self, end_time: float) -> tuple[int, Record | Error | int | None]:
+        """Return the next event and its index, and leave it in the stream."""
         timeout = 0.0
-        while timeout >= 0 and (read_event := self._read_native_event):
-            try:
-                event = read_event(timeout)
-            except StreamSilenceError:
-                self.is_live = False
-                if self._raise_on_silence:
-                    raise
-            except StreamGapError:
-                raise
-            except Error:
-                self.close()
-                raise
-            else:
-                if event is not None:
-                    self.is_live = True
-                    return event
+        while timeout >= 0 and (peek_event := self._peek_event):
+            index = self._next_index
+            if (event := peek_event(index, timeout)) is not None:
+                return index, event
             timeout = min(end_time - time.monotonic(), _MAX_BLOCKING_SECONDS)
-        return None
+        return self._next_index, None
+
+    def _wait_until_live(self, end_time: float) -> int:
+        while True:
+            index, event = self._wait_for_event(end_time)
+            self._next_index = index + 1
+            if isinstance(event, int):
+                self.is_live = True
+                return event
+            if not isinstance(event, Error):
+                raise StreamSilenceError
+            if not isinstance(event, StreamSilenceError):
+                raise event
+
+    def _handle_error(self, error: Error) -> bool:
+        """Return whether the caller of read_record() receives `error`."""
+        if isinstance(error, StreamSilenceError):
+            self.is_live = False
+            return self._raise_on_silence
+        if not isinstance(error, StreamGapError):
+            self.close()
+        return True
 
     def __iter__(self) -> Self:
         return self

@@ -1,10 +1,12 @@
 """Interactive transactions."""
 
+import contextlib
+import copy
 from collections.abc import Sequence
 from typing import Self
 
 from firmdb import _native
-from firmdb.errors import InvalidRequestError
+from firmdb.errors import Error, InvalidRequestError, OutcomeUnknownError
 from firmdb.records import Result, Value
 
 
@@ -13,29 +15,38 @@ class Transaction:
 
     def __init__(self, native: _native.Transaction) -> None:
         self._native: _native.Transaction | None = native
+        # What a repeated commit() raises once the transaction has ended; None after a commit.
+        self._failure: Error | None = None
         self.transaction_id = native.get_id()
 
     def execute_sql(self, statement: str, parameters: Sequence[Value] = ()) -> Result:
         """Run one statement with parameters $1, $2, ... A firmdb.Error aborts the transaction."""
-        return self._get_native().execute_sql(statement, parameters)
+        if native := self._native:
+            return native.execute_sql(statement, parameters)
+        if isinstance(self._failure, OutcomeUnknownError):
+            raise copy.copy(self._failure)
+        raise InvalidRequestError("the transaction has ended", "invalid_request")
 
     def commit(self) -> None:
-        """Return only if the transaction has committed."""
-        native, self._native = self._get_native(), None
-        native.commit()
+        """Return only if the transaction has committed. A repeated call has the same result."""
+        # The native object repeats its decision, so it is kept if a signal handler raises.
+        if native := self._native:
+            try:
+                native.commit()
+            except Error as error:
+                self._failure = copy.copy(error)
+                self._native = None
+                raise
+            self._native = None
+        if self._failure:
+            raise copy.copy(self._failure)
 
     def rollback(self) -> None:
         """Abort the transaction, unless commit() or rollback() has been called."""
-        native, self._native = self._native, None
-        if native is not None:
+        if native := self._native:
             native.rollback()
-
-    def _get_native(self) -> _native.Transaction:
-        if self._native is None:
-            raise InvalidRequestError(
-                "the transaction has ended", "invalid_request", self.transaction_id
-            )
-        return self._native
+            with contextlib.suppress(Error):
+                self.commit()
 
     def __enter__(self) -> Self:
         return self

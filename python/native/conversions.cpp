@@ -3,6 +3,7 @@
 #include <datetime.h>
 #include <fmt/format.h>
 #include <pybind11/stl.h>
+#include <algorithm>
 #include <cmath>
 
 namespace firmdb::python {
@@ -18,6 +19,7 @@ struct Constants {
   py::handle reading;
   py::handle outcome;
   py::handle change;
+  py::handle number;
 };
 
 py::object take_reference(PyObject* object) {
@@ -35,8 +37,13 @@ const Constants& get_constants() {
     };
     py::object epoch = take_reference(PyDateTimeAPI->DateTime_FromDateAndTime(
         1970, 1, 1, 0, 0, 0, 0, PyDateTime_TimeZone_UTC, PyDateTimeAPI->DateTimeType));
-    return Constants{epoch.release(),      get_class("Result"),  get_class("PublishResult"),
-                     get_class("Reading"), get_class("Outcome"), get_class("Change")};
+    return Constants{epoch.release(),
+                     get_class("Result"),
+                     get_class("PublishResult"),
+                     get_class("Reading"),
+                     get_class("Outcome"),
+                     get_class("Change"),
+                     py::object(py::module_::import("numbers").attr("Number")).release()};
   }();
   return constants;
 }
@@ -50,6 +57,50 @@ Duration read_timedelta(py::handle delta) {
          Duration(PyDateTime_DELTA_GET_MICROSECONDS(delta.ptr()));
 }
 
+std::int64_t read_integer(py::handle object) {
+  const std::int64_t integer = PyLong_AsLongLong(object.ptr());
+  if (integer == -1 && PyErr_Occurred() != nullptr) {
+    throw py::error_already_set();
+  }
+  return integer;
+}
+
+/// The range of datetime in UTC.
+constexpr WallTime kMinTime{chrono::sys_days(chrono::year(1) / 1 / 1).time_since_epoch()};
+constexpr WallTime kMaxTime{chrono::sys_days(chrono::year(10'000) / 1 / 1).time_since_epoch() -
+                            Duration(1)};
+
+WallTime read_datetime(py::handle object) {
+  if (PyDateTime_DATE_GET_TZINFO(object.ptr()) == Py_None) {
+    throw py::value_error("a datetime needs a time zone, such as datetime.now(timezone.utc)");
+  }
+  return WallTime(read_timedelta(object - get_constants().unix_epoch));
+}
+
+/// Converts a Decimal, a Fraction or another number that is neither an int nor a float.
+Value read_other_number(py::handle object) {
+  const py::object rounded = take_reference(PyNumber_Float(object.ptr()));
+  const double number = PyFloat_AsDouble(rounded.ptr());
+  if (!py::isinstance(object, get_constants().number)) {
+    // It has no exact value to compare with.
+    return number;
+  }
+  if ((std::isinf(number) || number == 0) && !object.equal(rounded)) {
+    throw std::overflow_error(
+        fmt::format("{} is outside the range of a double", std::string(py::repr(object))));
+  }
+  if (number != std::trunc(number) || std::abs(number) > 0x1p63) {
+    return number;
+  }
+  const py::object integer = take_reference(PyNumber_Long(object.ptr()));
+  if (!object.equal(integer)) {
+    // The double has lost the fraction, so an integer parameter would accept it.
+    return std::string(py::str(object));
+  }
+  // A double would round an integer in this part of the bigint range.
+  return std::abs(number) >= 0x1p53 ? Value(read_integer(integer)) : number;
+}
+
 Value to_value(py::handle object) {
   PyObject* const pointer = object.ptr();
   if (object.is_none()) {
@@ -60,30 +111,22 @@ Value to_value(py::handle object) {
     return object.cast<bool>();
   }
   if (PyIndex_Check(pointer) != 0) {
-    const std::int64_t integer = PyLong_AsLongLong(pointer);
-    if (integer == -1 && PyErr_Occurred() != nullptr) {
-      throw py::error_already_set();
-    }
-    return integer;
+    return read_integer(object);
   }
   if (PyUnicode_Check(pointer)) {
     return std::string(py::reinterpret_borrow<py::str>(object));
   }
   if (PyDateTime_Check(pointer)) {
-    if (PyDateTime_DATE_GET_TZINFO(pointer) == Py_None) {
-      throw py::value_error("a datetime needs a time zone, such as datetime.now(timezone.utc)");
-    }
-    return WallTime(read_timedelta(object - get_constants().unix_epoch));
+    return read_datetime(object);
   }
   if (PyDelta_Check(pointer)) {
     return read_timedelta(object);
   }
+  if (PyFloat_Check(pointer)) {
+    return PyFloat_AsDouble(pointer);
+  }
   if (PyNumber_Check(pointer) != 0) {
-    const double number = PyFloat_AsDouble(take_reference(PyNumber_Float(pointer)).ptr());
-    // A double would round a Decimal or a Fraction in this part of the bigint range.
-    const bool needs_integer =
-        !PyFloat_Check(pointer) && std::abs(number) >= 0x1p53 && std::abs(number) <= 0x1p63;
-    return needs_integer ? to_value(take_reference(PyNumber_Long(pointer))) : number;
+    return read_other_number(object);
   }
   throw py::type_error(fmt::format("FirmDB has no type for {}", Py_TYPE(pointer)->tp_name));
 }
@@ -95,8 +138,14 @@ py::object to_timedelta(Duration duration) {
                                         (duration - day_count - second_count).count()));
 }
 
+// These two never fail, because the outcome of a rejected call has its arguments as they were sent.
 py::object to_datetime(WallTime time) {
-  return get_constants().unix_epoch + to_timedelta(time.time_since_epoch());
+  return get_constants().unix_epoch +
+         to_timedelta(std::clamp(time, kMinTime, kMaxTime).time_since_epoch());
+}
+
+py::object to_text(const std::string& text) {
+  return take_reference(PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "replace"));
 }
 
 py::tuple to_tuple(const Row& row) {
@@ -105,6 +154,8 @@ py::tuple to_tuple(const Row& row) {
       return to_datetime(value);
     } else if constexpr (std::is_same_v<T, Duration>) {
       return to_timedelta(value);
+    } else if constexpr (std::is_same_v<T, std::string>) {
+      return to_text(value);
     } else {
       return py::cast(value);
     }
@@ -117,7 +168,7 @@ py::tuple to_tuple(const Row& row) {
 }
 
 py::object to_reading(const ReadingUse& reading) {
-  return get_constants().reading(reading.table, to_tuple(reading.key),
+  return get_constants().reading(to_text(reading.table), to_tuple(reading.key),
                                  to_datetime(reading.sampled_at), to_datetime(reading.expires_at));
 }
 
@@ -179,7 +230,7 @@ py::list to_python(const std::vector<Row>& rows) {
 py::object to_python(const ResultSet& result, TransactionId id) {
   py::list columns;
   for (const ResultColumn& column : result.columns) {
-    columns.append(column.name);
+    columns.append(to_text(column.name));
   }
   return get_constants().result(columns, to_python(result.rows), result.affected_row_count,
                                 to_string(id), to_integers(result.skipped_sites));
@@ -200,9 +251,9 @@ py::object to_python(const Outcome& outcome, std::optional<std::uint64_t> sequen
   }
   return get_constants().outcome(
       sequence, to_string(info.id), to_string(decision.status), to_string(decision.error.reason),
-      decision.error.message, format_id(info.parent), info.rule, info.procedure,
-      to_tuple(info.arguments), info.criticality, to_datetime(info.event_time),
-      to_datetime(info.deadline), to_datetime(decision.decided_at),
+      to_text(decision.error.message), format_id(info.parent), to_text(info.rule),
+      to_text(info.procedure), to_tuple(info.arguments), info.criticality,
+      to_datetime(info.event_time), to_datetime(info.deadline), to_datetime(decision.decided_at),
       static_cast<std::uint64_t>(decision.timestamp),
       firing_reading ? to_reading(*firing_reading) : py::none(), readings,
       to_integers(decision.result.skipped_sites));
@@ -211,7 +262,7 @@ py::object to_python(const Outcome& outcome, std::optional<std::uint64_t> sequen
 py::object to_python(const Change& change, std::uint64_t sequence) {
   return get_constants().change(
       sequence, to_string(change.transaction), static_cast<std::uint64_t>(change.timestamp),
-      to_datetime(change.deadline), change.table, change.is_delete, to_tuple(change.row));
+      to_datetime(change.deadline), to_text(change.table), change.is_delete, to_tuple(change.row));
 }
 
 }  // namespace firmdb::python

@@ -52,15 +52,21 @@ py::object get_error_attribute(const char* name) {
   throw py::error_already_set();
 }
 
+py::object decode_message(const std::string& message) {
+  return py::bytes(message).attr("decode")("utf-8", "replace");
+}
+
+py::object create_exception(const SqlError& error) {
+  return get_error_attribute("create_error")(
+      decode_message(error.what()), to_string(error.status), to_string(error.reason),
+      error.transaction ? py::cast(to_string(*error.transaction)) : py::none(), error.position);
+}
+
 void translate_sql_error(std::exception_ptr pointer) {
   try {
     std::rethrow_exception(std::move(pointer));
   } catch (const SqlError& error) {
-    const py::bytes message(error.what());
-    raise_exception(get_error_attribute("create_error")(
-        message.attr("decode")("utf-8", "replace"), to_string(error.status),
-        to_string(error.reason),
-        error.transaction ? py::cast(to_string(*error.transaction)) : py::none(), error.position));
+    raise_exception(create_exception(error));
   }
 }
 
@@ -100,7 +106,7 @@ py::object publish_readings(Client& client, std::string table, py::handle rows) 
       &BlockingClient::publish_readings, BlockingClient(client), std::move(table), to_rows(rows));
   if (result.error) {
     raise_exception(get_error_attribute("PublishError")(
-        result.error->message, to_string(result.error->reason), to_python(result)));
+        decode_message(result.error->message), to_string(result.error->reason), to_python(result)));
   }
   return to_python(result);
 }
@@ -176,7 +182,9 @@ void bind_transaction(py::module_& module) {
              const auto result = self.invoke_method(&Transaction::execute_statement,
                                                     std::move(statement), to_row(parameters));
              if (std::holds_alternative<Error>(result)) {
-               throw SqlError(id, self.invoke_method(&Transaction::rollback));
+               const Decision decision = self.invoke_method(&Transaction::rollback);
+               throw decision.status == Status::kCommitted ? SqlError(std::get<Error>(result))
+                                                           : SqlError(id, decision);
              }
              return to_python(std::get<ResultSet>(result), id);
            })
@@ -200,30 +208,59 @@ void bind_table_scanner(py::module_& module) {
       });
 }
 
+/// Keeps each event until Python asks for the next one, because a signal handler can raise an
+/// exception before Python has received the result of a call.
 template <typename Record>
-py::object read_stream_event(Synchronized<StreamReader<Record>>& self, double timeout) {
-  const auto event = self.invoke_method(&StreamReader<Record>::read_event, to_duration(timeout));
+class EventPeeker {
+ public:
+  using Event = typename StreamReader<Record>::Event;
+
+  EventPeeker(Client& client, const StreamOptions& options) : reader_(client, options) {}
+
+  /// `index` counts the events that Python has received. Returns nullptr after `timeout`, or if
+  /// another thread has received that event.
+  std::shared_ptr<const Event> peek_event(std::uint64_t index, Duration timeout) {
+    if (index == read_count_) {
+      if (std::optional<Event> event = reader_.read_event(timeout)) {
+        event_ = std::make_shared<const Event>(std::move(*event));
+        ++read_count_;
+      }
+    }
+    return index + 1 == read_count_ ? event_ : nullptr;
+  }
+
+ private:
+  StreamReader<Record> reader_;
+  std::shared_ptr<const Event> event_;
+  std::uint64_t read_count_ = 0;
+};
+
+template <typename Record>
+py::object peek_stream_event(Synchronized<EventPeeker<Record>>& self, std::uint64_t index,
+                             double timeout) {
+  const auto event =
+      self.invoke_method(&EventPeeker<Record>::peek_event, index, to_duration(timeout));
   if (!event) {
     return py::none();
   }
-  if (const auto* item = std::get_if<StreamRecord<Record>>(&*event)) {
+  if (const auto* item = std::get_if<StreamRecord<Record>>(event.get())) {
     return to_python(item->record, item->sequence);
   }
-  if (const auto* live = std::get_if<StreamLive>(&*event)) {
+  if (const auto* live = std::get_if<StreamLive>(event.get())) {
     return py::int_(live->next_sequence);
   }
-  if (const auto* gap = std::get_if<StreamGap>(&*event)) {
-    raise_exception(get_error_attribute("StreamGapError")(gap->first_sequence, gap->missed_count));
+  if (const auto* gap = std::get_if<StreamGap>(event.get())) {
+    return get_error_attribute("StreamGapError")(gap->first_sequence, gap->missed_count);
   }
-  if (const auto* error = std::get_if<Error>(&*event)) {
-    throw SqlError(*error);
+  if (const auto* error = std::get_if<Error>(event.get())) {
+    return create_exception(SqlError(*error));
   }
-  raise_exception(get_error_attribute("StreamSilenceError")());
+  return get_error_attribute("StreamSilenceError")();
 }
 
 template <typename Record>
 void bind_stream_reader(py::module_& module, const char* name) {
-  using Self = Synchronized<StreamReader<Record>>;
+  using Self = Synchronized<EventPeeker<Record>>;
   py::class_<Self>(module, name)
       .def(py::init([](const ClientPointer& client, std::optional<std::int64_t> site,
                        std::optional<std::int64_t> start_sequence, std::string cursor) {
@@ -237,7 +274,7 @@ void bind_stream_reader(py::module_& module, const char* name) {
         }
         return std::make_unique<Self>(client, options);
       }))
-      .def("read_event", read_stream_event<Record>);
+      .def("peek_event", peek_stream_event<Record>);
 }
 
 }  // namespace

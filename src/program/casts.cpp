@@ -2,6 +2,7 @@
 
 #include "program/numeric.h"
 #include "program/operators.h"
+#include "program/utf8.h"
 #include "program/value_text.h"
 
 namespace firmdb::program {
@@ -36,6 +37,13 @@ bool is_lossless_cast(Datum value, Type type) {
   const Datum datum = to_datum(value);
   if (datum.is_null()) {
     return datum;
+  }
+  if (datum.kind == DatumKind::kText) {
+    if (const std::optional<std::size_t> offset = find_invalid_utf8(datum.get_text())) {
+      return execution.set_error(Reason::kDataError,
+                                 "the text for \"{}\" has NUL or invalid UTF-8 at byte {}", name,
+                                 *offset + 1);
+    }
   }
   if (datum.kind == DatumKind::kDouble && type == kNumericType) {
     // The shortest text of a double is the decimal that the client wrote, and converts back to it.

@@ -7,6 +7,7 @@
 #include "program/constraints.h"
 #include "program/missing_data.h"
 #include "program/triggers.h"
+#include "program/utf8.h"
 
 namespace firmdb::program {
 namespace {
@@ -18,7 +19,8 @@ bool has_column_type(Datum cell, const Column& column) {
   if (column.type == Type::kDouble) {
     return std::isfinite(cell.real);
   }
-  return column.type == Type::kText || is_in_range(column.type, cell.integer);
+  return column.type == Type::kText ? !find_invalid_utf8(cell.get_text())
+                                    : is_in_range(column.type, cell.integer);
 }
 
 /// A publisher may omit added columns.
