@@ -2,6 +2,7 @@
 #pragma once
 
 #include "gateway/named_objects.h"
+#include "gateway/parameter_casts.h"
 #include "gateway/result_writer.h"
 #include "session/session.h"
 
@@ -17,6 +18,8 @@ class ExtendedQuery {
   void handle_describe(MessageReader payload);
   void handle_execute(MessageReader payload);
   void handle_close(MessageReader payload);
+  /// Commits the statements since the last Sync that ran outside a block of the client.
+  void end_pipeline();
   void close_portals() { portals_.clear(); }
 
   /// Runs DEALLOCATE or DISCARD ALL. Returns false for any other statement.
@@ -32,13 +35,17 @@ class ExtendedQuery {
     session::StatementDescription description;
     /// One for each parameter.
     std::vector<Oid> declared_oids;
+    /// Where `statement` differs from `sql`.
+    TextEdits edits;
   };
 
   struct Portal {
     std::shared_ptr<PreparedStatement> prepared;
-    Row parameters;
+    /// As received, because DDL can change their types before the statement runs.
+    std::vector<std::optional<std::string>> parameters;
+    FormatList parameter_formats;
+    absl::TimeZone time_zone;
     FormatList result_formats;
-    bool is_described = false;
     /// Set once the statement has run.
     std::optional<ResultSet> result;
     std::string command_tag;
@@ -46,13 +53,20 @@ class ExtendedQuery {
   };
   class PortalWriter;
 
-  void resolve_parameter_types(PreparedStatement& prepared);
+  static Row decode_parameters(const Portal& portal);
+  void describe_portal(Portal& portal);
+  /// Opens or ends the implicit block of a pipeline, as `statement` requires.
+  void prepare_pipeline(const sql::Statement& statement);
+  /// `owes_description`: a Describe message of `portal` has not been answered yet.
+  void run_portal(Portal& portal, bool owes_description);
 
   MessageStream& stream_;
   session::Session& session_;
   NamedObjects<PreparedStatement> statements_{"prepared statement",
                                               sqlstate::kInvalidStatementName};
   NamedObjects<Portal> portals_{"portal", sqlstate::kInvalidCursorName};
+  /// Its description waits for the next message, an Execute, which may find newer columns.
+  std::shared_ptr<Portal> undescribed_portal_;
   std::string current_sql_;
 };
 

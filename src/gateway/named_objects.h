@@ -26,11 +26,7 @@ class NamedObjects {
       throw SqlError(sqlstate::kDuplicateStatement,
                      fmt::format("{} \"{}\" already exists", kind_, name));
     }
-    if (entries_.size() >= kMaxCount || byte_count_ + byte_count > kMaxBytes) {
-      throw SqlError(sqlstate::kLimitExceeded,
-                     fmt::format("a connection may hold {} {}s of {} MiB in total", kMaxCount,
-                                 kind_, kMaxBytes >> 20U));
-    }
+    check_limits(entries_.size() + 1, byte_count_ + byte_count);
     entries_[name] = {std::make_shared<T>(std::move(object)), byte_count};
     byte_count_ += byte_count;
   }
@@ -41,6 +37,15 @@ class NamedObjects {
       throw SqlError(missing_sqlstate_, fmt::format("{} \"{}\" does not exist", kind_, name));
     }
     return found->second.object;
+  }
+
+  /// Counts `byte_count` more bytes for `name`, if it exists.
+  void add_bytes(const std::string& name, std::size_t byte_count) {
+    if (const auto found = entries_.find(name); found != entries_.end()) {
+      check_limits(entries_.size(), byte_count_ + byte_count);
+      found->second.byte_count += byte_count;
+      byte_count_ += byte_count;
+    }
   }
 
   void erase(const std::string& name) {
@@ -62,6 +67,14 @@ class NamedObjects {
     std::shared_ptr<T> object;
     std::size_t byte_count = 0;
   };
+
+  void check_limits(std::size_t count, std::size_t byte_count) const {
+    if (count > kMaxCount || byte_count > kMaxBytes) {
+      throw SqlError(sqlstate::kLimitExceeded,
+                     fmt::format("a connection may hold {} {}s of {} MiB in total", kMaxCount,
+                                 kind_, kMaxBytes >> 20U));
+    }
+  }
 
   std::string_view kind_;
   std::string_view missing_sqlstate_;

@@ -7,18 +7,20 @@ namespace firmdb::gateway {
 namespace {
 
 using session::BlockState;
-using sql::StatementKind;
 
-/// PostgreSQL runs the statements of one Query message as one transaction. So does the gateway,
-/// unless they control the transaction themselves or include DDL.
-bool needs_implicit_block(const std::vector<sql::Statement>& statements) {
-  return statements.size() > 1 && std::ranges::none_of(statements, [](const auto& statement) {
-           return statement.kind == StatementKind::kDefinition ||
-                  statement.kind == StatementKind::kBegin ||
-                  statement.kind == StatementKind::kCommit ||
-                  statement.kind == StatementKind::kRollback;
-         });
-}
+class SimpleQueryWriter final : public ResultWriter {
+ public:
+  SimpleQueryWriter(MessageStream& stream, const session::Settings& settings,
+                    ExtendedQuery& extended)
+      : ResultWriter(stream, settings), extended_(extended) {}
+
+  bool execute_own_statement(const sql::Statement& statement) override {
+    return extended_.execute_deallocation(statement, *this);
+  }
+
+ private:
+  ExtendedQuery& extended_;
+};
 
 }  // namespace
 
@@ -49,7 +51,7 @@ void QueryLoop::serve_messages() {
     } catch (const SqlError& error) {
       session_.fail_block();
       write_error(stream_, "ERROR", error, is_simple ? simple_sql_ : extended_.get_current_sql());
-      is_skipping_to_sync = !is_simple;
+      is_skipping_to_sync = !is_simple && message.type != 'S';
     }
     if (is_simple || message.type == 'S') {
       write_ready_for_query();
@@ -60,6 +62,8 @@ void QueryLoop::serve_messages() {
 void QueryLoop::dispatch_message(const Message& message) {
   switch (message.type) {
     case 'Q':
+      simple_sql_.clear();
+      extended_.end_pipeline();
       simple_sql_ = MessageReader(message.payload).read_string();
       return execute_simple_query(simple_sql_);
     case 'P':
@@ -73,8 +77,10 @@ void QueryLoop::dispatch_message(const Message& message) {
     case 'C':
       return extended_.handle_close(message.payload);
     case 'H':
+      session_.reset_description_time();
       return stream_.flush_output();
     case 'S':
+      return extended_.end_pipeline();
     // The rest of the input of a COPY that has failed.
     case 'd':
     case 'c':
@@ -87,7 +93,7 @@ void QueryLoop::dispatch_message(const Message& message) {
 
 void QueryLoop::execute_simple_query(const std::string& script) {
   const auto statements = session::get_or_throw(sql::split_script(script));
-  ResultWriter writer(stream_, session_.get_settings());
+  SimpleQueryWriter writer(stream_, session_.get_settings(), extended_);
   if (statements.empty()) {
     stream_.write_message('I');
     return;
@@ -101,24 +107,7 @@ void QueryLoop::execute_simple_query(const std::string& script) {
       return;
     }
   }
-  if (session_.get_block_state() == BlockState::kIdle && needs_implicit_block(statements)) {
-    execute_as_transaction(script, statements, writer);
-  } else {
-    session_.execute_script(script, statements, writer);
-  }
-}
-
-void QueryLoop::execute_as_transaction(const std::string& script,
-                                       const std::vector<sql::Statement>& statements,
-                                       ResultWriter& writer) {
-  session_.begin_block();
-  try {
-    session_.execute_script(script, statements, writer);
-  } catch (const SqlError&) {
-    session_.rollback_block(writer);
-    throw;
-  }
-  session_.commit_block(writer);
+  session_.execute_as_one_query(script, statements, writer);
 }
 
 void QueryLoop::write_ready_for_query() {

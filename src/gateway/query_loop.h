@@ -17,8 +17,6 @@ class QueryLoop {
  private:
   void dispatch_message(const Message& message);
   void execute_simple_query(const std::string& script);
-  void execute_as_transaction(const std::string& script,
-                              const std::vector<sql::Statement>& statements, ResultWriter& writer);
   void write_ready_for_query();
 
   MessageStream& stream_;

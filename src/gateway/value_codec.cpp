@@ -21,8 +21,6 @@ struct WireType {
   std::int16_t size;
 };
 
-constexpr Oid kNumericOid = 1700;
-
 /// The first entry of each Type is the one that results use.
 constexpr auto kWireTypes = std::to_array<WireType>({
     {16, Type::kBoolean, 1},
@@ -139,8 +137,9 @@ std::string convert_numeric_to_text(std::string_view bytes) {
   const int digit_count = reader.read_integer<std::uint16_t>();
   const int weight = reader.read_integer<std::int16_t>();
   const auto sign = reader.read_integer<std::uint16_t>();
-  reader.read_integer<std::uint16_t>();  // Display scale.
-  if ((sign != 0 && sign != kNegativeSign) || std::abs(weight) > kMaxWeight) {
+  const int scale = reader.read_integer<std::uint16_t>();
+  if ((sign != 0 && sign != kNegativeSign) || std::abs(weight) > kMaxWeight ||
+      scale > 4 * kMaxWeight) {
     throw SqlError(sqlstate::kInvalidBinaryRepresentation, "the numeric value is out of range");
   }
   std::string text = sign == kNegativeSign ? "-" : "";
@@ -151,7 +150,11 @@ std::string convert_numeric_to_text(std::string_view bytes) {
                         is_stored ? reader.read_integer<std::uint16_t>() : 0,
                         exponent == first_exponent ? 1 : 4);
   }
-  return text;
+  // The last digit is padded with zeros, and digits that are zero may be left out.
+  const std::size_t point_index = std::min(text.find('.'), text.size());
+  text += point_index == text.size() ? "." : "";
+  text.resize(std::max(point_index + 1 + scale, text.find_last_not_of('0') + 1), '0');
+  return text.ends_with('.') ? text.substr(0, point_index) : text;
 }
 
 std::string encode_text_array(const std::string& json_text, Format format) {
@@ -175,6 +178,13 @@ std::string encode_text_array(const std::string& json_text, Format format) {
 Value parse_text(Type type, std::string_view text, absl::TimeZone zone) {
   check_encoding(text);
   return session::get_or_throw(program::parse_value(type, text, zone));
+}
+
+/// As in PostgreSQL, a time of day and an offset are ignored.
+Value parse_date(std::string_view text, absl::TimeZone zone) {
+  const auto parsed = program::parse_timestamp(text);
+  return parsed ? session::get_or_throw(program::resolve_local_time(parsed->local_date, zone))
+                : parse_text(Type::kTimestamp, text, zone);
 }
 
 }  // namespace
@@ -212,6 +222,9 @@ Value decode_parameter(std::string_view bytes, Format format, Oid declared_oid, 
   const auto* wire_type = std::ranges::find(kWireTypes, oid, &WireType::oid);
   const bool is_known = wire_type != kWireTypes.end() && wire_type->type <= Type::kMaxValue;
   const bool has_fixed_size = is_known && wire_type->size > 0;
+  if (format == Format::kText && oid == kDateOid) {
+    return parse_date(bytes, zone);
+  }
   if (format == Format::kText) {
     return parse_text(has_fixed_size ? wire_type->type : inferred_type, bytes, zone);
   }

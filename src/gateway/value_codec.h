@@ -14,6 +14,7 @@ using Oid = std::uint32_t;
 /// timestamp without time zone.
 inline constexpr Oid kLocalTimestampOid = 1114;
 inline constexpr Oid kDateOid = 1082;
+inline constexpr Oid kNumericOid = 1700;
 
 enum class Format : std::uint16_t { kText, kBinary };
 

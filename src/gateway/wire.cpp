@@ -76,6 +76,12 @@ Message MessageStream::read_message(std::size_t max_bytes) {
   return {type, read_payload(max_bytes)};
 }
 
+char MessageStream::peek_message_type() {
+  const char type = read_exactly(1).front();
+  --input_begin_;
+  return type;
+}
+
 void MessageStream::write_message(char type, std::string_view payload) {
   output_ += type;
   append_integer(output_, static_cast<std::uint32_t>(payload.size() + sizeof(std::uint32_t)));

@@ -80,6 +80,8 @@ class MessageStream {
   /// Reads a message that has no type byte.
   MessageReader read_payload(std::size_t max_bytes);
   Message read_message(std::size_t max_bytes);
+  /// Waits for the next message, and leaves it unread. Invalidates the previous payload.
+  char peek_message_type();
   /// Output is sent when the buffer is full, before a read blocks, and by flush_output().
   void write_message(char type, std::string_view payload = {});
   void flush_output();

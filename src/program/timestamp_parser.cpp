@@ -30,7 +30,8 @@ class TimestampParser {
 
   std::optional<ParsedTimestamp> parse_text() {
     skip_characters(kWhitespace);
-    WallTime time = take_date();
+    const WallTime date = take_date();
+    WallTime time = date;
     skip_characters(",");
     const bool has_separator = skip_characters(kWhitespace);
     if (take_prefix("T") || count_digits() > 0) {
@@ -47,7 +48,7 @@ class TimestampParser {
         !is_in_range(Type::kTimestamp, time.time_since_epoch().count())) {
       return std::nullopt;
     }
-    return ParsedTimestamp{time, offset.has_value()};
+    return ParsedTimestamp{time, offset.has_value(), date};
   }
 
  private:

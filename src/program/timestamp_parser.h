@@ -15,6 +15,8 @@ struct ParsedTimestamp {
   /// Without an offset, this is the instant at which a UTC clock shows the date and time.
   WallTime time;
   bool has_offset = false;
+  /// Midnight of the date as it is written, without the offset.
+  WallTime local_date;
 };
 
 /// Returns nullopt for malformed or out-of-range `text`, and for a date whose meaning depends on a

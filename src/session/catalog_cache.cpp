@@ -34,13 +34,6 @@ CatalogPointer CatalogCache::get_catalog(Timeout timeout) {
   return catalog.valid() ? wait_for_compilation(catalog, timeout) : fetch_catalog(timeout);
 }
 
-CatalogPointer CatalogCache::find_current_catalog() {
-  const auto catalog = get_current_compilation();
-  const bool is_ready =
-      catalog.valid() && catalog.wait_for(Duration()) == std::future_status::ready;
-  return is_ready ? get_or_throw(catalog.get()) : nullptr;
-}
-
 CatalogPointer CatalogCache::fetch_catalog(Timeout timeout) {
   const auto started_at = std::chrono::steady_clock::now();
   Future<Result<CatalogSnapshot>> future;

@@ -25,8 +25,6 @@ class CatalogCache {
   /// Fetches only if the client has seen a newer version, so it may lack another client's DDL of
   /// the last Hello interval.
   CatalogPointer get_catalog(Timeout timeout = {});
-  /// Like get_catalog(), but returns nullptr instead of waiting.
-  CatalogPointer find_current_catalog();
   /// Always asks the home site.
   CatalogPointer fetch_catalog(Timeout timeout = {});
   /// Returns all definitions, including the rules, and does not cache them.

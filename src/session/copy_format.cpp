@@ -99,6 +99,11 @@ bool CopyReader::read_record(CopyFields& fields) {
   return false;
 }
 
+std::string_view CopyReader::get_trailing_data() const {
+  const std::string_view rest = data_.substr(std::min(offset_ + kEndMarker.size(), data_.size()));
+  return rest.substr(std::min<std::size_t>(rest.starts_with("\r\n") ? 2 : 1, rest.size()));
+}
+
 std::optional<std::string> CopyReader::read_field() {
   const std::size_t start = offset_;
   std::string field;

@@ -21,6 +21,8 @@ class CopyReader {
 
   /// Returns false at the end of the input.
   bool read_record(CopyFields& fields);
+  /// What follows the end marker's line, once read_record() has returned false.
+  [[nodiscard]] std::string_view get_trailing_data() const;
   /// The line on which the last record started, from 1.
   [[nodiscard]] std::size_t get_line_number() const { return record_line_number_; }
 

@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "client/row_size.h"
 #include "program/added_columns.h"
+#include "program/execution_limits.h"
 #include "program/executor.h"
 #include "program/value_text.h"
 #include "session/parameter_rows.h"
@@ -76,7 +77,8 @@ struct CopyLoader::Progress {
     } else {
       failed_ranges.push_back(fmt::format("lines {} to {} ({})", batch.lines.front(),
                                           batch.lines.back(), to_string(result.decision.status)));
-      if (!first_failure) {
+      // Only the SQLSTATE of an unknown outcome tells the client that more may have committed.
+      if (!first_failure || result.decision.status == Status::kOutcomeUnknown) {
         first_failure = std::move(result);
       }
     }
@@ -97,6 +99,7 @@ CopyLoader::CopyLoader(Client& client, const program::Table& table, const sql::C
   store_rows([&](Row& values) {
     return reader.read_row(values) ? std::optional(reader.get_line_number()) : std::nullopt;
   });
+  trailing_data_ = reader.get_trailing_data();
 }
 
 void CopyLoader::store_rows(const RowReader& read_input_row) {
@@ -108,6 +111,7 @@ void CopyLoader::store_rows(const RowReader& read_input_row) {
     parsed_rows_.write_varint(*line_number);
     encode_to(parsed_rows_, values);
     check_row(values, *line_number);
+    ++row_count_;
   }
   unread_rows_ = ByteReader(parsed_rows_.get_view());
 }
@@ -153,11 +157,13 @@ Row CopyLoader::to_table_order(Row& values) const {
   return row;
 }
 
-std::optional<CopyLoader::Batch> CopyLoader::read_batch() {
+std::optional<CopyLoader::Batch> CopyLoader::read_batch(bool is_single_statement) {
   Batch batch;
   Row values;
   std::size_t byte_count = 0;
-  while (!is_insert_full(batch.parameters.size(), byte_count) && !unread_rows_.is_at_end()) {
+  while (!unread_rows_.is_at_end() &&
+         (is_single_statement ? batch.lines.size() <= program::kMaxWrittenRows
+                              : !is_insert_full(batch.parameters.size(), byte_count))) {
     batch.lines.push_back(read_row(values).value());
     byte_count += client::get_max_encoded_size(values);
     std::ranges::move(values, std::back_inserter(batch.parameters));
@@ -181,7 +187,8 @@ const std::string& CopyLoader::get_insert_statement(std::size_t row_count) {
 
 std::uint64_t CopyLoader::insert_in_transaction(Transaction& transaction) {
   std::uint64_t row_count = 0;
-  while (auto batch = read_batch()) {
+  // Rules fire at the end of each statement, so they must not see a part of the rows.
+  while (auto batch = read_batch(true)) {
     const auto result = transaction.execute_statement(get_insert_statement(batch->lines.size()),
                                                       std::move(batch->parameters));
     if (std::holds_alternative<Error>(result)) {
@@ -204,7 +211,10 @@ Future<TransactionResult> CopyLoader::start_batch(const Batch& batch,
 
 std::uint64_t CopyLoader::insert_in_batches(const TransactionOptions& options) {
   Progress progress{*this, options};
-  for (auto batch = read_batch(); batch && !progress.first_failure; batch = read_batch()) {
+  const bool fits_transaction = row_count_ <= program::kMaxWrittenRows &&
+                                parsed_rows_.get_view().size() <= program::kMaxWrittenBytes;
+  for (auto batch = read_batch(fits_transaction); batch && !progress.first_failure;
+       batch = read_batch()) {
     Future<TransactionResult> future = start_batch(*batch, options);
     progress.running.emplace_back(std::move(*batch), std::move(future));
     while (progress.running.size() >= kMaxConcurrentBatches) {

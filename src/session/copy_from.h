@@ -19,10 +19,14 @@ class CopyLoader {
   CopyLoader(const CopyLoader&) = delete;
   CopyLoader& operator=(const CopyLoader&) = delete;
 
+  /// What followed the end marker of the input.
+  [[nodiscard]] const std::string& get_trailing_data() const { return trailing_data_; }
+
   /// Call one of the following three, once. The first two return the number of rows stored.
   std::uint64_t insert_in_transaction(Transaction& transaction);
-  /// Each batch of rows is its own transaction, and one that is shed for overload is repeated for
-  /// `options.timeout`. An error's detail says which lines were committed.
+  /// Input within the limits of a transaction is one batch. Each batch is its own transaction, and
+  /// one that is shed for overload is repeated for `options.timeout`. An error's detail says which
+  /// lines were committed.
   std::uint64_t insert_in_batches(const TransactionOptions& options);
   void publish_rows(const program::Catalog& catalog, ReadingPublisher& publisher);
 
@@ -42,7 +46,8 @@ class CopyLoader {
   [[nodiscard]] Row to_table_order(Row& values) const;
   /// Returns the line number, or nullopt after the last row.
   std::optional<std::size_t> read_row(Row& values);
-  std::optional<Batch> read_batch();
+  /// With `is_single_statement`, it ends only beyond the limits of a transaction.
+  std::optional<Batch> read_batch(bool is_single_statement = false);
   const std::string& get_insert_statement(std::size_t row_count);
   Future<TransactionResult> start_batch(const Batch& batch, const TransactionOptions& options);
 
@@ -52,6 +57,8 @@ class CopyLoader {
   /// The line number and values of each row. Encoded, they take about as much memory as their text.
   ByteWriter parsed_rows_;
   ByteReader unread_rows_{{}};
+  std::size_t row_count_ = 0;
+  std::string trailing_data_;
   std::string statement_;
   std::size_t statement_row_count_ = 0;
 };

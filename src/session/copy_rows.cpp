@@ -60,8 +60,24 @@ CopyRowReader::CopyRowReader(std::string_view data, const program::Table& table,
       reader_(data, options) {
   if (options.has_header && reader_.read_record(fields_)) {
     check_field_count();
-    check_header();
+    // Blank lines may precede the header, or be the header.
+    has_unread_record_ = get_line_number() > 1 && has_valid_values();
+    if (!has_unread_record_) {
+      check_header();
+    }
   }
+}
+
+bool CopyRowReader::has_valid_values() {
+  // One value that is not text suffices, so that an invalid one beside it is reported.
+  for (std::size_t index = 0; index < fields_.size(); ++index) {
+    if (table_.columns[columns_[index]].type != Type::kText && fields_[index] &&
+        std::holds_alternative<Value>(program::parse_value(table_.columns[columns_[index]].type,
+                                                           *fields_[index], options_.time_zone))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void CopyRowReader::check_header() const {
@@ -114,7 +130,7 @@ Value CopyRowReader::parse_field(std::size_t index) {
 }
 
 bool CopyRowReader::read_row(Row& row) {
-  if (!reader_.read_record(fields_)) {
+  if (!std::exchange(has_unread_record_, false) && !reader_.read_record(fields_)) {
     return false;
   }
   check_field_count();

@@ -26,8 +26,10 @@ class CopyRowReader {
   /// Stores one value for each column of the input. Returns false at the end of the input.
   bool read_row(Row& row);
   [[nodiscard]] std::size_t get_line_number() const { return reader_.get_line_number(); }
+  [[nodiscard]] std::string_view get_trailing_data() const { return reader_.get_trailing_data(); }
 
  private:
+  [[nodiscard]] bool has_valid_values();
   void check_header() const;
   void check_field_count();
   [[nodiscard]] Value parse_field(std::size_t index);
@@ -38,6 +40,8 @@ class CopyRowReader {
   std::size_t required_field_count_;
   CopyReader reader_;
   CopyFields fields_;
+  /// `fields_` is a row that read_row() has not returned yet.
+  bool has_unread_record_ = false;
 };
 
 }  // namespace firmdb::session

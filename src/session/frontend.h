@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "firmdb/value.h"
+#include "sql/script.h"
 
 namespace firmdb::session {
 
@@ -28,10 +29,16 @@ class Frontend {
 
   /// Returns the whole input of COPY FROM STDIN.
   virtual std::string read_copy_data(std::size_t column_count) = 0;
+  /// Receives what followed the end marker in that input.
+  virtual void unread_copy_data(std::string_view /*rest*/) {}
   /// COPY TO STDOUT calls this, then write_copy_row() for each row, then send_result().
   virtual void begin_copy_output(std::size_t column_count) = 0;
   /// `line` ends with a newline.
   virtual void write_copy_row(std::string_view line) = 0;
+
+  /// Runs a statement on the front end's own objects, such as DEALLOCATE, and sends its result.
+  /// Returns false for any other statement.
+  virtual bool execute_own_statement(const sql::Statement& /*statement*/) { return false; }
 
   /// The counterparts for FORMAT binary, in which a row counts as a line. By default they throw.
   virtual RowReader read_binary_copy_data(const std::vector<ResultColumn>& columns,

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "program/value_text.h"
 #include "session/pg_catalog_schema.h"
 #include "session/sql_error.h"
 #include "sql/parse_tree.h"
@@ -15,6 +16,9 @@ namespace {
 using sql::Node;
 using sql::quote_identifier;
 using enum Type;
+
+/// Summed over all subexpressions.
+constexpr std::size_t kMaxTranslatedBytes = std::size_t{8} << 20U;
 
 struct Fragment {
   std::string text;
@@ -167,8 +171,12 @@ class Translator {
             name == "min" ? argument_type : type};
   }
 
-  /// Gives a parameter the type `type`.
+  /// Gives a parameter or a string literal the type `type`.
   std::string translate_typed(const Node& node, Type type) {
+    if (type == kBoolean && node["sval"]) {
+      const Value value = get_or_throw(program::parse_value(kBoolean, node.get_literal()));
+      return std::get<bool>(value) ? "1" : "0";
+    }
     std::string text = translate_expression(node).text;
     if (node.get_type() == "ParamRef") {
       query_.parameter_types[node["number"].get_integer() - 1] = type > kMaxValue ? kText : type;
@@ -205,7 +213,11 @@ class Translator {
     const std::string_view kind = node["kind"].get_text();
     const std::string_view name = node["name"].get_name();
     const Node right = node["rexpr"];
-    const auto [left, type] = translate_expression(node["lexpr"]);
+    auto [left, type] = translate_expression(node["lexpr"]);
+    if (kind == "AEXPR_OP" && node["lexpr"]["sval"] && name != "||" &&
+        translate_expression(right).type == kBoolean) {
+      left = translate_typed(node["lexpr"], type = kBoolean);
+    }
     if (kind == "AEXPR_OP" && (name == "+" || name == "-")) {
       return {fmt::format("({} {} {})", left, name, translate_typed(right, type)), type};
     }
@@ -216,8 +228,12 @@ class Translator {
                          has_escape ? join_items(right["args"], " ESCAPE ")
                                     : translate_typed(right, kText) + " ESCAPE '\\'");
     } else if (kind == "AEXPR_IN" || (kind == "AEXPR_OP_ANY" && name == "=" && right["elements"])) {
-      rest = fmt::format("{}IN ({})", name == "=" ? "" : "NOT ",
-                         join_items(right["elements"] ? right["elements"] : right));
+      std::vector<std::string> items;
+      for (const Node& item : (right["elements"] ? right["elements"] : right).get_items()) {
+        items.push_back(type == kBoolean ? translate_typed(item, type)
+                                         : translate_expression(item).text);
+      }
+      rest = fmt::format("{}IN ({})", name == "=" ? "" : "NOT ", fmt::join(items, ", "));
     } else if (kind == "AEXPR_OP_ANY" && name == "=") {
       rest = fmt::format("IN (SELECT value FROM json_each({}))", translate_expression(right).text);
     } else if (kind == "AEXPR_OP" && (name == "||" || name.find_first_not_of("<=>") == name.npos)) {
@@ -287,10 +303,17 @@ class Translator {
         {"BoolExpr", &Translator::translate_logical},
         {"NullTest", &Translator::translate_null_test}};
     const auto found = methods.find(node.get_type());
-    return found != methods.end() ? (this->*found->second)(node) : translate_value(node);
+    Fragment fragment =
+        found != methods.end() ? (this->*found->second)(node) : translate_value(node);
+    // Some operands are translated twice, so nesting can double the work at each level.
+    translated_bytes_ += fragment.text.size();
+    sql::check_limit(translated_bytes_, kMaxTranslatedBytes, "size of a translated catalog query",
+                     node.get_position());
+    return fragment;
   }
 
   PgCatalogQuery query_;
+  std::size_t translated_bytes_ = 0;
   /// The columns of the subqueries in FROM, by name.
   std::map<std::string, Type> derived_types_;
 };

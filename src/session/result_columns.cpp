@@ -22,8 +22,7 @@ std::optional<std::vector<std::size_t>> match_result_columns(
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < actual.size() && indexes.size() < described.size(); ++index) {
     const ResultColumn& expected = described[indexes.size()];
-    if (actual[index].type == expected.type &&
-        (actual.size() == described.size() || actual[index].name == expected.name)) {
+    if (actual[index].type == expected.type && actual[index].name == expected.name) {
       indexes.push_back(index);
     }
   }
@@ -48,7 +47,7 @@ void project_result(const std::vector<ResultColumn>& described, ResultSet& resul
 
 void throw_changed_result_error() {
   SqlError error(sqlstate::kFeatureNotSupported,
-                 "DDL has changed the statement's result types; prepare it again");
+                 "DDL has changed the statement's parameter or result types; prepare it again");
   error.routine = "RevalidateCachedQuery";
   throw SqlError(std::move(error));
 }

@@ -9,7 +9,7 @@
 namespace firmdb::session {
 
 /// Returns the indexes of the `described` columns in `actual`, or nullopt unless they are a
-/// subsequence of it. Names count only if `actual` has additional columns.
+/// subsequence of it.
 std::optional<std::vector<std::size_t>> match_result_columns(
     const std::vector<ResultColumn>& described, const std::vector<ResultColumn>& actual);
 

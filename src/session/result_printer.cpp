@@ -1,6 +1,7 @@
 #include "session/result_printer.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -72,7 +73,10 @@ void print_rows(const ResultSet& result, OutputFormat format, std::ostream& outp
 
 void print_error(const SqlError& error, const SourceText& source, std::ostream& output) {
   const std::size_t offset = error.position > 0 ? error.position - 1 : error.statement_offset;
-  const std::string_view prefix = source.text.substr(0, offset);
+  // Makes every line end with a line feed, and keeps the offsets.
+  const std::string text =
+      absl::StrReplaceAll(std::string(source.text), {{"\r\n", " \n"}, {"\r", "\n"}});
+  const std::string_view prefix = std::string_view(text).substr(0, offset);
   const std::size_t line_number = source.first_line_number + std::ranges::count(prefix, '\n');
   if (!source.name.empty()) {
     output << fmt::format("{}:{}: ", source.name, line_number);
@@ -80,7 +84,7 @@ void print_error(const SqlError& error, const SourceText& source, std::ostream& 
   output << fmt::format("ERROR {}: {}\n", error.sqlstate, error.what());
   if (error.position > 0) {
     const std::size_t line_start = prefix.rfind('\n') + 1;
-    std::string line(source.text.substr(line_start, source.text.find('\n', offset) - line_start));
+    std::string line(text.substr(line_start, text.find('\n', offset) - line_start));
     std::ranges::replace(line, '\t', ' ');
     const std::string label = fmt::format("LINE {}: ", line_number);
     output << label << absl::StripTrailingAsciiWhitespace(line) << '\n'

@@ -1,12 +1,9 @@
-// Statement dispatch. session_block.cpp, session_data.cpp and session_settings.cpp have the other
-// methods.
+// Statement dispatch. The files session_*.cpp have the other methods.
 #include "session/session.h"
 
 #include <fmt/format.h>
 
 #include "client/definitions.h"
-#include "session/result_columns.h"
-#include "sql/compiler.h"
 
 namespace firmdb::session {
 namespace {
@@ -56,8 +53,7 @@ std::span<const sql::Statement> find_first_part(std::span<const sql::Statement> 
 
 }  // namespace
 
-template <typename Action>
-void Session::run_in_block(const Action& action) {
+void Session::run_in_block(const std::function<void()>& action) {
   if (get_block_state() == BlockState::kFailed) {
     throw SqlError(sqlstate::kFailedTransaction,
                    "the transaction has aborted; statements are rejected until ROLLBACK");
@@ -111,7 +107,14 @@ void Session::execute_statement(const sql::Statement& statement, Row parameters,
                                 Frontend& frontend) {
   if (statement.kind == StatementKind::kCommit || statement.kind == StatementKind::kRollback) {
     execute_block_end(statement.kind, frontend);
+  } else if (statement.kind == StatementKind::kQuery && block_ && !block_->transaction) {
+    run_in_block([&] {
+      repeat_after_schema_change([&] { dispatch_statement(statement, parameters, frontend); });
+    });
   } else {
+    if (block_ && statement.command_tag == "ROLLBACK TO") {
+      block_->has_refused_rollback_to = true;
+    }
     run_in_block([&] { dispatch_statement(statement, std::move(parameters), frontend); });
   }
 }
@@ -140,10 +143,10 @@ void Session::dispatch_statement(const sql::Statement& statement, Row parameters
       tag = fmt::format("COPY {}", result.affected_row_count);
       break;
     case StatementKind::kBegin:
-      if (block_) {
-        frontend.send_warning("a transaction block is already open");
-      } else {
+      if (!block_) {
         begin_block();
+      } else if (!std::exchange(block_->is_implicit, false)) {
+        frontend.send_warning("a transaction block is already open");
       }
       set_access_mode(statement);
       break;
@@ -155,6 +158,9 @@ void Session::dispatch_statement(const sql::Statement& statement, Row parameters
       result = {describe_statement(statement).columns, {{get_setting(statement.name)}}};
       break;
     default:
+      if (frontend.execute_own_statement(statement)) {
+        return;
+      }
       if (!has_no_effect(statement.command_tag, get_block_state())) {
         throw make_unsupported_error();
       }
@@ -188,52 +194,6 @@ CatalogCache::Timeout Session::get_catalog_timeout() const {
   }
   const CatalogCache::Timeout timeout = settings_.get_deadline();
   return timeout ? std::max(*timeout - description_time_, Duration()) : timeout;
-}
-
-Session::CompiledQuery Session::compile_query(const sql::Statement& statement) {
-  const auto started_at = std::chrono::steady_clock::now();
-  check_no_pending_definitions();
-  CatalogPointer catalog = block_ && block_->transaction_catalog
-                               ? block_->transaction_catalog
-                               : catalogs_.get_catalog(get_catalog_timeout());
-  auto compiled = sql::compile_statement(*catalog, statement.text);
-  if (std::holds_alternative<Error>(compiled)) {
-    catalog = catalogs_.fetch_catalog(get_catalog_timeout());
-    compiled = sql::compile_statement(*catalog, statement.text);
-  }
-  CompiledQuery query{std::move(catalog), get_or_throw(std::move(compiled))};
-  description_time_ += std::chrono::floor<Duration>(std::chrono::steady_clock::now() - started_at);
-  return query;
-}
-
-StatementDescription Session::describe_statement(const sql::Statement& statement) {
-  if (statement.kind == StatementKind::kShow) {
-    return {.columns = {{statement.name, Type::kText}}};
-  }
-  if (statement.kind != StatementKind::kQuery) {
-    return {};
-  }
-  if (const auto query = translate_catalog_query(statement)) {
-    return {query->parameter_types, query->columns};
-  }
-  CompiledQuery query;
-  run_in_block([&] { query = compile_query(statement); });
-  return {query.program->parameter_types, query.program->result_columns,
-          query.catalog->source.version};
-}
-
-void Session::check_description(const sql::Statement& statement, StatementDescription& description,
-                                bool accepts_added_columns) {
-  if (description.catalog_version >= client_.get_catalog_version()) {
-    return;
-  }
-  StatementDescription current = describe_statement(statement);
-  if (!match_result_columns(description.columns, current.columns) ||
-      (!accepts_added_columns && current.columns.size() != description.columns.size())) {
-    throw_changed_result_error();
-  }
-  description.columns = std::move(current.columns);
-  description.catalog_version = current.catalog_version;
 }
 
 }  // namespace firmdb::session

@@ -21,7 +21,12 @@ struct StatementDescription {
   std::vector<Type> parameter_types;
   /// Empty if the statement returns no rows.
   std::vector<ResultColumn> columns;
-  program::CatalogVersion catalog_version = 0;
+  /// program::compute_schema_digest(), or 0 if the description does not depend on the catalog.
+  std::uint64_t schema_digest = 0;
+  /// The client encodes its parameters by `parameter_types`, so DDL must not change them.
+  bool are_parameter_types_final = false;
+  /// The client has been told `columns`, so DDL may at most add to them.
+  bool are_columns_known = false;
 };
 
 class Session {
@@ -33,12 +38,21 @@ class Session {
   /// position is relative to `script`. Consecutive DDL statements are applied atomically.
   void execute_script(std::string_view script, std::span<const sql::Statement> statements,
                       Frontend& frontend);
+  /// Like execute_script(), but as PostgreSQL runs one Query message: the statements form one
+  /// transaction, unless they control the transaction themselves or include DDL.
+  void execute_as_one_query(std::string_view script, std::span<const sql::Statement> statements,
+                            Frontend& frontend);
   void execute_statement(const sql::Statement& statement, Row parameters, Frontend& frontend);
   StatementDescription describe_statement(const sql::Statement& statement);
   /// Throws if DDL has changed the result types of `statement` since `description` was made. If
   /// `accepts_added_columns`, additional columns are stored in `description` instead.
   void check_description(const sql::Statement& statement, StatementDescription& description,
                          bool accepts_added_columns);
+  /// Runs `statement` only if the site's catalog passes check_description(). `get_parameters` is
+  /// called after that has updated `description`.
+  void execute_described(const sql::Statement& statement, StatementDescription& description,
+                         bool accepts_added_columns, const std::function<Row()>& get_parameters,
+                         Frontend& frontend);
 
   /// The time spent in describe_statement() counts against the next transaction's deadline, unless
   /// this is called first because the client has had its reply.
@@ -49,6 +63,10 @@ class Session {
   void begin_block();
   void commit_block(Frontend& frontend);
   void rollback_block(Frontend& frontend);
+  /// Opens a block that the client has not asked for. BEGIN makes it an ordinary one.
+  void begin_implicit_block();
+  /// Commits such a block, or rolls it back if it has failed. Otherwise does nothing.
+  void end_implicit_block(Frontend& frontend);
   /// Aborts an open block after an error that the front end raised itself.
   void fail_block();
 
@@ -61,11 +79,15 @@ class Session {
     Settings settings_after_rollback;
     bool is_read_only = false;
     bool is_failed = false;
+    bool is_implicit = false;
+    /// Drivers hide the error of ROLLBACK TO, so COMMIT must report that the block has failed.
+    bool has_refused_rollback_to = false;
     /// Started by the first statement that needs it.
     std::optional<Transaction> transaction;
     /// Of `transaction`.
     std::chrono::steady_clock::time_point deadline;
-    /// Null, or the catalog when `transaction` started. Its statements do not see later DDL.
+    /// Has the tables and procedures of the site when `transaction` started. Its statements do not
+    /// see later DDL.
     CatalogPointer transaction_catalog;
     /// DDL to apply at COMMIT, and the catalog that it yields.
     std::string definitions;
@@ -81,14 +103,18 @@ class Session {
   };
 
   /// Throws if the block has failed, and fails it if `action` throws.
-  template <typename Action>
-  void run_in_block(const Action& action);
+  void run_in_block(const std::function<void()>& action);
+  /// Runs `action` again with the site's catalog if the site refuses it for having another.
+  void repeat_after_schema_change(const std::function<void()>& action);
   void dispatch_statement(const sql::Statement& statement, Row parameters, Frontend& frontend);
   void execute_block_end(sql::StatementKind kind, Frontend& frontend);
   void execute_setting(const sql::Statement& statement, Frontend& frontend);
   /// Applies READ ONLY or READ WRITE, if `statement` has one, to the open block.
   void set_access_mode(const sql::Statement& statement);
   [[nodiscard]] std::string get_setting(const std::string& name) const;
+  /// The catalog with which the next query runs.
+  CatalogPointer get_query_catalog();
+  std::uint64_t get_schema_digest(const CatalogPointer& catalog);
   CompiledQuery compile_query(const sql::Statement& statement);
   /// Includes the DDL of the open block.
   CatalogPointer get_visible_catalog(const PgCatalogQuery& query);
@@ -115,6 +141,10 @@ class Session {
   PgCatalog pg_catalog_;
   Settings settings_;
   Duration description_time_{};
+  /// Set during execute_described().
+  CatalogPointer statement_catalog_;
+  std::weak_ptr<const program::Catalog> digested_catalog_;
+  std::uint64_t schema_digest_ = 0;
   std::unique_ptr<Block> block_;
 };
 

@@ -15,6 +15,14 @@ namespace {
                  "a transaction block cannot contain both DDL and queries; COMMIT between them");
 }
 
+bool needs_implicit_block(std::span<const sql::Statement> statements) {
+  using enum sql::StatementKind;
+  return statements.size() > 1 && std::ranges::none_of(statements, [](const auto& statement) {
+           return statement.kind == kDefinition || statement.kind == kBegin ||
+                  statement.kind == kCommit || statement.kind == kRollback;
+         });
+}
+
 }  // namespace
 
 BlockState Session::get_block_state() const {
@@ -56,6 +64,32 @@ void Session::rollback_block(Frontend& frontend) {
   }
 }
 
+void Session::begin_implicit_block() {
+  begin_block();
+  block_->is_implicit = true;
+}
+
+void Session::end_implicit_block(Frontend& frontend) {
+  if (block_ && block_->is_implicit) {
+    block_->is_failed ? rollback_block(frontend) : commit_block(frontend);
+  }
+}
+
+void Session::execute_as_one_query(std::string_view script,
+                                   std::span<const sql::Statement> statements, Frontend& frontend) {
+  if (!block_ && needs_implicit_block(statements)) {
+    begin_implicit_block();
+  }
+  try {
+    execute_script(script, statements, frontend);
+  } catch (const SqlError&) {
+    fail_block();
+    end_implicit_block(frontend);
+    throw;
+  }
+  end_implicit_block(frontend);
+}
+
 void Session::fail_block() {
   if (block_) {
     block_->is_failed = true;
@@ -73,7 +107,12 @@ void Session::execute_block_end(sql::StatementKind kind, Frontend& frontend) {
   } else if (is_commit) {
     commit_block(frontend);
   } else {
+    const bool is_failure_hidden = block_->has_refused_rollback_to;
     rollback_block(frontend);
+    if (is_failure_hidden && kind == sql::StatementKind::kCommit) {
+      throw SqlError(sqlstate::kTransactionRollback,
+                     "the whole block was rolled back, because ROLLBACK TO is not supported");
+    }
   }
   frontend.send_result(is_commit ? "COMMIT" : "ROLLBACK", {});
 }
@@ -82,9 +121,10 @@ Transaction& Session::get_transaction() {
   FIRMDB_ASSERT(block_);
   check_no_pending_definitions();
   if (!block_->transaction) {
+    block_->transaction_catalog = get_query_catalog();
     TransactionOptions options = make_transaction_options(kDefaultBlockDeadline);
     options.is_read_only = block_->is_read_only;
-    block_->transaction_catalog = catalogs_.find_current_catalog();
+    options.schema_digest = get_schema_digest(block_->transaction_catalog);
     block_->deadline =
         options.start_time.value_or(std::chrono::steady_clock::now()) + options.timeout;
     block_->transaction.emplace(client_, options);

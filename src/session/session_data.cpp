@@ -32,6 +32,7 @@ ResultSet Session::execute_query(const sql::Statement& statement, Row parameters
   }
   TransactionOptions options = make_transaction_options(kDefaultStatementDeadline);
   options.is_read_only = statement.is_read_only || is_read_only();
+  options.schema_digest = statement_catalog_ ? get_schema_digest(statement_catalog_) : 0;
   TransactionResult result =
       BlockingClient(client_).execute_sql(statement.text, std::move(parameters), options);
   if (result.decision.status != Status::kCommitted) {
@@ -43,8 +44,15 @@ ResultSet Session::execute_query(const sql::Statement& statement, Row parameters
 std::uint64_t Session::execute_copy(sql::CopyOptions options, Frontend& frontend) {
   options.time_zone = settings_.get_time_zone();
   check_no_pending_definitions();
-  const CatalogPointer catalog = catalogs_.fetch_catalog();
-  const auto table = catalogs_.get_table(options.table);
+  CatalogPointer catalog = catalogs_.fetch_catalog(get_catalog_timeout());
+  auto table = catalogs_.get_table(options.table, get_catalog_timeout());
+  if (options.is_from && table->kind != program::TableKind::kReading && block_ &&
+      block_->transaction) {
+    // The block's INSERT does not see the columns that were added since it started.
+    if (const program::Table* known = block_->transaction_catalog->find_table(options.table)) {
+      table = {block_->transaction_catalog, known};
+    }
+  }
   if (!options.is_from) {
     if (block_ && block_->transaction) {
       frontend.send_warning("COPY TO reads committed rows at its own snapshot, outside the block");
@@ -59,6 +67,7 @@ std::uint64_t Session::execute_copy(sql::CopyOptions options, Frontend& frontend
                 client_, *table, options,
                 frontend.read_binary_copy_data(columns, count_required_fields(*table, options)))
           : CopyLoader(client_, *table, options, frontend.read_copy_data(columns.size()));
+  frontend.unread_copy_data(loader.get_trailing_data());
   if (table->kind != program::TableKind::kReading) {
     return block_ ? loader.insert_in_transaction(get_transaction())
                   : loader.insert_in_batches(settings_.make_options(kDefaultStatementDeadline));

@@ -80,7 +80,8 @@ ResultSet Session::execute_with_settings(const sql::Statement& statement, Row pa
     check_writable();
   }
   const absl::TimeZone zone = settings_.get_time_zone();
-  if (zone == absl::UTCTimeZone() || !may_have_local_times(statement.text)) {
+  // An assignment in a DO block can cast text without naming a type.
+  if (zone == absl::UTCTimeZone() || (command != "DO" && !may_have_local_times(statement.text))) {
     return execute_query(statement, std::move(parameters), frontend);
   }
   // The time to compile counts against this statement only.

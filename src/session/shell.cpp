@@ -15,20 +15,22 @@ namespace {
 
 constexpr std::size_t kMaxPendingBytes = std::size_t{64} << 20U;
 
-/// Reads a line that ends with LF, CRLF or CR.
+/// Reads a line and its end, LF, CRLF or CR, which may be part of a quoted value.
 bool read_line(std::istream& input, std::string& line) {
   line.clear();
   std::streambuf& buffer = *input.rdbuf();
   for (int character = buffer.sbumpc(); character != EOF; character = buffer.sbumpc()) {
-    if (character == '\r' && buffer.sgetc() == '\n') {
-      continue;
-    }
-    if (character == '\r' || character == '\n' || line.size() > kMaxCopyBytes) {
+    line += static_cast<char>(character);
+    if (character == '\n' || (character == '\r' && buffer.sgetc() != '\n') ||
+        line.size() > kMaxCopyBytes) {
       return true;
     }
-    line += static_cast<char>(character);
   }
-  return !line.empty();
+  if (line.empty()) {
+    return false;
+  }
+  line += '\n';
+  return true;
 }
 
 enum class TextEnd : std::uint8_t { kBetweenStatements, kInStatement, kInQuotes, kAfterError };
@@ -54,7 +56,7 @@ Shell::Shell(Client& client, ShellStreams streams, OutputFormat format)
 
 bool Shell::run_command(const std::string& command) {
   std::istringstream lines(command);
-  return run_input({lines, streams_.input});
+  return run_input({.lines = lines, .copy_data = streams_.input, .is_one_query = true});
 }
 
 bool Shell::run_script(std::istream& script, std::string_view name) {
@@ -117,7 +119,7 @@ void Shell::handle_line(const std::string& line) {
     }
     has_quit_ = input.is_interactive && trimmed == "\\q";
   }
-  input.pending.append(line).push_back('\n');
+  input.pending.append(line);
   if (program::find_invalid_utf8(line)) {
     throw SqlError(sqlstate::kSyntaxError,
                    fmt::format("line {} is not UTF-8 text; save the file with that encoding",
@@ -129,7 +131,8 @@ void Shell::handle_line(const std::string& line) {
   }
   // A script runs at its end, so that a syntax error runs none of it, or where COPY data may start.
   input.mentions_stdin =
-      input.mentions_stdin || absl::StrContains(absl::AsciiStrToLower(line), "stdin");
+      input.mentions_stdin ||
+      (!input.is_one_query && absl::StrContains(absl::AsciiStrToLower(line), "stdin"));
   if (!absl::StrContains(line, ';') || !(input.is_interactive || input.mentions_stdin)) {
     return;
   }
@@ -146,7 +149,12 @@ void Shell::handle_line(const std::string& line) {
 }
 
 void Shell::run_pending_statements() {
-  session_.execute_script(input_->pending, get_or_throw(sql::split_script(input_->pending)), *this);
+  const auto statements = get_or_throw(sql::split_script(input_->pending));
+  if (input_->is_one_query) {
+    session_.execute_as_one_query(input_->pending, statements, *this);
+  } else {
+    session_.execute_script(input_->pending, statements, *this);
+  }
   clear_pending_text();
 }
 
@@ -190,6 +198,9 @@ std::string Shell::read_copy_data(std::size_t /*column_count*/) {
   std::string data;
   std::istream& source = copy_file_ != nullptr ? *copy_file_ : input_->copy_data;
   if (&source != &input_->lines) {
+    if (copy_file_ == nullptr) {
+      data = std::exchange(unread_input_, {});
+    }
     std::array<char, 1U << 16U> chunk{};
     while (source.read(chunk.data(), chunk.size()).gcount() > 0) {
       append_copy_data(data, {chunk.data(), static_cast<std::size_t>(source.gcount())});
@@ -199,10 +210,18 @@ std::string Shell::read_copy_data(std::size_t /*column_count*/) {
     }
     return data;
   }
-  for (std::string line; line != "\\." && read_line(source, line); ++input_->line_count) {
-    append_copy_data(data, line + '\n');
+  for (std::string line;
+       line.substr(0, line.find_first_of("\r\n")) != "\\." && read_line(source, line);
+       ++input_->line_count) {
+    append_copy_data(data, line);
   }
   return data;
+}
+
+void Shell::unread_copy_data(std::string_view rest) {
+  if (copy_file_ == nullptr && &input_->copy_data != &input_->lines) {
+    unread_input_ = rest;
+  }
 }
 
 void Shell::begin_copy_output(std::size_t /*column_count*/) {

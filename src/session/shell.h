@@ -39,6 +39,8 @@ class Shell : private Frontend {
     std::istream& copy_data;
     std::string_view name;
     bool is_interactive = false;
+    /// Its statements form one transaction, like those of one query to the gateway.
+    bool is_one_query = false;
     std::string pending;
     std::size_t first_pending_line = 1;
     std::size_t line_count = 0;
@@ -47,6 +49,7 @@ class Shell : private Frontend {
   };
 
   bool run_input(Input input);
+  /// `line` includes its line end.
   void handle_line(const std::string& line);
   void run_pending_statements();
   void clear_pending_text();
@@ -58,6 +61,7 @@ class Shell : private Frontend {
   void send_result(std::string command_tag, ResultSet result) override;
   void send_warning(const std::string& message) override;
   std::string read_copy_data(std::size_t column_count) override;
+  void unread_copy_data(std::string_view rest) override;
   void begin_copy_output(std::size_t column_count) override;
   void write_copy_row(std::string_view line) override;
 
@@ -68,6 +72,8 @@ class Shell : private Frontend {
   Input* input_ = nullptr;
   /// The file of a running \copy.
   std::iostream* copy_file_ = nullptr;
+  /// What followed the end marker when a COPY read all of the standard input.
+  std::string unread_input_;
   bool is_copying_to_output_ = false;
   bool has_quit_ = false;
 };

@@ -38,6 +38,7 @@ constexpr StatementClass kClasses[] = {
     {"DeallocateStmt", "", kOther, "DEALLOCATE"},
     {"TransactionStmt", "TRANS_STMT_SAVEPOINT", kOther, "SAVEPOINT"},
     {"TransactionStmt", "TRANS_STMT_RELEASE", kOther, "RELEASE"},
+    {"TransactionStmt", "TRANS_STMT_ROLLBACK_TO", kOther, "ROLLBACK TO"},
     {"UnlistenStmt", "", kOther, "UNLISTEN"},
     {"DiscardStmt", "", kOther, "DISCARD"},
 };

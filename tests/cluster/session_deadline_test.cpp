@@ -56,7 +56,11 @@ TEST_F(SessionDeadlineTest, LaterStatementOfABlockGetsNoNewCatalogTimeout) {
   sql_session.begin_block();
   sql_session.execute_statement(statements.front(), {}, frontend);
   std::this_thread::sleep_for(std::chrono::seconds(3));
-  EXPECT_THROW(sql_session.describe_statement(statements.front()), session::SqlError);
+  // COPY is the only statement of a block that fetches the catalog again.
+  const auto copy = session::get_or_throw(sql::split_script("COPY missing FROM STDIN"));
+  EXPECT_THAT(
+      [&] { sql_session.execute_statement(copy.front(), {}, frontend); },
+      testing::ThrowsMessage<session::SqlError>(testing::HasSubstr("catalog before the deadline")));
 }
 
 }  // namespace

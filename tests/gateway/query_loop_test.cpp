@@ -62,6 +62,16 @@ TEST(QueryLoopTest, DeadlineLeavesTimeForTheFrontEnd) {
   EXPECT_EQ(client.get_last_timeout(), std::chrono::milliseconds(19));
 }
 
+TEST(QueryLoopTest, PreparationThatWasFlushedDoesNotSpendALaterDeadline) {
+  EchoClient client;
+  exchange_messages({make_query("SET deadline = '3s'"),
+                     make_parse("SELECT 1"),
+                     {'H', ""},
+                     make_query("SELECT 2")},
+                    client);
+  EXPECT_EQ(client.get_last_timeout(), std::chrono::milliseconds(2998));
+}
+
 TEST(QueryLoopTest, RowLimitSuspendsPortal) {
   EXPECT_EQ(exchange_messages({make_parse("SELECT $3::text || $2::text || $1::text"),
                                make_bind(3),

@@ -2,7 +2,7 @@
 set(FIRMDB_JDBC_JAR /usr/share/java/postgresql.jar CACHE FILEPATH "The PostgreSQL JDBC driver")
 
 set(suites sql_command postgres_tools psycopg cluster_option session_settings python_drivers)
-list(APPEND suites join_check large_table login)
+list(APPEND suites join_check large_table login driver_values statement_description)
 if(TARGET firmdb_python)
   list(APPEND suites python_package python_exit unreachable_site alter_table lost_site event_log)
   list(APPEND suites python_robustness)

@@ -65,7 +65,10 @@ class PythonDriversTest(GatewayTestCase):
         self.assertEqual(self.query_csv("SELECT id, load_kw FROM feeder WHERE site = 1"), ["1,7"])
 
     def test_rollback_to_savepoint_fails_block(self) -> None:
-        with self.engine.begin() as connection:
+        with (
+            self.assertRaisesRegex(sa.exc.OperationalError, "whole block was rolled back"),
+            self.engine.begin() as connection,
+        ):
             with connection.begin_nested():
                 connection.exec_driver_sql("INSERT INTO feeder (site, id) VALUES (2, 1)")
             with self.assertRaises(sa.exc.NotSupportedError):
