@@ -3,6 +3,7 @@
 #include "base/assert.h"
 #include "program/lookups.h"
 #include "program/operators.h"
+#include "program/record_fields.h"
 #include "program/subquery.h"
 #include "program/template_recorder.h"
 #include "program/value_text.h"
@@ -39,12 +40,8 @@ Datum evaluate_logical(Execution& execution, const Expression& expression, const
     const Datum value = evaluate_lazily(execution, *operand, row);
     if (execution.error && result.is_symbolic()) {
       // The error counts only if the earlier operands do not short-circuit.
-      std::optional<Error> error = std::exchange(execution.error, std::nullopt);
-      result = resolve_datum(execution, result);
-      if (result.is_unknown() || result.is_boolean(absorbing_value)) {
-        return result;
-      }
-      execution.error = std::move(error);
+      execution.is_error_speculative = true;
+      return make_unknown();
     }
     if (value.is_boolean(!absorbing_value)) {
       continue;
@@ -99,6 +96,8 @@ Datum evaluate_coalesce(Execution& execution, const ExpressionList& operands, co
       return execution.store->get_lookups().joined_row[expression.index];
     case Operation::kSubquery:
       return evaluate_subquery(execution, static_cast<const Subquery&>(expression), row);
+    case Operation::kRecordField:
+      return evaluate_record_field(execution, expression);
     default:
       return evaluate_context_function(execution, expression.operation);
   }

@@ -27,6 +27,8 @@ using RowList = absl::InlinedVector<RowView, 8>;
 
 /// The first failure is kept in `error`. A function that fails returns an unknown datum, which
 /// propagates like one that awaits a row, so callers need no separate error path.
+/// Invariant: a run that reads rows never clears `error`, because its caches and effects have been
+/// incomplete since the failure.
 struct Execution {
   /// Null while a constant, a published row or a rule on a reading table is evaluated.
   const ExecutionContext* context = nullptr;
@@ -39,7 +41,13 @@ struct Execution {
   /// The variables of the running procedure.
   Datum* variables = nullptr;
   std::optional<Error> error;
+  /// `error` may not occur in a run without intents, which then decides.
+  bool is_error_speculative = false;
   std::optional<AwaitedReading> awaited_reading;
+  /// See ExecutionResult.
+  bool is_snapshot_outdated = false;
+  /// A query or an operand was unknown, so the effects or the result are incomplete.
+  bool has_unknown_value = false;
   /// Control flow depends on an unknown value, so no further statement runs.
   bool is_suspended = false;
   /// Some datum of this run is symbolic, so evaluating an expression may request a row.
@@ -89,7 +97,8 @@ struct Execution {
   }
 
   void check_written_rows(std::size_t row_count) {
-    if (row_count > kMaxWrittenRows) [[unlikely]] {
+    if (row_count > kMaxWrittenRows && !error) [[unlikely]] {
+      is_error_speculative = has_symbols;  // The row of an intent may not exist.
       set_error(Reason::kLimitExceeded,
                 "transaction writes more than {} rows; use COPY outside a transaction block, or "
                 "split it by key ranges",

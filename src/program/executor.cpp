@@ -1,6 +1,5 @@
 #include "program/executor.h"
 
-#include "base/assert.h"
 #include "base/codec.h"
 #include "program/guards.h"
 #include "program/interpreter.h"
@@ -44,6 +43,11 @@ void charge_earlier_effects(Execution& execution) {
   for (const Trigger& trigger : execution.effects->triggers) {
     execution.trigger_bytes += encode_bytes(trigger).size();
   }
+  for (const Invocation& child : execution.effects->deferred) {
+    for (const Value& argument : child.arguments) {
+      execution.trigger_bytes += sizeof(std::int64_t) + to_datum(argument).text_bytes;
+    }
+  }
 }
 
 template <typename Body>
@@ -60,14 +64,20 @@ ExecutionResult run_execution(const ExecutionContext& context, ReadSource& sourc
   charge_earlier_effects(execution);
   body(execution);
   finalize_readings(execution);
+  // Invariant: a run completes only if it has run every statement on known values.
+  if (!store.has_pending_reads() && (execution.is_suspended || execution.has_unknown_value)) {
+    execution.set_error(Reason::kDataError,
+                        "internal error: a value is unknown, although no read is pending");
+  }
   if (store.has_pending_reads()) {
     // An error is not final yet: the missing rows may cause an earlier one, or avoid it.
     outcome.status = ExecutionStatus::kNeedsRows;
   } else if (execution.error) {
     outcome = {ExecutionStatus::kFailed, std::move(*execution.error),
                std::move(execution.awaited_reading)};
-  } else {
-    FIRMDB_ASSERT(!execution.is_suspended);
+    outcome.is_snapshot_outdated = execution.is_snapshot_outdated;
+    outcome.is_error_speculative =
+        execution.is_error_speculative && execution.step_count <= execution.max_steps;
   }
   outcome.step_count = execution.step_count;
   outcome.needs_paging = execution.needs_paging;
@@ -113,8 +123,9 @@ ExecutionResult execute_program(const Program& program, const Row& arguments,
   Effects initial_effects = can_assume ? effects : Effects{};
 
   ExecutionResult outcome = run_program(program, arguments, context, source, effects);
-  if (outcome.status == ExecutionStatus::kFailed && can_assume && has_assumptions(effects) &&
-      outcome.error.reason != Reason::kLimitExceeded) {
+  if (outcome.status == ExecutionStatus::kFailed && can_assume &&
+      (outcome.is_error_speculative ||
+       (has_assumptions(effects) && outcome.error.reason != Reason::kLimitExceeded))) {
     // The error was reached under assumptions that may not hold. An exact run finds the first one.
     ExecutionContext exact_context = context;
     exact_context.use_intents = false;

@@ -91,6 +91,13 @@ struct ExecutionContext {
   WallTime started_at;
   /// A reading is fresh if it expires after this time.
   WallTime fresh_after;
+  /// The part of `fresh_after` that is time for the commit.
+  Duration freshness_margin{};
+  /// How long ago the rows were requested. A newer sample may have replaced one that has expired
+  /// since then, so a scan with is_fresh() fails instead of skipping it.
+  Duration snapshot_age{};
+  /// It skips such a reading nevertheless, unless over half of its `valid_for` was left.
+  bool skips_recent_expiries = false;
   /// A scan that does not skip stale readings needs them to stay fresh this much longer.
   Duration extra_freshness{};
   /// If true, updates and conditions become assignments and guards where possible, assuming that
@@ -106,6 +113,8 @@ struct ExecutionContext {
   PagedScans* paged_scans = nullptr;
   /// The site's latest version, unless that is `catalog`. A shorter `valid_for` in it applies.
   std::shared_ptr<const Catalog> newer_catalog;
+  /// From the sites that were read, where those have a later version. They apply in the same way.
+  std::vector<TableValidity> newer_validities;
   /// Null unless the transaction has a hold-off.
   std::shared_ptr<const FiringOptions> firing_options;
   /// Sorted. A scan with is_reachable() reads nothing at these sites.
@@ -134,6 +143,10 @@ struct ExecutionResult {
   std::size_t step_count = 0;
   /// The run would get further with ExecutionContext::paged_scans.
   bool needs_paging = false;
+  /// It failed with kStaleReading because of ExecutionContext::snapshot_age.
+  bool is_snapshot_outdated = false;
+  /// It failed, but might not with ExecutionContext::use_intents set to false.
+  bool is_error_speculative = false;
 };
 
 /// Checks privileges, coerces `arguments` (untrusted) and runs `program`, adding to `effects`.

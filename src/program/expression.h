@@ -30,6 +30,8 @@ enum class Operation : std::uint8_t {
   kJoinedColumn,
   /// The node is a Subquery.
   kSubquery,
+  /// Operands: the variable of a field that may be absent or have another type, and its name.
+  kRecordField,
 
   kAnd,
   kOr,

@@ -157,7 +157,8 @@ bool add_guards(Execution& execution, Datum condition, bool expected, const Rais
   }
   std::optional<std::string> text = format_raise_message(execution, raise);
   if (!text) {
-    execution.error.reset();  // An argument's error counts only if the RAISE is reached.
+    // An argument's error counts only if the RAISE is reached.
+    execution.is_error_speculative = execution.error.has_value();
     return false;
   }
   const auto message = std::make_shared<const std::string>(std::move(*text));

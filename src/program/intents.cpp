@@ -169,8 +169,8 @@ bool try_update_lazily(Execution& execution, const Query& query, RowHandle& row,
   const bool has_outputs = is_intent && !query.outputs.empty();
   Datum* const outputs = has_outputs ? evaluate_returning(execution, query, row, cells) : nullptr;
   if (!is_intent || execution.error) {
-    // An error counts only if the row exists, in which case the exact update repeats it.
-    execution.error.reset();
+    // An error counts only if the row exists.
+    execution.is_error_speculative = execution.error.has_value();
     execution.effects->guards.resize(guard_count);
     return false;
   }

@@ -7,6 +7,8 @@
 #include "program/operators.h"
 #include "program/queries.h"
 #include "program/readings.h"
+#include "program/record_fields.h"
+#include "program/row_store.h"
 #include "program/rule_arming.h"
 #include "program/triggers.h"
 
@@ -149,10 +151,12 @@ class Interpreter {
     if (!require_known(result.found)) {
       return;
     }
+    clear_record(execution_, *loop.query);
     for (const Slot target : loop.targets) {
       execution_.variables[target] = {};
     }
     for (const RowView& row : result.rows) {
+      clear_record(execution_, *loop.query);
       assign_variables(execution_, loop.targets, row.cells);
       if (!run_block(loop.block)) {
         break;
@@ -195,6 +199,13 @@ Datum* bind_arguments(Execution& execution, const Program& program, const Row& a
   }
   for (std::size_t index = 0; index < arguments.size() && !execution.error; ++index) {
     const Parameter& parameter = program.code->parameters[index];
+    if (const Datum value = to_datum(arguments[index]);
+        parameter.rejects_other_types && !value.is_null() && value.kind != DatumKind::kText) {
+      execution.set_error(Reason::kInvalidRequest,
+                          "the type of {0} cannot be inferred, and its value is not text; add a "
+                          "cast, as in {0}::float8",
+                          parameter.name);
+    }
     variables[kFirstParameterSlot + index] =
         coerce_value(execution, arguments[index], parameter.type, parameter.name);
   }
@@ -210,6 +221,10 @@ void run_code(Execution& execution, const Code& code, Datum* variables) {
   }
   const std::vector<ReadingUse>& readings = execution.effects->readings;
   const std::size_t first_reading_index = readings.size();
+  if (code.max_sample_spread) {
+    // A subquery with a cached result would not record its readings again.
+    execution.store->end_statement();
+  }
   Datum* const caller_variables = std::exchange(execution.variables, variables);
   ++execution.call_depth;
   Interpreter(execution).run_statements(code.body);

@@ -33,21 +33,33 @@ class MatchFinder {
     if (candidates_ == nullptr || !*candidates_) {
       return false;
     }
+    // The key filter may depend on the joined row.
+    for (const ReadRequest& request : (*candidates_)->missing_readings) {
+      if (execution_.charge_steps(1)) {
+        report_missing_reading(execution_, join_.scan, request);
+      }
+    }
     const RowView no_row;
     const Datum* const keys = evaluate_for_rows(execution_, join_.joined_keys, {&no_row, 1});
     if (keys == nullptr) {
       return false;
     }
-    const auto entry = (*candidates_)->find(make_hash_key({keys, join_.joined_keys.size()}));
-    if (entry != (*candidates_)->end()) {
+    const auto& rows_by_key = (*candidates_)->rows_by_key;
+    const auto entry = rows_by_key.find(make_hash_key({keys, join_.joined_keys.size()}));
+    if (entry != rows_by_key.end()) {
       matches.assign(entry->second.begin(), entry->second.end());
     }
     return execution_.charge_steps(matches.size()) && filter_rows(execution_, join_.scan, matches);
   }
 
  private:
-  /// The rows of one ReadPlan by their Join::table_keys; nullopt if they are unknown.
-  using Candidates = std::optional<absl::flat_hash_map<Bytes, absl::InlinedVector<RowView, 1>>>;
+  struct FetchedPlan {
+    /// By their Join::table_keys.
+    absl::flat_hash_map<Bytes, absl::InlinedVector<RowView, 1>> rows_by_key;
+    std::vector<ReadRequest> missing_readings;
+  };
+  /// nullopt if the rows are unknown.
+  using Candidates = std::optional<FetchedPlan>;
 
   const Candidates* find_or_read_candidates() {
     ReadPlan plan;
@@ -67,22 +79,24 @@ class MatchFinder {
 
   Candidates read_candidates(const ReadPlan& plan) {
     RowList rows;
-    if (fetch_plan(execution_, join_.scan, plan, false, rows) != FetchStatus::kComplete) {
+    FetchedPlan fetched;
+    if (fetch_plan(execution_, join_.scan, plan, false, rows, &fetched.missing_readings) !=
+            FetchStatus::kComplete ||
+        (join_.table_filter != nullptr && !filter_rows(execution_, *join_.table_filter, rows))) {
       return std::nullopt;
     }
     const Datum* keys = evaluate_for_rows(execution_, join_.table_keys, rows);
     if (keys == nullptr) {
       return std::nullopt;
     }
-    Candidates candidates(std::in_place);
     for (const RowView& row : rows) {
       const std::span key(keys, join_.table_keys.size());
       keys += key.size();
       if (std::ranges::none_of(key, &Datum::is_null)) {
-        (*candidates)[make_hash_key(key)].push_back(row);
+        fetched.rows_by_key[make_hash_key(key)].push_back(row);
       }
     }
-    return candidates;
+    return fetched;
   }
 
   Execution& execution_;

@@ -1,9 +1,11 @@
 #include "program/key_ranges.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "program/evaluator.h"
 #include "program/key.h"
+#include "program/operators.h"
 #include "program/template_recorder.h"
 
 namespace firmdb::program {
@@ -18,22 +20,46 @@ KeyStatus get_key_status(Datum value) {
   return value.is_null() ? KeyStatus::kMatchesNothing : KeyStatus::kValid;
 }
 
-KeyStatus append_value(Execution& execution, const Expression* expression, Key& key) {
-  if (expression == nullptr) {
-    return KeyStatus::kValid;
+/// Several bigints are equal to such a value when they are compared with it.
+bool is_imprecise_integer(Datum value) {
+  return value.kind == DatumKind::kDouble && std::abs(value.real) >= 0x1p53;
+}
+
+/// Converts a number that an integer column is compared with. Returns NULL if no integer equals it.
+Datum to_integer_key(Execution& execution, Datum value) {
+  if (value.kind != DatumKind::kDouble && value.kind != DatumKind::kNumeric) [[likely]] {
+    return value;
   }
-  const Datum value = evaluate_exactly(execution, *expression);
+  const std::optional<std::int64_t> integer = to_exact_integer(execution, value);
+  return integer ? make_integer(*integer) : Datum{};
+}
+
+KeyStatus append_datum(Execution& execution, Datum value, Key& key) {
   execution.step_count += value.text_bytes / kBytesPerStep;
   append_key_column(key, value);
   return get_key_status(value);
+}
+
+KeyStatus append_value(Execution& execution, const Expression* expression, Key& key) {
+  return expression == nullptr
+             ? KeyStatus::kValid
+             : append_datum(execution, evaluate_exactly(execution, *expression), key);
 }
 
 KeyStatus evaluate_range(Execution& execution, const Table& table, const KeyPattern& pattern,
                          KeyRange& range) {
   append_table_prefix(range.begin, table.id);
   KeyStatus status = KeyStatus::kValid;
-  for (const Expression* value : pattern.prefix) {
-    status = std::max(status, append_value(execution, value, range.begin));
+  for (std::size_t index = 0; index < pattern.prefix.size(); ++index) {
+    Datum value = evaluate_exactly(execution, *pattern.prefix[index]);
+    if (is_integer_type(table.columns[table.key_columns[index]].type)) {
+      if (is_imprecise_integer(value)) [[unlikely]] {
+        range.end = make_prefix_end(range.begin);  // Scan::key_filter has the comparison too.
+        return status;
+      }
+      value = to_integer_key(execution, value);
+    }
+    status = std::max(status, append_datum(execution, value, range.begin));
   }
   if (pattern.prefix.size() == table.key_columns.size()) {
     return status;
@@ -87,7 +113,7 @@ KeyStatus assign_site_range(Execution& execution, const KeyPattern& pattern, Rea
 /// Sets the site of the last read of `plan`.
 KeyStatus assign_site(Execution& execution, const Scan& scan, const KeyPattern& pattern,
                       ReadPlan& plan) {
-  const Datum site = evaluate_exactly(execution, *pattern.site);
+  const Datum site = to_integer_key(execution, evaluate_exactly(execution, *pattern.site));
   if (site.kind != DatumKind::kInteger) {
     return get_key_status(site);
   }
@@ -97,7 +123,7 @@ KeyStatus assign_site(Execution& execution, const Scan& scan, const KeyPattern& 
   if (site.integer >= 0 && site.integer < execution.context->site_count) {
     return KeyStatus::kValid;
   }
-  if (read.is_named && scan.table->kind == TableKind::kReading && !scan.skips_stale_readings) {
+  if (read.is_named && scan.requires_readings()) {
     execution.set_error(Reason::kStaleReading, "reading of {} is missing: site {} does not exist",
                         scan.table->name, site.integer);
   }
@@ -109,15 +135,22 @@ bool precedes(const PlannedRead& left, const PlannedRead& right) {
          std::tie(right.request.site, right.request.range.begin);
 }
 
-void merge_overlapping_reads(ReadPlan& plan) {
+void merge_overlapping_reads(const Scan& scan, ReadPlan& plan) {
   if (!std::ranges::is_sorted(plan, precedes)) {
     std::ranges::sort(plan, precedes);
   }
+  ReadPlan covered_reads;
   std::size_t last_index = 0;
   for (std::size_t index = 1; index < plan.size(); ++index) {
     ReadRequest& last = plan[last_index].request;
     const ReadRequest& next = plan[index].request;
     if (last.site == next.site && last.range.contains(next.range.begin)) {
+      const bool is_range = !last.range.is_point() || !next.range.is_point();
+      for (const PlannedRead* read : {&plan[last_index], &plan[index]}) {
+        if (is_range && read->is_named && scan.requires_readings()) {
+          covered_reads.push_back({read->request, true, true});
+        }
+      }
       last.range.end = std::max(last.range.end, next.range.end);
       plan[last_index].is_named =
           last.range.is_point() && (plan[last_index].is_named || plan[index].is_named);
@@ -126,6 +159,7 @@ void merge_overlapping_reads(ReadPlan& plan) {
     }
   }
   plan.resize(last_index + 1);
+  plan.insert(plan.end(), covered_reads.begin(), covered_reads.end());
 }
 
 void remove_skipped_sites(std::span<const SiteId> skipped_sites, ReadPlan& plan) {
@@ -140,6 +174,10 @@ void remove_skipped_sites(std::span<const SiteId> skipped_sites, ReadPlan& plan)
 bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan) {
   if (execution.recorder != nullptr) {
     return execution.recorder->record_scan(scan, plan);
+  }
+  if (const Datum holds = evaluate_filter(execution, scan.precondition, nullptr);
+      !holds.is_boolean(true)) {
+    return holds.is_known();
   }
   for (const KeyPattern& pattern : scan.patterns) {
     ReadRequest& request = plan.emplace_back().request;
@@ -158,7 +196,7 @@ bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan) {
     }
   }
   if (plan.size() > 1) {
-    merge_overlapping_reads(plan);
+    merge_overlapping_reads(scan, plan);
   }
   if (scan.skips_unreachable_sites) [[unlikely]] {
     remove_skipped_sites(execution.context->skipped_sites, plan);

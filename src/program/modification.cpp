@@ -22,6 +22,7 @@ class Modification {
     const bool is_known = query_.kind == QueryKind::kInsert ? insert_rows() : modify_rows(is_lazy);
     if (!is_known) {
       result_.found = make_unknown();
+      execution_.has_unknown_value = true;
       execution_.store->mark_unknown(table_);
     }
     execution_.store->end_statement();
@@ -32,11 +33,18 @@ class Modification {
   }
 
  private:
+  /// Fails early if each of `row_count` rows is a write, and they are too many.
+  void check_inserted_rows(std::size_t row_count) {
+    if (query_.conflict_action != ConflictAction::kIgnore && query_.scan.filter == nullptr) {
+      execution_.check_written_rows(row_count);
+    }
+  }
+
   bool insert_rows() {
     if (query_.source) {
       return insert_selected_rows();
     }
-    execution_.check_written_rows(query_.rows.size());
+    check_inserted_rows(query_.rows.size());
     const std::size_t first_step = execution_.step_count;
     bool is_known = true;
     for (const ExpressionList& values : query_.rows) {
@@ -54,7 +62,7 @@ class Modification {
     if (selected.found.is_unknown()) {
       return false;
     }
-    execution_.check_written_rows(selected.rows.size());
+    check_inserted_rows(selected.rows.size());
     const std::size_t first_step = execution_.step_count;
     const ExpressionList& values = query_.rows.front();
     bool is_known = true;

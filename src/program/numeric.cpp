@@ -175,6 +175,23 @@ int compare_numerics(Datum left, Datum right) {
                         make_double(get_non_finite_value(right)));
 }
 
+std::optional<std::int64_t> to_exact_integer(Execution& execution, Datum value) {
+  if (value.kind == DatumKind::kInteger) {
+    return value.integer;
+  }
+  if (value.kind == DatumKind::kDouble) {
+    const bool is_exact =
+        value.real == std::trunc(value.real) && value.real >= -0x1p63 && value.real < 0x1p63;
+    return is_exact ? std::optional(static_cast<std::int64_t>(value.real)) : std::nullopt;
+  }
+  Execution conversion;
+  const Datum integer = cast_from_numeric(conversion, value, Type::kBigint);
+  const Datum numeric = conversion.error ? integer : cast_to_numeric(conversion, integer);
+  execution.step_count += conversion.step_count;
+  return !conversion.error && compare_numerics(numeric, value) == 0 ? std::optional(integer.integer)
+                                                                    : std::nullopt;
+}
+
 std::string format_numeric(Datum value) {
   return is_finite(value) ? format_decimal(get_decimal(value))
                           : format_value(get_non_finite_value(value));

@@ -63,6 +63,14 @@ struct ReadRequest {
 /// The expiry of a reading whose age is unknown since its site restarted. It counts as stale.
 inline constexpr WallTime kUnknownExpiry{Duration(-1)};
 
+/// The `valid_for` of a reading table.
+struct TableValidity {
+  TableId table = 0;
+  Duration valid_for{};
+
+  bool operator==(const TableValidity&) const = default;
+};
+
 struct StoredRow {
   EncodedRow row;
   Timestamp version{};

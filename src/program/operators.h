@@ -49,6 +49,9 @@ Datum round_to_type(Execution& execution, double value, Type type);
 
 Datum cast_datum(Execution& execution, Datum value, Type type);
 
+/// Returns nullopt unless the number `value` equals a bigint.
+std::optional<std::int64_t> to_exact_integer(Execution& execution, Datum value);
+
 /// Converts an untrusted value to `type` without loss. `name` identifies it in the error message.
 Datum coerce_value(Execution& execution, const Value& value, Type type, std::string_view name);
 

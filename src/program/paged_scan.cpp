@@ -135,7 +135,8 @@ class PagedScan {
     execution.charge_steps(page.step_count / kPageStepsPerRunStep);
     if (store.has_pending_reads()) {
       execution.store->mark_pending();
-    } else {
+    }
+    if (is_consumed || !store.has_pending_reads()) {
       error_ = page.error;
     }
     if (is_consumed) {

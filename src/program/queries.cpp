@@ -1,5 +1,6 @@
 #include "program/queries.h"
 
+#include "program/record_fields.h"
 #include "program/symbol.h"
 
 namespace firmdb::program {
@@ -24,6 +25,7 @@ void assign_targets(Execution& execution, const RunQuery& statement, const Query
              (statement.is_strict || statement.query->kind != QueryKind::kSelect)) {
     execution.set_error(Reason::kDataError, "query returned more than one row");
   }
+  clear_record(execution, *statement.query);
   if (is_known && !result.rows.empty()) {
     assign_variables(execution, statement.targets, result.rows.front().cells);
     return;

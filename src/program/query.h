@@ -22,7 +22,8 @@ struct KeyPattern {
   const Expression* site = nullptr;
   KeyBound lower_site;
   KeyBound upper_site;
-  /// Values of the leading key columns. The bounds apply to the next one.
+  /// Values of the leading key columns. The bounds apply to the next one. In a reading table, a
+  /// value for an integer column, and `site`, may have any number type.
   ExpressionList prefix;
   KeyBound lower;
   KeyBound upper;
@@ -34,6 +35,8 @@ struct Scan {
   const Table* table = nullptr;
   /// The scan reads their union.
   std::vector<KeyPattern> patterns;
+  /// Conditions without columns that precede a computed key. Unless they hold, no key is evaluated.
+  const Expression* precondition = nullptr;
   /// What `patterns` leave of the WHERE clause. For a reading table, the conditions on key columns
   /// are separate, because a reading that they exclude need not be fresh.
   const Expression* key_filter = nullptr;
@@ -43,6 +46,11 @@ struct Scan {
   bool is_for_update = false;
   bool skips_stale_readings = false;
   bool skips_unreachable_sites = false;
+
+  /// A reading that the scan selects must be fresh, and one that it names must exist.
+  [[nodiscard]] bool requires_readings() const {
+    return table->kind == TableKind::kReading && !skips_stale_readings;
+  }
 };
 
 /// Extends each row by the matching rows of one more table.
@@ -56,6 +64,8 @@ struct Join {
   /// The two sides of equalities in the filters of `scan`. They select its rows by hash.
   ExpressionList table_keys;
   ExpressionList joined_keys;
+  /// Conditions on the table alone that precede a computed table key, and apply before it.
+  const Expression* table_filter = nullptr;
   /// LEFT JOIN: a row without a match is extended by NULLs, and then `result_filter` applies.
   bool is_left = false;
   const Expression* result_filter = nullptr;
@@ -127,6 +137,10 @@ struct Query {
   const Expression* offset = nullptr;
   /// The first offset + limit rows of each key range suffice.
   bool can_limit_reads = false;
+  /// INTO without STRICT: `outputs` are evaluated only for the first row.
+  bool uses_only_first_row = false;
+  /// If the outputs go to a record whose queries differ in their fields: all slots of the record.
+  std::shared_ptr<const std::vector<std::uint32_t>> record_slots;
 
   /// Complete rows to insert. ON CONFLICT sees the existing row followed by the proposed one.
   std::vector<ExpressionList> rows;

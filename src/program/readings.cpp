@@ -37,6 +37,26 @@ Duration get_validity(const Table& table, const Catalog* newer_catalog) {
   return newer == nullptr ? table.valid_for : std::min(table.valid_for, newer->valid_for);
 }
 
+Duration get_validity(const Table& table, const ExecutionContext& context) {
+  Duration valid_for = get_validity(table, context.newer_catalog.get());
+  for (const TableValidity& newer : context.newer_validities) {
+    valid_for = newer.table == table.id ? std::min(valid_for, newer.valid_for) : valid_for;
+  }
+  return valid_for;
+}
+
+/// How long after its request a reading that expires at `expires_at` was still valid.
+Duration compute_time_left(const ExecutionContext& context, WallTime expires_at) {
+  return expires_at - (context.fresh_after - context.freshness_margin - context.snapshot_age);
+}
+
+/// Whether is_fresh() may skip a reading that is not fresh enough, but had `time_left`.
+/// Invariant: a sensor that reports at least twice in each `valid_for` is never skipped.
+bool can_skip_reading(const ExecutionContext& context, Duration time_left, Duration valid_for) {
+  return time_left <= valid_for / 2 &&
+         (context.skips_recent_expiries || time_left <= context.freshness_margin);
+}
+
 /// `sampled_at` is the reading's sample time in present site time.
 void await_reading(Execution& execution, const Table& table, const ReadingUse& use,
                    WallTime sampled_at, std::string_view cause) {
@@ -46,8 +66,7 @@ void await_reading(Execution& execution, const Table& table, const ReadingUse& u
   }
   const auto site = static_cast<SiteId>(std::get<std::int64_t>(row[table.site_column]));
   const Key key = make_row_key(table, row);
-  execution.awaited_reading = {site, key, sampled_at,
-                               get_validity(table, execution.context->newer_catalog.get()),
+  execution.awaited_reading = {site, key, sampled_at, get_validity(table, *execution.context),
                                table.to_stored_expiry(sampled_at)};
   execution.set_error(Reason::kStaleReading, "reading {} of {}, sampled at {}, {}",
                       format_key(table, site, key), table.name, format_timestamp(use.sampled_at),
@@ -59,16 +78,19 @@ void await_reading(Execution& execution, const Table& table, const ReadingUse& u
 bool use_reading(Execution& execution, const Scan& scan, const RowView& row) {
   const Table& table = *scan.table;
   const WallTime sampled_at{Duration(row.cells[table.time_column].integer)};
-  const Duration valid_for = get_validity(table, execution.context->newer_catalog.get());
+  const ExecutionContext& context = *execution.context;
+  const Duration valid_for = get_validity(table, context);
   const WallTime rebased_at = row.stored_expiry > WallTime()
                                   ? std::min(sampled_at, table.to_sample_time(row.stored_expiry))
                                   : sampled_at;
   const bool is_usable = !row.is_missing && row.stored_expiry != kUnknownExpiry;
   const WallTime expires_at = is_usable ? rebased_at + valid_for : rebased_at;
-  const Duration margin =
-      scan.skips_stale_readings ? Duration() : execution.context->extra_freshness;
-  const bool is_fresh = is_usable && expires_at > execution.context->fresh_after + margin;
-  if ((!is_fresh && scan.skips_stale_readings) || !execution.charge_steps(kStepsPerReading)) {
+  const Duration margin = scan.skips_stale_readings ? Duration() : context.extra_freshness;
+  const bool is_fresh = is_usable && expires_at > context.fresh_after + margin;
+  const Duration time_left = compute_time_left(context, expires_at);
+  const bool is_skipped = !is_fresh && scan.skips_stale_readings &&
+                          (!is_usable || can_skip_reading(context, time_left, valid_for));
+  if (is_skipped || !execution.charge_steps(kStepsPerReading)) {
     return false;
   }
   if (is_fresh && execution.store->has_pending_reads()) {
@@ -88,6 +110,8 @@ bool use_reading(Execution& execution, const Scan& scan, const RowView& row) {
     execution.step_count += row.cells[column].text_bytes / kBytesPerStep;
   }
   if (!is_fresh) {
+    execution.is_snapshot_outdated =
+        scan.skips_stale_readings && time_left > context.freshness_margin;
     const char* const cause = is_usable ? "has expired" : "has expired with a restart of its site";
     await_reading(execution, table, use, rebased_at, row.is_missing ? "is NaN" : cause);
   }

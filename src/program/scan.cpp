@@ -9,17 +9,30 @@
 namespace firmdb::program {
 namespace {
 
-void report_missing_reading(Execution& execution, const Scan& scan, const ReadRequest& request) {
+/// Returns the covered reads of `plan` that have no row. `rows` are those of its other reads.
+[[gnu::noinline]] std::optional<std::vector<ReadRequest>> find_missing_covered_reads(
+    Execution& execution, const Scan& scan, std::span<const PlannedRead> plan,
+    const RowList& rows) {
   const Table& table = *scan.table;
-  const Row key = decode_key(table, request.site, request.range.begin);
-  std::vector<Datum> cells(table.columns.size());
-  for (std::size_t index = 0; index < key.size(); ++index) {
-    cells[table.primary_key[index]] = to_datum(key[index]);
+  absl::flat_hash_set<std::pair<SiteId, Key>> keys;
+  for (const RowView& row : rows) {
+    keys.emplace(row.cells[table.site_column].integer, encode_key(table, row.cells));
   }
-  if (evaluate_filter(execution, scan.key_filter, cells.data()).is_boolean(true)) {
-    execution.set_error(Reason::kStaleReading, "reading {} of {} is missing",
-                        format_key(table, request.site, request.range.begin), table.name);
+  bool is_known = execution.charge_steps(rows.size());
+  std::vector<ReadRequest> missing;
+  for (const PlannedRead& read : plan) {
+    const ReadRequest& request = read.request;
+    if (!read.is_covered || keys.contains(std::pair(request.site, request.range.begin))) {
+      continue;
+    }
+    // A row limit may have ended the covering range before the key.
+    if (RowList found; !execution.store->read_rows(table, request, scan.columns, found)) {
+      is_known = false;
+    } else if (found.empty()) {
+      missing.push_back(request);
+    }
   }
+  return is_known ? std::optional(std::move(missing)) : std::nullopt;
 }
 
 [[gnu::noinline]] FetchStatus fetch_derived_rows(Execution& execution, const DerivedTable& table,
@@ -67,20 +80,43 @@ bool keep_matches(Execution& execution, RowList& rows, std::size_t row_limit, Fi
 
 }  // namespace
 
+void report_missing_reading(Execution& execution, const Scan& scan, const ReadRequest& request) {
+  const Table& table = *scan.table;
+  const Row key = decode_key(table, request.site, request.range.begin);
+  std::vector<Datum> cells(table.columns.size());
+  for (std::size_t index = 0; index < key.size(); ++index) {
+    cells[table.primary_key[index]] = to_datum(key[index]);
+  }
+  if (evaluate_filter(execution, scan.key_filter, cells.data()).is_boolean(true)) {
+    execution.set_error(Reason::kStaleReading, "reading {} of {} is missing",
+                        format_key(table, request.site, request.range.begin), table.name);
+  }
+}
+
 FetchStatus fetch_plan(Execution& execution, const Scan& scan, std::span<const PlannedRead> plan,
-                       bool is_pageable, RowList& rows) {
+                       bool is_pageable, RowList& rows,
+                       std::vector<ReadRequest>* missing_readings) {
   if (scan.table->kind == TableKind::kDerived) [[unlikely]] {
     return fetch_derived_rows(execution, static_cast<const DerivedTable&>(*scan.table), rows);
   }
-  const bool requires_rows = scan.table->kind == TableKind::kReading && !scan.skips_stale_readings;
+  const auto handle_missing_reading = [&](const ReadRequest& request) {
+    if (missing_readings != nullptr) {
+      missing_readings->push_back(request);
+    } else {
+      report_missing_reading(execution, scan, request);
+    }
+  };
   bool is_known = true;
   for (const PlannedRead& read : plan) {
+    if (read.is_covered) [[unlikely]] {
+      break;
+    }
     const std::size_t previous_count = rows.size();
     ByteView next_key;
     if (!execution.store->read_rows(*scan.table, read.request, scan.columns, rows, &next_key)) {
       is_known = false;
-    } else if (requires_rows && read.is_named && rows.size() == previous_count) {
-      report_missing_reading(execution, scan, read.request);
+    } else if (scan.requires_readings() && read.is_named && rows.size() == previous_count) {
+      handle_missing_reading(read.request);
     }
     if (next_key.empty() && rows.size() <= kMaxReadRows) [[likely]] {
       continue;
@@ -95,6 +131,13 @@ FetchStatus fetch_plan(Execution& execution, const Scan& scan, std::span<const P
                           "primary key",
                           scan.table->name, read.request.site, kMaxReadRows, kMaxReadBytes);
     }
+  }
+  if (is_known && !plan.empty() && plan.back().is_covered) [[unlikely]] {
+    const auto missing = find_missing_covered_reads(execution, scan, plan, rows);
+    if (!missing) {
+      return FetchStatus::kUnknown;
+    }
+    std::ranges::for_each(*missing, handle_missing_reading);
   }
   return is_known && !execution.error ? FetchStatus::kComplete : FetchStatus::kUnknown;
 }

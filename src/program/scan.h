@@ -12,9 +12,14 @@ inline constexpr std::size_t kNoRowLimit = std::numeric_limits<std::size_t>::max
 enum class FetchStatus : std::uint8_t { kComplete, kUnknown, kNeedsPaging };
 
 /// Requests all of `plan` and appends its rows to `rows`. If they are too many for one run, returns
-/// kNeedsPaging if `is_pageable`, and otherwise fails.
+/// kNeedsPaging if `is_pageable`, and otherwise fails. The named readings that are missing go to
+/// `missing_readings`, or if that is null, to report_missing_reading().
 FetchStatus fetch_plan(Execution& execution, const Scan& scan, std::span<const PlannedRead> plan,
-                       bool is_pageable, RowList& rows);
+                       bool is_pageable, RowList& rows,
+                       std::vector<ReadRequest>* missing_readings = nullptr);
+
+/// Fails the run, unless Scan::key_filter excludes the key of `request`.
+void report_missing_reading(Execution& execution, const Scan& scan, const ReadRequest& request);
 
 /// Keeps the first `row_limit` of `rows` that pass the filters of `scan`. Returns false if they are
 /// unknown, after it has requested the reads of the subqueries for all rows.

@@ -7,6 +7,7 @@
 #include "program/paged_scan.h"
 #include "program/queries.h"
 #include "program/row_order.h"
+#include "program/row_store.h"
 
 namespace firmdb::program {
 namespace {
@@ -62,6 +63,22 @@ bool evaluate_row_count(Execution& execution, const Expression* expression, std:
   return value.integer >= 0;
 }
 
+/// Makes each range of `plan` end after `row_limit` rows that the transaction has not deleted.
+void limit_reads(Execution& execution, std::size_t row_limit, ReadPlan& plan) {
+  const std::span<const Write> writes = execution.store->get_visible_writes();
+  for (PlannedRead& read : plan) {
+    ReadRequest& request = read.request;
+    const auto is_deleted_row = [&](const Write& write) {
+      return write.kind == WriteKind::kDelete && write.site == request.site &&
+             request.range.contains(write.key);
+    };
+    if (!request.range.is_point() && execution.charge_steps(writes.size() / 4)) {
+      const std::size_t row_count = row_limit + std::ranges::count_if(writes, is_deleted_row);
+      request.row_limit = row_count < kMaxReadRows ? row_count : 0;
+    }
+  }
+}
+
 /// Fills `result.rows` with the input rows or the groups of `query`, of whose result `row_limit`
 /// suffice.
 bool collect_rows(Execution& execution, const Query& query, bool is_lazy, std::size_t row_limit,
@@ -79,10 +96,8 @@ bool collect_rows(Execution& execution, const Query& query, bool is_lazy, std::s
     select_lazily(execution, query, plan, result);
     return group_rows(execution, query, result.rows);
   }
-  if (query.can_limit_reads && row_limit < kMaxReadRows && execution.effects->writes.empty()) {
-    for (PlannedRead& read : plan) {
-      read.request.row_limit = read.request.range.is_point() ? 0 : std::max<size_t>(row_limit, 1);
-    }
+  if (query.can_limit_reads && row_limit < kMaxReadRows) {
+    limit_reads(execution, std::max<std::size_t>(row_limit, 1), plan);
   }
   const FetchStatus status = fetch_input(execution, query, plan, result.rows);
   if (status == FetchStatus::kNeedsPaging) [[unlikely]] {
@@ -112,12 +127,14 @@ void run_select(Execution& execution, const Query& query, bool is_lazy, QueryRes
                         (query.having == nullptr || filter_rows(execution, *query.having, rows)) &&
                         ((query.sort_keys.empty() && query.distinct_keys.empty()) ||
                          order_rows(execution, query, rows, offset + limit));
+  limit = query.uses_only_first_row ? std::min<std::size_t>(limit, 1) : limit;
   if (is_known && (offset > 0 || limit < rows.size())) {
     rows.erase(rows.begin(), rows.begin() + std::min(offset, rows.size()));
     rows.resize(std::min(limit, rows.size()));
   }
   if (!is_known || !execution.charge_steps(rows.size() * (1 + query.outputs.size() / 4))) {
     result.found = make_unknown();
+    execution.has_unknown_value = true;
     return;
   }
   if (!is_row_prefix(query.outputs)) {

@@ -43,7 +43,11 @@ inline Datum make_symbolic(Execution& execution, const Symbol& symbol) {
 Datum resolve_symbol(Execution& execution, const Symbol& symbol);
 
 inline Datum resolve_datum(Execution& execution, Datum datum) {
-  return datum.is_symbolic() ? resolve_symbol(execution, *datum.symbol) : datum;
+  if (!datum.is_known()) {
+    datum = datum.is_symbolic() ? resolve_symbol(execution, *datum.symbol) : datum;
+    execution.has_unknown_value = execution.has_unknown_value || datum.is_unknown();
+  }
+  return datum;
 }
 
 /// Resolves each of `cells` in place and returns whether all are known.

@@ -72,6 +72,21 @@ const Expression* assign_type(Scope& scope, const Expression& untyped, Type type
   return parse_constant(scope, type, untyped.constant.get_text(), untyped.position);
 }
 
+/// Call it before `expression` becomes text for lack of a context.
+void record_default_type(Scope& scope, const Expression& expression) {
+  if (expression.is_untyped && expression.operation == Operation::kVariable &&
+      !scope.parameter_types[expression.index - program::kFirstParameterSlot]) {
+    scope.default_text_parameters.insert(expression.index);
+  }
+}
+
+/// Unlike with ==, a NaN equals itself.
+bool are_identical(program::Datum left, program::Datum right) {
+  return left.kind == program::DatumKind::kDouble && right.kind == left.kind
+             ? program::compare_datums(left, right) == 0
+             : to_value(left) == to_value(right);
+}
+
 }  // namespace
 
 Expression* make_constant(Scope& scope, Type type, program::Datum value, Position position) {
@@ -152,7 +167,7 @@ bool are_equivalent(const Expression* left, const Expression* right) {
   }
   return left->operation == right->operation && left->type == right->type &&
          left->index == right->index && left->node_count == right->node_count &&
-         to_value(left->constant) == to_value(right->constant) &&
+         are_identical(left->constant, right->constant) &&
          std::ranges::equal(left->operands, right->operands, are_equivalent);
 }
 
@@ -201,6 +216,9 @@ const Expression* coerce_expression(Scope& scope, const Expression* expression, 
 }
 
 const Expression* resolve_untyped(Scope& scope, const Expression* expression) {
+  if (scope.subquery_depth > 0) {
+    record_default_type(scope, *expression);
+  }
   return expression->is_untyped ? assign_type(scope, *expression, Type::kText) : expression;
 }
 
@@ -213,6 +231,9 @@ Type unify_types(Scope& scope, std::span<const Expression*> expressions) {
     }
   }
   for (const Expression*& expression : expressions) {
+    if (!common) {
+      record_default_type(scope, *expression);
+    }
     expression = coerce_expression(scope, expression, common.value_or(Type::kText));
   }
   return common.value_or(Type::kText);

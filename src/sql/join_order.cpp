@@ -12,7 +12,7 @@ constexpr double kRowsPerKeyPrefix = 30;
 constexpr double kBoundSelectivity = 0.3;
 /// Only the first table is read in pages, so a key range is better there.
 constexpr double kInnerRangePenalty = 4;
-/// A missing reading is an error only if it is named by its full key.
+/// Also with is_fresh(), a reading is better read by its full key.
 constexpr double kUnnamedReadingPenalty = 1e6;
 
 struct Access {
@@ -20,14 +20,25 @@ struct Access {
   bool is_full_key = false;
 };
 
+bool is_fixed_column(const FixedColumns& columns, program::ColumnIndex column, TableSet joined) {
+  return std::ranges::any_of(columns, [&](const auto& fixed) {
+    return fixed.first == column && is_subset(fixed.second, joined);
+  });
+}
+
+/// Whether a reading of `candidate` could be missing without an error, if it followed `joined`.
+bool omits_required_key(const JoinCandidate& candidate, TableSet joined) {
+  return !std::ranges::all_of(candidate.required_keys, [&](const FixedColumns& columns) {
+    return is_full_key(*candidate.table, columns, joined);
+  });
+}
+
 Access estimate_access(const JoinCandidate& candidate, TableSet joined) {
   if (candidate.table->kind == program::TableKind::kDerived) {
     return {kRowsPerKeyPrefix, false};
   }
   const auto is_fixed = [&](program::ColumnIndex column) {
-    return std::ranges::any_of(candidate.fixed_columns, [&](const auto& fixed) {
-      return fixed.first == column && is_subset(fixed.second, joined);
-    });
+    return is_fixed_column(candidate.fixed_columns, column, joined);
   };
   const auto& key_columns = candidate.table->key_columns;
   const auto prefix_end = std::ranges::find_if_not(key_columns, is_fixed);
@@ -54,33 +65,47 @@ double estimate_factor(const JoinCandidate& candidate, TableSet joined) {
          (is_unnamed_reading ? kUnnamedReadingPenalty : 1);
 }
 
-/// Completes `order`, which has its first table, greedily. Returns its cost.
-double extend_order(const std::vector<JoinCandidate>& candidates, std::vector<std::size_t>& order) {
+/// The number of tables that omit a required key, and then the estimated cost.
+using OrderCost = std::pair<int, double>;
+
+/// Completes `order`, which has its first table, greedily.
+OrderCost extend_order(const std::vector<JoinCandidate>& candidates,
+                       std::vector<std::size_t>& order) {
+  int omission_count = omits_required_key(candidates[order.front()], {}) ? 1 : 0;
   double step_cost = estimate_factor(candidates[order.front()], {});
   double total_cost = step_cost;
   for (TableSet joined; order.size() < candidates.size(); total_cost += step_cost) {
     joined.set(order.back());
-    std::vector<std::pair<double, std::size_t>> choices;
+    std::vector<std::tuple<bool, double, std::size_t>> choices;
     for (std::size_t index = 0; index < candidates.size(); ++index) {
-      if (!joined[index] && is_subset(candidates[index].prerequisites.value_or(0), joined)) {
-        choices.emplace_back(estimate_factor(candidates[index], joined), index);
+      const JoinCandidate& candidate = candidates[index];
+      if (!joined[index] && is_subset(candidate.prerequisites.value_or(0), joined)) {
+        choices.emplace_back(omits_required_key(candidate, joined),
+                             estimate_factor(candidate, joined), index);
       }
     }
-    const auto [factor, index] = std::ranges::min(choices);
+    const auto [omits_key, factor, index] = std::ranges::min(choices);
+    omission_count += omits_key ? 1 : 0;
     step_cost *= factor;
     order.push_back(index);
   }
-  return total_cost;
+  return {omission_count, total_cost};
 }
 
 }  // namespace
 
+bool is_full_key(const program::Table& table, const FixedColumns& columns, TableSet joined) {
+  return std::ranges::all_of(table.primary_key, [&](program::ColumnIndex column) {
+    return is_fixed_column(columns, column, joined);
+  });
+}
+
 std::vector<std::size_t> choose_join_order(const std::vector<JoinCandidate>& candidates) {
-  std::vector<std::pair<double, std::vector<std::size_t>>> choices;
+  std::vector<std::pair<OrderCost, std::vector<std::size_t>>> choices;
   for (std::size_t index = 0; index < candidates.size(); ++index) {
     if (!candidates[index].prerequisites) {
       std::vector order{index};
-      const double cost = extend_order(candidates, order);
+      const OrderCost cost = extend_order(candidates, order);
       choices.emplace_back(cost, std::move(order));
     }
   }

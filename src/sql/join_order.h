@@ -14,17 +14,25 @@ using TableSet = std::bitset<kMaxJoinedTables>;
 
 inline bool is_subset(TableSet subset, TableSet set) { return (subset & ~set).none(); }
 
+/// Each column has a known value once these tables are joined.
+using FixedColumns = std::vector<std::pair<program::ColumnIndex, TableSet>>;
+
+/// Whether `columns` give a full primary key of `table` once the tables `joined` are joined.
+bool is_full_key(const program::Table& table, const FixedColumns& columns, TableSet joined);
+
 struct JoinCandidate {
   const program::Table* table = nullptr;
-  /// Each column has a known value once these tables are joined.
-  std::vector<std::pair<program::ColumnIndex, TableSet>> fixed_columns;
+  FixedColumns fixed_columns;
   /// A key column has a bound that depends on no table.
   bool is_bounded = false;
   /// For the right side of a LEFT JOIN: the other tables in its condition.
   std::optional<TableSet> prerequisites;
+  /// The ways in which the conditions give the full key of a reading that must not be missing.
+  std::vector<FixedColumns> required_keys;
 };
 
-/// Returns the indexes of `candidates` in the order of execution.
+/// Returns the indexes of `candidates` in the order of execution. A table with `required_keys`
+/// follows the tables that give them, whatever that costs, unless no order permits it.
 std::vector<std::size_t> choose_join_order(const std::vector<JoinCandidate>& candidates);
 
 }  // namespace firmdb::sql

@@ -11,6 +11,9 @@ namespace {
 using program::ColumnIndex;
 using program::Join;
 
+/// Bounds the time to order a join.
+constexpr std::size_t kMaxRequiredKeys = 256;
+
 /// Calls `visit(left, right)` and `visit(right, left)` for each equality among `conjuncts`.
 template <typename Visitor>
 void visit_equalities(const ExpressionList& conjuncts, Visitor visit) {
@@ -58,18 +61,28 @@ bool depends_on_joined_row(const program::KeyPattern& pattern) {
                         has_joined_column);
 }
 
-void choose_hash_keys(Join& join) {
+void choose_hash_keys(Scope& scope, Join& join) {
   // A reading that a condition on another column excludes must still be fresh.
   const bool is_reading = join.scan.table->kind == program::TableKind::kReading;
   ExpressionList conjuncts;
   collect_conjuncts(is_reading ? join.scan.key_filter : join.scan.filter, conjuncts);
-  visit_equalities(conjuncts, [&](const Expression* left, const Expression* right) {
-    if (left->columns != 0 && !has_joined_column(left) && right->columns == 0 &&
-        has_joined_column(right)) {
-      join.table_keys.push_back(left);
-      join.joined_keys.push_back(right);
+  ExpressionList own_conjuncts;
+  std::size_t preceding_count = 0;
+  for (const Expression* conjunct : conjuncts) {
+    if (!has_joined_column(conjunct)) {
+      own_conjuncts.push_back(conjunct);
     }
-  });
+    visit_equalities({conjunct}, [&](const Expression* left, const Expression* right) {
+      if (left->columns != 0 && !has_joined_column(left) && right->columns == 0 &&
+          has_joined_column(right)) {
+        join.table_keys.push_back(left);
+        join.joined_keys.push_back(right);
+        preceding_count = is_column(left) ? preceding_count : own_conjuncts.size();
+      }
+    });
+  }
+  own_conjuncts.resize(preceding_count);
+  join.table_filter = make_conjunction(scope, std::move(own_conjuncts));
 }
 
 class JoinPlanner {
@@ -86,10 +99,12 @@ class JoinPlanner {
     candidates.reserve(sources_.size());
     for (std::size_t index = 0; index < sources_.size(); ++index) {
       candidates.push_back(describe_table(index));
+      if (sources_[index].table->kind == program::TableKind::kReading && !fresh_tables[index]) {
+        candidates.back().required_keys = list_required_keys(index);
+      }
     }
     for (const std::size_t index : choose_join_order(candidates)) {
-      query.joins.push_back(plan_table(index));
-      query.joins.back().scan.skips_stale_readings = fresh_tables[index];
+      query.joins.push_back(plan_table(index, fresh_tables[index]));
       query.joins.back().scan.skips_unreachable_sites = reachable_tables[index];
     }
     query.scan = std::move(query.joins.front().scan);
@@ -98,13 +113,15 @@ class JoinPlanner {
   }
 
  private:
-  [[nodiscard]] TableSet list_tables(const Expression* expression) const {
+  /// Returns the tables of the references of the kind `reference` in `expression`.
+  [[nodiscard]] TableSet list_tables(const Expression* expression,
+                                     Operation reference = Operation::kColumn) const {
     TableSet tables;
-    if (is_column(expression)) {
+    if (expression->operation == reference) {
       tables.set(get_source_index(sources_, expression->index));
     }
     for (const Expression* operand : expression->operands) {
-      tables |= list_tables(operand);
+      tables |= list_tables(operand, reference);
     }
     return tables;
   }
@@ -114,6 +131,16 @@ class JoinPlanner {
     if (expression->columns == 0) {
       return expression;
     }
+    // A node that several operands share is copied once.
+    const std::pair key(expression, index);
+    if (const auto entry = localized_.find(key); entry != localized_.end()) {
+      return entry->second;
+    }
+    const Expression* const copy = copy_localized(expression, index);
+    return localized_[key] = copy;
+  }
+
+  const Expression* copy_localized(const Expression* expression, std::size_t index) {
     if (is_column(expression)) {
       return list_tables(expression)[index]
                  ? make_column(scope_, expression->type,
@@ -207,22 +234,56 @@ class JoinPlanner {
     }
   }
 
+  /// Returns JoinCandidate::required_keys. A condition applies once all of its tables are joined.
+  std::vector<FixedColumns> list_required_keys(std::size_t index) {
+    const std::optional<Conditions>& left_join = clause_.left_join_conditions[index];
+    const Table& table = *sources_[index].table;
+    const Expression* const condition = make_conjunction(
+        scope_, localize_list((left_join ? *left_join : clause_.conditions).conjuncts, index));
+    const KeyPredicates predicates = extract_key_predicates(table, condition, true);
+    std::vector<TableSet> conjunct_tables;
+    conjunct_tables.reserve(predicates.conjuncts.size());
+    for (const Expression* conjunct : predicates.conjuncts) {
+      conjunct_tables.push_back(list_tables(conjunct, Operation::kJoinedColumn));
+    }
+    std::vector<FixedColumns> keys;
+    for (const KeyAlternative& alternative : predicates.alternatives) {
+      FixedColumns columns;
+      for (const KeyPredicate& predicate : alternative) {
+        const std::pair fixed(predicate.column, conjunct_tables[predicate.conjunct]);
+        if (predicate.kind == PredicateKind::kEqual && !absl::c_linear_search(columns, fixed)) {
+          columns.push_back(fixed);
+        }
+      }
+      if (is_full_key(table, columns, TableSet().set()) && !absl::c_linear_search(keys, columns)) {
+        keys.push_back(std::move(columns));
+        check_limit(keys.size(), kMaxRequiredKeys,
+                    "number of combinations of tables that give a reading's key",
+                    condition->position);
+      }
+    }
+    return keys;
+  }
+
   /// Joins the table `index`, and applies the conditions whose last table it is.
-  Join plan_table(std::size_t index) {
+  Join plan_table(std::size_t index, bool skips_stale_readings) {
     joined_.set(index);
     ExpressionList ready;
     for (const Expression* conjunct : std::exchange(clause_.conditions.conjuncts, {})) {
       (is_subset(list_tables(conjunct), joined_) ? ready : clause_.conditions.conjuncts)
           .push_back(conjunct);
     }
-    Join join{.scan = {sources_[index].table}, .first_cell = sources_[index].first_cell};
+    Join join{
+        .scan = {.table = sources_[index].table, .skips_stale_readings = skips_stale_readings},
+        .first_cell = sources_[index].first_cell};
     if (const std::optional<Conditions>& left_join = clause_.left_join_conditions[index]) {
       join.is_left = true;
       join.result_filter = make_conjunction(scope_, std::exchange(ready, left_join->conjuncts));
     }
     plan_scan(scope_, localize_list(ready, index), join.scan);
-    join.has_constant_patterns = absl::c_none_of(join.scan.patterns, depends_on_joined_row);
-    choose_hash_keys(join);
+    join.has_constant_patterns = absl::c_none_of(join.scan.patterns, depends_on_joined_row) &&
+                                 !has_joined_column(join.scan.precondition);
+    choose_hash_keys(scope_, join);
     return join;
   }
 
@@ -231,6 +292,7 @@ class JoinPlanner {
   /// Its common conditions are removed as they are assigned to tables.
   FromClause& clause_;
   TableSet joined_;
+  absl::flat_hash_map<std::pair<const Expression*, std::size_t>, const Expression*> localized_;
 };
 
 }  // namespace

@@ -18,9 +18,27 @@ std::size_t count_predicates(const Alternatives& alternatives) {
   return count;
 }
 
+/// Returns the integer column that `expression` converts to a wider type, or else `expression`.
+const Expression* strip_widening_cast(const Expression* expression) {
+  if (expression->operation != Operation::kCast) {
+    return expression;
+  }
+  const Expression* const operand = expression->operands[0];
+  const bool is_widening = program::is_integer_type(operand->type) &&
+                           program::is_number_type(expression->type) &&
+                           expression->type >= operand->type;
+  return is_widening ? strip_widening_cast(operand) : expression;
+}
+
+bool has_equality(const KeyAlternative& alternative) {
+  return std::ranges::count(alternative, PredicateKind::kEqual, &KeyPredicate::kind) > 0;
+}
+
+/// Invariant: only the last of a list of alternatives can be empty.
 class Extractor {
  public:
-  Extractor(const Table& table, KeyPredicates& result) : table_(table), result_(result) {}
+  Extractor(const Table& table, bool lists_named_rows, KeyPredicates& result)
+      : table_(table), lists_named_rows_(lists_named_rows), result_(result) {}
 
   void extract_conjuncts() {
     result_.is_implied.assign(result_.conjuncts.size(), true);
@@ -38,7 +56,9 @@ class Extractor {
 
   Alternatives normalize_comparison(const Expression& comparison) {
     for (const std::size_t side : {0, 1}) {
-      const Expression& column = *comparison.operands[side];
+      const Expression& operand = *comparison.operands[side];
+      const bool can_convert = lists_named_rows_ && comparison.operation == Operation::kEqual;
+      const Expression& column = can_convert ? *strip_widening_cast(&operand) : operand;
       const Expression* const value = comparison.operands[1 - side];
       if (column.operation == Operation::kColumn && value->columns == 0 &&
           absl::c_linear_search(table_.primary_key, column.index)) {
@@ -48,10 +68,32 @@ class Extractor {
             comparison.operation == Operation::kEqual ? PredicateKind::kEqual : bound,
             {value, comparison.operation != Operation::kLess},
             conjunct_};
+        if (&column != &operand) {
+          result_.is_implied[conjunct_] = false;
+        }
         return {KeyAlternative{predicate}};
       }
     }
     return approximate_as_true();
+  }
+
+  Alternatives normalize_disjunction(const Expression& disjunction) {
+    Alternatives alternatives;
+    bool has_unrestricted_operand = false;
+    for (const Expression* operand : disjunction.operands) {
+      absl::c_move(normalize_condition(*operand), std::back_inserter(alternatives));
+      if (alternatives.back().empty()) {
+        has_unrestricted_operand = true;
+        alternatives.pop_back();
+      }
+    }
+    if (has_unrestricted_operand) {
+      std::erase_if(alternatives, [&](const KeyAlternative& alternative) {
+        return !lists_named_rows_ || !has_equality(alternative);
+      });
+      alternatives.push_back(approximate_as_true().front());
+    }
+    return alternatives;
   }
 
   Alternatives normalize_condition(const Expression& condition) {
@@ -68,13 +110,7 @@ class Extractor {
         }
         return alternatives;
       case Operation::kOr:
-        for (const Expression* operand : condition.operands) {
-          absl::c_move(normalize_condition(*operand), std::back_inserter(alternatives));
-          if (alternatives.back().empty()) {
-            return approximate_as_true();
-          }
-        }
-        return alternatives;
+        return normalize_disjunction(condition);
       default:
         return approximate_as_true();
     }
@@ -103,6 +139,7 @@ class Extractor {
   }
 
   const Table& table_;
+  bool lists_named_rows_;
   KeyPredicates& result_;
   std::size_t conjunct_ = 0;
   std::size_t predicate_count_ = 0;
@@ -120,10 +157,11 @@ void collect_conjuncts(const Expression* condition, ExpressionList& conjuncts) {
   }
 }
 
-KeyPredicates extract_key_predicates(const Table& table, const Expression* condition) {
+KeyPredicates extract_key_predicates(const Table& table, const Expression* condition,
+                                     bool lists_named_rows) {
   KeyPredicates result{.alternatives = Alternatives(1)};
   collect_conjuncts(condition, result.conjuncts);
-  Extractor(table, result).extract_conjuncts();
+  Extractor(table, lists_named_rows, result).extract_conjuncts();
   return result;
 }
 

@@ -31,7 +31,9 @@ struct KeyPredicates {
 /// Appends the operands of the outermost ANDs of `condition`, which may be null.
 void collect_conjuncts(const Expression* condition, ExpressionList& conjuncts);
 
-/// A null `condition` is true.
-KeyPredicates extract_key_predicates(const Table& table, const Expression* condition);
+/// A null `condition` is true. With `lists_named_rows`, the alternatives have every key that the
+/// condition names: also one that another alternative includes, or that has another number type.
+KeyPredicates extract_key_predicates(const Table& table, const Expression* condition,
+                                     bool lists_named_rows = false);
 
 }  // namespace firmdb::sql

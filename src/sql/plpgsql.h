@@ -4,6 +4,7 @@
 
 #include "sql/intent_analysis.h"
 #include "sql/query_compiler.h"
+#include "sql/record_layouts.h"
 #include "sql/token_cursor.h"
 
 namespace firmdb::sql {
@@ -61,6 +62,7 @@ class PlpgsqlCompiler {
   std::vector<JumpTarget> jump_targets_ = std::vector<JumpTarget>(1);
   std::size_t block_depth_ = 0;
   IntentAnalysis analysis_;
+  RecordLayouts records_;
 };
 
 }  // namespace firmdb::sql

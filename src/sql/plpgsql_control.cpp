@@ -20,6 +20,7 @@ void PlpgsqlCompiler::compile_body() {
   }
   std::ranges::copy(scope_.code->output_slots, std::back_inserter(scope_.used_slots));
   analysis_.mark_queries(std::move(scope_.used_slots));
+  records_.add_field_checks(scope_);
 }
 
 StatementList PlpgsqlCompiler::compile_statements() {

@@ -33,19 +33,6 @@ std::vector<std::string> split_format(std::string_view format) {
   return fragments;
 }
 
-/// Lets a numeric and a double share a field of `record`, in the type that was assigned first.
-void match_field_type(Scope& scope, const Variable& record, ResultColumn& column,
-                      const Expression*& output) {
-  if (column.type == kNumericType && record.field_slots.contains({column.name, Type::kDouble})) {
-    column.type = Type::kDouble;
-  } else if (column.type == Type::kDouble &&
-             record.field_slots.contains({column.name, kNumericType})) {
-    column.type = kNumericType;
-    // A direct cast would keep only 15 digits.
-    output = coerce_expression(scope, output, Type::kText, CastContext::kExplicit);
-  }
-}
-
 }  // namespace
 
 const Expression* PlpgsqlCompiler::compile_expression(Words terminators) {
@@ -198,6 +185,7 @@ program::Statement PlpgsqlCompiler::compile_sql_statement() {
   }
   statement.query = std::move(compiled.query);
   statement.query->requires_rows = statement.is_strict;
+  statement.query->uses_only_first_row = targets && !statement.is_strict;
   analysis_.add_query(statement);
   return {std::move(statement)};
 }
@@ -226,18 +214,7 @@ PlpgsqlCompiler::Targets PlpgsqlCompiler::parse_targets() {
 
 std::vector<Slot> PlpgsqlCompiler::bind_targets(const Targets& targets, CompiledQuery& compiled) {
   if (targets.record != nullptr) {
-    targets.record->fields.clear();
-    for (ResultColumn& column : compiled.columns) {
-      match_field_type(scope_, *targets.record, column,
-                       compiled.query->outputs[targets.record->fields.size()]);
-      const bool is_repeated =
-          std::ranges::count(targets.record->fields, column.name, &Field::name) != 0;
-      Slot hidden_slot = 0;
-      Slot& slot =
-          is_repeated ? hidden_slot : targets.record->field_slots[{column.name, column.type}];
-      slot = slot == 0 ? allocate_slot(scope_, targets.position) : slot;
-      targets.record->fields.push_back({column.name, column.type, slot});
-    }
+    records_.assign_record(scope_, *targets.record, compiled, targets.position);
   }
   const auto& fields = targets.record != nullptr ? targets.record->fields : targets.scalars;
   compiled.drop_added_outputs(fields.size());

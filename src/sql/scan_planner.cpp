@@ -60,6 +60,30 @@ KeyPattern take_pattern(const Table& table, KeyAlternative& alternative) {
   return pattern;
 }
 
+bool has_subquery(const Expression* expression) {
+  return expression->operation == Operation::kSubquery ||
+         std::ranges::any_of(expression->operands, has_subquery);
+}
+
+/// Returns Scan::precondition.
+const Expression* make_precondition(Scope& scope, const KeyPredicates& predicates) {
+  std::size_t end_index = 0;
+  for (const KeyAlternative& alternative : predicates.alternatives) {
+    for (const KeyPredicate& predicate : alternative) {
+      if (!predicate.bound.value->operands.empty()) {
+        end_index = std::max(end_index, predicate.conjunct);
+      }
+    }
+  }
+  ExpressionList conditions;
+  for (const Expression* conjunct : std::span(predicates.conjuncts).first(end_index)) {
+    if (conjunct->columns == 0 && !has_subquery(conjunct)) {
+      conditions.push_back(conjunct);
+    }
+  }
+  return make_conjunction(scope, std::move(conditions));
+}
+
 }  // namespace
 
 void bind_conditions(Scope& scope, const Node& clause, Conditions& conditions) {
@@ -89,7 +113,9 @@ void plan_scan(Scope& scope, const ExpressionList& conjuncts, program::Scan& sca
     scan.filter = make_conjunction(scope, conjuncts);
     return;
   }
-  KeyPredicates predicates = extract_key_predicates(table, make_conjunction(scope, conjuncts));
+  KeyPredicates predicates =
+      extract_key_predicates(table, make_conjunction(scope, conjuncts), scan.requires_readings());
+  scan.precondition = make_precondition(scope, predicates);
   for (KeyAlternative& alternative : predicates.alternatives) {
     scan.patterns.push_back(take_pattern(table, alternative));
     for (const KeyPredicate& remaining : alternative) {

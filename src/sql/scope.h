@@ -29,8 +29,8 @@ struct Variable : Field {
   bool is_record = false;
   /// The fields of the record's latest assignment in the text.
   std::vector<Field> fields;
-  /// Assignments in different branches share the slots of fields with the same name and type.
-  std::map<std::pair<std::string, Type>, Slot> field_slots;
+  /// Set from the record's first assignment on: record_layouts.h.
+  std::optional<std::size_t> layout_index;
 };
 
 /// A table whose columns start at `first_cell` of the current row.
@@ -65,6 +65,8 @@ struct Scope {
   /// Whether $n adds a parameter, whose type is nullopt until it is inferred.
   bool infers_parameters = false;
   std::vector<std::optional<Type>> parameter_types;
+  /// The parameters that are text only because nothing gives their type, and may be compared.
+  absl::flat_hash_set<Slot> default_text_parameters;
 
   /// Innermost last.
   std::deque<Variable> variables;

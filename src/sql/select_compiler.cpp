@@ -10,7 +10,10 @@ namespace {
 
 using program::SortKey;
 
-std::string_view derive_column_name(const Node& node) {
+std::string_view derive_column_name(const Node& node);
+
+/// Returns an empty name if `node` has none that a cast or a CASE around it would keep.
+std::string_view find_own_name(const Node& node) {
   const std::string_view type = node.get_type();
   if (type == "ColumnRef") {
     return node["fields"].get_items().back().get_text();
@@ -18,9 +21,8 @@ std::string_view derive_column_name(const Node& node) {
   if (type == "FuncCall") {
     return node["funcname"].get_name();
   }
-  if (type == "TypeCast") {
-    const std::string_view inner = derive_column_name(node["arg"]);
-    return inner == "?column?" ? node["typeName"]["names"].get_name() : inner;
+  if (type == "TypeCast" || type == "CaseExpr") {
+    return find_own_name(node[type == "TypeCast" ? "arg" : "defresult"]);
   }
   if (type == "MinMaxExpr") {
     return node["op"].get_text() == "IS_LEAST" ? "least" : "greatest";
@@ -32,10 +34,17 @@ std::string_view derive_column_name(const Node& node) {
   if (node["subLinkType"].get_text() == "EXISTS_SUBLINK") {
     return "exists";
   }
-  if (type == "CoalesceExpr") {
-    return "coalesce";
+  return type == "CoalesceExpr" ? "coalesce" : "";
+}
+
+std::string_view derive_column_name(const Node& node) {
+  if (const std::string_view name = find_own_name(node); !name.empty()) {
+    return name;
   }
-  return type == "CaseExpr" ? "case" : "?column?";
+  if (node.get_type() == "TypeCast") {
+    return node["typeName"]["names"].get_name();
+  }
+  return node.get_type() == "CaseExpr" ? "case" : "?column?";
 }
 
 void add_output(CompiledQuery& compiled, std::string_view name, const Expression* value) {
@@ -228,6 +237,7 @@ void compile_source(Scope& scope, const Node& statement, Query& query) {
   }
   plan_joins(scope, clause, query);
   add_used_columns(query, conjuncts);
+  add_used_columns(query, clause.conditions.reachable_columns);
   for (const std::optional<Conditions>& conditions : clause.left_join_conditions) {
     if (conditions) {
       add_used_columns(query, conditions->conjuncts);

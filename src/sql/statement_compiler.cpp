@@ -20,8 +20,9 @@ Type get_client_type(Type type) { return type == kNumericType ? Type::kDouble : 
 void declare_parameters(Scope& scope, Program& compiled) {
   for (const std::optional<Type>& type : scope.parameter_types) {
     compiled.parameter_types.push_back(get_client_type(type.value_or(Type::kText)));
-    scope.code->parameters.push_back(
-        {fmt::format("${}", scope.code->slot_count++), type.value_or(Type::kText)});
+    const Slot slot = scope.code->slot_count++;
+    scope.code->parameters.push_back({fmt::format("${}", slot), type.value_or(Type::kText),
+                                      scope.default_text_parameters.contains(slot)});
   }
 }
 

@@ -1,0 +1,75 @@
+#include "sql/record_layouts.h"
+
+#include "sql/expression_builder.h"
+
+namespace firmdb::sql {
+namespace {
+
+/// A field that is numeric in one query and a double in another keeps the first of the two `types`.
+void match_field_type(Scope& scope, const std::set<Type>& types, ResultColumn& column,
+                      const Expression*& output) {
+  if (column.type == kNumericType && types.contains(Type::kDouble)) {
+    column.type = Type::kDouble;
+  } else if (column.type == Type::kDouble && types.contains(kNumericType)) {
+    column.type = kNumericType;
+    // A direct cast would keep only 15 digits.
+    output = coerce_expression(scope, output, Type::kText, CastContext::kExplicit);
+  }
+}
+
+}  // namespace
+
+void RecordLayouts::assign_record(Scope& scope, Variable& record, CompiledQuery& compiled,
+                                  Position position) {
+  if (!record.layout_index) {
+    record.layout_index = layouts_.size();
+    layouts_.push_back({record.name});
+  }
+  Layout& layout = layouts_[*record.layout_index];
+  layout.queries.push_back(compiled.query.get());
+  record.fields.clear();
+  for (ResultColumn& column : compiled.columns) {
+    if (std::ranges::count(record.fields, column.name, &Field::name) != 0) {
+      // No reference reaches a column whose name an earlier one has.
+      record.fields.push_back({column.name, column.type, allocate_slot(scope, position)});
+      continue;
+    }
+    SharedField& field = layout.fields[column.name];
+    match_field_type(scope, field.types, column, compiled.query->outputs[record.fields.size()]);
+    if (field.query_count++ == 0) {
+      field.slot = allocate_slot(scope, position);
+    }
+    field.types.insert(column.type);
+    record.fields.push_back({column.name, column.type, field.slot});
+  }
+}
+
+void RecordLayouts::add_field_checks(Scope& scope) const {
+  absl::flat_hash_map<Slot, const Expression*> checked_names;
+  for (const Layout& layout : layouts_) {
+    const auto slots = std::make_shared<std::vector<Slot>>();
+    bool has_absent_field = false;
+    for (const auto& [name, field] : layout.fields) {
+      slots->push_back(field.slot);
+      const bool can_be_absent = field.query_count < layout.queries.size();
+      has_absent_field = has_absent_field || can_be_absent;
+      if (can_be_absent || field.types.size() > 1) {
+        const std::string text = fmt::format("{}.{}", layout.record_name, name);
+        checked_names[field.slot] = make_constant(scope, Type::kText, program::make_text(text), 0);
+      }
+    }
+    for (Query* query : layout.queries) {
+      query->record_slots = has_absent_field ? slots : nullptr;
+    }
+  }
+  // The new nodes precede those that the loop visits.
+  for (Expression& node : scope.pool.nodes) {
+    if (node.operation == Operation::kVariable && checked_names.contains(node.index)) {
+      const Expression& variable = scope.pool.nodes.emplace_front(node);
+      node.operation = Operation::kRecordField;
+      node.operands = {&variable, checked_names[node.index]};
+    }
+  }
+}
+
+}  // namespace firmdb::sql
