@@ -49,13 +49,23 @@ void ConflictManager::preempt_attempt(const AttemptId& victim, Criticality criti
   reject_attempt(victim, Cause::kConflict, criticality);
 }
 
-void ConflictManager::clear_lock_conflicts(const AttemptHeader& requester, ByteView begin,
-                                           ByteView end, LockMode mode, Blockers& blockers) {
+void ConflictManager::preempt_blocker(const AttemptId& victim, Criticality criticality) {
+  const MonotonicTime now = port_.node.now.monotonic;
+  std::optional<MonotonicTime>& preempted_at = wait_lists_[victim].preempted_at;
+  if (!preempted_at || now - *preempted_at >= kPreemptionInterval) {
+    preempted_at = now;
+    preempt_attempt(victim, criticality);
+  }
+}
+
+std::size_t ConflictManager::clear_lock_conflicts(const AttemptHeader& requester, ByteView begin,
+                                                  ByteView end, LockMode mode, Blockers& blockers) {
   if (locks_.empty()) {
-    return;
+    return 0;
   }
   Blockers conflicts;
-  locks_.find_conflicts(requester.transaction, begin, end, mode, conflicts);
+  const std::size_t examined_count =
+      locks_.find_conflicts(requester.transaction, begin, end, mode, conflicts);
   for (const AttemptHeader* holder : conflicts) {
     if (should_preempt(requester, *holder, Preemption::kOutranked)) {
       preempt_attempt(holder->id, 0);
@@ -64,6 +74,7 @@ void ConflictManager::clear_lock_conflicts(const AttemptHeader& requester, ByteV
       blockers.push_back(holder);
     }
   }
+  return examined_count;
 }
 
 void ConflictManager::add_lock(const AttemptHeader& header, const program::KeyRange& range,
@@ -73,8 +84,34 @@ void ConflictManager::add_lock(const AttemptHeader& header, const program::KeyRa
   }
 }
 
+void ConflictManager::reserve_row(const AttemptHeader& waiter, ByteView key, LockMode mode) {
+  if (reservations_.add_lock(waiter, {program::Key(key)}, mode)) {
+    lock_expiries_.add_timer(port_.node.to_monotonic(waiter.deadline), waiter.id);
+  }
+}
+
+Blockers ConflictManager::list_reservations(const AttemptHeader& requester, ByteView key,
+                                            LockMode mode) const {
+  Blockers holders;
+  reservations_.find_conflicts(requester.transaction, key, {}, mode, holders);
+  const auto outranked = std::ranges::remove_if(holders, [&](const AttemptHeader* holder) {
+    return should_preempt(requester, *holder, Preemption::kOutranked);
+  });
+  holders.erase(outranked.begin(), outranked.end());
+  return holders;
+}
+
+void ConflictManager::release_reservations(const BlockId& block, SlotMask slots) {
+  for (const Slot slot : state::SlotRange(has_reservations() ? slots : 0)) {
+    if (has_reservation({block, slot})) {
+      release_attempt({block, slot});
+    }
+  }
+}
+
 void ConflictManager::release_attempt(AttemptId attempt) {
   locks_.release_locks(attempt);
+  reservations_.release_locks(attempt);
   if (wait_lists_.empty()) {
     return;
   }
@@ -83,9 +120,13 @@ void ConflictManager::release_attempt(AttemptId attempt) {
     return;
   }
   for (const std::shared_ptr<Waiter>& waiter : entry.mapped().waiters) {
-    if (waiter->retry) {
-      push_task(waiter->criticality, waiter->deadline, std::exchange(waiter->retry, nullptr));
-    }
+    resume_waiter(waiter);
+  }
+}
+
+void ConflictManager::resume_waiter(const WaitHandle& handle) {
+  if (const std::shared_ptr<Waiter> waiter = handle.lock(); waiter && waiter->retry) {
+    push_task(waiter->criticality, waiter->deadline, std::exchange(waiter->retry, nullptr));
   }
 }
 
@@ -110,8 +151,10 @@ void ConflictManager::release_locks_before_term(SiteId home, state::Term term) {
   }
 }
 
-void ConflictManager::wait_for(const AttemptHeader& waiter, const Blockers& blockers,
-                               Preemption preemption, sched::RunQueue::Task retry) {
+ConflictManager::WaitHandle ConflictManager::wait_for(const AttemptHeader& waiter,
+                                                      const Blockers& blockers,
+                                                      Preemption preemption,
+                                                      sched::RunQueue::Task retry) {
   const auto shared_waiter =
       std::make_shared<Waiter>(Waiter{waiter.criticality, waiter.deadline, std::move(retry)});
   for (const AttemptHeader* blocker : blockers) {
@@ -120,13 +163,14 @@ void ConflictManager::wait_for(const AttemptHeader& waiter, const Blockers& bloc
       std::erase_if(list.waiters, [&](const std::shared_ptr<Waiter>& other) {
         return !other->retry || other->deadline < port_.node.now.wall;
       });
+      list.waiters.reserve(2 * list.waiters.size());
     }
     list.waiters.push_back(shared_waiter);
-    if (!list.is_preempted && should_preempt(waiter, *blocker, preemption)) {
-      list.is_preempted = true;
-      preempt_attempt(blocker->id, waiter.criticality);
+    if (should_preempt(waiter, *blocker, preemption)) {
+      preempt_blocker(blocker->id, waiter.criticality);
     }
   }
+  return shared_waiter;
 }
 
 MonotonicTime ConflictManager::expire_locks() {

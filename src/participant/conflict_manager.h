@@ -18,14 +18,21 @@ using site::Cause;
 /// Which prepared attempts a waiting request asks their homes to abort.
 enum class Preemption : std::uint8_t {
   kNone,
-  /// For a waiter that no earlier attempt can be waiting for, so no deadlock is possible.
+  /// For a waiter that no other attempt can be waiting for, so no deadlock is possible.
   kLessCritical,
   /// All that rank lower by (criticality, deadline, id), which is a total order.
   kOutranked,
 };
 
+/// A victim whose home has not ended it after this time is reported again.
+inline constexpr Duration kPreemptionInterval = std::chrono::milliseconds(50);
+
 class ConflictManager {
+  struct Waiter;
+
  public:
+  using WaitHandle = std::weak_ptr<Waiter>;
+
   ConflictManager(site::LeaderPort& port, sched::RunQueue& queue) : port_(port), queue_(queue) {}
 
   [[nodiscard]] bool has_capacity(Criticality criticality) const {
@@ -48,19 +55,36 @@ class ConflictManager {
   void reject_attempt(const AttemptId& attempt, Cause cause, Criticality criticality);
 
   /// Aborts the lower-ranked holders of locks that conflict with the range (as in LockTable), and
-  /// appends the others to `blockers`.
-  void clear_lock_conflicts(const AttemptHeader& requester, ByteView begin, ByteView end,
-                            LockMode mode, Blockers& blockers);
+  /// appends the others to `blockers`. Returns the result of LockTable::find_conflicts().
+  std::size_t clear_lock_conflicts(const AttemptHeader& requester, ByteView begin, ByteView end,
+                                   LockMode mode, Blockers& blockers);
   void add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode);
-  /// Releases the attempt's locks and resumes the requests that wait for it.
+
+  /// Records on the row `key` that a vote waits for its intents, so that a stream of lower-ranked
+  /// attempts cannot starve it. These get no promise there, and with kExclusive no vote.
+  void reserve_row(const AttemptHeader& waiter, ByteView key, LockMode mode);
+  [[nodiscard]] bool has_reservation(const AttemptId& attempt) const {
+    return reservations_.get_holders().contains(attempt);
+  }
+  /// Lists the reservations of `key` that outrank `requester` and conflict with `mode`.
+  [[nodiscard]] Blockers list_reservations(const AttemptHeader& requester, ByteView key,
+                                           LockMode mode) const;
+  void release_reservations(const BlockId& block, SlotMask slots);
+  [[nodiscard]] bool has_reservations() const { return !reservations_.empty(); }
+
+  /// Releases the attempt's locks and reservations, and resumes the requests that wait for it.
   void release_attempt(AttemptId attempt);
   void release_slots(const BlockId& block, SlotMask slots);
   void handle_unlock(const site::Unlock& message);
   void release_locks_before_term(SiteId home, state::Term term);
 
   /// Schedules `retry` when release_attempt() is next called for any of `blockers`.
-  void wait_for(const AttemptHeader& waiter, const Blockers& blockers, Preemption preemption,
-                sched::RunQueue::Task retry);
+  WaitHandle wait_for(const AttemptHeader& waiter, const Blockers& blockers, Preemption preemption,
+                      sched::RunQueue::Task retry);
+  /// Schedules the `retry` of wait_for() now, unless it has been scheduled.
+  void resume_waiter(const WaitHandle& handle);
+  /// Asks the home of the prepared attempt `victim` to abort it, for work of `criticality`.
+  void preempt_blocker(const AttemptId& victim, Criticality criticality);
 
   /// Releases locks whose deadline has passed. Returns when to call it again.
   MonotonicTime expire_locks();
@@ -75,7 +99,7 @@ class ConflictManager {
   };
   struct WaitList {
     std::vector<std::shared_ptr<Waiter>> waiters;
-    bool is_preempted = false;
+    std::optional<MonotonicTime> preempted_at;
   };
 
   void preempt_attempt(const AttemptId& victim, Criticality criticality);
@@ -84,6 +108,7 @@ class ConflictManager {
   sched::RunQueue& queue_;
   state::ExpiringMap<AttemptId> ended_readers_;
   LockTable locks_;
+  LockTable reservations_;
   sched::TimerQueue<AttemptId> lock_expiries_;
   absl::flat_hash_map<AttemptId, WaitList> wait_lists_;
 };

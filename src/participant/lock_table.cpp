@@ -1,33 +1,57 @@
 #include "participant/lock_table.h"
 
 namespace firmdb::participant {
+namespace {
 
-void LockTable::find_conflicts(const TransactionId& requester, ByteView begin, ByteView end,
-                               LockMode mode, Blockers& conflicts) const {
-  const auto collect = [&](Grants::const_iterator entry, Grants::const_iterator last) {
-    for (; entry != last && (end.empty() ? entry->first <= begin : entry->first < end); ++entry) {
-      const Grant& grant = entry->second;
-      if ((grant.end.empty() || grant.end > begin) &&
-          grant.holder->header.transaction != requester &&
-          (mode == LockMode::kExclusive || grant.mode == LockMode::kExclusive) &&
-          std::ranges::count(conflicts, &grant.holder->header) == 0) {
-        conflicts.push_back(&grant.holder->header);
-      }
+constexpr std::size_t kMaxIndexedLocks = 32;
+
+}  // namespace
+
+std::size_t LockTable::find_conflicts(const TransactionId& requester, ByteView begin, ByteView end,
+                                      LockMode mode, Blockers& conflicts) const {
+  const std::uint64_t search = ++search_count_;
+  const auto list_holder = [&](const Holder& holder) {
+    if (holder.header.transaction != requester &&
+        std::exchange(holder.listed_in_search, search) != search) {
+      conflicts.push_back(&holder.header);
     }
   };
-  collect(point_grants_.lower_bound(begin), point_grants_.end());
-  collect(range_grants_.begin(), range_grants_.end());
+  std::size_t examined_count = large_holders_.size();
+  for (auto entry = point_grants_.lower_bound(begin);
+       entry != point_grants_.end() && (end.empty() ? entry->first == begin : entry->first < end);
+       ++entry, ++examined_count) {
+    if (mode == LockMode::kExclusive || entry->second.mode == LockMode::kExclusive) {
+      list_holder(*entry->second.holder);
+    }
+  }
+  for (const auto& [id, holder] : large_holders_) {
+    if ((mode == LockMode::kExclusive ? holder->locked_keys : holder->exclusive_keys)
+            .has_any_key(begin, end)) {
+      list_holder(*holder);
+    }
+  }
+  return examined_count;
 }
 
 bool LockTable::add_lock(const AttemptHeader& header, const program::KeyRange& range,
                          LockMode mode) {
   const auto [entry, is_first] = holders_.try_emplace(header.id, Holder{header});
   Holder& holder = entry->second;
-  Grants& grants = range.is_point() ? point_grants_ : range_grants_;
-  const Grant grant{&holder, mode, range.end};
-  const auto [first, last] = grants.equal_range(range.begin);
-  if (std::none_of(first, last, [&](const auto& other) { return other.second == grant; })) {
-    grants.emplace(range.begin, grant);
+  const auto is_same = [&](const Lock& lock) { return lock.mode == mode && lock.range == range; };
+  if (std::ranges::any_of(std::span(holder.locks).first(holder.indexed_count), is_same)) {
+    return false;
+  }
+  if (range.is_point() && holder.locks.size() == holder.indexed_count &&
+      holder.indexed_count < kMaxIndexedLocks) {
+    point_grants_.emplace(range.begin, Grant{&holder, mode});
+    ++holder.indexed_count;
+    holder.locks.push_back({range, mode});
+    return is_first;
+  }
+  const bool adds_exclusive_keys =
+      mode == LockMode::kExclusive && holder.exclusive_keys.add_range(range);
+  if (holder.locked_keys.add_range(range) || adds_exclusive_keys) {
+    large_holders_.emplace(header.id, &holder);
     holder.locks.push_back({range, mode});
   }
   return is_first;
@@ -38,12 +62,13 @@ bool LockTable::release_locks(const AttemptId& attempt) {
   if (entry == holders_.end()) {
     return false;
   }
-  for (const Lock& lock : entry->second.locks) {
-    Grants& grants = lock.range.is_point() ? point_grants_ : range_grants_;
-    grants.erase(
-        std::find_if(grants.lower_bound(lock.range.begin), grants.end(),
-                     [&](const auto& grant) { return grant.second.holder == &entry->second; }));
+  const Holder& holder = entry->second;
+  for (const Lock& lock : std::span(holder.locks).first(holder.indexed_count)) {
+    point_grants_.erase(
+        std::find_if(point_grants_.lower_bound(lock.range.begin), point_grants_.end(),
+                     [&](const auto& grant) { return grant.second.holder == &holder; }));
   }
+  large_holders_.erase(attempt);
   holders_.erase(entry);
   return true;
 }

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "participant/key_range_set.h"
 #include "participant/range_read.h"
 
 namespace firmdb::participant {
@@ -21,15 +22,22 @@ class LockTable {
   struct Holder {
     AttemptHeader header;
     std::vector<Lock> locks;
+    /// The leading `locks` that are in the table's index: a few single keys. The two sets have the
+    /// others, so that the locks of a large holder cost other requests one lookup.
+    std::size_t indexed_count = 0;
+    KeyRangeSet locked_keys;
+    KeyRangeSet exclusive_keys;
+    /// The last find_conflicts() call that listed it.
+    mutable std::uint64_t listed_in_search = 0;
   };
 
   [[nodiscard]] bool empty() const { return holders_.empty(); }
   [[nodiscard]] const std::map<AttemptId, Holder>& get_holders() const { return holders_; }
 
   /// Appends the other holders whose locks conflict with `mode` on the keys in [begin, end), or on
-  /// the key `begin` if `end` is empty.
-  void find_conflicts(const TransactionId& requester, ByteView begin, ByteView end, LockMode mode,
-                      Blockers& conflicts) const;
+  /// the key `begin` if `end` is empty. Returns the number of grants and holders that it examined.
+  std::size_t find_conflicts(const TransactionId& requester, ByteView begin, ByteView end,
+                             LockMode mode, Blockers& conflicts) const;
   /// Returns true if this is the attempt's first lock.
   bool add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode);
   /// Returns false if the attempt has no lock.
@@ -39,17 +47,13 @@ class LockTable {
   struct Grant {
     const Holder* holder = nullptr;
     LockMode mode = LockMode::kShared;
-    /// Empty for a point lock.
-    program::Key end;
-
-    bool operator==(const Grant&) const = default;
   };
-  /// Keyed by the first locked key.
-  using Grants = absl::btree_multimap<program::Key, Grant, std::less<>>;
 
   std::map<AttemptId, Holder> holders_;
-  Grants point_grants_;
-  Grants range_grants_;
+  absl::btree_multimap<program::Key, Grant, std::less<>> point_grants_;
+  /// Those with locks that are not in `point_grants_`.
+  absl::btree_map<AttemptId, const Holder*> large_holders_;
+  mutable std::uint64_t search_count_ = 0;
 };
 
 }  // namespace firmdb::participant

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/actor.h"
 #include "state/records.h"
 #include "state/row_store.h"
 
@@ -79,6 +80,8 @@ struct PreparedVote {
   /// The fields of its VoteRecord.
   state::BasicVote<Bytes> logged;
   SlotMask undecided_slots = 0;
+  /// Unset for a vote of an earlier term.
+  MonotonicTime voted_at;
   /// Of those in the IntentIndex.
   std::uint32_t intent_count = 0;
   std::vector<PreparedAttempt> attempts;

@@ -8,6 +8,10 @@ constexpr long kPausedReadsPerCriticality = 8;
 /// How long a page or a step of a validation keeps its snapshot readable for the next one.
 constexpr Duration kPageRetention = std::chrono::seconds(10);
 constexpr Duration kValidationRetention = std::chrono::seconds(1);
+/// Taking a lock, in units of get_row_cost().
+constexpr std::size_t kLockCost = 4;
+/// A validation that has waited this long may be part of a deadlock.
+constexpr Duration kDeadlockTimeout = std::chrono::milliseconds(50);
 
 bool is_locking(const site::Read& request) {
   return std::ranges::any_of(
@@ -53,6 +57,7 @@ struct ReadService::Progress {
   std::size_t next_index = 0;
   /// The state after the last step without blockers; nullptr before the first.
   std::unique_ptr<RangeRead> paused_read;
+  ConflictManager::WaitHandle waiter;
 
   void save_step(const RangeRead& read, std::size_t index) {
     next_index = index;
@@ -61,7 +66,13 @@ struct ReadService::Progress {
   }
 };
 
+struct ReadService::PendingValidation : Progress<site::Validate> {
+  std::optional<MonotonicTime> waiting_since;
+};
+
 struct ReadService::PendingRead : Progress<site::Read> {
+  /// The leading items whose locks are taken.
+  std::size_t locked_count = 0;
   /// The encoded rows that have not been sent.
   std::vector<site::ReadResult> results;
   std::size_t total_bytes = 0;
@@ -97,6 +108,16 @@ void ReadService::handle_read(site::Read request) {
   if (request.items.empty()) {
     return;
   }
+  if (const auto active =
+          active_reads_.find_request({request.header.id, request.items.back().index})) {
+    // The next step repeats a lost preemption.
+    conflicts_.resume_waiter(active->waiter);
+  } else {
+    schedule_read(std::move(request));
+  }
+}
+
+void ReadService::schedule_read(site::Read request) {
   // From now on no new intent can precede the snapshot, so the read waits for fewer of them.
   context_.log.observe_timestamp(request.snapshot);
   const auto pending = std::make_shared<PendingRead>();
@@ -109,25 +130,52 @@ void ReadService::handle_read(site::Read request) {
       header.transaction.is_from_client() ? WallTime::max() : context_.node.now.wall);
 }
 
+bool ReadService::try_suspend(const std::shared_ptr<PendingRead>& pending) {
+  const site::Read& request = pending->request;
+  return active_reads_.try_add_request({request.header.id, request.items.back().index}, pending);
+}
+
+bool ReadService::try_suspend(const std::shared_ptr<PendingValidation>& pending) {
+  const site::Validate& request = pending->request;
+  return active_validations_.try_add_request(
+      {request.header.id, request.timestamp, request.first_read}, pending);
+}
+
 bool ReadService::acquire_locks(const std::shared_ptr<PendingRead>& pending) {
   const site::Read& request = pending->request;
-  for (const site::ReadItem& item : request.items) {
+  std::size_t& index = pending->locked_count;
+  std::size_t cost = 0;
+  Blockers blockers;
+  for (; index < request.items.size() && cost < kMaxStepCost; ++index) {
+    const site::ReadItem& item = request.items[index];
     // The lock of a range's first page covers the later ones.
     if (item.lock == LockMode::kNone || is_system_key(item.range.begin) || item.page_columns != 0) {
       continue;
     }
-    Blockers blockers;
-    conflicts_.clear_lock_conflicts(request.header, item.range.begin, item.range.end, item.lock,
-                                    blockers);
+    cost += (kLockCost * get_row_cost(item.range.begin)) +
+            conflicts_.clear_lock_conflicts(request.header, item.range.begin, item.range.end,
+                                            item.lock, blockers);
     if (!blockers.empty()) {
-      context_.node.metrics.increment(site::Counter::kReadWaits);
-      conflicts_.wait_for(request.header, blockers, Preemption::kNone,
-                          [this, pending] { serve_read(pending); });
-      return false;
+      break;
     }
     conflicts_.add_lock(request.header, item.range, item.lock);
   }
-  return true;
+  context_.node.charge_rows(cost, 0);
+  if (index == request.items.size()) {
+    return true;
+  }
+  if (!try_suspend(pending)) {
+    return false;
+  }
+  auto retry = [this, pending] { serve_read(pending); };
+  if (blockers.empty()) {
+    conflicts_.schedule_request(request.header, std::move(retry));
+  } else {
+    context_.node.metrics.increment(site::Counter::kReadWaits);
+    pending->waiter =
+        conflicts_.wait_for(request.header, blockers, Preemption::kNone, std::move(retry));
+  }
+  return false;
 }
 
 bool ReadService::scan_system_table(PendingRead& pending, const site::ReadItem& item,
@@ -166,7 +214,10 @@ std::size_t ReadService::read_items(PendingRead& pending, RangeRead& read,
       index += read.blockers.empty() && scan_system_table(pending, item, read, rows) ? 1 : 0;
       break;
     }
+    const std::size_t earlier_cost = read.cost;
     read.read_range(item.range, item.row_limit, &rows);
+    // A range without rows takes time too.
+    read.cost = std::max(read.cost, earlier_cost + 1);
     index += read.continuation ? 0 : 1;
     if (read.is_page_end()) {
       break;
@@ -202,7 +253,7 @@ void ReadService::serve_read(const std::shared_ptr<PendingRead>& pending) {
     conflicts_.reject_attempt(header.id, read.failure.value_or(Cause::kReadTooLarge),
                               header.criticality);
   } else if (!read.blockers.empty()) {
-    wait_for_blockers(pending, read.blockers);
+    wait_for_blockers(pending, read);
   } else if (is_first_step && is_last_step) {
     send_rows(request, read, std::move(results));
   } else if (is_last_step) {
@@ -216,20 +267,43 @@ void ReadService::serve_read(const std::shared_ptr<PendingRead>& pending) {
 }
 
 void ReadService::wait_for_blockers(const std::shared_ptr<PendingRead>& pending,
-                                    const Blockers& blockers) {
-  const bool has_locks = is_locking(pending->request);
-  if (has_locks) {
+                                    const RangeRead& read) {
+  const bool takes_locks = is_locking(pending->request);
+  if (takes_locks) {
     // A locking read returns the latest rows, so it starts again after the blockers' timestamps.
-    *pending = {{std::move(pending->request)}};
+    // Rows without a lock could have new intents each time, so they keep the present timestamp.
+    *pending = {{std::move(pending->request)}, pending->locked_count};
+    if (std::ranges::count(pending->request.items, LockMode::kNone, &site::ReadItem::lock) > 0) {
+      split_read(std::move(pending->request), read.reader.position.first);
+      return;
+    }
+  }
+  if (!try_suspend(pending)) {
+    return;
   }
   context_.node.metrics.increment(site::Counter::kReadWaits);
-  conflicts_.wait_for(pending->request.header, blockers,
-                      has_locks ? Preemption::kOutranked : Preemption::kLessCritical,
-                      [this, pending] { serve_read(pending); });
+  pending->waiter =
+      conflicts_.wait_for(pending->request.header, read.blockers,
+                          takes_locks || pending->request.has_locks ? Preemption::kOutranked
+                                                                    : Preemption::kLessCritical,
+                          [this, pending] { serve_read(pending); });
+}
+
+void ReadService::split_read(site::Read request, Timestamp snapshot) {
+  site::Read locking{request.header, request.snapshot, {}, true};
+  site::Read unlocked{request.header, snapshot, {}, true};
+  for (site::ReadItem& item : request.items) {
+    (item.lock == LockMode::kNone ? unlocked : locking).items.push_back(std::move(item));
+  }
+  schedule_read(std::move(locking));
+  schedule_read(std::move(unlocked));
 }
 
 void ReadService::continue_read(const std::shared_ptr<PendingRead>& pending) {
   const AttemptHeader& header = pending->request.header;
+  if (!try_suspend(pending)) {
+    return;
+  }
   if (!pending->token &&
       paused_read_token_.use_count() >
           kBasePausedReadCount + (kPausedReadsPerCriticality * header.criticality)) {
@@ -289,20 +363,34 @@ void ReadService::handle_validate(site::Validate request) {
   if (request.reader) {
     conflicts_.release_attempt(*request.reader);
   }
-  const auto entry = paused_validations_.find(request.header.id);
-  const auto paused = entry == paused_validations_.end() ? nullptr : entry->second.lock();
-  if (paused && paused->request.timestamp == request.timestamp) {
-    paused->request.should_preempt |= request.should_preempt;
-    serve_validation(paused);
+  if (const auto active = active_validations_.find_request(
+          {request.header.id, request.timestamp, request.first_read})) {
+    active->request.should_preempt |= request.should_preempt;
+    conflicts_.resume_waiter(active->waiter);
   } else {
-    serve_validation(std::make_shared<PendingValidation>(PendingValidation{std::move(request)}));
+    serve_validation(std::make_shared<PendingValidation>(PendingValidation{{std::move(request)}}));
   }
+}
+
+void ReadService::wait_for_blockers(const std::shared_ptr<PendingValidation>& pending,
+                                    const Blockers& blockers, Preemption preemption) {
+  if (!try_suspend(pending)) {
+    return;
+  }
+  // An earlier attempt can be waiting at another site for this one's intents or locks.
+  const MonotonicTime now = context_.node.now.monotonic;
+  pending->waiting_since = pending->waiting_since.value_or(now);
+  const bool may_be_deadlocked = now - *pending->waiting_since >= kDeadlockTimeout;
+  context_.node.metrics.increment(site::Counter::kValidationWaits);
+  pending->waiter = conflicts_.wait_for(pending->request.header, blockers,
+                                        may_be_deadlocked ? Preemption::kOutranked : preemption,
+                                        [this, pending] { serve_validation(pending); });
 }
 
 void ReadService::continue_validation(const std::shared_ptr<PendingValidation>& pending) {
   const site::Validate& request = pending->request;
-  if (paused_validations_.insert_or_assign(request.header.id, pending).second) {
-    absl::erase_if(paused_validations_, [](const auto& entry) { return entry.second.expired(); });
+  if (!try_suspend(pending)) {
+    return;
   }
   context_.log.retain_snapshot(request.timestamp, kValidationRetention);
   conflicts_.schedule_request(request.header, [this, pending] { serve_validation(pending); });
@@ -327,6 +415,8 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
   while (index < request.reads.size() && is_valid && read.cost < read.max_cost) {
     const site::ValidatedRead& validated = request.reads[index];
     read.read_range(validated.range, validated.row_limit, nullptr);
+    // A range without rows takes time too.
+    ++read.cost;
     is_valid = !read.failure && read.newest_write <= validated.read_at;
     index += read.continuation ? 0 : 1;
   }
@@ -336,11 +426,9 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
                               header.criticality);
     return;
   }
-  site::Validated reply{header.id};
+  site::Validated reply{header.id, {}, request.first_read};
   if (!read.blockers.empty()) {
-    context_.node.metrics.increment(site::Counter::kValidationWaits);
-    conflicts_.wait_for(header, read.blockers, Preemption::kLessCritical,
-                        [this, pending] { serve_validation(pending); });
+    wait_for_blockers(pending, read.blockers, Preemption::kLessCritical);
   } else if (index < request.reads.size()) {
     pending->save_step(read, index);
     continue_validation(pending);
@@ -369,10 +457,8 @@ bool ReadService::bound_shares(const std::shared_ptr<PendingValidation>& pending
   }
   const bool is_bounded = reply.shares.size() == attempt->guards.size();
   if (!guards_.get_uncertain_attempts().empty()) {
-    context_.node.metrics.increment(site::Counter::kValidationWaits);
-    conflicts_.wait_for(request.header, guards_.get_uncertain_attempts(),
-                        request.should_preempt ? Preemption::kLessCritical : Preemption::kNone,
-                        [this, pending] { serve_validation(pending); });
+    wait_for_blockers(pending, guards_.get_uncertain_attempts(),
+                      request.should_preempt ? Preemption::kLessCritical : Preemption::kNone);
   } else if (!is_bounded) {
     conflicts_.reject_attempt(request.header.id, Cause::kNeedsExactRead,
                               request.header.criticality);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "participant/active_requests.h"
 #include "participant/conflict_manager.h"
 #include "participant/intent_index.h"
 #include "participant/row_bounds.h"
@@ -42,17 +43,26 @@ class ReadService {
   template <typename Request>
   struct Progress;
   struct PendingRead;
-  using PendingValidation = Progress<site::Validate>;
+  struct PendingValidation;
 
+  void schedule_read(site::Read request);
+  /// Serves the items without a lock at `snapshot`, apart from the others.
+  void split_read(site::Read request, Timestamp snapshot);
   void serve_read(const std::shared_ptr<PendingRead>& pending);
+  /// Returns false if `pending` needs another step first.
   bool acquire_locks(const std::shared_ptr<PendingRead>& pending);
+  /// Call before `pending` waits or pauses. Returns false if it is a copy of a request that does.
+  bool try_suspend(const std::shared_ptr<PendingRead>& pending);
+  bool try_suspend(const std::shared_ptr<PendingValidation>& pending);
   /// Returns the index of the first item that is not complete.
   std::size_t read_items(PendingRead& pending, RangeRead& read,
                          std::vector<site::ReadResult>& results);
   /// Returns true if `item` is complete.
   bool scan_system_table(PendingRead& pending, const site::ReadItem& item, RangeRead& read,
                          std::vector<program::StoredRow>& rows);
-  void wait_for_blockers(const std::shared_ptr<PendingRead>& pending, const Blockers& blockers);
+  void wait_for_blockers(const std::shared_ptr<PendingRead>& pending, const RangeRead& read);
+  void wait_for_blockers(const std::shared_ptr<PendingValidation>& pending,
+                         const Blockers& blockers, Preemption preemption);
   void continue_read(const std::shared_ptr<PendingRead>& pending);
   void send_rows(const site::Read& request, const RangeRead& read,
                  std::vector<site::ReadResult> results);
@@ -70,8 +80,10 @@ class ReadService {
   SystemGeneratorFactory make_system_generator_;
   GuardEvaluator guards_;
   SentPages sent_pages_;
-  /// A repeated request shares the progress of the first one.
-  absl::btree_map<AttemptId, std::weak_ptr<PendingValidation>> paused_validations_;
+  /// By the index of the last item, which is in every resent copy.
+  ActiveRequests<std::pair<AttemptId, std::uint32_t>, PendingRead> active_reads_;
+  ActiveRequests<std::tuple<AttemptId, Timestamp, std::uint32_t>, PendingValidation>
+      active_validations_;
   /// Each read that holds rows between steps has a copy, so use_count() bounds their number.
   std::shared_ptr<std::monostate> paused_read_token_ = std::make_shared<std::monostate>();
 };

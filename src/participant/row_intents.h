@@ -20,6 +20,8 @@ struct RowIntents : state::RowOverlay {
   std::uint32_t scheduled_count = 0;
   /// Its next entry is committed, and waits for space in an ApplyRecord.
   bool is_deferred = false;
+  /// When DelayedWriteMonitor examines the row next.
+  MonotonicTime check_at = MonotonicTime::max();
   RunningBounds bounds;
 };
 

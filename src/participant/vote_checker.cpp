@@ -38,14 +38,20 @@ VoteCheck VoteChecker::check_attempt(PreparedAttempt& attempt) {
     if (rows_.is_table_dropped(intent.operation.key)) {
       return {Cause::kTableDropped};
     }
-    if (list_intents(*intent.row).size() > max_intent_count) {
-      return {Cause::kOverload};
+    if (const std::size_t count = list_intents(*intent.row).size(); count > max_intent_count) {
+      check_full_row(intent, count - max_intent_count, check);
+      if (check.cause || !check.blockers.empty()) {
+        return check;
+      }
     }
   }
   attempt.is_promised = true;
   if (!is_far_from_bounds) {
     guards_.begin_for_any_position();
     check_guards(attempt, check);
+  }
+  if (!check.cause && conflicts_.has_reservations()) [[unlikely]] {
+    check_reservations(attempt, check);
   }
   for (const Intent& intent : attempt.intents) {
     if (check.cause || !check.blockers.empty()) {
@@ -60,6 +66,47 @@ VoteCheck VoteChecker::check_attempt(PreparedAttempt& attempt) {
     }
   }
   return check;
+}
+
+void VoteChecker::check_reservations(PreparedAttempt& attempt, VoteCheck& check) {
+  for (const Intent& intent : attempt.intents) {
+    const ByteView key = intent.operation.key;
+    check.blockers = conflicts_.list_reservations(attempt.header, key, LockMode::kShared);
+    if (!check.blockers.empty()) {
+      return;
+    }
+    if (attempt.is_promised && !attempt.guards.empty()) {
+      attempt.is_promised =
+          conflicts_.list_reservations(attempt.header, key, LockMode::kExclusive).empty();
+    }
+  }
+}
+
+// Less critical intents make room, for themselves and for the committed ones behind them.
+void VoteChecker::check_full_row(const Intent& intent, std::size_t excess_count, VoteCheck& check) {
+  const AttemptHeader& header = intent.owner->header;
+  const std::span<const RowIntents::Entry> entries = list_intents(*intent.row);
+  if (conflicts_.has_reservation(header.id) &&
+      std::ranges::all_of(entries.first(excess_count), &RowIntents::Entry::is_committed)) {
+    // It has made room, which needs only the log now.
+    return;
+  }
+  for (const RowIntents::Entry& entry : entries) {
+    if (excess_count == 0 || header.criticality == 0) {
+      break;
+    }
+    if (!entry.is_committed && entry.intent->owner->header.criticality < header.criticality) {
+      const AttemptHeader& victim = entry.intent->owner->header;
+      conflicts_.preempt_blocker(victim.id, header.criticality);
+      --excess_count;
+      if (check.blockers.empty()) {
+        check = {.blockers = {&victim}, .reservation = LockMode::kExclusive};
+      }
+    }
+  }
+  if (check.blockers.empty()) {
+    check.cause = Cause::kOverload;
+  }
 }
 
 void VoteChecker::check_guards(PreparedAttempt& attempt, VoteCheck& check) {
@@ -84,6 +131,8 @@ void VoteChecker::check_write(const Intent& intent, VoteCheck& check) {
         (may_overflow || may_be_oversized ||
          (other.is_promised && !guards_.are_shares_safe(other)))) {
       check.blockers.push_back(&other.header);
+      check.reservation =
+          may_overflow || may_be_oversized ? LockMode::kExclusive : LockMode::kShared;
     }
   }
   const auto is_oversized = [&] {

@@ -13,6 +13,8 @@ struct VoteCheck {
   /// For Cause::kGuardFailed.
   std::uint32_t guard_index = 0;
   Blockers blockers;
+  /// Set if `blockers` have intents on the attempt's rows: see ConflictManager::reserve_row().
+  std::optional<LockMode> reservation;
 };
 
 class VoteChecker {
@@ -28,6 +30,8 @@ class VoteChecker {
   VoteCheck check_attempt(PreparedAttempt& attempt);
 
  private:
+  void check_reservations(PreparedAttempt& attempt, VoteCheck& check);
+  void check_full_row(const Intent& intent, std::size_t excess_count, VoteCheck& check);
   void check_guards(PreparedAttempt& attempt, VoteCheck& check);
   void check_write(const Intent& intent, VoteCheck& check);
 

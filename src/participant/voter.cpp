@@ -76,6 +76,7 @@ void Voter::serve_prepare(site::Prepare request, bool is_memory_final) {
   port_.log.observe_timestamp(request.clock);
   const Timestamp snapshot = port_.log.assign_timestamp();
   logged.proposal = port_.log.assign_timestamp();
+  vote->voted_at = port_.node.now.monotonic;
   const WallTime min_recovery_time = requester_.get_min_recovery_time(logged.header);
   for (const Slot slot : state::SlotRange(open_slots)) {
     PreparedAttempt& attempt = vote->get_attempt(slot);
@@ -111,6 +112,28 @@ sched::RunQueue::Task Voter::make_retry_task(const PreparedAttempt& attempt, boo
   };
 }
 
+void Voter::delay_vote(const PreparedAttempt& attempt, const VoteCheck& check) {
+  const AttemptHeader& header = attempt.header;
+  port_.node.metrics.increment(site::Counter::kPrepareWaits);
+  for (const Intent& intent : attempt.intents) {
+    if (check.reservation && (intent.operation.kind || check.reservation == LockMode::kExclusive)) {
+      conflicts_.reserve_row(header, intent.operation.key, *check.reservation);
+    }
+  }
+  if (const std::shared_ptr<WaitingSlot> earlier = waiting_slots_.find_request(header.id)) {
+    // This is a resent prepare. The first copy votes again, and so repeats a lost preemption.
+    conflicts_.resume_waiter(earlier->waiter);
+    return;
+  }
+  auto slot = std::make_shared<WaitingSlot>();
+  waiting_slots_.try_add_request(header.id, slot);
+  slot->waiter = conflicts_.wait_for(header, check.blockers, Preemption::kOutranked,
+                                     [slot, retry = make_retry_task(attempt, false)]() mutable {
+                                       slot.reset();
+                                       retry();
+                                     });
+}
+
 // Slots vote in turn, so each sees the intents and promises of the earlier ones.
 bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_memory_final) {
   const AttemptHeader& header = attempt.header;
@@ -127,6 +150,9 @@ bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_m
   }
   intents_.add_attempt(attempt, attempt.vote->logged.proposal);
   const VoteCheck check = checker_.check_attempt(attempt);
+  if (!check.reservation) {
+    conflicts_.release_reservations(header.id.block, state::to_mask(header.id.slot));
+  }
   if (!check.cause && check.blockers.empty()) {
     return true;
   }
@@ -142,9 +168,7 @@ bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_m
   } else if (check.cause) {
     conflicts_.reject_attempt(header.id, *check.cause, header.criticality);
   } else {
-    port_.node.metrics.increment(site::Counter::kPrepareWaits);
-    conflicts_.wait_for(header, check.blockers, Preemption::kOutranked,
-                        make_retry_task(attempt, false));
+    delay_vote(attempt, check);
   }
   intents_.withdraw_attempt(attempt);
   return false;
@@ -177,6 +201,7 @@ void Voter::handle_resolve(const site::Resolve& message) {
     acknowledge_slots({resolution.block, logged->resolved & resolution.slots});
     resolution.slots &= ~logged->resolved;
   }
+  conflicts_.release_reservations(resolution.block, resolution.slots);
   // The tombstone takes effect now, so that a late prepare cannot follow the record in the log.
   IntentIndex::Block& block = intents_.get_blocks().find_or_insert(resolution.block);
   resolution.slots &= ~block.resolving_slots;
@@ -203,7 +228,12 @@ void Voter::handle_resolve(const site::Resolve& message) {
 // vote or a write that depends on it follows that record in the log.
 void Voter::release_slots(const state::ResolveRecord& resolution) {
   if (IntentIndex::Block* block = intents_.get_blocks().find(resolution.block)) {
-    conflicts_.release_slots(resolution.block, intents_.resolve_slots(*block, resolution));
+    const SlotMask slots = intents_.resolve_slots(*block, resolution);
+    conflicts_.release_slots(resolution.block, slots);
+    if (resolution.commit_timestamp && slots != 0) {
+      // A committed intent keeps its block until it is applied.
+      delayed_writes_.watch_commits(*block, slots);
+    }
   }
 }
 
@@ -244,7 +274,7 @@ MonotonicTime Voter::poll() {
     acknowledgements_.clear();
     acknowledge_at_ = MonotonicTime::max();
   }
-  return std::min(acknowledge_at_, requester_.poll());
+  return std::min({acknowledge_at_, requester_.poll(), delayed_writes_.poll()});
 }
 
 }  // namespace firmdb::participant

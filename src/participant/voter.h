@@ -4,6 +4,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include "participant/active_requests.h"
+#include "participant/delayed_write_monitor.h"
 #include "participant/outcome_requester.h"
 #include "participant/vote_checker.h"
 
@@ -37,12 +39,18 @@ class Voter {
   MonotonicTime poll();
 
  private:
+  /// A slot that waits, or whose next vote is scheduled.
+  struct WaitingSlot {
+    ConflictManager::WaitHandle waiter;
+  };
+
   /// With `is_memory_final`, the memory limit rejects a slot instead of delaying it.
   void serve_prepare(site::Prepare request, bool is_memory_final);
   /// Repeats the logged votes on the slots of `request`. Returns those that need no vote.
   SlotMask skip_known_slots(const site::Prepare& request);
   /// `snapshot` precedes the proposal. Returns true for a yes vote.
   bool vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_memory_final);
+  void delay_vote(const PreparedAttempt& attempt, const VoteCheck& check);
   /// Returns a task that votes on `attempt` alone, with a new proposal.
   sched::RunQueue::Task make_retry_task(const PreparedAttempt& attempt, bool is_memory_final);
   void release_slots(const state::ResolveRecord& resolution);
@@ -55,6 +63,8 @@ class Voter {
   VoteChecker& checker_;
   ConflictManager& conflicts_;
   OutcomeRequester requester_{port_, intents_};
+  DelayedWriteMonitor delayed_writes_{port_, intents_, conflicts_};
+  ActiveRequests<AttemptId, WaitingSlot> waiting_slots_;
   /// Logged outcomes to acknowledge, by home site.
   absl::btree_map<SiteId, site::Resolved> acknowledgements_;
   MonotonicTime acknowledge_at_ = MonotonicTime::max();

@@ -15,6 +15,11 @@ namespace firmdb::site {
 /// How far an entry's horizon trails steady time.
 inline constexpr Duration kHorizonLag = kAnswerGrace + std::chrono::milliseconds(5);
 
+/// The limit of one encoded record. The rest of an entry is for the earlier records of an
+/// AtomicGroup, and for those that end every entry.
+inline constexpr std::size_t kMaxRecordBytes =
+    replication::kMaxEntryBytes - (std::size_t{640} << 10U);
+
 /// Conditions for releasing a result. The default has none.
 struct Barrier {
   /// Leadership must be confirmed in this round.
@@ -52,12 +57,14 @@ class LogWriter {
     seal_full_entry();
   }
 
-  /// Appends a record that nothing waits for, so it causes no entry by itself. Returns the barrier
-  /// after which it is applied.
+  /// Appends a record that nothing waits for, so it causes no entry unless it fills one. Returns
+  /// the barrier after which it is applied.
   template <typename Record>
   Barrier append_lazy_record(const Record& record) {
     encode_alternative<state::Record>(entry_, record);
-    return {.entry_count = applied_count_ + unapplied_entries_.size() + 1};
+    const Barrier barrier{.entry_count = applied_count_ + unapplied_entries_.size() + 1};
+    seal_full_entry();
+    return barrier;
   }
 
   /// Adds `record` to the next entry in place of an earlier one of its site. It causes no entry.

@@ -67,6 +67,8 @@ struct Read {
   AttemptHeader header;
   Timestamp snapshot{};
   std::vector<ReadItem> items;
+  /// The attempt holds or requests a lock at some site, so others may be waiting for it.
+  bool has_locks = false;
 };
 
 struct ReadResult {
@@ -160,6 +162,9 @@ struct Validate {
   /// Abort less critical attempts that keep a guard share uncertain.
   bool should_preempt = false;
   std::vector<ValidatedRead> reads;
+  /// Index of the first of `reads` among the attempt's. Those that do not fit in one request follow
+  /// after its reply, and only the last request has `needs_bounds`.
+  std::uint32_t first_read = 0;
 };
 
 struct ShareBounds {
@@ -172,6 +177,8 @@ struct ShareBounds {
 struct Validated {
   AttemptId attempt;
   absl::InlinedVector<ShareBounds, 1> shares;
+  /// As in the request.
+  std::uint32_t first_read = 0;
 };
 
 /// Tells a participant the outcome of slots, which it logs even if it has not voted.

@@ -10,6 +10,7 @@ namespace {
 using namespace snapshot_items;
 
 constexpr std::size_t kChunkBytes = std::size_t{56} << 10U;
+constexpr std::size_t kMaxIdsPerItem = 2048;
 
 struct ItemLoader {
   ShardState& state;
@@ -30,7 +31,9 @@ struct ItemLoader {
     state.rows.add_version(state.rows.find_or_insert_row(item.key), item.value);
   }
   void operator()(MapItem<BlockId, VotedBlock>& item) const {
-    state.votes.get_map().find_or_insert(item.key) = std::move(item.value);
+    VotedBlock& block = state.votes.get_map().find_or_insert(item.key);
+    block.resolved = item.value.resolved;
+    std::ranges::move(item.value.votes, std::back_inserter(block.votes));
   }
   void operator()(MapItem<BlockId, HomeBlock>& item) const {
     state.home_blocks.find_or_insert(item.key) = std::move(item.value);
@@ -112,21 +115,24 @@ void SnapshotWriter::add_buckets(const Map& map, Saver save) {
   if (buckets.empty()) {
     return;
   }
-  sources_.emplace_back(
-      [save, &buckets, cursor = WallTime::min(), last = buckets.rbegin()->first]() mutable {
-        const auto bucket = buckets.upper_bound(cursor);
-        if (bucket == buckets.end() || bucket->first > last) {
-          return false;
-        }
-        cursor = bucket->first;
-        TombstoneItem item{cursor};
-        for (const auto& entry : bucket->second) {
-          item.keys.push_back(entry.first);
-        }
-        std::ranges::sort(item.keys);
-        save(item);
-        return true;
-      });
+  sources_.emplace_back([save, &buckets, cursor = WallTime::min(),
+                         last = buckets.rbegin()->first]() mutable {
+    const auto bucket = buckets.upper_bound(cursor);
+    if (bucket == buckets.end() || bucket->first > last) {
+      return false;
+    }
+    cursor = bucket->first;
+    std::vector<TransactionId> ids;
+    for (const auto& entry : bucket->second) {
+      ids.push_back(entry.first);
+    }
+    std::ranges::sort(ids);
+    for (std::size_t first = 0; first < ids.size(); first += kMaxIdsPerItem) {
+      const auto part = std::span(ids).subspan(first, std::min(kMaxIdsPerItem, ids.size() - first));
+      save(TombstoneItem{cursor, {part.begin(), part.end()}});
+    }
+    return true;
+  });
 }
 
 void SnapshotWriter::add_catalog(const CatalogLog& catalog) {
@@ -166,6 +172,15 @@ void SnapshotWriter::add_events(const EventStore& events) {
 SnapshotWriter::SnapshotWriter(ShardState& state) {
   const auto save_entry = [this]<typename Key, typename Mapped>(const Key& key,
                                                                 const Mapped& value) {
+    if constexpr (std::is_same_v<Mapped, VotedBlock>) {
+      // Each vote can be as large as a log record.
+      if (value.votes.size() > 1) {
+        for (const LoggedVote& vote : value.votes) {
+          add_item(MapItem<Key, Mapped>{key, {value.resolved, {vote}}});
+        }
+        return;
+      }
+    }
     add_item(MapItem<Key, Mapped>{key, value});
   };
   add_item(ClockItem{state.clock, state.outcomes.newest_evicted_deadline});

@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "txn/event_samples.h"
+#include "txn/outcome_limits.h"
 
 namespace firmdb::txn {
 namespace {
@@ -208,11 +209,18 @@ void Coordinator::finish_transaction(Transaction& transaction, Status status, Er
   }
   Run& run = transaction.attempt.get_run();
   state::Verdict& verdict = run.verdict;
+  shorten_message(error.message);
   verdict = {status, std::move(error), transaction.serialized_at, get_time(), transaction.timeline};
   if (status != Status::kCommitted) {
     run.result = {.skipped_sites = transaction.skipped_sites};
+    if (transaction.client) {
+      run.effects.readings =
+          select_reported_readings(std::move(run.effects.readings), context_.scratch);
+    }
     if (!run.result.skipped_sites.empty()) {
-      run.encode_output(context_.scratch);
+      // The event log counts all readings of a firing.
+      run.encode_output(select_reported_readings(run.effects.readings, context_.scratch),
+                        context_.scratch);
     }
   }
   if (transaction.parent_state == ParentState::kUndecided) {

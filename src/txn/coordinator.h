@@ -61,6 +61,7 @@ class Coordinator final : private DeciderListener {
   /// Call before and after handing an attempt to the Decider.
   void record_owner(const Transaction& transaction);
   void start_early_children(Transaction& parent) { start_children(parent, ParentStep::kPrepared); }
+  void discard_early_children(Run& run);
   /// `firings` are the guessed children of `check`, which cannot write and waits for its reads.
   void start_predicted_children(Transaction& check, std::vector<state::Firing> firings);
   /// Call before `check` sends another request, which might wait for their intents.
@@ -96,7 +97,6 @@ class Coordinator final : private DeciderListener {
   Transaction& add_transaction(TransactionInfo&& info);
   Transaction& add_firing(const state::Firing& firing, TransactionInfo&& info);
   void release_attempt(Transaction& transaction);
-  void discard_early_children(Run& run);
   void discard_child(Transaction& child);
   void finish_transaction(Transaction& transaction, Status status, Error error);
   void record_outcome(Transaction& transaction);

@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::size_t kMaxSampleCount = 256;
 constexpr std::size_t kMaxSampleBytes = std::size_t{32} << 10U;
+/// The names of the sampled tables and of their columns.
+constexpr std::size_t kMaxNameBytes = std::size_t{64} << 10U;
 /// The rows or versions that one search examines.
 constexpr std::size_t kMaxExaminedCount = 4096;
 
@@ -112,11 +114,21 @@ class SampleCollector {
       return;
     }
     missing_readings_.erase(reading);
-    byte_count_ += stored.row.size();
+    if (state::TableSamples* samples = find_or_add_table(table)) {
+      byte_count_ += samples->rows.emplace_back(program::to_visible_row(table, stored.row)).size();
+    }
+  }
+
+  /// Returns nullptr if the names of `table` do not fit.
+  state::TableSamples* find_or_add_table(const program::Table& table) {
     std::vector<state::TableSamples>& tables = samples_.tables;
-    const auto found = std::ranges::find(tables, table.name, &state::TableSamples::table);
-    (found != tables.end() ? *found : tables.emplace_back(describe_table(table)))
-        .rows.push_back(program::to_visible_row(table, stored.row));
+    if (const auto found = std::ranges::find(tables, table.name, &state::TableSamples::table);
+        found != tables.end()) {
+      return &*found;
+    }
+    state::TableSamples added = describe_table(table);
+    name_bytes_ += encode_bytes(added).size();
+    return name_bytes_ <= kMaxNameBytes ? &tables.emplace_back(std::move(added)) : nullptr;
   }
 
   const program::Catalog& catalog_;
@@ -124,6 +136,7 @@ class SampleCollector {
   absl::btree_multimap<Timestamp, const ReadingUse*> missing_readings_;
   std::size_t examined_count_ = 0;
   std::size_t byte_count_ = 0;
+  std::size_t name_bytes_ = 0;
 };
 
 }  // namespace

@@ -100,6 +100,9 @@ class Execution {
   void set_control_point(Transaction& transaction, WallTime deadline, Duration lead);
   /// Takes effect at the end of the poll, by when most transactions need no timer of their own.
   void arm_timer(Transaction& transaction);
+  /// `parent` has a slot, and starts a round of requests to `awaited_sites`.
+  void watch_early_children(Transaction& parent, const state::SiteList& awaited_sites);
+  void handle_parent_timer(const AttemptId& id);
   void handle_timer(Transaction& transaction);
   /// Sends the current stage's unanswered requests, to `only_site` if that is set.
   void send_requests(Transaction& transaction, std::optional<SiteId> only_site, bool is_resend);
@@ -121,6 +124,7 @@ class Execution {
   /// `needs_timer` and `timer_at` tell.
   std::vector<Transaction*> unarmed_transactions_;
   sched::TimerQueue<Transaction*> timers_;
+  sched::TimerQueue<AttemptId> parent_timers_;
   /// The attempts that wait for the background thread, by negated criticality and deadline.
   std::set<std::tuple<int, WallTime, AttemptId>> background_queue_;
   /// Bit `i` is set while a background run has criticality `i`.

@@ -1,30 +1,18 @@
 // Plans the commit of an executed attempt, and hands one that writes to the Decider.
-#include <fmt/format.h>
-
 #include "program/readings.h"
 #include "program/rule_shadow.h"
 #include "txn/commit_timing.h"
 #include "txn/coordinator.h"
 #include "txn/event_samples.h"
+#include "txn/outcome_limits.h"
 
 namespace firmdb::txn {
 namespace {
-
-constexpr std::size_t kMaxCompletionBytes = std::size_t{2} << 20U;
 
 WallTime find_earliest_expiry(const std::vector<ReadingUse>& readings) {
   return readings.empty()
              ? WallTime::max()
              : std::ranges::min_element(readings, {}, &ReadingUse::expires_at)->expires_at;
-}
-
-std::size_t count_bytes(const state::Completion& completion) {
-  std::size_t byte_count = completion.description.size() + completion.output.size();
-  for (const state::Firing& child : completion.children) {
-    byte_count += child.description.size() + (child.episode ? child.episode->key.size() : 0) +
-                  (child.contingency ? child.contingency->description.size() : 0);
-  }
-  return byte_count;
 }
 
 /// A parent runs at the criticality of its most critical child.
@@ -178,6 +166,7 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
       witnesses, writes_);
   skipper_.watch_round(transaction);
   if (has_children && !is_blocked) {
+    watch_early_children(transaction, decider_.list_participants(attempt.header.id));
     coordinator_.start_early_children(transaction);
   }
 }
@@ -302,11 +291,8 @@ bool Execution::build_completion(Transaction& transaction, WallTime data_deadlin
       !run.result.skipped_sites.empty()) {
     run.encode_output(context_.scratch);
   }
-  if (count_bytes(completion) > kMaxCompletionBytes) {
-    coordinator_.abort_transaction(
-        transaction,
-        {Reason::kLimitExceeded,
-         fmt::format("the arguments, result and children exceed {} bytes", kMaxCompletionBytes)});
+  if (std::optional<Error> error = check_completion_size(completion, context_.scratch)) {
+    coordinator_.abort_transaction(transaction, std::move(*error));
     return false;
   }
   attach_event_samples(context_, transaction, completion);

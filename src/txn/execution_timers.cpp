@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 /// A validation that takes longer is sent again, and then preempts less critical attempts.
 constexpr Duration kValidationResendInterval = 20ms;
+/// The queueing that a round of a parent may take before its early children are discarded.
+constexpr Duration kParentRoundMargin = 10ms;
 
 }  // namespace
 
@@ -55,11 +57,12 @@ void Execution::send_requests(Transaction& transaction, std::optional<SiteId> on
   }
   if (transaction.stage == Stage::kReading) {
     const Run& run = *attempt.run;
+    const bool has_locks = !run.reads.list_locked_sites().empty();
     for (const SiteId site : run.reads.list_pending_sites()) {
       if (only_site.value_or(site) == site) {
-        context_.send_request(site,
-                              site::Read{header, run.snapshot, run.reads.list_pending_items(site)},
-                              header.criticality, header.deadline);
+        context_.send_request(
+            site, site::Read{header, run.snapshot, run.reads.list_pending_items(site), has_locks},
+            header.criticality, header.deadline);
       }
     }
   } else if (transaction.stage == Stage::kAwaitingSample) {
@@ -79,6 +82,29 @@ void Execution::send_requests(Transaction& transaction, std::optional<SiteId> on
                                            ? kValidationResendInterval
                                            : kResendInterval);
     arm_timer(transaction);
+  }
+}
+
+void Execution::watch_early_children(Transaction& parent, const state::SiteList& awaited_sites) {
+  Duration round_trip{};
+  for (const SiteId site : awaited_sites) {
+    if (site != context_.get_site()) {
+      round_trip = std::max(round_trip, context_.router.get_round_trip(site));
+    }
+  }
+  MonotonicTime& overdue_at = parent.attempt.run->overdue_at;
+  overdue_at = context_.node.now.monotonic + (2 * (round_trip + context_.log.get_latency())) +
+               context_.node.policy.batch_interval + kParentRoundMargin;
+  parent_timers_.add_timer(overdue_at, parent.attempt.header.id);
+}
+
+// An overdue parent may be waiting for an attempt that waits for its early children. No participant
+// can see that cycle. The children start again after the parent's commit.
+void Execution::handle_parent_timer(const AttemptId& id) {
+  Transaction* parent = find_attempt(id);
+  if (parent != nullptr && parent->attempt.run->overdue_at <= context_.node.now.monotonic &&
+      coordinator_.can_abort(*parent)) {
+    coordinator_.discard_early_children(*parent->attempt.run);
   }
 }
 
@@ -102,6 +128,8 @@ void Execution::handle_timer(Transaction& transaction) {
 MonotonicTime Execution::poll() {
   const Instant now = context_.node.now;
   const MonotonicTime skip_check_at = skipper_.poll();
+  parent_timers_.run_due_timers(now.monotonic,
+                                [&](const AttemptId& id) { handle_parent_timer(id); });
   timers_.run_due_timers(now.monotonic, [&](Transaction* transaction) {
     if (transaction->timer_at <= now.monotonic) {
       handle_timer(*transaction);
@@ -121,7 +149,7 @@ MonotonicTime Execution::poll() {
     }
   }
   unarmed_transactions_.clear();
-  return std::min(timers_.get_next_time(), skip_check_at);
+  return std::min({timers_.get_next_time(), parent_timers_.get_next_time(), skip_check_at});
 }
 
 }  // namespace firmdb::txn

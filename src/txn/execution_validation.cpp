@@ -60,6 +60,11 @@ void Execution::validate_attempt(Transaction& transaction, bool are_guards_promi
                                          : run.validating_sites.emplace_back(ValidatingSite{site}))
         .is_reply_pending = true;
   }
+  if (attempt.header.id.has_slot() && !run.early_children.empty()) {
+    state::SiteList sites = decider_.list_participants(attempt.header.id);
+    sites.insert(sites.end(), read_sites.begin(), read_sites.end());
+    watch_early_children(transaction, sites);
+  }
   context_.node.metrics.increment(site::Counter::kValidations);
   transaction.stage = Stage::kValidating;
   skipper_.watch_round(transaction);
@@ -69,14 +74,17 @@ void Execution::validate_attempt(Transaction& transaction, bool are_guards_promi
 void Execution::send_validations(Transaction& transaction, std::optional<SiteId> only_site,
                                  bool is_resend) {
   const Attempt& attempt = transaction.attempt;
-  for (const ValidatingSite& site : attempt.run->validating_sites) {
+  for (ValidatingSite& site : attempt.run->validating_sites) {
     if (only_site.value_or(site.site) == site.site &&
         (site.is_reply_pending || site.is_participant)) {
-      context_.send_completion(
-          site.site,
-          site::Validate{attempt.header, attempt.run->reader, attempt.timestamp, site.needs_bounds,
-                         is_resend, attempt.run->reads.list_completed_reads(site.site)},
-          attempt.header.criticality);
+      site::Validate request{.header = attempt.header,
+                             .reader = attempt.run->reader,
+                             .timestamp = attempt.timestamp,
+                             .should_preempt = is_resend,
+                             .first_read = site.first_read};
+      site.next_read = attempt.run->reads.fill_validation(site.site, request);
+      request.needs_bounds = site.needs_bounds && !site.next_read;
+      context_.send_completion(site.site, std::move(request), attempt.header.criticality);
     }
   }
 }
@@ -88,7 +96,12 @@ void Execution::handle_validated(SiteId sender, const site::Validated& reply) {
   }
   std::vector<ValidatingSite>& sites = transaction->attempt.run->validating_sites;
   const auto site = std::ranges::find(sites, sender, &ValidatingSite::site);
-  if (site == sites.end()) {
+  if (site == sites.end() || reply.first_read != site->first_read) {
+    return;
+  }
+  if (site->next_read) {
+    site->first_read = *site->next_read;
+    send_validations(*transaction, sender, false);
     return;
   }
   if (std::exchange(site->is_reply_pending, false)) {

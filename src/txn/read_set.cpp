@@ -164,14 +164,24 @@ std::vector<site::ReadItem> ReadSet::list_pending_items(SiteId site) const {
   return items;
 }
 
-std::vector<site::ValidatedRead> ReadSet::list_completed_reads(SiteId site) const {
-  std::vector<site::ValidatedRead> reads;
-  for (const auto& entry : entries_) {
-    if (entry->request.site == site && entry->read_at) {
-      reads.push_back({entry->request.range, entry->request.row_limit, *entry->read_at});
+std::optional<std::uint32_t> ReadSet::fill_validation(SiteId site, site::Validate& request) const {
+  // The varints and the timestamp of an encoded ValidatedRead.
+  constexpr std::size_t kMaxFixedFieldBytes = 4 * kMaxVarintBytes;
+  constexpr std::size_t kMaxRequestBytes = kMaxMessageBytes / 4;
+  std::size_t byte_count = 0;
+  for (std::uint32_t index = request.first_read; index < entries_.size(); ++index) {
+    const Entry& entry = *entries_[index];
+    if (entry.request.site != site || !entry.read_at) {
+      continue;
     }
+    const program::KeyRange& range = entry.request.range;
+    byte_count += kMaxFixedFieldBytes + range.begin.size() + range.end.size();
+    if (byte_count > kMaxRequestBytes && !request.reads.empty()) {
+      return index;
+    }
+    request.reads.push_back({range, entry.request.row_limit, *entry.read_at});
   }
-  return reads;
+  return std::nullopt;
 }
 
 void AttemptReadSource::read_local_rows(ReadSet::Entry& entry, bool is_bounded) {

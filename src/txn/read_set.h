@@ -59,7 +59,9 @@ class ReadSet {
   [[nodiscard]] std::vector<site::ReadItem> list_pending_items(SiteId site) const;
   /// The sites of the entries that were read at another timestamp than `timestamp`.
   [[nodiscard]] state::SiteList list_sites_to_validate(Timestamp timestamp) const;
-  [[nodiscard]] std::vector<site::ValidatedRead> list_completed_reads(SiteId site) const;
+  /// Fills `request.reads` with the completed reads of `site` from `request.first_read` on. Returns
+  /// the index of the first one that does not fit in the request, if there is one.
+  std::optional<std::uint32_t> fill_validation(SiteId site, site::Validate& request) const;
   [[nodiscard]] state::SiteList list_locked_sites() const;
 
  private:

@@ -46,6 +46,9 @@ struct ValidatingSite {
   bool is_participant = false;
   bool needs_bounds = false;
   absl::InlinedVector<site::ShareBounds, 1> share_bounds;
+  /// These two are the site::Validate::first_read of the current request and of the next, if any.
+  std::uint32_t first_read = 0;
+  std::optional<std::uint32_t> next_read;
 };
 
 /// The latest round of requests of an attempt that has optional reads.
@@ -93,13 +96,16 @@ struct Run {
   std::vector<TransactionInfo> child_infos;
   /// Parallel children that started before this attempt was decided.
   std::vector<TransactionId> early_children;
+  /// An attempt with a slot discards them if it is not proposed by then.
+  MonotonicTime overdue_at;
   /// While `early_children` are only predicted: what each was started as, by position.
   std::vector<PredictedChild> predicted_children;
   state::Verdict verdict;
 
   /// Sets `completion.output`.
-  void encode_output(ByteWriter& scratch) {
-    encode_temporary(effects.readings, scratch);
+  void encode_output(ByteWriter& scratch) { encode_output(effects.readings, scratch); }
+  void encode_output(const std::vector<ReadingUse>& readings, ByteWriter& scratch) {
+    encode_temporary(readings, scratch);
     encode_to(scratch, result);
     completion.output = scratch.get_view();
   }

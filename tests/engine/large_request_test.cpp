@@ -81,7 +81,7 @@ TEST_F(LargeRequestTest, OneOutcomeReleasesMoreWritesThanFitInALogEntry) {
   const std::uint64_t leadership_count = get_counter("leaderships");
   faults.isolate_sites({3}, Direction::kBoth, 5s);
   const Submission blocker =
-      submit_sql(0, "DO $$ BEGIN CALL increment_counters(); CALL shed(3, 0, 1); END $$", {20s});
+      submit_sql(0, "DO $$ BEGIN CALL increment_counters(); CALL shed(3, 0, 1); END $$", {20s, 1});
   for (int count = 0; count < kCallCount; ++count) {
     ASSERT_THAT(wait_for_answer(submit_call(0, "increment_counters", {})), is_committed());
   }

@@ -1,0 +1,25 @@
+#include "participant/key_range_set.h"
+
+namespace firmdb::participant {
+
+bool KeyRangeSet::add_range(const program::KeyRange& range) {
+  program::Key begin = range.begin;
+  program::Key end = range.is_point() ? range.begin + '\0' : range.end;
+  auto next = begins_.upper_bound(begin);
+  if (end <= begin || (next != begins_.end() && next->second <= begin && next->first >= end)) {
+    return false;
+  }
+  for (; next != begins_.end() && next->second < end; next = begins_.erase(next)) {
+    begin = std::min(begin, next->second);
+    end = std::max(end, next->first);
+  }
+  begins_.emplace_hint(next, std::move(end), std::move(begin));
+  return true;
+}
+
+bool KeyRangeSet::has_any_key(ByteView begin, ByteView end) const {
+  const auto next = begins_.upper_bound(begin);
+  return next != begins_.end() && (end.empty() ? next->second <= begin : next->second < end);
+}
+
+}  // namespace firmdb::participant

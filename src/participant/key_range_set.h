@@ -1,0 +1,22 @@
+// A set of keys, stored as ordered disjoint ranges. Each operation takes logarithmic time.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "program/operations.h"
+
+namespace firmdb::participant {
+
+class KeyRangeSet {
+ public:
+  /// Returns false if one earlier range has all keys of `range`.
+  bool add_range(const program::KeyRange& range);
+  /// Whether the set has a key in [begin, end), or the key `begin` if `end` is empty.
+  [[nodiscard]] bool has_any_key(ByteView begin, ByteView end) const;
+
+ private:
+  /// The first key of each range, by the key that follows the range.
+  absl::btree_map<program::Key, program::Key, std::less<>> begins_;
+};
+
+}  // namespace firmdb::participant

@@ -1,0 +1,64 @@
+#include "txn/outcome_limits.h"
+
+#include <fmt/format.h>
+
+#include "program/utf8.h"
+#include "protocol/client_messages.h"
+#include "site/log_writer.h"
+
+namespace firmdb::txn {
+namespace {
+
+constexpr std::size_t kMaxCompletionBytes = std::size_t{2} << 20U;
+constexpr std::size_t kMaxErrorMessageBytes = std::size_t{64} << 10U;
+constexpr std::size_t kMaxReportedReadingBytes = std::size_t{512} << 10U;
+/// For the event log's samples, the other slots of a block and the fixed fields.
+constexpr std::size_t kReservedBytes = std::size_t{384} << 10U;
+
+static_assert(kMaxCompletionBytes + kReservedBytes <= site::kMaxRecordBytes);
+static_assert(protocol::kMaxRequestBytes + kMaxErrorMessageBytes + kMaxReportedReadingBytes <=
+              kMaxCompletionBytes);
+
+}  // namespace
+
+std::optional<Error> check_completion_size(const state::Completion& completion,
+                                           ByteWriter& scratch) {
+  if (encode_temporary(completion, scratch).size() <= kMaxCompletionBytes) {
+    return std::nullopt;
+  }
+  return Error{
+      Reason::kLimitExceeded,
+      fmt::format("the arguments, result and children exceed {} bytes", kMaxCompletionBytes)};
+}
+
+void shorten_message(std::string& message) {
+  constexpr std::string_view kEllipsis = "...";
+  constexpr std::ptrdiff_t kKeptBytes = (kMaxErrorMessageBytes - kEllipsis.size()) / 2;
+  if (message.size() <= kMaxErrorMessageBytes) {
+    return;
+  }
+  auto first = message.begin() + kKeptBytes;
+  while (first != message.begin() && !program::is_character_start(*first)) {
+    --first;
+  }
+  const auto last =
+      std::find_if(message.end() - kKeptBytes, message.end(), program::is_character_start);
+  message.replace(first, last, kEllipsis);
+}
+
+std::vector<ReadingUse> select_reported_readings(std::vector<ReadingUse> readings,
+                                                 ByteWriter& scratch) {
+  if (encode_temporary(readings, scratch).size() <= kMaxReportedReadingBytes) {
+    return readings;
+  }
+  std::ranges::sort(readings, {}, &ReadingUse::expires_at);
+  scratch.clear();
+  const auto first_omitted = std::ranges::find_if(readings, [&](const ReadingUse& reading) {
+    encode_to(scratch, reading);
+    return scratch.size() > kMaxReportedReadingBytes;
+  });
+  readings.erase(first_omitted, readings.end());
+  return readings;
+}
+
+}  // namespace firmdb::txn
