@@ -1,12 +1,21 @@
 #include "cli/supervisor.h"
 
-#include <fmt/core.h>
+#include <poll.h>
+#include <unistd.h>
 
-#include <cstdio>
+#include <climits>
 
 #include "server/control_signals.h"
 
 namespace firmdb::cli {
+
+void report_event(const std::string& message) {
+  const std::string line = ("firmdb: " + message).substr(0, PIPE_BUF - 1) + '\n';
+  if (pollfd output{STDERR_FILENO, POLLOUT};
+      ::poll(&output, 1, 0) == 1 && output.revents == POLLOUT) {
+    std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+  }
+}
 
 void supervise_nodes(launcher::NodeProcesses& processes, const std::vector<NodeId>& nodes,
                      const std::function<void()>& on_tick) {
@@ -18,8 +27,17 @@ void supervise_nodes(launcher::NodeProcesses& processes, const std::vector<NodeI
       processes.reload_nodes();
     }
     for (const launcher::NodeExit& exit : processes.collect_exits()) {
-      fmt::print(stderr, "firmdb: restarting a node: {}\n", exit.description);
-      processes.start_node(exit.node);
+      report_event("restarting a node: " + exit.description);
+    }
+    // The failure to start one node must not end the others. The next tick tries again.
+    for (const NodeId node : nodes) {
+      try {
+        if (!processes.has_process(node)) {
+          processes.start_node(node);
+        }
+      } catch (const std::runtime_error& error) {
+        report_event("cannot restart node " + config::format_node(node) + ": " + error.what());
+      }
     }
     if (on_tick) {
       on_tick();

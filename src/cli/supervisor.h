@@ -14,6 +14,9 @@ namespace firmdb::cli {
 void supervise_nodes(launcher::NodeProcesses& processes, const std::vector<NodeId>& nodes,
                      const std::function<void()>& on_tick = {});
 
+/// Writes a line to standard error, or drops it if that is closed or would block.
+void report_event(const std::string& message);
+
 /// Returns at SIGTERM or SIGINT.
 void wait_for_stop_signal();
 

@@ -121,7 +121,7 @@ bool start_service(Service& service, const launcher::LocalCluster& cluster) {
 void report_service_exits(std::list<Service>& services) {
   for (Service& service : services) {
     if (service.process && service.process->has_exited()) {
-      fmt::print(stderr, "firmdb: the {} {}\n", service.name, service.process->describe_exit());
+      report_event(fmt::format("the {} {}", service.name, service.process->describe_exit()));
       service.process.reset();
     }
   }
@@ -135,7 +135,12 @@ void run_up_command(UpArguments& arguments) {
              cluster.get_config().sites.size(), arguments.cluster_file.string());
   std::fflush(stdout);
   cluster.start_nodes();
-  cluster.wait_until_ready();
+  try {
+    cluster.wait_until_ready();
+  } catch (const launcher::ReadinessTimeout& timeout) {
+    // A replica may need longer to catch up, and the others serve meanwhile.
+    report_event(fmt::format("continuing, although {}", timeout.what()));
+  }
 
   fmt::print("  SQL         firmdb sql{0}\n  Health      firmdb status{0}\n",
              format_cluster_option(arguments.cluster_file));

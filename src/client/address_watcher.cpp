@@ -6,7 +6,8 @@ namespace firmdb::client {
 
 AddressWatcher::AddressWatcher(const std::filesystem::path& cluster_file)
     : cluster_file_(std::filesystem::absolute(cluster_file)),
-      modification_time_(read_modification_time()) {}
+      modification_time_(read_modification_time()),
+      initial_config_(config::load_cluster_config(cluster_file)) {}
 
 std::filesystem::file_time_type AddressWatcher::read_modification_time() const {
   std::error_code ignored;
@@ -22,9 +23,12 @@ void AddressWatcher::poll(net::Endpoint& endpoint, MonotonicTime now) {
   if (previous_time == modification_time_) {
     return;
   }
-  const auto reload_addresses = [&endpoint, file = cluster_file_] {
+  const auto reload_addresses = [&endpoint, file = cluster_file_, initial = initial_config_] {
     try {
-      endpoint.set_directory(config::make_directory(config::load_cluster_config(file)));
+      const config::ClusterConfig next = config::load_cluster_config(file);
+      if (!config::find_forbidden_change(initial, next)) {
+        endpoint.set_directory(config::make_directory(next));
+      }
     } catch (const config::ConfigError&) {
       // The current addresses stay in use until the file is valid again.
       return;

@@ -4,13 +4,14 @@
 
 #include <filesystem>
 
+#include "config/cluster_config.h"
 #include "net/endpoint.h"
 
 namespace firmdb::client {
 
 class AddressWatcher {
  public:
-  /// Construct it before reading the file, so that no change is missed.
+  /// Construct it before reading the file, so that no change is missed. Throws ConfigError.
   explicit AddressWatcher(const std::filesystem::path& cluster_file);
 
   /// Call it on the endpoint's thread. Checks the modification time at most once a second, and
@@ -22,6 +23,8 @@ class AddressWatcher {
 
   std::filesystem::path cluster_file_;
   std::filesystem::file_time_type modification_time_;
+  /// A change that a node with this configuration would reject is ignored.
+  config::ClusterConfig initial_config_;
   MonotonicTime next_check_time_;
 };
 

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/assert.h"
+#include "config/neighbor_graph.h"
 
 namespace firmdb::config {
 namespace {
@@ -98,7 +99,28 @@ Topology derive_topology(const ClusterConfig& config) {
     }
     topology.push_back(std::move(entry));
   }
+  connect_neighbor_graph(topology);
   return topology;
+}
+
+std::optional<std::string> find_forbidden_change(const ClusterConfig& current,
+                                                 const ClusterConfig& next) {
+  if (next.name != current.name) {
+    return fmt::format("name cannot change from {} to {}", current.name, next.name);
+  }
+  if (next.sites.size() < current.sites.size()) {
+    return fmt::format("the site count cannot decrease from {} to {}", current.sites.size(),
+                       next.sites.size());
+  }
+  for (std::size_t site = 0; site < current.sites.size(); ++site) {
+    const std::size_t current_count = current.sites[site].replicas.size();
+    const std::size_t next_count = next.sites[site].replicas.size();
+    if (next_count != current_count) {
+      return fmt::format("the replica count of site {} cannot change from {} to {}", site,
+                         current_count, next_count);
+    }
+  }
+  return std::nullopt;
 }
 
 std::string format_address(const Address& address) {

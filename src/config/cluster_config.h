@@ -106,6 +106,10 @@ std::vector<SiteId> list_nearest_sites(const ClusterConfig& config, SiteId origi
 Topology derive_topology(const ClusterConfig& config);
 
 /// "host:port", with brackets around an IPv6 address.
+/// Returns why a running cluster cannot go from `current` to `next`.
+std::optional<std::string> find_forbidden_change(const ClusterConfig& current,
+                                                 const ClusterConfig& next);
+
 std::string format_address(const Address& address);
 /// "SITE.REPLICA", such as "3.1".
 std::string format_node(NodeId node);

@@ -99,6 +99,11 @@ class SiteReader {
     if (!used_addresses_.insert(address).second) {
       value.throw_error(fmt::format("repeats the address {}", format_address(address)));
     }
+    const bool is_ipv6 = address.host.find(':') != std::string::npos;
+    if ((is_ipv6 || address.host.find_first_not_of("0123456789.") == std::string::npos) &&
+        std::exchange(uses_ipv6_, is_ipv6) == !is_ipv6) {
+      value.throw_error("mixes IPv4 and IPv6 addresses, whose nodes cannot reach each other");
+    }
     return address;
   }
 
@@ -134,6 +139,8 @@ class SiteReader {
 
   std::size_t site_count_;
   std::set<Address> used_addresses_;
+  /// Set by the first numeric address.
+  std::optional<bool> uses_ipv6_;
 };
 
 std::vector<SiteConfig> read_sites(const TomlValue& value) {

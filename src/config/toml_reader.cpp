@@ -182,6 +182,34 @@ void TomlTable::throw_unknown_key(const toml::key& key) const {
   throw_at_source(key.source(), fmt::format("unknown key {}{}; {}", key_prefix_, key.str(), hint));
 }
 
+namespace {
+
+/// toml++ bounds the nesting of values, but overflows the stack on a key with very many parts.
+void check_key_depth(std::string_view text, const std::string& source_name) {
+  constexpr std::size_t kMaxKeyDots = 16;
+  std::size_t dot_count = 0;
+  // The character that ends the current string or comment.
+  char terminator = 0;
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (terminator != 0) {
+      index += terminator == '"' && character == '\\' ? 1 : 0;
+      terminator = character == terminator ? '\0' : terminator;
+    } else if (character == '"' || character == '\'' || character == '#') {
+      terminator = character == '#' ? '\n' : character;
+      dot_count = character == '#' ? 0 : dot_count;
+    } else if (character == '=' || character == ',' || character == '\n') {
+      dot_count = 0;
+    } else if (character == '.' && ++dot_count > kMaxKeyDots) {
+      throw ConfigError(fmt::format("{}:{}: a key has more than {} dots", source_name,
+                                    1 + std::ranges::count(text.substr(0, index), '\n'),
+                                    kMaxKeyDots));
+    }
+  }
+}
+
+}  // namespace
+
 std::string read_config_text(const std::filesystem::path& path) {
   std::error_code error;
   const std::uintmax_t byte_count = std::filesystem::file_size(path, error);
@@ -199,6 +227,7 @@ std::string read_config_text(const std::filesystem::path& path) {
 
 void read_toml_text(std::string_view text, const std::string& source_name,
                     const TableReader& reader) {
+  check_key_depth(text, source_name);
   try {
     const toml::table root = toml::parse(text, std::string_view(source_name));
     TomlValue(root, "").read_table(reader);

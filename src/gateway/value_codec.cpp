@@ -180,10 +180,11 @@ Value parse_text(Type type, std::string_view text, absl::TimeZone zone) {
   return session::get_or_throw(program::parse_value(type, text, zone));
 }
 
-/// As in PostgreSQL, a time of day and an offset are ignored.
-Value parse_date(std::string_view text, absl::TimeZone zone) {
+/// As in PostgreSQL, an offset is ignored, and so is the time of day of a date.
+Value parse_local_time(std::string_view text, Oid oid, absl::TimeZone zone) {
   const auto parsed = program::parse_timestamp(text);
-  return parsed ? session::get_or_throw(program::resolve_local_time(parsed->local_date, zone))
+  return parsed ? session::get_or_throw(program::resolve_local_time(
+                      oid == kDateOid ? parsed->local_date : parsed->local_time, zone))
                 : parse_text(Type::kTimestamp, text, zone);
 }
 
@@ -222,8 +223,8 @@ Value decode_parameter(std::string_view bytes, Format format, Oid declared_oid, 
   const auto* wire_type = std::ranges::find(kWireTypes, oid, &WireType::oid);
   const bool is_known = wire_type != kWireTypes.end() && wire_type->type <= Type::kMaxValue;
   const bool has_fixed_size = is_known && wire_type->size > 0;
-  if (format == Format::kText && oid == kDateOid) {
-    return parse_date(bytes, zone);
+  if (format == Format::kText && (oid == kDateOid || oid == kLocalTimestampOid)) {
+    return parse_local_time(bytes, oid, zone);
   }
   if (format == Format::kText) {
     return parse_text(has_fixed_size ? wire_type->type : inferred_type, bytes, zone);

@@ -107,9 +107,9 @@ void LocalCluster::wait_until_ready(Duration timeout) {
     }
     if (std::chrono::steady_clock::now() >= deadline) {
       const std::filesystem::path log_file = processes_->get_log_file(*node);
-      throw std::runtime_error(fmt::format("site {} is not ready after {} ms; {} ends with:\n{}",
-                                           node->site, timeout.count() / 1000, log_file.string(),
-                                           read_log_tail(log_file)));
+      throw ReadinessTimeout(fmt::format("site {} is not ready after {} ms; {} ends with:\n{}",
+                                         node->site, timeout.count() / 1000, log_file.string(),
+                                         read_log_tail(log_file)));
     }
     std::this_thread::sleep_for(kReadinessPollInterval);
   }

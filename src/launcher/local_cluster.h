@@ -42,6 +42,10 @@ struct LocalClusterOptions {
 class StatusProbe;
 class EmulationFile;
 
+struct ReadinessTimeout : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 class LocalCluster {
  public:
   /// Creates the missing credentials and, with [network], the emulation control file at
@@ -53,8 +57,8 @@ class LocalCluster {
   /// Starts every local node that is not running.
   void start_nodes();
   /// Waits until every site has a leader and every running node that is not paused leads or
-  /// follows. Throws, quoting a node's log, if one exits or `timeout` passes. Requires a whole
-  /// cluster.
+  /// follows. Throws, quoting a node's log, if one exits, and ReadinessTimeout if `timeout` passes.
+  /// Requires a whole cluster.
   void wait_until_ready(Duration timeout = std::chrono::seconds(60));
   /// Asks the site's running replicas that are not paused; blocks for up to a second. nullopt: none
   /// of them answers that it leads.

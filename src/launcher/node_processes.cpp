@@ -30,6 +30,10 @@ NodeProcesses::NodeProcesses(NodeProcessOptions options, const config::ClusterCo
     cpu_plan_ =
         plan_node_cpus(nodes, options_.cpus, find_disk_interrupt_cpu(config.data_directory));
   }
+  create_log_directory();
+}
+
+void NodeProcesses::create_log_directory() const {
   if (!options_.log_directory.empty()) {
     std::filesystem::create_directories(options_.log_directory);
   }
@@ -52,6 +56,7 @@ void NodeProcesses::start_node(NodeId node) {
     return;
   }
   slot.is_paused = false;
+  create_log_directory();
   const NodeCpus& cpus = cpu_plan_[node];
   ChildOptions child{
       .executable = options_.executable,
@@ -146,6 +151,12 @@ std::vector<NodeExit> NodeProcesses::collect_exits() {
     }
   }
   return exits;
+}
+
+bool NodeProcesses::has_process(NodeId node) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = slots_.find(node);
+  return entry != slots_.end() && entry->second.process;
 }
 
 std::vector<NodeId> NodeProcesses::list_active_nodes() const {

@@ -67,6 +67,8 @@ class NodeProcesses {
 
   /// Returns, once each, the nodes that exited without kill_nodes() or stop_nodes().
   std::vector<NodeExit> collect_exits();
+  /// Also true for a process whose exit collect_exits() has not returned yet.
+  [[nodiscard]] bool has_process(NodeId node) const;
   /// The nodes that are running and not paused.
   [[nodiscard]] std::vector<NodeId> list_active_nodes() const;
   /// nullopt: `node` is not running.
@@ -85,6 +87,7 @@ class NodeProcesses {
     [[nodiscard]] bool is_running() const;
   };
 
+  void create_log_directory() const;
   void set_paused(NodeId node, bool is_paused);
   bool terminate_nodes(const std::vector<NodeId>& nodes, int signal_number);
 

@@ -48,7 +48,7 @@ class TimestampParser {
         !is_in_range(Type::kTimestamp, time.time_since_epoch().count())) {
       return std::nullopt;
     }
-    return ParsedTimestamp{time, offset.has_value(), date};
+    return ParsedTimestamp{time, offset.has_value(), date, time + offset.value_or(Duration{})};
   }
 
  private:

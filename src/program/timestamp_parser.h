@@ -17,6 +17,8 @@ struct ParsedTimestamp {
   bool has_offset = false;
   /// Midnight of the date as it is written, without the offset.
   WallTime local_date;
+  /// `time` without the offset.
+  WallTime local_time;
 };
 
 /// Returns nullopt for malformed or out-of-range `text`, and for a date whose meaning depends on a

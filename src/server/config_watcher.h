@@ -18,13 +18,15 @@ class ConfigWatcher {
   /// Throws ConfigError and keeps the configuration if the file is invalid or has a change that a
   /// running cluster does not permit.
   void reload_config();
-  /// True if the loaded tunables differ from those at construction, which stay in effect.
+  /// True if the loaded tunables or the node's address differ from those at construction, which
+  /// stay in effect.
   [[nodiscard]] bool is_restart_required() const;
 
  private:
   std::filesystem::path cluster_file_;
   std::filesystem::file_time_type modified_at_;
   config::ClusterConfig config_;
+  NodeId node_;
   std::string initial_settings_;
 };
 

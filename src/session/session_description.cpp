@@ -111,15 +111,19 @@ void Session::execute_described(const sql::Statement& statement, StatementDescri
 void Session::repeat_after_schema_change(const std::function<void()>& action) {
   const auto started_at = steady_clock::now() - description_time_;
   for (int attempt_count = 1;; ++attempt_count) {
+    bool is_refused = false;
     try {
       action();
-      return;
     } catch (const SqlError& error) {
       // Only a transaction's first statement is refused, and nothing of it has run.
       if (error.status != Status::kRefused || error.reason != Reason::kCatalogChanged ||
           attempt_count == kMaxSchemaAttemptCount) {
         throw;
       }
+      is_refused = true;
+    }
+    if (!is_refused) {
+      return;
     }
     if (block_) {
       block_->transaction.reset();

@@ -18,12 +18,17 @@ bool contains_word(Words words, std::string_view word) {
   return std::ranges::find(words, word) != words.end();
 }
 
-/// libpg_query 15-4.0 omits an integer constant that is not positive. Its magnitude is the first
-/// integer token at or after the constant's position.
+/// libpg_query 15-4.0 omits an integer constant or option value that is not positive. Its magnitude
+/// is the first integer token at or after the position of the constant or option.
 void restore_negative_integers(const ParseTree& tree, Json& value) {
   if (value.is_object() && value.contains("ival") && value["ival"].empty()) {
     if (const Token* token = Node(tree, &value, 0).find_token(TokenKind::kInteger)) {
       value["ival"]["ival"] = -std::stoll(std::string(token->text));
+    }
+  } else if (value.is_object() && value.contains("defname") &&
+             value.value("arg", Json()) == Json{{"Integer", Json::object()}}) {
+    if (const Token* token = Node(tree, &value, 0).find_token(TokenKind::kInteger)) {
+      value["arg"]["Integer"]["ival"] = -std::stoll(std::string(token->text));
     }
   } else if (value.is_structured()) {
     for (Json& child : value) {

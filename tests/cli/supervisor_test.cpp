@@ -1,9 +1,12 @@
 // Tests `firmdb up`, `firmdb node` and `firmdb credentials` as programs.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 #include <nlohmann/json.hpp>
 
 #include <csignal>
+#include <fstream>
+#include <thread>
 
 #include "config/cluster_config.h"
 #include "launcher/child_process.h"
@@ -77,6 +80,50 @@ TEST_F(SupervisorTest, UpRestartsAKilledNode) {
   ::kill(read_first_node_pid(), SIGKILL);
   EXPECT_TRUE(wait_until([&] { return run_command({"status"}).exit_code == 0; }));
   EXPECT_THAT(read_file(output_file_), HasSubstr("node 0.0 was terminated by signal 9"));
+}
+
+TEST_F(SupervisorTest, UpRestartsANodeAfterItsLogCouldNotBeOpened) {
+  start_up_command();
+  const pid_t node_pid = read_first_node_pid();
+  const std::filesystem::path log_directory = directory_.get_path() / "data/logs";
+  std::filesystem::remove_all(log_directory);
+  write_file(log_directory, "not a directory");
+  ::kill(node_pid, SIGKILL);
+  ASSERT_TRUE(wait_until([&] {
+    return read_file(output_file_).find("cannot restart node 0.0") != std::string::npos;
+  }));
+  std::filesystem::remove(log_directory);
+  EXPECT_TRUE(wait_until([&] { return run_command({"status"}).exit_code == 0; }));
+}
+
+TEST_F(SupervisorTest, RestartsANodeAlthoughItsOwnOutputFails) {
+  launcher::PortAllocator ports;
+  write_file(cluster_file_, fmt::format("[[sites]]\nreplicas = [':{}']", ports.allocate_port()));
+  ASSERT_EQ(run_command({"credentials", "init"}).exit_code, 0);
+  supervisor_.emplace(launcher::ChildOptions{
+      get_firmdb_program(), add_cluster_option({"node", "--host=127.0.0.1"}), "/dev/full"});
+  const auto is_healthy = [&] { return run_command({"status"}).exit_code == 0; };
+  ASSERT_TRUE(wait_until(is_healthy));
+  pid_t node_pid = 0;
+  std::ifstream(fmt::format("/proc/{0}/task/{0}/children", supervisor_->get_pid())) >> node_pid;
+  ASSERT_GT(node_pid, 0);
+  ::kill(node_pid, SIGKILL);
+  EXPECT_TRUE(wait_until(is_healthy));
+}
+
+TEST_F(SupervisorTest, UpContinuesWhileANodeIsSlowToStart) {
+  start_up_command({"--sites=2", "--replicas=1", "--first-port=0"});
+  stop_supervisor();
+  // The node blocks when it opens this.
+  const std::filesystem::path identity = directory_.get_path() / "data/node-1.0/IDENTITY";
+  std::filesystem::remove(identity);
+  ASSERT_EQ(::mkfifo(identity.c_str(), S_IRUSR | S_IWUSR), 0);
+  start_supervisor({"up", "--gateway-port=0", "--dashboard-port=0"});
+  std::this_thread::sleep_for(std::chrono::seconds(60));
+  ASSERT_TRUE(
+      wait_until([&] { return read_file(output_file_).find("Ready.") != std::string::npos; }));
+  EXPECT_THAT(read_file(output_file_), HasSubstr("site 1 is not ready"));
+  EXPECT_EQ(run_command({"sql", "--command", "SELECT 1"}).exit_code, 0);
 }
 
 TEST_F(SupervisorTest, PausedNodeDoesNotOutliveAKilledSupervisor) {

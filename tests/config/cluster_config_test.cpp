@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 namespace firmdb::config {
 namespace {
 
@@ -23,7 +25,7 @@ checkpoint_log_bytes = 65_536
 [process]
 time_slice_ms = 1
 [[sites]]
-replicas = ["A.example:7000", { address = "[::1]:7001", location = 2 }, ":7002"]
+replicas = ["A.example:7000", { address = "[::1]:7001", location = 2 }, "d:7002"]
 neighbors = [2, 1]
 [[sites]]
 replicas = ["b:7000"]
@@ -49,7 +51,7 @@ void expect_full_file_values(const ClusterConfig& config) {
   EXPECT_EQ(config.process.time_slice, Duration(1000));
   EXPECT_EQ(config.get_replica({0, 0}).address, (Address{"a.example", 7000}));
   EXPECT_EQ(config.get_replica({0, 1}).address, (Address{"::1", 7001}));
-  EXPECT_EQ(config.get_replica({0, 2}).address, (Address{"127.0.0.1", 7002}));
+  EXPECT_EQ(config.get_replica({0, 2}).address, (Address{"d", 7002}));
 
   const Topology topology = derive_topology(config);
   EXPECT_THAT(topology[0].replica_locations, ElementsAre(0, 2, 0));
@@ -82,6 +84,35 @@ TEST(ClusterConfigTest, NeighborCountDoesNotGrowWithTheCluster) {
               ElementsAre(49, 51, 48, 52, 47, 53, 46, 54, 45, 55, 44, 56));
 }
 
+TEST(ClusterConfigTest, NeighborsConnectAllSitesWithAnyOneDown) {
+  ClusterConfig config = make_local_config({8});
+  // Two triangles that share site 2, and a third one apart.
+  const std::vector<std::vector<SiteId>> lists{{1, 2}, {0, 2}, {0, 1}, {2, 4},
+                                               {2, 3}, {6, 7}, {5, 7}, {5, 6}};
+  for (std::size_t site = 0; site < lists.size(); ++site) {
+    config.sites[site].neighbors = lists[site];
+  }
+  const Topology topology = derive_topology(config);
+  for (SiteId lost_site = 0; lost_site < 8; ++lost_site) {
+    std::set<SiteId> reached{static_cast<SiteId>((lost_site + 1) % 8)};
+    for (int step = 0; step < 64; ++step) {
+      const auto site = static_cast<SiteId>(step % 8);
+      for (const SiteId neighbor : topology[site].neighbors) {
+        if (site != lost_site && neighbor != lost_site &&
+            (reached.contains(site) || reached.contains(neighbor))) {
+          reached.insert({site, neighbor});
+        }
+      }
+    }
+    EXPECT_THAT(reached, SizeIs(7)) << lost_site;
+  }
+}
+
+TEST(ClusterConfigTest, HostDefaultsToLoopback) {
+  EXPECT_EQ(parse_text("[[sites]]\nreplicas = [':7002']").get_replica({}).address,
+            (Address{"127.0.0.1", 7002}));
+}
+
 TEST(ClusterConfigTest, AcceptsByteOrderMarkAndCrlf) {
   EXPECT_THAT(parse_text("\xEF\xBB\xBF[local]\r\n\r\nsites = 2\r\n").list_nodes(), SizeIs(6));
 }
@@ -89,6 +120,8 @@ TEST(ClusterConfigTest, AcceptsByteOrderMarkAndCrlf) {
 TEST(ClusterConfigTest, ErrorsNameTheLineAndTheCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", ":1: missing key sites"},
+      {"[[sites]]\nreplicas = [':1', 'a:1', '[::1]:1']", "replicas[2] mixes IPv4 and IPv6"},
+      {"# '\na.b.c.d.e.f.g.h.i.'j,'.k.l.m.n.o.p.q.r = 1", ":2: a key has more than 16 dots"},
       {"[local\n", "cluster.toml:1: "},
       {"\n[locale]\nsites = 1", ":2: unknown key locale; did you mean local?"},
       {"[local]\nsite = 1", ":2: missing key local.sites; is local.site a misspelling"},

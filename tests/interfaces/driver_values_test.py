@@ -62,6 +62,10 @@ class ParameterTest(DriverTestCase):
             value = self.fetch_value("SELECT (%s::date)::text", text)
             self.assertEqual(value, "2025-03-03 23:00:00+00", text)
 
+    def test_local_timestamp_ignores_an_offset(self) -> None:
+        value = self.fetch_value("SELECT (%s::timestamp)::text", "2025-03-04 10:00:00+01")
+        self.assertEqual(value, "2025-03-04 10:00:00+00")
+
     def test_assignment_does_not_cast_text_in_utc(self) -> None:
         self.connection.execute("INSERT INTO sample (site, id, label) VALUES (0, 1, '2025-03-04')")
         self.connection.execute("SET timezone = 'Europe/Berlin'")
@@ -138,6 +142,13 @@ class CopyTest(DriverTestCase):
         with self.assertRaises(psycopg.errors.UniqueViolation):
             self.copy_text("CSV", "".join(f"0,{index}\n" for index in (*range(1000), 999)))
         self.assertEqual(self.list_ids(), [])
+
+    def test_negative_number_is_a_null_marker(self) -> None:
+        statement = "COPY sample (site, id, total) FROM STDIN (FORMAT csv, NULL -9999)"
+        with self.connection.cursor().copy(statement) as copy:
+            copy.write("0,1,0\n0,2,-9999\n")
+        rows = self.connection.execute("SELECT total FROM sample").fetchall()
+        self.assertEqual(rows, [(0,), (None,)])
 
     def test_rules_see_all_rows(self) -> None:
         self.connection.execute(
