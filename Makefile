@@ -3,7 +3,7 @@ BUILD_DIR ?= build
 FUZZ_SECONDS ?= 60
 SANITIZERS ?= address,undefined thread
 
-.PHONY: build demo test lint fuzz sanitize model-check compare profile package test-package install clean help
+.PHONY: build demo test test-faults test-known-issues lint fuzz sanitize model-check compare profile package test-package install clean help
 .NOTPARALLEL:
 
 build: ## Build the optimized programs in build/bin/
@@ -19,6 +19,14 @@ test: ## Run the tests; CTEST_ARGS='-R regex' selects some
 	@scripts/install-packages.sh build test
 	@scripts/build.sh $(BUILD_DIR) all -DFIRMDB_BUILD_TESTS=ON
 	@scripts/test.sh $(BUILD_DIR) $(CTEST_ARGS)
+
+test-faults: ## Run the fault tests in tests/repro as root; FAULT_ARGS='rules_*' selects some
+	@scripts/install-packages.sh build test faults
+	@scripts/build.sh $(BUILD_DIR) 'firmdb firmdb-sim firmdb_python'
+	@set -f; tests/repro/run_all.py --build $(BUILD_DIR) $(FAULT_ARGS)
+
+test-known-issues: ## Check that each known issue still shows, as root
+	@$(MAKE) --no-print-directory test-faults FAULT_ARGS=--known-issues
 
 lint: ## Check formatting, and run clang-tidy, ruff, mypy and shellcheck
 	@scripts/install-packages.sh build test lint

@@ -1,5 +1,8 @@
 #include "gateway/cluster_access.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
 #include "session/sql_error.h"
 #include "sql/scram.h"
 
@@ -9,6 +12,10 @@ namespace {
 /// How many other sites are asked whether a home site without definitions has lost them.
 constexpr SiteId kMaxConfirmingSiteCount = 3;
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(2);
+/// Logins to a silent site hold their threads until a timeout. Beyond these they fail at once, so
+/// that they cannot keep out the logins to other sites.
+constexpr std::size_t kMaxStalledLoginCount = 16;
+constexpr Duration kLoginStallTime = std::chrono::seconds(1);
 
 ClientOptions add_io_thread(ClientOptions options) {
   options.io_thread = IoThread::create();
@@ -40,6 +47,20 @@ RoleClient& ClusterAccess::get_administrator(SiteId site) {
 // disks must not accept the initial password of a cluster that has replaced it.
 session::CatalogPointer ClusterAccess::fetch_login_catalog(SiteId home_site) {
   RoleClient& home = get_administrator(home_site);
+  const auto now = std::chrono::steady_clock::now();
+  std::unique_lock lock(mutex_);
+  auto& waiting = waiting_logins_[home_site];
+  if (waiting.size() >= kMaxStalledLoginCount && now - waiting.front() > kLoginStallTime) {
+    throw session::SqlError(Error{
+        Reason::kSiteUnreachable,
+        fmt::format("site {} has not answered {} earlier logins", home_site, waiting.size())});
+  }
+  const auto entry = waiting.insert(waiting.end(), now);
+  lock.unlock();
+  const absl::Cleanup end_wait = [&] {
+    const std::lock_guard guard(mutex_);
+    waiting.erase(entry);
+  };
   session::CatalogPointer catalog = home.catalogs.fetch_catalog();
   const SiteId site_count = home.client->get_site_count();
   for (SiteId offset = 1;

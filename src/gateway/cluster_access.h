@@ -1,6 +1,7 @@
 // The gateway's connections to the cluster, and the passwords of its roles. Thread-safe.
 #pragma once
 
+#include <list>
 #include <map>
 #include <mutex>
 
@@ -47,6 +48,8 @@ class ClusterAccess {
   const std::string salt_secret_;
   std::mutex mutex_;
   std::map<SiteId, RoleClient> administrators_;
+  /// When each login that waits for a site started, oldest first.
+  std::map<SiteId, std::list<std::chrono::steady_clock::time_point>> waiting_logins_;
   std::map<std::tuple<std::string, std::uint32_t, SiteId>, std::weak_ptr<RoleClient>> clients_;
 };
 

@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from cluster_test_case import EXECUTABLE, TIMEOUT_SECONDS, GatewayTestCase, run_program
@@ -55,6 +56,18 @@ class SessionTest(LoginTestCase):
         os.kill(process_id, signal.SIGSTOP)
         self.addCleanup(os.kill, process_id, signal.SIGCONT)
         self.assertEqual(self.connect("dbname=site1").execute("SELECT 1").fetchall(), [(1,)])
+
+    def test_logins_to_a_silent_site_do_not_accumulate(self) -> None:
+        process_id = self.find_node_process(2)
+        os.kill(process_id, signal.SIGSTOP)
+        self.addCleanup(os.kill, process_id, signal.SIGCONT)
+        text = self.format_connection_string("dbname=site2 sslmode=disable")
+        with ThreadPoolExecutor(60) as pool:
+            logins = []
+            for _ in range(60):
+                logins.append(pool.submit(psycopg.connect, text))
+                time.sleep(0.05)
+        self.assertTrue(any("earlier logins" in str(login.exception()) for login in logins))
 
 
 class InitialPasswordTest(LoginTestCase):

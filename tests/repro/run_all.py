@@ -3,7 +3,9 @@
 
     run_all.py --build build [--control] [--jobs 6] ['rules_*' sql_discarded_error_drops_write ...]
 
-Exit code 0 only if all pass. The upgrade cases need $FIRMDB_OLD_BUILD, a build directory of commit 5550092.
+With --known-issues it runs the cases of known_issues.toml, and fails if a deterministic one passes.
+Otherwise the exit code is 0 only if all pass. The upgrade cases need $FIRMDB_OLD_BUILD, a build directory
+of commit 5550092.
 """
 
 from __future__ import annotations
@@ -16,6 +18,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -32,15 +35,18 @@ def main() -> int:
     parser.add_argument("--build", default="build")
     parser.add_argument("--control", action="store_true")
     parser.add_argument("--jobs", type=int, default=max(1, len(cpus) // 5))
+    parser.add_argument("--known-issues", action="store_true")
     options = parser.parse_args()
-    patterns = options.patterns
+    known_issues = tomllib.loads((DIRECTORY / "known_issues.toml").read_text()) if options.known_issues else {}
+    patterns = options.patterns + [name for names in known_issues.values() for name in names]
     scripts = [
         path
         for path in sorted(DIRECTORY.glob("*_*.py"))
         if path.stem != "run_all" and any(fnmatch.fnmatch(path.stem, pattern) for pattern in patterns or ["*"])
     ]
-    if not scripts:
-        sys.exit(f"no case matches {patterns}")
+    for pattern in patterns:
+        if not any(fnmatch.fnmatch(script.stem, pattern) for script in scripts):
+            sys.exit(f"no case matches {pattern}")
     job_count = min(options.jobs, len(cpus))
     free_cpu_sets: queue.Queue[list[int]] = queue.Queue()
     for index in range(job_count):
@@ -77,8 +83,14 @@ def main() -> int:
         return verdict
 
     with ThreadPoolExecutor(job_count) as pool:
-        counts = Counter(pool.map(run_script, scripts))
+        verdicts = dict(zip((script.stem for script in scripts), pool.map(run_script, scripts), strict=True))
+    counts = Counter(verdicts.values())
     print(f"{counts['pass']} of {len(scripts)} pass, {counts['BROKEN']} broken, {counts['INCONCLUSIVE']} inconclusive")
+    if options.known_issues:
+        passing_names = [name for name in known_issues["deterministic"] if verdicts[name] == "pass"]
+        for name in passing_names:
+            print(f"{name} passes: remove it from known_issues.toml and from the README's known issues")
+        return 1 if passing_names else 0
     return 0 if counts["pass"] == len(scripts) else 1
 
 
