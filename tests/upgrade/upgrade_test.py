@@ -93,7 +93,9 @@ class UpgradeTest(ArchiveTestCase):
                 with follow_stream(site, raise_on_silence=False) as tail:
                     end_sequence = tail.start_sequence
                 with follow_stream(site, 0, raise_on_silence=False) as stream:
-                    streams[f"{kind} {site}"] = [next(stream) for _ in range(end_sequence)]
+                    # A stream of format 2 starts at 0, and a later one at a random origin.
+                    record_count = end_sequence - stream.start_sequence
+                    streams[f"{kind} {site}"] = [next(stream) for _ in range(record_count)]
         return streams
 
     def check_transfers(self, acknowledged_ids: list[int]) -> None:
