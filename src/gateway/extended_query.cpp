@@ -41,6 +41,10 @@ class ExtendedQuery::PortalWriter final : public ResultWriter {
 void ExtendedQuery::handle_parse(MessageReader payload) {
   const std::size_t byte_count = payload.get_remaining().size();
   const std::string name = payload.read_string();
+  if (name.empty()) {
+    // A later Bind must not find the previous statement if this one fails.
+    statements_.erase(name);
+  }
   PreparedStatement prepared{.sql = current_sql_ = payload.read_string()};
   for (auto count = payload.read_integer<std::uint16_t>(); count > 0; --count) {
     prepared.declared_oids.push_back(payload.read_integer<Oid>());

@@ -23,6 +23,11 @@ std::optional<WallTime> parse_local_time(std::string_view text) {
   return parsed && !parsed->has_offset ? std::optional(parsed->time) : std::nullopt;
 }
 
+/// A U&'...' literal, which the scanner does not count as a string.
+bool is_unicode_string(const sql::Token& token) {
+  return token.text.starts_with("U&'") || token.text.starts_with("u&'");
+}
+
 [[noreturn]] void throw_zone_error(std::string_view problem, std::size_t position) {
   throw SqlError(Error{Reason::kDataError, fmt::format("{}, or SET timezone = 'UTC'", problem),
                        static_cast<std::uint32_t>(position)});
@@ -55,8 +60,9 @@ bool may_have_local_times(std::string_view query) {
   // A year and a day.
   constexpr int kMinDateDigits = 5;
   const auto may_have_date = [](const sql::Token& token) {
-    return token.kind == sql::TokenKind::kString &&
-           std::ranges::count_if(token.text, absl::ascii_isdigit) >= kMinDateDigits;
+    return is_unicode_string(token) ||
+           (token.kind == sql::TokenKind::kString &&
+            std::ranges::count_if(token.text, absl::ascii_isdigit) >= kMinDateDigits);
   };
   return absl::StrContains(absl::AsciiStrToLower(std::string(query)), "timestamp") ||
          std::ranges::any_of(sql::scan_tokens(query, 1), may_have_date);
@@ -95,7 +101,7 @@ std::string add_offsets(std::string query, const program::Program& compiled, abs
 
 void check_no_local_times(std::string_view script) {
   for (const sql::Token& token : sql::scan_tokens(script, 1)) {
-    if (token.kind != sql::TokenKind::kString) {
+    if (token.kind != sql::TokenKind::kString && !is_unicode_string(token)) {
       continue;
     }
     // Splitting also finds the strings inside a procedure's body.

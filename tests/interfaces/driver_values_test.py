@@ -66,6 +66,11 @@ class ParameterTest(DriverTestCase):
         value = self.fetch_value("SELECT (%s::timestamp)::text", "2025-03-04 10:00:00+01")
         self.assertEqual(value, "2025-03-04 10:00:00+00")
 
+    def test_unicode_literal_is_not_read_in_utc(self) -> None:
+        self.connection.execute("SET timezone = 'Europe/Berlin'")
+        with self.assertRaisesRegex(psycopg.DataError, "plain single quotes"):
+            self.connection.execute("SELECT least(U&'2025-01-01 10:00', now())")
+
     def test_assignment_does_not_cast_text_in_utc(self) -> None:
         self.connection.execute("INSERT INTO sample (site, id, label) VALUES (0, 1, '2025-03-04')")
         self.connection.execute("SET timezone = 'Europe/Berlin'")
@@ -120,6 +125,14 @@ class TransactionTest(DriverTestCase):
 
         with self.assertRaisesRegex(asyncpg.ProgramLimitExceededError, "32 MiB"):
             asyncio.run(open_portals())
+
+    def test_failed_parse_removes_the_unnamed_statement(self) -> None:
+        self.connection.execute("INSERT INTO feeder VALUES (0, 1, 0)")
+        libpq = self.connection.pgconn
+        libpq.exec_params(b"UPDATE feeder SET load_kw = load_kw + 1", [])
+        libpq.prepare(b"", b"SELECT missing FROM feeder")
+        libpq.exec_prepared(b"", [])
+        self.assertEqual(self.fetch_value("SELECT load_kw FROM feeder"), 1)
 
     def test_deallocate_runs_among_other_statements(self) -> None:
         with self.connection.transaction():
