@@ -66,6 +66,10 @@ class Client {
   /// Publishes whole rows of a reading table, each to the site in its site column.
   virtual void publish_readings(std::string table, std::vector<Row> rows,
                                 Callback<PublishResult> callback) = 0;
+  /// The same, but rejects the rows with Reason::kCatalogChanged unless `column_names` are the
+  /// table's first columns, in that order.
+  virtual void publish_columns(std::string table, std::vector<std::string> column_names,
+                               std::vector<Row> rows, Callback<PublishResult> callback) = 0;
 
   /// These three start a transaction. `callback` runs by its deadline + kAnswerGrace.
   virtual TransactionId call_procedure(std::string procedure, Row arguments,
@@ -109,7 +113,8 @@ class Client {
   /// Asynchronous: the handler may still be called until the I/O thread destroys it.
   virtual void cancel_stream(StreamId stream) = 0;
   /// Moves a StreamOptions::cursor past the record `sequence`, unless it is already further.
-  /// Succeeds once that is replicated. Only the role that created the cursor may call it.
+  /// Succeeds once that is replicated. Only the role that created the cursor may call it. After
+  /// Reason::kInProgress, this and drop_cursor() may still take effect.
   virtual void acknowledge_cursor(SiteId site, std::string cursor, std::uint64_t sequence,
                                   Callback<std::optional<Error>> callback) = 0;
   /// For the cursor's role or an administrator. Also succeeds if there is no such cursor.
@@ -121,6 +126,10 @@ class Client {
   /// Succeeds when the handover starts. `target` nullopt: the most up-to-date follower.
   virtual void transfer_leadership(SiteId site, std::optional<std::uint8_t> target,
                                    Callback<std::optional<Error>> callback) = 0;
+  /// For administrators. Tells `site` that it receives the backup of `backup_timestamp`, so that
+  /// get_outcome() does not report the transactions in that backup as having had no effect.
+  virtual void mark_restored(SiteId site, Timestamp backup_timestamp,
+                             Callback<std::optional<Error>> callback) = 0;
 
   [[nodiscard]] virtual SiteId get_site_count() const = 0;
   [[nodiscard]] virtual SiteId get_home_site() const = 0;
@@ -128,6 +137,9 @@ class Client {
   [[nodiscard]] virtual WallTime get_site_time() const = 0;
   /// The highest catalog version that this client has seen.
   [[nodiscard]] virtual std::uint64_t get_catalog_version() const = 0;
+  /// Grows when a site turns out to be erased or restored. Catalog versions, ids and sequence
+  /// numbers from before then mean nothing.
+  [[nodiscard]] virtual std::uint64_t get_history_loss_count() const = 0;
 };
 
 }  // namespace firmdb

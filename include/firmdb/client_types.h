@@ -42,8 +42,8 @@ struct TransactionResult {
 /// The four counts add up to the number of rows published.
 struct PublishResult {
   std::uint64_t accepted_count = 0;
-  /// Duplicate, reordered or already expired rows. After a failover, this includes the rows that
-  /// the previous leader had stored.
+  /// Duplicate, reordered or already expired rows. After a failover, this includes a row that the
+  /// previous leader had stored if its sensor has a newer sample by then.
   std::uint64_t ignored_count = 0;
   /// Invalid or future-stamped rows, and rows that were refused.
   std::uint64_t rejected_count = 0;
@@ -90,6 +90,8 @@ struct ScanRequest {
   Timestamp timestamp{};
   /// Empty, or ScanPage::next_key.
   std::string start_key;
+  /// 0, or ScanPage::table_id. The scan fails with Reason::kConflict if the table was replaced.
+  std::uint32_t table_id = 0;
 };
 
 struct ScanPage {
@@ -97,6 +99,9 @@ struct ScanPage {
   std::vector<Row> rows;
   /// Empty after the last page.
   std::string next_key;
+  std::uint32_t table_id = 0;
+  /// More than Client::get_site_count() if the client's cluster file lacks a site.
+  SiteId site_count = 0;
 };
 
 struct NodeStatus {

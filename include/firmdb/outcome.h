@@ -18,7 +18,7 @@ enum class Status : std::uint8_t {
   kAborted,
   /// Rejected by admission control; nothing was written.
   kRefused,
-  /// No deciding quorum answered in time, or the transaction is undecided. Never a commit.
+  /// It may have committed, or may still do so. Resolve it with get_outcome() before any retry.
   kOutcomeUnknown,
   kMaxValue = kOutcomeUnknown,
 };

@@ -69,6 +69,16 @@ RestoreScripts make_scripts(const CatalogSnapshot& catalog) {
   return scripts;
 }
 
+void mark_sites_restored(Client& client, Timestamp backup_timestamp) {
+  for (SiteId site = 0; site < client.get_site_count(); ++site) {
+    Future<std::optional<Error>> result;
+    client.mark_restored(site, backup_timestamp, result.get_callback());
+    if (const std::optional<Error> error = result.wait_for_result()) {
+      throw session::SqlError(*error);
+    }
+  }
+}
+
 void apply_script(Client& client, std::string script) {
   while (!script.empty()) {
     const auto result = BlockingClient(client).apply_definitions(script);
@@ -93,6 +103,7 @@ BackupSummary restore_backup(Client& client, const std::filesystem::path& path) 
   const RestoreScripts scripts = make_scripts(header.catalog);
   check_target_cluster(client, header);
 
+  mark_sites_restored(client, header.timestamp);
   apply_script(client, scripts.before_rows);
   try {
     RowLoader loader(client);

@@ -20,7 +20,10 @@ Result<ScanPage> to_scan_page(protocol::ScanReply& reply) {
   if (reply.error) {
     return std::move(*reply.error);
   }
-  ScanPage page{.timestamp = reply.timestamp, .next_key = std::move(reply.next_key)};
+  ScanPage page{.timestamp = reply.timestamp,
+                .next_key = std::move(reply.next_key),
+                .table_id = reply.table_id,
+                .site_count = reply.site_count};
   page.rows.reserve(reply.rows.size());
   for (const program::EncodedRow& encoded : reply.rows) {
     std::optional<Row> row = decode_bytes<Row>(encoded);
@@ -102,16 +105,32 @@ class Core final : public ClientCore {
 
   void publish_readings(std::string table, std::vector<Row> rows, Callback<PublishResult> callback,
                         Instant now) override {
+    publish_columns(std::move(table), {}, std::move(rows), std::move(callback), now);
+  }
+
+  void publish_columns(std::string table, std::vector<std::string> column_names,
+                       std::vector<Row> rows, Callback<PublishResult> callback,
+                       Instant now) override {
     context_.set_time(now.monotonic);
-    publisher_.publish_readings(std::move(table), std::move(rows), std::move(callback));
+    publisher_.publish_readings(std::move(table), std::move(column_names), std::move(rows),
+                                std::move(callback));
   }
 
   void get_outcome(TransactionId id, Callback<Result<Outcome>> callback, Instant now) override {
     context_.set_time(now.monotonic);
     requests_.submit_request<protocol::OutcomeReply>(
         {.site = id.get_home()},
-        protocol::GetOutcome{.id = id, .is_closed = has_created(id) && !transactions_.is_open(id)},
-        adapt_callback(std::move(callback), [](auto& reply) { return std::move(reply.outcome); }));
+        protocol::GetOutcome{
+            .id = id, .is_closed = has_created(id, next_nonce_) && !transactions_.is_open(id)},
+        adapt_callback(std::move(callback), [this, id](protocol::OutcomeReply& reply) {
+          Decision& decision = reply.outcome.decision;
+          if (decision.error.reason == Reason::kNoEffect && has_created(id, history_nonce_)) {
+            decision = {Status::kOutcomeUnknown,
+                        {Reason::kNotRetained,
+                         "the site has been erased or restored since the transaction started"}};
+          }
+          return std::move(reply.outcome);
+        }));
   }
 
   void apply_definitions(std::string script, Callback<Result<DefinitionResult>> callback,
@@ -158,7 +177,8 @@ class Core final : public ClientCore {
         {.site = request.site},
         protocol::Scan{.table = std::move(request.table),
                        .timestamp = request.timestamp,
-                       .start_key = std::move(request.start_key)},
+                       .start_key = std::move(request.start_key),
+                       .table_id = request.table_id},
         adapt_callback(std::move(callback), to_scan_page));
   }
 
@@ -175,10 +195,15 @@ class Core final : public ClientCore {
   void transfer_leadership(SiteId site, std::optional<ReplicaIndex> target,
                            Callback<std::optional<Error>> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    requests_.submit_request<protocol::Acknowledgement>(
-        {.site = site, .priority = kControlPriority},
-        protocol::TransferLeadership{.target = target},
-        adapt_callback(std::move(callback), [](auto& reply) { return std::move(reply.error); }));
+    submit_command({.site = site, .priority = kControlPriority},
+                   protocol::TransferLeadership{.target = target}, std::move(callback));
+  }
+
+  void mark_restored(SiteId site, Timestamp backup_timestamp,
+                     Callback<std::optional<Error>> callback, Instant now) override {
+    context_.set_time(now.monotonic);
+    submit_command({.site = site}, protocol::MarkRestored{.backup_timestamp = backup_timestamp},
+                   std::move(callback));
   }
 
   StreamId create_stream_id() override { return StreamId{requests_.create_request_id()}; }
@@ -203,10 +228,14 @@ class Core final : public ClientCore {
   void update_cursor(SiteId site, std::string cursor, std::optional<std::uint64_t> sequence,
                      Callback<std::optional<Error>> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    requests_.submit_request<protocol::Acknowledgement>(
-        {.site = site, .priority = kCompletionPriority},
-        protocol::UpdateCursor{.name = std::move(cursor), .sequence = sequence},
-        adapt_callback(std::move(callback), [](auto& reply) { return std::move(reply.error); }));
+    if (std::optional<Error> error =
+            sequence ? streams_.check_acknowledgement(site, cursor) : std::nullopt) {
+      context_.defer_callback(std::move(callback), std::move(error));
+      return;
+    }
+    submit_command({.site = site, .priority = kCompletionPriority},
+                   protocol::UpdateCursor{.name = std::move(cursor), .sequence = sequence},
+                   std::move(callback));
   }
 
   void close(Instant now) override {
@@ -233,6 +262,10 @@ class Core final : public ClientCore {
 
   [[nodiscard]] std::uint64_t get_catalog_version() const override {
     return context_.get_catalog_version();
+  }
+
+  [[nodiscard]] std::uint64_t get_history_loss_count() const override {
+    return history_loss_count_;
   }
 
   void on_connect(PeerId peer, std::string_view /*identity*/, Instant now) override {
@@ -274,6 +307,37 @@ class Core final : public ClientCore {
   }
 
  private:
+  /// Sends a request that changes something and is answered by an Acknowledgement.
+  template <typename Message>
+  void submit_command(const RequestOptions& options, Message message,
+                      Callback<std::optional<Error>> callback) {
+    requests_.submit_request<protocol::Acknowledgement>(
+        options, std::move(message),
+        [callback = std::move(callback)](Result<protocol::Acknowledgement> result) {
+          auto* error = std::get_if<Error>(&result);
+          invoke_if_set(callback,
+                        error != nullptr
+                            ? to_command_error(std::move(*error), "the request may take effect")
+                            : std::move(std::get<protocol::Acknowledgement>(result).error));
+        });
+  }
+
+  /// Forgets what `site` said before it was erased or returned to older files. No earlier request
+  /// is sent again, because its effect may be in the data without the site's knowledge.
+  void handle_history_loss(SiteId site) {
+    if (site == home_ || site == protocol::kCatalogSite) {
+      context_.reset_catalog_version();
+    }
+    ++history_loss_count_;
+    requests_.expire_requests(site);
+    tables_.reset_tables();
+    streams_.handle_history_loss(site);
+    if (site == home_) {
+      history_nonce_ = next_nonce_;
+      transactions_.handle_history_loss();
+    }
+  }
+
   void dispatch_reply(SiteSession& session, NodeId node, protocol::Term term,
                       protocol::Reply& reply) {
     const auto dispatch = [&]<typename Message>(Message& message) {
@@ -303,9 +367,16 @@ class Core final : public ClientCore {
 
   void handle_leader_info(SiteSession& session, NodeId node, protocol::Term term,
                           const protocol::LeaderInfo& info) {
+    if (session.detect_history_loss(term, info, context_.get_time())) {
+      handle_history_loss(node.site);
+    }
+    if (info.is_history_lost) {
+      return;
+    }
     const bool can_send = session.handle_leader_info(node.replica, term, info);
     if (node.site == home_ && info.is_leader && !info.error && term == session.get_leader_term()) {
       context_.observe_catalog_version(info.catalog_version);
+      publisher_.refresh_routes();
       clock_.set_step_offset(session.get_step_offset().value_or(Duration()));
       if (info.hello_sent_at) {
         clock_.add_sample(*info.hello_sent_at, info.steady_time, context_.get_time());
@@ -335,19 +406,22 @@ class Core final : public ClientCore {
     context_.defer_callback(std::exchange(connect_callback_, nullptr), std::move(error));
   }
 
-  [[nodiscard]] bool has_created(TransactionId id) const {
+  /// Whether this client created `id` before `end_nonce`.
+  [[nodiscard]] bool has_created(TransactionId id, std::uint64_t end_nonce) const {
     const std::uint64_t first_origin =
         TransactionId::make_for_client(home_, first_nonce_, {}).origin;
     const std::uint64_t ticket_index =
         ((id.origin - first_origin) & ~TransactionId::kClientBit) >> kSiteBits;
-    return id.is_from_client() && id.get_home() == home_ &&
-           ticket_index < next_nonce_.load(std::memory_order_relaxed) - first_nonce_;
+    return id.is_from_client() && id.get_home() == home_ && ticket_index < end_nonce - first_nonce_;
   }
 
   const SiteId home_;
   std::mt19937_64 random_;
   const std::uint64_t first_nonce_;
   std::atomic<std::uint64_t> next_nonce_;
+  /// The first nonce after the home site last lost its history.
+  std::uint64_t history_nonce_ = first_nonce_;
+  std::atomic<std::uint64_t> history_loss_count_ = 0;
   Context context_;
   SiteClock clock_;
   TransactionTable transactions_{context_};

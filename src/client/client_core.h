@@ -58,6 +58,10 @@ class ClientCore : public Actor {
 
   virtual void publish_readings(std::string table, std::vector<Row> rows,
                                 Callback<PublishResult> callback, Instant now) = 0;
+  /// Empty `column_names` accept the table's present columns.
+  virtual void publish_columns(std::string table, std::vector<std::string> column_names,
+                               std::vector<Row> rows, Callback<PublishResult> callback,
+                               Instant now) = 0;
   virtual void get_outcome(TransactionId id, Callback<Result<Outcome>> callback, Instant now) = 0;
   virtual void apply_definitions(std::string script, Callback<Result<DefinitionResult>> callback,
                                  Instant now) = 0;
@@ -68,6 +72,8 @@ class ClientCore : public Actor {
   virtual void get_node_status(NodeId node, Callback<Result<NodeStatus>> callback, Instant now) = 0;
   virtual void transfer_leadership(SiteId site, std::optional<ReplicaIndex> target,
                                    Callback<std::optional<Error>> callback, Instant now) = 0;
+  virtual void mark_restored(SiteId site, Timestamp backup_timestamp,
+                             Callback<std::optional<Error>> callback, Instant now) = 0;
 
   /// Thread-safe. Each id may start one stream.
   virtual StreamId create_stream_id() = 0;
@@ -91,6 +97,8 @@ class ClientCore : public Actor {
   [[nodiscard]] virtual std::optional<WallTime> get_site_time(MonotonicTime now) const = 0;
   /// Thread-safe.
   [[nodiscard]] virtual std::uint64_t get_catalog_version() const = 0;
+  /// Thread-safe.
+  [[nodiscard]] virtual std::uint64_t get_history_loss_count() const = 0;
 };
 
 /// `network` must outlive the core. The first poll() contacts the home site.

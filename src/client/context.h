@@ -65,6 +65,7 @@ class Context {
   /// of other sites are left out: an isolated home site would wait for them.
   [[nodiscard]] program::CatalogVersion get_catalog_version() const { return catalog_version_; }
   void observe_catalog_version(program::CatalogVersion version);
+  void reset_catalog_version() { catalog_version_ = 0; }
 
  private:
   struct SessionEntry {

@@ -66,18 +66,15 @@ To convert_catalog(From from) {
 void submit_definitions(Context& context, RequestTable& requests, TableCache& tables,
                         protocol::Define request, Duration timeout,
                         Callback<Result<DefinitionResult>> callback) {
+  request.timeout = timeout;
   requests.submit_request<protocol::DefineReply>(
       {.site = protocol::kCatalogSite, .timeout = timeout}, std::move(request),
       [&context, &requests, &tables,
        callback = std::move(callback)](Result<protocol::DefineReply> response) {
         if (auto* error = std::get_if<Error>(&response)) {
-          if (error->reason == Reason::kDeadlineMissed) {
-            error->reason = Reason::kInProgress;
-            error->message +=
-                ", so the outcome is unknown: the definitions take effect only if that site logged "
-                "them before the timeout";
-          }
-          invoke_if_set(callback, std::move(*error));
+          invoke_if_set(callback, to_command_error(std::move(*error),
+                                                   "the definitions take effect only if that site "
+                                                   "logged them before the timeout"));
           return;
         }
         auto& reply = std::get<protocol::DefineReply>(response);

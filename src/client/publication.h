@@ -48,6 +48,8 @@ struct Publication {
   MonotonicTime started_at;
   std::size_t row_count = 0;
   std::uint64_t id = 0;
+  /// Empty, or the columns that the rows were built for.
+  std::vector<std::string> column_names;
   PublishResult result;
   /// By row index: the site has accepted or ignored the row.
   std::vector<bool> is_confirmed;
@@ -55,6 +57,9 @@ struct Publication {
   std::optional<std::size_t> background_request_count;
   std::shared_ptr<const program::Table> schema;
   program::CatalogVersion min_catalog_version = 0;
+  /// See protocol::Publish.
+  std::uint32_t column_count = 0;
+  std::uint32_t column_hash = 0;
   ByteWriter encoded_rows;
   absl::btree_map<SiteId, SiteQueue> queues;
 

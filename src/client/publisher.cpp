@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "program/column_hash.h"
 #include "program/datum.h"
 #include "program/value_text.h"
 
@@ -41,6 +42,16 @@ std::size_t get_max_value_count(const std::vector<Row>& rows) {
   return rows.empty() ? 0 : std::ranges::max_element(rows, {}, &Row::size)->size();
 }
 
+bool has_column_names(const program::Table& table, const std::vector<std::string>& names) {
+  return names.size() <= table.columns.size() &&
+         std::ranges::equal(names, std::span(table.columns).first(names.size()), {}, {},
+                            &program::Column::name);
+}
+
+bool has_row_length(const program::Table& table, const Row& row) {
+  return row.size() >= table.get_initial_column_count() && row.size() <= table.columns.size();
+}
+
 std::size_t get_memory_bytes(const Publication& publication) {
   return publication.encoded_rows.size() + (publication.row_count * sizeof(Sample));
 }
@@ -71,22 +82,32 @@ PublishResult make_result(const Publication& publication) {
 
 }  // namespace
 
-void Publisher::publish_readings(std::string table, std::vector<Row> rows,
-                                 Callback<PublishResult> callback) {
-  const auto publication = std::make_shared<Publication>(Publication{
-      std::move(table), std::move(callback), context_.get_time(), rows.size(), next_id_++});
+void Publisher::publish_readings(std::string table, std::vector<std::string> column_names,
+                                 std::vector<Row> rows, Callback<PublishResult> callback) {
+  const auto publication = std::make_shared<Publication>(
+      Publication{std::move(table), std::move(callback), context_.get_time(), rows.size(),
+                  next_id_++, std::move(column_names)});
   publication->is_confirmed.resize(rows.size());
   const Result<ReadingRoute> result = tables_.find_route(publication->table);
   const auto* const route = std::get_if<ReadingRoute>(&result);
-  // A longer row may have a column that another client has added.
-  if (route == nullptr || get_max_value_count(rows) > route->table->columns.size() ||
-      unrouted_counts_.contains(publication->table)) {
+  // Rows that do not fit may be for a table that another client has altered or replaced.
+  const auto fits_route = [&] {
+    return has_column_names(*route->table, publication->column_names) &&
+           std::ranges::all_of(rows,
+                               [&](const Row& row) { return has_row_length(*route->table, row); });
+  };
+  if (route == nullptr || unrouted_counts_.contains(publication->table) ||
+      (!fits_route() && !context_.use_session(context_.get_options().home_site).is_unreachable())) {
     wait_for_route(publication, std::move(rows));
     return;
   }
-  // Readings do not wait for another client's DDL: a site rejects a row that is routed wrongly.
+  // Readings do not wait for another client's DDL: a site rejects the rows of an outdated route.
   route_rows(publication, rows, *route);
-  if (tables_.is_outdated()) {
+  refresh_routes();
+}
+
+void Publisher::refresh_routes() {
+  if (next_id_ > 0 && tables_.is_outdated()) {
     tables_.refresh_tables(context_.get_options().home_site);
   }
 }
@@ -121,7 +142,7 @@ void Publisher::reject_all_rows(Publication& publication, Error error) {
 std::optional<Error> Publisher::encode_row(Publication& publication, const Row& row,
                                            std::vector<Sample>& samples) const {
   const program::Table& table = *publication.schema;
-  if (row.size() < table.get_initial_column_count() || row.size() > table.columns.size()) {
+  if (!has_row_length(table, row)) {
     return Error{Reason::kInvalidRequest, fmt::format("the row has {} values for {} columns",
                                                       row.size(), table.columns.size())};
   }
@@ -150,9 +171,16 @@ std::optional<Error> Publisher::encode_row(Publication& publication, const Row& 
 
 void Publisher::route_rows(const PublicationPointer& publication, const std::vector<Row>& rows,
                            const ReadingRoute& route) {
+  if (!has_column_names(*route.table, publication->column_names)) {
+    reject_all_rows(*publication, protocol::make_replaced_table_error(publication->table));
+    return;
+  }
+  const std::size_t column_count =
+      std::clamp<std::size_t>(get_max_value_count(rows), 1, route.column_versions.size());
   publication->schema = route.table;
-  publication->min_catalog_version = route.column_versions.at(
-      std::clamp<std::size_t>(get_max_value_count(rows), 1, route.column_versions.size()) - 1);
+  publication->min_catalog_version = route.column_versions.at(column_count - 1);
+  publication->column_count = static_cast<std::uint32_t>(column_count);
+  publication->column_hash = program::hash_column_names(*route.table, column_count);
   const auto reject_row = [&](const Error& error) {
     ++publication->result.rejected_count;
     publication->keep_first_error(error);
@@ -272,7 +300,10 @@ void Publisher::send_batches(const PublicationPointer& publication, SiteId site)
         protocol::Publish{.min_catalog_version = publication->min_catalog_version,
                           .table = publication->table,
                           .rows = Bytes(scratch_.get_view()),
-                          .step_offset = queue.step_offset},
+                          .step_offset = queue.step_offset,
+                          .column_count = publication->column_count,
+                          .column_hash = publication->column_hash,
+                          .first_term = context_.use_session(site).get_leader_term()},
         [this, publication, site, samples](const Result<protocol::PublishReply>& response) {
           handle_response(publication, site, *samples, response);
         });
@@ -301,6 +332,10 @@ void Publisher::handle_response(const PublicationPointer& publication, SiteId si
     queue.pending_row_count -= samples.size() - early_count;
     count_reply(*reply, samples.size() - early_count, result);
     publication->keep_first_error(reply->error);
+    if (reply->error && reply->error->reason == Reason::kCatalogChanged) {
+      tables_.forget_route(publication->table);
+      tables_.refresh_tables(site);
+    }
   } else {
     const auto& error = std::get<Error>(response);
     const std::size_t sent_count = error.reason == Reason::kDeadlineMissed ? samples.size() : 0;

@@ -10,7 +10,10 @@ class Publisher {
   Publisher(Context& context, RequestTable& requests, TableCache& tables)
       : context_(context), requests_(requests), tables_(tables) {}
 
-  void publish_readings(std::string table, std::vector<Row> rows, Callback<PublishResult> callback);
+  void publish_readings(std::string table, std::vector<std::string> column_names,
+                        std::vector<Row> rows, Callback<PublishResult> callback);
+  /// Fetches the routes in the background if they are outdated, and this client publishes.
+  void refresh_routes();
   /// Reports the publications that now wait only for unreachable sites.
   void handle_outage();
 

@@ -59,6 +59,18 @@ void RequestTable::resend_requests(SiteId site) {
   }
 }
 
+void RequestTable::expire_requests(SiteId site) {
+  std::vector<protocol::RequestId> ids;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.options.site == site) {
+      ids.push_back(id);
+    }
+  }
+  for (const protocol::RequestId id : ids) {
+    expire_entry(id);
+  }
+}
+
 void RequestTable::schedule_retry(std::function<void()> retry) {
   retries_.emplace(context_.get_time() + kRetryDelay, std::move(retry));
 }
@@ -104,6 +116,14 @@ void RequestTable::close() {
   while (!entries_.empty()) {
     expire_entry(entries_.begin()->first);
   }
+}
+
+Error to_command_error(Error error, std::string_view consequence) {
+  if (error.reason != Reason::kDeadlineMissed) {
+    return error;
+  }
+  return {Reason::kInProgress,
+          fmt::format("{}, so the outcome is unknown: {}", error.message, consequence)};
 }
 
 }  // namespace firmdb::client

@@ -50,6 +50,8 @@ class RequestTable {
   void handle_reply(SiteId site, protocol::RequestId id, protocol::Reply& reply);
   /// Sends, oldest first, what the current leader of `site` has not been sent.
   void resend_requests(SiteId site);
+  /// Ends the requests to `site` as if they had timed out.
+  void expire_requests(SiteId site);
   void run_timers();
   /// Calls `retry` from run_timers() after kRetryDelay, or from close().
   void schedule_retry(std::function<void()> retry);
@@ -80,6 +82,10 @@ class RequestTable {
   std::multimap<MonotonicTime, std::function<void()>> retries_;
   std::atomic<protocol::RequestId> next_request_id_ = 1;
 };
+
+/// Returns the error of a request that changes something. If it was sent, that is
+/// Reason::kInProgress, and `consequence` ends the message.
+Error to_command_error(Error error, std::string_view consequence);
 
 /// Returns a function that passes an Error on to `callback`, and a reply through `convert`.
 template <typename T, typename Convert>

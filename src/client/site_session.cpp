@@ -52,6 +52,25 @@ void SiteSession::reset_reachability() {
 
 Duration SiteSession::get_hello_timeout() const { return (kHelloInterval / 2) + (2 * round_trip_); }
 
+bool SiteSession::detect_history_loss(protocol::Term term, const protocol::LeaderInfo& info,
+                                      MonotonicTime now) {
+  if (!info.history || !info.hello_sent_at || *info.hello_sent_at <= history_lost_at_) {
+    return false;
+  }
+  if (info.is_history_lost) {
+    history_lost_at_ = now;
+    leader_term_ = highest_term_ = {};
+    step_offset_.reset();
+    forget_leader();
+  }
+  if (term > leader_term_ ||
+      (term == leader_term_ && (!history_ || info.history->entry_count >= history_->entry_count))) {
+    history_ = info.history;
+    history_received_at_ = now;
+  }
+  return info.is_history_lost;
+}
+
 bool SiteSession::handle_leader_info(ReplicaIndex replica, protocol::Term term,
                                      const protocol::LeaderInfo& info) {
   Replica& sender = replicas_[replica];
@@ -122,8 +141,9 @@ void SiteSession::restart_search() {
 }
 
 void SiteSession::send_hello(ReplicaIndex replica, MonotonicTime now) {
-  protocol::encode_envelope<protocol::Request>(writer_, leader_term_,
-                                               protocol::Hello{acting_role_, now, acting_role_id_});
+  protocol::encode_envelope<protocol::Request>(
+      writer_, leader_term_,
+      protocol::Hello{acting_role_, now, acting_role_id_, history_, now - history_received_at_});
   network_.send_message(
       to_peer_id({site_, replica}), writer_.get_view(),
       {.priority = kControlPriority, .lifetime = kHelloInterval, .is_urgent = true});

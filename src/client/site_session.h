@@ -20,6 +20,10 @@ class SiteSession {
 
   /// Records any reply. Call it before handle_leader_info().
   void record_reply(ReplicaIndex replica, protocol::Term term, MonotonicTime now);
+  /// Call it before handle_leader_info(). Returns true, once, if the site has lost a part of its
+  /// log that this client has seen. The session then starts again without a term.
+  bool detect_history_loss(protocol::Term term, const protocol::LeaderInfo& info,
+                           MonotonicTime now);
   /// Returns true if requests that could not be sent, or must be sent again, can be sent now.
   bool handle_leader_info(ReplicaIndex replica, protocol::Term term,
                           const protocol::LeaderInfo& info);
@@ -79,6 +83,11 @@ class SiteSession {
   protocol::Term leader_term_{};
   protocol::Term highest_term_{};
   Epoch epoch_ = 1;
+  /// See protocol::Hello::history.
+  std::optional<protocol::HistoryMark> history_;
+  MonotonicTime history_received_at_;
+  /// The replies to earlier Hellos are about the lost history.
+  MonotonicTime history_lost_at_ = MonotonicTime::min();
   /// When the oldest Hello after the leader's last reply was sent.
   std::optional<MonotonicTime> unanswered_since_;
   MonotonicTime last_reply_time_;

@@ -41,6 +41,14 @@ void Stream::resubscribe_at(SiteId site) {
   }
 }
 
+void Stream::handle_history_loss(SiteId site) {
+  if (site == site_ && subscription_.start_sequence.value_or(0) != 0) {
+    fail({Reason::kInvalidRequest,
+          fmt::format("site {} has been erased or restored, so sequence {} is of another stream",
+                      site_, *subscription_.start_sequence)});
+  }
+}
+
 void Stream::handle_batch(const protocol::StreamBatch& batch) {
   if (has_ended_ || batch.missed_count > batch.first_sequence) {
     return;

@@ -31,12 +31,17 @@ class Stream {
   void handle_batch(const protocol::StreamBatch& batch);
   /// Subscribes if `site` is this stream's and its leader has changed.
   void resubscribe_at(SiteId site);
+  /// Fails if `site` is this stream's and the stream has a position.
+  void handle_history_loss(SiteId site);
   void run_timers();
   [[nodiscard]] MonotonicTime get_next_time() const;
 
   /// Both are safe inside the sink's functions. The owner destroys a stream that has ended.
   void cancel();
   void fail(Error error);
+  [[nodiscard]] SiteId get_site() const { return site_; }
+  /// Empty once the site has reported the cursor's position.
+  [[nodiscard]] const std::string& get_unresolved_cursor() const { return subscription_.cursor; }
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 
  private:

@@ -1,5 +1,7 @@
 #include "client/stream_table.h"
 
+#include <fmt/format.h>
+
 namespace firmdb::client {
 namespace {
 
@@ -87,7 +89,12 @@ void StreamTable::cancel_stream(StreamId id) {
 
 void StreamTable::handle_batch(SiteSession& session, const protocol::StreamBatch& batch) {
   if (const auto found = streams_.find(StreamId{batch.request_id}); found != streams_.end()) {
-    found->second.handle_batch(batch);
+    Stream& stream = found->second;
+    if (const auto reopened = reopened_cursors_.find(stream.get_site());
+        reopened != reopened_cursors_.end()) {
+      reopened->second.insert(stream.get_unresolved_cursor());
+    }
+    stream.handle_batch(batch);
   } else {
     // The Unsubscribe was lost, or overtaken by a Subscribe.
     session.send_request(encode_bytes(protocol::Request(protocol::Unsubscribe{batch.request_id})),
@@ -105,6 +112,25 @@ void StreamTable::resubscribe_at(SiteId site) {
   for (auto& [id, stream] : streams_) {
     stream.resubscribe_at(site);
   }
+}
+
+void StreamTable::handle_history_loss(SiteId site) {
+  reopened_cursors_[site].clear();
+  for (auto& [id, stream] : streams_) {
+    stream.handle_history_loss(site);
+  }
+}
+
+std::optional<Error> StreamTable::check_acknowledgement(SiteId site,
+                                                        const std::string& cursor) const {
+  const auto reopened = reopened_cursors_.find(site);
+  if (reopened == reopened_cursors_.end() || reopened->second.contains(cursor)) {
+    return std::nullopt;
+  }
+  return Error{Reason::kInvalidRequest,
+               fmt::format("site {} has been erased or restored: follow cursor \"{}\" again before "
+                           "acknowledging a record",
+                           site, cursor)};
 }
 
 void StreamTable::run_timers() {

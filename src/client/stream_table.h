@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/stream.h"
 #include "client/table_cache.h"
@@ -19,6 +20,10 @@ class StreamTable {
   void handle_batch(SiteSession& session, const protocol::StreamBatch& batch);
   void handle_rejection(StreamId id, const Error& error);
   void resubscribe_at(SiteId site);
+  void handle_history_loss(SiteId site);
+  /// Fails if the sequence number to acknowledge can only be from a lost history of `site`.
+  [[nodiscard]] std::optional<Error> check_acknowledgement(SiteId site,
+                                                           const std::string& cursor) const;
   void run_timers();
   [[nodiscard]] MonotonicTime get_next_time() const;
   void close();
@@ -31,6 +36,8 @@ class StreamTable {
   TableCache& tables_;
   /// A node-based map, because a handler may add streams while one is delivering.
   std::map<StreamId, Stream> streams_;
+  /// For each site that has lost its history, the cursors that were opened since then.
+  std::map<SiteId, std::set<std::string>> reopened_cursors_;
 };
 
 }  // namespace firmdb::client

@@ -8,29 +8,36 @@
 namespace firmdb::client {
 
 void TableCache::refresh_tables(SiteId site, Callback<std::optional<Error>> callback) {
+  const auto [fetch, is_new] = fetches_.try_emplace(site);
   if (callback) {
-    waiters_.push_back(std::move(callback));
+    fetch->second.push_back(std::move(callback));
   }
-  if (std::exchange(is_fetching_, true)) {
-    return;
+  if (is_new) {
+    request_tables(site);
   }
+}
+
+void TableCache::request_tables(SiteId site) {
   requests_.submit_request<protocol::CatalogReply>(
       {.site = site, .priority = kCompletionPriority},
       protocol::GetCatalog{.min_catalog_version =
                                std::max(version_, context_.get_catalog_version())},
-      [this, site](const Result<protocol::CatalogReply>& result) {
-        is_fetching_ = false;
+      [this, site, generation = generation_](const Result<protocol::CatalogReply>& result) {
+        if (generation != generation_) {
+          return;
+        }
         std::optional<Error> error;
         if (const auto* reply = std::get_if<protocol::CatalogReply>(&result)) {
           if (reply->source.version < version_) {
-            refresh_tables(site);
+            request_tables(site);
             return;
           }
           update_tables(reply->source);
         } else {
           error = std::get<Error>(result);
         }
-        for (const auto& waiter : std::exchange(waiters_, {})) {
+        const auto fetch = fetches_.extract(site);
+        for (const auto& waiter : fetch.mapped()) {
           waiter(std::optional(error));
         }
       });
@@ -61,6 +68,15 @@ void TableCache::invalidate_tables(program::CatalogVersion min_version) {
   next_id_ = 0;
   tables_.clear();
   ids_by_name_.clear();
+}
+
+void TableCache::reset_tables() {
+  ++generation_;
+  version_ = 0;
+  invalidate_tables(0);
+  for (const auto& [site, waiters] : fetches_) {
+    request_tables(site);
+  }
 }
 
 Result<ReadingRoute> TableCache::find_route(const std::string& table) {

@@ -19,12 +19,17 @@ class TableCache {
  public:
   TableCache(Context& context, RequestTable& requests) : context_(context), requests_(requests) {}
 
-  /// Fetches the catalog from `site`, unless a fetch is in progress. Callbacks run in call order.
+  /// Fetches the catalog from `site`, unless it is being fetched from there. The callbacks for
+  /// one site run in call order.
   void refresh_tables(SiteId site, Callback<std::optional<Error>> callback = nullptr);
   /// Adopts `source` unless it is older than the cached version.
   void update_tables(const program::CatalogSource& source);
   /// Forgets every table, and ignores later updates that are older than `min_version`.
   void invalidate_tables(program::CatalogVersion min_version);
+  /// Forgets every table and version, and repeats the fetches that are in progress.
+  void reset_tables();
+  /// Makes find_route() fail for `table` until the next update.
+  void forget_route(const std::string& table) { ids_by_name_.erase(table); }
 
   [[nodiscard]] bool is_outdated() const { return version_ < context_.get_catalog_version(); }
   /// Compiles the table's definition on first use.
@@ -42,6 +47,7 @@ class TableCache {
     ReadingRoute route;
   };
 
+  void request_tables(SiteId site);
   std::optional<Error> compile_table(CachedTable& cached) const;
 
   Context& context_;
@@ -50,8 +56,10 @@ class TableCache {
   program::TableId next_id_ = 0;
   absl::flat_hash_map<program::TableId, CachedTable> tables_;
   absl::flat_hash_map<std::string, program::TableId> ids_by_name_;
-  bool is_fetching_ = false;
-  std::vector<Callback<std::optional<Error>>> waiters_;
+  /// The waiters of each site from which a fetch is in progress.
+  std::map<SiteId, std::vector<Callback<std::optional<Error>>>> fetches_;
+  /// The number of reset_tables() calls.
+  std::uint64_t generation_ = 0;
 };
 
 }  // namespace firmdb::client

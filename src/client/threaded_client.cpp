@@ -73,6 +73,12 @@ class ThreadedClient final : public Client, private IoSource {
                     std::move(callback));
   }
 
+  void publish_columns(std::string table, std::vector<std::string> column_names,
+                       std::vector<Row> rows, Callback<PublishResult> callback) override {
+    enqueue_command(&ClientCore::publish_columns, std::move(table), std::move(column_names),
+                    std::move(rows), std::move(callback));
+  }
+
   TransactionId call_procedure(std::string procedure, Row arguments,
                                const TransactionOptions& options,
                                Callback<TransactionResult> callback) override {
@@ -164,6 +170,11 @@ class ThreadedClient final : public Client, private IoSource {
     enqueue_command(&ClientCore::transfer_leadership, site, target, std::move(callback));
   }
 
+  void mark_restored(SiteId site, Timestamp backup_timestamp,
+                     Callback<std::optional<Error>> callback) override {
+    enqueue_command(&ClientCore::mark_restored, site, backup_timestamp, std::move(callback));
+  }
+
   [[nodiscard]] SiteId get_site_count() const override { return site_count_; }
   [[nodiscard]] SiteId get_home_site() const override { return home_site_; }
 
@@ -174,6 +185,10 @@ class ThreadedClient final : public Client, private IoSource {
 
   [[nodiscard]] std::uint64_t get_catalog_version() const override {
     return core_->get_catalog_version();
+  }
+
+  [[nodiscard]] std::uint64_t get_history_loss_count() const override {
+    return core_->get_history_loss_count();
   }
 
  private:

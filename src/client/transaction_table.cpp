@@ -332,13 +332,25 @@ void TransactionTable::finish_locally(TransactionId id, Status status, Error err
                           make_result(id, status, std::move(error)));
 }
 
-void TransactionTable::close() {
+std::vector<TransactionId> TransactionTable::list_ids() const {
   std::vector<TransactionId> ids;
   for (const auto& [id, entry] : entries_) {
     ids.push_back(id);
   }
   std::ranges::sort(ids);
-  for (const TransactionId id : ids) {
+  return ids;
+}
+
+void TransactionTable::handle_history_loss() {
+  for (const TransactionId id : list_ids()) {
+    finish_locally(id, entries_.at(id).may_commit ? Status::kOutcomeUnknown : Status::kAborted,
+                   {Reason::kLeaderChanged,
+                    fmt::format("site {} has been erased or restored", id.get_home())});
+  }
+}
+
+void TransactionTable::close() {
+  for (const TransactionId id : list_ids()) {
     end_transaction(id, ExecuteMode::kRollback);
     if (const auto found = entries_.find(id); found != entries_.end()) {
       expire_entry(found->second);

@@ -27,6 +27,8 @@ class TransactionTable {
   void handle_statement_reply(protocol::Term term, protocol::StatementReply& reply);
   /// Sends what the current leader has not been sent, most critical first.
   void resend_requests();
+  /// Ends every transaction without sending it again.
+  void handle_history_loss();
   void run_timers();
   MonotonicTime get_next_time() { return timers_.get_next_time(); }
   void close();
@@ -63,6 +65,7 @@ class TransactionTable {
   void continue_replay(Entry& entry, const ResultSet& result);
   void schedule_timer(Entry& entry);
   [[nodiscard]] MonotonicTime get_expiry(const Entry& entry) const;
+  [[nodiscard]] std::vector<TransactionId> list_ids() const;
   void expire_entry(const Entry& entry);
   /// Erases the entry and defers its callbacks.
   void finish_locally(TransactionId id, Status status, Error error);

@@ -30,6 +30,13 @@ inline constexpr std::size_t kMaxPublishRows = 512;
 inline constexpr Duration kMinPublishTimeout = std::chrono::milliseconds(200);
 inline constexpr std::size_t kMaxRequestBytes = std::size_t{1} << 20U;
 
+/// A committed prefix of a site's log: its state::Incarnation and a state::HistoryPoint.
+struct HistoryMark {
+  std::uint32_t incarnation = 0;
+  std::uint32_t run = 0;
+  std::uint64_t entry_count = 0;
+};
+
 /// Sent to every replica of the site on connection, and periodically. Answered by LeaderInfo.
 /// A node drops other requests until it has accepted a Hello on the connection.
 struct Hello {
@@ -38,6 +45,9 @@ struct Hello {
   MonotonicTime sent_at;
   /// If not 0, the id of the role's definition. A later role of the same name is another one.
   std::uint32_t role_id = 0;
+  /// The latest LeaderInfo::history, and how long ago the client received it.
+  std::optional<HistoryMark> history;
+  Duration history_age{};
 };
 
 /// Also pushed to every connected client by a replica that becomes the leader, and by a leader
@@ -58,6 +68,11 @@ struct LeaderInfo {
   Duration min_timeout{};
   /// Steady time minus site time: the sum of the backward steps of the site's clocks.
   Duration step_offset{};
+  /// Set if a serving leader answers a Hello.
+  std::optional<HistoryMark> history;
+  /// The site has been erased or has returned to older files since Hello::history. It drops the
+  /// connection's requests until a Hello has another history.
+  bool is_history_lost = false;
 };
 
 struct PublishedRow {
@@ -76,7 +91,18 @@ struct Publish {
   Bytes rows;
   /// The LeaderInfo::step_offset that the client knew when the rows were published.
   std::optional<Duration> step_offset;
+  /// The columns that `rows` were built for: program::hash_column_names() of the first
+  /// `column_count`. A table with others refuses the request with Reason::kCatalogChanged.
+  std::uint32_t column_count = 0;
+  std::uint32_t column_hash = 0;
+  /// The first term that may have received the request, or 0 if the client knew none.
+  Term first_term{};
 };
+
+inline Error make_replaced_table_error(const std::string& table) {
+  return {Reason::kCatalogChanged,
+          "table \"" + table + "\" has other columns than those that the rows were built for"};
+}
 
 struct PublishReply {
   RequestId request_id = 0;
@@ -144,6 +170,8 @@ struct Define {
   std::string script;
   /// The site does not start to log the script from this time on.
   WallTime deadline;
+  /// The client sends copies of the request for this long at most.
+  Duration timeout{};
 };
 
 /// Invariant: after a reply with an error, the reply's term never applies the script.
@@ -252,6 +280,8 @@ struct Scan {
   Timestamp timestamp{};
   /// Empty, or ScanReply::next_key.
   program::Key start_key;
+  /// 0, or ScanReply::table_id.
+  program::TableId table_id = 0;
 };
 
 inline constexpr Duration kScanRetention = std::chrono::seconds(10);
@@ -263,6 +293,9 @@ struct ScanReply {
   /// Empty after the last page.
   program::Key next_key;
   std::optional<Error> error;
+  program::TableId table_id = 0;
+  /// In the node's cluster file.
+  SiteId site_count = 0;
 };
 
 /// Answered by any replica.
@@ -296,14 +329,21 @@ struct TransferLeadership {
   std::optional<ReplicaIndex> target;
 };
 
-/// Answers TransferLeadership, UpdateCursor, and a Subscribe that is rejected.
+/// Administrators only. Acknowledged once a state::RestoreRecord is replicated.
+struct MarkRestored {
+  RequestId request_id = 0;
+  Timestamp backup_timestamp{};
+};
+
+/// Answers TransferLeadership, UpdateCursor, MarkRestored, and a Subscribe that is rejected.
 struct Acknowledgement {
   RequestId request_id = 0;
   std::optional<Error> error;
 };
 
-using Request = std::variant<Hello, Publish, Execute, Define, GetCatalog, GetOutcome, Subscribe,
-                             Unsubscribe, Scan, GetStatus, TransferLeadership, UpdateCursor>;
+using Request =
+    std::variant<Hello, Publish, Execute, Define, GetCatalog, GetOutcome, Subscribe, Unsubscribe,
+                 Scan, GetStatus, TransferLeadership, UpdateCursor, MarkRestored>;
 using Reply =
     std::variant<LeaderInfo, PublishReply, StatementReply, Answer, DefineReply, CatalogReply,
                  OutcomeReply, StreamBatch, ScanReply, StatusReply, Acknowledgement>;

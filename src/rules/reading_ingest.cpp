@@ -114,6 +114,8 @@ void ReadingIngest::decode_rows(const program::Table& table, const protocol::Pub
 void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::Table& table,
                                 const protocol::Publish& request, protocol::PublishReply& reply) {
   decode_rows(table, request, reply);
+  const bool may_be_stored =
+      request.first_term != state::Term{} && request.first_term < context_.term;
 
   for (const PrefetchStage stage : {PrefetchStage::kBucket, PrefetchStage::kNode}) {
     for (const ValidRow& row : valid_rows_) {
@@ -128,13 +130,22 @@ void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::
       reply.error = {Reason::kOverload, "the site's log is backlogged"};
       break;
     }
-    ingest_row(catalog, table, valid_rows_[index], reply);
+    if (may_be_stored && is_latest_sample(valid_rows_[index].reading)) {
+      ++reply.accepted_count;
+    } else {
+      ingest_row(catalog, table, valid_rows_[index], reply);
+    }
   }
   site::Metrics& metrics = context_.node.metrics;
   metrics.increment(Counter::kReadingsAccepted, reply.accepted_count);
   metrics.increment(Counter::kReadingsIgnored, reply.ignored_count);
   metrics.increment(Counter::kReadingsRejected, reply.rejected_count);
   metrics.increment(Counter::kReadingsEarly, reply.early_indexes.size());
+}
+
+bool ReadingIngest::is_latest_sample(const program::Reading& reading) const {
+  const state::RowEntry* entry = context_.state.rows.find_row(reading.key);
+  return entry != nullptr && entry->get_latest_row() == reading.row;
 }
 
 void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::Table& table,

@@ -24,9 +24,15 @@ CatalogPointer wait_for_compilation(const std::shared_future<Result<CatalogPoint
 
 }  // namespace
 
+SqlError make_undefined_table_error(std::string_view name) {
+  return {sqlstate::kUndefinedTable, fmt::format("table \"{}\" does not exist", name)};
+}
+
 std::shared_future<Result<CatalogPointer>> CatalogCache::get_current_compilation() {
   const std::lock_guard lock(mutex_);
-  return version_ >= client_.get_catalog_version() ? catalog_ : decltype(catalog_)();
+  return version_ >= std::pair(client_.get_history_loss_count(), client_.get_catalog_version())
+             ? catalog_
+             : decltype(catalog_)();
 }
 
 CatalogPointer CatalogCache::get_catalog(Timeout timeout) {
@@ -36,6 +42,7 @@ CatalogPointer CatalogCache::get_catalog(Timeout timeout) {
 
 CatalogPointer CatalogCache::fetch_catalog(Timeout timeout) {
   const auto started_at = std::chrono::steady_clock::now();
+  const std::uint64_t history_loss_count = client_.get_history_loss_count();
   Future<Result<CatalogSnapshot>> future;
   client_.fetch_schema(future.get_callback());
   if (timeout) {
@@ -46,8 +53,9 @@ CatalogPointer CatalogCache::fetch_catalog(Timeout timeout) {
   }
   auto source = client::to_catalog_source(get_or_throw(future.wait_for_result()));
   std::unique_lock lock(mutex_);
-  if (!catalog_.valid() || version_ < source.version) {
-    version_ = source.version;
+  if (const std::pair version(history_loss_count, source.version);
+      !catalog_.valid() || version_ < version) {
+    version_ = version;
     auto compile = [source = std::move(source), previous = catalog_]() mutable {
       const Result<CatalogPointer> result = previous.valid() ? previous.get() : CatalogPointer();
       // Releasing the previous compilation waits for it, which the caller must not.
@@ -74,7 +82,7 @@ std::shared_ptr<const program::Table> CatalogCache::get_table(std::string_view n
   }
   const program::Table* table = catalog->find_table(name);
   if (table == nullptr) {
-    throw SqlError(sqlstate::kUndefinedTable, fmt::format("table \"{}\" does not exist", name));
+    throw make_undefined_table_error(name);
   }
   return {catalog, table};
 }

@@ -9,10 +9,13 @@
 
 #include "firmdb/client.h"
 #include "program/catalog.h"
+#include "session/sql_error.h"
 
 namespace firmdb::session {
 
 using CatalogPointer = std::shared_ptr<const program::Catalog>;
+
+SqlError make_undefined_table_error(std::string_view name);
 
 class CatalogCache {
  public:
@@ -40,7 +43,8 @@ class CatalogCache {
   std::mutex mutex_;
   /// Compiled on its own thread, so that callers can time out.
   std::shared_future<Result<CatalogPointer>> catalog_;
-  program::CatalogVersion version_ = 0;
+  /// Client::get_history_loss_count() before `catalog_` was fetched, and its version.
+  std::pair<std::uint64_t, program::CatalogVersion> version_;
 };
 
 }  // namespace firmdb::session

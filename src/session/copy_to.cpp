@@ -57,7 +57,7 @@ std::uint64_t export_table(Client& client, const program::Table& table,
                            const sql::CopyOptions& options, Frontend& frontend) {
   return program::is_event_log(table.id)
              ? export_pages(EventScanner(client, table, frontend), table, options, frontend)
-             : export_pages(TableScanner(client, table.name), table, options, frontend);
+             : export_pages(TableScanner(client, table.name, table.id), table, options, frontend);
 }
 
 }  // namespace firmdb::session

@@ -30,7 +30,12 @@ std::string format_ranges(std::span<const std::size_t> numbers) {
 }  // namespace
 
 void ReadingPublisher::publish_rows(std::vector<Row> rows, std::span<const std::size_t> numbers) {
-  const PublishResult result = BlockingClient(client_).publish_readings(table_, std::move(rows));
+  std::vector<std::string> column_names;
+  std::ranges::transform(table_.columns, std::back_inserter(column_names), &program::Column::name);
+  Future<PublishResult> future;
+  client_.publish_columns(table_.name, std::move(column_names), std::move(rows),
+                          future.get_callback());
+  const PublishResult result = future.wait_for_result();
   total_.accepted_count += result.accepted_count;
   total_.ignored_count += result.ignored_count;
   total_.rejected_count += result.rejected_count;

@@ -13,14 +13,19 @@ ResultSet Session::execute_query(const sql::Statement& statement, Row parameters
   if (!statement.insert_table.empty() &&
       catalogs_.get_table(statement.insert_table, get_catalog_timeout())->kind ==
           program::TableKind::kReading) {
-    const CatalogPointer catalog = catalogs_.get_catalog(get_catalog_timeout());
-    sql::InsertRows insert = get_or_throw(
-        sql::evaluate_insert_rows(*catalog, statement.text, parameters, client_.get_site_time()));
-    std::vector<std::size_t> row_numbers(insert.rows.size());
-    std::iota(row_numbers.begin(), row_numbers.end(), 1);
-    ReadingPublisher publisher(client_, insert.table->name);
-    publisher.publish_rows(std::move(insert.rows), row_numbers);
-    return {.affected_row_count = finish_publishing(publisher, "rows", frontend)};
+    for (const bool is_retry : {false, true}) {
+      const CatalogPointer catalog = is_retry ? catalogs_.fetch_catalog(get_catalog_timeout())
+                                              : catalogs_.get_catalog(get_catalog_timeout());
+      sql::InsertRows insert = get_or_throw(
+          sql::evaluate_insert_rows(*catalog, statement.text, parameters, client_.get_site_time()));
+      std::vector<std::size_t> row_numbers(insert.rows.size());
+      std::iota(row_numbers.begin(), row_numbers.end(), 1);
+      ReadingPublisher publisher(client_, *insert.table);
+      publisher.publish_rows(std::move(insert.rows), row_numbers);
+      if (is_retry || !publisher.is_table_replaced()) {
+        return {.affected_row_count = finish_publishing(publisher, "rows", frontend)};
+      }
+    }
   }
   if (block_) {
     Transaction& transaction = get_transaction();
@@ -45,7 +50,11 @@ std::uint64_t Session::execute_copy(sql::CopyOptions options, Frontend& frontend
   options.time_zone = settings_.get_time_zone();
   check_no_pending_definitions();
   CatalogPointer catalog = catalogs_.fetch_catalog(get_catalog_timeout());
-  auto table = catalogs_.get_table(options.table, get_catalog_timeout());
+  // The rows of a reading table are evaluated with `catalog`, so the two must be of one version.
+  std::shared_ptr<const program::Table> table(catalog, catalog->find_table(options.table));
+  if (!table) {
+    throw make_undefined_table_error(options.table);
+  }
   if (options.is_from && table->kind != program::TableKind::kReading && block_ &&
       block_->transaction) {
     // The block's INSERT does not see the columns that were added since it started.
@@ -72,7 +81,7 @@ std::uint64_t Session::execute_copy(sql::CopyOptions options, Frontend& frontend
     return block_ ? loader.insert_in_transaction(get_transaction())
                   : loader.insert_in_batches(settings_.make_options(kDefaultStatementDeadline));
   }
-  ReadingPublisher publisher(client_, table->name);
+  ReadingPublisher publisher(client_, *table);
   loader.publish_rows(*catalog, publisher);
   return finish_publishing(publisher, "lines", frontend);
 }

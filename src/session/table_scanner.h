@@ -7,8 +7,9 @@ namespace firmdb::session {
 
 class TableScanner {
  public:
-  /// `client` must outlive the scanner.
-  TableScanner(Client& client, std::string table);
+  /// `client` must outlive the scanner. `table_id`, unless it is 0, is the id that `table` must
+  /// have.
+  TableScanner(Client& client, std::string table, std::uint32_t table_id = 0);
 
   /// Returns the next rows in site order, then key order; nullopt at the end. A caller that pauses
   /// for longer than protocol::kScanRetention may get an error, but never inconsistent rows.
@@ -21,6 +22,7 @@ class TableScanner {
 
   Client& client_;
   std::string table_;
+  std::uint32_t table_id_ = 0;
   Timestamp timestamp_{};
   SiteId site_ = 0;
   /// The next page of each site.

@@ -14,6 +14,23 @@ constexpr std::size_t kRememberedChangeCount = 256;
 constexpr std::size_t kMaxPageRuleCount = 256;
 constexpr Duration kRequestInterval = 100ms;
 
+/// How long after its first copy another copy of `request` can arrive.
+Duration get_retention(const protocol::Define& request) {
+  constexpr Duration kMaxNetworkDelay = 60s;
+  constexpr Duration kMaxRequestTimeout = 24h * 365;
+  return std::clamp(request.timeout, Duration(), kMaxRequestTimeout) + kMaxNetworkDelay;
+}
+
+std::vector<const program::Definition*> list_roles(const program::Catalog& catalog) {
+  std::vector<const program::Definition*> roles;
+  for (const program::Definition& definition : catalog.source.definitions) {
+    if (definition.kind == program::DefinitionKind::kRole) {
+      roles.push_back(&definition);
+    }
+  }
+  return roles;
+}
+
 program::CatalogSource make_rule_page(const program::Catalog& catalog, program::RuleId first_id) {
   program::CatalogSource page{catalog.source.version, catalog.source.next_id};
   std::size_t byte_count = 0;
@@ -80,7 +97,8 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
     return Handling::kDeferred;
   }
   const auto change = std::ranges::find(changes_, request.change_id, &Change::id);
-  if (std::ranges::count(context_.state.catalog.get_head().change_ids, request.change_id) > 0) {
+  if (context_.state.scripts.contains(request.change_id) ||
+      std::ranges::count(context_.state.catalog.get_head().change_ids, request.change_id) > 0) {
     link_.send_reply(caller.peer,
                      protocol::DefineReply{
                          request.request_id, appended_version_,
@@ -91,6 +109,9 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
   if (const std::optional<Error> refusal = check_request(caller, request)) {
     return fail(*refusal);
   }
+  if (const auto failure = failures_.find(request.change_id); failure != failures_.end()) {
+    return fail(failure->second);
+  }
   if (change == changes_.end()) {
     compile_change(caller, request);
     return Handling::kDeferred;
@@ -100,6 +121,7 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
     return Handling::kDeferred;
   }
   if (const auto* error = std::get_if<Error>(&*result)) {
+    remember_failure(request, *error);
     return fail(*error);
   }
   const ChangePointer encoded = std::move(std::get<ChangePointer>(*result));
@@ -113,27 +135,43 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
   if (encoded->is_complete) {
     appended_end_ = {encoded->version, 0};
   }
-  append_rule_changes(context_.log, request.change_id,
-                      {context_.node.now.wall, caller.role.name, encoded->version},
-                      encoded->rule_changes,
-                      [this, encoded, id = request.change_id] { append_change(encoded, id, 0); });
+  append_rule_changes(
+      context_.log, request.change_id, {context_.node.now.wall, caller.role.name, encoded->version},
+      encoded->rule_changes,
+      [this, encoded, script = make_script_record(request)] { append_change(encoded, script, 0); });
   return Handling::kDeferred;
 }
 
-void CatalogService::append_change(const ChangePointer& change, std::uint64_t change_id,
+void CatalogService::remember_failure(const protocol::Define& request, const Error& error) {
+  const MonotonicTime now = context_.node.now.monotonic;
+  while (!failure_expiries_.empty() && failure_expiries_.begin()->first < now) {
+    failures_.erase(failure_expiries_.extract(failure_expiries_.begin()).mapped());
+  }
+  failures_.emplace(request.change_id, error);
+  failure_expiries_.emplace(now + get_retention(request), request.change_id);
+}
+
+state::ScriptRecord CatalogService::make_script_record(const protocol::Define& request) const {
+  const WallTime now = context_.node.get_steady_time() - context_.log.get_forward_offset();
+  return {request.change_id, now, now + get_retention(request)};
+}
+
+void CatalogService::append_change(const ChangePointer& change, const state::ScriptRecord& script,
                                    std::size_t offset) {
+  const site::LogWriter::AtomicGroup group(context_.log);
   state::CatalogChunk chunk{appended_end_, change->bytes.substr(offset, state::kCatalogChunkBytes)};
   const std::size_t next_offset = offset + chunk.bytes.size();
   if (next_offset == change->bytes.size()) {
     std::vector<std::uint64_t> change_ids = context_.state.catalog.get_head().change_ids;
-    change_ids.insert(change_ids.begin(), change_id);
+    change_ids.insert(change_ids.begin(), script.change_id);
     change_ids.resize(std::min(change_ids.size(), kRememberedChangeCount));
     chunk.head = {change->version, change->next_id, change->table_ids, std::move(change_ids)};
+    context_.log.append_record(script);
   }
   append_chunk(chunk);
   if (!chunk.head) {
     context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
-                           [=, this] { append_change(change, change_id, next_offset); });
+                           [=, this] { append_change(change, script, next_offset); });
   }
 }
 
@@ -168,7 +206,33 @@ void CatalogService::handle_get_catalog(const Caller& caller, const protocol::Ge
     return caller.role.name.empty() ||
            (definition.kind == program::DefinitionKind::kRole && !caller.role.is_administrator);
   });
+  if (caller.role.name.empty()) {
+    // The client takes every missing id below `next_id` for a dropped table.
+    reply.source.next_id = program::kFirstDefinitionId;
+  }
   link_.send_reply(caller.peer, reply, 0);
+}
+
+void CatalogService::update_role_version(const txn::CatalogPointer& catalog) {
+  if (catalog == role_catalog_) {
+    return;
+  }
+  const auto is_equal = [](const auto* left, const auto* right) { return *left == *right; };
+  if (!role_catalog_ ||
+      !std::ranges::equal(list_roles(*role_catalog_), list_roles(*catalog), is_equal)) {
+    context_.node.role_version = catalog->source.version;
+  }
+  destroy_in_background(context_.background, std::vector{std::exchange(role_catalog_, catalog)});
+}
+
+void CatalogService::require_role_version(program::CatalogVersion version) {
+  if (version > appended_role_version_) {
+    appended_role_version_ = version;
+    // Every later leader compiles the logged catalog before it serves a stream.
+    if (!programs_.get_catalogs().has_reached(version)) {
+      context_.log.append_record(state::RoleVersionRecord{version});
+    }
+  }
 }
 
 void CatalogService::handle_announcement(SiteId sender, program::CatalogVersion version) {

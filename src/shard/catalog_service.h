@@ -1,6 +1,9 @@
 // Applies DDL at the catalog site, and copies each new catalog version from any site that has it.
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 
 #include "shard/client_link.h"
@@ -16,10 +19,17 @@ class CatalogService {
         link_(link),
         programs_(programs),
         appended_version_(context.state.catalog.get_version()),
-        appended_end_(context.state.catalog.get_end()) {}
+        appended_end_(context.state.catalog.get_end()) {
+    context.node.role_version = appended_version_;
+  }
 
   Handling handle_define(const Caller& caller, const protocol::Define& request);
   void handle_get_catalog(const Caller& caller, const protocol::GetCatalog& request);
+
+  /// Sets NodeContext::role_version. `catalog` is the leader's, and may be null.
+  void update_role_version(const txn::CatalogPointer& catalog);
+  /// Logs that the next vote's changes are hidden from no role before `version` is compiled.
+  void require_role_version(program::CatalogVersion version);
 
   /// Requests the catalog from `sender` if its `version` is newer.
   void handle_announcement(SiteId sender, program::CatalogVersion version);
@@ -42,8 +52,11 @@ class CatalogService {
   void compile_change(const Caller& caller, const protocol::Define& request);
   [[nodiscard]] std::vector<std::string> list_deadline_warnings(
       const sql::EncodedChange& change) const;
+  void remember_failure(const protocol::Define& request, const Error& error);
+  [[nodiscard]] state::ScriptRecord make_script_record(const protocol::Define& request) const;
   /// Appends one chunk of `change` from `offset` on, and the next when that is applied.
-  void append_change(const ChangePointer& change, std::uint64_t change_id, std::size_t offset);
+  void append_change(const ChangePointer& change, const state::ScriptRecord& script,
+                     std::size_t offset);
   void append_chunk(const state::CatalogChunk& chunk);
   void request_chunk(SiteId site);
 
@@ -53,8 +66,15 @@ class CatalogService {
   /// At the catalog site, this includes a version whose chunks are still being appended.
   program::CatalogVersion appended_version_;
   state::CatalogPosition appended_end_;
-  /// Newest last. A failed script stays, so that its retransmission cannot succeed.
+  /// Newest last.
   std::deque<Change> changes_;
+  /// By change id, the scripts that did not compile, so that a retransmission cannot succeed.
+  absl::flat_hash_map<std::uint64_t, Error> failures_;
+  /// When each of `failures_` is forgotten, and its change id.
+  absl::btree_multimap<MonotonicTime, std::uint64_t> failure_expiries_;
+  /// The argument of the last update_role_version().
+  txn::CatalogPointer role_catalog_;
+  program::CatalogVersion appended_role_version_ = 0;
   /// Newest first. Their retransmissions fail even if the role has become an administrator.
   std::deque<std::uint64_t> denied_change_ids_;
   MonotonicTime next_request_at_;

@@ -5,13 +5,10 @@
 namespace firmdb::shard {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr std::size_t kMaxCursorCount = 256;
 constexpr std::size_t kMaxNameBytes = 63;
-constexpr std::size_t kMaxSkippedRecordsPerPoll = 256;
-constexpr Duration kSkipInterval = 100ms;
-constexpr Duration kSkipPause = 500us;
+/// Of each kind and connection. The one with the lowest request id is forgotten first.
+constexpr std::size_t kMaxServedRequests = 8192;
 
 std::optional<Error> check_name(const std::string& name) {
   const auto is_allowed = [](char character) {
@@ -60,6 +57,11 @@ Result<std::uint64_t> CursorService::open_cursor(const Caller& caller,
   if (auto error = check_name(name)) {
     return std::move(*error);
   }
+  auto& served = served_requests_[caller.peer].subscriptions;
+  const bool is_copy = !served.insert(request.request_id).second;
+  if (served.size() > kMaxServedRequests) {
+    served.erase(served.begin());
+  }
   if (const auto found = cursors_.find(name); found != cursors_.end()) {
     if (found->second.role != caller.role.name) {
       return make_owner_error(caller, name);
@@ -76,6 +78,10 @@ Result<std::uint64_t> CursorService::open_cursor(const Caller& caller,
   }
   Result<std::uint64_t> start =
       resolve_start_sequence(get_stream(context_.state, request.kind), request);
+  if (is_copy && std::holds_alternative<std::uint64_t>(start)) {
+    return Error{Reason::kInvalidRequest,
+                 fmt::format("cursor \"{}\" was dropped while the subscription started", name)};
+  }
   if (const auto* sequence = std::get_if<std::uint64_t>(&start)) {
     const state::Cursor& cursor = cursors_[name] = {caller.role.name, is_outcomes, *sequence};
     context_.log.append_record(state::CursorRecord{name, cursor});
@@ -84,13 +90,34 @@ Result<std::uint64_t> CursorService::open_cursor(const Caller& caller,
 }
 
 void CursorService::handle_update(const Caller& caller, const protocol::UpdateCursor& request) {
-  std::optional<Error> error = check_name(request.name);
-  if (!error) {
-    error = request.sequence ? acknowledge_sequence(caller, request.name, *request.sequence)
-                             : drop_cursor(caller, request.name);
+  send_confirmed_reply(
+      context_.log, link_, caller.peer,
+      protocol::Acknowledgement{request.request_id, update_cursor(caller, request)});
+}
+
+std::optional<Error> CursorService::update_cursor(const Caller& caller,
+                                                  const protocol::UpdateCursor& request) {
+  if (auto error = check_name(request.name)) {
+    return error;
   }
-  send_confirmed_reply(context_.log, link_, caller.peer,
-                       protocol::Acknowledgement{request.request_id, std::move(error)});
+  auto& served = served_requests_[caller.peer].updates;
+  if (const auto found = served.find(request.request_id); found != served.end()) {
+    return found->second ? std::optional(*found->second) : std::nullopt;
+  }
+  if (served.size() == kMaxServedRequests) {
+    if (request.request_id < served.begin()->first) {
+      return Error{Reason::kInProgress,
+                   fmt::format("{} later cursor updates have overtaken this one, so its outcome "
+                               "is unknown",
+                               kMaxServedRequests)};
+    }
+    served.erase(served.begin());
+  }
+  std::optional<Error> error = request.sequence
+                                   ? acknowledge_sequence(caller, request.name, *request.sequence)
+                                   : drop_cursor(caller, request.name);
+  served.emplace(request.request_id, error ? std::make_unique<Error>(*error) : nullptr);
+  return error;
 }
 
 std::optional<Error> CursorService::acknowledge_sequence(const Caller& caller,
@@ -131,52 +158,6 @@ std::optional<Error> CursorService::drop_cursor(const Caller& caller, const std:
   cursors_.erase(found);
   context_.log.append_record(state::CursorRecord{name});
   return std::nullopt;
-}
-
-MonotonicTime CursorService::skip_hidden_records() {
-  const MonotonicTime now = context_.node.now.monotonic;
-  if (now < next_skip_at_) {
-    return next_skip_at_;
-  }
-  next_skip_at_ = now + kSkipInterval;
-  // A catalog that is still being compiled may grant more.
-  if (!catalog_ || catalog_->source.version != context_.state.catalog.get_version()) {
-    return next_skip_at_;
-  }
-  std::size_t budget = kMaxSkippedRecordsPerPoll;
-  auto entry = cursors_.lower_bound(std::exchange(next_name_, {}));
-  for (; entry != cursors_.end(); ++entry) {
-    if (!advance_cursor(entry->first, entry->second, budget)) {
-      next_name_ = entry->first;
-      next_skip_at_ = now + kSkipPause;
-      break;
-    }
-  }
-  return next_skip_at_;
-}
-
-// Invariant: only an acknowledgement moves a cursor past an evicted record, so a gap is reported.
-bool CursorService::advance_cursor(const std::string& name, state::Cursor& cursor,
-                                   std::size_t& budget) {
-  const state::RecordRing& stream = get_stream(context_.state, cursor);
-  const program::Role* role = catalog_->find_role(cursor.role);
-  const std::uint64_t start = cursor.next_sequence;
-  if (role == nullptr || start < stream.get_first_sequence()) {
-    return true;
-  }
-  std::uint64_t& next = cursor.next_sequence;
-  for (; budget > 0 && next < stream.get_end_sequence(); ++next) {
-    --budget;
-    const ByteView record = stream.get_record(next);
-    if (can_read_record(*role, *catalog_, get_stream_kind(cursor), record) ||
-        is_access_unknown(*role, *catalog_, get_stream_kind(cursor), record)) {
-      break;
-    }
-  }
-  if (next != start) {
-    context_.log.append_record(state::CursorRecord{name, cursor});
-  }
-  return budget > 0;
 }
 
 }  // namespace firmdb::shard

@@ -46,9 +46,9 @@ Leader::Leader(const LeaderDependencies& dependencies, state::Term term)
       link_(dependencies.node, term),
       reads_(context_, intents_, conflicts_,
              [this](const program::KeyRange& range) {
-               return catalog_
-                          ? make_system_generator(context_, catalog_, get_locks(), intents_, range)
-                          : nullptr;
+               return catalog_ ? make_system_generator(context_, catalog_, get_locks(), intents_,
+                                                       outcomes_, range)
+                               : nullptr;
              }),
       catalog_service_(context_, link_, programs_) {
   record_incarnation({context_.get_site(), state::make_incarnation(context_.node.now.wall)});
@@ -131,7 +131,10 @@ void Leader::handle_site_message(SiteId sender, site::Message& message) {
           [&](site::Read& body) { reads_.handle_read(std::move(body)); },
           [&](site::ReadReply& body) { execution.handle_read_reply(sender, body); },
           [&](site::AwaitReading& body) { ingest_.handle_await(body); },
-          [&](site::Prepare& body) { voter_.handle_prepare(std::move(body)); },
+          [&](site::Prepare& body) {
+            catalog_service_.require_role_version(body.role_version);
+            voter_.handle_prepare(std::move(body));
+          },
           [&](site::YesVote& body) { decider.handle_vote(sender, body); },
           [&](site::Rejection& body) { execution.handle_rejection(sender, body); },
           [&](site::Validate& body) { reads_.handle_validate(std::move(body)); },
@@ -272,6 +275,7 @@ MonotonicTime Leader::poll() {
   const Instant now = context_.node.now;
   handle_queued_messages();
   adopt_compiled_catalog();
+  catalog_service_.update_role_version(catalog_);
   update_policy();
   const MonotonicTime heartbeat_at = send_heartbeats();
   handle_site_events();

@@ -14,6 +14,7 @@
 #include "shard/cursor_service.h"
 #include "shard/event_service.h"
 #include "shard/login.h"
+#include "shard/outcome_service.h"
 #include "shard/publish_service.h"
 #include "shard/stream_service.h"
 #include "shard/table_service.h"
@@ -52,6 +53,7 @@ class Leader final : public state::StateObserver {
                              std::size_t byte_count);
   void remove_client(PeerId peer) {
     streams_.remove_peer(peer);
+    cursors_.remove_peer(peer);
     acting_subscribers_.erase(peer);
   }
   /// Applies the oldest of the term's entries, and returns the size of its records.
@@ -158,6 +160,7 @@ class Leader final : public state::StateObserver {
   rules::TimeRules time_rules_{context_, episodes_};
   rules::ReadingIngest ingest_{context_, episodes_, time_rules_};
 
+  OutcomeService outcomes_{context_, link_, coordinator_};
   CatalogService catalog_service_;
   ArmingService arming_{context_};
   PublishService publishes_{context_, link_, catalog_, ingest_};

@@ -87,7 +87,8 @@ Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Req
           [&](protocol::Execute& body) { handling = transactions_.handle_execute(caller, body); },
           [&](protocol::Define& body) { handling = catalog_service_.handle_define(caller, body); },
           [&](protocol::GetCatalog& body) { catalog_service_.handle_get_catalog(caller, body); },
-          [&](protocol::GetOutcome& body) { transactions_.handle_get_outcome(caller, body); },
+          [&](protocol::GetOutcome& body) { outcomes_.handle_get_outcome(caller, body); },
+          [&](protocol::MarkRestored& body) { outcomes_.handle_mark_restored(caller, body); },
           [&](protocol::Subscribe& body) {
             if (login.role != login.identity) {
               acting_subscribers_[peer] = login;

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "program/catalog.h"
+#include "protocol/client_messages.h"
 
 namespace firmdb::shard {
 
@@ -14,6 +15,8 @@ struct Login {
   std::string role;
   /// protocol::Hello::role_id.
   std::uint32_t role_id = 0;
+  /// protocol::Hello::history.
+  std::optional<protocol::HistoryMark> history;
 
   /// Returns nullptr if `role` does not exist, has been created again since the login, or may not
   /// be assumed by `identity`.

@@ -1,5 +1,7 @@
 #include "shard/publish_service.h"
 
+#include "program/column_hash.h"
+
 namespace firmdb::shard {
 namespace {
 
@@ -23,6 +25,11 @@ void PublishService::handle_publish(const Caller& caller, protocol::Publish& req
   }
   if (!caller.role.is_administrator && !caller.role.insertable_tables.contains(table->id)) {
     send_error(caller.make_denial(fmt::format("publish to \"{}\"", table->name)));
+    return;
+  }
+  if (request.column_count > table->columns.size() ||
+      request.column_hash != program::hash_column_names(*table, request.column_count)) {
+    send_error(protocol::make_replaced_table_error(table->name));
     return;
   }
   QueuedPublish publish{caller.peer, table->id, std::move(request)};

@@ -8,6 +8,13 @@ namespace {
 constexpr std::size_t kMaxEarlyRequestCount = 1024;
 constexpr std::size_t kMaxEarlyRequestBytes = std::size_t{1} << 20U;
 
+bool lacks_history(const Login& login, const state::ShardState& state) {
+  const std::optional<protocol::HistoryMark>& mark = login.history;
+  return mark && ((mark->incarnation != 0 &&
+                   mark->incarnation != state.incarnations.get_incarnation(state.site)) ||
+                  !state.history.contains({mark->run, mark->entry_count}));
+}
+
 }  // namespace
 
 void ReplicatedShard::on_connect(PeerId peer, std::string_view identity, Instant /*now*/) {
@@ -53,6 +60,8 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message) {
       info.is_leader = info.is_leader && !is_early;
       make_link().send_reply(peer, info, 0);
     }
+  } else if (lacks_history(connection->second, *state_)) {
+    // This leader is deposed, or the reply to the next Hello reports the loss.
   } else if (const auto* transfer = std::get_if<protocol::TransferLeadership>(&request)) {
     handle_transfer(peer, connection->second, *transfer);
   } else {
@@ -121,6 +130,19 @@ void ReplicatedShard::handle_hello(PeerId peer, Connection& connection,
   reply.hello_sent_at = hello.sent_at;
   connection.role = hello.role.empty() ? connection.identity : hello.role;
   connection.role_id = hello.role_id;
+  connection.history = hello.history;
+  if (leader_ && !is_rollback_suspected_) {
+    // Invariant: a leader has all that was committed before its election, unless the site has lost
+    // that. One that lacks only later entries is deposed.
+    const bool is_lacking = lacks_history(connection, *state_);
+    reply.is_history_lost =
+        is_lacking && node_.now.monotonic - node_.elected_at < hello.history_age;
+    if (const state::HistoryPoint& end = state_->history.end;
+        !is_lacking || reply.is_history_lost) {
+      reply.history = {state_->incarnations.get_incarnation(state_->site), end.run,
+                       end.entry_count};
+    }
+  }
   if (connection.role != connection.identity && !is_administrator(connection.identity)) {
     connection.role.clear();
     reply.error = {Reason::kPermissionDenied,

@@ -4,24 +4,37 @@ namespace firmdb::shard {
 
 using protocol::StreamKind;
 
-bool can_read_record(const program::Role& role, const program::Catalog& catalog, StreamKind kind,
-                     ByteView record) {
-  if (role.is_administrator) {
-    return true;
-  }
-  ByteReader reader(record);
-  if (kind == StreamKind::kChanges) {
-    return can_read_table(role, static_cast<program::TableId>(reader.read_varint()));
-  }
+namespace {
+
+TransactionInfo decode_info(ByteView outcome) {
+  ByteReader reader(outcome);
   TransactionInfo info;
   decode_from(reader, info);
-  return can_read_outcome(role, catalog, info);
+  return info;
 }
 
-bool is_access_unknown(const program::Role& role, const program::Catalog& catalog, StreamKind kind,
-                       ByteView record) {
-  return !role.is_administrator && kind == StreamKind::kChanges &&
-         ByteReader(record).read_varint() >= catalog.source.next_id;
+program::TableId decode_table_id(ByteView change) {
+  return static_cast<program::TableId>(ByteReader(change).read_varint());
+}
+
+}  // namespace
+
+Access get_access(const program::Role& role, const program::Catalog& catalog,
+                  const state::ShardState& state, StreamKind kind, ByteView record) {
+  const bool is_change = kind == StreamKind::kChanges;
+  if (role.is_administrator || (is_change ? can_read_table(role, decode_table_id(record))
+                                          : can_read_outcome(role, catalog, decode_info(record)))) {
+    return Access::kVisible;
+  }
+  return catalog.source.version < state.min_role_version ||
+                 (is_change && decode_table_id(record) >= catalog.source.next_id)
+             ? Access::kUnknown
+             : Access::kHidden;
+}
+
+Bytes get_access_key(StreamKind kind, ByteView record) {
+  return kind == StreamKind::kChanges ? encode_bytes(decode_table_id(record))
+                                      : decode_info(record).procedure;
 }
 
 Result<std::uint64_t> resolve_start_sequence(const state::RecordRing& stream,

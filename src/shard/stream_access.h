@@ -20,12 +20,20 @@ inline const state::RecordRing& get_stream(const state::ShardState& state,
   return get_stream(state, get_stream_kind(cursor));
 }
 
-bool can_read_record(const program::Role& role, const program::Catalog& catalog,
-                     protocol::StreamKind kind, ByteView record);
+enum class Access : std::uint8_t {
+  kVisible,
+  kHidden,
+  /// Another site can write before this one has the catalog that says who may read the record.
+  kUnknown,
+};
 
-/// Another site can write to a new table before this one has the catalog that says who may read it.
-bool is_access_unknown(const program::Role& role, const program::Catalog& catalog,
-                       protocol::StreamKind kind, ByteView record);
+/// `record` is of the stream `kind` of `state`.
+Access get_access(const program::Role& role, const program::Catalog& catalog,
+                  const state::ShardState& state, protocol::StreamKind kind, ByteView record);
+
+/// Returns what decides the access to `record`: its table's id or its procedure's name. If a record
+/// is hidden from a role, so is every earlier one with the same key.
+Bytes get_access_key(protocol::StreamKind kind, ByteView record);
 
 /// Returns the sequence number that `request.start_sequence` stands for, if `stream` has it.
 Result<std::uint64_t> resolve_start_sequence(const state::RecordRing& stream,

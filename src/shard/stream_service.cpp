@@ -50,6 +50,8 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
     send_confirmed_reply(context_.log, link_, caller.peer,
                          protocol::Acknowledgement{request.request_id, *range_error});
   } else {
+    // The caller's catalog can be older than the latest.
+    checked_version_ = std::min(checked_version_, caller.catalog->source.version);
     subscriptions_[key] = {request.kind, caller.role.name, std::get<std::uint64_t>(start)};
   }
   return Handling::kDone;
@@ -62,7 +64,7 @@ void StreamService::remove_peer(PeerId peer) {
 void StreamService::send_batch(const SubscriptionKey& key, Subscription& subscription) {
   const state::RecordRing& ring = get_stream(context_.state, subscription.kind);
   const program::Catalog& catalog = *catalogs_.get_latest();
-  const program::Role* role = catalog.find_role(subscription.role);
+  const program::Role& role = *catalog.find_role(subscription.role);
   std::uint64_t& sequence = subscription.next_sequence;
   batch_.request_id = key.second;
   batch_.origin = ring.get_origin();
@@ -74,13 +76,12 @@ void StreamService::send_batch(const SubscriptionKey& key, Subscription& subscri
   for (sequence = batch_.first_sequence;
        sequence < ring.get_end_sequence() && byte_count < kMaxBatchBytes; ++sequence) {
     const ByteView record = ring.get_record(sequence);
-    subscription.awaits_catalog =
-        role != nullptr && is_access_unknown(*role, catalog, subscription.kind, record);
+    const Access access = get_access(role, catalog, context_.state, subscription.kind, record);
+    subscription.awaits_catalog = access == Access::kUnknown;
     if (subscription.awaits_catalog) {
       break;
     }
-    const bool is_visible =
-        role != nullptr && can_read_record(*role, catalog, subscription.kind, record);
+    const bool is_visible = access == Access::kVisible;
     batch_.records.push_back(is_visible ? record : ByteView());
     byte_count += record.size();
     has_visible_record |= is_visible;
@@ -100,7 +101,28 @@ void StreamService::send_batch(const SubscriptionKey& key, Subscription& subscri
   subscription.heartbeat_at = context_.node.now.monotonic + protocol::kStreamHeartbeatInterval;
 }
 
+void StreamService::end_subscriptions_of_dropped_roles() {
+  const program::Catalog& catalog = *catalogs_.get_latest();
+  if (std::exchange(checked_version_, catalog.source.version) == catalog.source.version) {
+    return;
+  }
+  absl::erase_if(subscriptions_, [&](const auto& entry) {
+    const auto& [key, subscription] = entry;
+    if (catalog.find_role(subscription.role) != nullptr) {
+      return false;
+    }
+    const Error error{Reason::kPermissionDenied,
+                      fmt::format("role \"{}\" was dropped", subscription.role)};
+    link_.send_reply(key.first, protocol::Acknowledgement{key.second, error});
+    return true;
+  });
+}
+
 MonotonicTime StreamService::poll() {
+  if (subscriptions_.empty()) {
+    return MonotonicTime::max();
+  }
+  end_subscriptions_of_dropped_roles();
   const MonotonicTime now = context_.node.now.monotonic;
   MonotonicTime next_time = MonotonicTime::max();
   for (auto& [key, subscription] : subscriptions_) {

@@ -30,16 +30,19 @@ class StreamService {
     MonotonicTime heartbeat_at;
     /// Unsent records before `next_sequence`, which the role may not read.
     std::uint64_t hidden_count = 0;
-    /// See is_access_unknown(), for the record at `next_sequence`.
+    /// See Access::kUnknown, for the record at `next_sequence`.
     bool awaits_catalog = false;
   };
 
+  void end_subscriptions_of_dropped_roles();
   void send_batch(const SubscriptionKey& key, Subscription& subscription);
 
   site::LeaderContext& context_;
   ClientLink& link_;
   const txn::CatalogCache& catalogs_;
   absl::btree_map<SubscriptionKey, Subscription> subscriptions_;
+  /// This version defines the role of every subscription.
+  program::CatalogVersion checked_version_ = 0;
   protocol::StreamBatch batch_;
 };
 

@@ -201,16 +201,30 @@ Row make_transaction_row(const TableSource& source, const Outcome& outcome) {
   return row;
 }
 
-SystemScan::Generator make_transaction_generator(const TableSource& source,
+/// The columns after `message` are NULL.
+Row make_status_row(const TableSource& source, TransactionId id, const Decision& decision) {
+  Row row{source.get_site(), to_string(id), to_text(to_string(decision.status)),
+          to_text(to_string(decision.error.reason)), to_text(decision.error.message)};
+  row.resize(source.table.columns.size());
+  return row;
+}
+
+SystemScan::Generator make_transaction_generator(const TableSource& source, OutcomeService& service,
                                                  const program::KeyRange& range) {
   const state::OutcomeStore& outcomes = source.context.state.outcomes;
   if (range.is_point()) {
     const auto id = parse_transaction_id(source.decode_text_key(range.begin));
-    return [source, &outcomes, id](SystemScan& scan) {
-      if (const std::optional<Outcome> outcome = id ? outcomes.find_outcome(*id) : std::nullopt) {
-        scan.add_row(source.make_key(to_string(*id)),
-                     [&] { return make_transaction_row(source, *outcome); });
+    return [source, &outcomes, &service, id](SystemScan& scan) {
+      if (!id || id->get_home() != source.context.get_site()) {
+        return false;
       }
+      scan.add_row(source.make_key(to_string(*id)), [&] {
+        if (const std::optional<Outcome> outcome = outcomes.find_outcome(*id)) {
+          return make_transaction_row(source, *outcome);
+        }
+        scan.await_log();
+        return make_status_row(source, *id, service.predict_missing_outcome(*id));
+      });
       return false;
     };
   }
@@ -260,6 +274,7 @@ SystemScan::Generator make_system_generator(const site::LeaderContext& context,
                                             std::shared_ptr<const program::Catalog> catalog,
                                             const participant::LockTable& locks,
                                             participant::IntentIndex& intents,
+                                            OutcomeService& outcomes,
                                             const program::KeyRange& range) {
   if (const Table* table = catalog->find_table(program::get_table_id(range.begin))) {
     const TableSource source{context, std::move(catalog), *table};
@@ -273,7 +288,7 @@ SystemScan::Generator make_system_generator(const site::LeaderContext& context,
       case program::kLocksTable:
         return LockGenerator(source, locks, intents);
       case program::kTransactionsTable:
-        return make_transaction_generator(source, range);
+        return make_transaction_generator(source, outcomes, range);
       case program::kEventsTable:
         return make_event_generator(source, state::EventLogKind::kFirings, range);
       case program::kRuleChangesTable:

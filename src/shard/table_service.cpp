@@ -14,6 +14,12 @@ std::optional<Error> TableService::check_scan(const Caller& caller, const protoc
   if (!can_read_table(caller.role, table->id)) {
     return caller.make_denial(fmt::format("read \"{}\"", table->name));
   }
+  if ((request.table_id != 0 && request.table_id != table->id) ||
+      (!request.start_key.empty() &&
+       !request.start_key.starts_with(program::make_table_prefix(table->id)))) {
+    return Error{Reason::kConflict,
+                 fmt::format("table \"{}\" was replaced during the scan", table->name)};
+  }
   if (!context_.log.observe_client_timestamp(request.timestamp)) {
     return Error{Reason::kInvalidRequest, "the scan's timestamp is in the future"};
   }
@@ -24,6 +30,9 @@ std::optional<Error> TableService::check_scan(const Caller& caller, const protoc
 }
 
 Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request) {
+  if (request.table_id >= caller.catalog->source.next_id) {
+    return Handling::kDeferred;
+  }
   if (request.timestamp == Timestamp{}) {
     request.timestamp = context_.log.assign_timestamp();
   }
@@ -34,6 +43,8 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
     link_.send_reply(caller.peer, reply);
     return Handling::kDone;
   }
+  reply.table_id = table->id;
+  reply.site_count = context_.node.get_site_count();
   const program::Key prefix = program::make_table_prefix(table->id);
   const program::KeyRange range{std::max(prefix, request.start_key),
                                 program::make_prefix_end(prefix)};

@@ -2,7 +2,6 @@
 
 #include "program/schema_digest.h"
 #include "shard/background_work.h"
-#include "shard/id_fence.h"
 
 namespace firmdb::shard {
 namespace {
@@ -43,12 +42,6 @@ void send_large_reply(site::LeaderContext& context, const txn::Transaction& tran
           *encoded_reply = std::move(encoded);
         }
       });
-}
-
-/// A fenced id has an owner with an empty name, so has_other_owner() rejects every role's request.
-bool is_fenced(const site::LeaderContext& context, const TransactionId& id) {
-  const std::string* role = context.state.outcomes.client_roles.find(id.get_client_deadline(), id);
-  return role != nullptr && role->empty();
 }
 
 }  // namespace
@@ -294,58 +287,6 @@ void TransactionService::on_decision(const txn::Transaction& transaction, Decisi
   }
   link_.send_encoded(client.peer, answer,
                      client.is_read_only ? info.criticality : kCompletionPriority);
-}
-
-Decision TransactionService::explain_missing_outcome(const TransactionId& id) const {
-  if (coordinator_.find_transaction(id) != nullptr) {
-    return {.error = {Reason::kInProgress, "the transaction is undecided"}};
-  }
-  if (!id.is_from_client() || id.get_home() != context_.get_site() ||
-      id.get_client_deadline() <= context_.state.outcomes.newest_evicted_deadline) {
-    return {.error = {Reason::kNotRetained,
-                      "the site retains no outcome with this id: it is older than "
-                      "outcome_retention_bytes covers, or the id is mistyped"}};
-  }
-  // Invariant: no leader starts a transaction whose deadline the logged horizon has reached,
-  // or whose id is fenced.
-  if (id.get_client_deadline() <= context_.state.clock.horizon || is_fenced(context_, id)) {
-    return {Status::kAborted,
-            {Reason::kNoEffect,
-             "nothing was written or fired under this id: the transaction only read, was "
-             "refused, was aborted by a failover or never arrived, or the id is mistyped"}};
-  }
-  return {.error = {Reason::kInProgress,
-                    "nothing is recorded under this id yet: the transaction only read, was "
-                    "refused or has not arrived, or the id is mistyped"}};
-}
-
-void TransactionService::handle_get_outcome(const Caller& caller,
-                                            const protocol::GetOutcome& request) {
-  if (coordinator_.find_transaction(request.id) == nullptr) {
-    fence_unusable_id(context_, caller, request);
-  }
-  // The reply waits for one log entry, which confirms the leadership and advances the horizon.
-  context_.log.run_after(
-      context_.log.request_confirming_entry(),
-      [this, request, peer = caller.peer, catalog = caller.catalog, role = &caller.role] {
-        std::optional<Outcome> outcome = context_.state.outcomes.find_outcome(request.id);
-        if (!outcome) {
-          outcome = {.info = {request.id}, .decision = explain_missing_outcome(request.id)};
-        } else if (!can_read_outcome(*role, *catalog, outcome->info)) {
-          // Whoever knows a client's id may learn how the transaction ended, but not its data.
-          const Decision& full = outcome->decision;
-          outcome = {.info = {request.id},
-                     .decision = request.id.is_from_client()
-                                     ? Decision{full.status,
-                                                {full.error.reason},
-                                                full.timestamp,
-                                                full.decided_at,
-                                                full.timeline}
-                                     : Decision{.error = Caller{peer, catalog, *role}.make_denial(
-                                                    "read this outcome")}};
-        }
-        link_.send_reply(peer, protocol::OutcomeReply{request.request_id, std::move(*outcome)});
-      });
 }
 
 }  // namespace firmdb::shard

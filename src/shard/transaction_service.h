@@ -18,7 +18,6 @@ class TransactionService final : public txn::ClientListener {
       : context_(context), link_(link), programs_(programs), coordinator_(coordinator) {}
 
   Handling handle_execute(const Caller& caller, protocol::Execute& request);
-  void handle_get_outcome(const Caller& caller, const protocol::GetOutcome& request);
 
   void on_statement_done(txn::Transaction& transaction) override;
   void on_decision(const txn::Transaction& transaction, Decision decision, bool is_logged) override;
@@ -51,7 +50,6 @@ class TransactionService final : public txn::ClientListener {
   Handling continue_transaction(const Caller& caller, txn::Transaction& transaction,
                                 protocol::Execute& request);
   void run_step(txn::Transaction& transaction, protocol::Execute& request, Step step);
-  [[nodiscard]] Decision explain_missing_outcome(const TransactionId& id) const;
 
   site::LeaderContext& context_;
   ClientLink& link_;

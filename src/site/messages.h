@@ -109,6 +109,8 @@ struct Prepare {
   Timestamp clock{};
   /// As in state::VoteRecord.
   Bytes work;
+  /// NodeContext::role_version of home.
+  program::CatalogVersion role_version = 0;
 };
 
 struct YesVote {

@@ -47,6 +47,8 @@ struct NodeContext {
   Duration replica_round_trip{};
   /// When this node last appended the first entry of a term.
   MonotonicTime elected_at;
+  /// For a leader: no later catalog version that it has compiled changes a role.
+  std::uint64_t role_version = 0;
   /// A leader recomputes it in each poll.
   sched::LoadPolicy policy;
   StepTracker steps;

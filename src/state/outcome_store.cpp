@@ -12,14 +12,9 @@ char make_tag(const TransactionId& id) {
   return static_cast<char>((id.origin >> kSiteBits) + id.sequence);
 }
 
-WallTime find_newest_client_deadline(const RecordBlock& block) {
-  WallTime newest;
-  for (std::size_t index = 0; index < block.end_offsets.size(); ++index) {
-    if (const TransactionId id = peek_outcome_id(block.get_record(index)); id.is_from_client()) {
-      newest = std::max(newest, id.get_client_deadline());
-    }
-  }
-  return newest;
+std::size_t get_memory_bytes(const StatusBlock& block) {
+  constexpr std::size_t kOverheadBytes = 64;
+  return kOverheadBytes + (block.entries.size() * sizeof(StatusBlock::Entry));
 }
 
 }  // namespace
@@ -43,8 +38,7 @@ ByteView OutcomeStore::add_outcome(const TransactionId& id, ByteView description
   }
   records.append_record(scratch_.get_view(), make_tag(id));
   if (const auto block = records.evict_block()) {
-    newest_evicted_deadline =
-        std::max(newest_evicted_deadline, find_newest_client_deadline(*block));
+    keep_statuses(*block);
   }
   if (id.is_from_client()) {
     client_tombstones.insert(id.get_client_deadline(), id);
@@ -55,6 +49,75 @@ ByteView OutcomeStore::add_outcome(const TransactionId& id, ByteView description
 std::optional<Outcome> OutcomeStore::find_outcome(const TransactionId& id) const {
   const std::optional<ByteView> record = records.find_newest(make_tag(id), encode_bytes(id));
   return record ? decode_bytes<Outcome>(*record) : std::nullopt;
+}
+
+std::optional<Decision> OutcomeStore::find_evicted_status(const TransactionId& id) const {
+  for (const auto& block : status_blocks_) {
+    const auto entry = std::ranges::find(block->entries, id, &StatusBlock::Entry::id);
+    if (entry != block->entries.end()) {
+      return Decision{entry->status,
+                      {entry->reason, "the site retains only the status of this transaction"},
+                      entry->timestamp};
+    }
+  }
+  return std::nullopt;
+}
+
+void OutcomeStore::add_status_block(StatusBlock block) {
+  if (!block.entries.empty()) {
+    block.entries.shrink_to_fit();
+    status_bytes_ += get_memory_bytes(block);
+    status_blocks_.push_back(std::make_shared<const StatusBlock>(std::move(block)));
+  }
+}
+
+void OutcomeStore::keep_statuses(const RecordBlock& evicted) {
+  StatusBlock block;
+  WallTime cutoff;
+  for (std::size_t index = 0; index < evicted.end_offsets.size(); ++index) {
+    const ByteView record = evicted.get_record(index);
+    const TransactionId id = peek_outcome_id(record);
+    if (!id.is_from_client()) {
+      continue;
+    }
+    const std::optional<Outcome> outcome = decode_bytes<Outcome>(record);
+    if (!outcome) {
+      newest_evicted_deadline = std::max(newest_evicted_deadline, id.get_client_deadline());
+      continue;
+    }
+    const Decision& decision = outcome->decision;
+    block.entries.push_back({id, decision.status, decision.error.reason, decision.timestamp});
+    // The time of the decision, in the steady time of the id.
+    cutoff = id.get_client_deadline() -
+             std::clamp(outcome->info.deadline - decision.decided_at, Duration(), 2 * kMaxTimeout);
+  }
+  if (block.entries.empty()) {
+    return;
+  }
+  // Evicting at twice the rate of additions bounds both the size and the work of one step.
+  const std::size_t max_count = 2 * block.entries.size();
+  add_status_block(std::move(block));
+  for (std::size_t count = 0; count < max_count && status_bytes_ > max_status_bytes_;) {
+    count += status_blocks_.front()->entries.size();
+    evict_status_block(cutoff);
+  }
+}
+
+// Invariant: newest_evicted_deadline never passes the oldest retained record, so one long timeout
+// does not hide the transactions that start before its deadline.
+void OutcomeStore::evict_status_block(WallTime cutoff) {
+  const std::shared_ptr<const StatusBlock> oldest = std::move(status_blocks_.front());
+  status_blocks_.pop_front();
+  status_bytes_ -= get_memory_bytes(*oldest);
+  StatusBlock remainder;
+  for (const StatusBlock::Entry& entry : oldest->entries) {
+    if (const WallTime deadline = entry.id.get_client_deadline(); deadline > cutoff) {
+      remainder.entries.push_back(entry);
+    } else {
+      newest_evicted_deadline = std::max(newest_evicted_deadline, deadline);
+    }
+  }
+  add_status_block(std::move(remainder));
 }
 
 }  // namespace firmdb::state

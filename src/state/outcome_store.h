@@ -10,13 +10,37 @@ namespace firmdb::state {
 /// Decodes only the id of an encoded Outcome.
 TransactionId peek_outcome_id(ByteView outcome);
 
+/// How client transactions ended whose records are evicted. It is a snapshot item.
+struct StatusBlock {
+  struct Entry {
+    TransactionId id;
+    Status status = Status::kAborted;
+    Reason reason = Reason::kNone;
+    Timestamp timestamp{};
+  };
+
+  std::vector<Entry> entries;
+};
+
 struct OutcomeStore {
-  explicit OutcomeStore(std::size_t capacity_bytes) : records(capacity_bytes) {}
+  using StatusBlocks = std::deque<std::shared_ptr<const StatusBlock>>;
+
+  explicit OutcomeStore(std::size_t capacity_bytes)
+      : records(capacity_bytes), max_status_bytes_(capacity_bytes / kStatusDivisor) {}
 
   /// `description` and `output` are as in Completion. Returns the encoded Outcome.
   ByteView add_outcome(const TransactionId& id, ByteView description, const Verdict& verdict,
                        ByteView output);
   [[nodiscard]] std::optional<Outcome> find_outcome(const TransactionId& id) const;
+  /// Returns the status, reason and timestamp of a client's transaction whose record is evicted.
+  [[nodiscard]] std::optional<Decision> find_evicted_status(const TransactionId& id) const;
+
+  void add_status_block(StatusBlock block);
+  /// Oldest first.
+  [[nodiscard]] const StatusBlocks& get_status_blocks() const { return status_blocks_; }
+  void apply_record(const RestoreRecord& record) {
+    max_restored_deadline = std::max(max_restored_deadline, record.max_deadline);
+  }
 
   /// Encoded Outcome values.
   RecordRing records;
@@ -24,10 +48,21 @@ struct OutcomeStore {
   ExpiringMap<TransactionId> client_tombstones;
   /// The role of each client transaction that has a record.
   ExpiringMap<TransactionId, std::string> client_roles;
-  /// No client transaction with a later deadline has had its outcome evicted.
+  /// No client transaction with a later deadline has had its status evicted.
   WallTime newest_evicted_deadline;
+  /// See RestoreRecord.
+  WallTime max_restored_deadline;
 
  private:
+  static constexpr std::size_t kStatusDivisor = 16;
+
+  void keep_statuses(const RecordBlock& evicted);
+  /// Keeps the entries whose deadline is after `cutoff`, in a new block.
+  void evict_status_block(WallTime cutoff);
+
+  StatusBlocks status_blocks_;
+  std::size_t status_bytes_ = 0;
+  std::size_t max_status_bytes_;
   ByteWriter scratch_;
 };
 

@@ -292,12 +292,34 @@ struct ArmingRecord {
 /// while the new leader was down. Expires all readings, also those that pending firings depend on.
 struct TimeGapRecord {};
 
+/// Shares an entry with the last CatalogChunk of a script, so that no copy of its request runs it
+/// again. Both times are steady time minus ClockRecord::forward_offset, which no step changes.
+struct ScriptRecord {
+  /// protocol::Define::change_id.
+  std::uint64_t change_id = 0;
+  WallTime applied_at;
+  /// The client has stopped sending the request by this time.
+  WallTime expires_at;
+};
+
+/// Later changes may have been written under the privileges of this catalog version.
+struct RoleVersionRecord {
+  program::CatalogVersion version = 0;
+};
+
+/// The site is restored from a backup, which has no outcomes.
+struct RestoreRecord {
+  /// No client transaction of the previous cluster has a later deadline and a write in the backup.
+  WallTime max_deadline;
+};
+
 using Record =
     std::variant<ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord,
                  ApplyRecord, WatermarkRecord, BlockRecord, CommitRecord, BallotRecord,
                  FinishRecord, ForgetRecord, HandoffRecord, HandoffDoneRecord, HandoffResultRecord,
                  UnorderedRecord, OwnerRecord, CatalogChunk, StreamOriginRecord, EventPolicy,
                  RuleChangeBatch, CursorRecord, ArmingRecord, RefusalRecord, UnknownOutcomeRecord,
-                 TimeGapRecord, IncarnationRecord, RunRecord, PeerPointRecord, RollbackRecord>;
+                 TimeGapRecord, IncarnationRecord, RunRecord, PeerPointRecord, RollbackRecord,
+                 ScriptRecord, RoleVersionRecord, RestoreRecord>;
 
 }  // namespace firmdb::state

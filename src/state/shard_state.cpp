@@ -273,6 +273,12 @@ class RecordApplier {
     }
   }
 
+  void operator()(const ScriptRecord& record) { state_.scripts.apply_record(record); }
+  void operator()(const RoleVersionRecord& record) {
+    state_.min_role_version = std::max(state_.min_role_version, record.version);
+  }
+  void operator()(const RestoreRecord& record) { state_.outcomes.apply_record(record); }
+
   void operator()(const EventPolicy& policy) { state_.events.policy = policy; }
 
   void operator()(RuleChangeBatch& batch) { state_.events.stage_batch(std::move(batch)); }

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "base/engine_options.h"
+#include "state/applied_scripts.h"
 #include "state/arming_store.h"
 #include "state/catalog_log.h"
 #include "state/decided_blocks.h"
@@ -80,6 +81,9 @@ struct ShardState {
   SiteHistory history;
   ClockRecord clock;
   CatalogLog catalog;
+  AppliedScripts scripts;
+  /// The highest RoleVersionRecord::version.
+  program::CatalogVersion min_role_version = 0;
   ArmingStore arming;
   RowStore rows;
   /// Encoded protocol::ChangeRecord values.

@@ -74,6 +74,10 @@ struct ItemLoader {
   void operator()(MapItem<std::string, Cursor>& item) const {
     state.cursors[item.key] = std::move(item.value);
   }
+  void operator()(const ScriptRecord& item) const { state.scripts.apply_record(item); }
+  void operator()(const RoleVersionRecord& item) const { state.min_role_version = item.version; }
+  void operator()(const RestoreRecord& item) const { state.outcomes.apply_record(item); }
+  void operator()(StatusBlock& item) const { state.outcomes.add_status_block(std::move(item)); }
   void operator()(const EventPolicy& item) const { state.events.policy = item; }
   void operator()(const MapItem<EventLogKind, EventTotals>& item) const {
     state.events.get_ring(item.key).restore_totals(item.value);
@@ -169,6 +173,22 @@ void SnapshotWriter::add_events(const EventStore& events) {
   add_shared<BatchItem>(true, events.committed_batches);
 }
 
+void SnapshotWriter::add_client_state(const ShardState& state) {
+  for (const ScriptRecord& record : state.scripts.get_records()) {
+    add_item(record);
+  }
+  add_item(RoleVersionRecord{state.min_role_version});
+  add_item(RestoreRecord{state.outcomes.max_restored_deadline});
+  sources_.emplace_back([this, blocks = state.outcomes.get_status_blocks()]() mutable {
+    if (blocks.empty()) {
+      return false;
+    }
+    add_item(*blocks.front());
+    blocks.pop_front();
+    return true;
+  });
+}
+
 SnapshotWriter::SnapshotWriter(ShardState& state) {
   const auto save_entry = [this]<typename Key, typename Mapped>(const Key& key,
                                                                 const Mapped& value) {
@@ -224,6 +244,7 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   add_shared<BlockItem>(false, state.changes.share_blocks());
   add_shared<BlockItem>(true, state.outcomes.records.share_blocks());
   add_events(state.events);
+  add_client_state(state);
 }
 
 SnapshotWriter::~SnapshotWriter() {

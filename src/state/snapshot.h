@@ -32,6 +32,7 @@ class SnapshotWriter {
   /// Saves an `Item{tag, *element}` for each of `elements`.
   template <typename Item, typename Tag, typename Element>
   void add_shared(Tag tag, std::deque<std::shared_ptr<const Element>> elements);
+  void add_client_state(const ShardState& state);
   void add_events(const EventStore& events);
 
   ByteWriter open_chunk_;

@@ -41,14 +41,13 @@ struct BatchItem {
 };
 
 using RowItem = MapItem<program::Key, StoredVersion>;
-using AnyItem =
-    std::variant<ClockItem, CatalogChunk, RowItem, MapItem<BlockId, VotedBlock>,
-                 MapItem<BlockId, HomeBlock>, MapItem<BlockId, WitnessedBlock>, Watermark,
-                 MapItem<TransactionId, Firing>, MapItem<program::Key, RowEpisodes>,
-                 MapItem<SiteId, HandoffChannel>, TombstoneItem, BlockItem, OwnerRecord,
-                 StreamOriginRecord, UnorderedRecord, EventPolicy,
-                 MapItem<EventLogKind, EventTotals>, EventBlockItem, BatchItem,
-                 MapItem<std::string, Cursor>, StoredArming, MapItem<TransactionId, ExpectedFiring>,
-                 TimeGapItem, IncarnationTable, SiteHistory>;
+using AnyItem = std::variant<
+    ClockItem, CatalogChunk, RowItem, MapItem<BlockId, VotedBlock>, MapItem<BlockId, HomeBlock>,
+    MapItem<BlockId, WitnessedBlock>, Watermark, MapItem<TransactionId, Firing>,
+    MapItem<program::Key, RowEpisodes>, MapItem<SiteId, HandoffChannel>, TombstoneItem, BlockItem,
+    OwnerRecord, StreamOriginRecord, UnorderedRecord, EventPolicy,
+    MapItem<EventLogKind, EventTotals>, EventBlockItem, BatchItem, MapItem<std::string, Cursor>,
+    StoredArming, MapItem<TransactionId, ExpectedFiring>, TimeGapItem, IncarnationTable,
+    SiteHistory, ScriptRecord, RoleVersionRecord, RestoreRecord, StatusBlock>;
 
 }  // namespace firmdb::state::snapshot_items

@@ -109,6 +109,7 @@ void Decider::seal_block(OpenBlock& block) {
   for (Participant& participant : block.participants) {
     record.participants.push_back({participant.site, participant.prepare.slots});
     participant.prepare.clock = port_.log.get_clock();
+    participant.prepare.role_version = port_.node.role_version;
     send_prepare(block, participant);
   }
   port_.log.append_record(record);

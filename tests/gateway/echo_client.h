@@ -43,6 +43,13 @@ class EchoClient final : public Client {
   void publish_readings(std::string, std::vector<Row>, Callback<PublishResult> callback) override {
     callback({.error = Error{}});
   }
+  void publish_columns(std::string table, std::vector<std::string>, std::vector<Row> rows,
+                       Callback<PublishResult> callback) override {
+    publish_readings(table, rows, callback);
+  }
+  void mark_restored(SiteId, Timestamp, Callback<std::optional<Error>> callback) override {
+    callback(Error{});
+  }
   void get_outcome(TransactionId, Callback<Result<Outcome>> callback) override {
     callback(Error{});
   }
@@ -72,6 +79,7 @@ class EchoClient final : public Client {
   [[nodiscard]] SiteId get_home_site() const override { return 0; }
   [[nodiscard]] WallTime get_site_time() const override { return {}; }
   [[nodiscard]] std::uint64_t get_catalog_version() const override { return 0; }
+  [[nodiscard]] std::uint64_t get_history_loss_count() const override { return 0; }
 
  private:
   void end_transaction(Status status) {

@@ -1,0 +1,128 @@
+// Readings and streams while the catalogs of the client and the sites differ.
+#include "tests/engine/client_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ClientCatalogTest : public ClientProtocolTest {
+ public:
+  ClientCatalogTest()
+      : ClientProtocolTest(
+            [](ClusterOptions& options) { options.engine.change_retention_bytes = 1'000'000; }) {}
+
+  void replace_phasor_table(std::string_view columns) {
+    define(
+        fmt::format("DROP TABLE IF EXISTS phasor; CREATE TABLE phasor (site int PRIMARY KEY, "
+                    "at timestamptz, {}) WITH (site_column = site, time_column = at, "
+                    "valid_for = '10s')",
+                    columns));
+  }
+};
+
+TEST_F(ClientCatalogTest, ReadingInFlightIsNotStoredInOtherColumns) {
+  replace_phasor_table("mw float8, hz float8");
+  const Bytes request = capture_request<protocol::Publish>(
+      [&] { publish_rows(*clients[1], "phasor", {{0, cluster.get_time(), 900.0, 50.0}}); });
+  replace_phasor_table("hz float8, mw float8");
+  repeat_request(*clients[1], request);
+  EXPECT_THAT(query_rows(0, "SELECT hz FROM phasor"), IsEmpty());
+}
+
+TEST_F(ClientCatalogTest, IdleFeedUsesTheReplacedTable) {
+  replace_phasor_table("mw float8, hz float8");
+  publish_rows(*clients[1], "phasor", {{0, cluster.get_time(), 900.0, 50.0}});
+  replace_phasor_table("hz float8");
+  EXPECT_EQ(publish_rows(*clients[1], "phasor", {{0, cluster.get_time(), 50.0}}).accepted_count, 1);
+  replace_phasor_table("kv float8");
+  run_for(200ms);
+  EXPECT_EQ(publish_rows(*clients[1], "phasor", {{0, cluster.get_time(), 11.0}}).accepted_count, 1);
+}
+
+TEST_F(ClientCatalogTest, TextThatIsNotUtf8IsRejected) {
+  replace_phasor_table("label text");
+  for (const std::string& text : {std::string("caf\xE9"), std::string("a\0b", 3)}) {
+    EXPECT_EQ(publish_rows(*clients[0], "phasor", {{0, cluster.get_time(), text}}).rejected_count,
+              1);
+    EXPECT_THAT(clients[0]
+                    ->run_request<TransactionResult>(&client::ClientCore::execute_sql,
+                                                     clients[0]->create_ticket({}),
+                                                     "SELECT $1::text", Row{text})
+                    .decision,
+                is_aborted(Reason::kDataError));
+  }
+}
+
+TEST_F(ClientCatalogTest, ClientThatPrecededItsRoleNamesTheTable) {
+  ClientProcess& actuator = connect_client(1, "actuator");
+  EXPECT_EQ(follow_changes(actuator, {.site = 0}).error, Reason::kPermissionDenied);
+  faults.isolate_sites({1}, Direction::kBoth, 100ms);
+  define("CREATE ROLE actuator; GRANT SELECT ON feeder TO actuator");
+  // The batch arrives before the catalog.
+  cluster.get_world().links.add_fault({.matches = [](const Host&, const Host&) { return true; },
+                                       .loss_ratio = 0,
+                                       .max_extra_delay = 30ms});
+  const ChangeFollower& follower = follow_changes(actuator, {.site = 0, .start_sequence = 0});
+  run_for(1s);
+  EXPECT_THAT(follower.tables, testing::AllOf(testing::SizeIs(4), testing::Each("feeder")));
+}
+
+TEST_F(ClientCatalogTest, ChangeThatOvertakesItsGrantIsDelivered) {
+  define("CREATE ROLE actuator");
+  ClientProcess& actuator = connect_client(3, "actuator");
+  const ChangeFollower& follower = follow_changes(actuator, {.cursor = "bay"});
+  // Site 3 needs a heartbeat and a round trip to get the catalog, and the write only one way.
+  for (int round = 0; round < 5; ++round) {
+    const std::size_t change_count = follower.tables.size();
+    const auto version = get_leader(0).get_shard().get_status().catalog_version;
+    clients[0]->start_request<Result<DefinitionResult>>(&client::ClientCore::apply_definitions,
+                                                        "GRANT SELECT ON feeder TO actuator");
+    ASSERT_TRUE(cluster.get_scheduler().run_until(
+        [&] { return get_leader(0).get_shard().get_status().catalog_version > version; }, 1s));
+    run_for(2ms);
+    ASSERT_THAT(run_sql(0, "CALL shed(3, 0, 1)"), is_committed());
+    run_for(207ms);
+    EXPECT_EQ(follower.tables.size(), change_count + 1);
+    define("REVOKE SELECT ON feeder FROM actuator");
+  }
+}
+
+TEST_F(ClientCatalogTest, StreamOfADroppedRoleEnds) {
+  define("CREATE ROLE actuator; GRANT SELECT ON feeder TO actuator");
+  const ChangeFollower& follower = follow_changes(connect_client(0, "actuator"));
+  define("REVOKE SELECT ON feeder FROM actuator; DROP ROLE actuator");
+  run_for(200ms);
+  EXPECT_EQ(follower.error, Reason::kPermissionDenied);
+}
+
+TEST_F(ClientCatalogTest, ManyCursorsPassHiddenRecordsBeforeTheyAreEvicted) {
+  define(make_table_definition("meter") + "ALTER TABLE meter ADD COLUMN total bigint DEFAULT 0;" +
+         "CREATE ROLE actuator; GRANT SELECT ON feeder TO actuator");
+  query_rows(0,
+             "DO $$ BEGIN FOR i IN 1..400 LOOP INSERT INTO meter VALUES (0, i); END LOOP; END $$");
+  ClientProcess& actuator = connect_client(0, "actuator");
+  for (int index = 0; index < 200; ++index) {
+    const StreamId stream = actuator.create_stream_id();
+    actuator.invoke(&client::ClientCore::follow_changes, stream,
+                    StreamOptions{.cursor = fmt::format("bay_{}", index)}, StreamHandler<Change>());
+    run_for(5ms);
+    actuator.invoke(&client::ClientCore::cancel_stream, stream);
+  }
+  const auto update_meters = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      query_rows(0, "UPDATE meter SET total = total + 1 WHERE site = 0");
+      run_for(15ms);
+    }
+  };
+  update_meters(100);
+  EXPECT_THAT(query_rows(0, "SELECT name FROM firmdb_cursors WHERE missed_records > 0"), IsEmpty());
+  query_rows(0, "CALL shed(0, 0, 1)");
+  update_meters(10);
+  run_for(500ms);
+  EXPECT_THAT(follow_changes(actuator, {.cursor = "bay_199"}).tables, ElementsAre("feeder"));
+}
+
+}  // namespace
+}  // namespace firmdb::sim

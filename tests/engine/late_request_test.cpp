@@ -1,0 +1,97 @@
+// Copies of requests that arrive after the client has had its reply, and requests that time out.
+#include "tests/engine/client_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+using client::ClientCore;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class LateRequestTest : public ClientProtocolTest {
+ public:
+  /// Applies more scripts than the catalog's head names, most of which `should_fail`.
+  void apply_other_scripts(bool should_fail) {
+    std::vector<Future<Result<DefinitionResult>>> results;
+    results.reserve(300);
+    for (int index = 0; index < 300; ++index) {
+      results.push_back(clients[0]->start_request<Result<DefinitionResult>>(
+          &ClientCore::apply_definitions,
+          fmt::format("{} ROLE role_{}", should_fail ? "DROP" : "CREATE", index)));
+    }
+    for (const auto& result : results) {
+      EXPECT_EQ(std::holds_alternative<Error>(clients[0]->wait_for(result)), should_fail);
+    }
+  }
+
+  std::vector<Row> list_cursors() { return query_rows(0, "SELECT name FROM firmdb_cursors"); }
+};
+
+TEST_F(LateRequestTest, ScriptRunsOnceAfterManyOthers) {
+  const Bytes request = capture_request<protocol::Define>(
+      [&] { define("DROP TABLE IF EXISTS item;" + make_table_definition("item")); });
+  query_rows(0, "INSERT INTO item VALUES (0, 1)");
+  apply_other_scripts(false);
+  repeat_request(*clients[0], request);
+  EXPECT_THAT(query_rows(0, "SELECT id FROM item"), SizeIs(1));
+}
+
+TEST_F(LateRequestTest, FailedScriptStaysFailedAfterManyOthers) {
+  const Bytes request = capture_request<protocol::Define>([&] {
+    EXPECT_TRUE(std::holds_alternative<Error>(clients[0]->run_request<Result<DefinitionResult>>(
+        &ClientCore::apply_definitions, "DROP TABLE item")));
+  });
+  apply_other_scripts(true);
+  define(make_table_definition("item"));
+  repeat_request(*clients[0], request);
+  EXPECT_THAT(run_sql(0, "SELECT id FROM item"), is_committed());
+}
+
+TEST_F(LateRequestTest, DropDoesNotDeleteALaterCursor) {
+  const Bytes request = capture_request<protocol::UpdateCursor>(
+      [&] { EXPECT_EQ(update_cursor(*clients[0], "bay", std::nullopt), Reason::kNone); });
+  follow_changes(*clients[1], {.site = 0, .cursor = "bay"});
+  repeat_request(*clients[0], request);
+  EXPECT_THAT(list_cursors(), ElementsAre(Row{"bay"}));
+}
+
+TEST_F(LateRequestTest, SubscriptionDoesNotCreateADroppedCursor) {
+  const Bytes request =
+      capture_request<protocol::Subscribe>([&] { follow_changes(*clients[0], {.cursor = "bay"}); });
+  EXPECT_EQ(update_cursor(*clients[0], "bay", std::nullopt), Reason::kNone);
+  repeat_request(*clients[0], request);
+  EXPECT_THAT(list_cursors(), IsEmpty());
+}
+
+TEST_F(LateRequestTest, AcknowledgementDoesNotMoveARewoundCursor) {
+  const StreamOptions options{.start_sequence = 0, .cursor = "bay"};
+  const std::vector<std::uint64_t> sequences = follow_changes(*clients[0], options).sequences;
+  ASSERT_THAT(sequences, SizeIs(4));
+  const Bytes request = capture_request<protocol::UpdateCursor>(
+      [&] { EXPECT_EQ(update_cursor(*clients[0], "bay", sequences.back()), Reason::kNone); });
+  EXPECT_EQ(update_cursor(*clients[0], "bay", std::nullopt), Reason::kNone);
+  follow_changes(*clients[0], options);
+  repeat_request(*clients[0], request);
+  EXPECT_EQ(follow_changes(*clients[0], options).sequences, sequences);
+}
+
+TEST_F(LateRequestTest, CursorUpdateWithoutAReplyHasAnUnknownOutcome) {
+  faults.pause_nodes(cluster.list_replicas(0), 11s);
+  EXPECT_EQ(update_cursor(*clients[0], "bay", std::nullopt), Reason::kInProgress);
+}
+
+TEST_F(LateRequestTest, ReadingsThatThePreviousLeaderStoredCountAsAccepted) {
+  publish_flow(0, 0, 1);
+  const NodeId leader = get_leader(0).get_id();
+  cluster.get_world().links.add_fault({.matches = [=](const Host& sender, const Host& receiver) {
+    return sender.node == leader && !receiver.node;
+  }});
+  const Future<PublishResult> result = submit_flow(0, 1, 1);
+  run_for(20ms);
+  faults.kill_nodes({&get_leader(0)}, 1s);
+  EXPECT_EQ(clients[0]->wait_for(result).accepted_count, 1);
+}
+
+}  // namespace
+}  // namespace firmdb::sim
