@@ -10,7 +10,8 @@
   key inside a range stays in the plan, and must be among the range's rows. The join order puts a reading after the
   tables that give its key in any alternative, before it compares costs.
 - **Also found:** A join checked a missing reading only for the first row with the same plan, although the key filter
-  can depend on the row. It now checks it for each row.
+  can depend on the row. It now checks it for each row. A key in the `WHERE` clause of a `LEFT JOIN` named nothing; such a
+  join is now planned as the inner join that it equals.
 - **Tests:** `sql.NamedReadingTest`; scripts `sql_join_omits_missing_reading`, `sql_named_reading_not_required`,
   `rules_missing_reading_omitted`.
 - **Cost:** These queries now fail with `stale_reading`. A missing key inside a range takes one more round of reads.

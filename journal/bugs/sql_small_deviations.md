@@ -1,6 +1,6 @@
 # Small differences from PostgreSQL
 
-- **Found by:** the model tester for SQL; the last two rows were its leads.
+- **Found by:** the model tester for SQL; the last four rows were its leads and observations.
 - **Tests:** `sql.CompatibilityTest`, `sql.SpeculationLimitTest`; script `sql_small_deviations`.
 - **Cost:** A `CASE` column may have another name. An `UPDATE` of over 1,024 keys reads them before it fails.
 
@@ -15,3 +15,5 @@
 | So did `ON CONFLICT DO NOTHING` without a write | The input rows were counted | Only writes count |
 | A loop over the head of a large queue failed after 32 rows | After any write, `LIMIT` no longer bounded a read | The bound grows by the transaction's deletes in the range |
 | A block's deferred children exceeded the limit on arguments | Each statement counted from 0 | Earlier statements count |
+| `power` of -Infinity and 0.5, or of 0 and -Infinity, was Infinity | Only finite operands were checked | Both are errors |
+| `avg` of -0 was -0 | Its sum started at the first value | It adds 0 |

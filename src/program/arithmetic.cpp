@@ -71,6 +71,11 @@ Datum apply_double(Execution& execution, Operation operation, Type type, double 
   if (operation == Operation::kSqrt && left < 0) {
     return set_square_root_error(execution);
   }
+  if (operation == Operation::kPower &&
+      ((left == 0 && right < 0) || (left < 0 && std::floor(right) < right))) {
+    return execution.set_error(Reason::kDataError, "{} raised to the power {} is undefined", left,
+                               right);
+  }
   const double result = compute_double(operation, left, right);
   const bool can_underflow = operation == Operation::kMultiply || operation == Operation::kDivide ||
                              operation == Operation::kPower;

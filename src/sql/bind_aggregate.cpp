@@ -105,10 +105,14 @@ const Expression* try_bind_aggregate(Scope& scope, const Node& node) {
   if (name == "sum") {
     return add_sum(scope, input);
   }
-  const Expression* const sum =
+  const Expression* sum =
       program::is_integer_type(argument->type)
           ? add_aggregate(scope, input, {Operation::kAccumulate, {}, kNumericType, argument})
           : add_sum(scope, input);
+  if (sum->type == Type::kDouble) {  // Unlike sum(), it starts at 0, and so is never -0.
+    sum = make_operation(scope, Operation::kAdd, Type::kDouble,
+                         {sum, make_constant(scope, Type::kDouble, program::make_double(0), 0)});
+  }
   return make_binary(scope, node.get_position(), "/", sum, add_count(scope, input));
 }
 

@@ -94,12 +94,17 @@ class JoinPlanner {
     const TableSet fresh_tables = apply_skip_tests(&Conditions::fresh_columns, "is_fresh");
     const TableSet reachable_tables =
         apply_skip_tests(&Conditions::reachable_columns, "is_reachable");
+    for (std::size_t index = sources_.size(); index-- > 0;) {
+      if (requires_readings(index, fresh_tables)) {
+        convert_to_inner_join(index);
+      }
+    }
     propagate_constants(scope_, clause_.conditions.conjuncts);
     std::vector<JoinCandidate> candidates;
     candidates.reserve(sources_.size());
     for (std::size_t index = 0; index < sources_.size(); ++index) {
       candidates.push_back(describe_table(index));
-      if (sources_[index].table->kind == program::TableKind::kReading && !fresh_tables[index]) {
+      if (requires_readings(index, fresh_tables)) {
         candidates.back().required_keys = list_required_keys(index);
       }
     }
@@ -185,6 +190,26 @@ class JoinPlanner {
       }
     }
     return tables;
+  }
+
+  [[nodiscard]] bool requires_readings(std::size_t index, TableSet fresh_tables) const {
+    return sources_[index].table->kind == program::TableKind::kReading && !fresh_tables[index];
+  }
+
+  /// If the common conditions compare the key of a left-joined table, they reject its rows of
+  /// NULLs. In the equivalent inner join, they also name its rows.
+  void convert_to_inner_join(std::size_t index) {
+    std::optional<Conditions>& left_join = clause_.left_join_conditions[index];
+    ExpressionList& conjuncts = clause_.conditions.conjuncts;
+    if (!left_join) {
+      return;
+    }
+    const KeyPredicates predicates = extract_key_predicates(
+        *sources_[index].table, make_conjunction(scope_, localize_list(conjuncts, index)), true);
+    if (absl::c_none_of(predicates.alternatives, std::ranges::empty)) {
+      conjuncts.insert(conjuncts.begin(), left_join->conjuncts.begin(), left_join->conjuncts.end());
+      left_join.reset();
+    }
   }
 
   JoinCandidate describe_table(std::size_t index) {

@@ -114,5 +114,18 @@ TEST_F(CompatibilityTest, DeferredArgumentsOfEarlierStatementsCountTowardTheLimi
             Reason::kLimitExceeded);
 }
 
+TEST_F(CompatibilityTest, PowerRejectsUndefinedResultsOfInfiniteOperands) {
+  for (const char* power : {"'-Infinity'::float8 ^ 0.5", "0::float8 ^ '-Infinity'::float8"}) {
+    EXPECT_EQ(database.run_transaction(fmt::format("SELECT {}", power)).outcome.error.reason,
+              Reason::kDataError);
+  }
+  EXPECT_EQ(database.run_query("SELECT '-Infinity'::float8 ^ 3, (-2)::float8 ^ 'NaN'::float8"),
+            "-Infinity|NaN");
+}
+
+TEST_F(CompatibilityTest, AverageOfNegativeZeroIsZero) {
+  EXPECT_EQ(database.run_query("SELECT avg('-0'::float8), sum('-0'::float8)"), "0|-0");
+}
+
 }  // namespace
 }  // namespace firmdb::sql

@@ -88,6 +88,13 @@ TEST_F(NamedReadingTest, EachRowOfAJoinNamesItsReading) {
             kMissing);
 }
 
+TEST_F(NamedReadingTest, WhereClauseNamesAReadingOfALeftJoin) {
+  const std::string query = "SELECT count(*) FROM corridor c LEFT JOIN flow f ON f.site = c.site ";
+  EXPECT_EQ(database.run_query(query + "WHERE f.line IN (c.first_line, c.second_line)"), kMissing);
+  EXPECT_EQ(database.run_query(query + "WHERE f.line = c.first_line"), "1");
+  EXPECT_EQ(database.run_query(query + "AND f.mw < 0 WHERE f.line = 10 OR f.line IS NULL"), "1");
+}
+
 TEST_F(NamedReadingTest, TableWithIsFreshNamesTheReadingsOfAnother) {
   database.put_row("flow", {1, 20, 1.0, kTestTime});
   for (const char* tables : {"flow a JOIN flow b", "flow b JOIN flow a"}) {
