@@ -155,6 +155,9 @@ ConflictManager::WaitHandle ConflictManager::wait_for(const AttemptHeader& waite
                                                       const Blockers& blockers,
                                                       Preemption preemption,
                                                       sched::RunQueue::Task retry) {
+  if (reported_waiters_.contains(waiter.transaction)) [[unlikely]] {
+    reject_attempt(waiter.id, Cause::kWaiting, waiter.criticality);
+  }
   const auto shared_waiter =
       std::make_shared<Waiter>(Waiter{waiter.criticality, waiter.deadline, std::move(retry)});
   for (const AttemptHeader* blocker : blockers) {
@@ -173,7 +176,15 @@ ConflictManager::WaitHandle ConflictManager::wait_for(const AttemptHeader& waite
   return shared_waiter;
 }
 
+void ConflictManager::report_waits(const AttemptHeader& header) {
+  if (reported_waiters_.insert(header.transaction).second) {
+    report_expiries_.add_timer(port_.node.to_monotonic(header.deadline), header.transaction);
+  }
+}
+
 MonotonicTime ConflictManager::expire_locks() {
+  report_expiries_.run_due_timers(port_.node.now.monotonic,
+                                  [&](const TransactionId& id) { reported_waiters_.erase(id); });
   ended_readers_.drop_expired(port_.node.now.wall);
   lock_expiries_.run_due_timers(port_.node.now.monotonic,
                                 [&](const AttemptId& attempt) { release_attempt(attempt); });

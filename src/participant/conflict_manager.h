@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 
@@ -86,6 +87,9 @@ class ConflictManager {
   /// Asks the home of the prepared attempt `victim` to abort it, for work of `criticality`.
   void preempt_blocker(const AttemptId& victim, Criticality criticality);
 
+  /// Until the deadline of `header`, wait_for() tells its home of each wait of its transaction.
+  void report_waits(const AttemptHeader& header);
+
   /// Releases locks whose deadline has passed. Returns when to call it again.
   MonotonicTime expire_locks();
   [[nodiscard]] const LockTable& get_locks() const { return locks_; }
@@ -111,6 +115,8 @@ class ConflictManager {
   LockTable reservations_;
   sched::TimerQueue<AttemptId> lock_expiries_;
   absl::flat_hash_map<AttemptId, WaitList> wait_lists_;
+  absl::flat_hash_set<TransactionId> reported_waiters_;
+  sched::TimerQueue<TransactionId> report_expiries_;
 };
 
 }  // namespace firmdb::participant

@@ -33,6 +33,23 @@ std::optional<site::ShareBounds> narrow_interval(std::uint32_t guard_index,
                            static_cast<std::int64_t>(interval->high)};
 }
 
+/// Returns ReadReply::newer_validities. `catalog` may be nullptr.
+std::vector<program::TableValidity> list_newer_validities(const program::Catalog* catalog,
+                                                          const site::Read& request) {
+  std::vector<program::TableValidity> validities;
+  if (catalog == nullptr || catalog->source.version <= request.catalog_version) [[likely]] {
+    return validities;
+  }
+  for (const site::ReadItem& item : request.items) {
+    const program::Table* table = catalog->find_table(program::get_table_id(item.range.begin));
+    if (table != nullptr && table->kind == program::TableKind::kReading &&
+        std::ranges::count(validities, table->id, &program::TableValidity::table) == 0) {
+      validities.push_back({table->id, table->valid_for});
+    }
+  }
+  return validities;
+}
+
 template <typename Action>
 void run_when_passed(site::LogWriter& log, const site::Barrier& barrier, Action&& action) {
   if (log.is_passed(barrier)) {
@@ -118,6 +135,9 @@ void ReadService::handle_read(site::Read request) {
 }
 
 void ReadService::schedule_read(site::Read request) {
+  if (request.has_optional_reads) {
+    conflicts_.report_waits(request.header);
+  }
   // From now on no new intent can precede the snapshot, so the read waits for fewer of them.
   context_.log.observe_timestamp(request.snapshot);
   const auto pending = std::make_shared<PendingRead>();
@@ -290,8 +310,8 @@ void ReadService::wait_for_blockers(const std::shared_ptr<PendingRead>& pending,
 }
 
 void ReadService::split_read(site::Read request, Timestamp snapshot) {
-  site::Read locking{request.header, request.snapshot, {}, true};
-  site::Read unlocked{request.header, snapshot, {}, true};
+  site::Read locking{request.header, request.snapshot, {}, true, request.catalog_version};
+  site::Read unlocked{request.header, snapshot, {}, true, request.catalog_version};
   for (site::ReadItem& item : request.items) {
     (item.lock == LockMode::kNone ? unlocked : locking).items.push_back(std::move(item));
   }
@@ -330,7 +350,8 @@ void ReadService::send_rows(const site::Read& request, const RangeRead& read,
   const std::uint64_t round = is_locking(request) ? context_.log.request_confirmation() : 0;
   const site::Barrier barrier = make_read_barrier(context_.log, read, round);
   site::ReadReply reply{request.header.id, read.reader.position.first, std::move(results),
-                        context_.node.get_steady_time() - read.step_offset};
+                        context_.node.get_steady_time() - read.step_offset,
+                        list_newer_validities(get_catalog_(), request)};
   if (read.is_page_end()) [[unlikely]] {
     send_page(request, barrier, std::move(reply));
   } else {

@@ -11,12 +11,16 @@
 #include "participant/row_bounds.h"
 #include "participant/sent_pages.h"
 #include "participant/system_scan.h"
+#include "program/catalog.h"
 #include "site/leader_context.h"
 
 namespace firmdb::participant {
 
 /// Returns the generator for a key range of a system table, or nullptr if the leader is not ready.
 using SystemGeneratorFactory = std::function<SystemScan::Generator(const program::KeyRange&)>;
+
+/// Returns the site's latest compiled version, or nullptr if it has none.
+using CatalogGetter = std::function<const program::Catalog*()>;
 
 /// Whether the leader generates the rows of the key's table.
 inline bool is_system_key(ByteView key) {
@@ -30,11 +34,12 @@ site::Barrier make_read_barrier(site::LogWriter& log, const RangeRead& read, std
 class ReadService {
  public:
   ReadService(site::LeaderContext& context, IntentIndex& intents, ConflictManager& conflicts,
-              SystemGeneratorFactory make_system_generator)
+              SystemGeneratorFactory make_system_generator, CatalogGetter get_catalog)
       : context_(context),
         intents_(intents),
         conflicts_(conflicts),
-        make_system_generator_(std::move(make_system_generator)) {}
+        make_system_generator_(std::move(make_system_generator)),
+        get_catalog_(std::move(get_catalog)) {}
 
   void handle_read(site::Read request);
   void handle_validate(site::Validate request);
@@ -78,6 +83,7 @@ class ReadService {
   IntentIndex& intents_;
   ConflictManager& conflicts_;
   SystemGeneratorFactory make_system_generator_;
+  CatalogGetter get_catalog_;
   GuardEvaluator guards_;
   SentPages sent_pages_;
   /// By the index of the last item, which is in every resent copy.

@@ -110,13 +110,20 @@ void VoteChecker::check_full_row(const Intent& intent, std::size_t excess_count,
 }
 
 void VoteChecker::check_guards(PreparedAttempt& attempt, VoteCheck& check) {
+  // The transaction's error is that of its first guard that fails. If an earlier guard is not known
+  // to hold, the validation decides.
+  std::uint32_t held_count = 0;
   for (const program::GuardShare& share : attempt.guards) {
     const std::optional<Interval> value = guards_.evaluate_share(attempt, share);
     attempt.is_promised = attempt.is_promised && value && value->low >= 0;
-    if (value && value->high < 0 && share.is_decisive) {
+    if (!value || !share.is_decisive || share.guard_index != held_count) {
+      continue;
+    }
+    if (value->high < 0) {
       check = {Cause::kGuardFailed, share.guard_index};
       return;
     }
+    held_count += value->low >= 0 ? 1 : 0;
   }
 }
 

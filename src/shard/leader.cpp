@@ -44,12 +44,17 @@ Leader::Leader(const LeaderDependencies& dependencies, state::Term term)
       programs_(dependencies.programs),
       initial_catalog_version_(dependencies.state.catalog.get_version()),
       link_(dependencies.node, term),
-      reads_(context_, intents_, conflicts_,
-             [this](const program::KeyRange& range) {
-               return catalog_ ? make_system_generator(context_, catalog_, get_locks(), intents_,
-                                                       outcomes_, range)
-                               : nullptr;
-             }),
+      reads_(
+          context_, intents_, conflicts_,
+          [this](const program::KeyRange& range) {
+            return catalog_ ? make_system_generator(context_, catalog_, get_locks(), intents_,
+                                                    outcomes_, range)
+                            : nullptr;
+          },
+          [this] {
+            const txn::CatalogCache& catalogs = programs_.get_catalogs();
+            return catalogs.has_reached(0) ? catalogs.get_latest().get() : nullptr;
+          }),
       catalog_service_(context_, link_, programs_) {
   record_incarnation({context_.get_site(), state::make_incarnation(context_.node.now.wall)});
   adopt_compiled_catalog();

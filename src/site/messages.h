@@ -69,6 +69,10 @@ struct Read {
   std::vector<ReadItem> items;
   /// The attempt holds or requests a lock at some site, so others may be waiting for it.
   bool has_locks = false;
+  /// The version that the attempt's program uses.
+  program::CatalogVersion catalog_version = 0;
+  /// Home may skip a silent site, so the receiver reports each wait of this transaction.
+  bool has_optional_reads = false;
 };
 
 struct ReadResult {
@@ -84,6 +88,8 @@ struct ReadReply {
   std::vector<ReadResult> results;
   /// The sender's site time, which the expiries of its readings refer to.
   WallTime site_time;
+  /// Of the reading tables that were read, if the sender has a later Read::catalog_version.
+  std::vector<program::TableValidity> newer_validities;
 };
 
 /// Answered by Cause::kReadingArrived once the row has a sample that expires after `expires_at`.
@@ -133,7 +139,9 @@ enum class Cause : std::uint8_t {
   kTableDropped,
   kReadTooLarge,
   kMemoryLimit,
-  kMaxValue = kMemoryLimit,
+  /// Ends nothing: a request waits for another transaction. See Read::has_optional_reads.
+  kWaiting,
+  kMaxValue = kWaiting,
 };
 
 /// Asks home to end the attempt. It covers a no vote, which is not logged.

@@ -112,13 +112,14 @@ void Coordinator::refuse_transaction(Transaction& transaction, Error error) {
                      std::move(error));
 }
 
-void Coordinator::restart_transaction(Transaction& transaction, Error error_if_denied) {
+void Coordinator::restart_transaction(Transaction& transaction, Error error_if_denied,
+                                      bool is_charged) {
   // An inherited interactive transaction is at its first statement, which its client replays.
   if (transaction.timeline.attempt_count >= kMaxAttemptCount ||
       (error_if_denied.reason != Reason::kLeaderChanged &&
        (transaction.is_interactive() ||
-        !restart_budget_.try_restart(transaction.get_criticality(),
-                                     context_.node.policy.top_criticality)))) {
+        (is_charged && !restart_budget_.try_restart(transaction.get_criticality(),
+                                                    context_.node.policy.top_criticality))))) {
     context_.node.metrics.increment(Counter::kRestartsDenied);
     abort_transaction(transaction, std::move(error_if_denied));
     return;

@@ -54,7 +54,8 @@ class Coordinator final : private DeciderListener {
   /// These three require can_abort().
   void abort_transaction(Transaction& transaction, Error error);
   void refuse_transaction(Transaction& transaction, Error error);
-  void restart_transaction(Transaction& transaction, Error error_if_denied);
+  /// `is_charged` may be false only for a cause that a transaction has at most once.
+  void restart_transaction(Transaction& transaction, Error error_if_denied, bool is_charged = true);
   /// Commits an attempt that writes nothing.
   void commit_reader(Transaction& transaction);
   void finish_statement(Transaction& transaction);

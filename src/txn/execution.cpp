@@ -107,14 +107,22 @@ void Execution::end_reads(Attempt& attempt) {
 
 program::ExecutionContext Execution::make_execution_context(const Transaction& transaction) const {
   const bool is_interactive = transaction.is_interactive();
+  const Run* const run = transaction.attempt.run.get();
+  const MonotonicTime now = context_.node.now.monotonic;
+  const Duration freshness_margin =
+      transaction.freshness_margin + (run != nullptr ? run->rerun_margin : Duration());
   program::ExecutionContext execution{
       .catalog = transaction.catalog.get(),
       .role = transaction.client ? transaction.client->role : nullptr,
       .transaction = &transaction.info,
       .site_count = context_.node.get_site_count(),
       .started_at = transaction.timeline.started_at,
-      .fresh_after = get_time() + context_.node.options.max_clock_error +
-                     transaction.freshness_margin + transaction.attempt.get_expiry_lead(),
+      .fresh_after = get_time() + context_.node.options.max_clock_error + freshness_margin +
+                     transaction.attempt.get_expiry_lead(),
+      .freshness_margin = freshness_margin,
+      .snapshot_age = run != nullptr ? now - run->started_at.value_or(now) : Duration(),
+      // An interactive transaction cannot run again.
+      .skips_recent_expiries = transaction.skips_recent_expiries || is_interactive,
       .extra_freshness = transaction.child_freshness_margin,
       .use_intents = context_.node.options.use_intents && !is_interactive &&
                      !transaction.needs_exact_reads && !transaction.is_recheck() &&
@@ -123,6 +131,9 @@ program::ExecutionContext Execution::make_execution_context(const Transaction& t
       .newer_catalog =
           transaction.catalog != catalogs_.get_latest() ? catalogs_.get_latest() : nullptr,
       .skipped_sites = transaction.skipped_sites};
+  if (run != nullptr) {
+    execution.newer_validities = run->newer_validities;
+  }
   if (const program::RuleIdSet& rules = context_.state.arming.get_disarmed_rules();
       !rules.empty()) {
     execution.disarmed_rules = &rules;
@@ -229,6 +240,7 @@ void Execution::run_interpreter(Transaction& transaction) {
     }
     readers_.emplace(reader_count_, &transaction);
   }
+  run.started_at = run.started_at.value_or(context_.node.now.monotonic);
   std::optional<program::ExecutionResult> step = execute_step(transaction);
   // A triggered transaction needs no barrier: its result leaves only through the log.
   if (is_first_run && transaction.client) {
@@ -247,6 +259,9 @@ void Execution::run_interpreter(Transaction& transaction) {
     request_rows(transaction, is_first_run);
   } else if (result.status == ExecutionStatus::kFailed && transaction.is_interactive()) {
     coordinator_.abort_transaction(transaction, std::move(result.error));
+  } else if (result.is_snapshot_outdated) {
+    const bool is_repeated = std::exchange(transaction.skips_recent_expiries, true);
+    coordinator_.restart_transaction(transaction, std::move(result.error), is_repeated);
   } else if (result.awaited_reading) {
     await_sample(transaction, std::move(result.error), std::move(*result.awaited_reading));
   } else if (result.status == ExecutionStatus::kFailed) {
@@ -257,6 +272,7 @@ void Execution::run_interpreter(Transaction& transaction) {
     coordinator_.abort_transaction(
         transaction, {Reason::kInvalidRequest, "a read-only transaction cannot write or trigger"});
   } else if (transaction.is_in_statement()) {
+    run.started_at.reset();
     conclude_attempt(transaction);
   } else {
     commit_effects(transaction);
@@ -327,6 +343,11 @@ void Execution::handle_read_reply(SiteId sender, site::ReadReply& reply) {
   attempt.timestamp = std::max(attempt.timestamp, reply.read_at);
   context_.log.observe_timestamp(reply.read_at);
   attempt.run->reads.add_reply(sender, reply);
+  for (const program::TableValidity& validity : reply.newer_validities) {
+    if (std::ranges::count(attempt.run->newer_validities, validity) == 0) {
+      attempt.run->newer_validities.push_back(validity);
+    }
+  }
   attempt.run->expiry_lead = std::max(
       attempt.run->expiry_lead,
       context_.node.measure_clock_lead(
@@ -370,9 +391,9 @@ void Execution::handle_rejection(SiteId sender, const site::Rejection& rejection
       break;
     case site::Cause::kNeedsExactRead:
       context_.node.metrics.increment(Counter::kExactFallbacks);
-      transaction->needs_exact_reads = true;
       coordinator_.restart_transaction(*transaction,
-                                       {Reason::kOverload, "the restart budget is exhausted"});
+                                       {Reason::kOverload, "the restart budget is exhausted"},
+                                       std::exchange(transaction->needs_exact_reads, true));
       break;
     case site::Cause::kReadingArrived:
       coordinator_.restart_transaction(*transaction,
@@ -397,6 +418,9 @@ void Execution::handle_rejection(SiteId sender, const site::Rejection& rejection
       coordinator_.abort_transaction(
           *transaction,
           site::MemoryLimit::make_error(sender, transaction->attempt.header.criticality));
+      break;
+    case site::Cause::kWaiting:
+      SiteSkipper::record_wait(*transaction, sender);
       break;
     case site::Cause::kReadTooLarge:
       coordinator_.abort_transaction(

@@ -8,6 +8,8 @@
 
 namespace firmdb::txn {
 namespace {
+/// Each of these runs at least doubles Run::rerun_margin, unless an estimate has grown.
+constexpr std::uint8_t kMaxRerunCount = 16;
 
 WallTime find_earliest_expiry(const std::vector<ReadingUse>& readings) {
   return readings.empty()
@@ -254,6 +256,12 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
 bool Execution::check_freshness(Transaction& transaction, const program::Effects& effects,
                                 Duration needed_time, WallTime data_deadline) {
   if (get_time() + needed_time > data_deadline) {
+    // The run took this much longer than its margin allowed for, and so may the next one.
+    const Duration excess = get_time() + transaction.freshness_margin - data_deadline;
+    if (excess > Duration()) {
+      Duration& margin = transaction.attempt.get_run().rerun_margin;
+      margin = 2 * (margin + excess);
+    }
     transaction.freshness_margin = needed_time;
   } else if (const Duration child_time =
                  estimate_child_freshness(context_.node, transaction, effects);
@@ -263,7 +271,8 @@ bool Execution::check_freshness(Transaction& transaction, const program::Effects
   } else {
     return true;
   }
-  if (transaction.is_interactive()) {
+  if (transaction.is_interactive() ||
+      ++transaction.attempt.get_run().rerun_count > kMaxRerunCount) {
     coordinator_.abort_transaction(transaction,
                                    {Reason::kStaleReading, "a reading expires before the commit"});
     return false;

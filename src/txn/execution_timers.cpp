@@ -61,7 +61,9 @@ void Execution::send_requests(Transaction& transaction, std::optional<SiteId> on
     for (const SiteId site : run.reads.list_pending_sites()) {
       if (only_site.value_or(site) == site) {
         context_.send_request(
-            site, site::Read{header, run.snapshot, run.reads.list_pending_items(site), has_locks},
+            site,
+            site::Read{header, run.snapshot, run.reads.list_pending_items(site), has_locks,
+                       transaction.catalog->source.version, run.reads.has_optional_entry()},
             header.criticality, header.deadline);
       }
     }

@@ -8,7 +8,7 @@ namespace {
 
 struct GuardEvaluation {
   bool do_all_hold = true;
-  /// The first guard that certainly fails.
+  /// A guard that certainly fails, while all earlier ones certainly hold.
   std::optional<std::uint32_t> failed_index;
 };
 
@@ -21,14 +21,12 @@ GuardEvaluation evaluate_guards(const std::vector<ValidatingSite>& sites) {
       sums[share.guard_index].high += share.high;
     }
   }
-  GuardEvaluation evaluation;
   for (const auto& [index, sum] : sums) {
-    if (sum.high < 0) {
-      return {false, index};
+    if (sum.low < 0) {
+      return {false, sum.high < 0 ? std::optional(index) : std::nullopt};
     }
-    evaluation.do_all_hold = evaluation.do_all_hold && sum.low >= 0;
   }
-  return evaluation;
+  return {};
 }
 
 }  // namespace

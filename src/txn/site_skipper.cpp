@@ -30,6 +30,13 @@ void SiteSkipper::record_requests(Transaction& transaction) {
                                     is_batched ? policy.batch_interval : Duration()};
 }
 
+void SiteSkipper::record_wait(Transaction& transaction, SiteId site) {
+  if (has_optional_reads(transaction) &&
+      std::ranges::count(transaction.attempt.run->round.waiting_sites, site) == 0) {
+    transaction.attempt.run->round.waiting_sites.push_back(site);
+  }
+}
+
 void SiteSkipper::schedule_check(Transaction& transaction, MonotonicTime time) {
   Run& run = *transaction.attempt.run;
   run.round.check_at = time;
@@ -66,6 +73,9 @@ MonotonicTime SiteSkipper::find_timeout(const RequestRound& round, SiteId site) 
   const bool has_responded = router.prepare_contact(site);
   if (!router.is_reachable(site)) {
     return now;
+  }
+  if (std::ranges::count(round.waiting_sites, site) > 0) {
+    return MonotonicTime::max();
   }
   // The time that other transactions have waited for a silent site counts too.
   MonotonicTime& first_request_at = first_request_times_[site];

@@ -36,6 +36,9 @@ class SiteSkipper {
     }
   }
 
+  /// From now on, the current round skips `site` only if it becomes unreachable.
+  static void record_wait(Transaction& transaction, SiteId site);
+
   /// Returns when to call it again.
   MonotonicTime poll();
 

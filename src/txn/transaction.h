@@ -60,6 +60,8 @@ struct RequestRound {
   Duration send_delay{};
   /// When to look for sites that have not answered.
   MonotonicTime check_at = MonotonicTime::max();
+  /// The sites that have reported a wait for another transaction.
+  state::SiteList waiting_sites;
 };
 
 struct PredictedChild {
@@ -76,6 +78,14 @@ struct Run {
   /// The expiries in `reads` and `effects` may be this much too late: they precede a backward step
   /// of site time, or come from a site whose clock is ahead.
   Duration expiry_lead{};
+  /// When the first run of the current statement or call started.
+  std::optional<MonotonicTime> started_at;
+  /// The runs on the same rows after a reading turned out to expire before the commit.
+  std::uint8_t rerun_count = 0;
+  /// Added to Transaction::freshness_margin for the time that such a run takes.
+  Duration rerun_margin{};
+  /// See program::ExecutionContext.
+  std::vector<program::TableValidity> newer_validities;
   RequestRound round;
   /// Covers the reads of the home site that bypassed its ReadService.
   site::Barrier barrier;
@@ -182,6 +192,7 @@ struct Transaction {
   // What earlier attempts showed to be necessary.
   bool needs_exact_reads = false;
   bool locks_all_reads = false;
+  bool skips_recent_expiries = false;
   /// Sorted. See program::ExecutionContext.
   std::vector<SiteId> skipped_sites;
   /// A reading must stay fresh this much longer to be of use.
