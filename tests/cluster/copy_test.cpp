@@ -68,7 +68,7 @@ TEST_F(CopyTest, NanExpiresOnlyItsOwnReading) {
   BlockingClient client(get_client());
 
   session::CopyLoader loader(get_client(), *catalog->find_table("phasor"), {}, data);
-  session::ReadingPublisher publisher(get_client(), "phasor");
+  session::ReadingPublisher publisher(get_client(), *catalog->find_table("phasor"));
   loader.publish_rows(*catalog, publisher);
   EXPECT_EQ(publisher.get_accepted_count(), kRowCount);
   EXPECT_EQ(query_integer("SELECT count(*) FROM phasor WHERE is_fresh(sampled_at)"), kRowCount - 1);
