@@ -1,5 +1,6 @@
 -- Under-frequency shedding of 3,000 kW, lowest priority first. The feeders of a site that is down
--- are replaced by the next ones at the reachable sites.
+-- are replaced by the next ones at the reachable sites. Every site's sensor sees the same frequency,
+-- so feeders that are open already count toward the amount.
 
 CREATE TABLE bus_frequency (
     site integer PRIMARY KEY, hz double precision, sampled_at timestamptz
@@ -13,10 +14,12 @@ CREATE TABLE sheddable_feeder (
 CREATE PROCEDURE shed_by_priority(p_kw bigint) LANGUAGE plpgsql AS $$
 DECLARE candidate record; shed_kw bigint := 0;
 BEGIN
-    FOR candidate IN SELECT site, id, load_kw FROM sheddable_feeder
-                     WHERE is_closed AND is_reachable(site) ORDER BY priority, site, id LOOP
-        UPDATE sheddable_feeder SET is_closed = false
-        WHERE site = candidate.site AND id = candidate.id;
+    FOR candidate IN SELECT site, id, load_kw, is_closed FROM sheddable_feeder
+                     WHERE is_reachable(site) ORDER BY is_closed, priority, site, id LOOP
+        IF candidate.is_closed THEN
+            UPDATE sheddable_feeder SET is_closed = false
+            WHERE site = candidate.site AND id = candidate.id;
+        END IF;
         shed_kw := shed_kw + candidate.load_kw;
         EXIT WHEN shed_kw >= p_kw;
     END LOOP;

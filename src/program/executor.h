@@ -52,6 +52,8 @@ struct Trigger {
   std::optional<Duration> contingency_reserve;
   /// Name of the rule that fired; empty for a call from a procedure.
   std::string rule;
+  /// The rule's condition or arguments could not be evaluated, so only `contingency` runs.
+  std::optional<Error> error;
 };
 
 struct GuardedError {
@@ -117,6 +119,9 @@ struct ExecutionContext {
   std::vector<TableValidity> newer_validities;
   /// Null unless the transaction has a hold-off.
   std::shared_ptr<const FiringOptions> firing_options;
+  /// The values of current_site() and transaction_id(), if they are not those of `transaction`.
+  std::optional<SiteId> requested_site;
+  std::optional<TransactionId> repeated_id;
   /// Sorted. A scan with is_reachable() reads nothing at these sites.
   std::span<const SiteId> skipped_sites;
   /// The rules that do not fire; nullptr if there are none.

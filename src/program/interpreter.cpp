@@ -78,7 +78,7 @@ class Interpreter {
   void run_node(const ArmingCall& call) { run_arming_call(execution_, call); }
 
   void run_node(const TriggerCall& call) {
-    run_trigger_call(execution_, call, nullptr, nullptr);
+    run_trigger_call(execution_, call, nullptr);
     execution_.variables[kFoundSlot] = make_boolean(true);
   }
 

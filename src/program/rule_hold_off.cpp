@@ -67,8 +67,10 @@ bool check_hold_off(Execution& execution) {
   if (stored[kOwner].get_text() != options.hold_off->owner) {
     execution.set_error(Reason::kHeldOff, "held off until {} by {}", format_timestamp(ends_at),
                         stored[kOwner].get_text());
+    return false;
   }
-  return false;
+  // The owner's retry starts it again.
+  return execution.context->transaction->event_time > started_at;
 }
 
 void start_hold_off(Execution& execution) {

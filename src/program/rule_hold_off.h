@@ -2,6 +2,7 @@
 // write like any other: journal/protection-schemes.md.
 #pragma once
 
+#include "firmdb/outcome.h"
 #include "program/catalog.h"
 
 namespace firmdb::program {
@@ -30,6 +31,11 @@ struct FiringOptions {
   bool is_shadow = false;
   /// nullopt below a transaction that has written.
   std::optional<HoldOff> hold_off;
+  /// Descendants do not inherit the rest, and data of format 3 lacks it.
+  /// The `site` of a firing that runs at another home. It is the value of current_site().
+  std::optional<SiteId> requested_site;
+  /// Why the rule's condition or arguments could not be evaluated. The firing aborts with it.
+  std::optional<Error> error;
 };
 
 /// Reads the row of the run's hold-off, and fails the run with Reason::kHeldOff if another owner

@@ -16,6 +16,15 @@ namespace {
 constexpr std::size_t kTriggerCapacity = 16;
 constexpr std::size_t kMaxHoldOffGroupBytes = 256;
 
+bool charge_trigger_bytes(Execution& execution, std::size_t byte_count) {
+  execution.trigger_bytes += byte_count;
+  if (execution.trigger_bytes > kMaxTriggerBytes) {
+    execution.set_error(Reason::kLimitExceeded,
+                        "arguments of triggered transactions exceed {} bytes", kMaxTriggerBytes);
+  }
+  return execution.trigger_bytes <= kMaxTriggerBytes;
+}
+
 void evaluate_invocation(Execution& execution, const Call& call, const Datum* row,
                          Invocation& invocation) {
   const std::span arguments(evaluate_list(execution, call.arguments, row), call.arguments.size());
@@ -25,10 +34,7 @@ void evaluate_invocation(Execution& execution, const Call& call, const Datum* ro
     byte_count += sizeof(std::int64_t) + argument.text_bytes;
     execution.is_suspended |= execution.is_predicting && argument.is_unknown();
   }
-  execution.trigger_bytes += byte_count;
-  if (execution.trigger_bytes > kMaxTriggerBytes) {
-    execution.set_error(Reason::kLimitExceeded,
-                        "arguments of triggered transactions exceed {} bytes", kMaxTriggerBytes);
+  if (!charge_trigger_bytes(execution, byte_count)) {
     return;
   }
   invocation.procedure = call.procedure_name;
@@ -88,10 +94,12 @@ Trigger make_rule_trigger(const Rule& rule) {
 }
 
 /// Returns the parts of a rule's action that its contingency needs and that can be evaluated.
-Trigger evaluate_failed_trigger(const Rule& rule, const Datum* row) {
+/// Requires that `execution` has no error, and leaves it without one.
+Trigger evaluate_failed_trigger(Execution& execution, const Rule& rule, const Datum* row,
+                                SiteId site_count) {
   const TriggerCall& call = rule.code->action;
   Trigger trigger = make_rule_trigger(rule);
-  Execution execution;
+  trigger.coupling = call.coupling;
   if (call.contingency) {
     evaluate_invocation(execution, *call.contingency, row, trigger.contingency.emplace());
   }
@@ -104,7 +112,69 @@ Trigger evaluate_failed_trigger(const Rule& rule, const Datum* row) {
       !execution.error) {
     trigger.deadline = deadline;
   }
+  execution.error.reset();
+  if (const Datum site = evaluate_optional(execution, call.site, row);
+      site.kind == DatumKind::kInteger && check_site(execution, site.integer, site_count)) {
+    trigger.site = static_cast<SiteId>(site.integer);
+  }
+  execution.error.reset();
   return trigger;
+}
+
+/// The children of shadow rules have their own limit.
+bool has_trigger_capacity(const Effects& effects, bool is_shadow) {
+  return effects.triggers.size() < kMaxTriggers ||
+         std::cmp_less(std::ranges::count(effects.triggers, is_shadow, &Trigger::is_shadow),
+                       kMaxTriggers);
+}
+
+/// Returns nullptr, and fails the run, if it has too many.
+Trigger* add_trigger(Execution& execution, bool is_shadow) {
+  std::vector<Trigger>& triggers = execution.effects->triggers;
+  if (!has_trigger_capacity(*execution.effects, is_shadow)) {
+    execution.set_error(Reason::kLimitExceeded, "transaction triggers more than {} children",
+                        kMaxTriggers);
+    return nullptr;
+  }
+  if (triggers.size() == 1) {
+    triggers.reserve(kTriggerCapacity);
+  }
+  return &triggers.emplace_back();
+}
+
+/// Evaluates the action of `rule` after its condition. After an error in either, `trigger` has what
+/// remains of it.
+std::optional<Error> evaluate_action(Execution& execution, const Rule& rule, const Datum* row,
+                                     SiteId site_count, Trigger& trigger) {
+  trigger = make_rule_trigger(rule);
+  if (std::optional<Error> error = std::exchange(execution.error, std::nullopt)) {
+    trigger.criticality = evaluate_failed_trigger(execution, rule, row, site_count).criticality;
+    return error;
+  }
+  evaluate_trigger(execution, rule.code->action, row, site_count, trigger);
+  std::optional<Error> error = std::exchange(execution.error, std::nullopt);
+  if (error) {
+    trigger = evaluate_failed_trigger(execution, rule, row, site_count);
+  }
+  return error;
+}
+
+/// An error in the condition or the arguments of `rule` aborts its child, and not the `writer`. A
+/// rule has no subquery, so it needs only `row`.
+void fire_separate_rule(Execution& writer, const Rule& rule, const Datum* row) {
+  if (writer.store->has_pending_reads() ||
+      (rule.is_shadow && !has_trigger_capacity(*writer.effects, true))) {
+    return;
+  }
+  Execution execution;
+  execution.context = writer.context;
+  const bool is_due =
+      evaluate_filter(execution, rule.code->condition, row).is_boolean(true) || execution.error;
+  if (Trigger* trigger = is_due ? add_trigger(writer, rule.is_shadow) : nullptr) {
+    trigger->error = evaluate_action(execution, rule, row, writer.context->site_count, *trigger);
+  }
+  charge_trigger_bytes(writer, execution.trigger_bytes);
+  writer.charge_steps(execution.step_count);
 }
 
 void run_inline_child(Execution& execution, const TriggerCall& call, const Datum* row) {
@@ -150,11 +220,15 @@ const Datum* to_cells(Execution& execution, const Row& row) {
   return cells;
 }
 
-/// A condition that cannot be evaluated matches, so that its error is recorded.
-bool is_match(const Rule& rule, const Datum* cells) {
+enum class Match : std::uint8_t { kFalse, kTrue, kError };
+
+Match evaluate_condition(const Rule& rule, const Datum* cells) {
   Execution execution;
-  return evaluate_filter(execution, rule.code->condition, cells).is_boolean(true) ||
-         execution.error;
+  const bool is_true = evaluate_filter(execution, rule.code->condition, cells).is_boolean(true);
+  if (execution.error) {
+    return Match::kError;
+  }
+  return is_true ? Match::kTrue : Match::kFalse;
 }
 
 bool is_reset_due(const Rule& rule, const Datum* cells) {
@@ -176,8 +250,7 @@ void find_rules(const Table& table, RuleEvent event, const Datum* cells,
 
 }  // namespace
 
-void run_trigger_call(Execution& execution, const TriggerCall& call, const Datum* row,
-                      const Rule* rule) {
+void run_trigger_call(Execution& execution, const TriggerCall& call, const Datum* row) {
   if (call.is_inline()) {
     run_inline_child(execution, call, row);
   } else if (execution.store->has_pending_reads() && !execution.is_predicting) {
@@ -185,20 +258,8 @@ void run_trigger_call(Execution& execution, const TriggerCall& call, const Datum
     if (execution.has_symbols) {
       request_trigger_reads(execution, call, row);
     }
-  } else if (execution.effects->triggers.size() >= kMaxTriggers) {
-    execution.set_error(Reason::kLimitExceeded, "transaction triggers more than {} children",
-                        kMaxTriggers);
-  } else {
-    std::vector<Trigger>& triggers = execution.effects->triggers;
-    if (triggers.size() == 1) {
-      triggers.reserve(kTriggerCapacity);
-    }
-    Trigger& trigger = triggers.emplace_back();
-    if (rule != nullptr) {
-      trigger.rule = rule->name;
-      trigger.is_shadow = rule->is_shadow;
-    }
-    evaluate_trigger(execution, call, row, execution.context->site_count, trigger);
+  } else if (Trigger* trigger = add_trigger(execution, false)) {
+    evaluate_trigger(execution, call, row, execution.context->site_count, *trigger);
   }
 }
 
@@ -212,9 +273,13 @@ void fire_row_rules(Execution& execution, const Table& table, RuleEvent event, c
     remove_rules(*disarmed_rules, rules);
   }
   for (const Rule* rule : rules) {
-    if (execution.charge_steps(1) &&
-        evaluate_filter(execution, rule->code->condition, row).is_boolean(true)) {
-      run_trigger_call(execution, rule->code->action, row, rule);
+    if (!execution.charge_steps(1)) {
+      return;
+    }
+    if (!rule->code->action.is_inline()) {
+      fire_separate_rule(execution, *rule, row);
+    } else if (evaluate_filter(execution, rule->code->condition, row).is_boolean(true)) {
+      run_inline_child(execution, rule->code->action, row);
     }
   }
 }
@@ -223,14 +288,26 @@ void find_matching_rules(const Table& table, RuleEvent event, const Row& row,
                          std::vector<const Rule*>& rules) {
   Execution execution;
   const Datum* const cells = to_cells(execution, row);
-  find_rules(table, event, cells, rules, [&](const Rule* rule) { return is_match(*rule, cells); });
+  find_rules(table, event, cells, rules,
+             [&](const Rule* rule) { return evaluate_condition(*rule, cells) != Match::kFalse; });
 }
 
 void find_affected_rules(const Table& table, const Datum* cells, std::vector<const Rule*>& rules) {
+  std::vector<const Rule*> failed_rules;
   find_rules(table, RuleEvent::kReading, cells, rules, [&](const Rule* rule) {
-    return rule->uses_previous_sample || is_match(*rule, cells) ||
-           (rule->needs_every_sample && !is_reset_due(*rule, cells));
+    const Match match =
+        rule->uses_previous_sample ? Match::kTrue : evaluate_condition(*rule, cells);
+    if (match == Match::kError) {
+      failed_rules.push_back(rule);
+    }
+    return match != Match::kFalse || (rule->needs_every_sample && !is_reset_due(*rule, cells));
   });
+  rules.insert(rules.end(), failed_rules.begin(), failed_rules.end());
+}
+
+bool has_condition_error(const Rule& rule, const Row& row) {
+  Execution execution;
+  return evaluate_condition(rule, to_cells(execution, row)) == Match::kError;
 }
 
 bool is_reset_due(const Rule& rule, const Row& row) {
@@ -268,18 +345,9 @@ std::optional<Error> evaluate_rule_action(const Rule& rule, const Row& row, Site
                                           Trigger& trigger) {
   Execution execution;
   const Datum* const cells = to_cells(execution, row);
-  trigger = make_rule_trigger(rule);
   // Reports the error of a condition that find_matching_rules() could not evaluate.
   evaluate_filter(execution, rule.code->condition, cells);
-  if (execution.error) {
-    trigger.criticality = evaluate_failed_trigger(rule, cells).criticality;
-    return std::move(execution.error);
-  }
-  evaluate_trigger(execution, rule.code->action, cells, site_count, trigger);
-  if (execution.error) {
-    trigger = evaluate_failed_trigger(rule, cells);
-  }
-  return std::move(execution.error);
+  return evaluate_action(execution, rule, cells, site_count, trigger);
 }
 
 }  // namespace firmdb::program

@@ -5,8 +5,10 @@
 #include "program/rule_arming.h"
 #include "program/rule_set.h"
 #include "program/time_text.h"
+#include "program/triggers.h"
 #include "rules/sample_history.h"
 #include "txn/event_samples.h"
+#include "txn/retry_plan.h"
 
 namespace firmdb::rules {
 namespace {
@@ -14,19 +16,16 @@ namespace {
 using program::RepeatPolicy;
 using program::Rule;
 
-bool is_repeat_due(const Rule& rule, const state::Episode& episode, WallTime time) {
-  if (rule.event == program::RuleEvent::kTimer) {
-    // Once in each period, so that late polls cause no drift. A backward step of site time by less
-    // than a period repeats no firing, and a larger one does not suspend the rule.
-    return time.time_since_epoch() / rule.repeat_interval >
-               episode.last_fired_at.time_since_epoch() / rule.repeat_interval ||
-           episode.last_fired_at > time + rule.repeat_interval;
+/// A recheck runs the procedure that has written, which may be the contingency.
+void select_rechecked_action(const state::Episode& episode, program::Trigger& trigger) {
+  if (!state::has_position(episode.committed_positions, state::kRootPosition)) {
+    return;
   }
-  if (rule.repeat == RepeatPolicy::kInterval) {
-    return time - episode.last_fired_at >= rule.repeat_interval;
+  std::optional<program::Invocation> contingency = std::exchange(trigger.contingency, std::nullopt);
+  const auto root = txn::decode_retry_plan(episode.retry).committed_root;
+  if (root && root->is_contingency && contingency) {
+    trigger.invocation = std::move(*contingency);
   }
-  return rule.repeat == RepeatPolicy::kUntilCommitted && episode.unsettled_count == 0 &&
-         !episode.is_satisfied();
 }
 
 state::EpisodeKind get_episode_kind(const Rule& rule) {
@@ -41,6 +40,10 @@ bool needs_sample_history(const RowEvent& event) {
 /// Whether `episode` outlasts a sample that does not satisfy its rule's condition.
 bool awaits_reset(const state::Episode& episode, const RowEvent& event,
                   const program::RuleIdSet& disarmed_rules) {
+  if (event.kind == program::RuleEvent::kTimer) {
+    // It has the time of the last firing, so that the rule fires once in each period.
+    return event.catalog.rules->find_rule(episode.rule) != nullptr;
+  }
   if (episode.is_pending() || disarmed_rules.contains(episode.rule) ||
       !needs_sample_history(event)) {
     return false;
@@ -58,9 +61,24 @@ bool EpisodeTracker::is_probe_due(const Rule& rule, const state::Episode& episod
       rule.depends_on_sample) {
     return false;
   }
+  return episode.may_have_written();
+}
+
+bool EpisodeTracker::is_repeat_due(const Rule& rule, const state::Episode& episode,
+                                   const RowEvent& event) const {
+  if (rule.event == program::RuleEvent::kTimer) {
+    // Once in each period, so that late polls cause no drift. A backward step of site time by less
+    // than a period repeats no firing, and a larger one does not suspend the rule.
+    return event.time.time_since_epoch() / rule.repeat_interval >
+               episode.last_fired_at.time_since_epoch() / rule.repeat_interval ||
+           episode.last_fired_at > event.time + rule.repeat_interval;
+  }
+  if (rule.repeat == RepeatPolicy::kInterval) {
+    return event.time - episode.last_fired_at >= rule.repeat_interval;
+  }
   // A firing from before the rule was replaced may have had another policy, and never settles.
-  return !episode.committed_positions.empty() ||
-         (episode.unsettled_count > 0 && !order_.has_family(event.key, rule.id));
+  return rule.repeat == RepeatPolicy::kUntilCommitted && !episode.is_satisfied() &&
+         (episode.unsettled_count == 0 || !order_.has_family(event.key, rule.id));
 }
 
 void EpisodeTracker::end_episode(ByteView key, program::RuleId rule) {
@@ -81,10 +99,43 @@ bool EpisodeTracker::handle_event(const RowEvent& event, bool may_have_episodes)
                      may_have_episodes);
 }
 
-bool EpisodeTracker::apply_rules(const RowEvent& event, bool may_have_episodes) {
+std::vector<const Rule*> EpisodeTracker::match_rules(const RowEvent& event) {
   matching_rules_.clear();
   find_matching_rules(event.table, event.kind, event.row, matching_rules_);
   remove_rules(context_.state.arming.get_disarmed_rules(), matching_rules_);
+  std::vector<const Rule*> failed_rules;
+  std::erase_if(matching_rules_, [&](const Rule* rule) {
+    const bool has_failed = program::has_condition_error(*rule, event.row);
+    if (has_failed) {
+      failed_rules.push_back(rule);
+    }
+    return has_failed;
+  });
+  return failed_rules;
+}
+
+void EpisodeTracker::report_condition_errors(const RowEvent& event,
+                                             std::span<const Rule* const> rules) {
+  const absl::string_view key(event.key.data(), event.key.size());
+  if (rules.empty()) {
+    failed_conditions_.erase(key);
+    return;
+  }
+  std::vector<program::RuleId>& failed = failed_conditions_[key];
+  const std::vector<program::RuleId> reported = std::exchange(failed, {});
+  for (const Rule* rule : rules) {
+    failed.push_back(rule->id);
+    if (std::ranges::count(reported, rule->id) == 0) {
+      SensorFiring root;
+      std::optional<Error> error = make_root(*rule, event, nullptr, RootKind::kFiring, root);
+      submit_root(*rule, std::move(root), std::move(error));
+    }
+  }
+}
+
+bool EpisodeTracker::apply_rules(const RowEvent& event, bool may_have_episodes) {
+  const std::vector<const Rule*> failed_rules = match_rules(event);
+  report_condition_errors(event, failed_rules);
   // An expiry changes no column, so every condition that held for the row still holds.
   const bool has_unmatched_episodes = may_have_episodes &&
                                       event.kind != program::RuleEvent::kExpiry &&
@@ -92,7 +143,7 @@ bool EpisodeTracker::apply_rules(const RowEvent& event, bool may_have_episodes) 
   for (const Rule* rule : matching_rules_) {
     apply_rule(*rule, view_.find_episode(event.key, rule->id), event);
   }
-  return has_unmatched_episodes || !matching_rules_.empty();
+  return has_unmatched_episodes || !matching_rules_.empty() || !failed_rules.empty();
 }
 
 bool EpisodeTracker::end_unmatched_episodes(const RowEvent& event) {
@@ -144,19 +195,20 @@ void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
     return;
   }
   if (is_probe_due(rule, *episode, event)) {
-    if (rule.hold_off > Duration() && episode->is_satisfied() && episode->unsettled_count == 0) {
+    if (rule.hold_off > Duration() && episode->is_satisfied() &&
+        !order_.has_family(event.key, rule.id)) {
       // The hold-off decides when the rule acts again, alike for all of its sensors.
       end_episode(event.key, rule.id);
       fire_rule(rule, event, false);
       return;
     }
-    if (SensorFiring root; !make_root(rule, event, root)) {
+    if (SensorFiring root; !make_root(rule, event, nullptr, RootKind::kProbe, root)) {
       context_.node.metrics.increment(site::Counter::kEpisodeProbes);
       prober_.start_probe({program::Key(event.key), rule.id, episode->started_at, event.time},
                           root.firing);
     }
   }
-  if (is_repeat_due(rule, *episode, event.time)) {
+  if (is_repeat_due(rule, *episode, event)) {
     fire_rule(rule, event, true);
   }
 }
@@ -190,14 +242,27 @@ txn::FiringOrigin EpisodeTracker::make_origin(const Rule& rule, const RowEvent& 
 }
 
 std::optional<Error> EpisodeTracker::make_root(const Rule& rule, const RowEvent& event,
+                                               const state::Episode* episode, RootKind kind,
                                                SensorFiring& root) {
   program::Trigger trigger;
   std::optional<Error> error =
       evaluate_rule_action(rule, event.row, context_.node.get_site_count(), trigger);
-  const txn::FiringOrigin origin = make_origin(rule, event, trigger);
+  txn::FiringOrigin origin = make_origin(rule, event, trigger);
+  origin.lineage.set_options({.is_shadow = std::exchange(trigger.is_shadow, false)});
+  if (episode != nullptr) {
+    select_rechecked_action(*episode, trigger);
+  }
+  if (rule.hold_off > Duration() && kind == RootKind::kFiring) [[unlikely]] {
+    if (std::optional<Error> hold_off_error = attach_hold_off(rule, event, episode, origin)) {
+      // Nothing may write without the hold-off.
+      trigger.contingency.reset();
+      error = error ? std::move(error) : std::move(hold_off_error);
+    }
+  }
+  origin.has_failed = error.has_value();
   root.event_time = event.time;
   root.criticality = trigger.criticality.value_or(origin.criticality);
-  root.deadline = txn::derive_deadline(origin, trigger).first;
+  root.deadline = txn::derive_deadline(origin, trigger, context_.node.now.wall).first;
   root.firing = firings_.make_firing(origin, std::move(trigger), 0);
   if (origin.reading && txn::is_event_criticality(context_, root.criticality)) {
     root.firing.sample = txn::encode_firing_sample(event.table, encode_bytes(event.row));
@@ -206,44 +271,48 @@ std::optional<Error> EpisodeTracker::make_root(const Rule& rule, const RowEvent&
 }
 
 std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const RowEvent& event,
-                                                     state::Firing& root) const {
+                                                     const state::Episode* episode,
+                                                     txn::FiringOrigin& origin) const {
   const std::string name = fmt::format(
       "{} for {}", rule.name, program::format_key(event.table, context_.get_site(), event.key));
-  const WallTime started_at = root.episode ? root.episode->started_at : event.time;
+  const WallTime started_at = episode != nullptr ? episode->started_at : event.time;
   program::HoldOff hold_off{context_.get_site(), name,
                             fmt::format("{} since {}", name, program::format_timestamp(started_at)),
-                            root.decode_info().event_time + rule.hold_off};
+                            origin.event_time + rule.hold_off};
   std::optional<Error> error =
       evaluate_hold_off(rule, event.row, context_.node.get_site_count(), hold_off);
-  if (error) {
-    // Nothing may write without the hold-off.
-    root.contingency.reset();
-  } else if (!root.episode || !root.episode->has_committed(state::kRootPosition)) {
-    root.lineage.set_options({rule.is_shadow, std::move(hold_off)});
+  if (!error) {
+    origin.lineage.set_options({rule.is_shadow, std::move(hold_off)});
   }
   return error;
 }
 
 void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, bool is_repeat) {
-  SensorFiring root{.is_repeat = is_repeat};
-  std::optional<Error> error = make_root(rule, event, root);
-  state::Firing& firing = root.firing;
-
   const site::LogWriter::AtomicGroup group(context_.log);
   view_.append_record({event.key, rule.id, event.time, get_episode_kind(rule)});
-  if (rule.repeat == RepeatPolicy::kUntilCommitted) {
-    const state::Episode& episode = *view_.find_episode(event.key, rule.id);
-    firing.episode = {program::Key(event.key), rule.id, episode.started_at, state::kRootPosition,
-                      episode.committed_positions};
+  const state::Episode* episode = rule.repeat == RepeatPolicy::kUntilCommitted
+                                      ? view_.find_episode(event.key, rule.id)
+                                      : nullptr;
+  SensorFiring root{.is_repeat = is_repeat};
+  std::optional<Error> error = make_root(rule, event, episode, RootKind::kFiring, root);
+  state::Firing& firing = root.firing;
+  if (episode != nullptr) {
+    firing.episode = {program::Key(event.key),      rule.id,
+                      episode->started_at,          state::kRootPosition,
+                      episode->committed_positions, {episode->retry}};
+    if (firing.contingency) {
+      firing.episode->extension.contingency_id = firing.contingency->id;
+    }
     context_.node.metrics.increment(site::Counter::kEpisodeRetries, is_repeat ? 1 : 0);
   } else if (event.kind != program::RuleEvent::kTimer) {
     firing.episode = {program::Key(event.key), 0, event.time};
   }
-  if (rule.hold_off > Duration()) [[unlikely]] {
-    std::optional<Error> hold_off_error = attach_hold_off(rule, event, firing);
-    error = error ? std::move(error) : std::move(hold_off_error);
-  }
+  submit_root(rule, std::move(root), std::move(error));
+}
 
+void EpisodeTracker::submit_root(const Rule& rule, SensorFiring root, std::optional<Error> error) {
+  state::Firing& firing = root.firing;
+  const site::LogWriter::AtomicGroup group(context_.log);
   context_.node.metrics.increment(site::Counter::kRuleFirings);
   ++context_.node.rule_statistics[rule.id].firing_count;
   context_.log.append_record(firing);
@@ -288,9 +357,7 @@ void EpisodeTracker::check_newest_sample(const program::Catalog& catalog, ByteVi
     }
     row.resize(2 * table->columns.size());
   }
-  matching_rules_.clear();
-  find_matching_rules(*table, program::RuleEvent::kReading, row, matching_rules_);
-  remove_rules(context_.state.arming.get_disarmed_rules(), matching_rules_);
+  match_rules(event);
   const auto found = std::ranges::find(matching_rules_, rule, &Rule::id);
   if (found != matching_rules_.end() && (*found)->repeat == RepeatPolicy::kUntilCommitted) {
     apply_rule(**found, view_.find_episode(key, rule), event);

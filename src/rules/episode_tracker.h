@@ -34,7 +34,7 @@ class EpisodeTracker {
 
   /// Ends the row's episodes whose rule no longer holds, and fires the rules that are due.
   /// `may_have_episodes` is false if the row is known to have none. Returns whether any rule
-  /// has an open episode after a sample, or matches another event.
+  /// has an open episode or a failed condition after a sample, or matches another event.
   bool handle_event(const RowEvent& event, bool may_have_episodes = true);
   void on_firing_ended(const state::Firing& firing);
   /// Checks the newest samples of the episodes whose firing has ended, and ends those whose probe
@@ -44,6 +44,12 @@ class EpisodeTracker {
  private:
   [[nodiscard]] bool is_probe_due(const program::Rule& rule, const state::Episode& episode,
                                   const RowEvent& event) const;
+  [[nodiscard]] bool is_repeat_due(const program::Rule& rule, const state::Episode& episode,
+                                   const RowEvent& event) const;
+  /// Fills `matching_rules_`, and returns the rules whose condition cannot be evaluated.
+  std::vector<const program::Rule*> match_rules(const RowEvent& event);
+  /// Records an aborted firing for each of `rules` that did not fail at the row's previous event.
+  void report_condition_errors(const RowEvent& event, std::span<const program::Rule* const> rules);
   bool apply_rules(const RowEvent& event, bool may_have_episodes);
   /// Returns whether any of the episodes whose rule does not match stays open.
   bool end_unmatched_episodes(const RowEvent& event);
@@ -53,13 +59,19 @@ class EpisodeTracker {
   /// Starts the `pickup_delay` of an episode that has not fired, or returns whether it has passed.
   bool advance_pickup(const program::Rule& rule, const state::Episode* episode,
                       const RowEvent& event);
-  /// `root` has its EpisodeLink. Returns the error of an option that cannot be evaluated.
+  /// `episode` is nullptr unless the policy is until_committed. Returns the error of an option that
+  /// cannot be evaluated.
   std::optional<Error> attach_hold_off(const program::Rule& rule, const RowEvent& event,
-                                       state::Firing& root) const;
+                                       const state::Episode* episode,
+                                       txn::FiringOrigin& origin) const;
   void fire_rule(const program::Rule& rule, const RowEvent& event, bool is_repeat);
-  /// Returns the error of an action that cannot be evaluated.
+  /// Logs the firing, and starts it or records `error`.
+  void submit_root(const program::Rule& rule, SensorFiring root, std::optional<Error> error);
+  enum class RootKind : std::uint8_t { kFiring, kProbe };
+  /// Returns the error of an action that cannot be evaluated. `episode` is as for
+  /// attach_hold_off().
   std::optional<Error> make_root(const program::Rule& rule, const RowEvent& event,
-                                 SensorFiring& root);
+                                 const state::Episode* episode, RootKind kind, SensorFiring& root);
   [[nodiscard]] txn::FiringOrigin make_origin(const program::Rule& rule, const RowEvent& event,
                                               const program::Trigger& trigger) const;
   /// Applies `rule` to the row's newest sample, if that is fresh and later than `checked_at`.
@@ -74,6 +86,8 @@ class EpisodeTracker {
   EpisodeView view_{context_};
   EpisodeProber prober_{coordinator_};
   std::vector<const program::Rule*> matching_rules_;
+  /// For each row: the rules whose condition failed at its latest event in this term.
+  absl::flat_hash_map<program::Key, std::vector<program::RuleId>> failed_conditions_;
   /// The episodes that may have skipped a sample while a firing ran.
   std::vector<std::pair<program::Key, program::RuleId>> settled_episodes_;
   /// The next slot of ShardState::episodes that this term has not looked at.

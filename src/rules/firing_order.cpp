@@ -37,7 +37,7 @@ FiringOrder::Family* FiringOrder::find_family(Families& families, const state::F
 void FiringOrder::inherit_firings() {
   std::vector<const state::Firing*> firings;
   context_.state.firings.visit_all([&](const state::Firing& firing) {
-    if (firing.episode && !firing.episode->is_handed_over()) {
+    if (firing.episode && !firing.episode->is_handed_over() && !firing.is_result_unknown()) {
       firings.push_back(&firing);
     }
   });
@@ -63,6 +63,7 @@ void FiringOrder::inherit_firings() {
                .event_time = event_time,
                .is_episode_open = episode != nullptr && episode->started_at <= link.started_at,
                .is_shadow = firing->lineage.is_shadow(),
+               .root_criticality = info.criticality,
                .members = {firing->id}});
     SensorFiring root{*firing,
                       event_time,
@@ -73,6 +74,7 @@ void FiringOrder::inherit_firings() {
     if (!firing->is_sensor_root() || coordinator_.find_transaction(firing->id) != nullptr) {
       family.started_at = context_.node.now.monotonic;
     } else if (context_.state.unordered_firings.contains(firing->id)) {
+      family.demand.is_unordered = true;
       start_root(family, std::move(root));
     } else {
       queue_root(families, std::move(root), std::nullopt);
@@ -87,6 +89,7 @@ void FiringOrder::submit_firing(SensorFiring root, std::optional<Error> error) {
                       .link_time = firing.episode->started_at,
                       .event_time = root.event_time,
                       .is_shadow = firing.lineage.is_shadow(),
+                      .root_criticality = root.criticality,
                       .members = {firing.id}});
   queue_root(families, std::move(root), std::move(error));
 }
@@ -160,7 +163,7 @@ void FiringOrder::end_waiter(Family& family, Status status, Error error) {
   SensorFiring& root = family.waiter->root;
   if (root.firing.id.get_home() != context_.get_site()) {
     // Only its home can record its outcome.
-    family.demand.is_superseded = true;
+    family.demand.merge({.is_superseded = true});
     start_waiter(family);
   } else if (root.firing.contingency) {
     state::Firing contingency = root.firing.take_contingency();
@@ -218,6 +221,9 @@ void FiringOrder::on_firing_logged(const state::Firing& firing) {
 }
 
 void FiringOrder::on_firing_ended(const state::Firing& firing) {
+  if (firing.is_result_unknown()) {
+    return;
+  }
   const auto sensor = sensors_.find(firing.episode->key);
   Families& families = sensor->second;
   Family* family = find_family(families, firing);
@@ -241,20 +247,33 @@ bool FiringOrder::is_unreachable(const Family& family) const {
 
 // While its condition holds, no later sample contradicts a family. Without this, a rule that fires
 // on every sample would abort each slower firing, including its own.
-bool FiringOrder::is_protected(const Family& family, const Family& later) const {
-  if (!family.is_episode_open || family.demand.is_superseded) {
-    return false;
-  }
-  Criticality criticality = family.waiter ? family.waiter->root.criticality : 0;
-  for (const TransactionId& id : family.members) {
-    if (const state::Firing* firing = context_.state.firings.find(id)) {
-      criticality = std::max(criticality, firing->decode_info().criticality);
-    }
+std::optional<state::Demand> FiringOrder::make_supersession(const Family& family,
+                                                            const Family& later) {
+  state::Demand demand{.is_superseded = true};
+  if (!family.is_episode_open) {
+    return demand;
   }
   const Waiter& waiter = *later.waiter;
-  return criticality > waiter.root.criticality ||
-         (criticality == waiter.root.criticality && waiter.root.is_repeat &&
-          (family.rule != later.rule || family.started_at > waiter.queued_at));
+  demand.max_superseded_criticality = waiter.root.criticality;
+  if (waiter.root.is_repeat &&
+      (family.rule != later.rule || family.started_at > waiter.queued_at)) {
+    if (waiter.root.criticality == 0) {
+      return std::nullopt;
+    }
+    --demand.max_superseded_criticality;
+  }
+  return demand;
+}
+
+bool FiringOrder::is_protected(const Family& family, const Family& later) const {
+  Criticality criticality = 0;
+  for (const TransactionId& id : family.members) {
+    const state::Firing* firing = context_.state.firings.find(id);
+    criticality = std::max(criticality, firing != nullptr ? handoffs_.get_criticality(*firing)
+                                                          : family.root_criticality);
+  }
+  const std::optional<state::Demand> demand = make_supersession(family, later);
+  return !family.demand.supersedes(criticality) && !(demand && demand->supersedes(criticality));
 }
 
 void FiringOrder::advance_waiter(std::span<Family> earlier, Family& family) {
@@ -284,12 +303,13 @@ void FiringOrder::advance_waiter(std::span<Family> earlier, Family& family) {
   }
   for (Family& other : earlier) {
     if (other.precedes(family) && !is_protected(other, family)) {
-      impose_demand(other, {.is_superseded = true});
+      impose_demand(other, make_supersession(other, family).value_or(state::Demand()));
     }
   }
   if (is_timed_out) {
     context_.node.metrics.increment(site::Counter::kUnorderedFirings);
     context_.log.append_record(state::UnorderedRecord{family.waiter->root.firing.id});
+    family.demand.is_unordered = true;
     start_waiter(family);
   }
 }

@@ -64,6 +64,8 @@ class FiringOrder {
     MonotonicTime started_at = MonotonicTime::max();
     bool is_episode_open = true;
     bool is_shadow = false;
+    /// The root's, which is not in the replicated state until its record is applied.
+    Criticality root_criticality = 0;
     state::Demand demand;
     /// Those without a logged outcome.
     absl::InlinedVector<TransactionId, 4> members;
@@ -89,6 +91,9 @@ class FiringOrder {
   void impose_demand(Family& family, state::Demand demand);
   void advance_waiter(std::span<Family> earlier, Family& family);
   [[nodiscard]] bool is_unreachable(const Family& family) const;
+  /// The demand with which `later` aborts `family`, or nullopt if it may abort none of it.
+  [[nodiscard]] static std::optional<state::Demand> make_supersession(const Family& family,
+                                                                      const Family& later);
   [[nodiscard]] bool is_protected(const Family& family, const Family& later) const;
 
   site::LeaderContext& context_;

@@ -11,18 +11,21 @@ namespace firmdb::rules {
 class HandedFamilies {
  public:
   struct Family {
-    /// Those without an outcome.
+    /// Those without an outcome, unless that is overdue.
     absl::InlinedVector<TransactionId, 2> members;
     state::Demand demand;
-    state::FiringResult result = state::FiringResult::kNoWrite;
   };
 
   /// Replaces the source's link in `firing` by the one that its descendants here share.
   static void relink_firing(state::Firing& firing) {
-    firing.episode = {encode_bytes(firing.id), firing.episode->rule, {}, state::kHandoffPosition};
-  }
-  static TransactionId get_root_id(const state::Firing& member) {
-    return *decode_bytes<TransactionId>(member.episode->key);
+    state::EpisodeLink& link = *firing.episode;
+    if (link.is_counted() && link.is_root()) {
+      link.key = encode_bytes(firing.id);
+      link.extension.is_handed_over = true;
+      link.extension.is_result_unknown = false;
+    } else {
+      link = {encode_bytes(firing.id), link.rule, {}, state::kHandoffPosition};
+    }
   }
 
   Family* find_family(const TransactionId& root_id) {
@@ -31,25 +34,18 @@ class HandedFamilies {
   }
 
   Family& add_member(const state::Firing& member) {
-    const TransactionId root_id = get_root_id(member);
-    const auto [entry, is_new] = families_.try_emplace(root_id);
-    if (is_new && member.id != root_id) {
-      // The members that ended in an earlier term may have written.
-      entry->second.result = state::FiringResult::kWritten;
-    }
-    entry->second.members.push_back(member.id);
-    return entry->second;
+    Family& family = families_[member.episode->get_handed_id()];
+    family.members.push_back(member.id);
+    return family;
   }
 
-  /// Returns the family's result if `member` was its last.
-  std::optional<state::FiringResult> remove_member(const state::Firing& member,
-                                                   state::FiringResult result) {
-    const auto entry = families_.find(get_root_id(member));
+  void remove_member(const state::Firing& member) {
+    const auto entry = families_.find(member.episode->get_handed_id());
     Family& family = entry->second;
-    family.result = std::max(family.result, result);
     family.members.erase(std::ranges::find(family.members, member.id));
-    return family.members.empty() ? std::optional(families_.extract(entry).mapped().result)
-                                  : std::nullopt;
+    if (family.members.empty()) {
+      families_.erase(entry);
+    }
   }
 
  private:

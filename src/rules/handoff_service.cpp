@@ -7,19 +7,34 @@ namespace {
 
 constexpr Duration kResendInterval = std::chrono::milliseconds(100);
 constexpr Duration kMinResendInterval = std::chrono::milliseconds(10);
+/// A source that lacks a result asks for it sooner.
+constexpr Duration kResultResendInterval = std::chrono::seconds(1);
 
 }  // namespace
 
 HandoffService::HandoffService(site::LeaderContext& context, txn::Coordinator& coordinator)
     : context_(context), coordinator_(coordinator) {
   context_.state.firings.visit_all([&](const state::Firing& firing) {
-    if (firing.episode && firing.episode->is_handed_over()) {
+    const bool is_unknown = firing.is_result_unknown();
+    if (firing.episode && firing.episode->is_handed_over() && !is_unknown) {
       incoming_.add_member(firing);
     }
-    if (firing.id.get_home() != context_.get_site() && !firing.is_sensor_root()) {
+    if (firing.id.get_home() != context_.get_site() && (!firing.is_sensor_root() || is_unknown)) {
       dispatch_firing(firing, {});
     }
   });
+  context_.state.handed_families.visit_all([&](const state::HandedFamily& family) {
+    if (family.has_ended()) {
+      result_resends_.add_timer(context_.node.now.monotonic + kResultResendInterval,
+                                state::HandedFamilyMap::get_key(family));
+    }
+  });
+}
+
+Criticality HandoffService::get_criticality(const state::Firing& firing) const {
+  const auto entry = outgoing_.find(firing.id);
+  return std::max(firing.decode_info().criticality,
+                  entry != outgoing_.end() ? entry->second.criticality : Criticality{0});
 }
 
 void HandoffService::dispatch_firing(const state::Firing& firing, state::Demand demand) {
@@ -50,17 +65,48 @@ void HandoffService::on_firing_logged(const state::Firing& firing) {
   dispatch_firing(firing, firing.episode ? incoming_.add_member(firing).demand : state::Demand());
 }
 
-void HandoffService::on_firing_ended(const state::Firing& firing, state::FiringResult result) {
-  if (const auto family_result = incoming_.remove_member(firing, result)) {
-    const TransactionId root_id = HandedFamilies::get_root_id(firing);
-    context_.send_completion(txn::get_firing_source(root_id),
-                             site::HandoffLogged{root_id, family_result, context_.log.get_clock()});
+void HandoffService::on_firing_ended(const state::Firing& firing) {
+  if (!firing.is_result_unknown()) {
+    incoming_.remove_member(firing);
+  }
+  if (const TransactionId id = firing.episode->get_handed_id();
+      incoming_.find_family(id) == nullptr) {
+    publish_result(id);
   }
 }
 
-void HandoffService::on_handoff_discarded(const TransactionId& id) {
-  context_.send_completion(txn::get_firing_source(id),
-                           site::HandoffLogged{id, state::FiringResult::kFailed});
+void HandoffService::on_handoff_discarded(const TransactionId& id) { publish_result(id); }
+
+void HandoffService::publish_result(const TransactionId& id) {
+  send_result(id);
+  if (const state::HandedFamily* family = context_.state.handed_families.find(id);
+      family != nullptr && family->has_ended()) {
+    result_resends_.add_timer(context_.node.now.monotonic + kResultResendInterval, id);
+  }
+}
+
+void HandoffService::send_result(const TransactionId& id) {
+  // Without a HandedFamily, the source needs no result, or the firing precedes data format 4 and
+  // may have written.
+  site::HandoffLogged message{id, state::FiringResult::kWritten, context_.log.get_clock()};
+  const state::HandedFamily* family = context_.state.handed_families.find(id);
+  if (family != nullptr && !family->has_ended()) {
+    message = {.id = id, .is_result_unknown = true};
+  } else if (family != nullptr) {
+    message.result = family->get_result();
+    message.sequence = family->sequence;
+    if (family->is_root) {
+      message.progress = family->progress;
+    }
+  }
+  context_.send_completion(txn::get_firing_source(id), std::move(message));
+}
+
+void HandoffService::handle_release(SiteId sender, const site::HandoffRelease& message) {
+  const state::HandedFamily* family = context_.state.handed_families.find(message.id);
+  if (family != nullptr && family->has_ended() && txn::get_firing_source(message.id) == sender) {
+    context_.log.append_record(state::HandoffReleaseRecord{message.id});
+  }
 }
 
 site::Handoff HandoffService::make_handoff(const state::Firing& firing) const {
@@ -124,12 +170,19 @@ void HandoffService::handle_handoff(SiteId source, site::Handoff& message) {
     confirm_handoff(source, id, message.demand);
     return;
   }
+  const bool is_unordered = message.demand.is_unordered && firing.is_sensor_root();
   if (firing.episode) {
     HandedFamilies::relink_firing(message.firing);
   }
   context_.node.metrics.increment(site::Counter::kHandoffs);
   context_.log.observe_timestamp(message.clock);
-  context_.log.append_record(state::HandoffRecord{source, std::move(message.firing)});
+  {
+    const site::LogWriter::AtomicGroup group(context_.log);
+    context_.log.append_record(state::HandoffRecord{source, std::move(message.firing)});
+    if (is_unordered) {
+      context_.log.append_record(state::UnorderedRecord{id});
+    }
+  }
   context_.log.run_after(
       {.entry_count = context_.log.get_appended_entry_count()},
       [this, source, id, demand = message.demand] { confirm_handoff(source, id, demand); });
@@ -138,9 +191,7 @@ void HandoffService::handle_handoff(SiteId source, site::Handoff& message) {
 void HandoffService::confirm_handoff(SiteId source, const TransactionId& id, state::Demand demand) {
   HandedFamilies::Family* family = incoming_.find_family(id);
   if (family == nullptr) {
-    // The result of an ended family is not kept, and a write must not be repeated.
-    context_.send_completion(
-        source, site::HandoffLogged{id, state::FiringResult::kWritten, context_.log.get_clock()});
+    send_result(id);
     return;
   }
   if (family->demand.merge(demand)) {
@@ -148,24 +199,61 @@ void HandoffService::confirm_handoff(SiteId source, const TransactionId& id, sta
       impose_demand(member, family->demand);
     }
   }
-  context_.send_completion(source, site::HandoffLogged{id});
+  site::HandoffLogged message{id};
+  for (const TransactionId& member : family->members) {
+    message.criticality =
+        std::max(message.criticality, get_criticality(*context_.state.firings.find(member)));
+  }
+  context_.send_completion(source, std::move(message));
 }
 
 void HandoffService::handle_logged(SiteId sender, const site::HandoffLogged& message) {
-  const auto entry = outgoing_.find(message.id);
-  if (message.id.get_home() != sender || entry == outgoing_.end()) {
+  if (message.id.get_home() != sender) {
     return;
   }
-  if (!message.result && context_.state.firings.find(message.id)->episode) {
-    entry->second.stage = Stage::kConfirmed;
-    return;
+  if (const auto entry = outgoing_.find(message.id); entry != outgoing_.end()) {
+    const state::Firing& firing = *context_.state.firings.find(message.id);
+    if (!message.result && firing.episode) {
+      entry->second.stage = Stage::kConfirmed;
+      entry->second.criticality = message.criticality;
+      if (message.is_result_unknown) {
+        mark_unknown(firing);
+      }
+      return;
+    }
+    log_result(message);
+    outgoing_.erase(entry);
   }
+  if (message.sequence) {
+    context_.log.run_after(
+        {.entry_count = context_.log.get_appended_entry_count()},
+        [this, id = message.id, sequence = *message.sequence] { release_result(id, sequence); });
+  }
+}
+
+void HandoffService::log_result(const site::HandoffLogged& message) {
   context_.log.observe_timestamp(message.clock);
-  if (message.result && message.result != state::FiringResult::kWritten) {
+  if (message.progress) {
+    context_.log.append_record(state::HandoffProgressRecord{message.id, *message.progress});
+  } else if (message.result && message.result != state::FiringResult::kWritten) {
     context_.log.append_record(state::HandoffResultRecord{message.id, *message.result});
   }
   context_.log.append_record(state::HandoffDoneRecord{message.id});
-  outgoing_.erase(entry);
+}
+
+// A former leader may lack the firing because it has never applied it.
+void HandoffService::release_result(const TransactionId& id, std::uint64_t sequence) {
+  const auto channel = context_.state.handoff_channels.find(id.get_home());
+  if (channel != context_.state.handoff_channels.end() && sequence < channel->second.sent_count &&
+      context_.state.firings.find(id) == nullptr) {
+    context_.send_completion(id.get_home(), site::HandoffRelease{id});
+  }
+}
+
+void HandoffService::mark_unknown(const state::Firing& firing) {
+  if (firing.episode && !firing.is_result_unknown()) {
+    context_.log.append_record(state::HandoffUnknownRecord{firing.id});
+  }
 }
 
 void HandoffService::handle_timer(const TransactionId& id) {
@@ -185,9 +273,8 @@ void HandoffService::handle_timer(const TransactionId& id) {
       firing.decode_info().deadline + firing.lineage.step_offset + kAnswerGrace) {
     // The router notices a cut in only this direction later.
     context_.router.relay_message(id.get_home(), make_handoff(firing));
-  } else if (firing.episode && stage == Stage::kUnanswered) {
-    // Its episode and its sensor stop waiting for it.
-    context_.log.append_record(state::HandoffResultRecord{id, state::FiringResult::kWritten});
+  } else if (stage == Stage::kUnanswered) {
+    mark_unknown(firing);
   }
   start_handoff(firing);
 }
@@ -195,7 +282,12 @@ void HandoffService::handle_timer(const TransactionId& id) {
 MonotonicTime HandoffService::poll() {
   resends_.run_due_timers(context_.node.now.monotonic,
                           [&](const TransactionId& id) { handle_timer(id); });
-  return resends_.get_next_time();
+  result_resends_.run_due_timers(context_.node.now.monotonic, [&](const TransactionId& id) {
+    if (context_.state.handed_families.find(id) != nullptr) {
+      publish_result(id);
+    }
+  });
+  return std::min(resends_.get_next_time(), result_resends_.get_next_time());
 }
 
 }  // namespace firmdb::rules

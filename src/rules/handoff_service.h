@@ -16,14 +16,17 @@ class HandoffService {
   void dispatch_firing(const state::Firing& firing, state::Demand demand);
   /// Passes `demand` to the home of a firing that has started.
   void impose_demand(const TransactionId& id, state::Demand demand);
+  /// The highest criticality of a logged firing and of the descendants that its home has reported.
+  [[nodiscard]] Criticality get_criticality(const state::Firing& firing) const;
   /// For the firings without an EpisodeLink to a sensor of this site.
   void on_firing_logged(const state::Firing& firing);
-  void on_firing_ended(const state::Firing& firing, state::FiringResult result);
+  void on_firing_ended(const state::Firing& firing);
   void on_handoff_discarded(const TransactionId& id);
 
   void resend_to_site(SiteId site);
   void handle_handoff(SiteId source, site::Handoff& message);
   void handle_logged(SiteId sender, const site::HandoffLogged& message);
+  void handle_release(SiteId sender, const site::HandoffRelease& message);
   /// Returns when to call it again.
   MonotonicTime poll();
 
@@ -34,6 +37,8 @@ class HandoffService {
   struct Outgoing {
     state::Demand demand;
     Stage stage = Stage::kUnanswered;
+    /// HandoffLogged::criticality.
+    Criticality criticality = 0;
   };
 
   [[nodiscard]] site::Handoff make_handoff(const state::Firing& firing) const;
@@ -41,12 +46,20 @@ class HandoffService {
   void start_handoff(const state::Firing& firing);
   void handle_timer(const TransactionId& id);
   void confirm_handoff(SiteId source, const TransactionId& id, state::Demand demand);
+  /// Reports on a firing that was handed to this site, and of which no member is running.
+  void send_result(const TransactionId& id);
+  /// Sends the result until its source has logged it.
+  void publish_result(const TransactionId& id);
+  void mark_unknown(const state::Firing& firing);
+  void log_result(const site::HandoffLogged& message);
+  void release_result(const TransactionId& id, std::uint64_t sequence);
 
   site::LeaderContext& context_;
   txn::Coordinator& coordinator_;
   absl::flat_hash_map<TransactionId, Outgoing> outgoing_;
   HandedFamilies incoming_;
   sched::TimerQueue<TransactionId> resends_;
+  sched::TimerQueue<TransactionId> result_resends_;
 };
 
 }  // namespace firmdb::rules

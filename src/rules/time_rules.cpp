@@ -76,7 +76,9 @@ void TimeRules::watch_stored_readings() {
       range.begin = key;
       return false;
     }
-    if (!row.row.empty()) {
+    if (!row.row.empty() && program::is_missing_sample(table, row.get_latest_row())) {
+      expiries_.add_timer(context_.node.now.monotonic, {key, row.expires_at});
+    } else if (!row.row.empty()) {
       watch_reading(table, key, row.expires_at);
     }
     return true;

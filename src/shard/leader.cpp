@@ -159,6 +159,7 @@ void Leader::handle_site_message(SiteId sender, site::Message& message) {
           [&](site::Handoff& body) { handoffs_.handle_handoff(sender, body); },
           [](site::Relayed&) { /* The router has unwrapped the only valid layer. */ },
           [&](site::HandoffLogged& body) { handoffs_.handle_logged(sender, body); },
+          [&](site::HandoffRelease& body) { handoffs_.handle_release(sender, body); },
           [&](site::ArmingRequest& body) { arming_.handle_request(sender, body); },
           [&](state::ArmingPage& body) { arming_.handle_page(sender, body); },
           [&](site::CatalogRequest& body) { catalog_service_.handle_request(sender, body); },
@@ -183,9 +184,9 @@ void Leader::on_firing_logged(const state::Firing& firing) {
   }
 }
 
-void Leader::on_firing_ended(const state::Firing& firing, state::FiringResult result) {
+void Leader::on_firing_ended(const state::Firing& firing) {
   if (firing.episode->is_handed_over()) {
-    handoffs_.on_firing_ended(firing, result);
+    handoffs_.on_firing_ended(firing);
   } else {
     order_.on_firing_ended(firing);
     episodes_.on_firing_ended(firing);

@@ -94,7 +94,7 @@ class Leader final : public state::StateObserver {
   void on_handoff_discarded(const TransactionId& id) override {
     handoffs_.on_handoff_discarded(id);
   }
-  void on_firing_ended(const state::Firing& firing, state::FiringResult result) override;
+  void on_firing_ended(const state::Firing& firing) override;
   void prefetch_outcome(const state::Firing& firing) const override {
     coordinator_.prefetch_transaction(firing.id);
     order_.prefetch_family(firing);

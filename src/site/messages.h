@@ -239,6 +239,19 @@ struct HandoffLogged {
   std::optional<state::FiringResult> result;
   /// With `result`: at or above their commit timestamps.
   Timestamp clock{};
+  /// With the `result` of an episode's root: state::HandedFamily::progress.
+  std::optional<state::Episode> progress;
+  /// The firing's handoff sequence, if `result` is kept until a HandoffRelease.
+  std::optional<std::uint64_t> sequence;
+  /// Without `result`: the highest criticality of those without an outcome.
+  Criticality criticality = 0;
+  /// Without `result`: all of those are at other sites, and overdue.
+  bool is_result_unknown = false;
+};
+
+/// The source of firing `id` has logged its result.
+struct HandoffRelease {
+  TransactionId id;
 };
 
 /// Answered by the state::CatalogChunk that follows `end`.
@@ -267,7 +280,7 @@ struct ArmingRequest {
 using Message = std::variant<Heartbeat, Read, ReadReply, AwaitReading, Prepare, YesVote, Rejection,
                              Validate, Validated, Resolve, Resolved, Inquire, Unlock, BallotMessage,
                              Recover, Handoff, HandoffLogged, CatalogRequest, state::CatalogChunk,
-                             Relayed, ArmingRequest, state::ArmingPage>;
+                             Relayed, ArmingRequest, state::ArmingPage, HandoffRelease>;
 
 struct Envelope {
   Channel channel = Channel::kSite;

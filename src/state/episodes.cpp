@@ -5,9 +5,27 @@
 namespace firmdb::state {
 namespace {
 
-Episode* find_linked_episode(RowEpisodes& row, const EpisodeLink& link) {
-  Episode* episode = row.find_episode(link.rule);
-  return episode != nullptr && episode->started_at == link.started_at ? episode : nullptr;
+void insert_position(Positions& positions, std::int32_t position) {
+  if (!has_position(positions, position)) {
+    positions.push_back(position);
+  }
+}
+
+/// A root that writes or fires a new child replaces the failed children that it knew of.
+void forget_failures(Episode& episode, const EpisodeLink& root) {
+  episode.needs_retry = false;
+  std::erase_if(episode.retry.failed_positions, [&](std::int32_t position) {
+    return !has_position(root.extension.retry.unknown_positions, position);
+  });
+}
+
+void remove_member(Episode& episode, const EpisodeLink& link) {
+  Positions& unknown = episode.retry.unknown_positions;
+  if (!link.extension.is_result_unknown) {
+    --episode.unsettled_count;
+  } else if (const auto found = std::ranges::find(unknown, link.position); found != unknown.end()) {
+    unknown.erase(found);
+  }
 }
 
 }  // namespace
@@ -31,28 +49,126 @@ void RowEpisodes::apply_record(const EpisodeRecord& record) {
   }
   episode->last_fired_at = *record.fired_at;
   episode->unsettled_count = episode->is_pending() ? 0 : 1;
-}
-
-void RowEpisodes::add_member(const EpisodeLink& link, bool is_child_of_root) {
-  if (Episode* episode = find_linked_episode(*this, link)) {
-    ++episode->unsettled_count;
-    episode->needs_retry = episode->needs_retry && !is_child_of_root;
+  if (!episode->may_have_written()) {
+    episode->retry = {};
   }
 }
 
-void RowEpisodes::settle_member(const Firing& firing, FiringResult result) {
+FiringResult HandedFamily::get_result() const {
+  if (!progress.committed_positions.empty()) {
+    return FiringResult::kWritten;
+  }
+  return progress.retry.failed_positions.empty() ? FiringResult::kNoWrite : FiringResult::kFailed;
+}
+
+Episode* MemberCounter::find_progress(const Firing& firing) {
+  if (!firing.episode) {
+    return nullptr;
+  }
   const EpisodeLink& link = *firing.episode;
-  Episode* episode = find_linked_episode(*this, link);
+  if (link.is_handed_over()) {
+    HandedFamily* family = families_.find_for_update(link.get_handed_id());
+    return family != nullptr ? &family->progress : nullptr;
+  }
+  RowEpisodes* row = link.is_counted() ? episodes_.find_for_update(link.key) : nullptr;
+  Episode* episode = row != nullptr ? row->find_episode(link.rule) : nullptr;
+  return episode != nullptr && episode->started_at == link.started_at ? episode : nullptr;
+}
+
+void MemberCounter::prepare_outcome(const Firing& firing) {
+  const std::optional<EpisodeLink>& link = firing.episode;
+  if (!link || !link->is_handed_over() || link->get_handed_id() != firing.id) {
+    return;
+  }
+  // The source has the members that were unknown when the root fired.
+  families_.find_or_insert(firing.id) = {
+      firing.handoff_sequence,
+      link->is_root(),
+      {.unsettled_count = 1,
+       .committed_positions = link->committed_positions,
+       .retry = {.failed_positions = link->extension.retry.failed_positions,
+                 .plan = link->extension.retry.plan}}};
+}
+
+void MemberCounter::add_child(const Firing& parent, Firing& child) {
+  Bytes plan = child.episode ? std::exchange(child.episode->extension.retry.plan, {}) : Bytes();
+  Episode* episode = find_progress(child);
   if (episode == nullptr) {
     return;
   }
-  --episode->unsettled_count;
-  if (result == FiringResult::kFailed && firing.decode_info().depth == 1) {
-    episode->needs_retry = true;
-  } else if (result == FiringResult::kWritten &&
-             std::ranges::count(episode->committed_positions, link.position) == 0) {
-    episode->committed_positions.push_back(link.position);
-    episode->needs_retry = episode->needs_retry && link.position != kRootPosition;
+  ++episode->unsettled_count;
+  if (!parent.episode || !parent.episode->is_root()) {
+    return;
+  }
+  if (!plan.empty()) {
+    episode->retry.plan = std::move(plan);
+  }
+  episode->needs_retry = false;
+  if (std::erase(episode->retry.failed_positions, child.episode->position) == 0) {
+    forget_failures(*episode, *parent.episode);
+  }
+}
+
+void MemberCounter::record_uncounted_write(const Firing& firing) {
+  const std::optional<EpisodeLink>& link = firing.episode;
+  if (!link || link->rule != 0 || link->is_handed_over()) {
+    return;
+  }
+  RowEpisodes* row = episodes_.find_for_update(link->key);
+  Episode* episode = row != nullptr ? row->find_episode(firing.lineage.root_rule) : nullptr;
+  if (episode != nullptr && episode->started_at <= link->started_at) {
+    insert_position(episode->committed_positions, kRootPosition);
+    forget_failures(*episode, *link);
+  }
+}
+
+void MemberCounter::settle_member(const Firing& firing, FiringResult result) {
+  if (result == FiringResult::kWritten) {
+    record_uncounted_write(firing);
+  }
+  Episode* episode = find_progress(firing);
+  if (episode == nullptr) {
+    return;
+  }
+  const EpisodeLink& link = *firing.episode;
+  remove_member(*episode, link);
+  if (result == FiringResult::kFailed && !link.is_root()) {
+    insert_position(episode->retry.failed_positions, link.position);
+  } else if (result == FiringResult::kWritten) {
+    insert_position(episode->committed_positions, link.position);
+    if (link.is_root()) {
+      forget_failures(*episode, link);
+    }
+  }
+}
+
+void MemberCounter::settle_root(const Firing& root, const Episode& progress) {
+  Episode* episode = find_progress(root);
+  if (episode == nullptr) {
+    return;
+  }
+  const EpisodeLink& link = *root.episode;
+  remove_member(*episode, link);
+  const bool has_fired = progress.committed_positions != link.committed_positions ||
+                         progress.retry.failed_positions != link.extension.retry.failed_positions;
+  const bool needs_retry = episode->needs_retry && !has_fired;
+  // What remains are the results that have arrived since the root fired.
+  forget_failures(*episode, link);
+  episode->needs_retry = needs_retry;
+  for (const std::int32_t position : progress.retry.failed_positions) {
+    insert_position(episode->retry.failed_positions, position);
+  }
+  for (const std::int32_t position : progress.committed_positions) {
+    insert_position(episode->committed_positions, position);
+  }
+  episode->retry.plan = progress.retry.plan;
+}
+
+void MemberCounter::mark_unknown(const Firing& firing) {
+  record_uncounted_write(firing);
+  if (Episode* episode = find_progress(firing)) {
+    --episode->unsettled_count;
+    episode->retry.unknown_positions.push_back(firing.episode->position);
   }
 }
 

@@ -1,9 +1,10 @@
-// The open episodes of one row.
+// The open episodes of each row, and what the transactions of their firings have done.
 #pragma once
 
 #include <vector>
 
 #include "state/records.h"
+#include "state/stable_map.h"
 
 namespace firmdb::state {
 
@@ -12,10 +13,50 @@ struct RowEpisodes {
 
   Episode* find_episode(std::uint32_t rule);
   void apply_record(const EpisodeRecord& record);
-  /// Counts a new descendant of the linked episode's root. An ended episode is ignored.
-  void add_member(const EpisodeLink& link, bool is_child_of_root);
-  /// Notes the result of the linked episode's root or of a descendant. An ended episode is ignored.
+};
+
+/// A firing with an EpisodeLink that another site has handed to this one, from its outcome until
+/// that site has logged the result.
+struct HandedFamily {
+  /// Firing::handoff_sequence.
+  std::uint64_t sequence = 0;
+  /// It has kRootPosition, so `progress` started as a copy of its episode.
+  bool is_root = false;
+  Episode progress;
+
+  [[nodiscard]] bool has_ended() const {
+    return progress.unsettled_count == 0 && progress.retry.unknown_positions.empty();
+  }
+  [[nodiscard]] FiringResult get_result() const;
+};
+
+using EpisodeMap = StableMap<program::Key, RowEpisodes, ByteView>;
+using HandedFamilyMap = StableMap<TransactionId, HandedFamily>;
+
+/// Counts a firing with an EpisodeLink, a member, in its episode or its HandedFamily. It ignores
+/// any other firing, and one whose episode has ended.
+class MemberCounter {
+ public:
+  MemberCounter(EpisodeMap& episodes, HandedFamilyMap& families)
+      : episodes_(episodes), families_(families) {}
+
+  /// Call it before the other functions for a firing that ends at its home.
+  void prepare_outcome(const Firing& firing);
+  /// Takes the plan out of the link of `child`.
+  void add_child(const Firing& parent, Firing& child);
   void settle_member(const Firing& firing, FiringResult result);
+  /// Settles a root that had another home by the `progress` of its HandedFamily.
+  void settle_root(const Firing& root, const Episode& progress);
+  /// Call it before LinkExtension::is_result_unknown is set.
+  void mark_unknown(const Firing& firing);
+
+ private:
+  Episode* find_progress(const Firing& firing);
+  /// Remembers that a firing of another policy may have written, in case its rule is replaced.
+  void record_uncounted_write(const Firing& firing);
+
+  EpisodeMap& episodes_;
+  HandedFamilyMap& families_;
 };
 
 }  // namespace firmdb::state

@@ -23,8 +23,16 @@ struct Description {
 
 /// Stands for the transaction that the rule itself fires, among the positions of its children.
 inline constexpr std::int32_t kRootPosition = -1;
-/// Marks a firing that another site handed to this one, and its descendants.
+/// Marks a firing that another site handed to this one, and its descendants, if only their
+/// combined result matters.
 inline constexpr std::int32_t kHandoffPosition = -2;
+
+/// Each names a child of an episode's root together with its descendants, in all of its retries.
+using Positions = std::vector<std::int32_t>;
+
+inline bool has_position(const Positions& positions, std::int32_t position) {
+  return std::ranges::count(positions, position) > 0;
+}
 
 /// How a firing ended. For one with another home, this covers its descendants.
 enum class FiringResult : std::uint8_t { kNoWrite, kFailed, kWritten, kMaxValue = kWritten };
@@ -37,6 +45,18 @@ enum class EpisodeKind : std::uint8_t {
   kMaxValue = kPending,
 };
 
+/// What a retry needs to know besides the positions that have written.
+struct RetryState {
+  /// Those at which a transaction has failed since the position was last fired.
+  Positions failed_positions;
+  /// One for each member at another site whose result is overdue. It may have written.
+  Positions unknown_positions;
+  /// An encoded txn::RetryPlan, or empty.
+  Bytes plan;
+
+  bool operator==(const RetryState&) const = default;
+};
+
 /// The time during which a rule's condition holds for one row.
 struct Episode {
   std::uint32_t rule = 0;
@@ -44,19 +64,38 @@ struct Episode {
   WallTime last_fired_at;
   /// The rest is for the until_committed policy. The root and its descendants without an outcome.
   std::uint32_t unsettled_count = 0;
-  /// A child has failed, and no root has written or triggered since.
+  /// Only in data of format 2 or 3: a child has failed at an unknown position.
   bool needs_retry = false;
   /// The root if it has committed a write, and each child that has or whose descendant has.
-  std::vector<std::int32_t> committed_positions;
+  Positions committed_positions;
   EpisodeKind kind = EpisodeKind::kLive;
+  RetryState retry;
 
   [[nodiscard]] bool is_pending() const { return kind == EpisodeKind::kPending; }
-  [[nodiscard]] bool is_satisfied() const { return !needs_retry && !committed_positions.empty(); }
+  [[nodiscard]] bool may_have_written() const {
+    return !committed_positions.empty() || !retry.unknown_positions.empty();
+  }
+  /// Whether a further firing would find nothing to retry, or might repeat the root's writes.
+  [[nodiscard]] bool is_satisfied() const;
+};
+
+/// The fields of an EpisodeLink that data of format 3 lacks.
+struct LinkExtension {
+  /// A root has its episode's. A root's first child brings the episode its new `plan`.
+  RetryState retry;
+  /// For a root: the id of its action's contingency, which may be its own.
+  std::optional<TransactionId> contingency_id;
+  /// Its root was handed to this site, and keeps the positions of its children.
+  bool is_handed_over = false;
+  /// It has a HandoffUnknownRecord, so that nothing waits for it.
+  bool is_result_unknown = false;
+
+  bool operator==(const LinkExtension&) const = default;
 };
 
 /// Ties a sensor's firing and its descendants, a family, to that sensor.
 struct EpisodeLink {
-  /// The sensor's key. With kHandoffPosition, the encoded id of the firing that was handed over.
+  /// The sensor's key. With is_handed_over(), the encoded id of the firing that was handed over.
   program::Key key;
   /// 0 unless the policy is until_committed.
   std::uint32_t rule = 0;
@@ -66,14 +105,28 @@ struct EpisodeLink {
   /// For a descendant: the position of its ancestor among the root's children.
   std::int32_t position = kRootPosition;
   /// For a root: Episode::committed_positions, which it must not repeat.
-  std::vector<std::int32_t> committed_positions;
+  Positions committed_positions;
+  LinkExtension extension;
 
   [[nodiscard]] bool has_committed(std::int32_t member) const {
-    return std::ranges::count(committed_positions, member) > 0;
+    return has_position(committed_positions, member);
   }
-  [[nodiscard]] bool is_handed_over() const { return position == kHandoffPosition; }
+  /// For a root: no earlier firing of its episode may have written.
+  [[nodiscard]] bool is_first_run() const {
+    return committed_positions.empty() && extension.retry.unknown_positions.empty();
+  }
+  [[nodiscard]] bool is_root() const { return position == kRootPosition; }
+  [[nodiscard]] bool is_handed_over() const {
+    return position == kHandoffPosition || extension.is_handed_over;
+  }
+  /// Requires is_handed_over().
+  [[nodiscard]] TransactionId get_handed_id() const { return *decode_bytes<TransactionId>(key); }
   /// Whether an Episode of this site counts the firing.
   [[nodiscard]] bool is_counted() const { return rule != 0 && !is_handed_over(); }
+
+  /// The first byte is 0 for nullopt, 1 for a link without its extension, and otherwise 2.
+  friend void encode_to(ByteWriter& writer, const std::optional<EpisodeLink>& link);
+  friend void decode_from(ByteReader& reader, std::optional<EpisodeLink>& link);
 };
 
 /// What the firings of a sensor's later samples demand of an earlier one. Not replicated.
@@ -82,15 +135,18 @@ struct Demand {
   Criticality criticality = 0;
   /// It aborts, unless it has proposed commit.
   bool is_superseded = false;
+  /// With `is_superseded`: more critical members continue.
+  Criticality max_superseded_criticality = kMaxCriticality;
+  /// Its root starts although an earlier firing has no outcome.
+  bool is_unordered = false;
 
   bool operator==(const Demand&) const = default;
 
-  /// Returns whether that changed anything.
-  bool merge(const Demand& other) {
-    const Demand merged{std::max(criticality, other.criticality),
-                        is_superseded || other.is_superseded};
-    return std::exchange(*this, merged) != merged;
+  [[nodiscard]] bool supersedes(Criticality member_criticality) const {
+    return is_superseded && member_criticality <= max_superseded_criticality;
   }
+  /// Returns whether that changed anything.
+  bool merge(const Demand& other);
 };
 
 struct Contingency {
@@ -115,12 +171,13 @@ struct Lineage {
   /// An encoded program::FiringOptions, or empty for the default.
   Bytes options;
 
-  [[nodiscard]] program::FiringOptions decode_options() const {
-    return decode_bytes<program::FiringOptions>(options).value_or(program::FiringOptions());
+  /// Without a reading, `data_deadline` is the maximum less the margins for the clocks.
+  [[nodiscard]] bool has_data_deadline() const {
+    return data_deadline.time_since_epoch() < Duration::max() / 2;
   }
-  void set_options(const program::FiringOptions& value) {
-    options = value.is_shadow || value.hold_off ? encode_bytes(value) : Bytes();
-  }
+  [[nodiscard]] program::FiringOptions decode_options() const;
+  void set_options(const program::FiringOptions& value);
+  [[nodiscard]] Lineage copy_for_contingency() const;
   [[nodiscard]] bool is_shadow() const { return !options.empty() && decode_options().is_shadow; }
 };
 
@@ -143,15 +200,15 @@ struct Firing {
     FIRMDB_ASSERT(info.id == id);
     return info;
   }
-  /// Whether a rule on a reading table fired it, or the action whose contingency it is.
+  /// Whether a rule on a reading of this site fired it, or the action whose contingency it is.
   [[nodiscard]] bool is_sensor_root() const {
-    return episode && episode->position == kRootPosition;
+    return episode && episode->is_root() && !episode->is_handed_over();
+  }
+  [[nodiscard]] bool is_result_unknown() const {
+    return episode && episode->extension.is_result_unknown;
   }
   /// Requires `contingency`, and removes it.
-  Firing take_contingency() {
-    Contingency taken = *std::exchange(contingency, std::nullopt);
-    return {taken.id, std::move(taken.description), lineage, episode, std::nullopt, 0, sample};
-  }
+  Firing take_contingency();
   [[nodiscard]] Duration get_contingency_reserve() const {
     return contingency ? contingency->reserve : Duration();
   }

@@ -208,6 +208,24 @@ struct HandoffResultRecord {
   FiringResult result = FiringResult::kWritten;
 };
 
+/// The same for an episode's root, whose children have their own results.
+struct HandoffProgressRecord {
+  TransactionId id;
+  /// HandedFamily::progress.
+  Episode progress;
+};
+
+/// The result of firing `id`, which has another home, is overdue. Its sensor stops waiting for it,
+/// and its episode does not repeat it until the result arrives.
+struct HandoffUnknownRecord {
+  TransactionId id;
+};
+
+/// The source of firing `id` has logged its result, so its HandedFamily is dropped.
+struct HandoffReleaseRecord {
+  TransactionId id;
+};
+
 /// Refuses the ExpectedFiring `id` and its contingency, unless it has been handed over.
 struct RefusalRecord {
   TransactionId id;
@@ -320,6 +338,7 @@ using Record =
                  UnorderedRecord, OwnerRecord, CatalogChunk, StreamOriginRecord, EventPolicy,
                  RuleChangeBatch, CursorRecord, ArmingRecord, RefusalRecord, UnknownOutcomeRecord,
                  TimeGapRecord, IncarnationRecord, RunRecord, PeerPointRecord, RollbackRecord,
-                 ScriptRecord, RoleVersionRecord, RestoreRecord>;
+                 ScriptRecord, RoleVersionRecord, RestoreRecord, HandoffProgressRecord,
+                 HandoffUnknownRecord, HandoffReleaseRecord>;
 
 }  // namespace firmdb::state

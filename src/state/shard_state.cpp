@@ -53,7 +53,7 @@ class RecordApplier {
     state_.rows.expire_readings(state_.clock.ceiling);
     std::vector<TransactionId> dependent_ids;
     state_.firings.visit_all([&](const Firing& firing) {
-      if (firing.lineage.data_deadline != WallTime::max()) {
+      if (firing.lineage.has_data_deadline()) {
         dependent_ids.push_back(firing.id);
       }
     });
@@ -190,6 +190,8 @@ class RecordApplier {
       state_.expected_firings.erase(*expected);
     }
     if (is_refused) {
+      members_.prepare_outcome(record.firing);
+      members_.settle_member(record.firing, FiringResult::kFailed);
       observer_.on_handoff_discarded(record.firing.id);
     } else {
       add_firing(std::move(record.firing));
@@ -242,13 +244,39 @@ class RecordApplier {
     }
   }
 
+  void operator()(const HandoffProgressRecord& record) {
+    Firing* firing = state_.firings.find_for_update(record.id);
+    if (firing != nullptr && firing->episode) {
+      members_.settle_root(*firing, record.progress);
+      observer_.on_firing_ended(*firing);
+      firing->episode.reset();
+    }
+  }
+
+  void operator()(const HandoffUnknownRecord& record) {
+    Firing* firing = state_.firings.find_for_update(record.id);
+    if (firing != nullptr && firing->episode && !firing->is_result_unknown()) {
+      members_.mark_unknown(*firing);
+      observer_.on_firing_ended(*firing);
+      firing->episode->extension.is_result_unknown = true;
+    }
+  }
+
+  void operator()(const HandoffReleaseRecord& record) {
+    erase_key(state_.handed_families, record.id);
+  }
+
   void operator()(const HandoffDoneRecord& record) {
     (*this)(HandoffResultRecord{record.id});
     erase_key(state_.firings, record.id);
     state_.unordered_firings.erase(record.id);
   }
 
-  void operator()(const UnorderedRecord& record) { state_.unordered_firings.insert(record.id); }
+  void operator()(const UnorderedRecord& record) {
+    if (state_.firings.find(record.id) != nullptr) {
+      state_.unordered_firings.insert(record.id);
+    }
+  }
 
   void operator()(OwnerRecord& record) {
     if (record.role.empty()) {
@@ -373,12 +401,6 @@ class RecordApplier {
     }
   }
 
-  RowEpisodes* find_episodes(const Firing& firing) {
-    return firing.episode && firing.episode->is_counted()
-               ? state_.episodes.find_for_update(firing.episode->key)
-               : nullptr;
-  }
-
   void add_firing(Firing firing) { observer_.on_firing_logged(store_firing(std::move(firing))); }
 
   const Firing& store_firing(Firing firing) {
@@ -399,9 +421,12 @@ class RecordApplier {
     }
     Firing* firing = id.is_from_client() ? nullptr : state_.firings.find_for_update(id);
     FIRMDB_ASSERT(id.is_from_client() || firing != nullptr);
-    FiringResult result = result_if_committed;
-    if (verdict.status != Status::kCommitted) {
-      result = verdict.has_failed() ? FiringResult::kFailed : FiringResult::kNoWrite;
+    // A firing that is held off runs no contingency, but its episode retries it.
+    const FiringResult result =
+        verdict.status == Status::kCommitted ? result_if_committed : FiringResult::kFailed;
+    const bool needs_contingency = verdict.has_failed();
+    if (firing != nullptr) {
+      members_.prepare_outcome(*firing);
     }
     if (firing != nullptr && firing->lineage.is_shadow()) [[unlikely]] {
       mark_shadow_verdict(verdict, completion);
@@ -422,24 +447,23 @@ class RecordApplier {
         // A predicted attempt made its children before its own parent's readings were known.
         child.lineage.data_deadline =
             std::min(child.lineage.data_deadline, firing->lineage.data_deadline);
-      }
-      if (RowEpisodes* episodes = find_episodes(child)) {
-        episodes->add_member(*child.episode, firing != nullptr && firing->is_sensor_root());
+        members_.add_child(*firing, child);
       }
       add_firing(std::move(child));
     }
     if (firing != nullptr) {
-      settle_firing(*firing, verdict, result);
+      settle_firing(*firing, verdict, result, needs_contingency);
       state_.firings.erase(*firing);
     }
   }
 
-  void settle_firing(Firing& firing, const Verdict& verdict, FiringResult result) {
-    if (firing.contingency && result == FiringResult::kFailed) {
+  void settle_firing(Firing& firing, const Verdict& verdict, FiringResult result,
+                     bool needs_contingency) {
+    if (firing.contingency && needs_contingency) {
       // The contingency replaces it in its episode.
       add_firing(firing.take_contingency());
       if (firing.episode) {
-        observer_.on_firing_ended(firing, result);
+        observer_.on_firing_ended(firing);
       }
       return;
     }
@@ -453,16 +477,15 @@ class RecordApplier {
   }
 
   void settle_member(const Firing& firing, FiringResult result) {
-    if (RowEpisodes* episodes = find_episodes(firing)) {
-      episodes->settle_member(firing, result);
-    }
+    members_.settle_member(firing, result);
     if (firing.episode) {
-      observer_.on_firing_ended(firing, result);
+      observer_.on_firing_ended(firing);
     }
   }
 
   ShardState& state_;
   StateObserver& observer_;
+  MemberCounter members_{state_.episodes, state_.handed_families};
 };
 
 void prefetch_record(ShardState& state, const Record& record, PrefetchStage stage) {

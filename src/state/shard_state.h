@@ -57,7 +57,8 @@ class StateObserver {
   /// The handoff of firing `id` has arrived after its RefusalRecord.
   virtual void on_handoff_discarded(const TransactionId& /*id*/) {}
   /// Only for a firing with an EpisodeLink. Its children and its contingency are logged first.
-  virtual void on_firing_ended(const Firing& /*firing*/, FiringResult /*result*/) {}
+  /// One whose result is overdue ends twice, the second time with Firing::is_result_unknown().
+  virtual void on_firing_ended(const Firing& /*firing*/) {}
   /// Precedes the on_outcome_logged() calls of a group of firings that commit together.
   virtual void prefetch_outcome(const Firing& /*firing*/) const {}
   virtual void on_outcome_logged(const TransactionId& /*id*/, const Verdict& /*verdict*/,
@@ -97,7 +98,8 @@ struct ShardState {
   StableMap<TransactionId, ExpectedFiring> expected_firings;
   /// The firings that have an UnorderedRecord.
   absl::btree_set<TransactionId> unordered_firings;
-  StableMap<program::Key, RowEpisodes, ByteView> episodes;
+  EpisodeMap episodes;
+  HandedFamilyMap handed_families;
   absl::btree_map<SiteId, HandoffChannel> handoff_channels;
   OutcomeStore outcomes;
   EventStore events;

@@ -51,6 +51,17 @@ struct ItemLoader {
   void operator()(MapItem<program::Key, RowEpisodes>& item) const {
     state.episodes.find_or_insert(item.key) = std::move(item.value);
   }
+  void operator()(Format3EpisodesItem& item) const {
+    RowEpisodes& row = state.episodes.find_or_insert(item.key);
+    for (Format3Episode& episode : item.value) {
+      row.episodes.push_back({episode.rule, episode.started_at, episode.last_fired_at,
+                              episode.unsettled_count, episode.needs_retry,
+                              std::move(episode.committed_positions), episode.kind});
+    }
+  }
+  void operator()(MapItem<TransactionId, HandedFamily>& item) const {
+    state.handed_families.find_or_insert(item.key) = std::move(item.value);
+  }
   void operator()(MapItem<SiteId, HandoffChannel>& item) const {
     state.handoff_channels[item.key] = std::move(item.value);
   }
@@ -239,6 +250,7 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   add_map(state.firings, save_entry);
   add_map(state.expected_firings, save_entry);
   add_map(state.episodes, save_entry);
+  add_map(state.handed_families, save_entry);
   add_map(state.arming.get_map(),
           [this](std::uint32_t, const StoredArming& item) { add_item(item); });
   add_shared<BlockItem>(false, state.changes.share_blocks());

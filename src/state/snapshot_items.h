@@ -40,14 +40,27 @@ struct BatchItem {
   RuleChangeBatch batch;
 };
 
+/// An Episode as format 3 has it. Such an item is only read.
+struct Format3Episode {
+  std::uint32_t rule = 0;
+  WallTime started_at;
+  WallTime last_fired_at;
+  std::uint32_t unsettled_count = 0;
+  bool needs_retry = false;
+  Positions committed_positions;
+  EpisodeKind kind = EpisodeKind::kLive;
+};
+using Format3EpisodesItem = MapItem<program::Key, std::vector<Format3Episode>>;
+
 using RowItem = MapItem<program::Key, StoredVersion>;
 using AnyItem = std::variant<
     ClockItem, CatalogChunk, RowItem, MapItem<BlockId, VotedBlock>, MapItem<BlockId, HomeBlock>,
     MapItem<BlockId, WitnessedBlock>, Watermark, MapItem<TransactionId, Firing>,
-    MapItem<program::Key, RowEpisodes>, MapItem<SiteId, HandoffChannel>, TombstoneItem, BlockItem,
-    OwnerRecord, StreamOriginRecord, UnorderedRecord, EventPolicy,
-    MapItem<EventLogKind, EventTotals>, EventBlockItem, BatchItem, MapItem<std::string, Cursor>,
-    StoredArming, MapItem<TransactionId, ExpectedFiring>, TimeGapItem, IncarnationTable,
-    SiteHistory, ScriptRecord, RoleVersionRecord, RestoreRecord, StatusBlock>;
+    Format3EpisodesItem, MapItem<SiteId, HandoffChannel>, TombstoneItem, BlockItem, OwnerRecord,
+    StreamOriginRecord, UnorderedRecord, EventPolicy, MapItem<EventLogKind, EventTotals>,
+    EventBlockItem, BatchItem, MapItem<std::string, Cursor>, StoredArming,
+    MapItem<TransactionId, ExpectedFiring>, TimeGapItem, IncarnationTable, SiteHistory,
+    ScriptRecord, RoleVersionRecord, RestoreRecord, StatusBlock, MapItem<program::Key, RowEpisodes>,
+    MapItem<TransactionId, HandedFamily>>;
 
 }  // namespace firmdb::state::snapshot_items

@@ -1,1 +1,1 @@
-firmdb_add_library(txn firmdb_participant firmdb_program)
+firmdb_add_library(txn firmdb_participant firmdb_program PkgConfig::xxhash)

@@ -35,13 +35,21 @@ class CatalogCache {
   /// Requires has_reached(0).
   [[nodiscard]] const CatalogPointer& get_latest() const { return catalogs_.front(); }
 
+  /// A version that was skipped is replaced by the next one, if the versions before and after it
+  /// share all procedures.
   [[nodiscard]] CatalogPointer find_version(program::CatalogVersion version) const {
-    for (const CatalogPointer& catalog : catalogs_) {
-      if (catalog->source.version == version) {
-        return catalog;
-      }
+    const auto earlier = std::ranges::find_if(catalogs_, [&](const CatalogPointer& catalog) {
+      return catalog->source.version <= version;
+    });
+    if (earlier == catalogs_.end()) {
+      return nullptr;
     }
-    return nullptr;
+    if ((*earlier)->source.version == version) {
+      return *earlier;
+    }
+    return earlier != catalogs_.begin() && earlier[-1]->procedures == (*earlier)->procedures
+               ? earlier[-1]
+               : nullptr;
   }
 
  private:

@@ -12,7 +12,7 @@ void Coordinator::rebase_transaction(Transaction& transaction) const {
   }
   transaction.info.deadline -= shift;
   transaction.info.event_time -= shift;
-  if (transaction.lineage.data_deadline != WallTime::max()) {
+  if (transaction.lineage.has_data_deadline()) {
     transaction.lineage.data_deadline -= shift;
   }
   if (shift > program::kMaxStartLead && !transaction.lineage.options.empty()) {

@@ -1,8 +1,11 @@
 #include "txn/coordinator.h"
 
+#include <fmt/format.h>
+
 #include "base/assert.h"
 #include "txn/event_samples.h"
 #include "txn/outcome_limits.h"
+#include "txn/retry_plan.h"
 
 namespace firmdb::txn {
 namespace {
@@ -84,6 +87,7 @@ void Coordinator::start_firing(const state::Firing& firing, state::Demand demand
 }
 
 void Coordinator::end_firing(const state::Firing& firing, Status status, Error error) {
+  FIRMDB_ASSERT(firing.id.get_home() == context_.get_site());
   finish_transaction(add_firing(firing, firing.decode_info()), status, std::move(error));
 }
 
@@ -193,6 +197,13 @@ void Coordinator::commit_reader(Transaction& transaction) {
   transaction.serialized_at = transaction.attempt.timestamp;
   execution_.end_reads(transaction.attempt);
   adopt_predicted_children(transaction);
+  if (const std::optional<CommittedRoot> root = find_committed_root(transaction)) [[unlikely]] {
+    finish_transaction(
+        transaction, Status::kAborted,
+        {Reason::kNotNeeded, fmt::format("{} has committed; ran only to retry its failed children",
+                                         to_string(root->id))});
+    return;
+  }
   finish_transaction(transaction, Status::kCommitted, {});
 }
 
@@ -207,6 +218,9 @@ void Coordinator::finish_transaction(Transaction& transaction, Status status, Er
     probe.callback(status == Status::kCommitted ? std::move(probe.result) : ProbeResult());
     discard_transaction(transaction);
     return;
+  }
+  if (status == Status::kRefused && transaction.lineage.is_shadow()) {
+    status = Status::kAborted;
   }
   Run& run = transaction.attempt.get_run();
   state::Verdict& verdict = run.verdict;
@@ -306,6 +320,15 @@ void Coordinator::discard_transaction(Transaction& transaction) {
 
 bool Coordinator::check_demand(Transaction& transaction) {
   if (!transaction.demand.is_superseded || !can_abort(transaction)) {
+    return true;
+  }
+  Criticality criticality = transaction.info.criticality;
+  if (const Run* run = transaction.attempt.run.get()) {
+    for (const TransactionInfo& child : run->child_infos) {
+      criticality = std::max(criticality, child.criticality);
+    }
+  }
+  if (!transaction.demand.supersedes(criticality)) {
     return true;
   }
   abort_transaction(transaction, {Reason::kSuperseded});

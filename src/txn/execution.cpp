@@ -4,6 +4,7 @@
 
 #include "program/write_template.h"
 #include "txn/coordinator.h"
+#include "txn/retry_plan.h"
 
 namespace firmdb::txn {
 
@@ -125,8 +126,8 @@ program::ExecutionContext Execution::make_execution_context(const Transaction& t
       .skips_recent_expiries = transaction.skips_recent_expiries || is_interactive,
       .extra_freshness = transaction.child_freshness_margin,
       .use_intents = context_.node.options.use_intents && !is_interactive &&
-                     !transaction.needs_exact_reads && !transaction.is_recheck() &&
-                     !transaction.probe && transaction.program->can_write,
+                     !transaction.needs_exact_reads && !transaction.probe &&
+                     transaction.program->can_write,
       .is_final = !is_interactive || transaction.client->mode == ExecuteMode::kCommit,
       .newer_catalog =
           transaction.catalog != catalogs_.get_latest() ? catalogs_.get_latest() : nullptr,
@@ -141,9 +142,17 @@ program::ExecutionContext Execution::make_execution_context(const Transaction& t
   if (!transaction.lineage.options.empty()) [[unlikely]] {
     program::FiringOptions options = transaction.lineage.decode_options();
     execution.use_intents = execution.use_intents && !options.is_shadow;
-    if (options.hold_off) {
+    execution.requested_site = options.requested_site;
+    // A recheck writes nothing, so it passes the hold-off to its children.
+    if (options.hold_off && !transaction.is_recheck()) {
       execution.firing_options = std::make_shared<program::FiringOptions>(std::move(options));
     }
+  }
+  if (transaction.is_recheck()) [[unlikely]] {
+    const std::optional<CommittedRoot> root = find_committed_root(transaction);
+    execution.repeated_id = root ? std::optional(root->id) : std::nullopt;
+    // A row that the root wrote by an intent has no undo write, so it must not be read.
+    execution.use_intents = execution.use_intents && root;
   }
   return execution;
 }
@@ -200,6 +209,12 @@ void Execution::run_transaction(Transaction& transaction) {
         {Reason::kStaleReading, "a reading that caused it has expired with a restart of a site"});
     return;
   }
+  if (!transaction.lineage.options.empty()) [[unlikely]] {
+    if (std::optional<Error> error = transaction.lineage.decode_options().error) {
+      coordinator_.abort_transaction(transaction, std::move(*error));
+      return;
+    }
+  }
   if (!coordinator_.check_demand(transaction) ||
       (!transaction.catalog && !resolve_program(transaction))) {
     return;
@@ -215,7 +230,7 @@ void Execution::run_transaction(Transaction& transaction) {
 
 bool Execution::try_run_template(Transaction& transaction) {
   if (transaction.program == nullptr || !transaction.program->can_write ||
-      !transaction.lineage.options.empty() ||
+      !transaction.lineage.options.empty() || transaction.is_recheck() ||
       (transaction.client && transaction.client->is_read_only) ||
       !program::run_write_template(*transaction.program, transaction.info.arguments,
                                    make_execution_context(transaction),
@@ -235,12 +250,18 @@ void Execution::run_interpreter(Transaction& transaction) {
   if (is_first_run) {
     run.reader = attempt.header.id = {{context_.get_site(), context_.term, ++reader_count_}};
     run.snapshot = attempt.timestamp;
-    if (transaction.lineage.is_shadow()) [[unlikely]] {
+    if (transaction.lineage.is_shadow() || transaction.probe || transaction.is_recheck())
+        [[unlikely]] {
       run.reads.disable_locks();
     }
     readers_.emplace(reader_count_, &transaction);
   }
   run.started_at = run.started_at.value_or(context_.node.now.monotonic);
+  if (auto root = find_committed_root(transaction); root && root->undo_writes) [[unlikely]] {
+    // A recheck sees the rows as they were before its root's writes. A background run that has
+    // finished has its own copy, and the writes of a recheck are dropped.
+    run.effects.writes = std::move(*root->undo_writes);
+  }
   std::optional<program::ExecutionResult> step = execute_step(transaction);
   // A triggered transaction needs no barrier: its result leaves only through the log.
   if (is_first_run && transaction.client) {
@@ -304,7 +325,8 @@ void Execution::request_rows(Transaction& transaction, bool is_first_round) {
 
 // A prediction spends CPU time to save a round trip, so none may displace more critical work.
 bool Execution::should_predict_children(const Transaction& check) {
-  if (!check.ticket.is_rule_root || check.probe || check.is_recheck() || check.program->can_write ||
+  const bool is_retry = check.episode && !check.episode->is_first_run();
+  if (!check.ticket.is_rule_root || check.probe || is_retry || check.program->can_write ||
       check.program->is_read_only || !check.lineage.options.empty()) {
     return false;
   }

@@ -5,6 +5,8 @@
 #include "txn/coordinator.h"
 #include "txn/event_samples.h"
 #include "txn/outcome_limits.h"
+#include "txn/retry_plan.h"
+#include "txn/row_existence.h"
 
 namespace firmdb::txn {
 namespace {
@@ -92,12 +94,14 @@ void Execution::commit_effects(Transaction& transaction) {
     context_.load.add_fan_out_sample(effects.triggers.size());
   }
   program::split_effects(effects, attempt.run->reads.empty() && !attempt.header.parent, writes_);
-  // Freed while they are in the cache.
-  effects.writes = std::vector<program::Write>();
+  if (!transaction.is_episode_member() || effects.triggers.empty()) {
+    // Freed while they are in the cache, unless select_children() needs them.
+    effects.writes = std::vector<program::Write>();
+  }
   begin_commit(transaction, effects);
 }
 
-// Returns false if `transaction` runs again first.
+// Returns false if `transaction` has ended, or runs again first.
 bool Execution::prepare_rule_effects(Transaction& transaction) {
   program::Effects& effects = transaction.attempt.run->effects;
   if (transaction.probe) {
@@ -105,8 +109,15 @@ bool Execution::prepare_rule_effects(Transaction& transaction) {
         !effects.writes.empty(),
         firings_.make_children(transaction, transaction.lineage.data_deadline)};
     effects = {.readings = std::move(effects.readings)};
-  } else if (transaction.is_recheck()) {
+  } else if (transaction.is_recheck() && find_committed_root(transaction)) {
     effects.writes.clear();
+    effects.guards.clear();
+    effects.arming_changes.clear();
+  } else if (transaction.is_recheck() && !effects.writes.empty()) {
+    // Data of format 2 or 3 does not say which transaction has written, or what it triggered.
+    coordinator_.abort_transaction(
+        transaction, {Reason::kNotNeeded, "its episode has written before an upgrade"});
+    return false;
   } else if (transaction.lineage.is_shadow()) [[unlikely]] {
     transaction.attempt.run->completion.shadow_writes =
         program::extract_shadow_writes(*transaction.catalog, effects.writes);
@@ -124,6 +135,10 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
   static const state::SiteList kNoWitnesses;
   Attempt& attempt = transaction.attempt;
   transaction.timeline.executed = get_time() - transaction.timeline.started_at;
+  if ((transaction.is_episode_member() || effects.owns_hold_off) &&
+      !transaction.needs_exact_reads && context_.node.options.use_intents) {
+    require_changed_row(writes_);
+  }
   const bool is_local =
       writes_.parts.empty() ||
       (writes_.parts.size() == 1 && writes_.parts.front().site == context_.get_site());
@@ -200,8 +215,10 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
   if (transaction.is_declared_read_only()) {
     shards.ignore_failovers();
   }
-  const WallTime deadline = std::min(
-      attempt.header.deadline, info.event_time + effects.inline_deadline.value_or(2 * kMaxTimeout));
+  const WallTime deadline =
+      effects.inline_deadline
+          ? std::min(attempt.header.deadline, info.event_time + *effects.inline_deadline)
+          : attempt.header.deadline;
   const CommitTiming timing = estimate_timing(context_, round_trip, witnesses);
 
   const ControlLeads leads =

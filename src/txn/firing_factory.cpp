@@ -1,5 +1,7 @@
 #include "txn/firing_factory.h"
 
+#include "txn/retry_plan.h"
+
 namespace firmdb::txn {
 namespace {
 
@@ -11,12 +13,22 @@ std::optional<TransactionId> find_predicted_id(const Run& run, std::uint32_t pos
              : std::nullopt;
 }
 
+state::EpisodeLink make_child_link(const state::EpisodeLink& parent, std::int32_t position) {
+  return {.key = parent.key,
+          .rule = parent.rule,
+          .started_at = parent.started_at,
+          .position = parent.is_root() ? position : parent.position,
+          .extension = {.is_handed_over = parent.extension.is_handed_over}};
+}
+
 }  // namespace
 
 std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
-                                                    const program::Trigger& trigger) {
+                                                    const program::Trigger& trigger, WallTime now) {
+  // A sample can still be fresh when it is older than kMaxTimeout.
+  const WallTime start = now - origin.event_time > kMaxTimeout / 2 ? now : origin.event_time;
   return std::min({
-      std::pair(origin.event_time + trigger.deadline.value_or(kMaxTimeout),
+      std::pair(trigger.deadline ? origin.event_time + *trigger.deadline : start + kMaxTimeout,
                 DeadlineSource::kDeclared),
       std::pair(origin.deadline + trigger.extension, DeadlineSource::kParent),
       std::pair(origin.lineage.data_deadline, DeadlineSource::kData),
@@ -42,10 +54,13 @@ TransactionId FiringFactory::allocate_id(SiteId home) {
   return {(leader << kSiteBits) | home, ++id_count_};
 }
 
-// A child that may not reach its site in time stays here, where it gets its outcome on time.
+// A child whose site has fallen silent stays here, where it gets its outcome on time.
 SiteId FiringFactory::select_home(const FiringOrigin& origin, SiteId requested_site,
                                   WallTime deadline) {
-  constexpr Duration kFirstContactTime = std::chrono::milliseconds(100);
+  constexpr Duration kFailoverTime = std::chrono::milliseconds(100);
+  if (origin.has_failed) {
+    return context_.get_site();
+  }
   // A participant logs the child with its vote, and so answers it whatever the state of the link.
   if (std::ranges::count(origin.participants, requested_site, &program::WriteSet::Part::site) > 0) {
     return requested_site;
@@ -53,16 +68,17 @@ SiteId FiringFactory::select_home(const FiringOrigin& origin, SiteId requested_s
   if (requested_site == context_.get_site() || !context_.router.is_reachable(requested_site)) {
     return context_.get_site();
   }
-  const bool is_ready = context_.router.prepare_contact(requested_site) &&
-                        context_.router.has_heard_recently(requested_site);
-  return is_ready || deadline - context_.node.now.wall > kFirstContactTime ? requested_site
-                                                                           : context_.get_site();
+  context_.router.prepare_contact(requested_site);
+  const bool is_ready = context_.router.has_heard_recently(requested_site);
+  return is_ready || deadline - context_.node.now.wall > kFailoverTime ? requested_site
+                                                                       : context_.get_site();
 }
 
 state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Trigger&& trigger,
                                          std::uint32_t position, TransactionInfo* decoded_info) {
-  const auto [deadline, deadline_source] = derive_deadline(origin, trigger);
-  const SiteId home = select_home(origin, trigger.site.value_or(context_.get_site()), deadline);
+  const auto [deadline, deadline_source] = derive_deadline(origin, trigger, context_.node.now.wall);
+  const SiteId site = trigger.site.value_or(origin.default_site.value_or(context_.get_site()));
+  const SiteId home = select_home(origin, site, deadline);
   state::Description description{
       {.id = origin.predicted_id && origin.predicted_id->get_home() == home ? *origin.predicted_id
                                                                             : allocate_id(home),
@@ -86,6 +102,12 @@ state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Tr
   if (trigger.is_shadow) [[unlikely]] {
     firing.lineage.set_options({.is_shadow = true});
   }
+  if (home != site || trigger.error) [[unlikely]] {
+    program::FiringOptions options = firing.lineage.decode_options();
+    options.requested_site = site;
+    options.error = std::move(trigger.error);
+    firing.lineage.set_options(options);
+  }
   if (decoded_info != nullptr && trigger.contingency) {
     *decoded_info = info;
   } else if (decoded_info != nullptr) {
@@ -103,6 +125,35 @@ state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Tr
   return firing;
 }
 
+FiringOrigin FiringFactory::make_child_origin(const Transaction& parent, WallTime data_deadline) {
+  const TransactionInfo& info = parent.info;
+  const program::Effects& effects = parent.attempt.run->effects;
+  FiringOrigin origin{info.id,
+                      info.event_time,
+                      info.deadline,
+                      info.criticality,
+                      static_cast<std::uint8_t>(info.depth + 1),
+                      parent.lineage};
+  // A probe runs at its sensor's site, whatever its home.
+  origin.default_site = parent.probe ? info.id.get_home() : context_.get_site();
+  if (!parent.lineage.options.empty()) [[unlikely]] {
+    program::FiringOptions options = parent.lineage.decode_options();
+    origin.default_site = options.requested_site ? options.requested_site : origin.default_site;
+    origin.lineage.set_options({.is_shadow = origin.lineage.is_shadow()});
+    if (options.hold_off && !effects.owns_hold_off) {
+      origin.lineage.set_options({options.is_shadow, std::move(options.hold_off)});
+    }
+  }
+  // The children of shadow rules take nothing from the others.
+  const auto child_count =
+      std::max<std::int32_t>(1, static_cast<std::int32_t>(std::ranges::count(
+                                    effects.triggers, false, &program::Trigger::is_shadow)));
+  const std::int32_t budget = parent.lineage.descendant_budget - child_count;
+  origin.lineage.data_deadline = data_deadline;
+  origin.lineage.descendant_budget = budget < 0 ? -1 : budget / child_count;
+  return origin;
+}
+
 std::vector<state::Firing> FiringFactory::make_children(
     Transaction& parent, WallTime data_deadline,
     std::span<const program::WriteSet::Part> participants) {
@@ -111,39 +162,33 @@ std::vector<state::Firing> FiringFactory::make_children(
   if (triggers.empty()) {
     return children;
   }
-  const TransactionInfo& info = parent.info;
-  FiringOrigin origin{info.id,
-                      info.event_time,
-                      info.deadline,
-                      info.criticality,
-                      static_cast<std::uint8_t>(info.depth + 1),
-                      parent.lineage};
+  FiringOrigin origin = make_child_origin(parent, data_deadline);
   origin.participants = participants;
-  const auto child_count = static_cast<std::int32_t>(triggers.size());
-  const std::int32_t budget = parent.lineage.descendant_budget - child_count;
-  if (parent.attempt.run->effects.owns_hold_off) [[unlikely]] {
-    origin.lineage.set_options({.is_shadow = origin.lineage.is_shadow()});
-  }
-  origin.lineage.data_deadline = data_deadline;
-  origin.lineage.descendant_budget = budget < 0 ? -1 : budget / child_count;
+  const std::int32_t live_budget = origin.lineage.descendant_budget;
+  const std::int32_t shadow_budget =
+      std::min(live_budget, kMaxDescendants / static_cast<std::int32_t>(triggers.size()));
+  const bool is_episode_root = parent.is_episode_member() && parent.episode->is_root();
+  ChildSelection selection = is_episode_root ? select_children(parent) : ChildSelection();
+  origin.parent = selection.parent_id.value_or(parent.info.id);
   children.reserve(triggers.size());
   std::vector<TransactionInfo>& infos = parent.attempt.run->child_infos;
   infos.clear();
   infos.reserve(triggers.size());
-  for (std::int32_t position = 0; position < child_count; ++position) {
-    if (parent.episode && parent.episode->has_committed(position)) {
+  for (std::uint32_t index = 0; index < triggers.size(); ++index) {
+    if (is_episode_root && !selection.positions[index]) {
       continue;
     }
-    const auto index = static_cast<std::uint32_t>(position);
     // A live episode neither waits for a shadow rule's firing nor counts its writes.
     const bool is_unlinked = triggers[index].is_shadow && !parent.lineage.is_shadow();
+    origin.lineage.descendant_budget = triggers[index].is_shadow ? shadow_budget : live_budget;
     origin.predicted_id = find_predicted_id(*parent.attempt.run, index);
-    children.push_back(
+    state::Firing& child = children.emplace_back(
         make_firing(origin, std::move(triggers[index]), index, &infos.emplace_back()));
-    if (const std::optional<state::EpisodeLink>& link = parent.episode; link && !is_unlinked) {
-      children.back().episode = {
-          link->key, link->rule, link->started_at,
-          link->position == state::kRootPosition ? position : link->position};
+    if (parent.episode && !is_unlinked) {
+      child.episode =
+          make_child_link(*parent.episode, is_episode_root ? *selection.positions[index]
+                                                           : static_cast<std::int32_t>(index));
+      child.episode->extension.retry.plan = std::exchange(selection.plan, {});
     }
   }
   return children;

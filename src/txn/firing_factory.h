@@ -25,10 +25,14 @@ struct FiringOrigin {
   std::optional<TransactionId> predicted_id;
   /// The sites that must vote before the parent commits.
   std::span<const program::WriteSet::Part> participants;
+  /// The default of Trigger::site, if that is not this site.
+  std::optional<SiteId> default_site;
+  /// The firing has failed already, so this site records its outcome.
+  bool has_failed = false;
 };
 
 std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
-                                                    const program::Trigger& trigger);
+                                                    const program::Trigger& trigger, WallTime now);
 
 /// The site whose leader fired the triggered transaction `id`.
 inline SiteId get_firing_source(const TransactionId& id) {
@@ -54,6 +58,7 @@ class FiringFactory {
 
  private:
   TransactionId allocate_id(SiteId home);
+  FiringOrigin make_child_origin(const Transaction& parent, WallTime data_deadline);
   SiteId select_home(const FiringOrigin& origin, SiteId requested_site, WallTime deadline);
 
   site::LeaderContext& context_;

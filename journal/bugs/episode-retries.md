@@ -1,0 +1,22 @@
+# An episode's retry dropped writes, acted twice or never acted
+
+- **Found by:** the model tester for rules.
+- **How it showed:** After one failed child, an action or its contingency was reported `committed` with its write dropped, and its
+  child or a rule on that write acted. A parent with a plain `INSERT` failed on its own row, so nothing was retried. Load was shed twice when
+  the positions of the children shifted or the root changed its home, and three times under one hold-off.
+- **Cause:** A retry was the same procedure run on top of its own writes, which were then discarded. Children were identified by their
+  index, a contingency shared its primary's position, a handoff dropped the positions, and a repeated root had no hold-off.
+- **Fix:** The first child of a root brings the episode a plan: a signature of each child and, if the root wrote, its id and the former
+  values of the rows that it read and wrote. A root that has not written runs again, and its triggers are paired with the signatures. One that
+  has written runs as a recheck on the former values and the present readings. It ends `aborted` with `not_needed`, and fires the failed children
+  under the id of the commit. It passes the hold-off to them, and the owner's later write starts the hold-off again.
+- **Rejected:**
+  - Replaying the logged child: its arguments and the decision to trigger it may come from expired readings.
+  - A replay where no reading was used, and otherwise a plain probe: the probe meets the parent's own rows. It fails with `duplicate_key`,
+    skips an `IF FOUND`, or returns a counter that never committed. With the former values, a replay is a special case and needs no code.
+  - An unlogged probe: it would need its own ordering, handoff and failover. A logged firing has those.
+  - Pairing by the longest common prefix of the arguments: it pairs the wrong children of `shed(kw, site)` when one's new amount is the other's old one.
+- **Tests:** `engine.*RetryTest`, `state.Episode*`; scripts `rules_primary_write_dropped_after_contingency`, `rules_retry_fails_on_own_write`,
+  `rules_dropped_write_fires_child`, `rules_remote_root_repeats_child`, `rules_retry_ignores_hold_off`, `rules_shadow_rule_shifts_positions`.
+- **Cost:** A root that writes and triggers, or has several children, logs its plan: about 12 bytes for each child, 5 for each argument, and the former rows.
+  An episode whose root wrote before the upgrade is retried only if the root now writes nothing, because the old data does not say whether it or its contingency wrote.

@@ -1,0 +1,106 @@
+#include "state/firing.h"
+
+namespace firmdb::state {
+namespace {
+
+enum LinkTag : std::uint8_t { kNoLink, kPlainLink, kExtendedLink };
+
+/// Calls `visit` for each field that format 3 has.
+template <typename Link, typename Visitor>
+void visit_plain_fields(Link& link, Visitor visit) {
+  visit(link.key);
+  visit(link.rule);
+  visit(link.started_at);
+  visit(link.position);
+  visit(link.committed_positions);
+}
+
+}  // namespace
+
+bool Episode::is_satisfied() const {
+  const auto needs_firing = [&](std::int32_t position) {
+    return !has_position(committed_positions, position) &&
+           !has_position(retry.unknown_positions, position);
+  };
+  return has_position(retry.unknown_positions, kRootPosition) ||
+         (may_have_written() && !needs_retry &&
+          std::ranges::none_of(retry.failed_positions, needs_firing));
+}
+
+void encode_to(ByteWriter& writer, const std::optional<EpisodeLink>& link) {
+  if (!link) {
+    writer.write_varint(kNoLink);
+    return;
+  }
+  const bool is_extended = link->extension != LinkExtension();
+  writer.write_varint(is_extended ? kExtendedLink : kPlainLink);
+  visit_plain_fields(*link, [&](const auto& field) { firmdb::encode_to(writer, field); });
+  if (is_extended) {
+    firmdb::encode_to(writer, link->extension);
+  }
+}
+
+void decode_from(ByteReader& reader, std::optional<EpisodeLink>& link) {
+  link.reset();
+  const std::uint8_t tag = reader.read_byte();
+  if (tag != kNoLink) {
+    visit_plain_fields(link.emplace(), [&](auto& field) { firmdb::decode_from(reader, field); });
+  }
+  if (tag == kExtendedLink) {
+    firmdb::decode_from(reader, link->extension);
+  }
+}
+
+bool Demand::merge(const Demand& other) {
+  const Demand previous = *this;
+  criticality = std::max(criticality, other.criticality);
+  is_unordered = is_unordered || other.is_unordered;
+  if (other.is_superseded && !supersedes(other.max_superseded_criticality)) {
+    is_superseded = true;
+    max_superseded_criticality = other.max_superseded_criticality;
+  }
+  return *this != previous;
+}
+
+program::FiringOptions Lineage::decode_options() const {
+  program::FiringOptions value;
+  if (options.empty()) {
+    return value;
+  }
+  ByteReader reader(options);
+  firmdb::decode_from(reader, value.is_shadow);
+  firmdb::decode_from(reader, value.hold_off);
+  if (!reader.is_at_end()) {
+    firmdb::decode_from(reader, value.requested_site);
+    firmdb::decode_from(reader, value.error);
+  }
+  return reader.has_failed() ? program::FiringOptions() : value;
+}
+
+void Lineage::set_options(const program::FiringOptions& value) {
+  const bool is_default =
+      !value.is_shadow && !value.hold_off && !value.requested_site && !value.error;
+  options = is_default ? Bytes() : encode_bytes(value);
+}
+
+Firing Firing::take_contingency() {
+  Contingency taken = *std::exchange(contingency, std::nullopt);
+  return {taken.id,
+          std::move(taken.description),
+          lineage.copy_for_contingency(),
+          episode,
+          std::nullopt,
+          0,
+          sample};
+}
+
+Lineage Lineage::copy_for_contingency() const {
+  Lineage copy = *this;
+  if (program::FiringOptions value = decode_options(); value.error) {
+    value.error.reset();
+    copy.set_options(value);
+  }
+  return copy;
+}
+
+}  // namespace firmdb::state

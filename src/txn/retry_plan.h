@@ -1,0 +1,58 @@
+// Decides which children the root of an until_committed episode fires, so that none acts twice:
+// journal/bugs/episode-retries.md. The field order of these structs is part of the wire and disk
+// formats.
+#pragma once
+
+#include "txn/transaction.h"
+
+namespace firmdb::txn {
+
+/// What a rule on a durable table called for a committed write.
+struct RuleCall {
+  program::Invocation invocation;
+  std::optional<program::Invocation> contingency;
+  std::optional<SiteId> site;
+};
+
+/// Identifies a child among the triggers of a later run.
+struct ChildSignature {
+  /// Of its rule and its procedure. 0: no child is known at this position.
+  std::uint64_t action_hash = 0;
+  /// Of its site and of its arguments.
+  std::vector<std::uint32_t> argument_hashes;
+  std::optional<RuleCall> rule_call;
+};
+
+/// The action or contingency that has written in an episode. It never commits again.
+struct CommittedRoot {
+  TransactionId id;
+  bool is_contingency = false;
+  /// Restore the rows that it read and wrote. nullopt if those are too large or were not kept.
+  std::optional<std::vector<program::Write>> undo_writes;
+};
+
+struct RetryPlan {
+  /// By position.
+  std::vector<ChildSignature> children;
+  /// Data of format 2 or 3 lacks it.
+  std::optional<CommittedRoot> committed_root;
+};
+
+RetryPlan decode_retry_plan(const state::RetryState& retry);
+/// Returns nullopt unless `transaction` is a recheck.
+std::optional<CommittedRoot> find_committed_root(const Transaction& transaction);
+
+struct ChildSelection {
+  /// For each trigger: its position, or nullopt if it must not fire.
+  std::vector<std::optional<std::int32_t>> positions;
+  /// The episode's new RetryPlan, encoded. Empty if it needs none.
+  Bytes plan;
+  /// For a recheck: the parent of the children.
+  std::optional<TransactionId> parent_id;
+};
+
+/// Requires an episode's root that has run to its end, and whose effects still have its writes.
+/// A recheck's triggers get the arguments that its committed writes gave to rules.
+ChildSelection select_children(Transaction& root);
+
+}  // namespace firmdb::txn

@@ -1,0 +1,49 @@
+// The site at which a triggered transaction runs, and its current_site().
+#include "tests/engine/sensor_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+class ChildSiteTest : public SensorTest {
+ public:
+  ChildSiteTest() { define_procedure("shed_here()", "CALL shed(current_site(), 0, 10);"); }
+};
+
+TEST_F(ChildSiteTest, ActionForAnUnreachableSiteDoesNotActOnItsHome) {
+  define_procedure("delegate()", "PERFORM trigger_transaction(shed_here());");
+  define_rule("direct", "WHERE NEW.mw >= 1000", "shed_here(), site => 3");
+  define_rule("nested", "WHERE NEW.mw >= 1000", "delegate(), site => 3");
+  faults.isolate_sites({3}, Direction::kBoth, 1s);
+  run_for(500ms);
+  publish_series(std::vector<double>(15, 1100), 100ms);
+  EXPECT_EQ(get_load(0, 0), kInitialLoad);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 20);
+}
+
+TEST_F(ChildSiteTest, ProbeOfAChildHasTheSiteOfItsParent) {
+  query_rows(0, "DELETE FROM feeder WHERE site = 0");
+  define_procedure("check_flow(mw float8)",
+                   "IF mw > 1000 THEN PERFORM trigger_transaction(shed_here()); END IF;");
+  define_rule("overload", "", "check_flow(NEW.mw), site => 1");
+  publish_series(std::vector<double>(6, 1100), 100ms);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 10);
+}
+
+class FirstContactTest : public SensorTest {
+ public:
+  FirstContactTest() : SensorTest([](ClusterOptions& options) { options.site_count = 18; }) {}
+};
+
+TEST_F(FirstContactTest, ChildRunsAtASiteThatIsNoContactYet) {
+  define_procedure("report()", "RETURN;");
+  define_rule("overload", "WHERE NEW.mw >= 1000", "report(), site => 16, deadline => '90ms'");
+  run_for(500ms);
+  publish_flow(1, 0, 1100);
+  run_for(200ms);
+  const Outcome outcome = get_only_outcome("report");
+  EXPECT_EQ(outcome.info.id.get_home(), 16);
+  EXPECT_THAT(outcome.decision, is_committed());
+}
+
+}  // namespace
+}  // namespace firmdb::sim

@@ -1,0 +1,271 @@
+// How an episode of the default repeat policy retries the children that failed.
+#include "tests/engine/sensor_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr const char* kOverloaded = "WHERE NEW.mw >= 1000";
+/// The second child fails until raise_load().
+constexpr const char* kShedTwo = R"(
+  PERFORM trigger_transaction(shed(1, 0, 10));
+  PERFORM trigger_transaction(shed(2, 0, 150));)";
+
+/// The parameter is the rule's `site` option.
+class RetryTest : public SensorTest, public testing::WithParamInterface<const char*> {
+ public:
+  RetryTest() {
+    define(R"(CREATE TABLE alarm (site integer, id text, value bigint, PRIMARY KEY (site, id))
+              WITH (site_column = site);)");
+  }
+
+  void define_overload_rule(std::string_view arguments) {
+    define_rule("overload", kOverloaded, fmt::format("{}{}", arguments, GetParam()));
+  }
+
+  void raise_load() { query_rows(2, "UPDATE feeder SET load_kw = 1000 WHERE site = 2 AND id = 0"); }
+
+  /// Each sample has another value.
+  void publish_overload(int sample_count) {
+    for (int index = 0; index < sample_count; ++index) {
+      publish_far_end(far_mw);
+      publish_series({next_mw++}, 100ms);
+    }
+  }
+
+  void run_overload_with_repair() {
+    publish_overload(3);
+    raise_load();
+    publish_overload(4);
+  }
+
+  void expect_each_child_acted_once() {
+    EXPECT_EQ(get_load(1, 0), kInitialLoad - 10);
+    EXPECT_EQ(get_load(2, 0), 850);
+  }
+
+  [[nodiscard]] std::vector<Outcome> list_commits(std::string_view procedure) const {
+    std::vector<Outcome> outcomes = list_outcomes(procedure);
+    std::erase_if(outcomes, [](const Outcome& outcome) {
+      return outcome.decision.status != Status::kCommitted;
+    });
+    return outcomes;
+  }
+
+  std::vector<Row> list_alarm_values() { return query_rows(0, "SELECT value FROM alarm"); }
+
+  double next_mw = 1100;
+  double far_mw = 1600;
+};
+
+TEST_P(RetryTest, ParentThatHasWrittenCommitsOnceAndItsChildIsRetriedUnderItsId) {
+  define_procedure("relieve(mw float8)",
+                   fmt::format("INSERT INTO alarm VALUES (0, 'a', mw::bigint); {}", kShedTwo));
+  define_overload_rule("relieve(NEW.mw), contingency => shed(0, 0, 1)");
+  run_overload_with_repair();
+  expect_each_child_acted_once();
+  EXPECT_EQ(list_alarm_values(), std::vector<Row>{{1100}});
+  const std::vector<Outcome> parents = list_commits("relieve");
+  ASSERT_THAT(parents, SizeIs(1));
+  const std::vector<Outcome> children = list_commits("shed");
+  EXPECT_THAT(children, SizeIs(2));
+  for (const Outcome& child : children) {
+    EXPECT_EQ(child.info.parent, parents[0].info.id);
+  }
+}
+
+TEST_P(RetryTest, RetryIsNotPreventedByTheParentsOwnWrite) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 0)");
+  define_procedure("relieve()", fmt::format(R"(
+    UPDATE alarm SET value = 1 WHERE site = 0 AND value = 0;
+    IF FOUND THEN CALL shed(0, 0, 60); {} END IF;)",
+                                            kShedTwo));
+  define_overload_rule("relieve()");
+  run_overload_with_repair();
+  expect_each_child_acted_once();
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 60);
+}
+
+TEST_P(RetryTest, RetriedChildGetsTheValuesThatItsParentCommitted) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'count', 149)");
+  define_procedure("shed_for(p_id text, p_kw bigint)", R"(
+    CALL shed(2, 0, p_kw);
+    UPDATE alarm SET value = p_kw WHERE site = 0 AND id = p_id;)");
+  define_procedure("relieve()", R"(
+    INSERT INTO alarm VALUES (0, transaction_id(), 0);
+    UPDATE alarm SET value = value + 1 WHERE site = 0 AND id = 'count' RETURNING value INTO load;
+    PERFORM trigger_transaction(shed_for(transaction_id(), load));)");
+  define_overload_rule("relieve()");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 850);
+  EXPECT_EQ(list_alarm_values(), (std::vector<Row>{{150}, {150}}));
+}
+
+TEST_P(RetryTest, RuleOnADurableTableFiresOnlyForTheCommittedWrite) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 0)");
+  define(R"(CREATE RULE carry_out AS ON UPDATE TO alarm
+            DO ALSO SELECT trigger_transaction(shed(2, 0, NEW.value));
+            CREATE RULE lock_out AS ON UPDATE TO alarm WHERE NEW.value > 150
+            DO ALSO SELECT trigger_transaction(shed(3, 0, 1));)");
+  define_procedure("relieve(mw float8)",
+                   "UPDATE alarm SET value = mw::bigint - 950 WHERE site = 0 AND id = 'a';");
+  define_overload_rule("relieve(NEW.mw)");
+  run_overload_with_repair();
+  EXPECT_EQ(list_alarm_values(), std::vector<Row>{{150}});
+  EXPECT_EQ(get_load(2, 0), 850);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad);
+}
+
+TEST_P(RetryTest, RetryOfAParentThatUsesReadingsFollowsThePresentOnes) {
+  define_procedure("relieve()", R"(
+    INSERT INTO alarm VALUES (0, 'a', 0);
+    SELECT mw INTO far_mw FROM far_flow WHERE site = 1;
+    IF far_mw >= 1000 THEN PERFORM trigger_transaction(shed(2, 0, far_mw::bigint / 10)); END IF;)");
+  define_overload_rule("relieve()");
+  publish_overload(2);
+  far_mw = 500;
+  raise_load();
+  publish_overload(3);
+  run_for(kValidity);
+  publish_series({1600, 1600}, kValidity);
+  EXPECT_EQ(get_load(2, 0), 1000);
+
+  const WallTime far_expiry = cluster.get_time() + kValidity;
+  publish_far_end(2000);
+  run_for(100ms);
+  publish_series({1600, 1600}, 100ms);
+  EXPECT_EQ(get_load(2, 0), 800);
+  EXPECT_EQ(list_commits("shed").at(0).info.deadline, far_expiry - kMaxClockError);
+}
+
+TEST_P(RetryTest, ActionDoesNotRunAfterItsContingencyHasWritten) {
+  define_procedure("reroute()",
+                   "CALL shed(2, 0, 200); PERFORM trigger_transaction(shed(3, 0, 1));");
+  define_procedure("fall_back()", fmt::format("CALL shed(0, 0, 1); {}", kShedTwo));
+  define_overload_rule("reroute(), contingency => fall_back()");
+  run_overload_with_repair();
+  expect_each_child_acted_once();
+  EXPECT_THAT(list_commits("reroute"), IsEmpty());
+  EXPECT_THAT(list_commits("fall_back"), SizeIs(1));
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad);
+}
+
+TEST_P(RetryTest, ChildrenAreMatchedWhenTheirPositionsAndArgumentsChange) {
+  define_procedure("plan(mw float8)", R"(
+    IF mw = 1100 THEN PERFORM trigger_transaction(shed(3, 0, 1)); END IF;
+    IF mw > 1101 THEN PERFORM trigger_transaction(shed(2, 0, mw::bigint - 953)); END IF;
+    PERFORM trigger_transaction(shed(1, 0, mw::bigint - 1090));
+    IF mw <= 1101 THEN PERFORM trigger_transaction(shed(2, 0, mw::bigint - 953)); END IF;)");
+  define_overload_rule("plan(NEW.mw)");
+  run_overload_with_repair();
+  expect_each_child_acted_once();
+}
+
+TEST_P(RetryTest, ChildrenThatDifferOnlyInTheirSiteAreDistinct) {
+  query_rows(1, "UPDATE feeder SET load_kw = 1000 WHERE site = 1 AND id = 0");
+  define_procedure("shed_here()", "CALL shed(current_site(), 0, 150);");
+  define_procedure("plan(mw float8)", R"(
+    IF mw = 1100 THEN PERFORM trigger_transaction(shed_here(), site => 1); END IF;
+    PERFORM trigger_transaction(shed_here(), site => 2);)");
+  define_overload_rule("plan(NEW.mw)");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(1, 0), 850);
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
+TEST_P(RetryTest, RetriesOfSeveralSensorsKeepTheirHoldOff) {
+  define_procedure("relieve()", R"(
+    INSERT INTO alarm VALUES (0, transaction_id(), 0);
+    PERFORM trigger_transaction(shed(2, 0, 150));)");
+  define_overload_rule(
+      "relieve(), hold_off => '500ms', hold_off_group => 'corridor', hold_off_site => 0");
+  for (int index = 0; index < 40; ++index) {
+    if (index == 20) {
+      raise_load();
+    }
+    publish_batch({1600}, 3);
+    run_for(100ms);
+  }
+  const std::vector<Outcome> commits = list_commits("shed");
+  ASSERT_THAT(commits, SizeIs(3));
+  EXPECT_GE(commits[1].info.event_time - commits[0].info.event_time, 500ms);
+  EXPECT_GE(commits[2].info.event_time - commits[1].info.event_time, 500ms);
+}
+
+TEST_P(RetryTest, RetrySurvivesARestartOfAllNodes) {
+  define_procedure("relieve()", fmt::format("INSERT INTO alarm VALUES (0, 'a', 0); {}", kShedTwo));
+  define_overload_rule("relieve()");
+  publish_overload(3);
+  for (SiteId site = 0; site < cluster.get_site_count(); ++site) {
+    faults.kill_nodes(cluster.list_replicas(site), 100ms);
+  }
+  run_for(2s);
+  run_overload_with_repair();
+  expect_each_child_acted_once();
+}
+
+INSTANTIATE_TEST_SUITE_P(Homes, RetryTest, testing::Values("", ", site => 3"));
+
+/// For the cases that choose their own sites.
+class RemoteRetryTest : public RetryTest {};
+
+TEST_F(RemoteRetryTest, RootThatMovesToItsSiteRepeatsNoChild) {
+  define_procedure("plan()", R"(
+    PERFORM trigger_transaction(shed(1, 0, 10));
+    PERFORM trigger_transaction(shed(3, 0, 10));)");
+  define_rule("overload", kOverloaded, "plan(), site => 3");
+  faults.isolate_sites({3}, Direction::kBoth, 1s);
+  run_for(500ms);
+  publish_overload(15);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 10);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
+}
+
+TEST_F(RemoteRetryTest, ActionThatAPausedSiteRefusesIsRetried) {
+  define_rule("overload", kOverloaded, "shed(3, 0, 10), site => 3");
+  faults.pause_nodes(cluster.list_replicas(3), 2s);
+  publish_overload(30);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
+}
+
+TEST_F(RemoteRetryTest, ChildWithAnUnknownResultIsNotRepeatedAndBlocksNoSibling) {
+  define_procedure("plan()", R"(
+    PERFORM trigger_transaction(shed(3, 0, 10), site => 3);
+    PERFORM trigger_transaction(shed(2, 0, 150));)");
+  define_rule("overload", kOverloaded, "plan()");
+  submit_flow(0, 0, 1100);
+  run_until_sent<site::Handoff>(0);
+  run_for(kRoundTrip / 2 + 100us);
+  faults.isolate_sites({3}, Direction::kBoth, 2s);
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 850);
+  publish_overload(20);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
+}
+
+/// The parameters are the site that fails over, and the time from the sample to that.
+class RemoteResultTest : public SensorTest,
+                         public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(RemoteResultTest, SurvivesAFailover) {
+  define_procedure("plan()", kShedTwo);
+  define_rule("overload", kOverloaded, "plan(), site => 3");
+  submit_flow(0, 0, 1100);
+  run_for(std::get<1>(GetParam()) * 1ms);
+  fail_over(std::get<0>(GetParam()));
+  run_for(500ms);
+  query_rows(2, "UPDATE feeder SET load_kw = 1000 WHERE site = 2 AND id = 0");
+  publish_series({1100, 1100, 1100}, 100ms);
+  EXPECT_THAT((std::array{get_load(1, 0), get_load(2, 0)}), ElementsAre(kInitialLoad - 10, 850));
+}
+
+INSTANTIATE_TEST_SUITE_P(Failovers, RemoteResultTest,
+                         testing::Combine(testing::Values(0, 3),
+                                          testing::Values(3, 8, 14, 20, 26, 32, 38)));
+
+}  // namespace
+}  // namespace firmdb::sim

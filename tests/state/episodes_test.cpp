@@ -1,0 +1,60 @@
+#include "state/episodes.h"
+
+#include <gtest/gtest.h>
+
+#include "state/entry_compression.h"
+#include "state/snapshot.h"
+#include "state/snapshot_items.h"
+#include "tests/state/state_fixture.h"
+
+namespace firmdb::state {
+namespace {
+
+constexpr std::uint32_t kRule = 20;
+
+TEST(EpisodeLink, DecodesTheLayoutOfFormat3) {
+  struct Format3Link {
+    Bytes key;
+    std::uint32_t rule = 0;
+    WallTime started_at;
+    std::int32_t position = 0;
+    Positions committed_positions;
+  };
+  const Bytes encoded = encode_bytes(std::optional(Format3Link{"k", kRule, {}, -1, {0, 2}}));
+  const auto link = decode_bytes<std::optional<EpisodeLink>>(encoded).value();
+  EXPECT_EQ(link.value().committed_positions, (Positions{0, 2}));
+  EXPECT_EQ(encode_bytes(link), encoded);
+}
+
+TEST(EpisodeSnapshot, LoadsAnEpisodeOfFormat3ThatNeedsARetry) {
+  ByteWriter chunk;
+  chunk.write_varint(kPlainTag);
+  chunk.write_varint(8);
+  encode_to(chunk, snapshot_items::Format3EpisodesItem{
+                       "k", {{.rule = kRule, .needs_retry = true, .committed_positions = {1}}}});
+  StateFixture restored;
+  ASSERT_TRUE(restore_chunk(restored.state, chunk.get_view()));
+  const Episode& episode = *restored.state.episodes.find("k")->find_episode(kRule);
+  EXPECT_EQ(episode.committed_positions, Positions{1});
+  EXPECT_FALSE(episode.is_satisfied());
+}
+
+TEST(EpisodeSnapshot, KeepsRetriesAndTheResultsOfHandoffs) {
+  const Episode episode{.rule = kRule, .committed_positions = {0}, .retry = {{1}, {2}, "plan"}};
+  const TransactionId id{1, 2};
+  StateFixture source;
+  source.state.episodes.insert("k").episodes.push_back(episode);
+  source.state.handed_families.insert(id) = {7, true, episode};
+  ByteWriter chunk;
+  ASSERT_TRUE(SnapshotWriter(source.state).write_chunk(chunk));
+  StateFixture restored;
+  ASSERT_TRUE(restore_chunk(restored.state, chunk.get_view()));
+  EXPECT_EQ(restored.state.episodes.find("k")->find_episode(kRule)->retry, episode.retry);
+  EXPECT_EQ(restored.state.handed_families.find(id)->progress.retry, episode.retry);
+
+  restored.apply_record(HandoffReleaseRecord{id});
+  EXPECT_EQ(restored.state.handed_families.size(), 0);
+}
+
+}  // namespace
+}  // namespace firmdb::state
