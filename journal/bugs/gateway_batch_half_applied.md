@@ -9,3 +9,6 @@
 - **Tests:** `interfaces.driver_values` (`test_batch_is_one_transaction`).
 - **Cost:** A batch has the limits of one transaction, takes locks, and reports a conflict instead of restarting.
   Input beyond one transaction (COPY, DDL over 1 MiB) is still applied in parts, and readings are published at once.
+- **After an independent test:** psycopg 3.1 lost an error that answered Sync, even 08007. The commit now answers the
+  last Execute. A leading SET opens the block too (`test_failed_commit_of_a_batch_keeps_its_error`,
+  `test_set_local_applies_to_its_pipeline`; script `gateway_batch_commit_error_breaks_psycopg`).

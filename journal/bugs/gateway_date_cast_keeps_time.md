@@ -6,3 +6,6 @@
 - **Fix:** Only its date is kept, and midnight is resolved in the session's zone.
 - **Tests:** `interfaces.driver_values` (`test_date_has_no_time_of_day`); script `gateway_date_cast_keeps_time`.
 - **Cost:** None.
+- **After an independent test:** the cast also truncated the parameter's other uses, which is now an error, and
+  `CAST($1 AS timestamp)` was rejected (`test_cast_of_a_parameter_does_not_change_its_other_uses`; scripts
+  `gateway_date_cast_changes_other_uses`, `gateway_cast_to_timestamp_rejected`).

@@ -13,3 +13,6 @@
   `gateway_login_needs_default_site`, `gateway_login_trusts_empty_site`.
 - **Cost:** The gateway keeps one more client for each home site in use. In a cluster without definitions, a login
   makes up to three more requests, of at most 2 s each.
+- **After an independent test:** a home that was cut off accepted the old password, and the session then ran DDL at
+  site 0. A login now also asks site 0 and uses the newer catalog, so it takes 2 s longer while site 0 is down
+  (`OutdatedSiteTest`; script `gateway_old_password_at_isolated_site`).

@@ -7,3 +7,5 @@
 - **Tests:** `interfaces.driver_values` (`test_suspended_portals_are_bounded`); script
   `gateway_portals_exceed_memory_bound`.
 - **Cost:** None.
+- **After an independent test:** a completed portal kept its share of the bound (the same test; script
+  `gateway_drained_portals_keep_quota`).

@@ -16,3 +16,5 @@
   did.
 - **Also:** A block is not replayed at a new leader after DDL on a table or procedure, and fails with 40000. So
   `gateway_added_column_breaks_sessions` is inconclusive in a run that has a leader change; on a loaded host, 2 of 4 had one.
+- **After an independent test:** a simple query whose local times were rewritten sent no digest
+  (`test_local_time_literal_is_read_for_the_new_column`; script `gateway_local_literal_uses_stale_catalog`).

@@ -6,3 +6,6 @@
 - **Fix:** Clients use the same `find_forbidden_change`.
 - **Tests:** `interfaces.cluster_file_reload`; script `operator_client_adopts_rejected_file`.
 - **Cost:** None.
+- **After an independent test:** a client that started during a rejected file ignored all valid ones. It now also
+  accepts a file that is a permitted change of the previous one (only the script
+  `gateway_keeps_rejected_cluster_file`).

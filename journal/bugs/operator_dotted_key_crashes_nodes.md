@@ -7,3 +7,5 @@
 - **Tests:** `config.ClusterConfigTest.ErrorsNameTheLineAndTheCause`; scripts `operator_dotted_key_crashes_nodes`,
   `client_dotted_key_crashes`.
 - **Cost:** None.
+- **After an independent test:** a quote inside a multi-line string hid the key from the check (the same test; script
+  `operator_multiline_string_hides_dotted_key`).

@@ -6,8 +6,9 @@ namespace firmdb::client {
 
 AddressWatcher::AddressWatcher(const std::filesystem::path& cluster_file)
     : cluster_file_(std::filesystem::absolute(cluster_file)),
-      modification_time_(read_modification_time()),
-      initial_config_(config::load_cluster_config(cluster_file)) {}
+      modification_time_(read_modification_time()) {
+  configs_->initial = configs_->previous = config::load_cluster_config(cluster_file);
+}
 
 std::filesystem::file_time_type AddressWatcher::read_modification_time() const {
   std::error_code ignored;
@@ -23,10 +24,13 @@ void AddressWatcher::poll(net::Endpoint& endpoint, MonotonicTime now) {
   if (previous_time == modification_time_) {
     return;
   }
-  const auto reload_addresses = [&endpoint, file = cluster_file_, initial = initial_config_] {
+  const auto reload_addresses = [&endpoint, file = cluster_file_, configs = configs_] {
     try {
       const config::ClusterConfig next = config::load_cluster_config(file);
-      if (!config::find_forbidden_change(initial, next)) {
+      const std::lock_guard lock(configs->mutex);
+      const config::ClusterConfig previous = std::exchange(configs->previous, next);
+      if (!config::find_forbidden_change(configs->initial, next) ||
+          !config::find_forbidden_change(previous, next)) {
         endpoint.set_directory(config::make_directory(next));
       }
     } catch (const config::ConfigError&) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <mutex>
 
 #include "config/cluster_config.h"
 #include "net/endpoint.h"
@@ -23,8 +24,14 @@ class AddressWatcher {
 
   std::filesystem::path cluster_file_;
   std::filesystem::file_time_type modification_time_;
-  /// A change that a node with this configuration would reject is ignored.
-  config::ClusterConfig initial_config_;
+  /// A file is ignored if a node would reject it after both of these. The first may itself be one
+  /// that the nodes rejected.
+  struct KnownConfigs {
+    std::mutex mutex;
+    config::ClusterConfig initial;
+    config::ClusterConfig previous;
+  };
+  std::shared_ptr<KnownConfigs> configs_ = std::make_shared<KnownConfigs>();
   MonotonicTime next_check_time_;
 };
 

@@ -184,20 +184,32 @@ void TomlTable::throw_unknown_key(const toml::key& key) const {
 
 namespace {
 
+/// Returns the offset after the string that starts at `start`.
+std::size_t find_string_end(std::string_view text, std::size_t start) {
+  const char quote = text[start];
+  const std::string delimiter(text.substr(start).starts_with(std::string(3, quote)) ? 3 : 1, quote);
+  for (std::size_t index = start + delimiter.size(); index < text.size(); ++index) {
+    if (quote == '"' && text[index] == '\\') {
+      ++index;
+    } else if (text.substr(index).starts_with(delimiter)) {
+      // A multi-line string may end with quotes of its own.
+      return delimiter.size() == 1 ? index + 1
+                                   : std::min(text.find_first_not_of(quote, index), text.size());
+    }
+  }
+  return text.size();
+}
+
 /// toml++ bounds the nesting of values, but overflows the stack on a key with very many parts.
 void check_key_depth(std::string_view text, const std::string& source_name) {
   constexpr std::size_t kMaxKeyDots = 16;
   std::size_t dot_count = 0;
-  // The character that ends the current string or comment.
-  char terminator = 0;
   for (std::size_t index = 0; index < text.size(); ++index) {
     const char character = text[index];
-    if (terminator != 0) {
-      index += terminator == '"' && character == '\\' ? 1 : 0;
-      terminator = character == terminator ? '\0' : terminator;
-    } else if (character == '"' || character == '\'' || character == '#') {
-      terminator = character == '#' ? '\n' : character;
-      dot_count = character == '#' ? 0 : dot_count;
+    if (character == '"' || character == '\'') {
+      index = find_string_end(text, index) - 1;
+    } else if (character == '#') {
+      index = std::min(text.find('\n', index), text.size()) - 1;
     } else if (character == '=' || character == ',' || character == '\n') {
       dot_count = 0;
     } else if (character == '.' && ++dot_count > kMaxKeyDots) {

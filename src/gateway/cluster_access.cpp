@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "protocol/client_messages.h"
 #include "session/sql_error.h"
 #include "sql/scram.h"
 
@@ -43,8 +44,8 @@ RoleClient& ClusterAccess::get_administrator(SiteId site) {
   return administrators_.try_emplace(site, options).first->second;
 }
 
-// A session also sends DDL, readings and scans to other sites, so a home site that has lost its
-// disks must not accept the initial password of a cluster that has replaced it.
+// A session also sends DDL, readings and scans to other sites, so a home site that is cut off or
+// has lost its disks must not accept a password that they know to be replaced.
 session::CatalogPointer ClusterAccess::fetch_login_catalog(SiteId home_site) {
   RoleClient& home = get_administrator(home_site);
   const auto now = std::chrono::steady_clock::now();
@@ -62,15 +63,25 @@ session::CatalogPointer ClusterAccess::fetch_login_catalog(SiteId home_site) {
     waiting.erase(entry);
   };
   session::CatalogPointer catalog = home.catalogs.fetch_catalog();
+  const auto adopt_newer_catalog = [&](SiteId site) {
+    try {
+      session::CatalogPointer other =
+          get_administrator(site).catalogs.fetch_catalog(kConfirmationTimeout);
+      catalog = other->source.version > catalog->source.version ? std::move(other) : catalog;
+    } catch (const session::SqlError&) {
+      // An unreachable site must not prevent logins to the others.
+      return;
+    }
+  };
+  if (home_site != protocol::kCatalogSite) {
+    adopt_newer_catalog(protocol::kCatalogSite);
+  }
   const SiteId site_count = home.client->get_site_count();
   for (SiteId offset = 1;
        catalog->source.version == 0 && offset < site_count && offset <= kMaxConfirmingSiteCount;
        ++offset) {
-    try {
-      catalog = get_administrator((home_site + offset) % site_count)
-                    .catalogs.fetch_catalog(kConfirmationTimeout);
-    } catch (const session::SqlError&) {
-      continue;
+    if (const SiteId site = (home_site + offset) % site_count; site != protocol::kCatalogSite) {
+      adopt_newer_catalog(site);
     }
   }
   return catalog;

@@ -112,7 +112,8 @@ void ExtendedQuery::handle_bind(MessageReader payload) {
   decode_parameters(portal);
   portal.result_formats = FormatList::read_from(payload);
   portal.result_formats.check_field_count(prepared.description.columns.size());
-  portals_.insert(name, std::move(portal), byte_count + prepared.sql.size());
+  const std::size_t total_bytes = portal.byte_count = byte_count + prepared.sql.size();
+  portals_.insert(name, std::move(portal), total_bytes);
   stream_.write_message('2');
 }
 
@@ -159,7 +160,8 @@ void ExtendedQuery::handle_describe(MessageReader payload) {
 void ExtendedQuery::prepare_pipeline(const sql::Statement& statement) {
   if (statement.kind == sql::StatementKind::kDefinition) {
     end_pipeline();
-  } else if (statement.kind == sql::StatementKind::kQuery &&
+  } else if ((statement.kind == sql::StatementKind::kQuery ||
+              statement.kind == sql::StatementKind::kSet) &&
              session_.get_block_state() == session::BlockState::kIdle &&
              stream_.peek_message_type() != 'S') {
     session_.begin_implicit_block();
@@ -190,6 +192,10 @@ void ExtendedQuery::run_portal(Portal& portal, bool owes_description) {
     error.set_statement_offset(prepared.statement->offset);
     throw;
   }
+  // Drivers expect the error of a commit from the last Execute rather than from Sync.
+  if (session_.is_in_implicit_block() && stream_.peek_message_type() == 'S') {
+    end_pipeline();
+  }
   if (owes_description) {
     describe_portal(portal);
   }
@@ -214,7 +220,7 @@ void ExtendedQuery::handle_execute(MessageReader payload) {
         session_.get_block_state() != session::BlockState::kIdle) {
       const std::size_t byte_count = count_bytes(portal->result->rows);
       std::vector<Row> rows = std::exchange(portal->result->rows, {});
-      portals_.add_bytes(name, byte_count);
+      portals_.set_byte_count(name, portal->byte_count + byte_count);
       portal->result->rows = std::move(rows);
     }
   }
@@ -230,6 +236,7 @@ void ExtendedQuery::handle_execute(MessageReader payload) {
     writer.write_command_complete(portal->command_tag);
     portal->result->rows = std::vector<Row>();
     portal->sent_row_count = 0;
+    portals_.set_byte_count(name, portal->byte_count);
   }
 }
 

@@ -50,6 +50,8 @@ class ExtendedQuery {
     std::optional<ResultSet> result;
     std::string command_tag;
     std::size_t sent_row_count = 0;
+    /// Without `result`.
+    std::size_t byte_count = 0;
   };
   class PortalWriter;
 

@@ -39,12 +39,13 @@ class NamedObjects {
     return found->second.object;
   }
 
-  /// Counts `byte_count` more bytes for `name`, if it exists.
-  void add_bytes(const std::string& name, std::size_t byte_count) {
+  /// Replaces the size of `name`, if it exists.
+  void set_byte_count(const std::string& name, std::size_t byte_count) {
     if (const auto found = entries_.find(name); found != entries_.end()) {
-      check_limits(entries_.size(), byte_count_ + byte_count);
-      found->second.byte_count += byte_count;
-      byte_count_ += byte_count;
+      const std::size_t total = byte_count_ - found->second.byte_count + byte_count;
+      check_limits(entries_.size(), total);
+      found->second.byte_count = byte_count;
+      byte_count_ = total;
     }
   }
 

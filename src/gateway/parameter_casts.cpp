@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <map>
+
 #include "program/value_text.h"
 #include "sql/tokens.h"
 
@@ -18,14 +20,46 @@ std::size_t get_parameter_number(const sql::Token& token) {
   return is_parameter ? number : 0;
 }
 
-/// Returns the type of a `::timestamp` or `::date` that follows the first token, or 0.
-Oid find_local_time_cast(sql::Tokens tokens) {
-  if (tokens.size() < 3 || !tokens[1].is_keyword("::") ||
-      !tokens[2].is_any_keyword({"TIMESTAMP", "DATE"}) ||
+/// Returns the type of a cast to `timestamp` or `date` of the token at `index`, or 0.
+Oid find_local_time_cast(sql::Tokens statement, std::size_t index) {
+  const sql::Tokens tokens = statement.subspan(index);
+  const bool is_in_cast = index >= 2 && statement[index - 2].is_keyword("CAST");
+  if (tokens.size() < 3 ||
+      !(tokens[1].is_keyword("::") || (is_in_cast && tokens[1].is_keyword("AS"))) ||
       (tokens.size() > 3 && tokens[3].is_keyword("WITH"))) {
     return 0;
   }
-  return tokens[2].is_keyword("DATE") ? kDateOid : kLocalTimestampOid;
+  // The scanner takes any word after AS for a label.
+  sql::Token type = tokens[2];
+  type.is_label = false;
+  if (type.is_keyword("DATE")) {
+    return kDateOid;
+  }
+  return type.is_keyword("TIMESTAMP") ? kLocalTimestampOid : 0;
+}
+
+void declare_local_times(sql::Tokens tokens, std::vector<Oid>& declared_oids) {
+  std::map<std::size_t, Oid> casts;
+  for (std::size_t index = 0; index < tokens.size(); ++index) {
+    const std::size_t number = get_parameter_number(tokens[index]);
+    if (number == 0 || (number <= declared_oids.size() && declared_oids[number - 1] != 0)) {
+      continue;
+    }
+    // Such a type discards a part of the value, which another use may need.
+    const Oid oid = find_local_time_cast(tokens, index);
+    if (casts.emplace(number, oid).first->second != oid) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     fmt::format("parameter ${} is cast to date or timestamp, and also used as "
+                                 "another type; pass it twice",
+                                 number));
+    }
+  }
+  for (const auto& [number, oid] : casts) {
+    if (oid != 0) {
+      declared_oids.resize(std::max(number, declared_oids.size()));
+      declared_oids[number - 1] = oid;
+    }
+  }
 }
 
 /// Returns an empty string if the parameter's type is left to inference.
@@ -64,23 +98,19 @@ std::string add_parameter_casts(const std::string& text, std::vector<Oid>& decla
     edits.ends.emplace_back(result.size(), copied_end - text.data());
   };
   const std::vector<sql::Token> tokens = sql::scan_tokens(text, 1);
-  for (sql::Tokens rest = tokens; !rest.empty(); rest = rest.subspan(1)) {
-    const std::size_t number = get_parameter_number(rest[0]);
-    if (number == 0) {
+  declare_local_times(tokens, declared_oids);
+  for (std::size_t index = 0; index < tokens.size(); ++index) {
+    const std::size_t number = get_parameter_number(tokens[index]);
+    if (number == 0 || number > declared_oids.size()) {
       continue;
     }
-    const Oid cast_oid = find_local_time_cast(rest);
-    if (cast_oid != 0) {
-      declared_oids.resize(std::max(number, declared_oids.size()));
-      Oid& oid = declared_oids[number - 1];
-      oid = oid != 0 ? oid : cast_oid;
+    const Oid oid = declared_oids[number - 1];
+    if (find_local_time_cast(tokens, index) != 0) {
       if (oid == kDateOid) {
-        replace_token(rest[2], "timestamptz");
+        replace_token(tokens[index + 2], "timestamptz");
       }
-    } else if (number <= declared_oids.size()) {
-      if (const std::string cast = format_cast(declared_oids[number - 1]); !cast.empty()) {
-        replace_token(rest[0], fmt::format("({}{})", rest[0].text, cast));
-      }
+    } else if (const std::string cast = format_cast(oid); !cast.empty()) {
+      replace_token(tokens[index], fmt::format("({}{})", tokens[index].text, cast));
     }
   }
   return result + copied_end;

@@ -65,6 +65,7 @@ class Session {
   void rollback_block(Frontend& frontend);
   /// Opens a block that the client has not asked for. BEGIN makes it an ordinary one.
   void begin_implicit_block();
+  [[nodiscard]] bool is_in_implicit_block() const { return block_ && block_->is_implicit; }
   /// Commits such a block, or rolls it back if it has failed. Otherwise does nothing.
   void end_implicit_block(Frontend& frontend);
   /// Aborts an open block after an error that the front end raised itself.

@@ -70,7 +70,7 @@ void Session::begin_implicit_block() {
 }
 
 void Session::end_implicit_block(Frontend& frontend) {
-  if (block_ && block_->is_implicit) {
+  if (is_in_implicit_block()) {
     block_->is_failed ? rollback_block(frontend) : commit_block(frontend);
   }
 }

@@ -86,9 +86,21 @@ ResultSet Session::execute_with_settings(const sql::Statement& statement, Row pa
   }
   // The time to compile counts against this statement only.
   const absl::Cleanup reset_time = [this] { reset_description_time(); };
-  sql::Statement rewritten = statement;
-  rewritten.text = add_offsets(statement.text, *compile_query(statement).program, zone);
-  return execute_query(rewritten, std::move(parameters), frontend);
+  ResultSet result;
+  const auto rewrite_and_execute = [&] {
+    const CompiledQuery query = compile_query(statement);
+    const absl::Cleanup restore_catalog =
+        [this, previous = std::exchange(statement_catalog_, query.catalog)] {
+          statement_catalog_ = previous;
+        };
+    sql::Statement rewritten = statement;
+    rewritten.text = add_offsets(statement.text, *query.program, zone);
+    result = execute_query(rewritten, parameters, frontend);
+  };
+  // For a described statement or in a block, the caller repeats it.
+  statement_catalog_ || block_ ? rewrite_and_execute()
+                               : repeat_after_schema_change(rewrite_and_execute);
+  return result;
 }
 
 }  // namespace firmdb::session

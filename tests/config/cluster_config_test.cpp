@@ -122,6 +122,7 @@ TEST(ClusterConfigTest, ErrorsNameTheLineAndTheCause) {
       {"", ":1: missing key sites"},
       {"[[sites]]\nreplicas = [':1', 'a:1', '[::1]:1']", "replicas[2] mixes IPv4 and IPv6"},
       {"# '\na.b.c.d.e.f.g.h.i.'j,'.k.l.m.n.o.p.q.r = 1", ":2: a key has more than 16 dots"},
+      {"x = '''it's''''\na.b.c.d.e.f.g.h.i.j.k.l.m.n.o.p.q.r = 1", ":2: a key has more than 16"},
       {"[local\n", "cluster.toml:1: "},
       {"\n[locale]\nsites = 1", ":2: unknown key locale; did you mean local?"},
       {"[local]\nsite = 1", ":2: missing key local.sites; is local.site a misspelling"},

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import subprocess
+from datetime import datetime
 from decimal import Decimal
 
 import asyncpg
@@ -66,6 +67,14 @@ class ParameterTest(DriverTestCase):
         value = self.fetch_value("SELECT (%s::timestamp)::text", "2025-03-04 10:00:00+01")
         self.assertEqual(value, "2025-03-04 10:00:00+00")
 
+    def test_cast_of_a_parameter_does_not_change_its_other_uses(self) -> None:
+        with self.assertRaisesRegex(psycopg.NotSupportedError, "pass it twice"):
+            self.connection.execute(
+                "SELECT %(t)s::timestamptz, %(t)s::date", {"t": "2025-03-04 23:30+02"}
+            )
+        value = self.fetch_value("SELECT CAST(%s AS timestamp)::text", datetime(2025, 3, 4, 10))
+        self.assertEqual(value, "2025-03-04 10:00:00+00")
+
     def test_unicode_literal_is_not_read_in_utc(self) -> None:
         self.connection.execute("SET timezone = 'Europe/Berlin'")
         with self.assertRaisesRegex(psycopg.DataError, "plain single quotes"):
@@ -111,7 +120,7 @@ class TransactionTest(DriverTestCase):
         self.assertEqual(self.query_csv("SELECT id FROM feeder ORDER BY id"), ["1", "2"])
 
     def test_suspended_portals_are_bounded(self) -> None:
-        async def open_portals() -> None:
+        async def open_portals(reads_all_rows: bool) -> None:
             connection = await asyncpg.connect(
                 host="127.0.0.1", port=self.port, user="admin", password=self.password
             )
@@ -119,12 +128,33 @@ class TransactionTest(DriverTestCase):
                 await connection.transaction().start()
                 for _ in range(40):
                     query = "SELECT $1::text FROM pg_attribute"
-                    await (await connection.cursor(query, "x" * 20_000)).fetch(1)
+                    cursor = await connection.cursor(query, "x" * 20_000)
+                    await cursor.fetch(1)
+                    if reads_all_rows:
+                        await cursor.fetch(100_000)
             finally:
                 await connection.close()
 
+        asyncio.run(open_portals(reads_all_rows=True))
         with self.assertRaisesRegex(asyncpg.ProgramLimitExceededError, "32 MiB"):
-            asyncio.run(open_portals())
+            asyncio.run(open_portals(reads_all_rows=False))
+
+    def test_failed_commit_of_a_batch_keeps_its_error(self) -> None:
+        self.connection.execute(
+            """CREATE PROCEDURE reject() LANGUAGE plpgsql AS $$ BEGIN RAISE 'rejected'; END $$;
+               CREATE RULE at_commit AS ON INSERT TO feeder
+               DO ALSO SELECT trigger_transaction(reject(), coupling => 'deferred')"""
+        )
+        self.addCleanup(self.connection.execute, "DROP RULE at_commit ON feeder")
+        with self.assertRaisesRegex(psycopg.errors.RaiseException, "rejected"):
+            self.connection.cursor().executemany("INSERT INTO feeder VALUES (0, %s)", [(1,), (2,)])
+        self.assertEqual(self.list_ids(), [])
+
+    def test_set_local_applies_to_its_pipeline(self) -> None:
+        with self.connection.pipeline():
+            self.connection.execute("SET LOCAL criticality = 8")
+            cursor = self.connection.execute("SELECT current_criticality()")
+        self.assertEqual(cursor.fetchall(), [(8,)])
 
     def test_failed_parse_removes_the_unnamed_statement(self) -> None:
         self.connection.execute("INSERT INTO feeder VALUES (0, 1, 0)")

@@ -1,6 +1,7 @@
 """Logins and open sessions of the gateway after a password or a role has been withdrawn."""
 
 import os
+import re
 import signal
 import subprocess
 import time
@@ -80,6 +81,25 @@ class InitialPasswordTest(LoginTestCase):
             admin.execute(f"ALTER ROLE admin PASSWORD {value}")
             self.assert_login_fails()
         self.assert_login_fails("password=replacement")
+
+
+class OutdatedSiteTest(LoginTestCase):
+    def test_site_that_missed_the_change_does_not_accept_the_old_password(self) -> None:
+        admin = self.connect()
+        admin.execute("CREATE ROLE clerk PASSWORD 'old'")
+        self.connect("user=clerk password=old dbname=site2")
+        # The other nodes refuse site 2 once their file has another address for it.
+        text = self.cluster_file.read_text()
+        complete_file = self.write_file("complete.toml", text)
+        self.cluster_file.write_text(text.replace(":7402", ":7499"))
+        pattern = r"Listening on port (\d+)"
+        command = [EXECUTABLE, "gateway", "--port", "0", "--cluster", complete_file]
+        gateway = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        self.addCleanup(gateway.terminate)
+        port = re.match(pattern, gateway.stdout.readline())[1]
+        time.sleep(2)
+        admin.execute("ALTER ROLE clerk PASSWORD 'new'")
+        self.assert_login_fails(f"port={port} user=clerk password=old dbname=site2")
 
 
 class EmptySiteTest(LoginTestCase):

@@ -65,6 +65,17 @@ class StatementDescriptionTest(GatewayTestCase):
             self.owner.execute("ALTER TABLE meter ADD COLUMN note text")
             self.assertEqual(len(self.user.execute(query, [1]).description), 3)
 
+    def test_local_time_literal_is_read_for_the_new_column(self) -> None:
+        self.user.execute("SET timezone = 'Europe/Berlin'")
+        insert = "INSERT INTO meter VALUES (1, '2025-01-01 10:00')"
+        for column, expected in [
+            ("at text", "2025-01-01 10:00"),
+            ("at timestamptz", "2025-01-01 09:00:00+00"),
+        ] * ATTEMPT_COUNT:
+            self.replace_table(column)
+            self.user.execute(insert, prepare=False)
+            self.assertEqual(self.query_csv("SELECT at FROM meter"), [expected])
+
     def test_block_keeps_its_columns(self) -> None:
         self.replace_table("kw int")
         with self.user.transaction():
