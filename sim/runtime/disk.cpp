@@ -32,7 +32,11 @@ void Disk::inject_failure() {
 }
 
 replication::RecoveredLog Disk::take_recovered_log() {
-  replication::RecoveredLog log{image_.term, LogIndex{image_.first_index}};
+  replication::RecoveredLog log{image_.term,
+                                LogIndex{image_.first_index},
+                                {},
+                                image_.site_incarnation,
+                                image_.has_discarded_data};
   for (const DiskImage::Entry& entry : image_.entries) {
     log.entry_terms.push_back(entry.term);
   }

@@ -26,6 +26,8 @@ struct DiskImage {
   std::uint64_t first_index = 0;
   std::deque<Entry> entries;
   Checkpoint checkpoint;
+  replication::SiteIncarnation site_incarnation = 0;
+  bool has_discarded_data = false;
 };
 
 class Disk final : public replication::LogStore {
@@ -54,6 +56,10 @@ class Disk final : public replication::LogStore {
   replication::RecoveredLog take_recovered_log() override;
   replication::StoreProgress poll_progress() override;
   [[nodiscard]] std::string get_failure() const override { return "injected I/O error"; }
+  void write_site_incarnation(replication::SiteIncarnation incarnation) override {
+    image_.site_incarnation = incarnation;
+  }
+  void remove_discarded_data() override { image_.has_discarded_data = false; }
   replication::WriteSequence write_term(replication::Term term) override;
   replication::WriteSequence append_entry(replication::LogPosition position,
                                           ByteView payload) override;

@@ -34,6 +34,8 @@ class Node {
   }
   /// Requires a started replica.
   [[nodiscard]] shard::Shard& get_shard() const { return *shard_; }
+  /// A change applies from the next start on.
+  shard::ShardOptions& get_options() { return options_; }
   Process& get_process() { return process_; }
   Endpoint& get_endpoint() { return endpoint_; }
   Disk& get_disk() { return disk_; }

@@ -16,7 +16,10 @@ struct ItemLoader {
     return true;
   }
 
-  bool operator()(format2::UnusedTag<1> /*item*/) const { return false; }
+  bool operator()(const format2::CatalogRecord& item) const {
+    shard.apply_catalog_chunk(convert_catalog_record(item));
+    return true;
+  }
 
   bool operator()(const format2::RowItem& item) const {
     shard.rows.add_version(

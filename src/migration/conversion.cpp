@@ -84,6 +84,24 @@ state::Completion convert_completion(const format2::Completion& completion) {
   return result;
 }
 
+state::CatalogChunk convert_catalog_record(const format2::CatalogRecord& record) {
+  const program::CatalogSource& source = record.source;
+  // A replica without such a checkpoint has no bytes at version 0, and the positions must agree.
+  if (source.version == 0) {
+    return {};
+  }
+  state::CatalogHead head{
+      .version = source.version, .next_id = source.next_id, .change_ids = record.change_ids};
+  for (const program::Definition& definition : source.definitions) {
+    if (definition.kind == program::DefinitionKind::kTable) {
+      head.table_ids.push_back(definition.id);
+    }
+  }
+  return {.position = {source.version, 0},
+          .bytes = encode_bytes(program::CatalogChange{source}),
+          .head = std::move(head)};
+}
+
 state::CatalogChunk convert_catalog_chunk(const format2::CatalogChunk& chunk) {
   state::CatalogChunk result{.position = {chunk.base_version, chunk.offset},
                              .bytes = Bytes(chunk.bytes)};

@@ -14,6 +14,7 @@ state::ClockRecord convert_clock(const format2::ClockRecord& clock);
 state::DeciderState convert_decider(const format2::DeciderState& decider);
 state::Firing convert_firing(const format2::Firing& firing);
 state::Completion convert_completion(const format2::Completion& completion);
+state::CatalogChunk convert_catalog_record(const format2::CatalogRecord& record);
 state::CatalogChunk convert_catalog_chunk(const format2::CatalogChunk& chunk);
 
 /// The result points into `buffer`. Returns nullopt if `vote.work` is malformed.

@@ -126,10 +126,17 @@ class RecordReplay {
     apply_record(shard_, convert_catalog_chunk(record));
   }
 
-  template <int Tag>
-  void operator()(format2::UnusedTag<Tag> /*record*/) {
-    constexpr bool kIsFormat1Supported = false;
-    FIRMDB_ASSERT(kIsFormat1Supported);
+  void operator()(const format2::CatalogRecord& record) {
+    apply_record(shard_, convert_catalog_record(record));
+  }
+
+  void operator()(const format2::RefusalRecord& record) {
+    (*this)(record.firing);
+    (*this)(format2::FinishRecord{.id = record.firing.id,
+                                  .status = Status::kRefused,
+                                  .error = {Reason::kOverload},
+                                  .decided_at = record.refused_at,
+                                  .timeline = {.started_at = record.refused_at}});
   }
 
  private:
@@ -160,7 +167,8 @@ class RecordReplay {
 
 }  // namespace
 
-std::size_t replay_entry(state::ShardState& shard, VoteReplay& votes, ByteView entry) {
+std::optional<std::size_t> replay_entry(state::ShardState& shard, VoteReplay& votes,
+                                        ByteView entry) {
   const bool is_compressed = entry.starts_with(format2::kCompressedTag);
   const Bytes decompressed = is_compressed ? decompress_records(entry) : Bytes();
   const ByteView records = is_compressed ? decompressed : entry;
@@ -168,7 +176,9 @@ std::size_t replay_entry(state::ShardState& shard, VoteReplay& votes, ByteView e
   for (ByteReader reader(records); !reader.is_at_end();) {
     format2::Record record;
     decode_from(reader, record);
-    FIRMDB_ASSERT(!reader.has_failed());
+    if (reader.has_failed()) {
+      return std::nullopt;
+    }
     std::visit(replay, record);
   }
   votes.drop_tombstones();

@@ -6,6 +6,7 @@
 namespace firmdb::migration {
 
 /// Applies `entry` and returns the size of its records. `votes` must index `shard`.
-std::size_t replay_entry(state::ShardState& shard, VoteReplay& votes, ByteView entry);
+std::optional<std::size_t> replay_entry(state::ShardState& shard, VoteReplay& votes,
+                                        ByteView entry);
 
 }  // namespace firmdb::migration

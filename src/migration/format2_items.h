@@ -81,7 +81,7 @@ struct StreamItem {
   ByteView tags;
 };
 
-using Item = std::variant<ClockItem, UnusedTag<1>, RowItem, VoteItem, HomeItem, WitnessItem,
+using Item = std::variant<ClockItem, CatalogRecord, RowItem, VoteItem, HomeItem, WitnessItem,
                           FiringItem, EpisodesItem, HandoffItem, AttemptTombstoneItem,
                           ClientTombstoneItem, StreamItem, CatalogChunk>;
 

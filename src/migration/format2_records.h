@@ -1,5 +1,6 @@
 // The log records of data format 2. Never change a field or a tag: stored data has this layout.
 // The types from include/firmdb are shared, because both formats store them in stream records.
+// So is program::CatalogSource, which both store in the catalog log.
 #pragma once
 
 #include <optional>
@@ -8,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "firmdb/outcome.h"
+#include "program/catalog_source.h"
 
 namespace firmdb::migration::format2 {
 
@@ -201,13 +203,23 @@ struct CatalogChunk {
   std::optional<CatalogHead> head;
 };
 
-/// A tag that only format 1 wrote.
-template <int Tag>
-struct UnusedTag {};
+// Only format 1 wrote the next two. Its directories were given version 2 without being rewritten.
+
+/// A whole catalog. Also a snapshot item.
+struct CatalogRecord {
+  program::CatalogSource source;
+  std::vector<std::uint64_t> change_ids;
+};
+
+/// A Firing and its refusal for overload.
+struct RefusalRecord {
+  Firing firing;
+  WallTime refused_at;
+};
 
 using Record =
     std::variant<ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord,
                  AttemptRecord, CommitRecord, BallotRecord, FinishRecord, ForgetRecord,
-                 HandoffRecord, HandoffDoneRecord, UnusedTag<13>, UnusedTag<14>, CatalogChunk>;
+                 HandoffRecord, HandoffDoneRecord, CatalogRecord, RefusalRecord, CatalogChunk>;
 
 }  // namespace firmdb::migration::format2

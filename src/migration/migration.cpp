@@ -22,7 +22,7 @@ void Migration::finish_restore(state::ShardState& shard) {
   }
 }
 
-std::size_t Migration::apply_entry(state::ShardState& shard, ByteView entry) {
+std::optional<std::size_t> Migration::apply_entry(state::ShardState& shard, ByteView entry) {
   if (!votes_) {
     votes_ = std::make_unique<VoteReplay>(shard);
   }

@@ -31,8 +31,8 @@ class Migration {
   [[nodiscard]] bool restore_chunk(state::ShardState& shard, ByteView chunk);
   /// Call it after the last chunk of a snapshot of either format.
   void finish_restore(state::ShardState& shard);
-  /// Returns the size of the entry's records.
-  std::size_t apply_entry(state::ShardState& shard, ByteView entry);
+  /// Returns the size of the entry's records, or nullopt if it has an unknown one.
+  std::optional<std::size_t> apply_entry(state::ShardState& shard, ByteView entry);
   /// Call it before the state is replaced or takes an entry of the current format.
   void reset();
 

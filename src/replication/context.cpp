@@ -64,11 +64,13 @@ bool Context::observe_restart_epoch(ReplicaIndex peer, std::uint64_t epoch) {
   return true;
 }
 
-void Context::observe_incarnation(ReplicaIndex peer, std::uint64_t incarnation) {
+bool Context::observe_incarnation(ReplicaIndex peer, std::uint64_t incarnation) {
+  const std::uint64_t previous = std::exchange(peer_incarnations_[peer], incarnation);
   // One of three replicas recovers only after both peers have seen its new epoch.
-  if (std::exchange(peer_incarnations_[peer], incarnation) != incarnation && peers.size() > 2) {
+  if (previous != incarnation && peers.size() > 2) {
     change_restart_epoch();
   }
+  return previous != incarnation && previous != 0;
 }
 
 bool Context::check_deadline(RunningTime deadline) {

@@ -41,9 +41,10 @@ class Context {
   void send_message(ReplicaIndex peer, const Body& body,
                     const SendOptions& send_options = kControlSend, CopyId copy_id = kNoCopy) {
     buffer_.clear();
-    encode_to(
-        buffer_,
-        MessageHeader{.term = log.get_term(), .restart_epoch = restart_epoch_, .copy_id = copy_id});
+    encode_to(buffer_, MessageHeader{.term = log.get_term(),
+                                     .restart_epoch = restart_epoch_,
+                                     .copy_id = copy_id,
+                                     .site_incarnation = log.get_site_incarnation()});
     encode_alternative<MessageBody>(buffer_, body);
     network_.send_message(to_peer_id({site_, peer}), buffer_.get_view(), send_options);
     ++counters.sent_messages;
@@ -71,6 +72,9 @@ class Context {
   [[nodiscard]] bool is_token_valid(Token token) const {
     return token >= std::ranges::max(epoch_tokens_) && token <= token_;
   }
+  [[nodiscard]] std::uint64_t get_restart_epoch(ReplicaIndex peer) const {
+    return peer_epochs_[peer];
+  }
   [[nodiscard]] bool is_restart_epoch_current(ReplicaIndex peer, std::uint64_t epoch) const {
     return peer_epochs_[peer] == epoch;
   }
@@ -83,7 +87,8 @@ class Context {
   /// acknowledgement of `peer`, because their senders may have restarted and forgotten them.
   bool observe_restart_epoch(ReplicaIndex peer, std::uint64_t epoch);
   /// Changes this replica's restart epoch if `incarnation` is new and another peer may not know it.
-  void observe_incarnation(ReplicaIndex peer, std::uint64_t incarnation);
+  /// Returns true if `peer` has restarted since an earlier call.
+  bool observe_incarnation(ReplicaIndex peer, std::uint64_t incarnation);
   /// Makes the peers discard this replica's earlier votes and acknowledgements.
   void change_restart_epoch() { ++restart_epoch_; }
 

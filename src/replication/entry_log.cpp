@@ -12,6 +12,8 @@ EntryLog::EntryLog(LogStore& store, std::size_t max_cached_bytes)
   load_entries(recovered);
   durable_index_ = last_index_;
   term_ = recovered.term;
+  site_incarnation_ = recovered.site_incarnation;
+  has_discarded_data_ = recovered.has_discarded_data;
   if (get_last_position().term > term_) {
     set_term(get_last_position().term);
   }
@@ -22,13 +24,12 @@ EntryLog::EntryLog(LogStore& store, std::size_t max_cached_bytes)
 
 void EntryLog::load_entries(const RecoveredLog& recovered) {
   const LogPosition base = term_starts_.front();
-  bool continues_base = recovered.first_index == base.index + 1;
+  const bool continues_base = recovered.continues_checkpoint(base);
   LogIndex index = recovered.first_index;
   for (const Term term : recovered.entry_terms) {
-    if (continues_base) {
+    if (continues_base && index > base.index) {
       extend_terms({term, index});
     }
-    continues_base = continues_base || LogPosition{term, index} == base;
     index = index + 1;
   }
   if (!continues_base && !recovered.entry_terms.empty()) {
@@ -81,6 +82,12 @@ void EntryLog::flush_writes() {
   if (flushed_sequence_ != last_sequence_) {
     flushed_sequence_ = last_sequence_;
     store_.flush_writes();
+  }
+}
+
+void EntryLog::set_site_incarnation(SiteIncarnation incarnation) {
+  if (incarnation != 0 && std::exchange(site_incarnation_, incarnation) != incarnation) {
+    store_.write_site_incarnation(incarnation);
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "replication/log_index.h"
 #include "replication/log_store.h"
@@ -22,6 +23,14 @@ class EntryLog {
   void poll_store();
   void flush_writes();
 
+  /// `incarnation` must be committed, because a replica that stores another one is ignored. 0 has
+  /// no effect.
+  void set_site_incarnation(SiteIncarnation incarnation);
+  void remove_discarded_data() {
+    if (std::exchange(has_discarded_data_, false)) {
+      store_.remove_discarded_data();
+    }
+  }
   void set_term(Term term);
   /// With `is_reserved`, stores the term after the current one, so that entering it needs no write.
   /// A restart would enter it, so the caller ends the reservation once no election is likely.
@@ -38,6 +47,8 @@ class EntryLog {
   /// Upper bound of the last index at which this log equals a log that ends at `other`.
   [[nodiscard]] LogIndex find_match_bound(LogPosition other) const;
 
+  [[nodiscard]] SiteIncarnation get_site_incarnation() const { return site_incarnation_; }
+  [[nodiscard]] bool has_discarded_data() const { return has_discarded_data_; }
   [[nodiscard]] Term get_term() const { return term_; }
   [[nodiscard]] bool is_term_durable() const {
     return progress_.durable_sequence >= term_sequence_;
@@ -71,6 +82,8 @@ class EntryLog {
   LogStore& store_;
   std::size_t max_cached_bytes_;
   StoreProgress progress_;
+  SiteIncarnation site_incarnation_ = 0;
+  bool has_discarded_data_ = false;
   Term term_{};
   /// The base position, then the first entry of each later term.
   std::deque<LogPosition> term_starts_;

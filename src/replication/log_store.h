@@ -13,6 +13,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -40,6 +41,27 @@ struct RecoveredLog {
   /// Index of the entry that entry_terms[0] describes. Ignored if the log is empty.
   LogIndex first_index{};
   std::vector<Term> entry_terms;
+  SiteIncarnation site_incarnation = 0;
+  /// This or an earlier start found corruption, and LogStore::remove_discarded_data() is still due.
+  bool has_discarded_data = false;
+
+  /// True if the entries after `checkpoint` follow from it. Otherwise they are to be discarded.
+  [[nodiscard]] bool continues_checkpoint(LogPosition checkpoint) const {
+    const auto first = static_cast<std::uint64_t>(first_index);
+    const auto index = static_cast<std::uint64_t>(checkpoint.index);
+    return first == index + 1 || (first <= index && index - first < entry_terms.size() &&
+                                  entry_terms[index - first] == checkpoint.term);
+  }
+};
+
+/// Blocking readers of a store that is being opened. Each calls its argument for every item in
+/// order.
+struct StoredData {
+  using Reader = std::function<void(const std::function<void(ByteView)>&)>;
+
+  Reader read_checkpoint_chunks;
+  /// The non-empty entries after the checkpoint, including those that may not be committed.
+  Reader read_entries;
 };
 
 struct CheckpointInfo {
@@ -71,6 +93,11 @@ class LogStore {
   virtual StoreProgress poll_progress() = 0;
   /// The cause of StoreProgress::has_failed.
   [[nodiscard]] virtual std::string get_failure() const = 0;
+
+  /// Starts replacing RecoveredLog::site_incarnation. It is not ordered with other writes.
+  virtual void write_site_incarnation(SiteIncarnation incarnation) = 0;
+  /// Starts resetting RecoveredLog::has_discarded_data. The replica must have caught up.
+  virtual void remove_discarded_data() = 0;
 
   /// Replaces the stored term, also with a lower one.
   virtual WriteSequence write_term(Term term) = 0;

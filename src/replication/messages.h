@@ -19,6 +19,8 @@ struct Probe {
   MonotonicTime sent_at;
   /// The sender's wall clock minus its monotonic clock. A change reveals a clock step.
   Duration clock_base{};
+  /// The sender has restarted, and has no floor yet.
+  bool needs_floor = false;
 };
 
 struct ProbeReply {
@@ -33,6 +35,12 @@ struct ProbeReply {
   Duration max_round_trip{};
   /// ReplicaOptions::preferred_leader has answered a recent probe of the sender.
   bool reaches_home = false;
+  /// The sender's site time minus `wall_time`.
+  Duration site_time_offset{};
+  /// The sender knows that its disk lacks data, and is not caught up.
+  bool has_discarded_data = false;
+  /// The sender's ReplacedProcesses, if `probe.needs_floor`.
+  std::vector<std::uint64_t> replaced_epochs;
 };
 
 /// A pre-vote asks about the term after the sender's and changes no durable state.
@@ -128,6 +136,8 @@ struct MessageHeader {
   std::uint64_t restart_epoch = 0;
   /// Set in a CopyRequest and in the Append, CheckpointChunk and Ack messages of that copy.
   CopyId copy_id = kNoCopy;
+  /// That of the sender's disk.
+  SiteIncarnation site_incarnation = 0;
 };
 
 struct Message {

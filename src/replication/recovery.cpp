@@ -8,12 +8,26 @@ Recovery::Recovery(const Context& context) : context_(context) {
   }
 }
 
+void Recovery::on_peer_restarted(ReplicaIndex peer) {
+  if (recovering_peers_.set(peer).count() >= context_.quorum_size) {
+    has_majority_restarted_ = true;
+    recovering_peers_.reset();
+  }
+}
+
 void Recovery::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply) {
+  if (reply.is_caught_up) {
+    recovering_peers_.reset(peer);
+  }
   if (is_caught_up_ ||
       (peer_states_[peer] && reply.probe.sent_at < peer_states_[peer]->probed_at)) {
     return;
   }
-  peer_states_[peer] = {reply.probe.sent_at, reply.last_position, reply.is_caught_up};
+  peer_states_[peer] = {reply.probe.sent_at, reply.last_position, reply.is_caught_up,
+                        reply.has_discarded_data};
+  if (has_damaged_majority()) {
+    return;
+  }
   std::size_t respondent_count = 1;
   std::size_t unverified_count = 1;
   LogPosition greatest;
@@ -33,6 +47,13 @@ void Recovery::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply) {
     // one can be an uncommitted entry that no replica has any more.
     floor_ = std::min(greatest, floor_.value_or(greatest));
   }
+}
+
+bool Recovery::has_damaged_majority() const {
+  const auto peer_count = std::ranges::count_if(
+      peer_states_, [](const auto& state) { return state && state->has_discarded_data; });
+  return std::cmp_greater_equal(peer_count + (context_.log.has_discarded_data() ? 1 : 0),
+                                context_.quorum_size);
 }
 
 void Recovery::check_progress() {

@@ -5,6 +5,8 @@
 // entries committed with the help of this replica's earlier incarnations.
 #pragma once
 
+#include <bitset>
+
 #include "replication/context.h"
 
 namespace firmdb::replication {
@@ -15,11 +17,17 @@ class Recovery {
 
   /// `reply` must answer a probe of this incarnation.
   void on_probe_reply(ReplicaIndex peer, const ProbeReply& reply);
+  void forget_reply(ReplicaIndex peer) { peer_states_[peer].reset(); }
+  void on_peer_restarted(ReplicaIndex peer);
+  /// See Replica::take_majority_restart().
+  bool take_majority_restart() { return std::exchange(has_majority_restarted_, false); }
   /// A peer's restart epoch changed at `now`.
   void on_epoch_changed(MonotonicTime now) { last_epoch_change_ = now; }
   /// Compares the durable term and log with what the peers reported.
   void check_progress();
 
+  /// No floor is valid then, because the respondents may all lack a committed entry.
+  [[nodiscard]] bool has_damaged_majority() const;
   /// Until then the replica only exchanges probes.
   [[nodiscard]] bool has_floor() const { return floor_.has_value(); }
   /// Until then the replica does not vote or campaign, and counts toward no majority.
@@ -37,6 +45,7 @@ class Recovery {
     MonotonicTime probed_at;
     LogPosition last_position;
     bool is_caught_up = false;
+    bool has_discarded_data = false;
   };
 
   const Context& context_;
@@ -44,6 +53,9 @@ class Recovery {
   MonotonicTime last_epoch_change_ = MonotonicTime::min();
   std::optional<LogPosition> floor_;
   bool is_caught_up_ = false;
+  /// The peers that have restarted and not yet reported that they are caught up.
+  std::bitset<kMaxReplicaCount> recovering_peers_;
+  bool has_majority_restarted_ = false;
 };
 
 }  // namespace firmdb::replication

@@ -50,6 +50,10 @@ std::optional<ReplicaIndex> Replica::get_leader() const { return core_->get_lead
 
 bool Replica::is_current_follower() const { return core_->is_current_follower(); }
 
+LogIndex Replica::get_applied_index() const { return core_->get_applied_index(); }
+
+bool Replica::take_majority_restart() { return core_->take_majority_restart(); }
+
 bool Replica::has_empty_log() const { return core_->has_empty_log(); }
 
 std::string_view Replica::get_leadership_loss_cause() const {

@@ -61,6 +61,10 @@ class Replica : public ReplicatedLog {
   /// From now on, this replica is no successor, and hands over whenever it leads.
   void begin_shutdown();
 
+  /// True if, since the last call, a majority was recovering from restarts at once. That majority
+  /// may have lost committed entries that this replica lacks too.
+  bool take_majority_restart();
+
   /// The median of the replicas' wall clocks. It is not monotonic: it may move within the range of
   /// the correct clocks.
   [[nodiscard]] WallTime get_site_time(Instant now) const;
@@ -70,6 +74,8 @@ class Replica : public ReplicatedLog {
   [[nodiscard]] Term get_term() const;
   /// The leader of the current term, if known. It may not be serving yet.
   [[nodiscard]] std::optional<ReplicaIndex> get_leader() const;
+  /// Includes the entry that is being applied.
+  [[nodiscard]] LogIndex get_applied_index() const;
   /// True for a follower that has caught up and has applied its leader's first entry.
   [[nodiscard]] bool is_current_follower() const;
   [[nodiscard]] bool has_empty_log() const;

@@ -64,6 +64,9 @@ void ReplicaCore::run_steps() {
     return;
   }
   recovery_.check_progress();
+  if (recovery_.is_caught_up()) {
+    log.remove_discarded_data();
+  }
   site_clock_.send_probes(now_, !recovery_.has_floor());
   poll_copies();
   if (auto* follower = std::get_if<Follower>(&role_)) {
@@ -85,6 +88,7 @@ void ReplicaCore::run_steps() {
     enter_failed_state("the state machine rejected a checkpoint chunk");
     return;
   }
+  log.set_site_incarnation(state_machine_.get_site_incarnation());
   applier_.measure_backlog(recovery_.is_caught_up());
   is_lagging_ = applier_.has_backlog() && (is_lagging_ || !is_serving_);
   checkpointer_.poll(leader != nullptr ? leader->is_serving_catch_up() : copy_sender_.has_copies());

@@ -1,12 +1,15 @@
 // The implementation of Replica: routes messages to the parts and changes roles.
 #pragma once
 
+#include <bitset>
+
 #include "replication/election.h"
 #include "replication/follower.h"
 #include "replication/home_link_monitor.h"
 #include "replication/leader.h"
 #include "replication/log_copy.h"
 #include "replication/recovery.h"
+#include "replication/replaced_processes.h"
 #include "replication/replica.h"
 #include "replication/site_clock.h"
 
@@ -24,6 +27,7 @@ class ReplicaCore {
   void check_health(Instant now);
   void propose_entry(ByteView entry);
   void transfer_leadership(std::optional<ReplicaIndex> target);
+  bool take_majority_restart() { return recovery_.take_majority_restart(); }
   void begin_shutdown() { is_stopping_ = true; }
 
   [[nodiscard]] ConfirmationRounds& get_rounds() { return rounds_; }
@@ -32,6 +36,7 @@ class ReplicaCore {
   [[nodiscard]] const SiteClock& get_site_clock() const { return site_clock_; }
   [[nodiscard]] Term get_term() const { return context_.log.get_term(); }
   [[nodiscard]] std::optional<ReplicaIndex> get_leader() const;
+  [[nodiscard]] LogIndex get_applied_index() const { return applier_.get_applied_index(); }
   [[nodiscard]] bool is_current_follower() const;
   [[nodiscard]] bool has_empty_log() const { return context_.log.get_last_index() == LogIndex{}; }
   [[nodiscard]] std::string_view get_leadership_loss_cause() const {
@@ -50,6 +55,12 @@ class ReplicaCore {
     RunningTime expiry;
   };
 
+  /// Makes a peer with the disk of another site incarnation look like one with an empty disk that
+  /// never catches up. Returns false if `message` must have no effect.
+  bool mask_foreign_disk(ReplicaIndex from, Message& message);
+  [[nodiscard]] bool has_foreign_disk() const {
+    return foreign_peers_.count() >= context_.quorum_size;
+  }
   void handle_message(ReplicaIndex from, const Probe& probe);
   void handle_message(ReplicaIndex from, const ProbeReply& reply);
   void handle_message(ReplicaIndex from, const VoteRequest& request);
@@ -61,6 +72,7 @@ class ReplicaCore {
   void handle_message(ReplicaIndex from, const CopyRequest& request);
   void handle_copy_message(ReplicaIndex from, const Message& message);
   [[nodiscard]] bool should_ignore_epoch(ReplicaIndex from, const Message& message) const;
+  void track_replacements(ReplicaIndex from, const ProbeReply& reply);
   void handle_epoch_change(ReplicaIndex peer);
   /// Starts to copy the log of `candidate`, which ends at `target`, if it is the best source known.
   void consider_copy(ReplicaIndex candidate, LogPosition target);
@@ -95,6 +107,11 @@ class ReplicaCore {
   CopySender copy_sender_;
   ConfirmationRounds rounds_;
   std::variant<Leaderless, CopyReceiver, Follower, Leader, Failed> role_;
+  ReplacedProcesses replaced_processes_;
+  /// When a message of a replaced process last arrived.
+  PerReplica<std::optional<MonotonicTime>> replaced_heard_at_{};
+  /// The peers whose last message named another site incarnation than this replica's.
+  std::bitset<kMaxReplicaCount> foreign_peers_;
   /// Between on_leadership_gained() and on_leadership_lost().
   bool is_serving_ = false;
   /// The applier has a backlog that started before this replica served. A later one is due to the

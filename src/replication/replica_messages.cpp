@@ -14,10 +14,17 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
   if (std::holds_alternative<Failed>(role_)) {
     return;
   }
-  const std::optional<Message> message = decode_bytes<Message>(encoded);
+  std::optional<Message> message = decode_bytes<Message>(encoded);
   if (!message || message->header.channel != Channel::kReplication ||
       message->header.term > kMaxTerm || from == context_.self || from > context_.peers.size()) {
     ++context_.counters.malformed_messages;
+    return;
+  }
+  if (replaced_processes_.contains(message->header.restart_epoch)) {
+    replaced_heard_at_[from] = now.monotonic;
+    return;
+  }
+  if (!mask_foreign_disk(from, *message)) {
     return;
   }
   now_ = now;
@@ -25,7 +32,9 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
   const MessageBody& body = message->body;
   const bool is_stale = message->header.term < get_term();
   if (context_.is_restart_epoch_current(from, message->header.restart_epoch)) {
-    election_.on_peer_heard(from);
+    if (!foreign_peers_[from]) {
+      election_.on_peer_heard(from);
+    }
   } else if (should_ignore_epoch(from, *message)) {
     return;
   }
@@ -46,6 +55,22 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
   } else if (is_probe(body) || recovery_.has_floor()) {
     std::visit([&](const auto& content) { handle_message(from, content); }, body);
   }
+}
+
+bool ReplicaCore::mask_foreign_disk(ReplicaIndex from, Message& message) {
+  const SiteIncarnation own = context_.log.get_site_incarnation();
+  const SiteIncarnation other = message.header.site_incarnation;
+  foreign_peers_[from] = own != 0 && other != 0 && own != other;
+  if (!foreign_peers_[from]) {
+    return true;
+  }
+  message.header.term = get_term();
+  if (auto* reply = std::get_if<ProbeReply>(&message.body)) {
+    reply->last_position = {};
+    reply->is_caught_up = false;
+    reply->has_discarded_data = true;
+  }
+  return is_probe(message.body);
 }
 
 // Another restart epoch discards all votes. Ignoring the message that has it
@@ -94,17 +119,45 @@ void ReplicaCore::consider_copy(ReplicaIndex candidate, LogPosition target) {
 void ReplicaCore::handle_message(ReplicaIndex from, const Probe& probe) {
   // Everything sent after this reply carries an epoch that reveals the peer's restart. A quorum
   // therefore never combines it with a vote or acknowledgement of the peer's earlier incarnation.
-  context_.observe_incarnation(from, probe.incarnation);
+  if (context_.observe_incarnation(from, probe.incarnation)) {
+    recovery_.on_peer_restarted(from);
+  }
   site_clock_.on_probe(from, probe);
-  context_.send_message(from, ProbeReply{probe, now_.wall, get_clock_base(now_),
-                                         context_.log.get_last_position(), recovery_.is_caught_up(),
-                                         context_.get_max_round_trip(), home_link_.reaches_home()});
+  // A peer with an empty disk cannot tell that this log is foreign.
+  const bool is_foreign = has_foreign_disk();
+  ProbeReply reply{.probe = probe,
+                   .wall_time = now_.wall,
+                   .clock_base = get_clock_base(now_),
+                   .last_position = is_foreign ? LogPosition{} : context_.log.get_last_position(),
+                   .is_caught_up = recovery_.is_caught_up(),
+                   .max_round_trip = context_.get_max_round_trip(),
+                   .reaches_home = home_link_.reaches_home(),
+                   .site_time_offset = site_clock_.get_site_time(now_) - now_.wall,
+                   .has_discarded_data = is_foreign || context_.log.has_discarded_data()};
+  if (probe.needs_floor) {
+    reply.replaced_epochs = replaced_processes_.get_epochs();
+  }
+  context_.send_message(from, reply);
+}
+
+void ReplicaCore::track_replacements(ReplicaIndex from, const ProbeReply& reply) {
+  replaced_processes_.on_probe_reply(from, context_.get_restart_epoch(from), reply.probe.sent_at,
+                                     now_.monotonic);
+  for (const std::uint64_t epoch : reply.replaced_epochs) {
+    replaced_processes_.add_epoch(epoch);
+  }
+  for (const ReplicaIndex peer : context_.peers) {
+    if (replaced_processes_.is_respondent_replaced(peer)) {
+      recovery_.forget_reply(peer);
+    }
+  }
 }
 
 void ReplicaCore::handle_message(ReplicaIndex from, const ProbeReply& reply) {
-  if (!site_clock_.on_probe_reply(from, reply, now_)) {
+  if (!site_clock_.on_probe_reply(from, reply, now_) || has_foreign_disk()) {
     return;
   }
+  track_replacements(from, reply);
   const bool had_floor = recovery_.has_floor();
   home_link_.on_probe_reply(from, reply);
   recovery_.on_probe_reply(from, reply);

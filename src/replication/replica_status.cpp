@@ -40,8 +40,25 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
     return {"the replica has stopped: " + failed->cause};
   }
   std::vector<std::string> warnings;
-  if (!recovery_.has_floor()) {
+  if (has_foreign_disk()) {
+    warnings.emplace_back(
+        "the data directory belongs to another incarnation of this site than the other replicas': "
+        "stop the node, and start it with its current or an empty directory");
+  } else if (!recovery_.has_floor() && recovery_.has_damaged_majority()) {
+    warnings.emplace_back(
+        "a majority of the replicas has discarded corrupt or foreign data, so commits may be "
+        "missing: see \"Corrupt files\" in docs/operations.md");
+  } else if (!recovery_.has_floor()) {
     warnings.emplace_back("waiting for more replicas to report their logs after a restart");
+  }
+  for (const ReplicaIndex peer : context_.peers) {
+    if (const auto& heard_at = replaced_heard_at_[peer];
+        heard_at && now_.monotonic - *heard_at < std::chrono::seconds(1)) {
+      warnings.push_back(fmt::format(
+          "replica {} is ignored, because that process has been replaced: check its address in "
+          "this node's cluster file",
+          peer));
+    }
   }
   if (site_clock_.is_local_clock_wrong(now_)) {
     warnings.push_back(fmt::format(

@@ -25,10 +25,10 @@ void SiteClock::send_probes(Instant now, bool is_urgent) {
     PeerClock& clock = peer_clocks_[peer];
     if (must_announce_step || context_.get_time() >= clock.next_probe) {
       announced_base_ = get_clock_base(now);
-      context_.send_message(peer, Probe{incarnation_, now.monotonic, announced_base_});
+      context_.send_message(peer, Probe{incarnation_, now.monotonic, announced_base_, is_urgent});
       clock.next_probe = context_.get_time() +
                          (is_urgent ? options.min_election_timeout : options.clock_probe_interval);
-      update_bounds(now);
+      update_bounds(now, get_site_offset(now));
     }
   }
 }
@@ -47,7 +47,7 @@ bool SiteClock::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply, Insta
   const MonotonicTime sent_at = reply.probe.sent_at;
   if (reply.probe.incarnation != incarnation_ || sent_at > now.monotonic ||
       !is_in_range(sent_at.time_since_epoch()) || !is_in_range(reply.clock_base) ||
-      !is_in_range(reply.wall_time.time_since_epoch())) {
+      !is_in_range(reply.site_time_offset) || !is_in_range(reply.wall_time.time_since_epoch())) {
     return false;
   }
   context_.record_round_trip(peer, now.monotonic - sent_at, reply.max_round_trip);
@@ -62,7 +62,11 @@ bool SiteClock::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply, Insta
     clock.sample = {std::clamp(get_site_offset(now), offset - error, offset + error), 2 * error,
                     reply.clock_base, context_.get_time()};
   }
-  update_bounds(now);
+  // After a start, the previous site time is only the local clock, which must not count twice.
+  const Duration reported_offset = offset + reply.site_time_offset;
+  update_bounds(now, reply.is_caught_up ? std::clamp(get_site_offset(now), reported_offset - error,
+                                                     reported_offset + error)
+                                        : get_site_offset(now));
   return true;
 }
 
@@ -91,7 +95,7 @@ Duration SiteClock::get_site_offset(Instant now) const {
   return get_clock_base({now.monotonic, get_site_time(now)});
 }
 
-void SiteClock::update_bounds(Instant now) {
+void SiteClock::update_bounds(Instant now, Duration unheard_offset) {
   const Duration site_offset = get_site_offset(now);
   const RunningTime oldest_valid =
       context_.get_time() - kSampleLifetimeProbes * context_.options.clock_probe_interval;
@@ -101,7 +105,8 @@ void SiteClock::update_bounds(Instant now) {
     if (sample && sample->measured_at < oldest_valid) {
       sample.reset();
     }
-    offsets.push_back(sample ? sample->offset : site_offset);
+    const Duration default_offset = peer_clocks_[peer].has_replied ? site_offset : unheard_offset;
+    offsets.push_back(sample ? sample->offset : default_offset);
   }
   std::sort(offsets.begin(), offsets.end());
   bounds_ = {offsets[offsets.size() / 2 - 1], offsets[offsets.size() / 2]};

@@ -2,7 +2,7 @@
 //
 // A peer's clock is kept as an offset from the local monotonic clock, so a step of the local wall
 // clock changes only one input of the median. A peer without a recent measurement counts as the
-// previous site time.
+// previous site time, and one that has never replied as the site time of a caught-up peer.
 #pragma once
 
 #include "replication/context.h"
@@ -43,7 +43,8 @@ class SiteClock {
 
   void record_sample(PeerClock& clock, const Sample& sample, Duration round_trip);
   [[nodiscard]] Duration get_site_offset(Instant now) const;
-  void update_bounds(Instant now);
+  /// A peer that has never replied counts as `unheard_offset`.
+  void update_bounds(Instant now, Duration unheard_offset);
   [[nodiscard]] bool has_stepped(Duration old_base, Duration new_base) const;
 
   Context& context_;

@@ -10,6 +10,8 @@ namespace firmdb::replication {
 /// At most one replica ever leads a term, even across restarts from old or empty disks. From 1.
 enum class Term : std::uint32_t {};
 enum class LogIndex : std::uint64_t {};
+/// Tells a shard's data from that of a predecessor with the same name. 0 is unknown.
+using SiteIncarnation = std::uint32_t;
 
 /// Called only from Replica::on_message and Replica::poll.
 class StateMachine {
@@ -22,6 +24,9 @@ class StateMachine {
   [[nodiscard]] virtual bool has_pending_work() const { return false; }
   /// True while this leader lacks a link that a replica at another location may have.
   [[nodiscard]] virtual bool has_cut_link() const { return false; }
+
+  /// That of the applied state.
+  [[nodiscard]] virtual SiteIncarnation get_site_incarnation() const { return 0; }
 
   /// The entry that starts a term which this replica has just won; it may be empty. Earlier entries
   /// may be unapplied, so it must be valid in any state.

@@ -19,6 +19,7 @@
 #include "server/process_tuning.h"
 #include "server/runtime_metrics.h"
 #include "server/shard_host.h"
+#include "shard/stored_data.h"
 
 namespace firmdb::server {
 namespace {
@@ -35,6 +36,7 @@ std::unique_ptr<storage::FileLogStore> open_log_store(const config::ClusterConfi
       .wake_event_loop = [&endpoint] { endpoint.wake(); },
       .watch_descriptor = std::bind_front(&net::Endpoint::watch_descriptor, &endpoint),
       .initial_spare_bytes = config.process.preallocated_log_bytes,
+      .verify_old_data = std::bind_front(shard::verify_old_data, node.site, config.engine),
   });
   if (const auto* message = std::get_if<std::string>(&result)) {
     throw std::runtime_error(*message);
@@ -107,6 +109,7 @@ class Node {
             .engine = make_engine_options(config, id_),
             .replication = make_replica_options(config, settings),
             .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy),
+            .should_clear_rollback = settings.should_clear_rollback,
             .extend_status = [this](protocol::StatusReply& status) {
               append_runtime_metrics(endpoint_, *log_store_, status.metrics);
               describe_certificate_expiry(endpoint_, status);

@@ -16,6 +16,8 @@ struct NodeSettings {
   std::vector<int> follower_cpus;
   /// See net::TransportOptions.
   bool use_send_thread = true;
+  /// See shard::ShardOptions.
+  bool should_clear_rollback = false;
 };
 
 }  // namespace firmdb::server

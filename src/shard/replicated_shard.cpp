@@ -1,9 +1,6 @@
 #include "shard/replicated_shard.h"
 
-#include <random>
-
 #include "base/assert.h"
-#include "state/entry_compression.h"
 
 namespace firmdb::shard {
 namespace {
@@ -14,12 +11,6 @@ constexpr int kMaxReplicaPolls = 8;
 constexpr int kBufferedFailoverCount = 4;
 /// A leader that has had no event for this long may have been stalled.
 constexpr Duration kHealthCheckGap = std::chrono::milliseconds(2);
-
-/// Site time moves by up to twice the clock error when another clock becomes the median, and by
-/// the measurement error. A larger change is a step.
-Duration get_step_tolerance(const EngineOptions& options) {
-  return (2 * options.max_clock_error) + std::chrono::milliseconds(10);
-}
 
 replication::ReplicaOptions make_replica_options(const ShardOptions& options,
                                                  const std::vector<SiteId>& locations) {
@@ -32,12 +23,6 @@ replication::ReplicaOptions make_replica_options(const ShardOptions& options,
     replica_options.preferred_leader = static_cast<ReplicaIndex>(home - locations.begin());
   }
   return replica_options;
-}
-
-/// Takes four bytes in a message. Two runs collide with a probability of 2^-28.
-state::RunId draw_run_id(std::uint64_t seed) {
-  constexpr std::uint64_t kMaxRunId = (1U << 28U) - 1;
-  return static_cast<state::RunId>(1 + (std::mt19937_64(seed)() % kMaxRunId));
 }
 
 }  // namespace
@@ -60,7 +45,8 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
                static_cast<ReplicaIndex>(node_.topology[node_.id.site].replica_locations.size()),
                make_replica_options(options, node_.topology[node_.id.site].replica_locations),
                options.random_seed, network, log_store, *this),
-      random_seed_(options.random_seed) {
+      random_seed_(options.random_seed),
+      should_clear_rollback_(options.should_clear_rollback) {
   attach_state();
 }
 
@@ -70,8 +56,22 @@ void ReplicatedShard::attach_state() {
 }
 
 void ReplicatedShard::update_topology(Topology topology) {
+  configured_site_count_ = topology.size();
+  topology.insert(
+      topology.end(),
+      node_.topology.begin() + std::min(std::ssize(topology), std::ssize(node_.topology)),
+      node_.topology.end());
   node_.topology = std::move(topology);
   router_.adopt_topology();
+}
+
+void ReplicatedShard::complete_topology() {
+  while (node_.topology.size() < router_.get_started_site_count()) [[unlikely]] {
+    const auto site = static_cast<SiteId>(node_.topology.size());
+    node_.topology.push_back({.replica_locations = std::vector(
+                                  node_.topology[node_.id.site].replica_locations.size(), site)});
+    router_.adopt_topology();
+  }
 }
 
 void ReplicatedShard::set_time(Instant now) {
@@ -82,8 +82,8 @@ void ReplicatedShard::set_time(Instant now) {
   if (!has_site_time_) {
     return;
   }
-  const Duration step = node_.steps.observe_time(node_.now, state_->clock.step_offset,
-                                                 get_step_tolerance(node_.options));
+  const Duration step =
+      node_.steps.observe_time(node_.now, state_->clock.step_offset, get_step_tolerance());
   if (step != Duration() && leader_) [[unlikely]] {
     node_.metrics.increment(site::Counter::kClockSteps);
     leader_->handle_clock_step(step);
@@ -92,9 +92,10 @@ void ReplicatedShard::set_time(Instant now) {
 }
 
 void ReplicatedShard::update_continuity() {
-  node_.steps.update_continuity(
-      node_.now, state_->clock.step_offset, state_->clock.horizon + site::kHorizonLag,
-      get_step_tolerance(node_.options), has_site_time_ && replica_.is_current_follower());
+  node_.steps.update_continuity(node_.now, state_->clock.step_offset,
+                                state_->clock.horizon + site::kHorizonLag, get_step_tolerance(),
+                                has_site_time_ && replica_.is_current_follower());
+  node_.steps.check_missed_forward_step(state_->clock.forward_offset, get_step_tolerance());
 }
 
 void ReplicatedShard::on_message(PeerId peer, ByteView message, Instant now) {
@@ -123,6 +124,12 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
     return false;
   }
   if (state_->history.rollback || !router_.accept_envelope(sender.site, *envelope)) {
+    return true;
+  }
+  complete_topology();
+  if (const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope->message);
+      heartbeat != nullptr && heartbeat->kind != site::HeartbeatKind::kRegular) {
+    handle_echo(sender.site, *heartbeat);
     return true;
   }
   if (leader_) {
@@ -167,15 +174,6 @@ void ReplicatedShard::record_identities(SiteId sender, const site::Envelope& env
   }
 }
 
-// Invariant: the record commits only after a rollback. A leader has applied every point of its own
-// and earlier terms. Any other point was committed in a later term, before this record existed.
-void ReplicatedShard::check_echo(SiteId site) {
-  if (!is_rollback_suspected_ && router_.get_histories().has_unknown_echo(site)) [[unlikely]] {
-    is_rollback_suspected_ = true;
-    leader_->record_rollback({site});
-  }
-}
-
 // A large catalog takes seconds to compile.
 bool ReplicatedShard::has_pending_work() const {
   return !programs_.get_catalogs().has_reached(state_->catalog.get_version());
@@ -193,6 +191,11 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
   node_.replica_round_trip = replica_.get_shard_round_trip();
 
   programs_.compile_catalog(state_->catalog);
+  complete_topology();
+  check_majority_restart();
+  if (takeover_) [[unlikely]] {
+    replica_time = std::min(replica_time, advance_takeover());
+  }
   if (state_->history.rollback) [[unlikely]] {
     if (leader_) {
       on_leadership_lost();
@@ -227,64 +230,21 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
 void ReplicatedShard::apply_entry(ByteView entry) {
   has_replica_progress_ = true;
   // The point of a message that the entry causes must include it.
-  // Checkpoints of format 2 have no count, so the replicas agree only on the later entries.
-  if (!migration::is_format2(entry)) {
-    ++state_->history.end.entry_count;
+  state_->history.end.entry_count = static_cast<std::uint64_t>(replica_.get_applied_index());
+  const state::RunId previous_run = state_->history.end.run;
+  const WallTime previous_horizon = state_->clock.horizon;
+  const std::optional<std::size_t> byte_count =
+      leader_ ? leader_->apply_next_entry() : loader_.apply_entry(*state_, entry);
+  FIRMDB_ASSERT(byte_count.has_value());
+  const bool is_new_run = state_->history.end.run != previous_run;
+  needs_new_run_ = needs_new_run_ && !is_new_run;
+  // Only a serving leader advances the horizon.
+  is_run_unverified_ =
+      (is_run_unverified_ || is_new_run) && state_->clock.horizon == previous_horizon;
+  if (takeover_) {
+    takeover_->has_unapplied_entry = false;
   }
-  std::size_t byte_count = 0;
-  if (leader_) {
-    byte_count = leader_->apply_next_entry();
-  } else if (migration::is_format2(entry)) {
-    byte_count = migration_.apply_entry(*state_, entry);
-  } else {
-    migration_.reset();
-    const std::optional<ByteView> records = state::decompress_entry(entry, decompressed_entry_);
-    FIRMDB_ASSERT(records.has_value());
-    state::StateObserver follower;
-    state_->apply_records(*records, follower);
-    byte_count = records->size();
-  }
-  node_.work_count += 1 + (byte_count / kTypicalRecordBytes);
-}
-
-Bytes ReplicatedShard::make_first_entry() {
-  node_.elected_at = node_.now.monotonic;
-  update_continuity();
-  std::optional<state::RunRecord> new_run;
-  if (!has_joined_run_ && !replica_.has_empty_log()) {
-    new_run = {draw_run_id(random_seed_ + static_cast<std::uint64_t>(replica_.get_term()))};
-  }
-  return failover_buffer_.encode_records(node_.id.site, node_.now.monotonic,
-                                         !node_.steps.is_continuous() && !replica_.has_empty_log(),
-                                         new_run);
-}
-
-void ReplicatedShard::on_leadership_gained(state::Term term) {
-  has_replica_progress_ = true;
-  elected_term_.reset();
-  if (state_->history.rollback) {
-    return;
-  }
-  has_joined_run_ = true;
-  migration_.reset();
-  set_time(machine_time_);
-  node_.steps.adopt_log(node_.now, state_->clock.step_offset,
-                        state_->clock.horizon + site::kHorizonLag,
-                        get_step_tolerance(node_.options));
-  node_.metrics.increment(site::Counter::kLeaderships);
-  router_.set_own_term(term);
-  leader_ = std::make_unique<Leader>(
-      LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
-  for (const state::PeerPointRecord& record : router_.get_histories().begin_term()) {
-    leader_->record_peer_point(record);
-  }
-  for (SiteId site = 0; site < node_.get_site_count(); ++site) {
-    check_echo(site);
-  }
-  for (site::FailoverBuffer::Entry& entry : failover_buffer_.take_entries(node_.now.monotonic)) {
-    leader_->handle_buffered_message(std::move(entry));
-  }
-  announce_term();
+  node_.work_count += 1 + (*byte_count / kTypicalRecordBytes);
 }
 
 void ReplicatedShard::announce_term() {
@@ -299,6 +259,7 @@ void ReplicatedShard::announce_term() {
 
 void ReplicatedShard::on_leadership_lost() {
   has_replica_progress_ = true;
+  takeover_.reset();
   leader_.reset();
   is_rollback_suspected_ = false;
   router_.set_own_term({});
@@ -315,17 +276,14 @@ bool ReplicatedShard::write_snapshot_chunk(ByteWriter& chunk) {
 
 bool ReplicatedShard::restore_chunk(ByteView chunk) {
   node_.work_count += 1 + (chunk.size() / kTypicalRecordBytes);
-  return migration::is_format2(chunk) ? migration_.restore_chunk(*state_, chunk)
-                                      : state::restore_chunk(*state_, chunk);
+  return loader_.restore_chunk(*state_, chunk);
 }
 
-void ReplicatedShard::finish_restore() {
-  migration_.finish_restore(*state_);
-  state_->rows.finish_restore(state_->clock.ceiling);
-}
+void ReplicatedShard::finish_restore() { loader_.finish_restore(*state_); }
 
 void ReplicatedShard::begin_restore() {
-  migration_.reset();
+  loader_.reset();
+  is_run_unverified_ = false;
   state_ = std::make_unique<state::ShardState>(node_.id.site, node_.options);
   attach_state();
 }

@@ -1,10 +1,10 @@
 // The implementation of Shard.
 #pragma once
 
-#include "migration/migration.h"
 #include "replication/replica.h"
 #include "shard/leader.h"
 #include "shard/shard.h"
+#include "shard/stored_data.h"
 #include "site/failover_buffer.h"
 #include "state/snapshot.h"
 
@@ -40,11 +40,21 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
  private:
   using Connection = Login;
 
+  /// What precedes the creation of `leader_` in a term whose first entry is applied.
+  struct Takeover {
+    /// The neighbors that have sent no echo.
+    std::vector<SiteId> awaited_sites;
+    MonotonicTime echo_deadline;
+    MonotonicTime next_request_at;
+    bool has_unapplied_entry = false;
+  };
+
   void apply_entry(ByteView entry) override;
+  [[nodiscard]] replication::SiteIncarnation get_site_incarnation() const override {
+    return state_->incarnations.get_incarnation(node_.id.site);
+  }
   [[nodiscard]] bool has_pending_work() const override;
   [[nodiscard]] bool has_cut_link() const override { return router_.has_cut_link(); }
-  Bytes make_first_entry() override;
-  void on_leadership_gained(state::Term term) override;
   void on_leadership_lost() override;
   void begin_snapshot() override { snapshot_.emplace(*state_); }
   bool write_snapshot_chunk(ByteWriter& chunk) override;
@@ -53,14 +63,33 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   bool restore_chunk(ByteView chunk) override;
   void finish_restore() override;
 
+  /// Site time moves by up to twice the clock error when another clock becomes the median, and by
+  /// the measurement error. A larger change is a step.
+  [[nodiscard]] Duration get_step_tolerance() const {
+    return (2 * node_.options.max_clock_error) + std::chrono::milliseconds(10);
+  }
   void set_time(Instant now);
   void update_continuity();
   bool handle_site_message(NodeId sender, ByteView message);
   /// Logs what an accepted `envelope` says about the sites' identities. Requires `leader_`.
   void record_identities(SiteId sender, const site::Envelope& envelope);
+  void attach_state();
+  /// Adds the sites that have run but that the cluster file lacks, which are then unreachable.
+  void complete_topology();
+
+  // shard_takeover.cpp
+  Bytes make_first_entry() override;
+  void on_leadership_gained(state::Term term) override;
+  /// Requires `takeover_`. Returns when to call it again.
+  MonotonicTime advance_takeover();
+  /// The records that must be applied before this replica serves, if there are any.
+  std::vector<state::Record> take_takeover_records();
+  void create_leader();
+  void handle_echo(SiteId site, const site::Heartbeat& heartbeat);
   /// Requires `leader_`.
   void check_echo(SiteId site);
-  void attach_state();
+  void check_majority_restart();
+  [[nodiscard]] state::RunRecord draw_run() const;
 
   // shard_clients.cpp
   bool handle_client_message(PeerId peer, ByteView message);
@@ -85,20 +114,27 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   std::function<void(protocol::StatusReply&)> extend_status_;
   std::unique_ptr<state::ShardState> state_;
   std::optional<state::SnapshotWriter> snapshot_;
-  migration::Migration migration_;
+  StateLoader loader_;
   site::SiteRouter router_{node_};
   site::FailoverBuffer failover_buffer_;
-  Bytes decompressed_entry_;
   ProgramCache programs_;
   absl::btree_map<PeerId, Connection> connections_;
   replication::Replica replica_;
+  std::optional<Takeover> takeover_;
   std::unique_ptr<Leader> leader_;
+  /// The number of sites in the cluster file.
+  std::size_t configured_site_count_ = node_.topology.size();
   /// The machine's clocks at the event being handled.
   Instant machine_time_;
   bool has_site_time_ = false;
   std::uint64_t random_seed_;
   /// This process has applied the first entry of a running leader, so it continues that run.
   bool has_joined_run_ = false;
+  /// A majority of the replicas has restarted during the applied run.
+  bool needs_new_run_ = false;
+  /// The applied run has no entry of a leader that served.
+  bool is_run_unverified_ = false;
+  bool should_clear_rollback_;
   /// `leader_` has appended a state::RollbackRecord.
   bool is_rollback_suspected_ = false;
   /// The latest term that the connected clients were told of.

@@ -20,6 +20,8 @@ struct ShardOptions {
   replication::ReplicaOptions replication;
   /// Must differ between starts of the same node.
   std::uint64_t random_seed = 0;
+  /// When this replica first leads, it clears a logged rollback, so that the site serves again.
+  bool should_clear_rollback = false;
   /// If set, adds the runtime's metrics and warnings to each reply to GetStatus.
   std::function<void(protocol::StatusReply&)> extend_status;
   CatalogCompiler compiler;

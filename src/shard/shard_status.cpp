@@ -23,6 +23,12 @@ protocol::StatusReply ReplicatedShard::get_status() const {
         "commits that site {} has seen",
         node_.id.site, rollback->reporter));
   }
+  if (configured_site_count_ < node_.topology.size()) {
+    status.warnings.push_back(fmt::format(
+        "the cluster file has {} sites, but the cluster has {}: the others are unreachable until "
+        "the file is updated",
+        configured_site_count_, node_.topology.size()));
+  }
   if (const std::optional<Error>& error = programs_.get_catalog_error()) {
     status.warnings.push_back("the catalog does not compile: " + error->message);
   }

@@ -22,6 +22,15 @@ struct PartnerRoundTrip {
   Duration round_trip{};
 };
 
+/// Before a site serves in a new run, it exchanges heartbeats that have only an echo. Their sender
+/// is elected, and has applied the log of the earlier terms.
+enum class HeartbeatKind : std::uint8_t {
+  kRegular,
+  kEchoRequest,
+  kEchoReply,
+  kMaxValue = kEchoReply
+};
+
 /// Also sent, rarely, between replicas that do not lead, to keep their sessions open.
 struct Heartbeat {
   /// The sender needs the receiver's heartbeats.
@@ -48,6 +57,7 @@ struct Heartbeat {
   state::SiteList silent_sites;
   /// The newest point of the receiver's history that the sender knows.
   state::HistoryPoint echo;
+  HeartbeatKind kind = HeartbeatKind::kRegular;
 };
 
 enum class LockMode : std::uint8_t { kNone, kShared, kExclusive, kMaxValue = kExclusive };
@@ -294,6 +304,8 @@ struct Envelope {
   /// The end of the sender's applied log, and its HistoryTracker::list_ancestors().
   state::HistoryPoint point;
   state::HistoryPoints ancestors;
+  /// The sender's SiteRouter::get_started_site_count().
+  std::uint16_t started_site_count = 0;
   Message message;
 };
 

@@ -157,9 +157,26 @@ bool SiteRouter::check_incarnations(SiteId sender, const Envelope& envelope) {
   return !is_for_other && !is_from_other;
 }
 
+// Without `receiver_incarnation`, a successor on empty disks would take the echo for a rollback.
+state::HistoryPoint SiteRouter::make_echo(SiteId site) const {
+  return get_incarnation(site) != 0 ? histories_.make_echo(site) : state::HistoryPoint{};
+}
+
+void SiteRouter::send_echo(SiteId site, HeartbeatKind kind) {
+  encode_envelope(site, Heartbeat{.echo = make_echo(site), .kind = kind});
+  transmit_envelope(site, {kControlPriority, kSilenceTimeout, true}, true);
+}
+
 bool SiteRouter::accept_envelope(SiteId sender, const Envelope& envelope) {
   if (!check_incarnations(sender, envelope)) {
     return false;
+  }
+  heard_site_count_ =
+      std::clamp<std::uint16_t>(envelope.started_site_count, heard_site_count_, kMaxSiteCount);
+  // Two sites that reject each other's points must still exchange echoes.
+  const auto* heartbeat = std::get_if<Heartbeat>(&envelope.message);
+  if (heartbeat != nullptr && heartbeat->kind != HeartbeatKind::kRegular) {
+    return true;
   }
   // A follower's state may be old, and its heartbeat only keeps a session open. A replica that has
   // not applied the sender's incarnation may hear the points of another one.
@@ -167,8 +184,7 @@ bool SiteRouter::accept_envelope(SiteId sender, const Envelope& envelope) {
       (own_term_ == state::Term{} && get_incarnation(sender) == 0)) {
     return true;
   }
-  // Two sites that reject each other's points must still exchange echoes.
-  if (const auto* heartbeat = std::get_if<Heartbeat>(&envelope.message)) {
+  if (heartbeat != nullptr) {
     histories_.observe_echo(sender, heartbeat->echo);
   }
   return histories_.accept_point(sender, envelope.point, envelope.ancestors);
@@ -312,8 +328,7 @@ void SiteRouter::send_heartbeat(SiteId site, Heartbeat& own) {
   }
   own.replica_round_trip = node_.replica_round_trip;
   own.silence = now - std::max(peer.last_heard_at, peer.last_standby_at);
-  // Without `receiver_incarnation`, a successor on empty disks would take the echo for a rollback.
-  own.echo = get_incarnation(site) != 0 ? histories_.make_echo(site) : state::HistoryPoint{};
+  own.echo = make_echo(site);
   encode_envelope(site, own);
   const bool is_leading = own_term_ != state::Term{};
   if (now >= peer.next_probe_at) {

@@ -65,6 +65,8 @@ class SiteRouter {
       relay_envelope(site);
     }
   }
+  /// Sends a heartbeat with only an echo to every replica of `site`.
+  void send_echo(SiteId site, HeartbeatKind kind);
   /// Forwards `relayed`, or returns its envelope if that is a new one for this site.
   std::optional<Envelope> handle_relayed(NodeId sender, const Relayed& relayed);
 
@@ -76,6 +78,11 @@ class SiteRouter {
   /// Returns false if `envelope` names another incarnation of a site or comes from a history that
   /// lacks a known point, and so must have no effect.
   bool accept_envelope(SiteId sender, const Envelope& envelope);
+  /// One more than the highest site that is known to have run. An outdated topology has fewer.
+  [[nodiscard]] std::uint16_t get_started_site_count() const {
+    const std::size_t logged_count = incarnations_ != nullptr ? incarnations_->by_site.size() : 0;
+    return std::max(static_cast<std::uint16_t>(logged_count), heard_site_count_);
+  }
   /// Notes a message from a replica of a known site. Returns true if a leader should handle it.
   bool observe_envelope(NodeId sender, const Envelope& envelope);
   /// When to call send_heartbeats(). A higher admission level is announced at once.
@@ -174,6 +181,7 @@ class SiteRouter {
   }
 
   bool check_incarnations(SiteId sender, const Envelope& envelope);
+  [[nodiscard]] state::HistoryPoint make_echo(SiteId site) const;
 
   template <typename Body>
   [[nodiscard]] state::IncarnationRecords list_other_incarnations(SiteId receiver,
@@ -207,6 +215,7 @@ class SiteRouter {
     encode_to(envelope_, list_other_incarnations(receiver, body));
     encode_to(envelope_, histories_.get_own_point());
     encode_to(envelope_, histories_.list_ancestors(receiver));
+    encode_to(envelope_, get_started_site_count());
     encode_alternative<Message>(envelope_, body);
   }
 
@@ -236,6 +245,7 @@ class SiteRouter {
   /// When check_incarnations() last found a conflict, by sender and the site that it concerns.
   absl::btree_map<std::pair<SiteId, SiteId>, MonotonicTime> conflict_times_;
   HistoryTracker histories_;
+  std::uint16_t heard_site_count_ = 0;
   state::Term own_term_{};
   std::vector<Peer> peers_;
   std::vector<SiteId> contacts_;

@@ -54,7 +54,20 @@ void StepTracker::adopt_log(Instant now, Duration logged_offset, WallTime logged
   const Duration unlogged_time = last_forward_step_time_ - logged_time;
   unlogged_forward_offset_ =
       unlogged_time > tolerance ? std::min(unlogged_time, forward_step_sum_) : Duration();
-  is_continuous_ = was_continuous_ = true;
+  is_continuous_ = was_continuous_ = has_followed_leader_ = true;
+}
+
+bool StepTracker::check_missed_forward_step(Duration logged_sum, Duration tolerance) {
+  if (!was_continuous_) {
+    return false;
+  }
+  const Duration unmeasured_sum = logged_sum - forward_step_sum_;
+  const Duration growth = unmeasured_sum - unmeasured_forward_sum_.value_or(unmeasured_sum);
+  // Each replica measures a step a little differently, and before or after it is logged.
+  if (std::chrono::abs(growth) <= tolerance) {
+    unmeasured_forward_sum_ = unmeasured_sum;
+  }
+  return growth > tolerance;
 }
 
 void StepTracker::adopt_offset(Duration logged_offset, WallTime site_time, Duration tolerance) {

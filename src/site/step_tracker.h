@@ -6,6 +6,8 @@
 // a suspension of the machine.
 #pragma once
 
+#include <utility>
+
 #include "base/actor.h"
 
 namespace firmdb::site {
@@ -25,10 +27,20 @@ class StepTracker {
   /// Compares steady time with the applied log, which is a running leader's if `is_log_current`.
   void update_continuity(Instant now, Duration logged_offset, WallTime logged_time,
                          Duration tolerance, bool is_log_current) {
+    if (is_log_current && !std::exchange(has_followed_leader_, true)) {
+      // These steps precede this replica's start, so it cannot measure them too.
+      raise_offset(logged_offset, now.wall);
+    }
     is_continuous_ = (is_continuous_ || is_log_current) && logged_offset <= offset_ + tolerance &&
                      logged_time <= to_steady_time(now.wall) + tolerance;
     was_continuous_ |= is_continuous_;
   }
+
+  /// Returns true if the applied log, whose forward steps sum to `logged_sum`, has one that this
+  /// replica did not measure while it ran. It was then paused until after the step's correction.
+  bool check_missed_forward_step(Duration logged_sum, Duration tolerance);
+  /// Makes check_missed_forward_step() ignore the steps up to its next call.
+  void forget_missed_forward_steps() { unmeasured_forward_sum_.reset(); }
 
   [[nodiscard]] Duration get_offset() const { return offset_; }
   [[nodiscard]] WallTime to_steady_time(WallTime site_time) const { return site_time + offset_; }
@@ -66,8 +78,11 @@ class StepTracker {
   MonotonicTime logged_offset_changed_at_;
   WallTime first_observed_at_;
   Duration forward_step_sum_{};
+  /// The logged forward steps from before this replica followed a leader.
+  std::optional<Duration> unmeasured_forward_sum_;
   WallTime last_forward_step_time_;
   Duration unlogged_forward_offset_{};
+  bool has_followed_leader_ = false;
   bool is_continuous_ = false;
   bool was_continuous_ = false;
 };

@@ -21,6 +21,9 @@ struct IncarnationRecord {
 
 using IncarnationRecords = absl::InlinedVector<IncarnationRecord, 2>;
 
+/// Of every site that was upgraded from data format 2, which has none. Above make_incarnation().
+inline constexpr Incarnation kUpgradedIncarnation = 1U << 21U;
+
 /// Takes three bytes in a message. Two starts of a site collide with a probability of 2^-21.
 inline Incarnation make_incarnation(WallTime first_start_time) {
   constexpr std::uint64_t kMaxIncarnation = (1U << 21U) - 1;

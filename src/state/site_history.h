@@ -17,6 +17,7 @@ using RunId = std::uint32_t;
 struct HistoryPoint {
   /// Of the last entry.
   RunId run = 0;
+  /// The log index of the last entry.
   std::uint64_t entry_count = 0;
 
   /// False for an `other` of another run, which the two points alone cannot order.
@@ -42,6 +43,9 @@ struct PeerPointRecord {
 struct RollbackRecord {
   SiteId reporter = 0;
 };
+
+/// An operator has declared these files the current ones.
+struct RollbackClearedRecord {};
 
 struct SiteHistory {
   static constexpr std::size_t kMaxRunCount = 4096;

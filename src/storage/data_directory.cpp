@@ -1,6 +1,8 @@
 #include "storage/data_directory.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <fstream>
@@ -14,6 +16,7 @@ using std::filesystem::path;
 constexpr int kFormatVersion = 4;
 constexpr int kOldestFormatVersion = 2;
 constexpr const char* kIdentityFileName = "IDENTITY";
+constexpr const char* kIncarnationPrefix = "incarnation ";
 
 std::string format_identity(const FileLogStoreOptions& options, int version = kFormatVersion) {
   return fmt::format("FirmDB format {}, cluster \"{}\", site {}, replica {}, replica count {}",
@@ -21,10 +24,15 @@ std::string format_identity(const FileLogStoreOptions& options, int version = kF
                      options.node.replica, options.replica_count);
 }
 
-std::string read_identity(const FileLogStoreOptions& options) {
-  std::string identity;
-  std::getline(std::ifstream(path(options.directory) / kIdentityFileName), identity);
-  return identity;
+/// Returns an empty string for a line that the file lacks.
+std::string read_identity_line(const FileLogStoreOptions& options, int line_index) {
+  std::ifstream stream(path(options.directory) / kIdentityFileName);
+  std::string line;
+  for (int index = 0; index <= line_index; ++index) {
+    line.clear();
+    std::getline(stream, line);
+  }
+  return line;
 }
 
 void create_directory_durably(const path& directory) {
@@ -35,8 +43,13 @@ void create_directory_durably(const path& directory) {
   }
 }
 
-void write_identity(const FileLogStoreOptions& options) {
-  const std::string identity = format_identity(options);
+}  // namespace
+
+void write_identity(const FileLogStoreOptions& options, replication::SiteIncarnation incarnation) {
+  std::string identity = format_identity(options);
+  if (incarnation != 0) {
+    identity += fmt::format("\n{}{}", kIncarnationPrefix, incarnation);
+  }
   const path identity_path = path(options.directory) / kIdentityFileName;
   const path temporary_path = identity_path.string() + ".tmp";
   const File file = File::open_direct(temporary_path);
@@ -47,9 +60,8 @@ void write_identity(const FileLogStoreOptions& options) {
   std::filesystem::resize_file(temporary_path, identity.size() + 1);
   file.sync_contents();
   std::filesystem::rename(temporary_path, identity_path);
+  File::open_directory(options.directory).sync_contents();
 }
-
-}  // namespace
 
 File open_data_directory(const FileLogStoreOptions& options) {
   const path directory_path = std::filesystem::absolute(options.directory);
@@ -59,9 +71,9 @@ File open_data_directory(const FileLogStoreOptions& options) {
     throw std::runtime_error("it is locked by another process");
   }
   if (!std::filesystem::exists(directory_path / kIdentityFileName)) {
-    write_identity(options);
+    write_identity(options, 0);
   }
-  const std::string stored = read_identity(options);
+  const std::string stored = read_identity_line(options, 0);
   for (int version = kOldestFormatVersion; version <= kFormatVersion; ++version) {
     if (stored == format_identity(options, version)) {
       return directory;
@@ -77,10 +89,49 @@ File open_data_directory(const FileLogStoreOptions& options) {
                                        format_identity(options)));
 }
 
-void upgrade_format_version(const FileLogStoreOptions& options) {
-  if (read_identity(options) != format_identity(options)) {
-    write_identity(options);
+bool has_earlier_format(const FileLogStoreOptions& options) {
+  return read_identity_line(options, 0) != format_identity(options);
+}
+
+path get_discarded_directory(const FileLogStoreOptions& options) {
+  return std::filesystem::absolute(options.directory) / "discarded";
+}
+
+void discard_files(const FileLogStoreOptions& options, const std::vector<path>& paths,
+                   bool is_corrupt) {
+  const path destination = get_discarded_directory(options);
+  if (is_corrupt) {
+    create_directory_durably(destination);
   }
+  for (const path& file : paths) {
+    if (is_corrupt && std::filesystem::exists(file)) {
+      std::filesystem::rename(file, destination / file.filename());
+    } else {
+      std::filesystem::remove(file);
+    }
+  }
+}
+
+void check_files_exist(const FileLogStoreOptions& options, const File& directory,
+                       std::vector<path> paths) {
+  paths.push_back(path(options.directory) / kIdentityFileName);
+  const auto missing = std::ranges::find_if_not(
+      paths, [](const path& file) { return std::filesystem::exists(file); });
+  if (missing != paths.end() || !directory.is_at_its_path()) {
+    throw std::runtime_error(
+        fmt::format("{} was deleted or moved while the node was running",
+                    missing != paths.end() ? missing->string() : options.directory));
+  }
+}
+
+replication::SiteIncarnation read_site_incarnation(const FileLogStoreOptions& options) {
+  const std::string line = read_identity_line(options, 1);
+  replication::SiteIncarnation incarnation = 0;
+  if (!line.empty() &&
+      !absl::SimpleAtoi(absl::StripPrefix(line, kIncarnationPrefix), &incarnation)) {
+    throw std::runtime_error(fmt::format("its IDENTITY file has the invalid line [{}]", line));
+  }
+  return incarnation;
 }
 
 }  // namespace firmdb::storage

@@ -10,8 +10,20 @@ namespace firmdb::storage {
 /// it belongs to another cluster, node or replica count, or has an unknown format version.
 File open_data_directory(const FileLogStoreOptions& options);
 
-/// Makes builds with an earlier format version refuse the open directory. The caller must sync the
-/// directory before it writes a log entry or a checkpoint.
-void upgrade_format_version(const FileLogStoreOptions& options);
+// These require the open directory.
+
+bool has_earlier_format(const FileLogStoreOptions& options);
+/// Exists from the detection of corruption until the replica has caught up.
+std::filesystem::path get_discarded_directory(const FileLogStoreOptions& options);
+/// Deletes `paths` or, if `is_corrupt`, creates get_discarded_directory() and moves them there.
+void discard_files(const FileLogStoreOptions& options,
+                   const std::vector<std::filesystem::path>& paths, bool is_corrupt);
+/// Throws std::runtime_error if `directory`, its IDENTITY or one of `paths` is deleted or moved.
+void check_files_exist(const FileLogStoreOptions& options, const File& directory,
+                       std::vector<std::filesystem::path> paths);
+/// Returns 0 if none is stored.
+replication::SiteIncarnation read_site_incarnation(const FileLogStoreOptions& options);
+/// Durably stores `incarnation` and the current format version, which earlier builds refuse.
+void write_identity(const FileLogStoreOptions& options, replication::SiteIncarnation incarnation);
 
 }  // namespace firmdb::storage

@@ -48,6 +48,8 @@ class File {
   void sync_contents() const;
   /// Returns false if another open file holds the lock. Closing releases it.
   [[nodiscard]] bool try_lock() const;
+  /// False once the path by which it was opened names no file, or another one.
+  [[nodiscard]] bool is_at_its_path() const;
   [[nodiscard]] std::uint64_t get_size() const { return std::filesystem::file_size(path_); }
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 

@@ -14,6 +14,8 @@ namespace {
 
 using replication::WriteSequence;
 
+constexpr Duration kFileCheckInterval = std::chrono::milliseconds(200);
+
 /// Reads the entries of the segment that holds the entry at `index`.
 ItemBatch load_entries(const SegmentSet& segments, LogIndex index) {
   const std::optional<std::filesystem::path> path = segments.find_segment(index);
@@ -32,6 +34,51 @@ ItemBatch load_entries(const SegmentSet& segments, LogIndex index) {
   return batch;
 }
 
+using ItemVisitor = std::function<void(ByteView)>;
+
+/// Returns an item of `batch`, which `load_batch` first replaces if it lacks that.
+ByteView fetch_item(ItemBatch& batch, std::uint64_t number, std::uint64_t version,
+                    const std::function<ItemBatch()>& load_batch) {
+  if (!batch.find_item(number, version)) {
+    batch = load_batch();
+  }
+  const std::optional<ByteView> item = batch.find_item(number, version);
+  if (!item) {
+    throw std::runtime_error(fmt::format("cannot read log entry or checkpoint chunk {}", number));
+  }
+  return *item;
+}
+
+/// The arguments must outlive the result.
+replication::StoredData make_stored_data(const CheckpointFile& checkpoint,
+                                         const replication::RecoveredLog& log,
+                                         const SegmentSet& segments) {
+  const auto read_chunks = [&](const ItemVisitor& visit_chunk) {
+    ItemBatch batch;
+    for (std::uint64_t index = 0; index < checkpoint.header.info.chunk_count; ++index) {
+      visit_chunk(fetch_item(batch, index, checkpoint.header.salt,
+                             [&] { return load_chunks(checkpoint, index); }));
+    }
+  };
+  const auto read_entries = [&](const ItemVisitor& visit_entry) {
+    const LogPosition base = checkpoint.header.info.position;
+    if (!log.continues_checkpoint(base)) {
+      return;
+    }
+    ItemBatch batch;
+    for (LogIndex index = base.index + 1; index < log.first_index + log.entry_terms.size();
+         index = index + 1) {
+      const auto term = static_cast<std::uint64_t>(log.entry_terms[index - log.first_index]);
+      const ByteView entry =
+          fetch_item(batch, to_number(index), term, [&] { return load_entries(segments, index); });
+      if (!entry.empty()) {
+        visit_entry(entry);
+      }
+    }
+  };
+  return {read_chunks, read_entries};
+}
+
 std::string describe_corruption(const LogScan& log_scan, const CheckpointScan& checkpoint_scan) {
   if (!checkpoint_scan.corruption.empty()) {
     return checkpoint_scan.corruption;
@@ -47,31 +94,42 @@ std::string describe_corruption(const LogScan& log_scan, const CheckpointScan& c
 
 class DirectoryStore final : public FileLogStore {
  public:
-  explicit DirectoryStore(FileLogStoreOptions& options)
-      : directory_(open_data_directory(options)),
-        signals_(std::move(options.wake_event_loop)),
+  explicit DirectoryStore(const FileLogStoreOptions& options)
+      : options_(options),
+        directory_(open_data_directory(options)),
+        signals_(options.wake_event_loop),
         background_("firmdb-storage", signals_),
         segments_(options.directory, options.segment_bytes, background_) {}
   ~DirectoryStore() override { background_.stop_and_join(); }
 
   void recover_files(const FileLogStoreOptions& options) {
+    wait_for_earlier_writes(options.directory, options.earlier_write_timeout);
     CheckpointScan checkpoint_scan = scan_checkpoints(options.directory);
     LogScan log_scan =
         scan_log(options.directory, checkpoint_scan.latest.header.info.position, segments_);
+    const bool is_sole_replica = options.replica_count == 1;
+    if (is_sole_replica && log_scan.corruption.empty()) {
+      log_scan.corruption = describe_lost_end(options.directory, log_scan.tail);
+    }
     if (const std::string corruption = describe_corruption(log_scan, checkpoint_scan);
         !corruption.empty()) {
-      if (options.replica_count == 1) {
+      if (is_sole_replica) {
         throw std::runtime_error(corruption + ", and the shard has no other replica");
       }
       recovery_warning_ = corruption + "; the affected data is fetched from the other replicas";
     }
-    for (const auto* paths : {&log_scan.unusable_files, &checkpoint_scan.unusable_files}) {
-      for (const std::filesystem::path& path : *paths) {
-        std::filesystem::remove(path);
-      }
+    if (has_earlier_format(options)) {
+      write_identity(options, options.verify_old_data
+                                  ? options.verify_old_data(make_stored_data(
+                                        checkpoint_scan.latest, log_scan.log, segments_))
+                                  : 0);
     }
-    upgrade_format_version(options);
+    log_scan.log.site_incarnation = read_site_incarnation(options);
+    for (const auto* paths : {&log_scan.unusable_files, &checkpoint_scan.unusable_files}) {
+      discard_files(options, *paths, !recovery_warning_.empty());
+    }
     directory_.sync_contents();
+    log_scan.log.has_discarded_data = std::filesystem::exists(get_discarded_directory(options));
     recovered_log_ = std::move(log_scan.log);
     checkpoints_.emplace(options.directory, std::move(checkpoint_scan.latest), background_);
     segments_.create_initial_spares(options.initial_spare_bytes);
@@ -80,7 +138,8 @@ class DirectoryStore final : public FileLogStore {
       options.watch_descriptor(ring->get_descriptor(), [this] { writer_->advance_writes(); });
     }
     writer_.emplace(std::move(log_scan.tail), segments_, signals_, options.min_sync_interval,
-                    std::move(ring));
+                    std::move(ring),
+                    is_sole_replica ? std::optional<LogEndFile>(options.directory) : std::nullopt);
   }
 
   replication::RecoveredLog take_recovered_log() override { return std::move(recovered_log_); }
@@ -88,11 +147,23 @@ class DirectoryStore final : public FileLogStore {
   replication::StoreProgress poll_progress() override {
     writer_->advance_writes();
     checkpoints_->collect_finished();
+    schedule_file_check();
     for (ReadCursor& cursor : cursors_) {
       cursor.release_if_idle();
     }
     return {writer_->get_durable_sequence(), checkpoints_->get_current()->header.info,
             checkpoints_->can_write_chunk(), signals_.has_failed()};
+  }
+
+  void write_site_incarnation(replication::SiteIncarnation incarnation) override {
+    background_.post_task([this, incarnation] { write_identity(options_, incarnation); });
+  }
+
+  void remove_discarded_data() override {
+    background_.post_task([this] {
+      std::filesystem::remove_all(get_discarded_directory(options_));
+      directory_.sync_contents();
+    });
   }
 
   WriteSequence write_term(Term term) override { return writer_->append_record(TermRecord{term}); }
@@ -131,6 +202,23 @@ class DirectoryStore final : public FileLogStore {
   void inject_write_error(int error_number) override { writer_->inject_write_error(error_number); }
 
  private:
+  // Writes to a deleted file succeed, so nothing else would notice before the next start.
+  void schedule_file_check() {
+    const auto now = std::chrono::steady_clock::now();
+    if (now < next_file_check_ || is_checking_files_.exchange(true)) {
+      return;
+    }
+    next_file_check_ = now + kFileCheckInterval;
+    background_.post_task([this, checkpoint = checkpoints_->get_current()] {
+      std::vector<std::filesystem::path> paths = segments_.list_segments();
+      if (!checkpoint->path.empty()) {
+        paths.push_back(checkpoint->path);
+      }
+      check_files_exist(options_, directory_, std::move(paths));
+      is_checking_files_ = false;
+    });
+  }
+
   template <typename Loader>
   std::optional<ByteView> read_item(ReplicaIndex reader, std::uint64_t number,
                                     std::uint64_t version, Loader load_batch) {
@@ -142,6 +230,7 @@ class DirectoryStore final : public FileLogStore {
     return item;
   }
 
+  const FileLogStoreOptions options_;
   File directory_;
   StoreSignals signals_;
   WorkerThread background_;
@@ -151,12 +240,14 @@ class DirectoryStore final : public FileLogStore {
   std::array<ReadCursor, kMaxReplicaCount> cursors_;
   replication::RecoveredLog recovered_log_;
   std::string recovery_warning_;
+  std::chrono::steady_clock::time_point next_file_check_;
+  std::atomic<bool> is_checking_files_ = false;
 };
 
 }  // namespace
 
 std::variant<std::unique_ptr<FileLogStore>, std::string> open_file_log_store(
-    FileLogStoreOptions options) {
+    const FileLogStoreOptions& options) {
   FIRMDB_ASSERT(options.segment_bytes > 0 && options.segment_bytes % kBlockBytes == 0);
   try {
     auto store = std::make_unique<DirectoryStore>(options);

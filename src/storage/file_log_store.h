@@ -38,6 +38,11 @@ struct FileLogStoreOptions {
   /// Least time between the starts of two log syncs. It lowers the sync rate but did not lower the
   /// commit latency, so set it only for a disk with an IOPS quota: journal/log-storage.md.
   Duration min_sync_interval{};
+  /// How long opening waits for a log write that a killed process has left in progress.
+  Duration earlier_write_timeout = std::chrono::seconds(30);
+  /// If set, it is called for an earlier format version before any file changes. It returns the
+  /// committed incarnation that the data has, or 0, and throws std::runtime_error to refuse it.
+  std::function<replication::SiteIncarnation(const replication::StoredData&)> verify_old_data;
 };
 
 /// The destructor waits for the I/O in progress and drops queued writes.
@@ -59,6 +64,6 @@ class FileLogStore : public replication::LogStore {
 /// Returns the store, or a message that names the directory and the cause. Blocks while it verifies
 /// the log and the checkpoint.
 std::variant<std::unique_ptr<FileLogStore>, std::string> open_file_log_store(
-    FileLogStoreOptions options);
+    const FileLogStoreOptions& options);
 
 }  // namespace firmdb::storage

@@ -79,6 +79,11 @@ void LogAppender::start_segment() {
 
 void LogAppender::open_tail_file() {
   file_.emplace(File::open_direct(tail_.path));
+  // A write in io_uring outlives a killed process and its lock on the directory, but keeps this
+  // one.
+  if (!file_->try_lock()) {
+    throw std::runtime_error(tail_.path.string() + " is locked by another process");
+  }
   is_preallocated_ = file_->get_size() >= segments_.get_segment_bytes();
 }
 

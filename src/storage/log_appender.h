@@ -23,6 +23,8 @@ class LogAppender {
   /// Call it once the prepared write is durable. It does no I/O.
   void finish_write(ByteView payload);
 
+  /// Includes the prepared write.
+  [[nodiscard]] const LogTail& get_tail() const { return tail_; }
   [[nodiscard]] std::size_t get_prepared_bytes() const { return blocks_.size(); }
   [[nodiscard]] std::string describe_write_error(int error_number) const;
 

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <span>
+#include <thread>
 
 namespace firmdb::storage {
 namespace {
@@ -112,6 +113,20 @@ std::string describe_break(const LogTail& tail) {
 }
 
 }  // namespace
+
+void wait_for_earlier_writes(const path& directory, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (const auto& item : std::filesystem::directory_iterator(directory)) {
+    while (item.path().extension() == kSegmentExtension && !File::open_direct(item).try_lock()) {
+      if (std::chrono::steady_clock::now() >= deadline) {
+        throw std::runtime_error(
+            fmt::format("a write of an earlier process to {} is still in progress: check the disk",
+                        item.path().string()));
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+  }
+}
 
 LogScan scan_log(const path& directory, LogPosition checkpoint_position, SegmentSet& segments) {
   LogScan scan;

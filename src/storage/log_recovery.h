@@ -25,6 +25,10 @@ struct LogScan {
   std::vector<std::filesystem::path> unusable_files;
 };
 
+/// Blocks until no write of a killed process can change a segment. Throws std::runtime_error if
+/// that takes longer than `timeout`.
+void wait_for_earlier_writes(const std::filesystem::path& directory, Duration timeout);
+
 /// Adds the log's segments and the spares to `segments`. Damage to segments that the checkpoint at
 /// `checkpoint_position` has replaced is not corruption; they become unusable files.
 LogScan scan_log(const std::filesystem::path& directory, LogPosition checkpoint_position,

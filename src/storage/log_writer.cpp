@@ -9,9 +9,11 @@ constexpr std::size_t kMaxRingWriteBytes = std::size_t{512} << 10U;
 }  // namespace
 
 LogWriter::LogWriter(LogTail tail, SegmentSet& segments, StoreSignals& signals,
-                     Duration min_sync_interval, std::unique_ptr<WriteRing> ring)
+                     Duration min_sync_interval, std::unique_ptr<WriteRing> ring,
+                     std::optional<LogEndFile> end_file)
     : signals_(signals),
       min_sync_interval_(min_sync_interval),
+      end_file_(std::move(end_file)),
       appender_(std::move(tail), segments),
       ring_(std::move(ring)),
       thread_("firmdb-log", signals) {}
@@ -46,7 +48,7 @@ void LogWriter::start_write() {
   const ByteView payload = written_records_.get_view();
   const bool has_delay_or_fault = min_sync_interval_ != Duration() ||
                                   min_write_duration_.load() != Duration() || injected_error_ != 0;
-  if (ring_ && !has_delay_or_fault && payload.size() <= kMaxRingWriteBytes &&
+  if (ring_ && !end_file_ && !has_delay_or_fault && payload.size() <= kMaxRingWriteBytes &&
       !appender_.needs_new_segment(payload)) {
     write_start_ = Clock::now();
     const LogAppender::Write write = appender_.prepare_write(payload, false);
@@ -100,6 +102,9 @@ bool LogWriter::write_with_delays() {
   const Clock::time_point device_start = Clock::now();
   const LogAppender::Write write = appender_.prepare_write(written_records_.get_view(), true);
   write.file.write_durably_at(write.offset, write.blocks);
+  if (end_file_) {
+    end_file_->write_end(appender_.get_tail());
+  }
   last_device_time_ = Clock::now() - device_start;
   return thread_.sleep_until(earliest_end);
 }

@@ -6,15 +6,17 @@
 #pragma once
 
 #include "storage/log_appender.h"
+#include "storage/log_end_file.h"
 #include "storage/write_ring.h"
 
 namespace firmdb::storage {
 
 class LogWriter {
  public:
-  /// `ring` may be nullptr.
+  /// `ring` may be nullptr. With `end_file` it is unused, and a write is durable only once that
+  /// file names it.
   LogWriter(LogTail tail, SegmentSet& segments, StoreSignals& signals, Duration min_sync_interval,
-            std::unique_ptr<WriteRing> ring);
+            std::unique_ptr<WriteRing> ring, std::optional<LogEndFile> end_file);
 
   replication::WriteSequence append_record(const LogRecord& record);
   void flush_records();
@@ -42,6 +44,7 @@ class LogWriter {
 
   StoreSignals& signals_;
   const Duration min_sync_interval_;
+  const std::optional<LogEndFile> end_file_;
 
   /// The records after those of the write in progress.
   ByteWriter pending_records_;

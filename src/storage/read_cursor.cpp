@@ -14,12 +14,11 @@ constexpr unsigned kMaxIdlePollCount = 2000;
 std::optional<ByteView> ReadCursor::find_item(std::uint64_t number, std::uint64_t version) {
   idle_poll_count_ = 0;
   collect_load();
-  const std::uint64_t offset = number - batch_.first_number;
-  if (offset >= batch_.items.size() || batch_.items[offset].version != version) {
-    return std::nullopt;
+  const std::optional<ByteView> item = batch_.find_item(number, version);
+  if (item) {
+    miss_count_ = 0;
   }
-  miss_count_ = 0;
-  return batch_.items[offset].data;
+  return item;
 }
 
 void ReadCursor::start_load(std::uint64_t number, std::uint64_t version, WorkerThread& thread,

@@ -23,6 +23,14 @@ struct ItemBatch {
   AlignedBuffer buffer;
   std::uint64_t first_number = 0;
   std::vector<Item> items;
+
+  [[nodiscard]] std::optional<ByteView> find_item(std::uint64_t number,
+                                                  std::uint64_t version) const {
+    const std::uint64_t offset = number - first_number;
+    return offset < items.size() && items[offset].version == version
+               ? std::optional(items[offset].data)
+               : std::nullopt;
+  }
 };
 
 class ReadCursor {

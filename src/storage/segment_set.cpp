@@ -56,6 +56,13 @@ std::optional<std::filesystem::path> SegmentSet::find_segment(LogIndex index) co
   return found == segments_.rend() ? std::nullopt : std::optional(found->path);
 }
 
+std::vector<std::filesystem::path> SegmentSet::list_segments() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::filesystem::path> paths = spares_;
+  std::ranges::transform(segments_, std::back_inserter(paths), &Segment::path);
+  return paths;
+}
+
 void SegmentSet::recycle_segments(LogIndex last_index) {
   background_.post_task([this, last_index] { recycle_first_segment(last_index); });
 }

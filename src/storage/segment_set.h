@@ -24,6 +24,8 @@ class SegmentSet {
   void index_records(const std::vector<LogRecord>& records);
   /// The segment with the current version of the entry at `index`.
   [[nodiscard]] std::optional<std::filesystem::path> find_segment(LogIndex index) const;
+  /// The log's segments and the spares.
+  [[nodiscard]] std::vector<std::filesystem::path> list_segments() const;
   /// Starts turning the leading segments without entries after `last_index` into spares.
   void recycle_segments(LogIndex last_index);
 

@@ -164,7 +164,7 @@ TEST(ChunkTest, RejectsMalformedChunks) {
   EXPECT_FALSE(restore_chunk(valid.substr(0, valid.size() - 1)));
   EXPECT_FALSE(restore_chunk(valid + valid));
   EXPECT_FALSE(restore_chunk(encode_bytes(format2::Item(format2::VoteItem{vote, true, {1}}))));
-  EXPECT_FALSE(restore_chunk(encode_bytes(format2::Item(format2::UnusedTag<1>()))));
+  EXPECT_FALSE(restore_chunk(encode_bytes(std::uint8_t{std::variant_size_v<format2::Item>})));
 }
 
 }  // namespace

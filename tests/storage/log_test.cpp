@@ -93,7 +93,12 @@ TEST_F(LogTest, RecyclingBoundsTheFileCountAndKeepsTheTerm) {
 TEST_F(LogTest, DropsATornTailWithoutAWarning) {
   options_.replica_count = 1;
   reopen_store();
-  write_entries(1, 1, 5);
+  write_entries(1, 1, 4);
+  // A torn frame is never acknowledged, so this file does not name it.
+  const auto end_path = std::filesystem::path(options_.directory) / "LOG_END";
+  const Bytes acknowledged_end = test_support::read_file(end_path);
+  write_entries(1, 5, 5);
+  test_support::write_file(end_path, acknowledged_end);
   corrupt_text("<1:5>");
   reopen_store();
   EXPECT_THAT(recovered_.entry_terms, SizeIs(4));

@@ -105,7 +105,7 @@ class StoreFixture : public testing::Test {
   /// The file that contains `text`, and the offset of `text` in it.
   [[nodiscard]] std::pair<std::filesystem::path, std::size_t> find_text(ByteView text) const {
     for (const auto& item : std::filesystem::directory_iterator(options_.directory)) {
-      const Bytes contents = test_support::read_file(item.path());
+      const Bytes contents = item.is_directory() ? "" : test_support::read_file(item.path());
       if (const std::size_t offset = contents.find(text); offset != Bytes::npos) {
         return {item.path(), offset};
       }

@@ -13,12 +13,19 @@ INITIAL_BALANCE = 1_000_000
 NOTE = "süd " + "x" * 2000
 
 
-def write_cluster_file(directory: Path, checkpoint_log_bytes: int, extra: str = "") -> Path:
+def write_cluster_file(
+    directory: Path,
+    checkpoint_log_bytes: int,
+    extra: str = "",
+    site_count: int = len(SITES),
+    replica_count: int = 3,
+) -> Path:
     # Concurrent test programs use different loopback addresses, so their ports cannot collide.
     host = ipaddress.IPv4Address("127.64.0.0") + os.getpid()
     sites = "".join(
-        f"[[sites]]\nreplicas = {[f'{host}:{7400 + 3 * site + index}' for index in range(3)]}\n"
-        for site in SITES
+        "[[sites]]\nreplicas = "
+        f"{[f'{host}:{7400 + 3 * site + index}' for index in range(replica_count)]}\n"
+        for site in range(site_count)
     )
     path = directory / "cluster.toml"
     path.write_text(f"""{sites}

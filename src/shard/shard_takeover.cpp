@@ -1,0 +1,156 @@
+// From a replica's election until it serves, and the rules that start a run:
+// docs/commit-protocol.md#rollback-detection.
+#include <random>
+
+#include "shard/replicated_shard.h"
+
+namespace firmdb::shard {
+namespace {
+
+/// How long a site that starts a run waits for its neighbors. It must also run in isolation.
+constexpr Duration kEchoTimeout = std::chrono::milliseconds(500);
+constexpr Duration kEchoRequestInterval = std::chrono::milliseconds(20);
+
+}  // namespace
+
+// Takes four bytes in a message. Two runs collide with a probability of 2^-28.
+state::RunRecord ReplicatedShard::draw_run() const {
+  constexpr std::uint64_t kMaxRunId = (1U << 28U) - 1;
+  const std::uint64_t seed = random_seed_ + static_cast<std::uint64_t>(replica_.get_term()) +
+                             (state_->history.end.entry_count << 32U);
+  return {static_cast<state::RunId>(1 + (std::mt19937_64(seed)() % kMaxRunId))};
+}
+
+void ReplicatedShard::check_majority_restart() {
+  needs_new_run_ = replica_.take_majority_restart() || needs_new_run_;
+}
+
+Bytes ReplicatedShard::make_first_entry() {
+  node_.elected_at = node_.now.monotonic;
+  update_continuity();
+  check_majority_restart();
+  std::optional<state::RunRecord> new_run;
+  if ((!has_joined_run_ || needs_new_run_) && !replica_.has_empty_log()) {
+    new_run = draw_run();
+  }
+  return failover_buffer_.encode_records(node_.id.site, node_.now.monotonic,
+                                         !node_.steps.is_continuous() && !replica_.has_empty_log(),
+                                         new_run);
+}
+
+void ReplicatedShard::on_leadership_gained(state::Term /*term*/) {
+  has_replica_progress_ = true;
+  elected_term_.reset();
+  has_joined_run_ = true;
+  loader_.reset();
+  set_time(machine_time_);
+  complete_topology();
+  takeover_ = Takeover{.echo_deadline = node_.now.monotonic + kEchoTimeout};
+  if (is_run_unverified_) {
+    takeover_->awaited_sites = node_.topology[node_.id.site].neighbors;
+  }
+  advance_takeover();
+}
+
+MonotonicTime ReplicatedShard::advance_takeover() {
+  const MonotonicTime now = node_.now.monotonic;
+  if (takeover_->has_unapplied_entry) {
+    return MonotonicTime::max();
+  }
+  if (const std::vector<state::Record> records = take_takeover_records(); !records.empty()) {
+    ByteWriter encoded;
+    for (const state::Record& record : records) {
+      encode_to(encoded, record);
+    }
+    Bytes buffer;
+    replica_.propose_entry(state::compress_entry(encoded.get_view(), buffer));
+    takeover_->has_unapplied_entry = true;
+    return now;
+  }
+  if (state_->history.rollback) {
+    takeover_.reset();
+    return MonotonicTime::max();
+  }
+  if (takeover_->awaited_sites.empty() || now >= takeover_->echo_deadline) {
+    takeover_.reset();
+    create_leader();
+    return now;
+  }
+  if (now >= takeover_->next_request_at) {
+    takeover_->next_request_at = now + kEchoRequestInterval;
+    for (const SiteId site : takeover_->awaited_sites) {
+      router_.send_echo(site, site::HeartbeatKind::kEchoRequest);
+    }
+  }
+  return takeover_->next_request_at;
+}
+
+std::vector<state::Record> ReplicatedShard::take_takeover_records() {
+  std::vector<state::Record> records;
+  if (state_->history.rollback) {
+    return records;
+  }
+  // A leader logs the incarnation in its first entry with a horizon, except in data format 2.
+  const bool is_upgraded = get_site_incarnation() == 0 && state_->clock.horizon != WallTime();
+  for (SiteId site = 0; site < node_.get_site_count(); ++site) {
+    if (is_upgraded) {
+      records.emplace_back(state::IncarnationRecord{site, state::kUpgradedIncarnation});
+    } else if (is_run_unverified_ && router_.get_histories().has_unknown_echo(site)) {
+      return {state::RollbackRecord{site}};
+    }
+  }
+  // The correction of that step may be unlogged, and the stored expiries then too late.
+  if (node_.steps.check_missed_forward_step(state_->clock.forward_offset, get_step_tolerance())) {
+    node_.steps.forget_missed_forward_steps();
+    records.emplace_back(state::TimeGapRecord{});
+  }
+  return records;
+}
+
+void ReplicatedShard::create_leader() {
+  const state::Term term = replica_.get_term();
+  set_time(machine_time_);
+  node_.steps.adopt_log(node_.now, state_->clock.step_offset,
+                        state_->clock.horizon + site::kHorizonLag, get_step_tolerance());
+  node_.steps.forget_missed_forward_steps();
+  node_.metrics.increment(site::Counter::kLeaderships);
+  router_.set_own_term(term);
+  leader_ = std::make_unique<Leader>(
+      LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
+  for (const state::PeerPointRecord& record : router_.get_histories().begin_term()) {
+    leader_->record_peer_point(record);
+  }
+  for (SiteId site = 0; site < node_.get_site_count(); ++site) {
+    check_echo(site);
+  }
+  for (site::FailoverBuffer::Entry& entry : failover_buffer_.take_entries(node_.now.monotonic)) {
+    leader_->handle_buffered_message(std::move(entry));
+  }
+  announce_term();
+}
+
+void ReplicatedShard::handle_echo(SiteId site, const site::Heartbeat& heartbeat) {
+  if (!leader_ && !takeover_) {
+    return;
+  }
+  router_.get_histories().observe_echo(site, heartbeat.echo);
+  if (heartbeat.kind == site::HeartbeatKind::kEchoRequest) {
+    router_.send_echo(site, site::HeartbeatKind::kEchoReply);
+  }
+  if (leader_) {
+    check_echo(site);
+  } else {
+    std::erase(takeover_->awaited_sites, site);
+  }
+}
+
+// Invariant: the record commits only after a rollback. A leader has applied every point of its own
+// and earlier terms. Any other point was committed in a later term, before this record existed.
+void ReplicatedShard::check_echo(SiteId site) {
+  if (!is_rollback_suspected_ && router_.get_histories().has_unknown_echo(site)) [[unlikely]] {
+    is_rollback_suspected_ = true;
+    leader_->record_rollback({site});
+  }
+}
+
+}  // namespace firmdb::shard

@@ -1,0 +1,67 @@
+#include "shard/stored_data.h"
+
+#include <fmt/format.h>
+
+#include "sql/catalog_changes.h"
+#include "state/snapshot.h"
+
+namespace firmdb::shard {
+namespace {
+
+[[noreturn]] void refuse_upgrade(std::string_view cause, std::string_view remedy) {
+  throw std::runtime_error(fmt::format(
+      "{}. No file was changed: start the build that wrote them, and {}", cause, remedy));
+}
+
+}  // namespace
+
+bool StateLoader::restore_chunk(state::ShardState& state, ByteView chunk) {
+  return migration::is_format2(chunk) ? migration_.restore_chunk(state, chunk)
+                                      : state::restore_chunk(state, chunk);
+}
+
+void StateLoader::finish_restore(state::ShardState& state) {
+  migration_.finish_restore(state);
+  state.rows.finish_restore(state.clock.ceiling);
+}
+
+std::optional<std::size_t> StateLoader::apply_entry(state::ShardState& state, ByteView entry) {
+  if (migration::is_format2(entry)) {
+    return migration_.apply_entry(state, entry);
+  }
+  migration_.reset();
+  const std::optional<ByteView> records = state::decompress_entry(entry, decompressed_entry_);
+  if (!records) {
+    return std::nullopt;
+  }
+  state::StateObserver follower;
+  state.apply_records(*records, follower);
+  return records->size();
+}
+
+state::Incarnation verify_old_data(SiteId site, const EngineOptions& options,
+                                   const replication::StoredData& data) {
+  const auto check_decoded = [](bool is_decoded) {
+    if (!is_decoded) {
+      refuse_upgrade("its files have an unknown record",
+                     "take a backup to restore into a new cluster");
+    }
+  };
+  const auto state = std::make_unique<state::ShardState>(site, options);
+  StateLoader loader;
+  data.read_checkpoint_chunks(
+      [&](ByteView chunk) { check_decoded(loader.restore_chunk(*state, chunk)); });
+  loader.finish_restore(*state);
+  const state::Incarnation incarnation = state->incarnations.get_incarnation(site);
+  data.read_entries(
+      [&](ByteView entry) { check_decoded(loader.apply_entry(*state, entry).has_value()); });
+
+  const auto catalog = sql::load_changes(nullptr, Bytes(state->catalog.share_changes(0)), true);
+  if (const auto* error = std::get_if<Error>(&catalog)) {
+    refuse_upgrade("this build cannot compile a definition in its files: " + error->message,
+                   "change or drop that definition");
+  }
+  return incarnation;
+}
+
+}  // namespace firmdb::shard

@@ -1,0 +1,30 @@
+// Loads checkpoint chunks and log entries of every supported data format into a shard's state.
+#pragma once
+
+#include "migration/migration.h"
+#include "replication/log_store.h"
+
+namespace firmdb::shard {
+
+/// Every call between two reset() calls must pass the same ShardState.
+class StateLoader {
+ public:
+  /// Returns false if `chunk` is malformed.
+  [[nodiscard]] bool restore_chunk(state::ShardState& state, ByteView chunk);
+  void finish_restore(state::ShardState& state);
+  /// Returns the size of the entry's records, or nullopt if it cannot be decoded.
+  [[nodiscard]] std::optional<std::size_t> apply_entry(state::ShardState& state, ByteView entry);
+  /// Call it before the state is replaced, or takes an entry in another way.
+  void reset() { migration_.reset(); }
+
+ private:
+  migration::Migration migration_;
+  Bytes decompressed_entry_;
+};
+
+/// Replays `data` of an earlier format and compiles its catalog. Throws std::runtime_error if this
+/// build could not serve it. Returns the incarnation of `site` that its checkpoint has, or 0.
+state::Incarnation verify_old_data(SiteId site, const EngineOptions& options,
+                                   const replication::StoredData& data);
+
+}  // namespace firmdb::shard

@@ -1,0 +1,104 @@
+"""Upgrades of directories that this build cannot use, that have an older past, or that are missing.
+
+| Archive | Written by |
+|---|---|
+| format2-after-format1 | 58258ad in format 1, and then by 5550092 without a new checkpoint |
+| format2-unusable | 5550092 (`all_columns`) and 95035a9, which has other records (`late_format`) |
+| format3-without-history | ea20d5c, whose checkpoints have no site history |
+"""
+
+import shutil
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from archive_cluster import start_cluster, write_cluster_file
+from cluster_test_case import EXECUTABLE, TIMEOUT_SECONDS, run_program
+
+import firmdb
+
+
+class OldDirectoryTest(unittest.TestCase):
+    def unpack_archive(
+        self, name: str, site_count: int = 3, replica_count: int = 3, cluster_name: str = "firmdb"
+    ) -> None:
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.data = self.directory / "data"
+        self.cluster_file = write_cluster_file(
+            self.directory, 32 << 20, site_count=site_count, replica_count=replica_count
+        )
+        self.cluster_file.write_text(f'name = "{cluster_name}"\n{self.cluster_file.read_text()}')
+        shutil.unpack_archive(f"archives/{name}.tar.xz", self.directory)
+
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        return run_program(EXECUTABLE, *arguments, "-C", self.cluster_file)
+
+    def start_nodes(self) -> subprocess.Popen[str]:
+        launcher = self.enterContext(start_cluster(EXECUTABLE, self.cluster_file))
+        self.addCleanup(launcher.terminate)
+        return launcher
+
+    def query_rows(self, query: str) -> list[firmdb.Row]:
+        """Repeats `query` while a site is starting or changing its leader."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while True:
+            try:
+                with firmdb.Client(self.cluster_file) as client:
+                    return client.execute_sql(query, timeout=5).rows
+            except firmdb.Error:
+                if time.monotonic() > deadline:
+                    raise
+            time.sleep(0.1)
+
+    def read_files(self) -> dict[Path, bytes]:
+        return {path: path.read_bytes() for path in self.data.glob("node-*/*")}
+
+    def test_refuses_unusable_data_and_changes_no_file(self) -> None:
+        for name, message in [
+            ("all_columns", "procedure read_rule"),
+            ("late_format", "unknown record"),
+        ]:
+            with self.subTest(name):
+                self.unpack_archive("format2-unusable", 1, 1, "repro")
+                (self.directory / name).rename(self.data)
+                self.run_command("credentials", "init").check_returncode()
+                files = self.read_files()
+                result = self.run_command("node", "--node=0.0")
+                self.assertEqual(result.returncode, 1)
+                self.assertIn(message, result.stderr)
+                self.assertTrue(self.read_files() == files)
+
+    def test_opens_the_records_that_format_2_kept_from_format_1(self) -> None:
+        self.unpack_archive("format2-after-format1", replica_count=1)
+        self.start_nodes()
+        loads = self.query_rows("SELECT site, load_kw FROM feeder WHERE id = 1")
+        self.assertEqual(loads, [(0, 107), (1, 207), (2, 307)])
+        self.assertEqual(self.query_rows("SELECT site FROM added"), [(2,)])
+
+    def test_each_replica_leads_after_checkpoints_without_history(self) -> None:
+        self.unpack_archive("format3-without-history", cluster_name="repro")
+        self.start_nodes()
+        for replica in (0, 1, 2, 0):
+            self.run_command("transfer-leadership", "--site=1", f"--to={replica}")
+            self.assertEqual(self.query_rows("SELECT site FROM t"), [(1,)])
+        self.assertNotIn("rolled_back", self.run_command("status").stdout)
+
+    def test_ignores_a_site_that_is_empty_at_the_upgrade(self) -> None:
+        self.unpack_archive("format2-logs")
+        names = [f"node-2.{replica}" for replica in range(3)]
+        for name in names:
+            (self.data / name).rename(self.directory / name)
+        launcher = self.start_nodes()
+        self.query_rows("SELECT id FROM account WHERE site = 1 AND id = 99")
+        with firmdb.Client(self.cluster_file) as client, self.assertRaises(firmdb.Error):
+            client.execute_sql("SELECT id FROM account WHERE site = 2", timeout=3)
+        launcher.terminate()
+        launcher.wait()
+
+        for name in names:
+            shutil.rmtree(self.data / name)
+            (self.directory / name).rename(self.data / name)
+        self.start_nodes()
+        self.assertEqual(self.query_rows("SELECT count(*) FROM account"), [(9,)])
