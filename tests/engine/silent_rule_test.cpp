@@ -88,6 +88,9 @@ TEST_F(SilentRuleTest, ChildOfAParentWithoutReadingsSurvivesARestartOfItsSite) {
   EXPECT_THAT(wait_for_answer(submit_call(0, "delegate", {}, {10s, 1})), is_committed());
   faults.kill_nodes(cluster.list_replicas(0), 100ms);
   run_for(2s);
+  // Its client may have replayed it, and taken the lock again.
+  commit_transaction(holder);
+  run_for(100ms);
   EXPECT_EQ(get_load(0, 1), kInitialLoad - 1);
 }
 
