@@ -14,21 +14,18 @@ Grouping::Grouping(const Query& query, Arena& arena)
     }
   }
   if (query.group_keys.empty()) {
-    add_group(nullptr);
+    add_group();
   }
 }
 
-void Grouping::add_group(const Datum* first_member) {
+void Grouping::add_group() {
   auto* const cells = arena_.allocate_array<Datum>(query_.cell_count + query_.aggregates.size());
-  if (first_member != nullptr) {
-    std::copy_n(first_member, query_.cell_count, cells);
-    copy_texts(arena_, {cells, query_.cell_count});
-  }
   std::ranges::transform(query_.aggregates, cells + query_.cell_count, &Aggregate::initial_value);
   groups_.push_back({cells});
 }
 
-std::uint32_t Grouping::find_or_add_group(std::span<const Datum> keys, const Datum* member) {
+std::uint32_t Grouping::find_or_add_group(std::span<const Datum> keys, const Datum* member,
+                                          bool copies_texts) {
   if (keys.empty()) {
     return 0;
   }
@@ -38,7 +35,11 @@ std::uint32_t Grouping::find_or_add_group(std::span<const Datum> keys, const Dat
     return entry->second;
   }
   group_indexes_.emplace(arena_.copy_text(key_buffer_), groups_.size());
-  add_group(member);
+  add_group();
+  std::copy_n(member, query_.cell_count, groups_.back().cells);
+  if (copies_texts) {
+    copy_texts(arena_, {groups_.back().cells, query_.cell_count});
+  }
   return groups_.size() - 1;
 }
 
@@ -57,11 +58,19 @@ bool Grouping::add_rows(Execution& execution, std::span<const RowView> rows) {
   if (input == nullptr) {
     return false;
   }
+  const bool copies_texts = &arena_ != &execution.arena;
+  const auto is_within_limits = [&] {
+    execution.check_memory(arena_.get_allocated_bytes());
+    return !execution.error;
+  };
   // The results whose text belongs to this batch.
   absl::flat_hash_set<Datum*> borrowed_results;
   for (const RowView& row : rows) {
     const std::uint32_t group_index =
-        find_or_add_group({input, query_.group_keys.size()}, row.cells);
+        find_or_add_group({input, query_.group_keys.size()}, row.cells, copies_texts);
+    if (!is_within_limits()) {
+      return false;
+    }
     input += query_.group_keys.size();
     for (std::size_t index = 0; index < query_.aggregates.size(); ++index) {
       const Aggregate& aggregate = query_.aggregates[index];
@@ -73,13 +82,17 @@ bool Grouping::add_rows(Execution& execution, std::span<const RowView> rows) {
       Datum& result = groups_[group_index].cells[query_.cell_count + index];
       const Datum previous =
           std::exchange(result, accumulate_value(execution, aggregate, result, value));
-      if (result.text_bytes > 0 && (previous.text_bytes == 0 || previous.text != result.text)) {
+      if (copies_texts && result.text_bytes > 0 &&
+          (previous.text_bytes == 0 || previous.text != result.text)) {
         borrowed_results.insert(&result);
       }
     }
   }
   for (Datum* result : borrowed_results) {
     copy_texts(arena_, {result, 1});
+    if (!is_within_limits()) {
+      return false;
+    }
   }
   return execution.charge_steps(0);
 }

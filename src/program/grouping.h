@@ -16,7 +16,8 @@ inline Datum accumulate_value(Execution& execution, const Aggregate& aggregate, 
 /// The functions return false if their result is unknown.
 class Grouping {
  public:
-  /// The groups are stored in `arena`, and do not point into the rows or the runs that add them.
+  /// The groups are stored in `arena`, and do not point into the rows or the runs that add them,
+  /// unless `arena` is that of the run.
   Grouping(const Query& query, Arena& arena);
 
   /// Adds all of `rows` or none. After an error, the groups are unspecified.
@@ -28,8 +29,9 @@ class Grouping {
   [[nodiscard]] std::size_t get_allocated_bytes() const;
 
  private:
-  void add_group(const Datum* first_member);
-  std::uint32_t find_or_add_group(std::span<const Datum> keys, const Datum* member);
+  void add_group();
+  std::uint32_t find_or_add_group(std::span<const Datum> keys, const Datum* member,
+                                  bool copies_texts);
   /// Returns whether `value` is new to the aggregate of the group, and records it.
   bool add_distinct_value(std::uint32_t group_index, std::size_t aggregate_index, Datum value);
 

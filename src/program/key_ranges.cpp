@@ -20,6 +20,14 @@ KeyStatus get_key_status(Datum value) {
   return value.is_null() ? KeyStatus::kMatchesNothing : KeyStatus::kValid;
 }
 
+Type get_key_type(const Table& table, std::size_t index) {
+  return table.columns[table.key_columns[index]].type;
+}
+
+bool is_converted(const Expression& value, Type column_type) {
+  return is_integer_type(column_type) && !is_integer_type(value.type);
+}
+
 /// Several bigints are equal to such a value when they are compared with it.
 bool is_imprecise_integer(Datum value) {
   return value.kind == DatumKind::kDouble && std::abs(value.real) >= 0x1p53;
@@ -40,10 +48,44 @@ KeyStatus append_datum(Execution& execution, Datum value, Key& key) {
   return get_key_status(value);
 }
 
-KeyStatus append_value(Execution& execution, const Expression* expression, Key& key) {
-  return expression == nullptr
-             ? KeyStatus::kValid
-             : append_datum(execution, evaluate_exactly(execution, *expression), key);
+struct EvaluatedBound {
+  /// nullopt: there is no bound.
+  std::optional<Datum> value;
+  bool is_inclusive = false;
+};
+
+/// A bound of another number type becomes the equivalent integer bound. One that is too large for
+/// that is left to the scan's filter.
+EvaluatedBound evaluate_bound(Execution& execution, const KeyBound& bound, Type column_type,
+                              bool is_upper) {
+  if (bound.value == nullptr) {
+    return {};
+  }
+  const Datum value = evaluate_exactly(execution, *bound.value);
+  if (!is_converted(*bound.value, column_type) || value.is_null() || value.is_unknown())
+      [[likely]] {
+    return {value, bound.is_inclusive};
+  }
+  if (is_imprecise_integer(value)) {
+    return {};
+  }
+  if (const std::optional<std::int64_t> integer = to_exact_integer(execution, value)) {
+    return {make_integer(*integer), bound.is_inclusive};
+  }
+  const Datum floor = apply_operator(execution, Operation::kFloor, bound.value->type, value, value);
+  const auto integer = floor.is_known() ? to_exact_integer(execution, floor) : std::nullopt;
+  return integer ? EvaluatedBound{make_integer(*integer), is_upper} : EvaluatedBound{};
+}
+
+/// Appends `bound` to `key`, which is then the inclusive start or the exclusive end of a range.
+KeyStatus append_bound(Execution& execution, const KeyBound& bound, Type column_type, bool is_upper,
+                       Key& key) {
+  const auto [value, is_inclusive] = evaluate_bound(execution, bound, column_type, is_upper);
+  const KeyStatus status = value ? append_datum(execution, *value, key) : KeyStatus::kValid;
+  if (value ? is_inclusive == is_upper : is_upper) {
+    key = make_prefix_end(std::move(key));
+  }
+  return status;
 }
 
 KeyStatus evaluate_range(Execution& execution, const Table& table, const KeyPattern& pattern,
@@ -52,9 +94,9 @@ KeyStatus evaluate_range(Execution& execution, const Table& table, const KeyPatt
   KeyStatus status = KeyStatus::kValid;
   for (std::size_t index = 0; index < pattern.prefix.size(); ++index) {
     Datum value = evaluate_exactly(execution, *pattern.prefix[index]);
-    if (is_integer_type(table.columns[table.key_columns[index]].type)) {
-      if (is_imprecise_integer(value)) [[unlikely]] {
-        range.end = make_prefix_end(range.begin);  // Scan::key_filter has the comparison too.
+    if (const Type type = get_key_type(table, index); is_integer_type(type)) {
+      if (type == Type::kBigint && is_imprecise_integer(value)) [[unlikely]] {
+        range.end = make_prefix_end(range.begin);  // The scan's filter has the comparison too.
         return status;
       }
       value = to_integer_key(execution, value);
@@ -65,35 +107,31 @@ KeyStatus evaluate_range(Execution& execution, const Table& table, const KeyPatt
     return status;
   }
   range.end = range.begin;
-  status = std::max({status, append_value(execution, pattern.lower.value, range.begin),
-                     append_value(execution, pattern.upper.value, range.end)});
-  if (pattern.lower.value != nullptr && !pattern.lower.is_inclusive) {
-    range.begin = make_prefix_end(std::move(range.begin));
-  }
-  if (pattern.upper.value == nullptr || pattern.upper.is_inclusive) {
-    range.end = make_prefix_end(std::move(range.end));
-  }
+  const Type type = get_key_type(table, pattern.prefix.size());
+  status = std::max({status, append_bound(execution, pattern.lower, type, false, range.begin),
+                     append_bound(execution, pattern.upper, type, true, range.end)});
   return range.begin < range.end ? status : std::max(status, KeyStatus::kMatchesNothing);
 }
 
 /// Sets one `edge` of a half-open interval of sites from `bound`, if it has a value.
-KeyStatus evaluate_site_edge(Execution& execution, const KeyBound& bound, bool is_past_value,
+KeyStatus evaluate_site_edge(Execution& execution, const KeyBound& bound, bool is_upper,
                              std::int64_t& edge) {
-  if (bound.value == nullptr) {
+  const auto [value, is_inclusive] = evaluate_bound(execution, bound, Type::kBigint, is_upper);
+  if (!value) {
     return KeyStatus::kValid;
   }
-  const Datum value = evaluate_exactly(execution, *bound.value);
-  edge = std::clamp<std::int64_t>(value.integer, -1, kMaxSiteCount) + (is_past_value ? 1 : 0);
-  return get_key_status(value);
+  edge = std::clamp<std::int64_t>(value->integer, -1, kMaxSiteCount) +
+         (is_inclusive == is_upper ? 1 : 0);
+  return get_key_status(*value);
 }
 
 /// Repeats the last read of `plan` at every site within the bounds of `pattern`.
 KeyStatus assign_site_range(Execution& execution, const KeyPattern& pattern, ReadPlan& plan) {
   std::int64_t begin = 0;
   std::int64_t end = kMaxSiteCount;
-  const KeyStatus status = std::max(
-      {evaluate_site_edge(execution, pattern.lower_site, !pattern.lower_site.is_inclusive, begin),
-       evaluate_site_edge(execution, pattern.upper_site, pattern.upper_site.is_inclusive, end)});
+  const KeyStatus status =
+      std::max({evaluate_site_edge(execution, pattern.lower_site, false, begin),
+                evaluate_site_edge(execution, pattern.upper_site, true, end)});
   begin = std::max<std::int64_t>(begin, 0);
   end = std::min<std::int64_t>(end, execution.context->site_count);
   if (status != KeyStatus::kValid || begin >= end) {
@@ -170,6 +208,16 @@ void remove_skipped_sites(std::span<const SiteId> skipped_sites, ReadPlan& plan)
 }
 
 }  // namespace
+
+bool has_converted_key(const Scan& scan) {
+  return std::ranges::any_of(scan.patterns, [&](const KeyPattern& pattern) {
+    std::size_t index = 0;
+    return (pattern.site != nullptr && is_converted(*pattern.site, Type::kBigint)) ||
+           std::ranges::any_of(pattern.prefix, [&](const Expression* value) {
+             return is_converted(*value, get_key_type(*scan.table, index++));
+           });
+  });
+}
 
 bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan) {
   if (execution.recorder != nullptr) {

@@ -14,6 +14,9 @@ struct PlannedRead {
 };
 using ReadPlan = absl::InlinedVector<PlannedRead, 8>;
 
+/// Whether `scan` equates an integer key column with a numeric or a double.
+bool has_converted_key(const Scan& scan);
+
 /// Fills `plan` with disjoint requests, sorted by site and key, followed by the covered ones.
 /// Returns false if a key is unknown.
 bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan);

@@ -7,10 +7,6 @@
 namespace firmdb::program {
 namespace {
 
-/// The value of an absent field. It is not UTF-8, so no text equals it.
-constexpr std::string_view kAbsentField =
-    "\xff"
-    "absent";
 constexpr std::size_t kSlotsPerStep = 16;
 
 bool is_number(Datum value) {
@@ -42,7 +38,7 @@ Datum evaluate_record_field(Execution& execution, const Expression& field) {
   const std::string_view name = field.operands[1]->constant.get_text();
   if (value.kind == DatumKind::kText && value.get_text() == kAbsentField) {
     return execution.set_error(Reason::kDataError,
-                               "record field {} is not in the query that last assigned it", name);
+                               "record is unassigned, or its last query lacks the field {}", name);
   }
   if (is_number(value) && is_integer_type(field.type)) {
     if (const std::optional<std::int64_t> integer = to_exact_integer(execution, value)) {

@@ -18,6 +18,8 @@ using program::is_number_type;
 constexpr std::uint32_t kMaxFoldedBytes = 4096;
 
 Expression* add_node(Scope& scope, Operation operation, Type type, Position position) {
+  // With its list link and a reference to it.
+  charge_compiled_bytes(scope, sizeof(Expression) + (2 * sizeof(void*)), position);
   Expression& node = scope.pool.nodes.emplace_front();
   node.operation = operation;
   node.type = type;
@@ -91,6 +93,7 @@ bool are_identical(program::Datum left, program::Datum right) {
 
 Expression* make_constant(Scope& scope, Type type, program::Datum value, Position position) {
   if (value.kind == program::DatumKind::kText || value.kind == program::DatumKind::kNumeric) {
+    charge_compiled_bytes(scope, value.text_bytes, position);
     value.text = scope.pool.texts.emplace_front(value.get_text()).data();
   }
   Expression* const node = add_node(scope, Operation::kConstant, type, position);

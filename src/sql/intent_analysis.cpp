@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "program/key_ranges.h"
 #include "program/rule_index.h"
 #include "sql/expression_builder.h"
 
@@ -100,7 +101,8 @@ bool can_update_lazily(const Query& query) {
   const program::RuleIndex* const rules = scan.table->rule_index;
   return absl::c_all_of(query.updates, has_intent) &&
          (rules == nullptr || !rules->has_rules(program::RuleEvent::kUpdate)) &&
-         (scan.filter == nullptr || query.not_found_error) &&
+         // A key that needs a filter may turn out to be a range.
+         (scan.filter == nullptr || (query.not_found_error && !has_converted_key(scan))) &&
          (scan.patterns.size() == 1 || (scan.filter == nullptr && query.outputs.empty()));
 }
 

@@ -205,7 +205,8 @@ class JoinPlanner {
       return;
     }
     const KeyPredicates predicates = extract_key_predicates(
-        *sources_[index].table, make_conjunction(scope_, localize_list(conjuncts, index)), true);
+        *sources_[index].table, make_conjunction(scope_, localize_list(conjuncts, index)),
+        KeyUse::kScan);
     if (absl::c_none_of(predicates.alternatives, std::ranges::empty)) {
       conjuncts.insert(conjuncts.begin(), left_join->conjuncts.begin(), left_join->conjuncts.end());
       left_join.reset();
@@ -242,7 +243,8 @@ class JoinPlanner {
   /// Finds the IN lists and bounds among `conjuncts`, which refer to no other table.
   void add_key_predicates(const ExpressionList& conjuncts, JoinCandidate& candidate) {
     const std::vector<KeyAlternative> alternatives =
-        extract_key_predicates(*candidate.table, make_conjunction(scope_, conjuncts)).alternatives;
+        extract_key_predicates(*candidate.table, make_conjunction(scope_, conjuncts), KeyUse::kScan)
+            .alternatives;
     for (const ColumnIndex column : candidate.table->primary_key) {
       const auto is_restricted = [&](bool is_equality) {
         return absl::c_all_of(alternatives, [&](const KeyAlternative& alternative) {
@@ -265,7 +267,8 @@ class JoinPlanner {
     const Table& table = *sources_[index].table;
     const Expression* const condition = make_conjunction(
         scope_, localize_list((left_join ? *left_join : clause_.conditions).conjuncts, index));
-    const KeyPredicates predicates = extract_key_predicates(table, condition, true);
+    const KeyPredicates predicates =
+        extract_key_predicates(table, condition, KeyUse::kRequiredReadings);
     std::vector<TableSet> conjunct_tables;
     conjunct_tables.reserve(predicates.conjuncts.size());
     for (const Expression* conjunct : predicates.conjuncts) {

@@ -37,8 +37,8 @@ bool has_equality(const KeyAlternative& alternative) {
 /// Invariant: only the last of a list of alternatives can be empty.
 class Extractor {
  public:
-  Extractor(const Table& table, bool lists_named_rows, KeyPredicates& result)
-      : table_(table), lists_named_rows_(lists_named_rows), result_(result) {}
+  Extractor(const Table& table, KeyUse use, KeyPredicates& result)
+      : table_(table), use_(use), result_(result) {}
 
   void extract_conjuncts() {
     result_.is_implied.assign(result_.conjuncts.size(), true);
@@ -57,8 +57,8 @@ class Extractor {
   Alternatives normalize_comparison(const Expression& comparison) {
     for (const std::size_t side : {0, 1}) {
       const Expression& operand = *comparison.operands[side];
-      const bool can_convert = lists_named_rows_ && comparison.operation == Operation::kEqual;
-      const Expression& column = can_convert ? *strip_widening_cast(&operand) : operand;
+      const Expression& column =
+          use_ == KeyUse::kRuleIndex ? operand : *strip_widening_cast(&operand);
       const Expression* const value = comparison.operands[1 - side];
       if (column.operation == Operation::kColumn && value->columns == 0 &&
           absl::c_linear_search(table_.primary_key, column.index)) {
@@ -68,7 +68,9 @@ class Extractor {
             comparison.operation == Operation::kEqual ? PredicateKind::kEqual : bound,
             {value, comparison.operation != Operation::kLess},
             conjunct_};
-        if (&column != &operand) {
+        const bool is_exact = comparison.operation == Operation::kEqual &&
+                              (column.type != Type::kBigint || operand.type != Type::kDouble);
+        if (&column != &operand && !is_exact) {
           result_.is_implied[conjunct_] = false;
         }
         return {KeyAlternative{predicate}};
@@ -89,7 +91,7 @@ class Extractor {
     }
     if (has_unrestricted_operand) {
       std::erase_if(alternatives, [&](const KeyAlternative& alternative) {
-        return !lists_named_rows_ || !has_equality(alternative);
+        return use_ != KeyUse::kRequiredReadings || !has_equality(alternative);
       });
       alternatives.push_back(approximate_as_true().front());
     }
@@ -139,7 +141,7 @@ class Extractor {
   }
 
   const Table& table_;
-  bool lists_named_rows_;
+  KeyUse use_;
   KeyPredicates& result_;
   std::size_t conjunct_ = 0;
   std::size_t predicate_count_ = 0;
@@ -157,11 +159,10 @@ void collect_conjuncts(const Expression* condition, ExpressionList& conjuncts) {
   }
 }
 
-KeyPredicates extract_key_predicates(const Table& table, const Expression* condition,
-                                     bool lists_named_rows) {
+KeyPredicates extract_key_predicates(const Table& table, const Expression* condition, KeyUse use) {
   KeyPredicates result{.alternatives = Alternatives(1)};
   collect_conjuncts(condition, result.conjuncts);
-  Extractor(table, lists_named_rows, result).extract_conjuncts();
+  Extractor(table, use, result).extract_conjuncts();
   return result;
 }
 

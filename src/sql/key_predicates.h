@@ -31,9 +31,17 @@ struct KeyPredicates {
 /// Appends the operands of the outermost ANDs of `condition`, which may be null.
 void collect_conjuncts(const Expression* condition, ExpressionList& conjuncts);
 
-/// A null `condition` is true. With `lists_named_rows`, the alternatives have every key that the
-/// condition names: also one that another alternative includes, or that has another number type.
-KeyPredicates extract_key_predicates(const Table& table, const Expression* condition,
-                                     bool lists_named_rows = false);
+enum class KeyUse : std::uint8_t {
+  /// Each value has the kind of its column.
+  kRuleIndex,
+  /// A value for an integer column may have any number type.
+  kScan,
+  /// As kScan, and a key that the condition names is listed even if another alternative includes
+  /// it.
+  kRequiredReadings,
+};
+
+/// A null `condition` is true.
+KeyPredicates extract_key_predicates(const Table& table, const Expression* condition, KeyUse use);
 
 }  // namespace firmdb::sql

@@ -79,6 +79,9 @@ Block PlpgsqlCompiler::compile_block(const std::string& label) {
     }
   }
   Block block = compile_labeled_body(label, false);
+  for (std::size_t index = variable_count; index < scope_.variables.size(); ++index) {
+    records_.add_initializers(scope_, scope_.variables[index], initializers);
+  }
   block.body.insert(block.body.begin(), std::make_move_iterator(initializers.begin()),
                     std::make_move_iterator(initializers.end()));
   scope_.variables.resize(variable_count);

@@ -54,6 +54,7 @@ void PlpgsqlCompiler::compile_declaration(std::size_t first_variable_index,
   }
   Variable variable{
       {std::move(name)}, cursor_.accept_keyword("CONSTANT"), cursor_.accept_keyword("RECORD")};
+  variable.block_depth = block_depth_ + 1;
   if (!variable.is_record) {
     const Tokens type = cursor_.take_until({";", ":=", "=", "DEFAULT", "NOT", "%"});
     if (cursor_.peek_token().is_any_keyword({"NOT", "%"})) {
@@ -214,7 +215,7 @@ PlpgsqlCompiler::Targets PlpgsqlCompiler::parse_targets() {
 
 std::vector<Slot> PlpgsqlCompiler::bind_targets(const Targets& targets, CompiledQuery& compiled) {
   if (targets.record != nullptr) {
-    records_.assign_record(scope_, *targets.record, compiled, targets.position);
+    records_.assign_record(scope_, *targets.record, compiled, block_depth_, targets.position);
   }
   const auto& fields = targets.record != nullptr ? targets.record->fields : targets.scalars;
   compiled.drop_added_outputs(fields.size());

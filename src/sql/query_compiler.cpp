@@ -99,6 +99,8 @@ void compile_values(Scope& scope, const Node& statement, Query& query) {
   const std::vector<Node> rows = values["valuesLists"].get_items();
   check_limit(rows.size() * table.columns.size(), kMaxInsertValues, "number of inserted values",
               statement.get_position());
+  charge_compiled_bytes(scope, rows.size() * table.columns.size() * sizeof(void*),
+                        statement.get_position());
   const std::vector<ColumnIndex> columns =
       get_insert_columns(table, statement, rows[0].get_items().size());
   for (const Node& row : rows) {

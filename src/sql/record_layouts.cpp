@@ -1,5 +1,6 @@
 #include "sql/record_layouts.h"
 
+#include "program/record_fields.h"
 #include "sql/expression_builder.h"
 
 namespace firmdb::sql {
@@ -20,10 +21,10 @@ void match_field_type(Scope& scope, const std::set<Type>& types, ResultColumn& c
 }  // namespace
 
 void RecordLayouts::assign_record(Scope& scope, Variable& record, CompiledQuery& compiled,
-                                  Position position) {
+                                  std::size_t block_depth, Position position) {
   if (!record.layout_index) {
     record.layout_index = layouts_.size();
-    layouts_.push_back({record.name});
+    layouts_.push_back({record.name, block_depth > record.block_depth});
   }
   Layout& layout = layouts_[*record.layout_index];
   layout.queries.push_back(compiled.query.get());
@@ -44,6 +45,18 @@ void RecordLayouts::assign_record(Scope& scope, Variable& record, CompiledQuery&
   }
 }
 
+void RecordLayouts::add_initializers(Scope& scope, const Variable& variable,
+                                     program::StatementList& initializers) const {
+  if (!variable.layout_index || !layouts_[*variable.layout_index].can_be_unassigned) {
+    return;
+  }
+  const Expression* const absent =
+      make_constant(scope, Type::kText, program::make_text(program::kAbsentField), 0);
+  for (const auto& [name, field] : layouts_[*variable.layout_index].fields) {
+    initializers.push_back({program::Assign{field.slot, absent}});
+  }
+}
+
 void RecordLayouts::add_field_checks(Scope& scope) const {
   absl::flat_hash_map<Slot, const Expression*> checked_names;
   for (const Layout& layout : layouts_) {
@@ -53,7 +66,7 @@ void RecordLayouts::add_field_checks(Scope& scope) const {
       slots->push_back(field.slot);
       const bool can_be_absent = field.query_count < layout.queries.size();
       has_absent_field = has_absent_field || can_be_absent;
-      if (can_be_absent || field.types.size() > 1) {
+      if (layout.can_be_unassigned || can_be_absent || field.types.size() > 1) {
         const std::string text = fmt::format("{}.{}", layout.record_name, name);
         checked_names[field.slot] = make_constant(scope, Type::kText, program::make_text(text), 0);
       }

@@ -11,9 +11,16 @@ namespace firmdb::sql {
 class RecordLayouts {
  public:
   /// Sets the fields of `record` to the columns of `compiled`, whose query must outlive this.
-  void assign_record(Scope& scope, Variable& record, CompiledQuery& compiled, Position position);
+  /// `block_depth` is that of the query's statement.
+  void assign_record(Scope& scope, Variable& record, CompiledQuery& compiled,
+                     std::size_t block_depth, Position position);
 
-  /// Makes each reference to a field check its value, if the record's queries differ in that field.
+  /// Appends what makes `variable` unassigned, if it is a record that can be used in that state.
+  /// Call it at the end of its block.
+  void add_initializers(Scope& scope, const Variable& variable,
+                        program::StatementList& initializers) const;
+
+  /// Makes each reference to a field check its value, if that may be absent or of another type.
   /// Call it once, when all of the procedure is compiled.
   void add_field_checks(Scope& scope) const;
 
@@ -26,6 +33,8 @@ class RecordLayouts {
 
   struct Layout {
     std::string record_name;
+    /// Its first assignment is in a nested statement, and so may not run.
+    bool can_be_unassigned = false;
     std::map<std::string, SharedField> fields;
     std::vector<Query*> queries;
   };

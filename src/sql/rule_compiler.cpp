@@ -179,7 +179,8 @@ void compile_rule(const program::Catalog& catalog, const Node& statement, progra
   rule.uses_previous_sample = rule.event == RuleEvent::kReading && has_old_column(*code, table);
   rule.needs_every_sample = rule.uses_previous_sample || rule.pickup_delay > Duration() ||
                             code->reset_condition != nullptr;
-  const KeyPredicates predicates = extract_key_predicates(table, code->condition);
+  const KeyPredicates predicates =
+      extract_key_predicates(table, code->condition, KeyUse::kRuleIndex);
   code->keys = list_rule_keys(predicates);
   code->quiet_range = find_quiet_range(table, predicates, *code);
   rule.code = code;

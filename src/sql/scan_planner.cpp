@@ -114,9 +114,11 @@ void plan_scan(Scope& scope, const ExpressionList& conjuncts, program::Scan& sca
     return;
   }
   KeyPredicates predicates =
-      extract_key_predicates(table, make_conjunction(scope, conjuncts), scan.requires_readings());
+      extract_key_predicates(table, make_conjunction(scope, conjuncts),
+                             scan.requires_readings() ? KeyUse::kRequiredReadings : KeyUse::kScan);
   scan.precondition = make_precondition(scope, predicates);
   for (KeyAlternative& alternative : predicates.alternatives) {
+    charge_compiled_bytes(scope, sizeof(KeyPattern) + (alternative.size() * sizeof(void*)), 0);
     scan.patterns.push_back(take_pattern(table, alternative));
     for (const KeyPredicate& remaining : alternative) {
       predicates.is_implied[remaining.conjunct] = false;

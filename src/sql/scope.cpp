@@ -14,6 +14,15 @@ std::vector<std::size_t> RowSource::list_cells() const {
   return cells;
 }
 
+void charge_compiled_bytes(Scope& scope, std::size_t byte_count, Position position) {
+  scope.compiled_bytes += byte_count;
+  // A site must load every definition that was once accepted.
+  if (!scope.catalog.is_compiling_stored_definition) {
+    check_limit(scope.compiled_bytes, kMaxCompiledBytes, "size in bytes of the compiled code",
+                position);
+  }
+}
+
 Variable* find_variable(Scope& scope, std::string_view name) {
   const auto variable =
       std::ranges::find(scope.variables.rbegin(), scope.variables.rend(), name, &Variable::name);

@@ -29,6 +29,8 @@ struct Variable : Field {
   bool is_record = false;
   /// The fields of the record's latest assignment in the text.
   std::vector<Field> fields;
+  /// The nesting depth of the statements of the block that declares a record.
+  std::size_t block_depth = 0;
   /// Set from the record's first assignment on: record_layouts.h.
   std::optional<std::size_t> layout_index;
 };
@@ -81,6 +83,8 @@ struct Scope {
   std::vector<Slot> used_slots;
   /// Every table in a FROM clause so far.
   std::vector<const Table*> selected_tables;
+  /// See charge_compiled_bytes().
+  std::size_t compiled_bytes = 0;
   std::uint32_t subquery_count = 0;
   std::size_t subquery_depth = 0;
   bool has_column_reference = false;
@@ -89,6 +93,9 @@ struct Scope {
   bool can_trigger = false;
   std::vector<const program::Program*> inline_callees;
 };
+
+/// Counts memory that can be far larger than the text that it is compiled from.
+void charge_compiled_bytes(Scope& scope, std::size_t byte_count, Position position);
 
 /// Returns nullptr if there is no such variable.
 Variable* find_variable(Scope& scope, std::string_view name);

@@ -43,11 +43,25 @@ TEST(RecordTest, ValueThatTheFieldCannotHoldIsAnError) {
 
 TEST(RecordTest, FieldThatTheLastQueryLacksIsAnError) {
   const std::string expected =
-      R"(ERROR: record field r.x is not in the query that last assigned it)";
+      R"(ERROR: record is unassigned, or its last query lacks the field r.x)";
   EXPECT_EQ(run_first_branch("1 AS y", "1 AS x"), expected);
   EXPECT_EQ(run_statements("SELECT 1 AS x INTO r; FOR i IN 1..2 LOOP result := r.x; "
                            "FOR r IN SELECT 2 AS y LOOP END LOOP; END LOOP;"),
             expected);
+}
+
+TEST(RecordTest, RecordIsUnassignedAtEachEntryOfItsBlock) {
+  const auto run_loop = [](std::string_view condition) {
+    return run_statements(
+        fmt::format("FOR i IN 1..2 LOOP DECLARE s record; BEGIN IF {} THEN SELECT "
+                    "i AS x INTO s; END IF; result := s.x; END; END LOOP;",
+                    condition));
+  };
+  EXPECT_EQ(run_loop("i > 0"), "2");
+  for (const char* condition : {"i = 1", "i = 2"}) {
+    EXPECT_EQ(run_loop(condition),
+              "ERROR: record is unassigned, or its last query lacks the field s.x");
+  }
 }
 
 TEST(RecordTest, LoopAccumulatesInAFieldOfAnotherType) {
