@@ -13,7 +13,7 @@
 | `SELECT ... INTO` failed in its second row | All outputs were evaluated | Only the first row's are. Its readings must all be fresh, so it is no `LIMIT 1` |
 | An `UPDATE` of one row "wrote more than 1024" | Intents on missing rows counted | An exact run decides |
 | So did `ON CONFLICT DO NOTHING` without a write | The input rows were counted | Only writes count |
-| A loop over the head of a large queue failed after 32 rows | After any write, `LIMIT` no longer bounded a read | The bound grows by the transaction's deletes in the range |
+| A loop over the head of a large queue failed after 32 rows | After any write, `LIMIT` no longer bounded a read | The bound grows by the transaction's deletes in the range, rounded up to a power of two. The exact count, tried first, doubled a loop's round trips |
 | A block's deferred children exceeded the limit on arguments | Each statement counted from 0 | Earlier statements count |
 | `power` of -Infinity and 0.5, or of 0 and -Infinity, was Infinity | Only finite operands were checked | Both are errors |
 | `avg` of -0 was -0 | Its sum started at the first value | It adds 0 |

@@ -12,6 +12,8 @@
 namespace firmdb::program {
 namespace {
 
+constexpr std::size_t kMinExtraRows = 64;
+
 /// Replaces `rows` by the row of their only group. Unlike in a Grouping, its values may be
 /// symbolic.
 [[gnu::noinline]] bool aggregate_rows(Execution& execution, const Query& query, RowList& rows) {
@@ -73,7 +75,11 @@ void limit_reads(Execution& execution, std::size_t row_limit, ReadPlan& plan) {
              request.range.contains(write.key);
     };
     if (!request.range.is_point() && execution.charge_steps(writes.size() / 4)) {
-      const std::size_t row_count = row_limit + std::ranges::count_if(writes, is_deleted_row);
+      // With a rounded limit, a loop that deletes the first row repeats one request.
+      const std::size_t deleted_count = std::ranges::count_if(writes, is_deleted_row);
+      const std::size_t row_count =
+          row_limit +
+          (deleted_count == 0 ? 0 : std::bit_ceil(std::max(deleted_count, kMinExtraRows)));
       request.row_limit = row_count < kMaxReadRows ? row_count : 0;
     }
   }

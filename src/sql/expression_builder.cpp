@@ -233,7 +233,16 @@ Type unify_types(Scope& scope, std::span<const Expression*> expressions) {
       common = get_wider_type(common.value_or(expression->type), expression->type);
     }
   }
+  // An earlier use, such as $1 || 'a', may have made them text.
+  const bool are_text_parameters =
+      scope.infers_parameters && common == Type::kText &&
+      std::ranges::all_of(expressions, [](const Expression* expression) {
+        return expression->operation == Operation::kVariable;
+      });
   for (const Expression*& expression : expressions) {
+    if (are_text_parameters) {
+      scope.default_text_parameters.insert(expression->index);
+    }
     if (!common) {
       record_default_type(scope, *expression);
     }

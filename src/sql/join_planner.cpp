@@ -196,18 +196,36 @@ class JoinPlanner {
     return sources_[index].table->kind == program::TableKind::kReading && !fresh_tables[index];
   }
 
-  /// If the common conditions compare the key of a left-joined table, they reject its rows of
-  /// NULLs. In the equivalent inner join, they also name its rows.
+  /// Whether `expression` is NULL if all columns of the table `index` are.
+  [[nodiscard]] bool is_strict(const Expression* expression, std::size_t index) const {
+    if (is_column(expression)) {
+      return list_tables(expression)[index];
+    }
+    return expression->operation >= Operation::kNot &&
+           absl::c_any_of(expression->operands,
+                          [&](const Expression* operand) { return is_strict(operand, index); });
+  }
+
+  /// Whether `condition` is never true if all columns of the table `index` are NULL.
+  [[nodiscard]] bool rejects_nulls(const Expression* condition, std::size_t index) const {
+    const auto rejects = [&](const Expression* operand) { return rejects_nulls(operand, index); };
+    if (condition->operation == Operation::kAnd) {
+      return absl::c_any_of(condition->operands, rejects);
+    }
+    if (condition->operation == Operation::kOr) {
+      return absl::c_all_of(condition->operands, rejects);
+    }
+    return is_strict(condition, index);
+  }
+
+  /// A left join whose rows of NULLs the common conditions reject is an inner join, in which those
+  /// conditions also name rows.
   void convert_to_inner_join(std::size_t index) {
     std::optional<Conditions>& left_join = clause_.left_join_conditions[index];
     ExpressionList& conjuncts = clause_.conditions.conjuncts;
-    if (!left_join) {
-      return;
-    }
-    const KeyPredicates predicates = extract_key_predicates(
-        *sources_[index].table, make_conjunction(scope_, localize_list(conjuncts, index)),
-        KeyUse::kScan);
-    if (absl::c_none_of(predicates.alternatives, std::ranges::empty)) {
+    if (left_join && absl::c_any_of(conjuncts, [&](const Expression* conjunct) {
+          return rejects_nulls(conjunct, index);
+        })) {
       conjuncts.insert(conjuncts.begin(), left_join->conjuncts.begin(), left_join->conjuncts.end());
       left_join.reset();
     }

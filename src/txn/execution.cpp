@@ -37,16 +37,17 @@ bool has_write(const program::WriteSet& writes) {
   });
 }
 
+bool is_reading_entry(const Transaction& transaction, const ReadSet::Entry& entry) {
+  const program::Table* table =
+      transaction.catalog->find_table(program::get_table_id(entry.request.range.begin));
+  return table != nullptr && table->kind == program::TableKind::kReading;
+}
+
 /// Only a read of a reading waits for no other transaction. One that waited for a writer would
 /// deadlock if that writer waited for a predicted child.
 bool awaits_only_readings(const Transaction& check) {
   return std::ranges::all_of(check.attempt.run->reads.get_entries(), [&](const auto& entry) {
-    if (!entry->is_pending()) {
-      return true;
-    }
-    const program::Table* table =
-        check.catalog->find_table(program::get_table_id(entry->request.range.begin));
-    return table != nullptr && table->kind == program::TableKind::kReading;
+    return !entry->is_pending() || is_reading_entry(check, *entry);
   });
 }
 
@@ -293,7 +294,12 @@ void Execution::run_interpreter(Transaction& transaction) {
     coordinator_.abort_transaction(
         transaction, {Reason::kInvalidRequest, "a read-only transaction cannot write or trigger"});
   } else if (transaction.is_in_statement()) {
-    run.started_at.reset();
+    // Later statements reuse the readings that this one has fetched.
+    if (std::ranges::none_of(run.reads.get_entries(), [&](const auto& entry) {
+          return is_reading_entry(transaction, *entry);
+        })) {
+      run.started_at.reset();
+    }
     conclude_attempt(transaction);
   } else {
     commit_effects(transaction);

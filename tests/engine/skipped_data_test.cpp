@@ -66,6 +66,19 @@ TEST_F(SkippedDataTest, IsFreshEndsALongScanOfReadingsThatExpireOneAfterAnother)
   EXPECT_LT(query.get_latency(), 200ms);
 }
 
+TEST_F(SkippedDataTest, IsFreshInABlockDoesNotSkipARowOfAnEarlierStatement) {
+  publish_flow(0, 1, 1);
+  const Submission block = begin_transaction(0, {.timeout = 5s});
+  run_statement(block, fmt::format("{} AND line % 2 = 0", kCountFresh));
+  for (int sample = 0; sample < 25; ++sample) {
+    submit_flow(0, 1, 1);
+    run_for(20ms);
+  }
+  const Result<ResultSet> result = run_statement(block, kCountFresh);
+  ASSERT_TRUE(std::holds_alternative<Error>(result));
+  EXPECT_EQ(std::get<Error>(result).reason, Reason::kStaleReading);
+}
+
 TEST_F(SkippedDataTest, IsReachableWaitsForALock) {
   const Submission holder = lock_feeder();
   const Submission update = submit_sql(

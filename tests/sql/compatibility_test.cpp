@@ -73,7 +73,8 @@ TEST_F(CompatibilityTest, IgnoredRowsAreNoWrites) {
 }
 
 TEST_F(CompatibilityTest, NumberIsNotComparedAsText) {
-  for (const char* query : {"SELECT $1 > $2", "SELECT greatest($1, $2)", "SELECT $1 IN ($2, '3')",
+  for (const char* query : {"SELECT $1 > $2", "SELECT $1 || 'a', $1 > $2", "SELECT $1, $2, $1 > $2",
+                            "SELECT greatest($1, $2)", "SELECT $1 IN ($2, '3')",
                             "SELECT a > b FROM (SELECT $1 AS a, $2 AS b) s"}) {
     EXPECT_EQ(database.run_transaction(query, {1000.0, 900.0}).outcome.error.reason,
               Reason::kInvalidRequest)
@@ -102,6 +103,17 @@ TEST_F(CompatibilityTest, LoopTakesTheFirstRowsOfALargeQueue) {
       END LOOP; END $$)"),
             "");
   EXPECT_EQ(database.run_query("SELECT min(id), max(id), count(*) FROM slot"), "40|1000|461");
+}
+
+TEST_F(CompatibilityTest, LoopOverAQueueReusesItsRangeRead) {
+  insert_slots(30);
+  const Transaction loop = database.run_transaction(R"(DO $$ DECLARE n int; BEGIN
+      FOR i IN 1..20 LOOP
+        SELECT id INTO n FROM slot WHERE site = 0 ORDER BY id LIMIT 1;
+        DELETE FROM slot WHERE site = 0 AND id = n;
+      END LOOP; END $$)");
+  EXPECT_EQ(loop.to_string(), "");
+  EXPECT_LE(loop.round_count, 22);
 }
 
 TEST_F(CompatibilityTest, DeferredArgumentsOfEarlierStatementsCountTowardTheLimit) {

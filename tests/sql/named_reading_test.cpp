@@ -91,6 +91,7 @@ TEST_F(NamedReadingTest, EachRowOfAJoinNamesItsReading) {
 TEST_F(NamedReadingTest, WhereClauseNamesAReadingOfALeftJoin) {
   const std::string query = "SELECT count(*) FROM corridor c LEFT JOIN flow f ON f.site = c.site ";
   EXPECT_EQ(database.run_query(query + "WHERE f.line IN (c.first_line, c.second_line)"), kMissing);
+  EXPECT_EQ(database.run_query(query + "WHERE f.line = c.second_line OR f.mw > 900"), kMissing);
   EXPECT_EQ(database.run_query(query + "WHERE f.line = c.first_line"), "1");
   EXPECT_EQ(database.run_query(query + "AND f.mw < 0 WHERE f.line = 10 OR f.line IS NULL"), "1");
 }
