@@ -1,9 +1,10 @@
 /* Forget records and watermarks. A watermark is reduced to whether it closes each block. */
 
+/* Home waives the acknowledgement of an abort by a site that it cannot reach, which may be any. */
 #define can_forget_at_home(a) \
   (IS_READY && attempt[a].decider[HOME].is_chosen && !(log_tail??[forget_record, a]) && \
    (attempt[a].is_dropped || attempt[a].sent.acknowledgements == ALL_PARTICIPANTS || \
-    MUTATED(forget_unacknowledged)))
+    VALUE_OF(attempt[a].decider[HOME].accepted) == ABORT || MUTATED(forget_unacknowledged)))
 inline forget_at_home(a) {
   log_tail!forget_record, a
 }

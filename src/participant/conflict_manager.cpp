@@ -59,7 +59,8 @@ void ConflictManager::preempt_blocker(const AttemptId& victim, Criticality criti
 }
 
 std::size_t ConflictManager::clear_lock_conflicts(const AttemptHeader& requester, ByteView begin,
-                                                  ByteView end, LockMode mode, Blockers& blockers) {
+                                                  ByteView end, LockMode mode, bool can_preempt,
+                                                  Blockers& blockers) {
   if (locks_.empty()) {
     return 0;
   }
@@ -67,7 +68,7 @@ std::size_t ConflictManager::clear_lock_conflicts(const AttemptHeader& requester
   const std::size_t examined_count =
       locks_.find_conflicts(requester.transaction, begin, end, mode, conflicts);
   for (const AttemptHeader* holder : conflicts) {
-    if (should_preempt(requester, *holder, Preemption::kOutranked)) {
+    if (can_preempt && should_preempt(requester, *holder, Preemption::kOutranked)) {
       preempt_attempt(holder->id, 0);
       release_attempt(holder->id);
     } else {
@@ -79,7 +80,7 @@ std::size_t ConflictManager::clear_lock_conflicts(const AttemptHeader& requester
 
 void ConflictManager::add_lock(const AttemptHeader& header, const program::KeyRange& range,
                                LockMode mode) {
-  if (locks_.add_lock(header, range, mode)) {
+  if (locks_.add_lock(header, range, mode, port_.log.get_clock())) {
     lock_expiries_.add_timer(port_.node.to_monotonic(header.deadline), header.id);
   }
 }

@@ -55,10 +55,11 @@ class ConflictManager {
   }
   void reject_attempt(const AttemptId& attempt, Cause cause, Criticality criticality);
 
-  /// Aborts the lower-ranked holders of locks that conflict with the range (as in LockTable), and
-  /// appends the others to `blockers`. Returns the result of LockTable::find_conflicts().
+  /// With `can_preempt`, aborts the lower-ranked holders of locks that conflict with the range (as
+  /// in LockTable). Appends the others to `blockers`. Returns the result of
+  /// LockTable::find_conflicts().
   std::size_t clear_lock_conflicts(const AttemptHeader& requester, ByteView begin, ByteView end,
-                                   LockMode mode, Blockers& blockers);
+                                   LockMode mode, bool can_preempt, Blockers& blockers);
   void add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode);
 
   /// Records on the row `key` that a vote waits for its intents, so that a stream of lower-ranked

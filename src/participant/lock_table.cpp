@@ -33,9 +33,9 @@ std::size_t LockTable::find_conflicts(const TransactionId& requester, ByteView b
   return examined_count;
 }
 
-bool LockTable::add_lock(const AttemptHeader& header, const program::KeyRange& range,
-                         LockMode mode) {
-  const auto [entry, is_first] = holders_.try_emplace(header.id, Holder{header});
+bool LockTable::add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode,
+                         Timestamp clock) {
+  const auto [entry, is_first] = holders_.try_emplace(header.id, Holder{header, clock});
   Holder& holder = entry->second;
   const auto is_same = [&](const Lock& lock) { return lock.mode == mode && lock.range == range; };
   if (std::ranges::any_of(std::span(holder.locks).first(holder.indexed_count), is_same)) {

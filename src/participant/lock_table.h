@@ -21,6 +21,8 @@ class LockTable {
   };
   struct Holder {
     AttemptHeader header;
+    /// The site's clock at its first lock, so every read under its locks is later.
+    Timestamp locked_at{};
     std::vector<Lock> locks;
     /// The leading `locks` that are in the table's index: a few single keys. The two sets have the
     /// others, so that the locks of a large holder cost other requests one lookup.
@@ -39,7 +41,8 @@ class LockTable {
   std::size_t find_conflicts(const TransactionId& requester, ByteView begin, ByteView end,
                              LockMode mode, Blockers& conflicts) const;
   /// Returns true if this is the attempt's first lock.
-  bool add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode);
+  bool add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode,
+                Timestamp clock = {});
   /// Returns false if the attempt has no lock.
   bool release_locks(const AttemptId& attempt);
 

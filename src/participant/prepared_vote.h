@@ -41,6 +41,8 @@ struct PreparedAttempt {
   bool is_promised = false;
   /// RunningBounds keeps each term of its shares within that term's part of the constant.
   bool is_promised_by_terms = false;
+  /// See site::Cause::kPredictionBlocked.
+  bool is_predicted = false;
   /// The proposal, until the only timestamp at which the attempt can commit is known.
   Timestamp timestamp{};
   /// When a request for recovery must arrive.

@@ -127,7 +127,9 @@ void ReadService::handle_read(site::Read request) {
   }
   if (const auto active =
           active_reads_.find_request({request.header.id, request.items.back().index})) {
-    // The next step repeats a lost preemption.
+    // The next step repeats a lost preemption, at the attempt's present criticality.
+    Criticality& criticality = active->request.header.criticality;
+    criticality = std::max(criticality, request.header.criticality);
     conflicts_.resume_waiter(active->waiter);
   } else {
     schedule_read(std::move(request));
@@ -174,7 +176,7 @@ bool ReadService::acquire_locks(const std::shared_ptr<PendingRead>& pending) {
     }
     cost += (kLockCost * get_row_cost(item.range.begin)) +
             conflicts_.clear_lock_conflicts(request.header, item.range.begin, item.range.end,
-                                            item.lock, blockers);
+                                            item.lock, !request.is_predicted, blockers);
     if (!blockers.empty()) {
       break;
     }
@@ -183,6 +185,11 @@ bool ReadService::acquire_locks(const std::shared_ptr<PendingRead>& pending) {
   context_.node.charge_rows(cost, 0);
   if (index == request.items.size()) {
     return true;
+  }
+  if (request.is_predicted && !blockers.empty()) {
+    conflicts_.reject_attempt(request.header.id, Cause::kPredictionBlocked,
+                              request.header.criticality);
+    return false;
   }
   if (!try_suspend(pending)) {
     return false;
@@ -272,6 +279,8 @@ void ReadService::serve_read(const std::shared_ptr<PendingRead>& pending) {
   if (read.failure || pending->total_bytes > kMaxAttemptReadBytes) {
     conflicts_.reject_attempt(header.id, read.failure.value_or(Cause::kReadTooLarge),
                               header.criticality);
+  } else if (!read.blockers.empty() && request.is_predicted) {
+    conflicts_.reject_attempt(header.id, Cause::kPredictionBlocked, header.criticality);
   } else if (!read.blockers.empty()) {
     wait_for_blockers(pending, read);
   } else if (is_first_step && is_last_step) {
@@ -387,6 +396,8 @@ void ReadService::handle_validate(site::Validate request) {
   if (const auto active = active_validations_.find_request(
           {request.header.id, request.timestamp, request.first_read})) {
     active->request.should_preempt |= request.should_preempt;
+    Criticality& criticality = active->request.header.criticality;
+    criticality = std::max(criticality, request.header.criticality);
     conflicts_.resume_waiter(active->waiter);
   } else {
     serve_validation(std::make_shared<PendingValidation>(PendingValidation{{std::move(request)}}));

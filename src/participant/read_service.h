@@ -7,6 +7,7 @@
 
 #include "participant/active_requests.h"
 #include "participant/conflict_manager.h"
+#include "participant/delete_retention.h"
 #include "participant/intent_index.h"
 #include "participant/row_bounds.h"
 #include "participant/sent_pages.h"
@@ -43,6 +44,7 @@ class ReadService {
 
   void handle_read(site::Read request);
   void handle_validate(site::Validate request);
+  void poll() { delete_retention_.poll(conflicts_.get_locks(), context_.node.now.monotonic); }
 
  private:
   template <typename Request>
@@ -86,6 +88,7 @@ class ReadService {
   CatalogGetter get_catalog_;
   GuardEvaluator guards_;
   SentPages sent_pages_;
+  DeleteRetention delete_retention_{context_.state.rows};
   /// By the index of the last item, which is in every resent copy.
   ActiveRequests<std::pair<AttemptId, std::uint32_t>, PendingRead> active_reads_;
   ActiveRequests<std::tuple<AttemptId, Timestamp, std::uint32_t>, PendingValidation>

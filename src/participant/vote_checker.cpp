@@ -62,7 +62,7 @@ VoteCheck VoteChecker::check_attempt(PreparedAttempt& attempt) {
     }
     if (intent.operation.kind && !check.cause) {
       conflicts_.clear_lock_conflicts(attempt.header, intent.operation.key, {},
-                                      LockMode::kExclusive, check.blockers);
+                                      LockMode::kExclusive, !attempt.is_predicted, check.blockers);
     }
   }
   return check;
@@ -85,6 +85,10 @@ void VoteChecker::check_reservations(PreparedAttempt& attempt, VoteCheck& check)
 // Less critical intents make room, for themselves and for the committed ones behind them.
 void VoteChecker::check_full_row(const Intent& intent, std::size_t excess_count, VoteCheck& check) {
   const AttemptHeader& header = intent.owner->header;
+  if (intent.owner->is_predicted) {
+    check.cause = Cause::kPredictionBlocked;
+    return;
+  }
   const std::span<const RowIntents::Entry> entries = list_intents(*intent.row);
   if (conflicts_.has_reservation(header.id) &&
       std::ranges::all_of(entries.first(excess_count), &RowIntents::Entry::is_committed)) {

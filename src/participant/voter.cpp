@@ -80,6 +80,7 @@ void Voter::serve_prepare(site::Prepare request, bool is_memory_final) {
   const WallTime min_recovery_time = requester_.get_min_recovery_time(logged.header);
   for (const Slot slot : state::SlotRange(open_slots)) {
     PreparedAttempt& attempt = vote->get_attempt(slot);
+    attempt.is_predicted = (request.predicted_slots & state::to_mask(slot)) != 0;
     if (!conflicts_.check_deadline(attempt.header)) {
       continue;
     }
@@ -102,11 +103,9 @@ void Voter::serve_prepare(site::Prepare request, bool is_memory_final) {
 }
 
 sched::RunQueue::Task Voter::make_retry_task(const PreparedAttempt& attempt, bool is_memory_final) {
-  site::Prepare request{attempt.vote->logged.header,
-                        state::to_mask(attempt.header.id.slot),
-                        attempt.header.deadline,
-                        {},
-                        Bytes(attempt.bytes)};
+  site::Prepare request{attempt.vote->logged.header, state::to_mask(attempt.header.id.slot),
+                        attempt.header.deadline,     {},
+                        Bytes(attempt.bytes),        attempt.is_predicted ? state::kAllSlots : 0};
   return [this, request = std::move(request), is_memory_final]() mutable {
     serve_prepare(std::move(request), is_memory_final);
   };
@@ -165,8 +164,9 @@ bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_m
          criticality = header.criticality] {
           port_.send_completion(rejection.attempt.block.home, rejection, criticality);
         });
-  } else if (check.cause) {
-    conflicts_.reject_attempt(header.id, *check.cause, header.criticality);
+  } else if (check.cause || attempt.is_predicted) {
+    conflicts_.reject_attempt(header.id, check.cause.value_or(Cause::kPredictionBlocked),
+                              header.criticality);
   } else {
     delay_vote(attempt, check);
   }

@@ -125,16 +125,32 @@ void RowStore::reset_subqueries() {
   return request_rows(request);
 }
 
-const std::vector<StoredRow>* RowStore::request_rows(const ReadRequest& request) {
+void RowStore::charge_request(const ReadRequest& request) {
+  // A collision only lets the run exceed the limits by one request.
+  const std::size_t hash =
+      absl::HashOf(request.site, request.range.begin, request.range.end, request.row_limit,
+                   request.is_for_update, request.page_columns);
+  if (absl::c_linear_search(first_request_hashes_, hash)) {
+    return;
+  }
+  if (first_request_hashes_.size() < kLinearHandleCount) {
+    first_request_hashes_.push_back(hash);
+  } else if (!other_request_hashes_.insert(hash).second) {
+    return;
+  }
   request_bytes_ += kOverheadBytes + request.range.begin.size() + request.range.end.size();
   if (request_bytes_ > kMaxReadRequestBytes) {
     execution_.set_error(Reason::kLimitExceeded, "read requests exceed {} bytes",
                          kMaxReadRequestBytes);
   }
-  if (++request_count_ > kMaxReadRequests) {
+  if (first_request_hashes_.size() + other_request_hashes_.size() > kMaxReadRequests) {
     execution_.set_error(Reason::kLimitExceeded, "statement reads more than {} keys and key ranges",
                          kMaxReadRequests);
   }
+}
+
+const std::vector<StoredRow>* RowStore::request_rows(const ReadRequest& request) {
+  charge_request(request);
   if (execution_.error) {
     return nullptr;
   }

@@ -1,6 +1,8 @@
 // The rows as one run sees them: committed rows from a ReadSource, under the transaction's writes.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "program/execution.h"
 
 namespace firmdb::program {
@@ -77,6 +79,8 @@ class RowStore {
   [[nodiscard]] RowHandle* find_handle(SiteId site, ByteView key) const;
   const std::vector<StoredRow>* fetch_rows(const Table& table, const ReadRequest& request);
   void reset_subqueries();
+  /// Counts `request` toward the limits, unless the run has made it before.
+  void charge_request(const ReadRequest& request);
   Datum* decode_row(const Table& table, ByteView row, ColumnMask columns);
   /// Applies the transaction's writes to the committed rows `rows[first_index..]` of `request`.
   void overlay_writes(const Table& table, const ReadRequest& request, std::size_t first_index,
@@ -93,7 +97,9 @@ class RowStore {
   absl::InlinedVector<const Table*, 4> written_tables_;
   absl::InlinedVector<const Table*, 4> unknown_tables_;
   std::size_t written_bytes_ = 0;
-  std::size_t request_count_ = 0;
+  /// Of the distinct requests, stored like the handles.
+  absl::InlinedVector<std::size_t, 8> first_request_hashes_;
+  absl::flat_hash_set<std::size_t> other_request_hashes_;
   std::size_t request_bytes_ = 0;
   bool has_pending_reads_ = false;
   std::shared_ptr<Lookups> lookups_;

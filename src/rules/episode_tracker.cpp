@@ -210,6 +210,14 @@ void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
   }
   if (is_repeat_due(rule, *episode, event)) {
     fire_rule(rule, event, true);
+  } else if (rule.repeat == RepeatPolicy::kUntilCommitted &&
+             order_.has_family(event.key, rule.id)) {
+    // The sample waits for the open firing, which must not be less critical than its own would be.
+    program::Trigger trigger;
+    if (!evaluate_rule_action(rule, event.row, context_.node.get_site_count(), trigger) &&
+        trigger.criticality) {
+      order_.raise_families(event.key, rule.id, *trigger.criticality);
+    }
   }
 }
 

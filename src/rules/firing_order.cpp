@@ -197,6 +197,23 @@ bool FiringOrder::has_family(ByteView key, program::RuleId rule) const {
   return sensor != sensors_.end() && std::ranges::count(sensor->second, rule, &Family::rule) > 0;
 }
 
+void FiringOrder::raise_families(ByteView key, program::RuleId rule, Criticality criticality) {
+  const std::span<Family> families = sensors_.at(absl::string_view(key.data(), key.size()));
+  for (std::size_t index = 0; index < families.size(); ++index) {
+    Family& family = families[index];
+    if (family.rule != rule ||
+        criticality <= std::max(family.root_criticality, family.demand.criticality)) {
+      continue;
+    }
+    impose_demand(family, {criticality});
+    for (Family& earlier : families.first(family.waiter ? index : 0)) {
+      if (earlier.precedes(family)) {
+        impose_demand(earlier, {criticality});
+      }
+    }
+  }
+}
+
 void FiringOrder::on_episode_ended(ByteView key, program::RuleId rule) {
   const auto sensor = sensors_.find(absl::string_view(key.data(), key.size()));
   if (sensor == sensors_.end()) {

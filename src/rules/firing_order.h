@@ -31,6 +31,8 @@ class FiringOrder {
   void submit_firing(SensorFiring root, std::optional<Error> error);
   /// Whether a firing of `rule` for the sensor, or a descendant of one, has no outcome.
   [[nodiscard]] bool has_family(ByteView key, program::RuleId rule) const;
+  /// Raises such firings whose root is less critical, and those that they wait for.
+  void raise_families(ByteView key, program::RuleId rule, Criticality criticality);
   void on_episode_ended(ByteView key, program::RuleId rule);
   /// For the firings that have an EpisodeLink to a sensor of this site.
   void on_firing_logged(const state::Firing& firing);

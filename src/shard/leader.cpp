@@ -307,6 +307,7 @@ MonotonicTime Leader::poll() {
     context_.log.release_snapshots();
   }
   events_.poll();
+  reads_.poll();
   const MonotonicTime seal_at = context_.log.poll();
   if (long_poll_started_at_ || has_local_messages ||
       !context_.router.get_local_messages().empty()) {

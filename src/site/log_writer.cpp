@@ -16,7 +16,6 @@ constexpr std::uint64_t kLogicalCeilingLead = 100'000;
 /// The timestamp offset is a multiple of this, so sites whose clocks agree derive the same one from
 /// each other's timestamps. It exceeds by far the lead that a failover or a client can cause.
 constexpr Duration kTimestampOffsetUnit = 500ms;
-constexpr Duration kVersionRetention = 1s;
 constexpr std::size_t kMaxRetainedSnapshots = 4096;
 constexpr std::size_t kMaxSpareBuffers = 4;
 /// The time from the election to serving is one log write, but can include a catch-up.

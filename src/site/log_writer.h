@@ -14,6 +14,8 @@ namespace firmdb::site {
 
 /// How far an entry's horizon trails steady time.
 inline constexpr Duration kHorizonLag = kAnswerGrace + std::chrono::milliseconds(5);
+/// How long a timestamp stays readable, unless old versions exceed their memory limit.
+inline constexpr Duration kVersionRetention = std::chrono::seconds(1);
 
 /// The limit of one encoded record. The rest of an entry is for the earlier records of an
 /// AtomicGroup, and for those that end every entry.

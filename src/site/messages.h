@@ -83,6 +83,8 @@ struct Read {
   program::CatalogVersion catalog_version = 0;
   /// Home may skip a silent site, so the receiver reports each wait of this transaction.
   bool has_optional_reads = false;
+  /// See Cause::kPredictionBlocked.
+  bool is_predicted = false;
 };
 
 struct ReadResult {
@@ -125,6 +127,8 @@ struct Prepare {
   Timestamp clock{};
   /// As in state::VoteRecord.
   Bytes work;
+  /// See Cause::kPredictionBlocked.
+  SlotMask predicted_slots = 0;
   /// NodeContext::role_version of home.
   program::CatalogVersion role_version = 0;
 };
@@ -151,7 +155,9 @@ enum class Cause : std::uint8_t {
   kMemoryLimit,
   /// Ends nothing: a request waits for another transaction. See Read::has_optional_reads.
   kWaiting,
-  kMaxValue = kWaiting,
+  /// A predicted child may never be triggered, so it gets this instead of preempting or waiting.
+  kPredictionBlocked,
+  kMaxValue = kPredictionBlocked,
 };
 
 /// Asks home to end the attempt. It covers a no vote, which is not logged.

@@ -350,13 +350,8 @@ void Coordinator::impose_demand(const TransactionId& id, state::Demand demand) {
   for (std::size_t index = 0; attempt.run && index < attempt.run->early_children.size(); ++index) {
     impose_demand(attempt.run->early_children[index], demand);
   }
-  // A prepared attempt keeps the criticality that its participants know.
-  if (is_raised && !attempt.header.id.has_slot()) {
-    attempt.header.criticality = std::max(attempt.header.criticality,
-                                          transaction->to_attempt_criticality(demand.criticality));
-    if (transaction->stage == Stage::kQueued) {
-      admission_.enqueue_transaction(*transaction);
-    }
+  if (is_raised) {
+    execution_.raise_attempt(*transaction);
   }
 }
 

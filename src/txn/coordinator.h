@@ -54,7 +54,7 @@ class Coordinator final : private DeciderListener {
   /// These three require can_abort().
   void abort_transaction(Transaction& transaction, Error error);
   void refuse_transaction(Transaction& transaction, Error error);
-  /// `is_charged` may be false only for a cause that a transaction has at most once.
+  /// `is_charged` may be false only for a cause that a transaction has a few times at most.
   void restart_transaction(Transaction& transaction, Error error_if_denied, bool is_charged = true);
   /// Commits an attempt that writes nothing.
   void commit_reader(Transaction& transaction);

@@ -45,6 +45,7 @@ void Coordinator::start_predicted_children(Transaction& check, std::vector<state
         !firing.contingency && info.criticality >= check.info.criticality) {
       context_.node.metrics.increment(site::Counter::kPredictedChildren);
       Transaction& child = add_firing(firing, std::move(info));
+      child.is_predicted = true;
       run.predicted_children.push_back({child.info.position, std::move(firing)});
       start_parallel_child(check, child, ParentStep::kPrepared);
     }
@@ -76,6 +77,7 @@ void Coordinator::adopt_predicted_children(Transaction& check) {
     }
     context_.node.metrics.increment(site::Counter::kAdoptedChildren);
     child.lineage = firing->lineage;
+    child.is_predicted = false;
   }
   if (is_hit) {
     get_predictor(check).record_hit();

@@ -293,10 +293,12 @@ void Decider::handle_timer(OpenBlock& block) {
   }
   if (block.resend_at <= now) {
     block.resend_at = now + (kResendInterval * std::min(++block.resend_count, kMaxBackoffFactor));
-    for (const Participant& participant : block.participants) {
+    for (Participant& participant : block.participants) {
       if (port_.router.is_reachable(participant.site)) {
         send_prepare(block, participant);
         resend_outcomes(block, participant);
+      } else {
+        waive_abort_acknowledgements(block, participant);
       }
     }
   }

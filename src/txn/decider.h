@@ -140,6 +140,7 @@ class Decider {
   void send_resolve(const OpenBlock& block, const Participant& participant, SlotMask slots,
                     std::optional<Timestamp> commit_timestamp, std::optional<Criticality> urgency);
   void resend_outcomes(const OpenBlock& block, const Participant& participant);
+  void waive_abort_acknowledgements(OpenBlock& block, Participant& participant);
   void forget_if_settled(OpenBlock& block);
 
   site::LeaderPort& port_;

@@ -151,6 +151,19 @@ void Decider::resend_outcomes(const OpenBlock& block, const Participant& partici
   }
 }
 
+// A lost site would keep the block open for good. Invariant: a forgotten block means abort to home
+// and to its witnesses, so the site learns the same outcome when it returns and asks.
+void Decider::waive_abort_acknowledgements(OpenBlock& block, Participant& participant) {
+  if (participant.unacknowledged_slots == 0) {
+    return;
+  }
+  for (const auto& [slots, decider] : logged_blocks_.find(block.header.id)
+                                          ->ballots.list_groups(participant.unacknowledged_slots)) {
+    participant.unacknowledged_slots &= decider.get_commit_timestamp() ? state::kAllSlots : ~slots;
+  }
+  forget_if_settled(block);
+}
+
 void Decider::handle_resolved(SiteId participant, const site::Resolved& message) {
   for (const auto& [id, slots] : message.blocks) {
     OpenBlock* block = find_block(id);
@@ -161,8 +174,7 @@ void Decider::handle_resolved(SiteId participant, const site::Resolved& message)
   }
 }
 
-// Invariant (P1): a block is forgotten only after each participant has logged every outcome that
-// was not dropped.
+// Invariant (P1): a block is forgotten only after each participant has logged every commit.
 void Decider::forget_if_settled(OpenBlock& block) {
   if (block.is_settled() && !std::exchange(block.is_forgetting, true)) {
     settled_blocks_.blocks.push_back(block.header.id);

@@ -447,6 +447,14 @@ void Execution::handle_rejection(SiteId sender, const site::Rejection& rejection
           *transaction,
           site::MemoryLimit::make_error(sender, transaction->attempt.header.criticality));
       break;
+    case site::Cause::kPredictionBlocked:
+      if (transaction->is_predicted) {
+        // This verdict is discarded, and the child starts again if it is triggered.
+        coordinator_.abort_transaction(*transaction, {Reason::kConflict});
+      } else {
+        coordinator_.restart_transaction(*transaction, {Reason::kConflict}, false);
+      }
+      break;
     case site::Cause::kWaiting:
       SiteSkipper::record_wait(*transaction, sender);
       break;

@@ -47,6 +47,8 @@ class Execution {
 
   // execution_timers.cpp
   void set_initial_control_point(Transaction& transaction);
+  /// Makes the attempt's requests follow a rise of Transaction::get_criticality().
+  void raise_attempt(Transaction& transaction);
   void resend_to_site(Transaction& transaction, SiteId site) {
     send_requests(transaction, site, true);
   }
@@ -75,7 +77,7 @@ class Execution {
   struct BackgroundRun;
   void queue_background_run(Transaction& transaction);
   void start_next_background_run();
-  void finish_background_run(BackgroundRun& run);
+  void finish_background_run(BackgroundRun& run, int criticality);
 
   // execution_prepare.cpp. These use `writes_`.
   void commit_effects(Transaction& transaction);
@@ -100,9 +102,10 @@ class Execution {
   void set_control_point(Transaction& transaction, WallTime deadline, Duration lead);
   /// Takes effect at the end of the poll, by when most transactions need no timer of their own.
   void arm_timer(Transaction& transaction);
+  [[nodiscard]] Duration estimate_max_round_time(const state::SiteList& awaited_sites) const;
   /// `parent` has a slot, and starts a round of requests to `awaited_sites`.
   void watch_early_children(Transaction& parent, const state::SiteList& awaited_sites);
-  void handle_parent_timer(const AttemptId& id);
+  void handle_overdue_attempt(const AttemptId& id);
   void handle_timer(Transaction& transaction);
   /// Sends the current stage's unanswered requests, to `only_site` if that is set.
   void send_requests(Transaction& transaction, std::optional<SiteId> only_site, bool is_resend);
@@ -124,7 +127,7 @@ class Execution {
   /// `needs_timer` and `timer_at` tell.
   std::vector<Transaction*> unarmed_transactions_;
   sched::TimerQueue<Transaction*> timers_;
-  sched::TimerQueue<AttemptId> parent_timers_;
+  sched::TimerQueue<AttemptId> overdue_timers_;
   /// The attempts that wait for the background thread, by negated criticality and deadline.
   std::set<std::tuple<int, WallTime, AttemptId>> background_queue_;
   /// Bit `i` is set while a background run has criticality `i`.

@@ -103,15 +103,15 @@ struct Execution::BackgroundRun final : program::ReadSource {
 };
 
 void Execution::queue_background_run(Transaction& transaction) {
-  const TransactionInfo& info = transaction.info;
+  const Criticality criticality = transaction.get_criticality();
   if (background_queue_.size() >=
-      kBaseQueueCapacity + (kQueueCapacityPerCriticality * info.criticality)) {
+      kBaseQueueCapacity + (kQueueCapacityPerCriticality * criticality)) {
     coordinator_.refuse_transaction(transaction,
                                     {Reason::kOverload, "too many long programs are waiting"});
     return;
   }
   transaction.stage = Stage::kRunningInBackground;
-  background_queue_.emplace(-info.criticality, info.deadline, transaction.attempt.header.id);
+  background_queue_.emplace(-criticality, transaction.info.deadline, transaction.attempt.header.id);
   start_next_background_run();
 }
 
@@ -128,12 +128,12 @@ void Execution::start_next_background_run() {
     if (transaction == nullptr) {
       continue;
     }
-    running_criticalities_ |= get_criticality_bit(transaction->info.criticality);
+    running_criticalities_ |= get_criticality_bit(criticality);
     const auto run =
         std::make_shared<BackgroundRun>(*transaction, make_execution_context(*transaction));
-    auto complete = [run, handle = std::weak_ptr(handle_)] {
+    auto complete = [run, criticality, handle = std::weak_ptr(handle_)] {
       if (const auto execution = handle.lock()) {
-        (*execution)->finish_background_run(*run);
+        (*execution)->finish_background_run(*run, criticality);
       }
     };
     context_.background.submit_work([run] { run->run_program(); }, std::move(complete));
@@ -141,7 +141,7 @@ void Execution::start_next_background_run() {
 }
 
 // Invariant: an attempt leaves kRunningInBackground only here or by ending.
-void Execution::finish_background_run(BackgroundRun& run) {
+void Execution::finish_background_run(BackgroundRun& run, int criticality) {
   if (Transaction* transaction = find_attempt(run.attempt)) {
     Run& attempt = *transaction->attempt.run;
     attempt.reads = std::move(run.reads);
@@ -155,7 +155,7 @@ void Execution::finish_background_run(BackgroundRun& run) {
     attempt.background_result = std::move(run.result);
     admission_.enqueue_transaction(*transaction);
   }
-  running_criticalities_ &= ~get_criticality_bit(run.info.criticality);
+  running_criticalities_ &= ~get_criticality_bit(criticality);
   start_next_background_run();
 }
 

@@ -179,7 +179,8 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
        .has_children = has_children,
        .can_commit_late = header.deadline == transaction.info.deadline &&
                           effects.readings.empty() &&
-                          header.deadline + kAcceptanceGrace <= transaction.lineage.data_deadline},
+                          header.deadline + kAcceptanceGrace <= transaction.lineage.data_deadline,
+       .is_predicted = transaction.is_predicted},
       witnesses, writes_);
   skipper_.watch_round(transaction);
   if (has_children && !is_blocked) {

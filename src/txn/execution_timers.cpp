@@ -7,10 +7,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A validation that takes longer is sent again, and then preempts less critical attempts.
+/// A validation that takes longer is sent again, and then preempts less critical attempts. Later
+/// intervals grow, and the second resend breaks a deadlock.
 constexpr Duration kValidationResendInterval = 20ms;
-/// The queueing that a round of a parent may take before its early children are discarded.
-constexpr Duration kParentRoundMargin = 10ms;
+/// The queueing that a round of votes or validations may take before it is overdue.
+constexpr Duration kRoundMargin = 10ms;
+
+/// Requires an executed attempt. Returns when its votes or its validation were requested.
+WallTime get_round_start(const Timeline& timeline) {
+  return timeline.started_at + std::max(timeline.executed, timeline.voted);
+}
 
 }  // namespace
 
@@ -60,11 +66,11 @@ void Execution::send_requests(Transaction& transaction, std::optional<SiteId> on
     const bool has_locks = !run.reads.list_locked_sites().empty();
     for (const SiteId site : run.reads.list_pending_sites()) {
       if (only_site.value_or(site) == site) {
-        context_.send_request(
-            site,
-            site::Read{header, run.snapshot, run.reads.list_pending_items(site), has_locks,
-                       transaction.catalog->source.version, run.reads.has_optional_entry()},
-            header.criticality, header.deadline);
+        context_.send_request(site,
+                              site::Read{header, run.snapshot, run.reads.list_pending_items(site),
+                                         has_locks, transaction.catalog->source.version,
+                                         run.reads.has_optional_entry(), transaction.is_predicted},
+                              header.criticality, header.deadline);
       }
     }
   } else if (transaction.stage == Stage::kAwaitingSample) {
@@ -79,34 +85,72 @@ void Execution::send_requests(Transaction& transaction, std::optional<SiteId> on
     send_validations(transaction, only_site, is_resend);
   }
   if (!only_site) {
-    transaction.resend_at =
-        context_.node.now.monotonic + (transaction.stage == Stage::kValidating && !is_resend
-                                           ? kValidationResendInterval
-                                           : kResendInterval);
+    Duration interval = kResendInterval;
+    if (transaction.stage == Stage::kValidating) {
+      const Duration elapsed =
+          is_resend ? get_time() - get_round_start(transaction.timeline) : Duration();
+      interval = std::clamp(2 * elapsed, kValidationResendInterval, kResendInterval);
+    }
+    transaction.resend_at = context_.node.now.monotonic + interval;
     arm_timer(transaction);
   }
 }
 
-void Execution::watch_early_children(Transaction& parent, const state::SiteList& awaited_sites) {
+Duration Execution::estimate_max_round_time(const state::SiteList& awaited_sites) const {
   Duration round_trip{};
   for (const SiteId site : awaited_sites) {
     if (site != context_.get_site()) {
       round_trip = std::max(round_trip, context_.router.get_round_trip(site));
     }
   }
-  MonotonicTime& overdue_at = parent.attempt.run->overdue_at;
-  overdue_at = context_.node.now.monotonic + (2 * (round_trip + context_.log.get_latency())) +
-               context_.node.policy.batch_interval + kParentRoundMargin;
-  parent_timers_.add_timer(overdue_at, parent.attempt.header.id);
+  return (2 * (round_trip + context_.log.get_latency())) + context_.node.policy.batch_interval +
+         kRoundMargin;
 }
 
-// An overdue parent may be waiting for an attempt that waits for its early children. No participant
-// can see that cycle. The children start again after the parent's commit.
-void Execution::handle_parent_timer(const AttemptId& id) {
-  Transaction* parent = find_attempt(id);
-  if (parent != nullptr && parent->attempt.run->overdue_at <= context_.node.now.monotonic &&
-      coordinator_.can_abort(*parent)) {
-    coordinator_.discard_early_children(*parent->attempt.run);
+void Execution::watch_early_children(Transaction& parent, const state::SiteList& awaited_sites) {
+  MonotonicTime& overdue_at = parent.attempt.run->overdue_at;
+  overdue_at = context_.node.now.monotonic + estimate_max_round_time(awaited_sites);
+  overdue_timers_.add_timer(overdue_at, parent.attempt.header.id);
+}
+
+void Execution::raise_attempt(Transaction& transaction) {
+  state::AttemptHeader& header = transaction.attempt.header;
+  const Criticality criticality = transaction.to_attempt_criticality(transaction.get_criticality());
+  if (!header.id.has_slot()) {
+    header.criticality = std::max(header.criticality, criticality);
+    if (transaction.stage == Stage::kQueued) {
+      admission_.enqueue_transaction(transaction);
+    } else if (transaction.stage == Stage::kReading || transaction.stage == Stage::kValidating) {
+      send_requests(transaction, std::nullopt, true);
+    }
+  } else if (criticality > header.criticality && coordinator_.can_abort(transaction)) {
+    // A prepared attempt keeps the criticality that its participants know.
+    const WallTime overdue_at = get_round_start(transaction.timeline) +
+                                estimate_max_round_time(decider_.list_participants(header.id));
+    overdue_timers_.add_timer(context_.node.to_monotonic(std::max(overdue_at, get_time())),
+                              header.id);
+  }
+}
+
+void Execution::handle_overdue_attempt(const AttemptId& id) {
+  Transaction* transaction = find_attempt(id);
+  if (transaction == nullptr || !coordinator_.can_abort(*transaction)) {
+    return;
+  }
+  const Attempt& attempt = transaction->attempt;
+  const bool is_raised = transaction->to_attempt_criticality(transaction->get_criticality()) >
+                         attempt.header.criticality;
+  // One that has all its votes waits only for its parent or for the other slots of its block.
+  const bool is_waiting =
+      transaction->stage == Stage::kValidating || !decider_.list_missing_voters(id).empty();
+  if (is_raised && is_waiting &&
+      get_time() + estimate_max_round_time(decider_.list_participants(id)) <
+          transaction->control_point) {
+    coordinator_.restart_transaction(*transaction, {Reason::kConflict}, false);
+  } else if (attempt.run && attempt.run->overdue_at <= context_.node.now.monotonic) {
+    // A parent may be waiting for an attempt that waits for its early children. No participant can
+    // see that cycle. The children start again after the parent's commit.
+    coordinator_.discard_early_children(*attempt.run);
   }
 }
 
@@ -130,8 +174,8 @@ void Execution::handle_timer(Transaction& transaction) {
 MonotonicTime Execution::poll() {
   const Instant now = context_.node.now;
   const MonotonicTime skip_check_at = skipper_.poll();
-  parent_timers_.run_due_timers(now.monotonic,
-                                [&](const AttemptId& id) { handle_parent_timer(id); });
+  overdue_timers_.run_due_timers(now.monotonic,
+                                 [&](const AttemptId& id) { handle_overdue_attempt(id); });
   timers_.run_due_timers(now.monotonic, [&](Transaction* transaction) {
     if (transaction->timer_at <= now.monotonic) {
       handle_timer(*transaction);
@@ -151,7 +195,7 @@ MonotonicTime Execution::poll() {
     }
   }
   unarmed_transactions_.clear();
-  return std::min({timers_.get_next_time(), parent_timers_.get_next_time(), skip_check_at});
+  return std::min({timers_.get_next_time(), overdue_timers_.get_next_time(), skip_check_at});
 }
 
 }  // namespace firmdb::txn

@@ -6,6 +6,9 @@
 namespace firmdb::txn {
 namespace {
 
+/// A reader's timestamp must stay readable until its validation arrives.
+constexpr Duration kMaxValidatedAge = site::kVersionRetention - std::chrono::milliseconds(100);
+
 struct GuardEvaluation {
   bool do_all_hold = true;
   /// A guard that certainly fails, while all earlier ones certainly hold.
@@ -33,6 +36,12 @@ GuardEvaluation evaluate_guards(const std::vector<ValidatingSite>& sites) {
 
 void Execution::finish_reader(Transaction& transaction) {
   transaction.stage = Stage::kExecuted;
+  Attempt& attempt = transaction.attempt;
+  if (attempt.run && get_time() - context_.log.to_site_time(attempt.timestamp) > kMaxValidatedAge &&
+      !attempt.run->reads.list_sites_to_validate(attempt.timestamp).empty()) {
+    // Every read is validated at the new one.
+    attempt.timestamp = context_.log.assign_timestamp();
+  }
   if (transaction.parent_state == ParentState::kLogged) {
     validate_attempt(transaction, true);
   }
@@ -62,6 +71,12 @@ void Execution::validate_attempt(Transaction& transaction, bool are_guards_promi
     state::SiteList sites = decider_.list_participants(attempt.header.id);
     sites.insert(sites.end(), read_sites.begin(), read_sites.end());
     watch_early_children(transaction, sites);
+  }
+  // The other sites have read at the timestamp, so their locks could only cause a deadlock.
+  for (const SiteId site : run.reads.list_locked_sites()) {
+    if (std::ranges::count(run.validating_sites, site, &ValidatingSite::site) == 0) {
+      context_.send_completion(site, site::Unlock{*run.reader, attempt.header.deadline});
+    }
   }
   context_.node.metrics.increment(site::Counter::kValidations);
   transaction.stage = Stage::kValidating;

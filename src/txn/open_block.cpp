@@ -66,6 +66,7 @@ Slot OpenBlock::add_slot(Transaction& owner, const AttemptPlan& plan,
     site::Prepare& prepare = participant->prepare;
     participant->unvoted_slots |= mask;
     prepare.slots |= mask;
+    prepare.predicted_slots |= plan.is_predicted ? mask : 0;
     prepare.deadline = std::min(prepare.deadline, slot_header.deadline);
     if (plan.remote_children.empty()) {
       scratch.truncate(header_bytes);

@@ -34,6 +34,7 @@ struct AttemptPlan {
   bool has_children = false;
   /// Nothing that it depends on expires shortly after its deadline.
   bool can_commit_late = false;
+  bool is_predicted = false;
 };
 
 /// The stages of a slot, in the only order in which it can pass them.

@@ -174,6 +174,8 @@ struct Transaction {
   /// For the metrics; the run does not outlive the append of the outcome.
   std::uint32_t child_count = 0;
   bool needs_timer = false;
+  /// Its parent has not triggered it yet.
+  bool is_predicted = false;
   TransactionInfo info;
   sched::LoadController::Ticket ticket;
   state::Lineage lineage;

@@ -1,0 +1,15 @@
+# Any delete aborted the open blocks of its site
+
+- **Found by:** the model testers for the commit protocol and stress.
+- **How it showed:** A block that inserted a row and stayed open for 2 s aborted with `conflict` while another table
+  had deletes.
+- **Cause:** Deleted rows were freed after a second. A validation must then assume that they were in every range and
+  missing key that was read earlier.
+- **Fix:** A leader keeps the rows that were deleted since its oldest lock was taken, up to 131,072 of them.
+  Validation is unchanged.
+- **Rejected:** Trusting a lock that was held throughout, because locks are preempted and samples ignore them.
+  Retaining the snapshot, which would also keep every sample of up to 60 s.
+- **Tests:** `engine.FalseAbortTest.DeleteOfAnotherRowDoesNotAbortABlock` and `DeletedRowsAreFreedAfterTheBlock`;
+  scripts `history_unrelated_delete_conflict`, `stress_unrelated_delete_aborts_block`.
+- **Cost:** Memory for those keys at the leader, and scans pass over them. The false conflict remains beyond that
+  bound, and after a failover of the site.
