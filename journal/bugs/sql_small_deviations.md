@@ -7,7 +7,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | `GROUP BY 1` rejected an expression with `'NaN'` | Constants were compared with `==` | NaN equals itself |
-| `ORDER BY amount` sorted by the input of `CASE ... ELSE amount END` | The output was named `case` | It has the name of its `ELSE` |
+| `ORDER BY amount` sorted by the input of `CASE ... ELSE amount END` | The output was named `case` | In a client's result it has the name of its `ELSE`. Renaming it everywhere, tried first, kept a stored procedure from compiling |
 | A hash key's cast failed on a row that an earlier condition excludes | Keys were computed for all rows | The table's earlier conditions apply first |
 | `n <> 0 AND id = 10 / n` divided by zero | Keys were evaluated before filters | Earlier conditions without columns apply first |
 | `SELECT ... INTO` failed in its second row | All outputs were evaluated | Only the first row's are. Its readings must all be fresh, so it is no `LIMIT 1` |

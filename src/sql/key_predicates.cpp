@@ -34,6 +34,14 @@ bool has_equality(const KeyAlternative& alternative) {
   return std::ranges::count(alternative, PredicateKind::kEqual, &KeyPredicate::kind) > 0;
 }
 
+/// Whether an operand of the ANDs and ORs of `condition` is the same for all rows.
+bool has_constant_operand(const Expression* condition) {
+  const bool is_logical =
+      condition->operation == Operation::kAnd || condition->operation == Operation::kOr;
+  return condition->columns == 0 ||
+         (is_logical && absl::c_any_of(condition->operands, has_constant_operand));
+}
+
 /// Invariant: only the last of a list of alternatives can be empty.
 class Extractor {
  public:
@@ -90,8 +98,11 @@ class Extractor {
       }
     }
     if (has_unrestricted_operand) {
+      // In an optional filter, such as $1 = 0 OR id = $1, the value may not be meant as a key.
+      const bool names_rows =
+          use_ == KeyUse::kRequiredReadings && !has_constant_operand(&disjunction);
       std::erase_if(alternatives, [&](const KeyAlternative& alternative) {
-        return use_ != KeyUse::kRequiredReadings || !has_equality(alternative);
+        return !names_rows || !has_equality(alternative);
       });
       alternatives.push_back(approximate_as_true().front());
     }

@@ -10,10 +10,10 @@ namespace {
 
 using program::SortKey;
 
-std::string_view derive_column_name(const Node& node);
+std::string_view derive_column_name(const Node& node, bool uses_else_name);
 
 /// Returns an empty name if `node` has none that a cast or a CASE around it would keep.
-std::string_view find_own_name(const Node& node) {
+std::string_view find_own_name(const Node& node, bool uses_else_name) {
   const std::string_view type = node.get_type();
   if (type == "ColumnRef") {
     return node["fields"].get_items().back().get_text();
@@ -21,15 +21,20 @@ std::string_view find_own_name(const Node& node) {
   if (type == "FuncCall") {
     return node["funcname"].get_name();
   }
-  if (type == "TypeCast" || type == "CaseExpr") {
-    return find_own_name(node[type == "TypeCast" ? "arg" : "defresult"]);
+  if (type == "TypeCast") {
+    const std::string_view inner = find_own_name(node["arg"], uses_else_name);
+    return inner == "?column?" ? "" : inner;
+  }
+  if (type == "CaseExpr") {
+    return uses_else_name ? find_own_name(node["defresult"], true) : "case";
   }
   if (type == "MinMaxExpr") {
     return node["op"].get_text() == "IS_LEAST" ? "least" : "greatest";
   }
   if (node["subLinkType"].get_text() == "EXPR_SUBLINK") {
     const Node target = node["subselect"]["targetList"].get_items().front();
-    return target["name"] ? target["name"].get_text() : derive_column_name(target["val"]);
+    return target["name"] ? target["name"].get_text()
+                          : derive_column_name(target["val"], uses_else_name);
   }
   if (node["subLinkType"].get_text() == "EXISTS_SUBLINK") {
     return "exists";
@@ -37,8 +42,8 @@ std::string_view find_own_name(const Node& node) {
   return type == "CoalesceExpr" ? "coalesce" : "";
 }
 
-std::string_view derive_column_name(const Node& node) {
-  if (const std::string_view name = find_own_name(node); !name.empty()) {
+std::string_view derive_column_name(const Node& node, bool uses_else_name) {
+  if (const std::string_view name = find_own_name(node, uses_else_name); !name.empty()) {
     return name;
   }
   if (node.get_type() == "TypeCast") {
@@ -279,14 +284,18 @@ void CompiledQuery::drop_added_outputs(std::size_t count) {
 
 void bind_outputs(Scope& scope, const Node& targets, CompiledQuery& compiled,
                   std::span<const Type> output_types) {
+  // Elsewhere, another name could make a reference in a stored procedure ambiguous.
+  const bool uses_else_name = scope.infers_parameters && scope.subquery_depth == 0;
   for (const Node& target : targets.get_items()) {
     if (const Node value = target["val"]; !try_expand_star(scope, value, compiled)) {
       const Expression* output = bind_expression(scope, value);
       if (output->is_untyped && compiled.columns.size() < output_types.size()) {
         output = coerce_expression(scope, output, output_types[compiled.columns.size()]);
       }
-      add_output(compiled, target["name"] ? target["name"].get_text() : derive_column_name(value),
-                 resolve_untyped(scope, output));
+      add_output(
+          compiled,
+          target["name"] ? target["name"].get_text() : derive_column_name(value, uses_else_name),
+          resolve_untyped(scope, output));
     }
   }
 }

@@ -47,6 +47,15 @@ TEST_F(CompatibilityTest, CaseIsNamedAfterItsElseColumn) {
   EXPECT_EQ(names, "case case text ");
 }
 
+TEST_F(CompatibilityTest, CaseKeepsItsNameWhereStoredProceduresCanReferToIt) {
+  EXPECT_EQ(database.run_query("SELECT max(amount), max(s.\"case\") FROM (SELECT amount, CASE WHEN "
+                               "amount > 5 THEN 5 ELSE amount END FROM item) s"),
+            "9|5");
+  EXPECT_EQ(database.run_query("DO $$ DECLARE r record; BEGIN SELECT CASE WHEN true THEN 0 ELSE id "
+                               "END, id INTO r FROM item; RAISE EXCEPTION '%', r.id; END $$"),
+            "ERROR: 1");
+}
+
 TEST_F(CompatibilityTest, EarlierConditionProtectsAHashKey) {
   EXPECT_EQ(database.run_query("SELECT a.id FROM item a JOIN item b ON b.code <> 'none' AND "
                                "a.amount = b.code::int"),

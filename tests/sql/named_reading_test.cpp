@@ -66,6 +66,16 @@ TEST_F(NamedReadingTest, OtherAlternativeDoesNotHideANamedReading) {
   }
 }
 
+TEST_F(NamedReadingTest, OptionalFilterNamesNoReading) {
+  for (const char* condition :
+       {"$1 = 0 OR line = $1", "$1 = 0 OR line = 100 / $1", "($1 > 0 AND line = $1) OR mw > 500"}) {
+    EXPECT_EQ(database.run_query(
+                  fmt::format("SELECT sum(mw) FROM flow WHERE site = 0 AND ({})", condition), {0}),
+              "600")
+        << condition;
+  }
+}
+
 TEST_F(NamedReadingTest, JoinNamesAReadingInEitherOrder) {
   for (const char* condition :
        {"f.site = 0 AND f.line IN (c.first_line, c.second_line)",
