@@ -130,6 +130,13 @@ class Client {
   /// get_outcome() does not report the transactions in that backup as having had no effect.
   virtual void mark_restored(SiteId site, Timestamp backup_timestamp,
                              Callback<std::optional<Error>> callback) = 0;
+  /// For administrators. Like apply_definitions(), but keeps the text of a backup's `definitions`,
+  /// and compiles them like stored ones. It assigns new ids, and replaces only rules.
+  virtual void restore_definitions(std::vector<CatalogDefinition> definitions,
+                                   Callback<Result<DefinitionResult>> callback) = 0;
+  /// For administrators. Like a scan, it makes the site retain the snapshot and write above it.
+  virtual void describe_snapshot(SnapshotRequest request,
+                                 Callback<Result<SnapshotState>> callback) = 0;
 
   [[nodiscard]] virtual SiteId get_site_count() const = 0;
   [[nodiscard]] virtual SiteId get_home_site() const = 0;

@@ -104,6 +104,38 @@ struct ScanPage {
   SiteId site_count = 0;
 };
 
+struct SnapshotRequest {
+  SiteId site = 0;
+  /// Timestamp{}: the site's current timestamp.
+  Timestamp timestamp{};
+  /// 0, or SnapshotState::page_end.
+  std::uint64_t after_arming_sequence = 0;
+};
+
+/// What a backup needs of a site besides its rows. Only `timestamp` and the rows are versioned, so
+/// the other fields hold for the snapshot only if they are equal before and after its timestamp.
+struct SnapshotState {
+  /// Of a rule's changes, the one with the greatest `changed_at` and `origin_site` applies.
+  struct ArmingChange {
+    std::uint32_t rule_id = 0;
+    bool is_armed = false;
+    WallTime changed_at;
+    SiteId origin_site = 0;
+  };
+
+  Timestamp timestamp{};
+  std::uint64_t catalog_version = 0;
+  SiteId site_count = 0;
+  /// By site; 0 if it is unknown. A site that starts on empty disks gets a new one.
+  std::vector<std::uint32_t> incarnations;
+  /// The site's next changes, and the sequence number of the last one.
+  std::vector<ArmingChange> arming_page;
+  std::uint64_t page_end = 0;
+  std::uint64_t last_arming_sequence = 0;
+  /// An undecided transaction of the site arms or disarms a rule.
+  bool is_arming_undecided = false;
+};
+
 struct NodeStatus {
   /// A Prometheus sample.
   struct Metric {

@@ -1,8 +1,9 @@
-// Backup and restore through an administrator's client whose home is site 0. Both functions block,
-// and throw std::runtime_error on failure.
+// Backup and restore through an administrator's client. Both functions block, and throw
+// std::runtime_error on failure.
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "firmdb/client.h"
 
@@ -11,15 +12,19 @@ namespace firmdb::backup {
 struct BackupSummary {
   Timestamp timestamp{};
   std::size_t definition_count = 0;
+  /// Without the hold-offs.
   std::uint64_t row_count = 0;
+  std::vector<std::string> warnings;
 };
 
-/// Writes the catalog and the rows of all durable tables at one timestamp. It takes no locks. After
-/// a failure, `path` is unchanged.
-BackupSummary write_backup(Client& client, const std::filesystem::path& path);
+/// Writes the catalog, the arming, the hold-offs and the rows of all durable tables at one
+/// timestamp. It takes no locks. `skipped_sites` must not have the client's home. After a failure,
+/// `path` is unchanged.
+BackupSummary write_backup(Client& client, const std::filesystem::path& path,
+                           const std::set<SiteId>& skipped_sites);
 
 /// Verifies the whole file, then loads it into a cluster that has no definitions and at least the
-/// backup's number of sites. It creates the rules last, so the restored rows fire none.
+/// backup's number of sites. It creates the rules after the rows, so the restored rows fire none.
 BackupSummary restore_backup(Client& client, const std::filesystem::path& path);
 
 }  // namespace firmdb::backup

@@ -13,9 +13,15 @@ namespace {
 
 /// "FIRMBKUP". Frame i has the salt kMagic + i, so a missing or reordered frame is invalid.
 constexpr std::uint64_t kMagic = 0x50554B424D524946;
-constexpr std::uint32_t kVersion = 1;
+constexpr std::uint32_t kVersion = 2;
 /// The header, which holds every definition, is the largest frame.
 constexpr std::size_t kMaxPayloadBytes = 2 * program::kMaxRuleSetBytes;
+
+struct HeaderOfVersion1 {
+  SiteId site_count = 0;
+  Timestamp timestamp{};
+  CatalogSnapshot catalog;
+};
 
 void sync_path(const std::filesystem::path& path) {
   const net::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string());
@@ -24,8 +30,20 @@ void sync_path(const std::filesystem::path& path) {
 
 }  // namespace
 
-BackupWriter::BackupWriter(std::filesystem::path path, const BackupHeader& header)
-    : path_(std::move(path)),
+std::vector<std::string> list_warnings(const BackupHeader& header) {
+  std::vector<std::string> warnings;
+  warnings.reserve(header.skipped_sites.size());
+  for (const SiteId site : header.skipped_sites) {
+    warnings.push_back(
+        fmt::format("the backup lacks the rows and hold-offs of site {}, also those of "
+                    "transactions that wrote other sites",
+                    site));
+  }
+  return warnings;
+}
+
+BackupWriter::BackupWriter(const std::filesystem::path& path, const BackupHeader& header)
+    : path_(std::filesystem::weakly_canonical(path)),
       temporary_path_(fmt::format("{}.{}.partial", path_.string(), ::getpid())) {
   if (std::filesystem::exists(path_) && !std::filesystem::is_regular_file(path_)) {
     throw std::runtime_error(fmt::format("{} is not a regular file", path_.string()));
@@ -65,11 +83,17 @@ Record BackupReader::decode_record(ByteView payload) const {
 }
 
 BackupReader::BackupReader(std::istream& stream) : stream_(stream) {
-  if (const auto version = decode_record<std::uint32_t>(read_frame()); version != kVersion) {
-    throw std::runtime_error(fmt::format(
-        "the backup has format version {}; this program reads version {}", version, kVersion));
+  const auto version = decode_record<std::uint32_t>(read_frame());
+  if (version == 1) {
+    auto header = decode_record<HeaderOfVersion1>(read_frame());
+    header_ = {header.site_count, header.timestamp, std::move(header.catalog)};
+  } else if (version == kVersion) {
+    header_ = decode_record<BackupHeader>(read_frame());
+  } else {
+    throw std::runtime_error(
+        fmt::format("the backup has format version {}; this program reads versions 1 to {}",
+                    version, kVersion));
   }
-  header_ = decode_record<BackupHeader>(read_frame());
 }
 
 std::optional<RowBatch> BackupReader::read_batch() {

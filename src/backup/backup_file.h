@@ -16,7 +16,13 @@ struct BackupHeader {
   SiteId site_count = 0;
   Timestamp timestamp{};
   CatalogSnapshot catalog;
+  /// Version 1 lacks these. It has a disarmed rule as disabled.
+  std::vector<std::uint32_t> disarmed_rules;
+  std::vector<SiteId> skipped_sites;
 };
+
+/// Returns what the backup lacks of its cluster.
+std::vector<std::string> list_warnings(const BackupHeader& header);
 
 /// Rows of one site.
 struct RowBatch {
@@ -27,7 +33,8 @@ struct RowBatch {
 /// Writes a temporary file, which the destructor deletes unless commit_file() has renamed it.
 class BackupWriter {
  public:
-  BackupWriter(std::filesystem::path path, const BackupHeader& header);
+  /// If `path` is a symbolic link, the file replaces its target.
+  BackupWriter(const std::filesystem::path& path, const BackupHeader& header);
   ~BackupWriter();
 
   void write_batch(const RowBatch& batch);

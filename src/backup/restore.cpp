@@ -1,25 +1,22 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <map>
 
 #include "backup/backup.h"
-#include "backup/literal_upgrade.h"
+#include "backup/definition_loader.h"
 #include "backup/row_loader.h"
-#include "client/definitions.h"
 #include "net/descriptor.h"
-#include "program/rule_set.h"
+#include "program/executor.h"
+#include "program/value_text.h"
 #include "session/sql_error.h"
-#include "sql/compiler.h"
-#include "sql/script.h"
 
 namespace firmdb::backup {
 namespace {
 
-/// Reads the rest of the backup, which verifies every checksum.
-std::uint64_t count_rows(BackupReader reader) {
-  std::uint64_t row_count = 0;
-  while (const std::optional<RowBatch> batch = reader.read_batch()) {
-    row_count += batch->rows.size();
+void verify_checksums(BackupReader reader) {
+  while (reader.read_batch()) {
   }
-  return row_count;
 }
 
 void check_target_cluster(Client& client, const BackupHeader& header) {
@@ -35,40 +32,6 @@ void check_target_cluster(Client& client, const BackupHeader& header) {
   }
 }
 
-struct RestoreScripts {
-  std::string before_rows;
-  std::vector<std::string> after_rows{1};
-};
-
-RestoreScripts make_scripts(const CatalogSnapshot& catalog) {
-  using Kind = CatalogDefinition::Kind;
-  RestoreScripts scripts;
-  // In dependency order. Ids are not: CREATE OR REPLACE and GRANT can refer to newer objects.
-  for (const Kind kind : {Kind::kTable, Kind::kProcedure, Kind::kRole}) {
-    for (const CatalogDefinition& definition : catalog.definitions) {
-      if (definition.kind == kind) {
-        (kind == Kind::kTable ? scripts.before_rows : scripts.after_rows.back()) +=
-            definition.sql + "\n;\n";
-      }
-    }
-  }
-  const auto compiled =
-      session::get_or_throw(sql::compile_catalog(client::to_catalog_source(catalog)));
-  for (const program::Rule* rule : compiled->rules->list_rules()) {
-    if (scripts.after_rows.back().size() + rule->sql.size() > client::kScriptPartBytes) {
-      scripts.after_rows.emplace_back();
-    }
-    scripts.after_rows.back() += rule->sql + "\n;\n";
-    if (!rule->is_enabled) {
-      scripts.after_rows.back() +=
-          fmt::format("ALTER TABLE {} DISABLE RULE {};\n",
-                      sql::quote_identifier(compiled->find_table(rule->table)->name),
-                      sql::quote_identifier(rule->name));
-    }
-  }
-  return scripts;
-}
-
 void mark_sites_restored(Client& client, Timestamp backup_timestamp) {
   for (SiteId site = 0; site < client.get_site_count(); ++site) {
     Future<std::optional<Error>> result;
@@ -79,17 +42,64 @@ void mark_sites_restored(Client& client, Timestamp backup_timestamp) {
   }
 }
 
-void apply_script(Client& client, std::string script) {
-  while (!script.empty()) {
-    const auto result = BlockingClient(client).apply_definitions(script);
-    const auto* error = std::get_if<Error>(&result);
-    if (error == nullptr) {
-      return;
-    }
-    if (!upgrade_rejected_literal(script, *error)) {
-      throw session::SqlError(*error);
+/// Reports the rows that an INSERT would reject.
+class ViolationReport {
+ public:
+  void check_batch(const program::Table& table, const RowBatch& batch) {
+    for (Row row : batch.rows) {
+      const std::optional<Error> error = program::validate_row(table, row);
+      if (error && ++violation_counts_[table.name] <= kMaxListedRows) {
+        std::vector<std::string> key;
+        key.reserve(table.primary_key.size());
+        for (const program::ColumnIndex column : table.primary_key) {
+          key.push_back(column < row.size() ? program::format_value(row[column]) : "");
+        }
+        warnings_.push_back(fmt::format("restored row ({}) of {}, which an INSERT would reject: {}",
+                                        fmt::join(key, ", "), table.name, error->message));
+      }
     }
   }
+
+  void append_warnings(std::vector<std::string>& warnings) const {
+    warnings.insert(warnings.end(), warnings_.begin(), warnings_.end());
+    for (const auto& [table, row_count] : violation_counts_) {
+      if (row_count > kMaxListedRows) {
+        warnings.push_back(
+            fmt::format("{} has {} more such rows", table, row_count - kMaxListedRows));
+      }
+    }
+  }
+
+ private:
+  static constexpr std::uint64_t kMaxListedRows = 100;
+
+  std::map<std::string, std::uint64_t> violation_counts_;
+  std::vector<std::string> warnings_;
+};
+
+void load_rows(Client& client, const program::Catalog& catalog, BackupReader& reader,
+               BackupSummary& summary) {
+  RowLoader loader(client);
+  ViolationReport report;
+  while (std::optional<RowBatch> batch = reader.read_batch()) {
+    const program::Table* const table = catalog.find_table(batch->table);
+    if (table == nullptr) {
+      throw std::runtime_error(fmt::format("the backup does not define table {}", batch->table));
+    }
+    if (table->id == program::kHoldOffsTable) {
+      // A site takes the time from `started_at`, the last column, to the row's commit for a step
+      // of its clocks.
+      for (Row& row : batch->rows) {
+        row.at(table->columns.size() - 1) = client.get_site_time();
+      }
+    } else {
+      summary.row_count += batch->rows.size();
+      report.check_batch(*table, *batch);
+    }
+    loader.load_batch(*batch);
+  }
+  loader.wait_for_commits();
+  report.append_warnings(summary.warnings);
 }
 
 }  // namespace
@@ -97,28 +107,24 @@ void apply_script(Client& client, std::string script) {
 BackupSummary restore_backup(Client& client, const std::filesystem::path& path) {
   std::ifstream stream(path, std::ios::binary);
   net::check_system_call(stream.is_open(), "open " + path.string());
-  const std::uint64_t row_count = count_rows(BackupReader(stream));
+  verify_checksums(BackupReader(stream));
   BackupReader reader(stream.seekg(0));
   const BackupHeader& header = reader.get_header();
-  const RestoreScripts scripts = make_scripts(header.catalog);
+  DefinitionLoader definitions(client, header);
   check_target_cluster(client, header);
 
+  BackupSummary summary{header.timestamp, header.catalog.definitions.size(), 0,
+                        list_warnings(header)};
   mark_sites_restored(client, header.timestamp);
-  apply_script(client, scripts.before_rows);
+  definitions.load_tables();
   try {
-    RowLoader loader(client);
-    while (const std::optional<RowBatch> batch = reader.read_batch()) {
-      loader.load_batch(*batch);
-    }
-    loader.wait_for_commits();
-    for (const std::string& script : scripts.after_rows) {
-      apply_script(client, script);
-    }
+    load_rows(client, definitions.get_catalog(), reader, summary);
+    definitions.load_other_definitions();
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format(
-        "{}; the restore is incomplete: drop its tables before you repeat it", error.what()));
+        "{}; the restore is incomplete: repeat it on empty data directories", error.what()));
   }
-  return {header.timestamp, header.catalog.definitions.size(), row_count};
+  return summary;
 }
 
 }  // namespace firmdb::backup

@@ -14,12 +14,11 @@ namespace {
 constexpr std::size_t kMaxConcurrentInserts = 16;
 constexpr int kMaxAttempts = 20;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
-constexpr TransactionOptions kInsertOptions{.timeout = std::chrono::seconds(10)};
 
-/// ON CONFLICT makes it safe to repeat the statement after an unknown outcome.
+/// The statement ignores existing rows, and does not evaluate CHECK constraints.
 std::string format_insert(const std::string& table, std::size_t column_count,
                           std::size_t value_count) {
-  return fmt::format("INSERT INTO {} VALUES {} ON CONFLICT DO NOTHING",
+  return fmt::format("INSERT INTO {} VALUES {} ON CONFLICT ON CONSTRAINT firmdb_restore DO NOTHING",
                      sql::quote_identifier(table),
                      session::format_parameter_rows(value_count / column_count, column_count));
 }
@@ -44,7 +43,7 @@ void RowLoader::load_batch(const RowBatch& batch) {
     byte_count += client::get_max_encoded_size(row);
     if (session::is_insert_full(values.size(), byte_count) || &row == &batch.rows.back()) {
       std::string statement = format_insert(batch.table, row.size(), values.size());
-      start_insert({std::move(statement), std::exchange(values, {})});
+      start_statement(std::move(statement), std::exchange(values, {}));
       byte_count = 0;
     }
   }
@@ -56,11 +55,12 @@ void RowLoader::wait_for_commits() {
   }
 }
 
-void RowLoader::start_insert(Insert insert) {
+void RowLoader::start_statement(std::string statement, Row parameters) {
+  Insert insert{std::move(statement), std::move(parameters)};
   if (inserts_.size() == kMaxConcurrentInserts) {
     finish_oldest_insert();
   }
-  client_.execute_sql(insert.statement, insert.parameters, kInsertOptions,
+  client_.execute_sql(insert.statement, insert.parameters, kRestoreOptions,
                       insert.result.get_callback());
   inserts_.push_back(std::move(insert));
 }
@@ -71,10 +71,10 @@ void RowLoader::finish_oldest_insert() {
   for (int attempt = 1; attempt < kMaxAttempts && is_retryable(decision); ++attempt) {
     std::this_thread::sleep_for(attempt * kRetryDelay);
     const BlockingClient client(client_);
-    decision = client.execute_sql(insert.statement, insert.parameters, kInsertOptions).decision;
+    decision = client.execute_sql(insert.statement, insert.parameters, kRestoreOptions).decision;
   }
   if (decision.status != Status::kCommitted) {
-    throw std::runtime_error(fmt::format("cannot insert rows: {}: {}",
+    throw std::runtime_error(fmt::format("a transaction of the restore failed: {}: {}",
                                          to_string(decision.error.reason), decision.error.message));
   }
   inserts_.pop_front();

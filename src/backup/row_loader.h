@@ -9,11 +9,17 @@
 
 namespace firmdb::backup {
 
+/// The highest criticality may use all of a site's row memory, as the backup's writers could.
+inline constexpr TransactionOptions kRestoreOptions{.timeout = std::chrono::seconds(10),
+                                                    .criticality = kMaxCriticality};
+
 class RowLoader {
  public:
   explicit RowLoader(Client& client) : client_(client) {}
 
   void load_batch(const RowBatch& batch);
+  /// `statement` must be idempotent, because it is repeated after an unknown outcome.
+  void start_statement(std::string statement, Row parameters);
   /// Returns when every loaded row is committed.
   void wait_for_commits();
 
@@ -24,7 +30,6 @@ class RowLoader {
     Future<TransactionResult> result;
   };
 
-  void start_insert(Insert insert);
   void finish_oldest_insert();
 
   Client& client_;

@@ -135,30 +135,14 @@ class Core final : public ClientCore {
 
   void apply_definitions(std::string script, Callback<Result<DefinitionResult>> callback,
                          Instant now) override {
-    context_.set_time(now.monotonic);
-    const Duration timeout = context_.get_options().request_timeout;
-    // The last tenth of the timeout covers the log write, the reply and the clock error.
-    const MonotonicTime deadline = now.monotonic + (timeout * 9 / 10);
-    const auto submit = [this, now, timeout, deadline, change_id = random_(),
-                         script = std::make_shared<std::string>(std::move(script))](
-                            Callback<Result<DefinitionResult>> on_result) {
-      const WallTime site_deadline =
-          get_site_time(deadline).value_or(now.wall + (deadline - now.monotonic));
-      submit_definitions(context_, requests_, tables_,
-                         {.change_id = change_id, .script = *script, .deadline = site_deadline},
-                         now.monotonic + timeout - context_.get_time(), std::move(on_result));
-    };
-    submit(
-        [this, submit, deadline, callback = std::move(callback)](Result<DefinitionResult> result) {
-          // The site reports a missed deadline this early only if its clocks have stepped forward.
-          const auto* error = std::get_if<Error>(&result);
-          if (error != nullptr && error->reason == Reason::kDeadlineMissed &&
-              context_.get_time() + kRetryDelay < deadline) {
-            requests_.schedule_retry([submit, callback] { submit(callback); });
-          } else {
-            invoke_if_set(callback, std::move(result));
-          }
-        });
+    submit_script(std::move(script), false, std::move(callback), now);
+  }
+
+  void restore_definitions(std::vector<CatalogDefinition> definitions,
+                           Callback<Result<DefinitionResult>> callback, Instant now) override {
+    submit_script(
+        encode_bytes(to_catalog_source({.definitions = std::move(definitions)}).definitions), true,
+        std::move(callback), now);
   }
 
   void fetch_catalog(Callback<Result<CatalogSnapshot>> callback, Instant now) override {
@@ -180,6 +164,19 @@ class Core final : public ClientCore {
                        .start_key = std::move(request.start_key),
                        .table_id = request.table_id},
         adapt_callback(std::move(callback), to_scan_page));
+  }
+
+  void describe_snapshot(SnapshotRequest request, Callback<Result<SnapshotState>> callback,
+                         Instant now) override {
+    context_.set_time(now.monotonic);
+    requests_.submit_request<protocol::SnapshotReply>(
+        {.site = request.site},
+        protocol::DescribeSnapshot{.timestamp = request.timestamp,
+                                   .after_arming_sequence = request.after_arming_sequence},
+        adapt_callback(std::move(callback), [](protocol::SnapshotReply& reply) {
+          return reply.error ? Result<SnapshotState>(std::move(*reply.error))
+                             : std::move(reply.state);
+        }));
   }
 
   void get_node_status(NodeId node, Callback<Result<NodeStatus>> callback, Instant now) override {
@@ -307,6 +304,37 @@ class Core final : public ClientCore {
   }
 
  private:
+  void submit_script(std::string script, bool is_restore,
+                     Callback<Result<DefinitionResult>> callback, Instant now) {
+    context_.set_time(now.monotonic);
+    const Duration timeout = context_.get_options().request_timeout;
+    // The last tenth of the timeout covers the log write, the reply and the clock error.
+    const MonotonicTime deadline = now.monotonic + (timeout * 9 / 10);
+    const auto submit = [this, now, timeout, deadline, is_restore, change_id = random_(),
+                         script = std::make_shared<std::string>(std::move(script))](
+                            Callback<Result<DefinitionResult>> on_result) {
+      const WallTime site_deadline =
+          get_site_time(deadline).value_or(now.wall + (deadline - now.monotonic));
+      submit_definitions(context_, requests_, tables_,
+                         {.change_id = change_id,
+                          .script = *script,
+                          .deadline = site_deadline,
+                          .is_restore = is_restore},
+                         now.monotonic + timeout - context_.get_time(), std::move(on_result));
+    };
+    submit(
+        [this, submit, deadline, callback = std::move(callback)](Result<DefinitionResult> result) {
+          // The site reports a missed deadline this early only if its clocks have stepped forward.
+          const auto* error = std::get_if<Error>(&result);
+          if (error != nullptr && error->reason == Reason::kDeadlineMissed &&
+              context_.get_time() + kRetryDelay < deadline) {
+            requests_.schedule_retry([submit, callback] { submit(callback); });
+          } else {
+            invoke_if_set(callback, std::move(result));
+          }
+        });
+  }
+
   /// Sends a request that changes something and is answered by an Acknowledgement.
   template <typename Message>
   void submit_command(const RequestOptions& options, Message message,

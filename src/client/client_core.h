@@ -74,6 +74,10 @@ class ClientCore : public Actor {
                                    Callback<std::optional<Error>> callback, Instant now) = 0;
   virtual void mark_restored(SiteId site, Timestamp backup_timestamp,
                              Callback<std::optional<Error>> callback, Instant now) = 0;
+  virtual void restore_definitions(std::vector<CatalogDefinition> definitions,
+                                   Callback<Result<DefinitionResult>> callback, Instant now) = 0;
+  virtual void describe_snapshot(SnapshotRequest request, Callback<Result<SnapshotState>> callback,
+                                 Instant now) = 0;
 
   /// Thread-safe. Each id may start one stream.
   virtual StreamId create_stream_id() = 0;

@@ -89,11 +89,11 @@ std::optional<Error> Context::admit_operation(SiteId site) {
   return std::nullopt;
 }
 
-std::optional<Error> Context::copy_request(Bytes& request) const {
-  if (writer_.size() + kMaxEnvelopeBytes > protocol::kMaxRequestBytes) {
+std::optional<Error> Context::copy_request(Bytes& request, std::size_t max_bytes) const {
+  if (writer_.size() + kMaxEnvelopeBytes > max_bytes) {
     return Error{Reason::kLimitExceeded,
                  fmt::format("the request has {} bytes; the limit is {}",
-                             writer_.size() + kMaxEnvelopeBytes, protocol::kMaxRequestBytes)};
+                             writer_.size() + kMaxEnvelopeBytes, max_bytes)};
   }
   request = writer_.get_view();
   return std::nullopt;

@@ -45,7 +45,12 @@ class Context {
   std::optional<Error> encode_request(const Message& message, Bytes& request) {
     writer_.clear();
     encode_alternative<protocol::Request>(writer_, message);
-    return copy_request(request);
+    bool is_restore = false;
+    if constexpr (std::is_same_v<Message, protocol::Define>) {
+      is_restore = message.is_restore;
+    }
+    return copy_request(
+        request, is_restore ? protocol::kMaxRestoreRequestBytes : protocol::kMaxRequestBytes);
   }
 
   /// Makes the next run_deferred_callbacks() pass `result` to `callback`.
@@ -73,7 +78,7 @@ class Context {
     MonotonicTime used_at;
   };
 
-  std::optional<Error> copy_request(Bytes& request) const;
+  std::optional<Error> copy_request(Bytes& request, std::size_t max_bytes) const;
 
   const CoreOptions options_;
   Network& network_;

@@ -175,6 +175,16 @@ class ThreadedClient final : public Client, private IoSource {
     enqueue_command(&ClientCore::mark_restored, site, backup_timestamp, std::move(callback));
   }
 
+  void restore_definitions(std::vector<CatalogDefinition> definitions,
+                           Callback<Result<DefinitionResult>> callback) override {
+    enqueue_command(&ClientCore::restore_definitions, std::move(definitions), std::move(callback));
+  }
+
+  void describe_snapshot(SnapshotRequest request,
+                         Callback<Result<SnapshotState>> callback) override {
+    enqueue_command(&ClientCore::describe_snapshot, request, std::move(callback));
+  }
+
   [[nodiscard]] SiteId get_site_count() const override { return site_count_; }
   [[nodiscard]] SiteId get_home_site() const override { return home_site_; }
 

@@ -147,6 +147,10 @@ void VoteChecker::check_write(const Intent& intent, VoteCheck& check) {
     }
   }
   const auto is_oversized = [&] {
+    // The home has checked a whole row, which in a restore may exceed the limit.
+    if (intent.operation.kind != program::WriteKind::kUpdate) {
+      return false;
+    }
     RowBounds exact;
     exact.reset(
         state::apply_operation(guards_.compute_exact_row(*intent.row), intent.operation, scratch_));

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "program/added_columns.h"
+#include "program/check_evaluator.h"
 #include "program/evaluator.h"
 #include "program/operators.h"
 
@@ -10,7 +11,8 @@ namespace firmdb::program {
 
 namespace {
 
-bool check_nulls_and_size(Execution& execution, const Table& table, const Datum* cells) {
+bool check_nulls_and_size(Execution& execution, const Table& table, const Datum* cells,
+                          std::size_t max_bytes = kMaxRowBytes) {
   std::size_t byte_count = 0;
   for (std::size_t index = 0; index < table.columns.size(); ++index) {
     byte_count += kBytesPerColumn + cells[index].text_bytes;
@@ -21,9 +23,9 @@ bool check_nulls_and_size(Execution& execution, const Table& table, const Datum*
           table.columns[index].name, table.name);
     }
   }
-  if (byte_count > kMaxRowBytes) {
+  if (byte_count > max_bytes) {
     execution.set_error(Reason::kLimitExceeded, "row of {} has {} bytes; the limit is {}",
-                        table.name, byte_count, kMaxRowBytes);
+                        table.name, byte_count, max_bytes);
   }
   return !execution.error;
 }
@@ -33,11 +35,21 @@ bool check_nulls_and_size(Execution& execution, const Table& table, const Datum*
 bool check_constraints(Execution& execution, const Table& table, const Datum* cells) {
   check_nulls_and_size(execution, table, cells);
   for (const CheckConstraint& check : table.code->checks) {
-    if (evaluate_exactly(execution, *check.condition, cells).is_boolean(false)) {
+    if (evaluate_check(execution, *check.condition, cells).is_boolean(false)) {
       execution.set_error(Reason::kConstraintViolation, "{}", check.message);
     }
   }
   return !execution.error;
+}
+
+bool check_restored_row(Execution& execution, const Table& table, const Datum* cells) {
+  const Role* const role = execution.context->role;
+  if (role == nullptr || !role->is_administrator) {
+    execution.set_error(Reason::kPermissionDenied, "only an administrator may restore rows");
+  }
+  return check_nulls_and_size(
+      execution, table, cells,
+      kMaxRowBytes + table.row_padding.size() + (kBytesPerColumn * table.added_column_count));
 }
 
 bool check_site(Execution& execution, std::int64_t site, SiteId site_count) {

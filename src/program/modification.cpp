@@ -76,11 +76,16 @@ class Modification {
   /// Returns the row that `cells` belong to, or nullptr if they are unknown or invalid.
   RowHandle* validate_new_row(Datum* cells) {
     if (execution_.recorder != nullptr) {
+      if (query_.is_restore) {
+        execution_.recorder->reject_path();
+        return nullptr;
+      }
       return execution_.recorder->record_insert(table_, cells);
     }
     const bool is_valid =
         resolve_cells(execution_, {cells, table_.columns.size()}) &&
-        check_constraints(execution_, table_, cells) &&
+        (query_.is_restore ? check_restored_row(execution_, table_, cells)
+                           : check_constraints(execution_, table_, cells)) &&
         check_site(execution_, cells[table_.site_column].integer, execution_.context->site_count);
     return is_valid ? &get_handle(cells) : nullptr;
   }

@@ -147,6 +147,8 @@ struct Query {
   /// INSERT ... SELECT: the only element of `rows` is evaluated over each result row of `source`.
   std::unique_ptr<Query> source;
   ConflictAction conflict_action = ConflictAction::kFail;
+  /// The rows are from a backup: check_restored_row() replaces check_constraints().
+  bool is_restore = false;
   /// A subquery reads the table that the statement writes.
   bool reads_own_table = false;
 

@@ -1,5 +1,6 @@
 #include "program/rule_hold_off.h"
 
+#include "base/codec.h"
 #include "program/constraints.h"
 #include "program/key.h"
 #include "program/row_store.h"
@@ -71,6 +72,15 @@ bool check_hold_off(Execution& execution) {
   }
   // The owner's retry starts it again.
   return execution.context->transaction->event_time > started_at;
+}
+
+EncodedRow to_current_hold_off(const StoredRow& row) {
+  Cells cells;
+  decode_cells(row.row, cells);
+  const Duration step = measure_clock_step(row, WallTime(Duration(cells[kStartedAt].integer)));
+  cells[kEndsAt].integer += step.count();
+  cells[kStartedAt].integer += step.count();
+  return encode_bytes(to_row(cells));
 }
 
 void start_hold_off(Execution& execution) {

@@ -43,4 +43,7 @@ struct FiringOptions {
 bool check_hold_off(Execution& execution);
 void start_hold_off(Execution& execution);
 
+/// Returns the row of a hold-off with its times in present site time, which a clock step changes.
+EncodedRow to_current_hold_off(const StoredRow& row);
+
 }  // namespace firmdb::program

@@ -29,6 +29,8 @@ inline constexpr std::size_t kMaxPublishRows = 512;
 /// Leaves time for a reply when a table's valid_for is shorter than a round trip.
 inline constexpr Duration kMinPublishTimeout = std::chrono::milliseconds(200);
 inline constexpr std::size_t kMaxRequestBytes = std::size_t{1} << 20U;
+/// The limit of a Define with `is_restore`. Procedures can call each other, so all must fit in one.
+inline constexpr std::size_t kMaxRestoreRequestBytes = program::kMaxSchemaBytes + kMaxRequestBytes;
 
 /// A committed prefix of a site's log: its state::Incarnation and a state::HistoryPoint.
 struct HistoryMark {
@@ -172,6 +174,8 @@ struct Define {
   WallTime deadline;
   /// The client sends copies of the request for this long at most.
   Duration timeout{};
+  /// `script` is an encoded std::vector<program::Definition> from a backup.
+  bool is_restore = false;
 };
 
 /// Invariant: after a reply with an error, the reply's term never applies the script.
@@ -298,6 +302,20 @@ struct ScanReply {
   SiteId site_count = 0;
 };
 
+/// Administrators only. Retains the snapshot like a Scan. Answered by SnapshotReply.
+struct DescribeSnapshot {
+  RequestId request_id = 0;
+  /// As in SnapshotRequest.
+  Timestamp timestamp{};
+  std::uint64_t after_arming_sequence = 0;
+};
+
+struct SnapshotReply {
+  RequestId request_id = 0;
+  SnapshotState state;
+  std::optional<Error> error;
+};
+
 /// Answered by any replica.
 struct GetStatus {
   RequestId request_id = 0;
@@ -343,10 +361,10 @@ struct Acknowledgement {
 
 using Request =
     std::variant<Hello, Publish, Execute, Define, GetCatalog, GetOutcome, Subscribe, Unsubscribe,
-                 Scan, GetStatus, TransferLeadership, UpdateCursor, MarkRestored>;
+                 Scan, GetStatus, TransferLeadership, UpdateCursor, MarkRestored, DescribeSnapshot>;
 using Reply =
     std::variant<LeaderInfo, PublishReply, StatementReply, Answer, DefineReply, CatalogReply,
-                 OutcomeReply, StreamBatch, ScanReply, StatusReply, Acknowledgement>;
+                 OutcomeReply, StreamBatch, ScanReply, StatusReply, Acknowledgement, SnapshotReply>;
 
 /// A whole message; `Body` is Request or Reply.
 template <typename Body>

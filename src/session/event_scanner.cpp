@@ -21,11 +21,11 @@ std::vector<Row> take_rows(TransactionResult&& result) {
 
 }  // namespace
 
-std::int64_t EventScanner::fetch_end_sequence() {
+std::optional<std::int64_t> EventScanner::fetch_end_sequence() {
   const std::vector<Row> rows = take_rows(BlockingClient(client_).execute_sql(
       "SELECT first_sequence + event_count FROM firmdb_event_logs WHERE site = $1 AND name = $2",
       {std::int64_t{site_}, table_.name}, kQueryOptions));
-  return std::get<std::int64_t>(rows.at(0).at(0));
+  return rows.empty() ? std::nullopt : std::optional(std::get<std::int64_t>(rows[0].at(0)));
 }
 
 std::vector<Row> EventScanner::fetch_rows() {
@@ -50,11 +50,11 @@ void EventScanner::skip_evicted_events(std::int64_t end_sequence) {
 }
 
 std::optional<std::vector<Row>> EventScanner::read_page() {
-  if (site_ == client_.get_site_count()) {
-    return std::nullopt;
-  }
   if (!end_sequence_) {
     end_sequence_ = fetch_end_sequence();
+  }
+  if (!end_sequence_) {
+    return std::nullopt;
   }
   std::vector<Row> rows = fetch_rows();
   for (const Row& row : rows) {

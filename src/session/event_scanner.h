@@ -19,7 +19,8 @@ class EventScanner {
   std::optional<std::vector<Row>> read_page();
 
  private:
-  std::int64_t fetch_end_sequence();
+  /// Returns nullopt if `site_` does not exist. The client's cluster file may lack added sites.
+  std::optional<std::int64_t> fetch_end_sequence();
   std::vector<Row> fetch_rows();
   void skip_evicted_events(std::int64_t end_sequence);
 

@@ -186,10 +186,10 @@ void CatalogService::compile_change(const Caller& caller, const protocol::Define
   changes_.push_back({request.change_id, result});
   compute_in_background(
       context_.background,
-      [catalog = caller.catalog, script = request.script, compiler = programs_.get_compiler(),
-       stored_bytes = appended_end_.offset] {
-        return compiler.compile_change(catalog, script, stored_bytes);
-      },
+      [catalog = caller.catalog, script = request.script,
+       compile =
+           request.is_restore ? sql::compile_restore : programs_.get_compiler().compile_change,
+       stored_bytes = appended_end_.offset] { return compile(catalog, script, stored_bytes); },
       [result](sql::Compiled<sql::EncodedChange> compiled) { *result = std::move(compiled); },
       &BackgroundExecutor::submit_low_priority_work);
 }

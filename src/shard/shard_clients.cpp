@@ -33,7 +33,7 @@ void ReplicatedShard::on_disconnect(PeerId peer, Instant /*now*/) {
 
 bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message) {
   const auto connection = connections_.find(peer);
-  if (connection == connections_.end() || message.size() > protocol::kMaxRequestBytes) {
+  if (connection == connections_.end() || message.size() > protocol::kMaxRestoreRequestBytes) {
     return false;
   }
   auto envelope = decode_bytes<protocol::Envelope<protocol::Request>>(message);
@@ -41,6 +41,10 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message) {
     return false;
   }
   protocol::Request& request = envelope->body;
+  if (const auto* define = std::get_if<protocol::Define>(&request);
+      message.size() > protocol::kMaxRequestBytes && (define == nullptr || !define->is_restore)) {
+    return false;
+  }
   if (const auto* hello = std::get_if<protocol::Hello>(&request)) {
     handle_hello(peer, connection->second, *hello);
   } else if (connection->second.role.empty()) {

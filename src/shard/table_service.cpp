@@ -3,12 +3,21 @@
 #include "participant/read_service.h"
 #include "program/key.h"
 #include "program/missing_data.h"
+#include "program/rule_hold_off.h"
 
 namespace firmdb::shard {
 
+TableService::TableService(site::LeaderContext& context, ClientLink& link)
+    : context_(context), link_(link) {
+  if (context.state.retention.retained_until > context.node.now.wall) {
+    context.log.retain_snapshot(context.state.clock.oldest_readable, protocol::kScanRetention);
+  }
+}
+
 std::optional<Error> TableService::check_scan(const Caller& caller, const protocol::Scan& request,
                                               const program::Table* table) {
-  if (table == nullptr || table->kind == program::TableKind::kSystem) {
+  if (table == nullptr ||
+      (table->kind == program::TableKind::kSystem && table->id != program::kHoldOffsTable)) {
     return make_unknown_table_error("table", request.table);
   }
   if (!can_read_table(caller.role, table->id)) {
@@ -20,11 +29,21 @@ std::optional<Error> TableService::check_scan(const Caller& caller, const protoc
     return Error{Reason::kConflict,
                  fmt::format("table \"{}\" was replaced during the scan", table->name)};
   }
-  if (!context_.log.observe_client_timestamp(request.timestamp)) {
+  return retain_snapshot(request.timestamp);
+}
+
+std::optional<Error> TableService::retain_snapshot(Timestamp timestamp) {
+  if (!context_.log.observe_client_timestamp(timestamp)) {
     return Error{Reason::kInvalidRequest, "the scan's timestamp is in the future"};
   }
-  if (!context_.log.retain_snapshot(request.timestamp, protocol::kScanRetention)) {
+  if (!context_.log.retain_snapshot(timestamp, protocol::kScanRetention)) {
     return Error{Reason::kConflict, "the scan's timestamp is no longer readable"};
+  }
+  if (const WallTime now = context_.node.now.wall;
+      retained_until_ < now + protocol::kScanRetention) {
+    retained_until_ = now + (2 * protocol::kScanRetention);
+    context_.log.append_record(state::RetentionRecord{retained_until_});
+    retention_entry_count_ = context_.log.get_appended_entry_count();
   }
   return std::nullopt;
 }
@@ -48,8 +67,11 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
   const program::Key prefix = program::make_table_prefix(table->id);
   const program::KeyRange range{std::max(prefix, request.start_key),
                                 program::make_prefix_end(prefix)};
-  participant::RangeRead read{context_.state.rows,
-                              participant::Reader::make_snapshot({}, request.timestamp)};
+  participant::RangeRead read{.store = context_.state.rows,
+                              .reader = participant::Reader::make_snapshot({}, request.timestamp),
+                              .step_offset = context_.node.steps.get_offset(),
+                              .forward_offset = context_.log.get_forward_offset(),
+                              .stable_since = context_.node.steps.get_stable_since()};
   std::vector<program::StoredRow> rows;
   read.read_range(range, 0, &rows);
   context_.node.charge_rows(read.cost, 0);
@@ -60,14 +82,65 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
     return Handling::kDeferred;
   } else {
     for (program::StoredRow& row : rows) {
-      reply.rows.push_back(program::to_visible_row(*table, std::move(row.row)));
+      reply.rows.push_back(table->id == program::kHoldOffsTable
+                               ? program::to_current_hold_off(row)
+                               : program::to_visible_row(*table, std::move(row.row)));
     }
     reply.next_key = read.continuation ? read.continuation->next_key : program::Key();
   }
-  context_.log.run_after(
-      make_read_barrier(context_.log, read, context_.log.request_confirmation()),
-      [this, peer = caller.peer, reply = std::move(reply)] { link_.send_reply(peer, reply, 0); });
+  site::Barrier barrier =
+      make_read_barrier(context_.log, read, context_.log.request_confirmation());
+  barrier.entry_count = std::max(barrier.entry_count, retention_entry_count_);
+  context_.log.run_after(barrier, [this, peer = caller.peer, reply = std::move(reply)] {
+    link_.send_reply(peer, reply, 0);
+  });
   return Handling::kDone;
+}
+
+bool TableService::is_arming_undecided() const {
+  bool is_found = false;
+  context_.state.home_blocks.visit_all([&](const state::HomeBlock& block) {
+    for (std::size_t index = 0; index < block.offsets.size() && !is_found; ++index) {
+      const auto slot = static_cast<state::Slot>(index);
+      if (!block.ballots.get_value(slot).is_chosen) {
+        const auto completion = decode_bytes<state::Completion>(block.decode_slot(slot).completion);
+        is_found = completion && !completion->arming_changes.empty();
+      }
+    }
+  });
+  return is_found;
+}
+
+void TableService::handle_describe(const Caller& caller,
+                                   const protocol::DescribeSnapshot& request) {
+  const Timestamp timestamp =
+      request.timestamp == Timestamp{} ? context_.log.assign_timestamp() : request.timestamp;
+  protocol::SnapshotReply reply{request.request_id,
+                                {.timestamp = timestamp},
+                                caller.role.is_administrator ? retain_snapshot(timestamp)
+                                                             : caller.make_denial("take a backup")};
+  if (reply.error) {
+    link_.send_reply(caller.peer, reply);
+    return;
+  }
+  const state::ArmingPage page = context_.state.arming.read_page(request.after_arming_sequence);
+  for (const program::ArmingChange& change : page.changes) {
+    reply.state.arming_page.push_back(
+        {change.rule, change.is_armed, change.changed_at, change.origin_site});
+  }
+  reply.state.page_end = page.last_sequence;
+  context_.log.protect_timestamp(timestamp);
+  // By then the state has every block that a participant can have voted on before this request.
+  context_.log.run_after(context_.log.request_confirming_entry(),
+                         [this, peer = caller.peer, reply = std::move(reply)]() mutable {
+                           reply.state.catalog_version = context_.state.catalog.get_version();
+                           reply.state.site_count = context_.node.get_site_count();
+                           reply.state.incarnations = context_.state.incarnations.by_site;
+                           reply.state.last_arming_sequence =
+                               context_.state.arming.get_last_sequence();
+                           reply.state.is_arming_undecided = is_arming_undecided();
+                           link_.send_reply(peer, reply, 0);
+                         });
 }
 
 }  // namespace firmdb::shard

@@ -1,4 +1,4 @@
-// Serves Scan requests, which read one table outside any transaction.
+// Serves Scan and DescribeSnapshot requests, which read a snapshot outside any transaction.
 #pragma once
 
 #include "shard/client_link.h"
@@ -8,16 +8,23 @@ namespace firmdb::shard {
 
 class TableService {
  public:
-  TableService(site::LeaderContext& context, ClientLink& link) : context_(context), link_(link) {}
+  TableService(site::LeaderContext& context, ClientLink& link);
 
   Handling handle_scan(const Caller& caller, protocol::Scan& request);
+  void handle_describe(const Caller& caller, const protocol::DescribeSnapshot& request);
 
  private:
+  /// Keeps the snapshot readable for protocol::kScanRetention, also under a later leader.
+  std::optional<Error> retain_snapshot(Timestamp timestamp);
+  [[nodiscard]] bool is_arming_undecided() const;
   std::optional<Error> check_scan(const Caller& caller, const protocol::Scan& request,
                                   const program::Table* table);
 
   site::LeaderContext& context_;
   ClientLink& link_;
+  /// Of this term's latest state::RetentionRecord: its time, and when it is applied.
+  WallTime retained_until_;
+  std::uint64_t retention_entry_count_ = 0;
 };
 
 }  // namespace firmdb::shard

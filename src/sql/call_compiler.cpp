@@ -76,7 +76,8 @@ program::Call compile_call(Scope& scope, const Node& call) {
 std::optional<program::ArmingCall> try_compile_arming_call(Scope& scope, const Node& call) {
   const std::string_view name = call["funcname"].get_name();
   if ((name != "arm_rule" && name != "disarm_rule") ||
-      scope.catalog.find_procedure(name) != nullptr) {
+      (scope.catalog.find_procedure(name) != nullptr &&
+       call["funcname"].get_items().front().get_text() != "pg_catalog")) {
     return std::nullopt;
   }
   call.check_fields({"funcname", "args", "funcformat"});

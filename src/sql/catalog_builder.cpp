@@ -96,6 +96,9 @@ class CatalogBuilder {
   void attribute_error(const Definition& definition, Error& error) const {
     if (const auto entry = positions_.find(definition.id); entry != positions_.end()) {
       error.position += entry->second - 1;
+    } else if (inheritance_.enabled_ids.contains(definition.id)) {
+      error.position = 0;
+      error.message = fmt::format("rule {} cannot be enabled: {}", definition.name, error.message);
     } else {
       error.position = 0;
       error.message = fmt::format("{} {} depends on a dropped or changed object: {}",
@@ -230,7 +233,7 @@ class CatalogBuilder {
     const std::size_t rule_count = rules_->add_rule(
         precompiled != precompiled_rules_.end() ? precompiled->second
                                                 : compile_rule_definition(catalog_, definition));
-    if (positions_.contains(definition.id)) {
+    if (positions_.contains(definition.id) || inheritance_.enabled_ids.contains(definition.id)) {
       check_limit(rule_count, kMaxRulesPerKey,
                   "the number of rules whose conditions fix the same key values, or none,", 1);
     }

@@ -15,6 +15,8 @@ struct Inheritance {
   const program::Catalog* catalog = nullptr;
   /// The rules of `catalog` that are dropped, or defined again.
   std::vector<program::RuleId> excluded_ids;
+  /// The rules that a script enables, which kMaxRulesPerKey limits like new ones.
+  absl::flat_hash_set<program::RuleId> enabled_ids;
 };
 
 /// Throws CompileError. An error in a definition that is not in `positions` names the definition.
@@ -29,5 +31,10 @@ struct AppliedScript {
 
 /// Like apply_definitions(), but throws CompileError.
 AppliedScript apply_script(const program::Catalog& catalog, std::string_view script);
+
+/// Adds `definitions` under new ids, or replaces the rules of their names. They compile like stored
+/// ones, because an earlier release may have accepted them. Throws CompileError.
+AppliedScript apply_restored_definitions(const program::Catalog& catalog,
+                                         const std::vector<program::Definition>& definitions);
 
 }  // namespace firmdb::sql

@@ -29,14 +29,16 @@ std::vector<std::pair<Duration, std::string>> list_shortest_deadlines(
   return deadlines;
 }
 
-EncodedChange encode_change(const AppliedScript& applied, std::size_t stored_bytes) {
+EncodedChange encode_change(const Catalog& previous, const AppliedScript& applied,
+                            std::size_t stored_bytes) {
   const Catalog& catalog = *applied.catalog;
   const std::size_t live_bytes =
       encode_bytes(catalog.source).size() + catalog.rules->get_byte_count();
   EncodedChange encoded{.is_complete = stored_bytes > (2 * live_bytes) + kMinObsoleteBytes,
                         .version = catalog.source.version,
                         .next_id = catalog.source.next_id,
-                        .shortest_deadlines = list_shortest_deadlines(applied)};
+                        .shortest_deadlines = list_shortest_deadlines(applied),
+                        .rule_changes = list_rule_changes(previous, applied)};
   for (const auto& table : catalog.tables) {
     encoded.table_ids.push_back(table->id);
   }
@@ -111,10 +113,20 @@ Inheritance extract_inheritance(const Catalog& previous, CatalogChange& change, 
 Compiled<EncodedChange> compile_change(const std::shared_ptr<const Catalog>& catalog,
                                        std::string_view script, std::size_t stored_bytes) {
   return catch_compile_error([&] {
-    const AppliedScript applied = apply_script(*catalog, script);
-    EncodedChange encoded = encode_change(applied, stored_bytes);
-    encoded.rule_changes = list_rule_changes(*catalog, applied);
-    return std::make_shared<const EncodedChange>(std::move(encoded));
+    return std::make_shared<const EncodedChange>(
+        encode_change(*catalog, apply_script(*catalog, script), stored_bytes));
+  });
+}
+
+Compiled<EncodedChange> compile_restore(const std::shared_ptr<const Catalog>& catalog,
+                                        ByteView definitions, std::size_t stored_bytes) {
+  return catch_compile_error([&] {
+    const auto decoded = decode_bytes<std::vector<Definition>>(definitions);
+    if (!decoded) {
+      throw_error(0, "the definitions to restore are malformed");
+    }
+    return std::make_shared<const EncodedChange>(
+        encode_change(*catalog, apply_restored_definitions(*catalog, *decoded), stored_bytes));
   });
 }
 

@@ -26,6 +26,10 @@ struct EncodedChange {
 Compiled<EncodedChange> compile_change(const std::shared_ptr<const program::Catalog>& catalog,
                                        std::string_view script, std::size_t stored_bytes);
 
+/// The same for `definitions`, an encoded std::vector<program::Definition> from a backup.
+Compiled<EncodedChange> compile_restore(const std::shared_ptr<const program::Catalog>& catalog,
+                                        ByteView definitions, std::size_t stored_bytes);
+
 /// Applies concatenated `changes` to `previous`, or to the empty catalog if the first
 /// `is_complete`. Shares the unchanged rules with `previous`, which may be null if `is_complete`.
 Compiled<program::Catalog> load_changes(const std::shared_ptr<const program::Catalog>& previous,

@@ -44,12 +44,25 @@ class CatalogEditor {
     }
   }
 
+  void restore_definition(const Definition& definition) {
+    if (definition.kind == DefinitionKind::kRule) {
+      load_rule(catalog_.rules->find_rule(definition.name));
+    } else if (definitions_.find_definition(definition.kind, definition.name) != nullptr) {
+      throw_error(0, "{} \"{}\" already exists", get_kind_name(definition.kind), definition.name);
+    }
+    definitions_.put_definition(definition.kind, definition.name, definition.sql).is_enabled =
+        definition.is_enabled;
+  }
+
+  /// Call it after the last apply_statement().
+  void store_roles() { roles_.store_roles(); }
+
   AppliedScript build_next_version() {
-    roles_.store_roles();
     program::CatalogSource source = definitions_.to_source(catalog_.source.version + 1);
     program::CatalogChange change = make_change(source);
-    auto next = build_catalog(std::move(source), positions_,
-                              {&catalog_, {loaded_rule_ids_.begin(), loaded_rule_ids_.end()}});
+    auto next = build_catalog(
+        std::move(source), positions_,
+        {&catalog_, {loaded_rule_ids_.begin(), loaded_rule_ids_.end()}, enabled_rule_ids_});
     check_limit(encode_bytes(next->source).size(), program::kMaxSchemaBytes,
                 "the size of all tables, procedures and roles in bytes", 0);
     check_limit(next->rules->get_byte_count(), program::kMaxRuleSetBytes,
@@ -185,8 +198,10 @@ class CatalogEditor {
     for (const Node& command : statement["cmds"].get_items()) {
       const std::string_view kind = command["subtype"].get_text();
       if (kind == "AT_EnableRule" || kind == "AT_DisableRule") {
-        get_rule(statement, table, command["name"].get_literal()).is_enabled =
-            kind == "AT_EnableRule";
+        Definition& rule = get_rule(statement, table, command["name"].get_literal());
+        if (!std::exchange(rule.is_enabled, kind == "AT_EnableRule") && rule.is_enabled) {
+          enabled_rule_ids_.insert(rule.id);
+        }
       } else {
         edit_table(statement["relation"], command, tree.get_tokens());
       }
@@ -213,6 +228,7 @@ class CatalogEditor {
   RoleSet roles_;
   absl::flat_hash_map<std::string, absl::flat_hash_set<std::string>> rules_by_table_;
   std::set<program::RuleId> loaded_rule_ids_;
+  absl::flat_hash_set<program::RuleId> enabled_rule_ids_;
   std::map<program::TableId, TableEditor> table_editors_;
   ScriptPositions positions_;
 };
@@ -224,6 +240,16 @@ AppliedScript apply_script(const Catalog& catalog, std::string_view script) {
   const std::vector<Token> tokens = scan_script(script);
   for (const Tokens statement : split_statements(tokens)) {
     editor.apply_statement(ParseTree(statement));
+  }
+  editor.store_roles();
+  return editor.build_next_version();
+}
+
+AppliedScript apply_restored_definitions(const Catalog& catalog,
+                                         const std::vector<Definition>& definitions) {
+  CatalogEditor editor(catalog);
+  for (const Definition& definition : definitions) {
+    editor.restore_definition(definition);
   }
   return editor.build_next_version();
 }

@@ -123,6 +123,13 @@ bool replaces_whole_row(const Query& query) {
          });
 }
 
+/// Whether a client's statement has ON CONFLICT ON CONSTRAINT firmdb_restore DO NOTHING.
+bool is_restore(const Scope& scope, const Node& statement) {
+  const Node clause = statement["onConflictClause"];
+  return scope.infers_parameters && clause["infer"]["conname"].get_text() == "firmdb_restore" &&
+         clause["action"].get_text() == "ONCONFLICT_NOTHING";
+}
+
 void compile_conflict_clause(Scope& scope, const Node& clause, Query& query) {
   const Table& table = *query.scan.table;
   const Node target = clause["infer"];
@@ -151,9 +158,10 @@ void check_writable(const Scope& scope, const Node& statement, const Table& tabl
   if (table.kind == program::TableKind::kReading && !is_publish) {
     statement["relation"].throw_error("{}", program::kReadingWriteMessage);
   }
-  const bool ends_hold_off =
-      table.id == program::kHoldOffsTable && statement.get_type() == "DeleteStmt";
-  if (table.kind == program::TableKind::kSystem && !ends_hold_off) {
+  const bool changes_hold_off =
+      table.id == program::kHoldOffsTable &&
+      (statement.get_type() == "DeleteStmt" || is_restore(scope, statement));
+  if (table.kind == program::TableKind::kSystem && !changes_hold_off) {
     statement["relation"].throw_error("system table {} is read-only", table.name);
   }
 }
@@ -185,6 +193,9 @@ CompiledQuery compile_modification(Scope& scope, const Node& statement, QueryKin
     query.scan.columns = program::kAllColumns;
     query.scan.skips_unreachable_sites = !conditions.reachable_columns.empty();
     compile_set_clause(scope, statement["targetList"], query);
+  } else if (is_restore(scope, statement)) {
+    query.conflict_action = ConflictAction::kIgnore;
+    query.is_restore = true;
   } else if (const Node clause = statement["onConflictClause"]) {
     compile_conflict_clause(scope, clause, query);
   }

@@ -331,6 +331,12 @@ struct RestoreRecord {
   WallTime max_deadline;
 };
 
+/// A client is scanning a snapshot, so a leader that is elected before `retained_until` retains it
+/// too. No snapshot item has it: a replica that restores a checkpoint may lack old versions anyway.
+struct RetentionRecord {
+  WallTime retained_until;
+};
+
 using Record =
     std::variant<ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord,
                  ApplyRecord, WatermarkRecord, BlockRecord, CommitRecord, BallotRecord,
@@ -339,6 +345,6 @@ using Record =
                  RuleChangeBatch, CursorRecord, ArmingRecord, RefusalRecord, UnknownOutcomeRecord,
                  TimeGapRecord, IncarnationRecord, RunRecord, PeerPointRecord, RollbackRecord,
                  ScriptRecord, RoleVersionRecord, RestoreRecord, HandoffProgressRecord,
-                 HandoffUnknownRecord, HandoffReleaseRecord>;
+                 HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord>;
 
 }  // namespace firmdb::state

@@ -307,6 +307,8 @@ class RecordApplier {
   }
   void operator()(const RestoreRecord& record) { state_.outcomes.apply_record(record); }
 
+  void operator()(const RetentionRecord& record) { state_.retention = record; }
+
   void operator()(const EventPolicy& policy) { state_.events.policy = policy; }
 
   void operator()(RuleChangeBatch& batch) { state_.events.stage_batch(std::move(batch)); }

@@ -81,6 +81,8 @@ struct ShardState {
   IncarnationTable incarnations;
   SiteHistory history;
   ClockRecord clock;
+  /// The latest one.
+  RetentionRecord retention;
   CatalogLog catalog;
   AppliedScripts scripts;
   /// The highest RoleVersionRecord::version.

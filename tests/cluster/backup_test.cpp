@@ -128,8 +128,13 @@ TEST_F(BackupTest, RestoredDefinitionsKeepTheValueOfAShortYear) {
       {.kind = Kind::kProcedure,
        .id = 17,
        .name = "add_old",
-       .sql = "CREATE PROCEDURE add_old() LANGUAGE plpgsql AS $$ BEGIN "
-              "INSERT INTO old (site, until) VALUES (0, '25-03-04 10:15'); END $$"}};
+       .sql =
+           "CREATE PROCEDURE add_old() LANGUAGE plpgsql AS 'DECLARE t text; BEGIN "
+           "IF t IN (''a'', ''b'', ''c'', ''d'', ''e'', ''f'', ''g'', ''h'', ''i'', ''j'', ''k'', "
+           "''l'', ''m'', ''n'', ''o'', ''p'', ''q'', ''r'', ''s'', ''t'', ''u'', ''v'', ''w'', "
+           "''x'', ''y'', ''z'', ''0'', ''1'', ''2'', ''3'', ''4'', ''5'', ''6'', ''7'', ''8'', "
+           "''9'', ''A'', ''B'', ''C'', ''D'', ''E'', ''25-03-04 10:15'') THEN END IF; "
+           "INSERT INTO old (site, until) VALUES (0, ''25-03-04 10:15''); END'"}};
   start_cluster(make_test_config(1, 1));
   backup::BackupWriter(get_backup_file(), {.site_count = 1, .catalog = catalog}).commit_file();
   run_successfully("restore");
@@ -138,19 +143,36 @@ TEST_F(BackupTest, RestoredDefinitionsKeepTheValueOfAShortYear) {
   EXPECT_EQ(commit_statement("SELECT note, at::text, until::text FROM old"), expected);
 }
 
-TEST_F(BackupTest, DisarmedRuleIsSavedAsDisabled) {
+TEST_F(BackupTest, RestoresARowThatViolatesItsCheckAndReportsIt) {
+  CatalogSnapshot catalog{.next_id = 17};
+  catalog.definitions = {{.id = 16,
+                          .name = "line",
+                          .sql = "CREATE TABLE line (site int PRIMARY KEY, rating int, load int "
+                                 "CHECK (load < rating * 1.1)) WITH (site_column = site)"}};
+  backup::BackupWriter writer(get_backup_file(), {.site_count = 1, .catalog = catalog});
+  writer.write_batch({"line", {{0, 100, 110}}});
+  writer.commit_file();
   start_cluster(make_test_config(1, 1));
+  const CommandResult result = run_cluster_command({"restore", get_backup_file()});
+  EXPECT_EQ(result.exit_code, 0);
+  EXPECT_THAT(result.output, HasSubstr("restored row (0) of line, which an INSERT would reject"));
+  EXPECT_EQ(query_integer("SELECT load FROM line"), 110);
+}
+
+TEST_F(BackupTest, RestoresArmingApartFromEnabling) {
+  start_cluster(make_test_config(2, 1));
   apply_definitions(kAuditDefinitions);
-  const auto count_disabled_rules = [&] {
-    run_successfully("backup");
-    std::ifstream file(get_backup_file(), std::ios::binary);
-    return std::ranges::count(backup::BackupReader(file).get_header().catalog.definitions, false,
-                              &CatalogDefinition::is_enabled);
-  };
   commit_statement("CALL disarm_rule('on_audit')");
-  EXPECT_EQ(count_disabled_rules(), 2);
-  commit_statement("CALL arm_rule('on_audit')");
-  EXPECT_EQ(count_disabled_rules(), 1);
+  commit_statement("CALL disarm_rule('disabled')");
+  commit_statement("CALL arm_rule('disabled')");
+  apply_definitions("CREATE PROCEDURE disarm_rule(name text) LANGUAGE plpgsql AS 'BEGIN END'");
+  run_successfully("backup");
+
+  start_cluster(make_test_config(2, 1));
+  run_successfully("restore");
+  EXPECT_EQ(commit_statement(
+                "SELECT name, is_enabled, is_armed FROM firmdb_rules WHERE site = 1 ORDER BY name"),
+            (std::vector<Row>{{"disabled", false, true}, {"on_audit", true, false}}));
 }
 
 TEST_F(BackupTest, RulesLargerThanARequestAreLoadedFromAFileAndRestored) {

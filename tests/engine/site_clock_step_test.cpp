@@ -487,6 +487,19 @@ TEST_P(HoldOffClockTest, LastsItsDurationAcrossABackwardStep) {
   expect_hold_off_since(started_at);
 }
 
+TEST_P(HoldOffClockTest, BackupGetsItsEndInPresentSiteTime) {
+  constexpr std::size_t kEndsAtColumn = 4;
+  const WallTime started_at = cluster.get_time();
+  ASSERT_EQ(run_overload_until(started_at + 300ms), 1);
+  step_all_sites(8h);
+  run_for(1s);
+  const auto page = clients[0]->run_request<Result<ScanPage>>(
+      &client::ClientCore::scan_table,
+      ScanRequest{static_cast<SiteId>(GetParam()), "firmdb_hold_offs"});
+  const auto ends_at = std::get<WallTime>(std::get<ScanPage>(page).rows.at(0).at(kEndsAtColumn));
+  EXPECT_LT(std::chrono::abs(ends_at - (started_at + 8h + kHoldOff)), 200ms);
+}
+
 TEST_P(HoldOffClockTest, LastsItsDurationAcrossForwardSteps) {
   const WallTime started_at = cluster.get_time();
   for (const Duration step : {Duration(1s), Duration(8h)}) {

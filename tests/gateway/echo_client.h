@@ -50,6 +50,13 @@ class EchoClient final : public Client {
   void mark_restored(SiteId, Timestamp, Callback<std::optional<Error>> callback) override {
     callback(Error{});
   }
+  void restore_definitions(std::vector<CatalogDefinition>,
+                           Callback<Result<DefinitionResult>> callback) override {
+    callback(Error{});
+  }
+  void describe_snapshot(SnapshotRequest, Callback<Result<SnapshotState>> callback) override {
+    callback(Error{});
+  }
   void get_outcome(TransactionId, Callback<Result<Outcome>> callback) override {
     callback(Error{});
   }

@@ -1,0 +1,107 @@
+#include "backup/definition_loader.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "backup/row_loader.h"
+#include "client/definitions.h"
+#include "program/rule_set.h"
+#include "session/sql_error.h"
+#include "sql/compiler.h"
+
+namespace firmdb::backup {
+
+using Kind = CatalogDefinition::Kind;
+
+DefinitionLoader::DefinitionLoader(Client& client, const BackupHeader& header)
+    : client_(client),
+      header_(header),
+      catalog_(
+          session::get_or_throw(sql::compile_catalog(client::to_catalog_source(header.catalog)))) {}
+
+void DefinitionLoader::load_other_definitions() {
+  load_schema(Kind::kProcedure);
+  const absl::flat_hash_set<program::RuleId> disarmed_ids(header_.disarmed_rules.begin(),
+                                                          header_.disarmed_rules.end());
+  // Creating the timer and disarmed rules disabled, instead of later, keeps the order of all rules.
+  std::vector<CatalogDefinition> rules;
+  std::vector<CatalogDefinition> delayed_rules;
+  for (const program::Rule* rule : catalog_->rules->list_rules()) {
+    CatalogDefinition& definition = rules.emplace_back(
+        CatalogDefinition{Kind::kRule, rule->id, rule->name, rule->sql, rule->is_enabled});
+    if (rule->is_enabled &&
+        (rule->event == program::RuleEvent::kTimer || disarmed_ids.contains(rule->id))) {
+      delayed_rules.push_back(definition);
+      definition.is_enabled = false;
+    }
+  }
+  load_rules(rules);
+  disarm_rules();
+  load_schema(Kind::kRole);
+  load_rules(delayed_rules);
+}
+
+void DefinitionLoader::load_schema(Kind kind) {
+  std::vector<CatalogDefinition> definitions;
+  std::ranges::copy_if(
+      header_.catalog.definitions, std::back_inserter(definitions),
+      [&](const CatalogDefinition& definition) { return definition.kind == kind; });
+  load_definitions(std::move(definitions));
+}
+
+void DefinitionLoader::load_rules(const std::vector<CatalogDefinition>& rules) {
+  std::vector<CatalogDefinition> part;
+  std::size_t byte_count = 0;
+  for (const CatalogDefinition& rule : rules) {
+    part.push_back(rule);
+    byte_count += rule.sql.size();
+    if (byte_count >= client::kScriptPartBytes || &rule == &rules.back()) {
+      load_definitions(std::exchange(part, {}));
+      byte_count = 0;
+    }
+  }
+}
+
+void DefinitionLoader::load_definitions(std::vector<CatalogDefinition> definitions) {
+  if (!definitions.empty()) {
+    Future<Result<DefinitionResult>> result;
+    client_.restore_definitions(std::move(definitions), result.get_callback());
+    session::get_or_throw(result.wait_for_result());
+  }
+}
+
+void DefinitionLoader::disarm_rules() {
+  constexpr int kMaxPollCount = 600;
+  constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+  if (header_.disarmed_rules.empty()) {
+    return;
+  }
+  RowLoader statements(client_);
+  for (const program::RuleId id : header_.disarmed_rules) {
+    const program::Rule* const rule = catalog_->rules->find_rule(id);
+    if (rule == nullptr) {
+      throw std::runtime_error(fmt::format("the backup disarms rule {}, which it lacks", id));
+    }
+    statements.start_statement("CALL pg_catalog.disarm_rule($1)", {rule->name});
+  }
+  statements.wait_for_commits();
+  const Row expected_row{static_cast<std::int64_t>(header_.disarmed_rules.size())};
+  for (SiteId site = 0; site < client_.get_site_count(); ++site) {
+    for (int poll_count = 1;; ++poll_count) {
+      const TransactionResult result = BlockingClient(client_).execute_sql(
+          "SELECT count(*) FROM firmdb_rule_arming WHERE site = $1 AND NOT is_armed",
+          {std::int64_t{site}}, kRestoreOptions);
+      if (result.decision.result.rows == std::vector<Row>{expected_row}) {
+        break;
+      }
+      if (poll_count == kMaxPollCount) {
+        throw std::runtime_error(fmt::format("site {} has not confirmed the disarmed rules. {}",
+                                             site, result.decision.error.message));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+}
+
+}  // namespace firmdb::backup

@@ -1,0 +1,33 @@
+// Restores a backup's definitions, in an order in which no rule fires too early. Methods block, and
+// throw std::runtime_error.
+#pragma once
+
+#include "backup/backup_file.h"
+#include "firmdb/blocking.h"
+#include "program/catalog.h"
+
+namespace firmdb::backup {
+
+class DefinitionLoader {
+ public:
+  /// Compiles the definitions. Both arguments must outlive the loader.
+  DefinitionLoader(Client& client, const BackupHeader& header);
+
+  [[nodiscard]] const program::Catalog& get_catalog() const { return *catalog_; }
+  void load_tables() { load_schema(CatalogDefinition::Kind::kTable); }
+  /// Call it after the rows are loaded. Timer rules run from its last step on.
+  void load_other_definitions();
+
+ private:
+  void load_schema(CatalogDefinition::Kind kind);
+  void load_rules(const std::vector<CatalogDefinition>& rules);
+  void load_definitions(std::vector<CatalogDefinition> definitions);
+  /// Returns when every site has disarmed them.
+  void disarm_rules();
+
+  Client& client_;
+  const BackupHeader& header_;
+  std::shared_ptr<const program::Catalog> catalog_;
+};
+
+}  // namespace firmdb::backup

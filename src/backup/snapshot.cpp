@@ -1,0 +1,149 @@
+#include "backup/snapshot.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "client/definitions.h"
+#include "session/sql_error.h"
+#include "sql/compiler.h"
+
+namespace firmdb::backup {
+namespace {
+
+constexpr int kMaxAttempts = 50;
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+
+}  // namespace
+
+Snapshot::Snapshot(Client& client, std::vector<SiteId> sites)
+    : client_(client), sites_(std::move(sites)), arming_sequences_(sites_.size()) {
+  header_.site_count = client.get_site_count();
+  fetch_catalog();
+  for (int attempt = 1;; ++attempt) {
+    const std::string obstacle = try_choose_timestamp();
+    if (obstacle.empty()) {
+      break;
+    }
+    if (attempt == kMaxAttempts) {
+      throw std::runtime_error(
+          fmt::format("found no consistent snapshot in {} attempts: {}", attempt, obstacle));
+    }
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+  for (const CatalogDefinition& definition : header_.catalog.definitions) {
+    if (const auto change = arming_.find(definition.id);
+        change != arming_.end() && !change->second.is_armed) {
+      header_.disarmed_rules.push_back(definition.id);
+    }
+  }
+}
+
+void Snapshot::renew_if_due() {
+  if (std::chrono::steady_clock::now() >= renewal_time_) {
+    describe_sites(header_.timestamp);
+  }
+}
+
+std::vector<SnapshotState> Snapshot::describe_sites(Timestamp timestamp) {
+  renewal_time_ = std::chrono::steady_clock::now() + protocol::kScanRetention / 4;
+  std::vector<Future<Result<SnapshotState>>> futures(sites_.size());
+  for (std::size_t index = 0; index < sites_.size(); ++index) {
+    client_.describe_snapshot({sites_[index], timestamp, arming_sequences_[index]},
+                              futures[index].get_callback());
+  }
+  std::vector<SnapshotState> states;
+  for (std::size_t index = 0; index < sites_.size(); ++index) {
+    Result<SnapshotState> result = futures[index].wait_for_result();
+    if (const auto* error = std::get_if<Error>(&result)) {
+      throw std::runtime_error(fmt::format("site {}: {}", sites_[index], error->message));
+    }
+    states.push_back(std::get<SnapshotState>(std::move(result)));
+  }
+  return states;
+}
+
+void Snapshot::check_membership(const std::vector<SnapshotState>& states) const {
+  // By site: its incarnation, and the first site that named it.
+  std::map<std::size_t, std::pair<std::uint32_t, SiteId>> incarnations;
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    const SnapshotState& state = states[index];
+    const std::size_t site_count =
+        std::max<std::size_t>(state.site_count, state.incarnations.size());
+    if (site_count > header_.site_count) {
+      throw std::runtime_error(fmt::format(
+          "site {} knows {} sites, but the cluster file has {}: use the current cluster file",
+          sites_[index], site_count, header_.site_count));
+    }
+    for (const SiteId site : sites_) {
+      if (site >= state.incarnations.size() || state.incarnations[site] == 0) {
+        continue;
+      }
+      const auto [known, observer] =
+          incarnations.try_emplace(site, state.incarnations[site], sites_[index]).first->second;
+      if (known != state.incarnations[site]) {
+        throw std::runtime_error(fmt::format(
+            "sites {} and {} know different incarnations of site {}, which has started on empty "
+            "disks; `--skip-site {}` saves the other sites",
+            observer, sites_[index], site, site));
+      }
+    }
+  }
+}
+
+void Snapshot::fetch_catalog() {
+  header_.catalog = session::get_or_throw(BlockingClient(client_).fetch_catalog());
+  CatalogSnapshot tables{header_.catalog.version, header_.catalog.next_id};
+  std::ranges::copy_if(header_.catalog.definitions, std::back_inserter(tables.definitions),
+                       [](const CatalogDefinition& definition) {
+                         return definition.kind == CatalogDefinition::Kind::kTable;
+                       });
+  tables_ =
+      session::get_or_throw(sql::compile_catalog(client::to_catalog_source(std::move(tables))));
+}
+
+Timestamp Snapshot::fetch_arming() {
+  const auto get_order = [](const SnapshotState::ArmingChange& change) {
+    return std::pair(change.changed_at, change.origin_site);
+  };
+  Timestamp timestamp{};
+  for (bool has_more = true; std::exchange(has_more, false);) {
+    const std::vector<SnapshotState> states = describe_sites(Timestamp{});
+    check_membership(states);
+    for (std::size_t index = 0; index < states.size(); ++index) {
+      for (const SnapshotState::ArmingChange& change : states[index].arming_page) {
+        auto& latest = arming_.try_emplace(change.rule_id, change).first->second;
+        latest = std::ranges::max(latest, change, {}, get_order);
+      }
+      arming_sequences_[index] = states[index].page_end;
+      has_more = has_more || states[index].page_end < states[index].last_arming_sequence;
+      timestamp = std::max(timestamp, states[index].timestamp);
+    }
+  }
+  return timestamp;
+}
+
+std::string Snapshot::try_choose_timestamp() {
+  header_.timestamp = fetch_arming();
+  // Once every site has seen the timestamp, no new transaction commits at or below it. Only then
+  // does a site's state show all DDL and arming that such a commit can depend on or include.
+  describe_sites(header_.timestamp);
+  const std::vector<SnapshotState> states = describe_sites(header_.timestamp);
+  check_membership(states);
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    const SnapshotState& state = states[index];
+    if (const std::uint64_t version = header_.catalog.version; state.catalog_version != version) {
+      if (state.catalog_version > version) {
+        fetch_catalog();
+      }
+      return fmt::format("site {} has catalog version {}, and site {} had {}", sites_[index],
+                         state.catalog_version, client_.get_home_site(), version);
+    }
+    if (state.is_arming_undecided || state.last_arming_sequence != arming_sequences_[index]) {
+      return fmt::format("site {} is arming or disarming a rule", sites_[index]);
+    }
+  }
+  return {};
+}
+
+}  // namespace firmdb::backup

@@ -1,0 +1,47 @@
+// Chooses what a backup saves: a timestamp, and the catalog and arming that all sites had then.
+// Methods block, and throw std::runtime_error.
+#pragma once
+
+#include <map>
+
+#include "backup/backup_file.h"
+#include "firmdb/blocking.h"
+#include "program/catalog.h"
+
+namespace firmdb::backup {
+
+class Snapshot {
+ public:
+  /// The timestamp is after every commit that `sites` have acknowledged. `client` must outlive the
+  /// snapshot.
+  Snapshot(Client& client, std::vector<SiteId> sites);
+
+  [[nodiscard]] const BackupHeader& get_header() const { return header_; }
+  [[nodiscard]] const std::vector<SiteId>& get_sites() const { return sites_; }
+  /// The catalog's tables, without its other definitions.
+  [[nodiscard]] const program::Catalog& get_tables() const { return *tables_; }
+  /// Call it at least every protocol::kScanRetention / 2, so that every site retains the snapshot.
+  void renew_if_due();
+
+ private:
+  /// Returns one state for each of `sites_`.
+  std::vector<SnapshotState> describe_sites(Timestamp timestamp);
+  void check_membership(const std::vector<SnapshotState>& states) const;
+  void fetch_catalog();
+  /// Reads the sites' arming changes, and returns a timestamp after them.
+  Timestamp fetch_arming();
+  /// Returns why the catalog or the arming may not be those at the timestamp, or an empty string.
+  std::string try_choose_timestamp();
+
+  Client& client_;
+  std::vector<SiteId> sites_;
+  BackupHeader header_;
+  std::shared_ptr<const program::Catalog> tables_;
+  /// By rule id, the latest change of any site.
+  std::map<std::uint32_t, SnapshotState::ArmingChange> arming_;
+  /// For each of `sites_`, the last change that `arming_` includes.
+  std::vector<std::uint64_t> arming_sequences_;
+  std::chrono::steady_clock::time_point renewal_time_;
+};
+
+}  // namespace firmdb::backup
