@@ -13,8 +13,8 @@
   can depend on the row. It now checks it for each row. A key in the `WHERE` clause of a `LEFT JOIN` named nothing; such a
   join is now planned as the inner join that it equals.
 - **Failed attempt:** Naming the key of `choice = 0 OR line = choice` made such optional filters fail for "all lines" (script
-  `sql_wildcard_alternative_requires_reading`). An `OR` that scans and has a condition without columns now names nothing, so it
-  still omits a missing line when `choice` is not 0. That needs a precondition for each key pattern.
+  `sql_wildcard_alternative_requires_reading`). In an `OR` that scans, a key is now NULL while a
+  condition without columns makes it irrelevant.
 - **Tests:** `sql.NamedReadingTest`; scripts `sql_join_omits_missing_reading`, `sql_named_reading_not_required`,
   `rules_missing_reading_omitted`.
 - **Cost:** These queries now fail with `stale_reading`. A missing key inside a range takes one more round of reads.

@@ -261,7 +261,8 @@ class JoinPlanner {
   /// Finds the IN lists and bounds among `conjuncts`, which refer to no other table.
   void add_key_predicates(const ExpressionList& conjuncts, JoinCandidate& candidate) {
     const std::vector<KeyAlternative> alternatives =
-        extract_key_predicates(*candidate.table, make_conjunction(scope_, conjuncts), KeyUse::kScan)
+        extract_key_predicates(scope_, *candidate.table, make_conjunction(scope_, conjuncts),
+                               KeyUse::kScan)
             .alternatives;
     for (const ColumnIndex column : candidate.table->primary_key) {
       const auto is_restricted = [&](bool is_equality) {
@@ -286,7 +287,7 @@ class JoinPlanner {
     const Expression* const condition = make_conjunction(
         scope_, localize_list((left_join ? *left_join : clause_.conditions).conjuncts, index));
     const KeyPredicates predicates =
-        extract_key_predicates(table, condition, KeyUse::kRequiredReadings);
+        extract_key_predicates(scope_, table, condition, KeyUse::kRequiredReadings);
     std::vector<TableSet> conjunct_tables;
     conjunct_tables.reserve(predicates.conjuncts.size());
     for (const Expression* conjunct : predicates.conjuncts) {

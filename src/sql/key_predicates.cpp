@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "sql/expression_builder.h"
+
 namespace firmdb::sql {
 namespace {
 
@@ -34,19 +36,38 @@ bool has_equality(const KeyAlternative& alternative) {
   return std::ranges::count(alternative, PredicateKind::kEqual, &KeyPredicate::kind) > 0;
 }
 
-/// Whether an operand of the ANDs and ORs of `condition` is the same for all rows.
-bool has_constant_operand(const Expression* condition) {
-  const bool is_logical =
-      condition->operation == Operation::kAnd || condition->operation == Operation::kOr;
-  return condition->columns == 0 ||
-         (is_logical && absl::c_any_of(condition->operands, has_constant_operand));
+/// Joins those of `conditions` that have no columns by `operation`. Returns nullptr if there is
+/// none.
+const Expression* join_constant_conditions(Scope& scope, Operation operation,
+                                           ExpressionList conditions) {
+  conditions.erase(std::ranges::remove_if(conditions, &Expression::columns).begin(),
+                   conditions.end());
+  return conditions.empty()
+             ? nullptr
+             : make_operation(scope, operation, Type::kBoolean, std::move(conditions));
+}
+
+/// Makes the values of `alternative` NULL if `wildcard` is true or `required` is not, as for
+/// `$1 = 0 OR id = $1`. Either condition may be null.
+void add_preconditions(Scope& scope, const Expression* wildcard, const Expression* required,
+                       KeyAlternative& alternative) {
+  for (KeyPredicate& predicate : alternative) {
+    const Expression*& value = predicate.bound.value;
+    const auto make_null = [&] { return make_constant(scope, value->type, {}, value->position); };
+    if (required != nullptr) {
+      value = make_operation(scope, Operation::kCase, value->type, {required, value, make_null()});
+    }
+    if (wildcard != nullptr) {
+      value = make_operation(scope, Operation::kCase, value->type, {wildcard, make_null(), value});
+    }
+  }
 }
 
 /// Invariant: only the last of a list of alternatives can be empty.
 class Extractor {
  public:
-  Extractor(const Table& table, KeyUse use, KeyPredicates& result)
-      : table_(table), use_(use), result_(result) {}
+  Extractor(Scope& scope, const Table& table, KeyUse use, KeyPredicates& result)
+      : scope_(scope), table_(table), use_(use), result_(result) {}
 
   void extract_conjuncts() {
     result_.is_implied.assign(result_.conjuncts.size(), true);
@@ -89,6 +110,8 @@ class Extractor {
 
   Alternatives normalize_disjunction(const Expression& disjunction) {
     Alternatives alternatives;
+    // The operand that each of `alternatives` is from.
+    ExpressionList sources;
     bool has_unrestricted_operand = false;
     for (const Expression* operand : disjunction.operands) {
       absl::c_move(normalize_condition(*operand), std::back_inserter(alternatives));
@@ -96,17 +119,28 @@ class Extractor {
         has_unrestricted_operand = true;
         alternatives.pop_back();
       }
+      sources.resize(alternatives.size(), operand);
     }
-    if (has_unrestricted_operand) {
-      // In an optional filter, such as $1 = 0 OR id = $1, the value may not be meant as a key.
-      const bool names_rows =
-          use_ == KeyUse::kRequiredReadings && !has_constant_operand(&disjunction);
-      std::erase_if(alternatives, [&](const KeyAlternative& alternative) {
-        return !names_rows || !has_equality(alternative);
-      });
-      alternatives.push_back(approximate_as_true().front());
+    if (!has_unrestricted_operand) {
+      return alternatives;
     }
-    return alternatives;
+    // The empty alternative selects all rows, so the others only name readings.
+    Alternatives named;
+    if (use_ == KeyUse::kRequiredReadings) {
+      const Expression* const wildcard =
+          join_constant_conditions(scope_, Operation::kOr, disjunction.operands);
+      for (std::size_t index = 0; index < alternatives.size(); ++index) {
+        if (has_equality(alternatives[index])) {
+          ExpressionList conjuncts;
+          collect_conjuncts(sources[index], conjuncts);
+          add_preconditions(scope_, wildcard,
+                            join_constant_conditions(scope_, Operation::kAnd, conjuncts),
+                            named.emplace_back(std::move(alternatives[index])));
+        }
+      }
+    }
+    named.push_back(approximate_as_true().front());
+    return named;
   }
 
   Alternatives normalize_condition(const Expression& condition) {
@@ -151,6 +185,7 @@ class Extractor {
     }
   }
 
+  Scope& scope_;
   const Table& table_;
   KeyUse use_;
   KeyPredicates& result_;
@@ -170,10 +205,11 @@ void collect_conjuncts(const Expression* condition, ExpressionList& conjuncts) {
   }
 }
 
-KeyPredicates extract_key_predicates(const Table& table, const Expression* condition, KeyUse use) {
+KeyPredicates extract_key_predicates(Scope& scope, const Table& table, const Expression* condition,
+                                     KeyUse use) {
   KeyPredicates result{.alternatives = Alternatives(1)};
   collect_conjuncts(condition, result.conjuncts);
-  Extractor(table, use, result).extract_conjuncts();
+  Extractor(scope, table, use, result).extract_conjuncts();
   return result;
 }
 

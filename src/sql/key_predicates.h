@@ -42,6 +42,7 @@ enum class KeyUse : std::uint8_t {
 };
 
 /// A null `condition` is true.
-KeyPredicates extract_key_predicates(const Table& table, const Expression* condition, KeyUse use);
+KeyPredicates extract_key_predicates(Scope& scope, const Table& table, const Expression* condition,
+                                     KeyUse use);
 
 }  // namespace firmdb::sql

@@ -180,7 +180,7 @@ void compile_rule(const program::Catalog& catalog, const Node& statement, progra
   rule.needs_every_sample = rule.uses_previous_sample || rule.pickup_delay > Duration() ||
                             code->reset_condition != nullptr;
   const KeyPredicates predicates =
-      extract_key_predicates(table, code->condition, KeyUse::kRuleIndex);
+      extract_key_predicates(scope, table, code->condition, KeyUse::kRuleIndex);
   code->keys = list_rule_keys(predicates);
   code->quiet_range = find_quiet_range(table, predicates, *code);
   rule.code = code;

@@ -114,7 +114,7 @@ void plan_scan(Scope& scope, const ExpressionList& conjuncts, program::Scan& sca
     return;
   }
   KeyPredicates predicates =
-      extract_key_predicates(table, make_conjunction(scope, conjuncts),
+      extract_key_predicates(scope, table, make_conjunction(scope, conjuncts),
                              scan.requires_readings() ? KeyUse::kRequiredReadings : KeyUse::kScan);
   scan.precondition = make_precondition(scope, predicates);
   for (KeyAlternative& alternative : predicates.alternatives) {

@@ -66,12 +66,21 @@ TEST_F(NamedReadingTest, OtherAlternativeDoesNotHideANamedReading) {
   }
 }
 
-TEST_F(NamedReadingTest, OptionalFilterNamesNoReading) {
+TEST_F(NamedReadingTest, OptionalFilterNamesAReadingOnlyIfItApplies) {
   for (const char* condition :
        {"$1 = 0 OR line = $1", "$1 = 0 OR line = 100 / $1", "($1 > 0 AND line = $1) OR mw > 500"}) {
     EXPECT_EQ(database.run_query(
                   fmt::format("SELECT sum(mw) FROM flow WHERE site = 0 AND ({})", condition), {0}),
               "600")
+        << condition;
+  }
+}
+
+TEST_F(NamedReadingTest, OptionalFilterRequiresItsReading) {
+  for (const char* condition : {"$1 = 0 OR line = $1", "($1 > 0 AND line = $1) OR mw > 500"}) {
+    EXPECT_EQ(database.run_query(
+                  fmt::format("SELECT sum(mw) FROM flow WHERE site = 0 AND ({})", condition), {20}),
+              kMissing)
         << condition;
   }
 }
