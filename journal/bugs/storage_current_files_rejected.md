@@ -11,4 +11,3 @@
   isolated site could protect nothing after a power loss.
 - **Tests:** `engine.SiteIdentityTest`; script `storage_current_files_rejected`.
 - **Cost:** After a restart of a whole site, it serves one round trip later, or 500 ms later if a neighbor is unreachable.
-  One new record.

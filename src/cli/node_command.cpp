@@ -79,6 +79,11 @@ void add_node_command(CLI::App& app) {
       .add_flag("!--no-send-thread", arguments->settings.use_send_thread,
                 "Send only from the shard's thread, also while it is busy")
       ->needs(node);
+  command
+      .add_flag("--clear-rollback", arguments->settings.should_clear_rollback,
+                "Serve again although the files say `rolled_back`: only for the site's current "
+                "files, with the site that reported it stopped")
+      ->needs(node);
   command.callback([arguments] { run_node_command(*arguments); });
 }
 

@@ -86,8 +86,12 @@ MonotonicTime ReplicatedShard::advance_takeover() {
 }
 
 std::vector<state::Record> ReplicatedShard::take_takeover_records() {
+  const bool should_clear_rollback = std::exchange(should_clear_rollback_, false);
   std::vector<state::Record> records;
   if (state_->history.rollback) {
+    if (should_clear_rollback) {
+      records.emplace_back(state::kResumeRunRecord);
+    }
     return records;
   }
   // A leader logs the incarnation in its first entry with a horizon, except in data format 2.

@@ -11,6 +11,10 @@ bool SiteHistory::contains(const HistoryPoint& point) const {
 }
 
 void SiteHistory::apply_record(const RunRecord& record) {
+  if (record.run == kResumeRunRecord.run) {
+    rollback.reset();
+    return;
+  }
   if (run_ends.size() >= kMaxRunCount) {
     evicted_entry_count = run_ends.front().entry_count;
     run_ends.erase(run_ends.begin());

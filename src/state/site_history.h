@@ -44,8 +44,8 @@ struct RollbackRecord {
   SiteId reporter = 0;
 };
 
-/// An operator has declared these files the current ones.
-struct RollbackClearedRecord {};
+/// No new run has the id 0. This resumes the current one, and so reverts a RollbackRecord.
+inline constexpr RunRecord kResumeRunRecord{0};
 
 struct SiteHistory {
   static constexpr std::size_t kMaxRunCount = 4096;

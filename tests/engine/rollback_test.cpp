@@ -1,5 +1,5 @@
 // Whole sites that start from older copies of their files, or that remain from an erased cluster.
-#include "tests/engine/engine_fixture.h"
+#include "tests/engine/site_copy_fixture.h"
 
 namespace firmdb::sim {
 namespace {
@@ -9,25 +9,9 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
 
-using SiteCopy = std::vector<std::pair<Node*, DiskImage>>;
-
-class RollbackTest : public EngineTest {
+class RollbackTest : public SiteCopyTest {
  public:
-  using EngineTest::EngineTest;
-
-  SiteCopy copy_site(SiteId site) {
-    SiteCopy copy;
-    for (Node* node : cluster.list_replicas(site)) {
-      copy.emplace_back(node, node->get_disk().get_image());
-    }
-    return copy;
-  }
-
-  void restore_site(const SiteCopy& copy) {
-    for (const auto& [node, image] : copy) {
-      faults.replace_disk(*node, image, 10ms);
-    }
-  }
+  using SiteCopyTest::SiteCopyTest;
 
   void restart_site(SiteId site, int restart_count) {
     for (int count = 0; count < restart_count; ++count) {

@@ -1,6 +1,6 @@
 // Replicas and sites that start on another cluster's disks, on older copies or with an old
 // topology.
-#include "tests/engine/engine_fixture.h"
+#include "tests/engine/site_copy_fixture.h"
 
 namespace firmdb::sim {
 namespace {
@@ -9,25 +9,9 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::Not;
 
-using SiteCopy = std::vector<std::pair<Node*, DiskImage>>;
-
-class SiteIdentityTest : public EngineTest {
+class SiteIdentityTest : public SiteCopyTest {
  public:
-  using EngineTest::EngineTest;
-
-  SiteCopy copy_site(SiteId site) {
-    SiteCopy copy;
-    for (Node* node : cluster.list_replicas(site)) {
-      copy.emplace_back(node, node->get_disk().get_image());
-    }
-    return copy;
-  }
-
-  void restore_site(const SiteCopy& copy) {
-    for (const auto& [node, image] : copy) {
-      faults.replace_disk(*node, image, 10ms);
-    }
-  }
+  using SiteCopyTest::SiteCopyTest;
 
   void restart_site(SiteId site) {
     faults.cut_power(cluster.list_replicas(site), 10ms);
@@ -54,7 +38,6 @@ class SiteIdentityTest : public EngineTest {
   }
 };
 
-/// The parameter is the replica count.
 template <ReplicaIndex ReplicaCount>
 class ForeignDiskTest : public SiteIdentityTest {
  public:
@@ -142,6 +125,26 @@ TEST_F(SiteIdentityTest, CurrentFilesStartAlthoughASiteKnewNoLostEntry) {
   EXPECT_EQ(get_load(3, 0), 80);
 }
 
+TEST_F(SiteIdentityTest, OperatorClearsTheRollbackThatAMisledSiteReported) {
+  const auto [old_copy, current_copy] = commit_without_site_2();
+  faults.cut_links(3, {0, 1}, Direction::kBoth, 2s);
+  restore_site(old_copy);
+  run_for(4s);
+  restore_site(current_copy);
+  run_for(3s);
+  expect_role(3, "rolled_back");
+
+  for (Node* node : cluster.list_replicas(3)) {
+    node->get_options().should_clear_rollback = true;
+  }
+  restart_site(3);
+  expect_role(3, "rolled_back");
+  faults.cut_power(cluster.list_replicas(2), 1h);
+  restart_site(3);
+  EXPECT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());
+  EXPECT_EQ(get_load(3, 0), 80);
+}
+
 TEST_F(SiteIdentityTest, LossOfAMajorityIsDetectedAfterTheLogHasRegainedItsLength) {
   const std::vector<Node*> replicas = cluster.list_replicas(3);
   Node* const survivor = replicas[replicas[0] == &get_leader(3) ? 1 : 0];
@@ -160,6 +163,44 @@ TEST_F(SiteIdentityTest, LossOfAMajorityIsDetectedAfterTheLogHasRegainedItsLengt
   }
   run_until(faults.get_repair_time() + 3s);
   expect_role(3, "rolled_back");
+}
+
+/// The peers of a resumed leader recover within its election timeout.
+class ResumedLeaderTest : public SiteIdentityTest {
+ public:
+  ResumedLeaderTest()
+      : SiteIdentityTest(
+            [](ClusterOptions& options) { options.replication.min_election_timeout = 200ms; }) {}
+};
+
+TEST_F(ResumedLeaderTest, LossOfAMajorityIsDetectedIfTheSurvivorIsAPausedLeader) {
+  Node& survivor = get_leader(3);
+  faults.pause_nodes({&survivor}, 2s);
+  faults.isolate_node(survivor, Direction::kBoth, true, 1900ms);
+  run_for(1s);
+  ASSERT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());
+  run_for(100ms);
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 6s);
+  for (Node* node : cluster.list_replicas(3)) {
+    if (node != &survivor) {
+      faults.replace_disk(*node, {}, 10ms);
+    }
+  }
+  run_for(3s);
+  clients[3] = &connect_client(3, "admin");
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_THAT(run_sql(3, "CALL shed(3, 2, -1)"), is_committed());
+  }
+  run_until(faults.get_repair_time() + 3s);
+  expect_role(3, "rolled_back");
+}
+
+TEST_F(SiteIdentityTest, FailoverAfterARestartDoesNotWaitForTheNeighborsAgain) {
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 1h);
+  restart_site(3);
+  faults.kill_nodes({&get_leader(3)}, 1h);
+  run_for(200ms);
+  EXPECT_NE(cluster.find_leader(3), nullptr);
 }
 
 /// In a ring of ten sites, site 4 has no contact with site 9.
