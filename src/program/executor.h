@@ -119,6 +119,8 @@ struct ExecutionContext {
   std::vector<TableValidity> newer_validities;
   /// Null unless the transaction has a hold-off.
   std::shared_ptr<const FiringOptions> firing_options;
+  /// By the clock of the site that stores the hold-off, the event cannot be later than this.
+  WallTime latest_event_time = WallTime::max();
   /// The values of current_site() and transaction_id(), if they are not those of `transaction`.
   std::optional<SiteId> requested_site;
   std::optional<TransactionId> repeated_id;

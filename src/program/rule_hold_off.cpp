@@ -62,7 +62,8 @@ bool check_hold_off(Execution& execution) {
   const WallTime started_at{Duration(stored[kStartedAt].integer)};
   const WallTime ends_at =
       WallTime(Duration(stored[kEndsAt].integer)) + measure_clock_step(rows->front(), started_at);
-  if (execution.context->transaction->event_time >= ends_at) {
+  if (std::min(execution.context->transaction->event_time, execution.context->latest_event_time) >=
+      ends_at) {
     return true;
   }
   if (stored[kOwner].get_text() != options.hold_off->owner) {

@@ -118,6 +118,10 @@ void Coordinator::refuse_transaction(Transaction& transaction, Error error) {
 
 void Coordinator::restart_transaction(Transaction& transaction, Error error_if_denied,
                                       bool is_charged) {
+  // Some transactions must run twice, such as all but one of the children under a hold-off. A site
+  // that sheds nothing can afford that.
+  is_charged = is_charged &&
+               (transaction.timeline.attempt_count > 1 || context_.node.policy.admission_level > 0);
   // An inherited interactive transaction is at its first statement, which its client replays.
   if (transaction.timeline.attempt_count >= kMaxAttemptCount ||
       (error_if_denied.reason != Reason::kLeaderChanged &&
@@ -219,8 +223,8 @@ void Coordinator::finish_transaction(Transaction& transaction, Status status, Er
     discard_transaction(transaction);
     return;
   }
-  if (status == Status::kRefused && transaction.lineage.is_shadow()) {
-    status = Status::kAborted;
+  if (try_repeat_early_failure(transaction, error.reason)) {
+    return;
   }
   Run& run = transaction.attempt.get_run();
   state::Verdict& verdict = run.verdict;

@@ -61,7 +61,9 @@ class Coordinator final : private DeciderListener {
   void finish_statement(Transaction& transaction);
   /// Call before and after handing an attempt to the Decider.
   void record_owner(const Transaction& transaction);
-  void start_early_children(Transaction& parent) { start_children(parent, ParentStep::kPrepared); }
+  void start_early_children(Transaction& parent);
+  /// Returns false if `child` has read a row that its parent replaces. It then runs again later.
+  bool check_parent_rows(Transaction& child);
   void discard_early_children(Run& run);
   /// `firings` are the guessed children of `check`, which cannot write and waits for its reads.
   void start_predicted_children(Transaction& check, std::vector<state::Firing> firings);
@@ -113,6 +115,11 @@ class Coordinator final : private DeciderListener {
   void start_parallel_child(Transaction& parent, Transaction& child, ParentStep step);
   void start_contingency(Transaction& primary);
   void refuse_late_child(Transaction& child);
+
+  // coordinator_early_children.cpp
+  /// Returns true if `child`, which has failed for `reason`, runs again after its parent.
+  bool try_repeat_early_failure(Transaction& child, Reason reason);
+  void run_after_parent(Transaction& child);
 
   // coordinator_prediction.cpp
   /// Keeps the predicted children that `check` has triggered, and discards the others.

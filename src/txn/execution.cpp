@@ -51,6 +51,14 @@ bool awaits_only_readings(const Transaction& check) {
   });
 }
 
+bool is_hold_off_site(const state::Lineage& lineage, SiteId site) {
+  if (lineage.options.empty()) {
+    return false;
+  }
+  const std::optional<program::HoldOff> hold_off = lineage.decode_options().hold_off;
+  return hold_off && hold_off->site == site;
+}
+
 }  // namespace
 
 bool Execution::resolve_program(Transaction& transaction) {
@@ -135,6 +143,7 @@ program::ExecutionContext Execution::make_execution_context(const Transaction& t
       .skipped_sites = transaction.skipped_sites};
   if (run != nullptr) {
     execution.newer_validities = run->newer_validities;
+    execution.latest_event_time = run->latest_event_time;
   }
   if (const program::RuleIdSet& rules = context_.state.arming.get_disarmed_rules();
       !rules.empty()) {
@@ -268,6 +277,9 @@ void Execution::run_interpreter(Transaction& transaction) {
   if (is_first_run && transaction.client) {
     protect_snapshot(context_.log, run, step && step->status == ExecutionStatus::kNeedsRows);
   }
+  if (!coordinator_.check_parent_rows(transaction)) {
+    return;
+  }
   if (!step) {
     queue_background_run(transaction);
     return;
@@ -371,6 +383,10 @@ void Execution::handle_read_reply(SiteId sender, site::ReadReply& reply) {
   attempt.timestamp = std::max(attempt.timestamp, reply.read_at);
   context_.log.observe_timestamp(reply.read_at);
   attempt.run->reads.add_reply(sender, reply);
+  if (is_hold_off_site(transaction->lineage, sender)) [[unlikely]] {
+    // A sample may be 2 x max_clock_error ahead of this site, and this site as far of the sender.
+    attempt.run->latest_event_time = reply.site_time + (4 * context_.node.options.max_clock_error);
+  }
   for (const program::TableValidity& validity : reply.newer_validities) {
     if (std::ranges::count(attempt.run->newer_validities, validity) == 0) {
       attempt.run->newer_validities.push_back(validity);

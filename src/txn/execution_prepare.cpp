@@ -93,6 +93,13 @@ void Execution::commit_effects(Transaction& transaction) {
   if (transaction.ticket.is_rule_root && !transaction.probe) {
     context_.load.add_fan_out_sample(effects.triggers.size());
   }
+  if (!effects.triggers.empty()) {
+    WrittenRows& rows = attempt.run->written_rows;
+    rows.clear();
+    for (const program::Write& write : effects.writes) {
+      rows.emplace_back(write.site, write.key);
+    }
+  }
   program::split_effects(effects, attempt.run->reads.empty() && !attempt.header.parent, writes_);
   if (!transaction.is_episode_member() || effects.triggers.empty()) {
     // Freed while they are in the cache, unless select_children() needs them.

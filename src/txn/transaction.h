@@ -69,6 +69,8 @@ struct PredictedChild {
   state::Firing firing;
 };
 
+using WrittenRows = std::vector<std::pair<SiteId, program::Key>>;
+
 /// What an attempt has only if it is interpreted, is validated or ends without the Decider.
 struct Run {
   /// Set for an interpreted attempt.
@@ -84,8 +86,9 @@ struct Run {
   std::uint8_t rerun_count = 0;
   /// Added to Transaction::freshness_margin for the time that such a run takes.
   Duration rerun_margin{};
-  /// See program::ExecutionContext.
+  /// See program::ExecutionContext for these two.
   std::vector<program::TableValidity> newer_validities;
+  WallTime latest_event_time = WallTime::max();
   RequestRound round;
   /// Covers the reads of the home site that bypassed its ReadService.
   site::Barrier barrier;
@@ -106,7 +109,9 @@ struct Run {
   std::vector<TransactionInfo> child_infos;
   /// Parallel children that started before this attempt was decided.
   std::vector<TransactionId> early_children;
-  /// An attempt with a slot discards them if it is not proposed by then.
+  /// Set if the attempt triggers children, until they start early.
+  WrittenRows written_rows;
+  /// An attempt with a slot discards `early_children` if it is not proposed by then.
   MonotonicTime overdue_at;
   /// While `early_children` are only predicted: what each was started as, by position.
   std::vector<PredictedChild> predicted_children;
@@ -187,6 +192,9 @@ struct Transaction {
   /// nullptr for a triggered transaction, and for an inherited one until its client resends it.
   std::unique_ptr<ClientRequest> client;
 
+  /// Sorted. Set for a child that started before the commit of a parent that writes.
+  std::shared_ptr<const WrittenRows> parent_rows;
+
   CatalogPointer catalog;
   /// nullptr for the commit step of an interactive transaction.
   const program::Program* program = nullptr;
@@ -229,6 +237,10 @@ struct Transaction {
   }
   [[nodiscard]] bool is_in_statement() const {
     return client && client->mode == protocol::ExecuteMode::kStatement;
+  }
+  /// Its attempt is interpreted on a snapshot that lacks its parent's writes.
+  [[nodiscard]] bool precedes_parent() const {
+    return parent_rows && attempt.header.parent && attempt.run;
   }
   /// Its episode counts a commit with participants as a write.
   [[nodiscard]] bool is_episode_member() const { return episode && episode->rule != 0; }

@@ -1,0 +1,68 @@
+// An early child's snapshot precedes its parent's writes. A result that depends on the difference
+// must not count, so such a child runs again after its parent: docs/commit-protocol.md.
+#include "txn/coordinator.h"
+
+namespace firmdb::txn {
+namespace {
+
+bool has_read_written_row(const ReadSet& reads, const WrittenRows& rows) {
+  return std::ranges::any_of(reads.get_entries(), [&](const auto& entry) {
+    const program::ReadRequest& request = entry->request;
+    const auto row = std::ranges::lower_bound(rows, std::pair(request.site, request.range.begin));
+    return row != rows.end() && row->first == request.site && request.range.contains(row->second);
+  });
+}
+
+}  // namespace
+
+void Coordinator::start_early_children(Transaction& parent) {
+  start_children(parent, ParentStep::kPrepared);
+  Run& run = *parent.attempt.run;
+  if (run.early_children.empty()) {
+    return;
+  }
+  std::ranges::sort(run.written_rows);
+  const auto rows = std::make_shared<const WrittenRows>(std::move(run.written_rows));
+  for (const TransactionId& id : run.early_children) {
+    transactions_.find(id)->parent_rows = rows;
+  }
+}
+
+bool Coordinator::check_parent_rows(Transaction& child) {
+  if (!child.precedes_parent() ||
+      !has_read_written_row(child.attempt.run->reads, *child.parent_rows)) {
+    return true;
+  }
+  run_after_parent(child);
+  return false;
+}
+
+// These failures are not validated, and a transaction that precedes the parent may have removed
+// their cause after the snapshot.
+bool Coordinator::try_repeat_early_failure(Transaction& child, Reason reason) {
+  if (!child.precedes_parent() || child.attempt.run->reads.empty() ||
+      (reason != Reason::kStaleReading && reason != Reason::kSiteUnreachable &&
+       reason != Reason::kLimitExceeded)) {
+    return false;
+  }
+  run_after_parent(child);
+  return true;
+}
+
+// The attempt has had no effect and cannot recur, so it takes nothing from the restart budget.
+void Coordinator::run_after_parent(Transaction& child) {
+  release_attempt(child);
+  if (child.parent_state == ParentState::kLogged) {
+    child.attempt = {};
+    --child.timeline.attempt_count;
+    admission_.enqueue_transaction(child);
+    return;
+  }
+  if (child.parent_state == ParentState::kUndecided) {
+    std::erase(transactions_.find(*child.info.parent)->attempt.run->early_children, child.info.id);
+  }
+  // on_firing_logged() starts it again.
+  discard_transaction(child);
+}
+
+}  // namespace firmdb::txn
