@@ -14,6 +14,7 @@ class Result:
     """The rows of a query, or one row with a procedure's INOUT and OUT parameters.
 
     The transaction's queries with is_reachable() have read nothing at `skipped_sites`.
+    After arm_rule() or disarm_rule(), those include the sites that have not confirmed the change.
     """
 
     columns: list[str]

@@ -44,8 +44,12 @@ void Session::commit_block(Frontend& frontend) {
   const std::unique_ptr<Block> block = std::move(block_);
   settings_ = block->settings_after_rollback;
   if (auto& transaction = block->transaction) {
-    if (const Decision& decision = transaction->commit(); decision.status != Status::kCommitted) {
+    const Decision& decision = transaction->commit();
+    if (decision.status != Status::kCommitted) {
       throw SqlError(transaction->get_id(), decision);
+    }
+    if (!decision.error.message.empty()) {
+      frontend.send_warning(decision.error.message);
     }
   } else if (block->catalog) {
     apply_definitions(block->definitions, frontend);

@@ -162,6 +162,7 @@ void Leader::handle_site_message(SiteId sender, site::Message& message) {
           [&](site::HandoffRelease& body) { handoffs_.handle_release(sender, body); },
           [&](site::ArmingRequest& body) { arming_.handle_request(sender, body); },
           [&](state::ArmingPage& body) { arming_.handle_page(sender, body); },
+          [&](site::ArmingReply& body) { confirmer_.handle_reply(sender, body); },
           [&](site::CatalogRequest& body) { catalog_service_.handle_request(sender, body); },
           [&](state::CatalogChunk& body) { catalog_service_.handle_chunk(sender, body); }),
       message);
@@ -302,7 +303,7 @@ MonotonicTime Leader::poll() {
   const MonotonicTime next_time =
       std::min({heartbeat_at, retry_at, ingest_at, recheck_at, rules_at, coordinator_at,
                 conflicts_.expire_locks(), voter_.poll(), witness_.poll(), collector_.poll(),
-                streams_.poll(), cursors_.poll()});
+                streams_.poll(), cursors_.poll(), confirmer_.poll()});
   if (context_.memory_limit.has_excess_versions()) {
     context_.log.release_snapshots();
   }

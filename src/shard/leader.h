@@ -9,7 +9,7 @@
 
 #include "rules/expected_firing_monitor.h"
 #include "sched/poll_budget.h"
-#include "shard/arming_service.h"
+#include "shard/arming_confirmer.h"
 #include "shard/catalog_service.h"
 #include "shard/cursor_service.h"
 #include "shard/event_service.h"
@@ -150,7 +150,9 @@ class Leader final : public state::StateObserver {
   participant::BlockCollector collector_{context_, context_.state};
 
   txn::FiringFactory firings_{context_};
-  TransactionService transactions_{context_, link_, programs_, coordinator_};
+  ArmingService arming_{context_};
+  ArmingConfirmer confirmer_{context_, link_, arming_};
+  TransactionService transactions_{context_, link_, programs_, coordinator_, confirmer_};
   txn::Coordinator coordinator_{context_, programs_.get_catalogs(), firings_, transactions_};
 
   rules::HandoffService handoffs_{context_, coordinator_};
@@ -162,7 +164,6 @@ class Leader final : public state::StateObserver {
 
   OutcomeService outcomes_{context_, link_, coordinator_};
   CatalogService catalog_service_;
-  ArmingService arming_{context_};
   PublishService publishes_{context_, link_, catalog_, ingest_};
   TableService tables_{context_, link_};
   StreamService streams_{context_, link_, programs_.get_catalogs()};

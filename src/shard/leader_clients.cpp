@@ -60,6 +60,7 @@ void Leader::adopt_compiled_catalog() {
   if (catalogs.has_reached(initial_catalog_version_) && catalogs.get_latest() != catalog_) {
     catalog_ = catalogs.get_latest();
     time_rules_.adopt_catalog(catalog_);
+    arming_.adopt_catalog(catalog_);
     coordinator_.on_catalog_compiled();
     // A subscription looks its role up by name, which does not show that the login is void.
     absl::erase_if(acting_subscribers_, [&](const auto& subscriber) {

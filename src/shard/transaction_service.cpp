@@ -115,7 +115,10 @@ bool TransactionService::repeat_answer(const Caller& caller, const TransactionId
     return deadline <= context_.log.get_horizon();
   }
   if (std::optional<Outcome> outcome = outcomes.find_outcome(id)) {
-    link_.send_reply(caller.peer, protocol::Answer{id, std::move(outcome->decision)});
+    protocol::Answer answer{id, std::move(outcome->decision)};
+    if (!confirmer_.try_hold_answer(caller.peer, answer)) {
+      link_.send_reply(caller.peer, answer);
+    }
   }
   return true;
 }
@@ -281,7 +284,11 @@ void TransactionService::on_decision(const txn::Transaction& transaction, Decisi
                      nullptr);
     return;
   }
-  const ByteView answer = link_.encode_reply(protocol::Answer{info.id, std::move(decision)});
+  protocol::Answer reply{info.id, std::move(decision)};
+  if (is_logged && confirmer_.try_hold_answer(client.peer, reply)) {
+    return;
+  }
+  const ByteView answer = link_.encode_reply(reply);
   if (must_remember) {
     remember_answer(transaction, answer);
   }

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "shard/arming_confirmer.h"
 #include "shard/client_link.h"
 #include "shard/program_cache.h"
 #include "txn/coordinator.h"
@@ -14,8 +15,12 @@ class TransactionService final : public txn::ClientListener {
  public:
   /// `coordinator` is not used during construction.
   TransactionService(site::LeaderContext& context, ClientLink& link, ProgramCache& programs,
-                     txn::Coordinator& coordinator)
-      : context_(context), link_(link), programs_(programs), coordinator_(coordinator) {}
+                     txn::Coordinator& coordinator, ArmingConfirmer& confirmer)
+      : context_(context),
+        link_(link),
+        programs_(programs),
+        coordinator_(coordinator),
+        confirmer_(confirmer) {}
 
   Handling handle_execute(const Caller& caller, protocol::Execute& request);
 
@@ -55,6 +60,7 @@ class TransactionService final : public txn::ClientListener {
   ClientLink& link_;
   ProgramCache& programs_;
   txn::Coordinator& coordinator_;
+  ArmingConfirmer& confirmer_;
   /// The answers that this term gave without a log record.
   state::ExpiringMap<TransactionId, UnloggedAnswer> unlogged_answers_;
   /// The ids and sizes of the large ones, oldest first.

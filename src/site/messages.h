@@ -293,10 +293,18 @@ struct ArmingRequest {
   std::uint64_t after_sequence = 0;
 };
 
-using Message = std::variant<Heartbeat, Read, ReadReply, AwaitReading, Prepare, YesVote, Rejection,
-                             Validate, Validated, Resolve, Resolved, Inquire, Unlock, BallotMessage,
-                             Recover, Handoff, HandoffLogged, CatalogRequest, state::CatalogChunk,
-                             Relayed, ArmingRequest, state::ArmingPage, HandoffRelease>;
+/// Answers a state::ArmingPage that names a transaction, once its changes are applied.
+struct ArmingReply {
+  TransactionId transaction;
+  /// False if a rule has a later change with the other state, or its change was rejected.
+  bool has_same_state = false;
+};
+
+using Message =
+    std::variant<Heartbeat, Read, ReadReply, AwaitReading, Prepare, YesVote, Rejection, Validate,
+                 Validated, Resolve, Resolved, Inquire, Unlock, BallotMessage, Recover, Handoff,
+                 HandoffLogged, CatalogRequest, state::CatalogChunk, Relayed, ArmingRequest,
+                 state::ArmingPage, HandoffRelease, ArmingReply>;
 
 struct Envelope {
   Channel channel = Channel::kSite;

@@ -75,9 +75,15 @@ program::Call compile_call(Scope& scope, const Node& call) {
 
 std::optional<program::ArmingCall> try_compile_arming_call(Scope& scope, const Node& call) {
   const std::string_view name = call["funcname"].get_name();
-  if ((name != "arm_rule" && name != "disarm_rule") ||
-      (scope.catalog.find_procedure(name) != nullptr &&
-       call["funcname"].get_items().front().get_text() != "pg_catalog")) {
+  if (name != "arm_rule" && name != "disarm_rule") {
+    return std::nullopt;
+  }
+  if (const std::string_view schema = call["funcname"].get_items().front().get_text();
+      scope.catalog.find_procedure(name) != nullptr && schema != "pg_catalog") {
+    if (schema != "public" && scope.is_client_text) {
+      call.throw_error(
+          "{0} is ambiguous: call pg_catalog.{0} for the built-in procedure, or public.{0}", name);
+    }
     return std::nullopt;
   }
   call.check_fields({"funcname", "args", "funcformat"});

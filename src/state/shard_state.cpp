@@ -19,12 +19,11 @@ constexpr std::string_view kUnknownOutcomeMessage =
 
 /// No outcome in shadow mode is a commit, so that no client acts on one.
 void mark_shadow_verdict(Verdict& verdict, const Completion& completion) {
-  if (verdict.status != Status::kCommitted) {
+  if (std::exchange(verdict.status, Status::kAborted) != Status::kCommitted) {
     std::string& message = verdict.error.message;
     message.insert(0, message.empty() ? "in shadow mode" : "in shadow mode: ");
     return;
   }
-  verdict.status = Status::kAborted;
   verdict.error = {Reason::kShadow, completion.shadow_writes};
 }
 
@@ -436,6 +435,7 @@ class RecordApplier {
     for (program::ArmingChange& change : completion.arming_changes) {
       state_.arming.stamp_change(change, verdict.decided_at, state_.site);
       merge_arming_change(change);
+      state_.arming.record_transaction(id, change.rule);
     }
     const Bytes& description = firing != nullptr ? firing->description : completion.description;
     const ByteView outcome =

@@ -62,9 +62,9 @@ TEST_P(ArmingWithLossTest, DispatcherDisarmsAndArmsEverySite) {
     const Submission call = submit_sql(dispatcher, is_armed ? kArm : kDisarm, {50ms});
     const Decision decision = wait_for_answer(call);
     EXPECT_THAT(decision, is_committed());
-    EXPECT_LT(call.get_latency(), 5ms);
-    EXPECT_EQ(does_fire(home), is_armed);
-    run_until(call.answer->completed_at + (kRoundTrip / 2) + 2ms);
+    EXPECT_LT(decision.decided_at - call.submitted_at, 5ms);
+    EXPECT_LT(call.answer->completed_at, call.deadline + 1ms);
+    EXPECT_THAT(decision.result.skipped_sites, ElementsAre(lost_site));
     EXPECT_EQ(list_firing_sites(other_sites), is_armed ? other_sites : std::vector<SiteId>());
 
     run_until(faults.get_repair_time() + 1s);

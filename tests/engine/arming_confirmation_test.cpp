@@ -1,0 +1,179 @@
+// What the answer to a disarming says about other sites, and disarmings by a revoked role.
+#include "tests/engine/engine_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr const char* kDisarm = "CALL disarm_rule('overload')";
+
+void use_frequent_checkpoints(ClusterOptions& options) {
+  options.replication.checkpoint_log_bytes = 4096;
+  options.replication.checkpoint_size_multiple = 0;
+}
+
+class ArmingConfirmationTest : public EngineTest {
+ public:
+  ArmingConfirmationTest() : EngineTest(use_frequent_checkpoints) {
+    define(R"(CREATE RULE overload AS ON UPDATE TO flow WHERE NEW.mw >= 1000
+              DO ALSO SELECT trigger_transaction(shed(NEW.site, 0, 1));
+              CREATE PROCEDURE switch_off() LANGUAGE plpgsql AS $$
+              BEGIN FOR i IN 1..1 LOOP CALL disarm_rule('overload'); END LOOP; END $$;
+              CREATE PROCEDURE begin_maintenance() LANGUAGE plpgsql AS $$
+              BEGIN IF true THEN CALL switch_off(); END IF; END $$;
+              CREATE ROLE dispatcher; GRANT ARM ON flow TO dispatcher;
+              GRANT EXECUTE ON PROCEDURE shed TO dispatcher;
+              CREATE ROLE crew; GRANT EXECUTE ON PROCEDURE begin_maintenance TO crew;)");
+    run_for(100ms);
+  }
+
+  /// Publishes an overload of a new line at every site.
+  std::vector<SiteId> list_firing_sites() {
+    std::vector<SiteId> sites;
+    for (SiteId site = 0; site < 4; ++site) {
+      const std::uint64_t previous_count = get_counter("rule_firings");
+      EXPECT_EQ(publish_flow(site, next_line_++, 2000).accepted_count, 1);
+      if (get_counter("rule_firings") > previous_count) {
+        sites.push_back(site);
+      }
+    }
+    return sites;
+  }
+
+  void expect_commit(ClientProcess& client, const std::string& statement) {
+    EXPECT_THAT(wait_for_answer(submit_sql(client, statement)), is_committed());
+    run_for(20ms);
+  }
+
+  /// Cuts off site 2, and returns a client of `role` there.
+  ClientProcess& isolate_client(const std::string& role) {
+    ClientProcess& client = connect_client(2, role);
+    faults.isolate_sites({2}, Direction::kBoth, 30s);
+    run_for(200ms);
+    return client;
+  }
+
+  void revoke(const std::string& script = "REVOKE ARM ON flow FROM dispatcher") {
+    define(script);
+    run_for(100ms);
+  }
+
+  std::vector<SiteId> list_firing_sites_after_repair() {
+    run_until(faults.get_repair_time() + 1s);
+    return list_firing_sites();
+  }
+
+ private:
+  int next_line_ = 100;
+};
+
+TEST_F(ArmingConfirmationTest, NoSiteFiresAfterTheAnswer) {
+  const Submission call = submit_sql(1, kDisarm);
+  const Decision decision = wait_for_answer(call);
+  EXPECT_THAT(decision, is_committed());
+  EXPECT_THAT(decision.result.skipped_sites, IsEmpty());
+  EXPECT_LT(call.get_latency(), 2 * kRoundTrip);
+  EXPECT_THAT(list_firing_sites(), IsEmpty());
+}
+
+TEST_F(ArmingConfirmationTest, AnswerNamesASiteThatIsCutOffWithoutWaitingForTheDeadline) {
+  faults.isolate_sites({3}, Direction::kBoth, 10s);
+  const Submission call = submit_sql(1, kDisarm, {5s});
+  const Decision decision = wait_for_answer(call);
+  EXPECT_THAT(decision, is_committed());
+  EXPECT_THAT(decision.result.skipped_sites, ElementsAre(3));
+  EXPECT_THAT(decision.error.message, HasSubstr("have not confirmed"));
+  EXPECT_LT(call.get_latency(), 500ms);
+  EXPECT_THAT(list_firing_sites(), ElementsAre(3));
+}
+
+TEST_F(ArmingConfirmationTest, AnswerDoesNotWaitBeyondTheDeadline) {
+  faults.pause_nodes(cluster.list_nodes_at(3), 1s);
+  const Submission call = submit_sql(1, kDisarm, {40ms});
+  const Decision decision = wait_for_answer(call);
+  EXPECT_THAT(decision, is_committed());
+  EXPECT_THAT(decision.result.skipped_sites, ElementsAre(3));
+  EXPECT_LT(call.get_latency(), 42ms);
+}
+
+TEST_F(ArmingConfirmationTest, AnswerAfterAFailoverStillNamesTheSite) {
+  faults.isolate_sites({3}, Direction::kBoth, 10s);
+  bool is_armed = true;
+  for (const Duration delay : {100us, 400us, 800us, 3000us}) {
+    const Submission call = submit_sql(1, is_armed ? kDisarm : "CALL arm_rule('overload')", {1s});
+    run_for(delay);
+    faults.cut_power({&get_leader(1)}, 50ms);
+    EXPECT_THAT(wait_for_answer(call).result.skipped_sites, ElementsAre(3));
+    is_armed = !is_armed;
+    EXPECT_EQ(list_firing_sites().size(), is_armed ? 4 : 1);
+    run_for(1s);
+  }
+}
+
+TEST_F(ArmingConfirmationTest, CallOfAProcedureThatHidesTheBuiltInOneMustNameItsSchema) {
+  define("CREATE PROCEDURE disarm_rule(name text) LANGUAGE plpgsql AS $$ BEGIN END $$;");
+  EXPECT_THAT(run_sql(0, kDisarm).error.message, HasSubstr("is ambiguous"));
+  query_rows(0, "CALL public.disarm_rule('overload')");
+  EXPECT_THAT(list_firing_sites(), ElementsAre(0, 1, 2, 3));
+  query_rows(0, "CALL pg_catalog.disarm_rule('overload')");
+  EXPECT_THAT(list_firing_sites(), IsEmpty());
+}
+
+TEST_F(ArmingConfirmationTest, DisarmingAfterARevokeIsUndoneAtEverySite) {
+  ClientProcess& dispatcher = isolate_client("dispatcher");
+  revoke();
+  expect_commit(dispatcher, kDisarm);
+  define("CREATE ROLE unrelated");
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(query_rows(0,
+                       "SELECT count(*) FROM firmdb_rule_changes "
+                       "WHERE site <> 2 AND role_name = 'dispatcher'"),
+            std::vector<Row>{{0}});
+}
+
+TEST_F(ArmingConfirmationTest, DisarmingThroughAProcedureFollowsItsPrivilege) {
+  ClientProcess& crew = isolate_client("crew");
+  expect_commit(crew, "CALL begin_maintenance()");
+  EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
+  query_rows(0, "CALL arm_rule('overload')");
+
+  faults.isolate_sites({2}, Direction::kBoth, 30s);
+  run_for(200ms);
+  revoke("DROP ROLE crew");
+  expect_commit(crew, "CALL begin_maintenance()");
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(ArmingConfirmationTest, DisarmingBeforeARevokeSpreads) {
+  expect_commit(isolate_client("dispatcher"), kDisarm);
+  revoke();
+  EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
+}
+
+TEST_F(ArmingConfirmationTest, DisarmingByARoleThatASiteDoesNotKnowYetSpreads) {
+  faults.isolate_sites({3}, Direction::kBoth, 30s);
+  define("CREATE ROLE newcomer; GRANT ARM ON flow TO newcomer");
+  expect_commit(connect_client(1, "newcomer"), kDisarm);
+  EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
+}
+
+TEST_F(ArmingConfirmationTest, DisarmingBeforeARevokeOutlastsLaterCallsAndARestart) {
+  ClientProcess& dispatcher = isolate_client("dispatcher");
+  expect_commit(dispatcher, kDisarm);
+  revoke();
+  for (int repeat = 0; repeat < 40; ++repeat) {
+    expect_commit(dispatcher, kDisarm);
+  }
+  expect_commit(dispatcher, "CALL arm_rule('overload')");
+  for (int index = 0; index < 100; ++index) {
+    query_rows(2, "CALL shed(2, 1, 1)");
+  }
+  faults.cut_power(cluster.list_nodes_at(2), 100ms);
+  EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace firmdb::sim
