@@ -16,6 +16,9 @@ namespace {
 using program::RepeatPolicy;
 using program::Rule;
 
+/// A condition is not assumed to have held for longer than this after its reading has expired.
+constexpr Duration kMaxEpisodeSilence = std::chrono::seconds(60);
+
 /// A recheck runs the procedure that has written, which may be the contingency.
 void select_rechecked_action(const state::Episode& episode, program::Trigger& trigger) {
   if (!state::has_position(episode.committed_positions, state::kRootPosition)) {
@@ -95,7 +98,7 @@ bool EpisodeTracker::handle_event(const RowEvent& event, bool may_have_episodes)
       rows, event.table, *rows.find_row(event.key), event.row, context_.node.get_steady_time());
   FIRMDB_ASSERT(history.has_value());
   return apply_rules({event.catalog, event.table, event.kind, event.key, history->row, event.time,
-                      event.version, history->is_interrupted},
+                      event.version, history->is_interrupted, event.last_data_time},
                      may_have_episodes);
 }
 
@@ -146,6 +149,25 @@ bool EpisodeTracker::apply_rules(const RowEvent& event, bool may_have_episodes) 
   return has_unmatched_episodes || !matching_rules_.empty() || !failed_rules.empty();
 }
 
+bool EpisodeTracker::is_outdated(const state::Episode& episode, const RowEvent& event) const {
+  if (!event.last_data_time) {
+    return false;
+  }
+  // An expiry opens an episode after the last data. The rule may have had the other event before.
+  const bool is_from_expiry = episode.started_at > *event.last_data_time;
+  if (is_from_expiry != (event.kind == program::RuleEvent::kExpiry)) {
+    return true;
+  }
+  // Neither a clock step nor a downtime of the site is a silence of the sensor.
+  const WallTime silent_since = std::max(*event.last_data_time + event.table.valid_for,
+                                         context_.node.steps.get_stable_since());
+  if (is_from_expiry || event.time - silent_since <= kMaxEpisodeSilence) {
+    return false;
+  }
+  const Rule* rule = event.catalog.rules->find_rule(episode.rule);
+  return rule != nullptr && rule->depends_on_sample && rule->repeat != RepeatPolicy::kInterval;
+}
+
 bool EpisodeTracker::end_unmatched_episodes(const RowEvent& event) {
   const state::RowEpisodes* row = view_.find_episodes(event.key);
   if (row == nullptr) {
@@ -154,6 +176,10 @@ bool EpisodeTracker::end_unmatched_episodes(const RowEvent& event) {
   bool is_any_open = false;
   absl::InlinedVector<program::RuleId, 4> ended_rules;
   for (const state::Episode& episode : row->episodes) {
+    if (is_outdated(episode, event)) {
+      ended_rules.push_back(episode.rule);
+      continue;
+    }
     if (std::ranges::count(matching_rules_, episode.rule, &Rule::id) > 0) {
       continue;
     }
@@ -183,8 +209,9 @@ bool EpisodeTracker::advance_pickup(const Rule& rule, const state::Episode* epis
 
 void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
                                 const RowEvent& event) {
-  if (episode != nullptr && !episode->is_pending() && episode->kind != get_episode_kind(rule)) {
-    // The rule was replaced, and what it recorded in shadow mode is not an action.
+  if (episode != nullptr && (is_outdated(*episode, event) ||
+                             (!episode->is_pending() && episode->kind != get_episode_kind(rule)))) {
+    // The rule was replaced. What it did in shadow mode or for another event does not count.
     end_episode(event.key, rule.id);
     episode = nullptr;
   }

@@ -24,6 +24,9 @@ struct RowEvent {
   Timestamp version{};
   /// SampleHistory::is_interrupted, if `row` is a SampleHistory::row.
   bool is_interrupted = false;
+  /// For a new sample or an expiry: the steady time of the sensor's last earlier sample with data.
+  /// After a NaN, it may be too late for a sample and too early for an expiry.
+  std::optional<WallTime> last_data_time;
 };
 
 class EpisodeTracker {
@@ -51,6 +54,8 @@ class EpisodeTracker {
   /// Records an aborted firing for each of `rules` that did not fail at the row's previous event.
   void report_condition_errors(const RowEvent& event, std::span<const program::Rule* const> rules);
   bool apply_rules(const RowEvent& event, bool may_have_episodes);
+  /// Whether `episode` was opened for an earlier condition than the one that `event` shows.
+  [[nodiscard]] bool is_outdated(const state::Episode& episode, const RowEvent& event) const;
   /// Returns whether any of the episodes whose rule does not match stays open.
   bool end_unmatched_episodes(const RowEvent& event);
   void end_episode(ByteView key, program::RuleId rule);

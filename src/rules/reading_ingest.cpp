@@ -212,6 +212,22 @@ void ReadingIngest::store_backlog(const program::Catalog& catalog) {
   stored_bytes_in_poll_ = 0;
 }
 
+std::optional<WallTime> ReadingIngest::find_last_data_time(const program::Table& table,
+                                                           const state::RowEntry& entry) const {
+  const ByteView stored = entry.get_latest_row();
+  if (stored.empty()) {
+    return std::nullopt;
+  }
+  if (!program::is_missing_sample(table, stored)) [[likely]] {
+    return table.to_sample_time(entry.expires_at);
+  }
+  const std::optional<Row> row = program::decode_last_data(table, stored);
+  if (!row) {
+    return std::nullopt;
+  }
+  return context_.node.steps.to_steady_time(std::get<WallTime>((*row)[table.time_column]));
+}
+
 void ReadingIngest::store_reading(const program::Catalog& catalog, const program::Table& table,
                                   const program::Reading& reading, state::RowEntry& entry,
                                   bool may_match) {
@@ -231,15 +247,18 @@ void ReadingIngest::store_reading(const program::Catalog& catalog, const program
     time_rules_.expire_reading(table, key, reading.sampled_at);
     return;
   }
+  const bool may_have_episodes = entry.episode_free_term != context_.term;
+  const std::optional<WallTime> last_data_time =
+      may_have_episodes ? find_last_data_time(table, entry) : std::nullopt;
   store_row(reading.row);
-  if (const bool may_have_episodes = entry.episode_free_term != context_.term;
-      may_match || may_have_episodes) {
+  if (may_match || may_have_episodes) {
     ByteReader reader(reading.row);
     decode_from(reader, event_row_);
     program::pad_row(table, event_row_);
-    const bool has_episodes = episodes_.handle_event({catalog, table, program::RuleEvent::kReading,
-                                                      key, event_row_, reading.sampled_at, version},
-                                                     may_have_episodes);
+    const bool has_episodes =
+        episodes_.handle_event({catalog, table, program::RuleEvent::kReading, key, event_row_,
+                                reading.sampled_at, version, false, last_data_time},
+                               may_have_episodes);
     entry.episode_free_term = has_episodes ? state::Term{} : context_.term;
   }
   time_rules_.watch_reading(table, key, expires_at);

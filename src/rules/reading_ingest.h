@@ -52,6 +52,8 @@ class ReadingIngest {
                   protocol::PublishReply& reply);
   void match_rules(const program::Catalog& catalog, const program::Table& table,
                    program::Reading& reading, state::RowEntry& entry);
+  [[nodiscard]] std::optional<WallTime> find_last_data_time(const program::Table& table,
+                                                            const state::RowEntry& entry) const;
   /// `may_match` is false if `reading` is known to match no rule of `catalog`.
   void store_reading(const program::Catalog& catalog, const program::Table& table,
                      const program::Reading& reading, state::RowEntry& entry, bool may_match);

@@ -102,8 +102,12 @@ void TimeRules::raise_expiry_event(WatchedReading watched, WallTime event_time) 
     return;
   }
   const std::optional<Row> row = program::decode_last_data(table, entry->get_latest_row());
+  // Site time is never later than steady time.
+  const WallTime last_data_time = row && program::is_missing_sample(table, entry->get_latest_row())
+                                      ? std::get<WallTime>((*row)[table.time_column])
+                                      : table.to_sample_time(watched.expires_at);
   if (row && episodes_.handle_event({*catalog_, table, RuleEvent::kExpiry, watched.key, *row,
-                                     event_time, entry->timestamp})) {
+                                     event_time, entry->timestamp, false, last_data_time})) {
     context_.state.rows.find_or_insert_row(watched.key).episode_free_term = {};
   }
   expiries_.add_timer(now.monotonic + expiry_intervals_[table.id].repeat_interval,
