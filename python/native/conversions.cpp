@@ -20,6 +20,8 @@ struct Constants {
   py::handle outcome;
   py::handle change;
   py::handle number;
+  py::handle complex_number;
+  py::handle real_number;
 };
 
 py::object take_reference(PyObject* object) {
@@ -35,6 +37,9 @@ const Constants& get_constants() {
     const auto get_class = [](const char* name) {
       return py::object(py::module_::import("firmdb.records").attr(name)).release();
     };
+    const auto get_number_class = [](const char* name) {
+      return py::object(py::module_::import("numbers").attr(name)).release();
+    };
     py::object epoch = take_reference(PyDateTimeAPI->DateTime_FromDateAndTime(
         1970, 1, 1, 0, 0, 0, 0, PyDateTime_TimeZone_UTC, PyDateTimeAPI->DateTimeType));
     return Constants{epoch.release(),
@@ -43,7 +48,9 @@ const Constants& get_constants() {
                      get_class("Reading"),
                      get_class("Outcome"),
                      get_class("Change"),
-                     py::object(py::module_::import("numbers").attr("Number")).release()};
+                     get_number_class("Number"),
+                     get_number_class("Complex"),
+                     get_number_class("Real")};
   }();
   return constants;
 }
@@ -101,6 +108,14 @@ Value read_other_number(py::handle object) {
   return std::abs(number) >= 0x1p53 ? Value(read_integer(integer)) : number;
 }
 
+/// These have `__float__`, which drops their imaginary part or their unit.
+bool is_complex_or_numpy_time(py::handle object) {
+  const std::string_view name = Py_TYPE(object.ptr())->tp_name;
+  return name == "numpy.timedelta64" || name == "numpy.datetime64" ||
+         (py::isinstance(object, get_constants().complex_number) &&
+          !py::isinstance(object, get_constants().real_number));
+}
+
 Value to_value(py::handle object) {
   PyObject* const pointer = object.ptr();
   if (object.is_none()) {
@@ -125,7 +140,7 @@ Value to_value(py::handle object) {
   if (PyFloat_Check(pointer)) {
     return PyFloat_AsDouble(pointer);
   }
-  if (PyNumber_Check(pointer) != 0) {
+  if (PyNumber_Check(pointer) != 0 && !is_complex_or_numpy_time(object)) {
     return read_other_number(object);
   }
   throw py::type_error(fmt::format("FirmDB has no type for {}", Py_TYPE(pointer)->tp_name));

@@ -1,6 +1,7 @@
 // The extension module firmdb._native. python/firmdb/_native.pyi declares its interface.
 #include <fmt/format.h>
 #include <pybind11/stl.h>
+#include <unistd.h>
 
 #include "firmdb/blocking.h"
 #include "firmdb/stream_reader.h"
@@ -16,6 +17,27 @@ using session::get_or_throw;
 using session::SqlError;
 using ClientPointer = std::shared_ptr<Client>;
 
+/// A forked process lacks the threads that a client's calls and destructor wait for, so it neither
+/// uses nor destroys what it has inherited.
+struct ProcessDeleter {
+  pid_t owner = getpid();
+
+  template <typename T>
+  void operator()(T* object) const {
+    if (getpid() == owner) {
+      std::default_delete<T>()(object);
+    }
+  }
+};
+
+Client& use_client(const ClientPointer& client) {
+  if (std::get_deleter<ProcessDeleter>(client)->owner != getpid()) {
+    throw SqlError(Error{Reason::kInvalidRequest,
+                         "the client belongs to another process: connect again after fork()"});
+  }
+  return *client;
+}
+
 template <typename... Arguments>
 auto invoke_without_gil(Arguments&&... arguments) {
   const py::gil_scoped_release release;
@@ -28,19 +50,20 @@ class Synchronized {
  public:
   template <typename Argument>
   Synchronized(ClientPointer client, const Argument& argument)
-      : client_(std::move(client)), object_(*client_, argument) {}
+      : client_(std::move(client)), object_(new T(use_client(client_), argument)) {}
 
   template <typename Method, typename... Arguments>
   auto invoke_method(Method method, Arguments&&... arguments) {
+    use_client(client_);
     const py::gil_scoped_release release;
     const std::lock_guard lock(mutex_);
-    return (object_.*method)(std::forward<Arguments>(arguments)...);
+    return (*object_.*method)(std::forward<Arguments>(arguments)...);
   }
 
  private:
   ClientPointer client_;
   std::mutex mutex_;
-  T object_;
+  std::unique_ptr<T, ProcessDeleter> object_;
 };
 
 py::object get_error_attribute(const char* name) {
@@ -98,12 +121,13 @@ ClientPointer connect_client(const std::string& cluster_file, std::int64_t site,
                               .home_site = to_site_id(site),
                               .connect_timeout = to_duration(timeout),
                               .request_timeout = to_duration(timeout)};
-  return get_or_throw(invoke_without_gil(Client::connect, options));
+  return {get_or_throw(invoke_without_gil(Client::connect, options)).release(), ProcessDeleter()};
 }
 
-py::object publish_readings(Client& client, std::string table, py::handle rows) {
-  const PublishResult result = invoke_without_gil(
-      &BlockingClient::publish_readings, BlockingClient(client), std::move(table), to_rows(rows));
+py::object publish_readings(const ClientPointer& client, std::string table, py::handle rows) {
+  const PublishResult result =
+      invoke_without_gil(&BlockingClient::publish_readings, BlockingClient(use_client(client)),
+                         std::move(table), to_rows(rows));
   if (result.error) {
     raise_exception(get_error_attribute("PublishError")(
         decode_message(result.error->message), to_string(result.error->reason), to_python(result)));
@@ -112,25 +136,25 @@ py::object publish_readings(Client& client, std::string table, py::handle rows) 
 }
 
 template <auto kMethod>
-py::object run_transaction(Client& client, std::string text, py::handle arguments,
+py::object run_transaction(const ClientPointer& client, std::string text, py::handle arguments,
                            const TransactionOptions& options) {
-  return get_committed_result(invoke_without_gil(kMethod, BlockingClient(client), std::move(text),
-                                                 to_row(arguments), options));
+  return get_committed_result(invoke_without_gil(kMethod, BlockingClient(use_client(client)),
+                                                 std::move(text), to_row(arguments), options));
 }
 
-std::vector<std::string> apply_definitions(Client& client, std::string script) {
-  return get_or_throw(invoke_without_gil(&BlockingClient::apply_definitions, BlockingClient(client),
-                                         std::move(script)))
+std::vector<std::string> apply_definitions(const ClientPointer& client, std::string script) {
+  return get_or_throw(invoke_without_gil(&BlockingClient::apply_definitions,
+                                         BlockingClient(use_client(client)), std::move(script)))
       .warnings;
 }
 
-py::object get_outcome(Client& client, const std::string& text) {
+py::object get_outcome(const ClientPointer& client, const std::string& text) {
   const std::optional<TransactionId> id = parse_transaction_id(text);
   if (!id) {
     throw py::value_error("\"" + text + "\" is not a transaction id");
   }
-  return to_python(
-      get_or_throw(invoke_without_gil(&BlockingClient::get_outcome, BlockingClient(client), *id)));
+  return to_python(get_or_throw(
+      invoke_without_gil(&BlockingClient::get_outcome, BlockingClient(use_client(client)), *id)));
 }
 
 void check_success(const std::optional<Error>& error) {
@@ -139,15 +163,15 @@ void check_success(const std::optional<Error>& error) {
   }
 }
 
-void acknowledge_cursor(Client& client, std::int64_t site, std::string cursor,
+void acknowledge_cursor(const ClientPointer& client, std::int64_t site, std::string cursor,
                         std::int64_t sequence) {
   check_success(invoke_without_gil(
-      &BlockingClient::acknowledge_cursor, BlockingClient(client), to_site_id(site),
+      &BlockingClient::acknowledge_cursor, BlockingClient(use_client(client)), to_site_id(site),
       std::move(cursor), narrow_argument<std::uint64_t>("sequence", sequence, INT64_MAX)));
 }
 
-void drop_cursor(Client& client, std::int64_t site, std::string cursor) {
-  check_success(invoke_without_gil(&BlockingClient::drop_cursor, BlockingClient(client),
+void drop_cursor(const ClientPointer& client, std::int64_t site, std::string cursor) {
+  check_success(invoke_without_gil(&BlockingClient::drop_cursor, BlockingClient(use_client(client)),
                                    to_site_id(site), std::move(cursor)));
 }
 

@@ -15,11 +15,41 @@ namespace {
 
 constexpr std::chrono::seconds kHandoverTimeout{5};
 constexpr std::chrono::milliseconds kRequestInterval{500};
+constexpr std::chrono::milliseconds kProbeInterval{10};
 
 struct TransferArguments {
   ClientOptions client;
   std::optional<unsigned> target;
 };
+
+struct Handover {
+  std::optional<NodeId> previous_leader;
+  ReplicaIndex target = 0;
+};
+
+/// Without `target`, selects the follower that has applied the most. A request that names its
+/// target can be repeated, whereas another would make the new leader hand over again.
+Handover plan_handover(const launcher::StatusProbe& probe, const std::vector<NodeId>& nodes,
+                       std::optional<unsigned> target) {
+  if (target) {
+    return {.target = static_cast<ReplicaIndex>(*target)};
+  }
+  const SiteId site = nodes.front().site;
+  const auto deadline = std::chrono::steady_clock::now() + kHandoverTimeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    std::vector<launcher::NodeReport> reports = probe.query_nodes(nodes);
+    const std::optional<NodeId> leader = launcher::find_reported_leader(reports, site);
+    std::erase_if(reports, [](const auto& report) { return report.get_role() != "follower"; });
+    if (leader && !reports.empty()) {
+      const auto get_applied_index = [](const launcher::NodeReport& report) {
+        return std::get<NodeStatus>(report.status).applied_index;
+      };
+      return {leader, std::ranges::max_element(reports, {}, get_applied_index)->node.replica};
+    }
+    std::this_thread::sleep_for(kProbeInterval);
+  }
+  throw std::runtime_error(fmt::format("site {} has no leader with a caught-up follower", site));
+}
 
 void transfer_leadership(const TransferArguments& arguments) {
   const SiteId site = arguments.client.home_site;
@@ -35,9 +65,9 @@ void transfer_leadership(const TransferArguments& arguments) {
     throw std::runtime_error(fmt::format("site {} has only one replica", site));
   }
 
-  const auto previous_leader = launcher::find_reported_leader(probe.query_nodes(nodes), site);
+  const Handover handover = plan_handover(probe, nodes, arguments.target);
   const auto request_transfer = [&] {
-    if (const auto error = BlockingClient(*client).transfer_leadership(site, arguments.target)) {
+    if (const auto error = BlockingClient(*client).transfer_leadership(site, handover.target)) {
       throw std::runtime_error(error->message);
     }
     return std::chrono::steady_clock::now();
@@ -46,8 +76,8 @@ void transfer_leadership(const TransferArguments& arguments) {
   const auto deadline = requested_at + kHandoverTimeout;
   while (std::chrono::steady_clock::now() < deadline) {
     const auto leader = launcher::find_reported_leader(probe.query_nodes(nodes), site);
-    if (leader &&
-        (arguments.target ? leader->replica == arguments.target : leader != previous_leader)) {
+    if (leader && (arguments.target ? leader->replica == arguments.target
+                                    : leader != handover.previous_leader)) {
       fmt::print("Node {} leads site {}.\n", config::format_node(*leader), site);
       return;
     }
@@ -55,7 +85,7 @@ void transfer_leadership(const TransferArguments& arguments) {
     if (leader && std::chrono::steady_clock::now() >= requested_at + kRequestInterval) {
       requested_at = request_transfer();
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    std::this_thread::sleep_for(kProbeInterval);
   }
   throw std::runtime_error(
       fmt::format("site {} did not hand over within {} s; the target must be a caught-up follower",

@@ -192,7 +192,7 @@ class Core final : public ClientCore {
   void transfer_leadership(SiteId site, std::optional<ReplicaIndex> target,
                            Callback<std::optional<Error>> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    submit_command({.site = site, .priority = kControlPriority},
+    submit_command({.site = site, .priority = kControlPriority, .ends_term = !target},
                    protocol::TransferLeadership{.target = target}, std::move(callback));
   }
 

@@ -96,7 +96,7 @@ void Publisher::publish_readings(std::string table, std::vector<std::string> col
            std::ranges::all_of(rows,
                                [&](const Row& row) { return has_row_length(*route->table, row); });
   };
-  if (route == nullptr || unrouted_counts_.contains(publication->table) ||
+  if (route == nullptr || unrouted_.contains(publication->table) ||
       (!fits_route() && !context_.use_session(context_.get_options().home_site).is_unreachable())) {
     wait_for_route(publication, std::move(rows));
     return;
@@ -118,20 +118,29 @@ void Publisher::wait_for_route(const PublicationPointer& publication, std::vecto
     reject_all_rows(*publication, std::move(*error));
     return;
   }
-  ++unrouted_counts_[publication->table];
-  tables_.refresh_tables(
-      home, [this, publication, rows = std::move(rows)](std::optional<Error> fetch_error) {
-        context_.release_operation();
-        if (--unrouted_counts_[publication->table] == 0) {
-          unrouted_counts_.erase(publication->table);
-        }
-        auto route = fetch_error ? std::move(*fetch_error) : tables_.find_route(publication->table);
-        if (auto* error = std::get_if<Error>(&route)) {
-          reject_all_rows(*publication, std::move(*error));
-        } else {
-          route_rows(publication, rows, std::get<ReadingRoute>(route));
-        }
-      });
+  unrouted_[publication->table].push_back({publication, std::move(rows)});
+  tables_.refresh_tables(home, [this, publication](std::optional<Error> fetch_error) {
+    const auto waiting = unrouted_.find(publication->table);
+    if (waiting != unrouted_.end() && waiting->second.front().publication == publication) {
+      route_next(publication->table, std::move(fetch_error));
+    }
+  });
+}
+
+void Publisher::route_next(const std::string& table, std::optional<Error> fetch_error) {
+  const auto waiting = unrouted_.find(table);
+  const UnroutedPublication next = std::move(waiting->second.front());
+  waiting->second.pop_front();
+  if (waiting->second.empty()) {
+    unrouted_.erase(waiting);
+  }
+  context_.release_operation();
+  Result<ReadingRoute> route = tables_.find_route(table);
+  if (auto* error = std::get_if<Error>(&route)) {
+    reject_all_rows(*next.publication, std::move(fetch_error).value_or(std::move(*error)));
+  } else {
+    route_rows(next.publication, next.rows, std::get<ReadingRoute>(route));
+  }
 }
 
 void Publisher::reject_all_rows(Publication& publication, Error error) {
@@ -269,6 +278,16 @@ void Publisher::update_progress(Publication& publication) {
 }
 
 void Publisher::handle_outage() {
+  if (context_.use_session(context_.get_options().home_site).is_unreachable()) {
+    // route_next() erases entries.
+    for (auto entry = unrouted_.begin(); entry != unrouted_.end();) {
+      const std::string table = (entry++)->first;
+      while (unrouted_.contains(table) &&
+             std::holds_alternative<ReadingRoute>(tables_.find_route(table))) {
+        route_next(table, std::nullopt);
+      }
+    }
+  }
   // update_progress() erases entries.
   const auto publications = unreported_;
   for (const auto& [id, publication] : publications) {

@@ -1,6 +1,9 @@
 // Splits a batch of readings by site and size, and adds up the replies.
 #pragma once
 
+#include <deque>
+#include <map>
+
 #include "client/sample_order.h"
 
 namespace firmdb::client {
@@ -14,10 +17,18 @@ class Publisher {
                         std::vector<Row> rows, Callback<PublishResult> callback);
   /// Fetches the routes in the background if they are outdated, and this client publishes.
   void refresh_routes();
-  /// Reports the publications that now wait only for unreachable sites.
+  /// Reports the publications that now wait only for unreachable sites. If that is the home site,
+  /// those that wait for a newer route use the cached one.
   void handle_outage();
 
  private:
+  struct UnroutedPublication {
+    PublicationPointer publication;
+    std::vector<Row> rows;
+  };
+
+  /// Routes or rejects the oldest of `unrouted_` for `table`.
+  void route_next(const std::string& table, std::optional<Error> fetch_error);
   void wait_for_route(const PublicationPointer& publication, std::vector<Row> rows);
   void route_rows(const PublicationPointer& publication, const std::vector<Row>& rows,
                   const ReadingRoute& route);
@@ -42,7 +53,7 @@ class Publisher {
   RequestTable& requests_;
   TableCache& tables_;
   /// By table, the publications that wait for its route. A later one must not overtake them.
-  absl::flat_hash_map<std::string, std::size_t> unrouted_counts_;
+  std::map<std::string, std::deque<UnroutedPublication>> unrouted_;
   /// By id, the routed publications whose result has not been reported.
   absl::btree_map<std::uint64_t, PublicationPointer> unreported_;
   std::uint64_t next_id_ = 0;

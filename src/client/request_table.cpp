@@ -23,13 +23,26 @@ void RequestTable::add_entry(protocol::RequestId id, Entry entry, std::optional<
   send_request(id, entries_.emplace_hint(entries_.end(), id, std::move(entry))->second);
 }
 
+bool RequestTable::has_ended_term(const Entry& entry) {
+  return entry.options.ends_term && entry.sent_epoch != 0 &&
+         context_.use_session(entry.options.site).get_leader_term() > entry.sent_term;
+}
+
 void RequestTable::send_request(protocol::RequestId id, Entry& entry) {
   const MonotonicTime now = context_.get_time();
   SiteSession& session = context_.use_session(entry.options.site);
   const SendOptions options{
       .priority = entry.options.priority, .lifetime = entry.expiry - now, .is_urgent = true};
-  if (now < entry.expiry && session.send_request(entry.request, options, entry.options.replica)) {
+  if (has_ended_term(entry)) {
+    timers_.set_timer(id, entry, now);
+    return;
+  }
+  // The term of a session that has been idle can be long over.
+  const bool is_held = entry.options.ends_term && session.get_silence_deadline() <= now;
+  if (now < entry.expiry && !is_held &&
+      session.send_request(entry.request, options, entry.options.replica)) {
     entry.sent_epoch = session.get_epoch();
+    entry.sent_term = session.get_leader_term();
   }
   // A large request takes long to process, and its copies would only add to that.
   const Duration size_allowance = std::chrono::microseconds(entry.request.size());
@@ -90,7 +103,10 @@ void RequestTable::run_timers() {
   run_retries(context_.get_time());
   while (const auto id = timers_.pop_due_key(context_.get_time())) {
     Entry& entry = entries_.at(*id);
-    if (context_.get_time() >= entry.expiry) {
+    if (has_ended_term(entry)) {
+      protocol::Reply reply = protocol::Acknowledgement{*id};
+      handle_reply(entry.options.site, *id, reply);
+    } else if (context_.get_time() >= entry.expiry) {
       expire_entry(*id);
     } else {
       entry.resend_interval = std::min(2 * entry.resend_interval, kMaxResendInterval);

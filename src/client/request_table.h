@@ -18,6 +18,9 @@ struct RequestOptions {
   Priority priority = 0;
   /// nullopt: CoreOptions::request_timeout.
   std::optional<Duration> timeout;
+  /// The request asks the leader to end its term. A later term counts as its Acknowledgement, and
+  /// does not receive it.
+  bool ends_term = false;
 };
 
 class RequestTable {
@@ -65,6 +68,7 @@ class RequestTable {
     Bytes request;
     Callback<Result<protocol::Reply*>> callback;
     Epoch sent_epoch = 0;
+    protocol::Term sent_term{};
     Duration resend_interval = kFirstResendInterval;
     MonotonicTime expiry;
     MonotonicTime wake_time;
@@ -73,6 +77,8 @@ class RequestTable {
 
   void add_entry(protocol::RequestId id, Entry entry, std::optional<Error> error);
   void send_request(protocol::RequestId id, Entry& entry);
+  /// Whether the term that an `ends_term` request was sent to is over.
+  bool has_ended_term(const Entry& entry);
   void run_retries(MonotonicTime time);
   void expire_entry(protocol::RequestId id);
 

@@ -28,12 +28,17 @@ DeliveryStatus decode_in_place(ByteView bytes, T& value) {
   return reader.has_failed() ? DeliveryStatus::kMalformed : DeliveryStatus::kDelivered;
 }
 
-DeliveryStatus decode_change(TableCache& tables, SiteId site, ByteView bytes, Change& change) {
+DeliveryStatus decode_change(TableCache& tables, SiteId site, SiteId home, ByteView bytes,
+                             Change& change) {
   const auto record = decode_bytes<protocol::ChangeRecord>(bytes);
   if (!record) {
     return DeliveryStatus::kMalformed;
   }
   const auto table = tables.find_table_name(record->table);
+  // Like readings, changes do not wait for another client's DDL.
+  if (!table || tables.is_outdated()) {
+    tables.refresh_tables(home);
+  }
   if (!table) {
     tables.refresh_tables(site);
     return DeliveryStatus::kRetryLater;
@@ -42,10 +47,6 @@ DeliveryStatus decode_change(TableCache& tables, SiteId site, ByteView bytes, Ch
             record->is_delete};
   const DeliveryStatus status = decode_in_place(record->row, change.row);
   tables.pad_row(record->table, change.row);
-  // Like readings, changes do not wait for another client's DDL.
-  if (tables.is_outdated()) {
-    tables.refresh_tables(site);
-  }
   return status;
 }
 
@@ -65,7 +66,7 @@ void StreamTable::follow_changes(StreamId id, const StreamOptions& options,
   }
   add_stream(id, protocol::StreamKind::kChanges, options,
              make_sink(std::move(handler), [this, site](ByteView bytes, Change& change) {
-               return decode_change(tables_, site, bytes, change);
+               return decode_change(tables_, site, context_.get_options().home_site, bytes, change);
              }));
 }
 

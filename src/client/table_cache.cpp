@@ -18,10 +18,13 @@ void TableCache::refresh_tables(SiteId site, Callback<std::optional<Error>> call
 }
 
 void TableCache::request_tables(SiteId site) {
+  // A site that lags behind home still has the tables of its own changes.
+  const bool is_home = site == context_.get_options().home_site;
   requests_.submit_request<protocol::CatalogReply>(
       {.site = site, .priority = kCompletionPriority},
       protocol::GetCatalog{.min_catalog_version =
-                               std::max(version_, context_.get_catalog_version())},
+                               is_home ? std::max(version_, context_.get_catalog_version())
+                                       : version_},
       [this, site, generation = generation_](const Result<protocol::CatalogReply>& result) {
         if (generation != generation_) {
           return;

@@ -1,5 +1,7 @@
 #include "net/openssl_lifetime.h"
 
+#include <openssl/crypto.h>
+
 #include <chrono>
 #include <tuple>
 
@@ -16,7 +18,11 @@ std::shared_timed_mutex& get_mutex() {
 
 }  // namespace
 
-OpenSslLock lock_openssl() { return OpenSslLock(get_mutex()); }
+OpenSslLock lock_openssl() {
+  // OpenSSL's exit handler would run before the destructor of a global client.
+  [[maybe_unused]] static const int result = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  return OpenSslLock(get_mutex());
+}
 
 void suspend_openssl_users() { std::ignore = get_mutex().try_lock_for(kSuspensionTimeout); }
 

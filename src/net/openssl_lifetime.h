@@ -9,7 +9,7 @@ namespace firmdb::net {
 using OpenSslLock = std::shared_lock<std::shared_timed_mutex>;
 
 /// A client's threads hold this lock while they may call OpenSSL. Holders do not exclude each
-/// other.
+/// other. The first call disables that exit handler, unless the process has already used OpenSSL.
 [[nodiscard]] OpenSslLock lock_openssl();
 /// Waits for the holders, and makes every later lock_openssl() block until the process ends. Gives
 /// up after a second, because a forked process inherits locks without their threads.

@@ -19,7 +19,9 @@ constexpr Duration kDeferredRetryInterval = 2ms;
 program::CatalogVersion get_min_catalog_version(const protocol::Request& request) {
   return std::visit(
       [](const auto& body) -> program::CatalogVersion {
-        if constexpr (requires { body.min_catalog_version; }) {
+        // PublishService decides for itself.
+        if constexpr (requires { body.min_catalog_version; } &&
+                      !std::is_same_v<decltype(body), const protocol::Publish&>) {
           return body.min_catalog_version;
         }
         return 0;
@@ -84,7 +86,7 @@ Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Req
   Handling handling = Handling::kDone;
   std::visit(
       boost::hana::overload(
-          [&](protocol::Publish& body) { publishes_.handle_publish(caller, body); },
+          [&](protocol::Publish& body) { handling = publishes_.handle_publish(caller, body); },
           [&](protocol::Execute& body) { handling = transactions_.handle_execute(caller, body); },
           [&](protocol::Define& body) { handling = catalog_service_.handle_define(caller, body); },
           [&](protocol::GetCatalog& body) { catalog_service_.handle_get_catalog(caller, body); },
@@ -109,9 +111,11 @@ Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Req
 
 void Leader::handle_client_request(PeerId peer, const Login& login, protocol::Request& request,
                                    std::size_t byte_count) {
-  if (dispatch_request(peer, login, request) == Handling::kDeferred &&
-      deferred_requests_.size() < scale_bound(kMaxDeferredRequests, request) &&
-      deferred_bytes_ < scale_bound(kMaxDeferredBytes, request)) {
+  if (std::holds_alternative<protocol::Hello>(request)) {
+    streams_.record_hello(peer);
+  } else if (dispatch_request(peer, login, request) == Handling::kDeferred &&
+             deferred_requests_.size() < scale_bound(kMaxDeferredRequests, request) &&
+             deferred_bytes_ < scale_bound(kMaxDeferredBytes, request)) {
     deferred_requests_.push_back(
         {peer, login, std::move(request), byte_count, context_.node.now.monotonic + kMaxDeferral});
     deferred_bytes_ += byte_count;

@@ -11,26 +11,32 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{4} << 20U;
 constexpr std::size_t kDecodedBytesPerPoll = std::size_t{40} << 10U;
 constexpr std::size_t kMaxPendingReplies = 16'384;
 
-}  // namespace
-
-void PublishService::handle_publish(const Caller& caller, protocol::Publish& request) {
-  const program::Table* table = caller.catalog->find_table(request.table);
-  const auto send_error = [&](Error error) {
-    link_.send_reply(caller.peer, protocol::PublishReply{.request_id = request.request_id,
-                                                         .error = std::move(error)});
-  };
+std::optional<Error> check_publish(const Caller& caller, const protocol::Publish& request,
+                                   const program::Table* table) {
   if (table == nullptr || table->kind != program::TableKind::kReading) {
-    send_error(make_unknown_table_error("reading table", request.table));
-    return;
+    return make_unknown_table_error("reading table", request.table);
   }
   if (!caller.role.is_administrator && !caller.role.insertable_tables.contains(table->id)) {
-    send_error(caller.make_denial(fmt::format("publish to \"{}\"", table->name)));
-    return;
+    return caller.make_denial(fmt::format("publish to \"{}\"", table->name));
   }
   if (request.column_count > table->columns.size() ||
       request.column_hash != program::hash_column_names(*table, request.column_count)) {
-    send_error(protocol::make_replaced_table_error(table->name));
-    return;
+    return protocol::make_replaced_table_error(table->name);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Handling PublishService::handle_publish(const Caller& caller, protocol::Publish& request) {
+  const program::Table* table = caller.catalog->find_table(request.table);
+  if (std::optional<Error> error = check_publish(caller, request, table)) {
+    if (caller.catalog->source.version < request.min_catalog_version) {
+      return Handling::kDeferred;
+    }
+    link_.send_reply(caller.peer, protocol::PublishReply{.request_id = request.request_id,
+                                                         .error = std::move(error)});
+    return Handling::kDone;
   }
   QueuedPublish publish{caller.peer, table->id, std::move(request)};
   if (queue_.empty() && can_ingest()) {
@@ -39,6 +45,7 @@ void PublishService::handle_publish(const Caller& caller, protocol::Publish& req
     queued_bytes_ += sizeof publish + publish.request.rows.size();
     queue_.push_back(std::move(publish));
   }
+  return Handling::kDone;
 }
 
 bool PublishService::can_ingest() const {

@@ -14,7 +14,8 @@ class PublishService {
                  rules::ReadingIngest& ingest)
       : context_(context), link_(link), catalog_(catalog), ingest_(ingest) {}
 
-  void handle_publish(const Caller& caller, protocol::Publish& request);
+  /// Waits for `request.min_catalog_version` only if the present version rejects the request.
+  Handling handle_publish(const Caller& caller, protocol::Publish& request);
   /// Ingests one poll's share of the queue. Returns when to call it again.
   MonotonicTime poll();
 

@@ -47,6 +47,9 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message) {
   }
   if (const auto* hello = std::get_if<protocol::Hello>(&request)) {
     handle_hello(peer, connection->second, *hello);
+    if (leader_) {
+      leader_->handle_client_request(peer, connection->second, request, message.size());
+    }
   } else if (connection->second.role.empty()) {
     return true;
   } else if (const auto* status_request = std::get_if<protocol::GetStatus>(&request)) {

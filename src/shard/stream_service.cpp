@@ -6,6 +6,10 @@ namespace firmdb::shard {
 namespace {
 
 constexpr std::size_t kMaxSubscriptions = 256;
+/// Twenty Hello intervals. A subscriber that was only paused subscribes again.
+constexpr Duration kMaxSilentTime = std::chrono::seconds(1);
+/// Five Hello intervals, in which every running subscriber makes contact.
+constexpr Duration kProbeLifetime = std::chrono::milliseconds(250);
 constexpr std::size_t kMaxBatchBytes = std::size_t{60} << 10U;
 constexpr std::size_t kMaxHiddenCount = 1024;
 constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 20U;
@@ -36,11 +40,17 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
     return Handling::kDeferred;
   }
   const SubscriptionKey key(caller.peer, request.request_id);
+  const auto is_full = [&] {
+    return subscriptions_.size() >= kMaxSubscriptions && !subscriptions_.contains(key);
+  };
+  if (is_full() && !caller.role.name.empty() && !remove_silent_peers() && is_full()) {
+    return Handling::kDeferred;
+  }
   const Result<std::uint64_t> start = resolve_start_sequence(ring, request);
   std::optional<Error> error;
   if (caller.role.name.empty()) {
     error = caller.make_denial("subscribe");
-  } else if (subscriptions_.size() >= kMaxSubscriptions && !subscriptions_.contains(key)) {
+  } else if (is_full()) {
     error = {Reason::kLimitExceeded,
              fmt::format("the site already has {} subscriptions", kMaxSubscriptions)};
   }
@@ -52,12 +62,35 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
   } else {
     // The caller's catalog can be older than the latest.
     checked_version_ = std::min(checked_version_, caller.catalog->source.version);
+    contact_times_[caller.peer] = context_.node.now.monotonic;
     subscriptions_[key] = {request.kind, caller.role.name, std::get<std::uint64_t>(start)};
   }
   return Handling::kDone;
 }
 
+void StreamService::record_hello(PeerId peer) {
+  if (const auto found = contact_times_.find(peer); found != contact_times_.end()) {
+    found->second = context_.node.now.monotonic;
+  }
+}
+
+bool StreamService::remove_silent_peers() {
+  const MonotonicTime now = context_.node.now.monotonic;
+  if (now > probe_started_at_ + kProbeLifetime) {
+    probe_started_at_ = now;
+  }
+  bool is_settled = true;
+  absl::erase_if(subscriptions_, [&](const auto& entry) {
+    const MonotonicTime contact_time = contact_times_.at(entry.first.first);
+    const bool is_silent = now > contact_time + kMaxSilentTime;
+    is_settled = is_settled && (is_silent || contact_time > probe_started_at_);
+    return is_silent;
+  });
+  return is_settled;
+}
+
 void StreamService::remove_peer(PeerId peer) {
+  contact_times_.erase(peer);
   absl::erase_if(subscriptions_, [&](const auto& entry) { return entry.first.first == peer; });
 }
 

@@ -18,6 +18,8 @@ class StreamService {
     subscriptions_.erase({peer, id});
   }
   void remove_peer(PeerId peer);
+  /// Call it for each Hello, which shows that the process of `peer` runs.
+  void record_hello(PeerId peer);
   /// Returns when to call it again.
   MonotonicTime poll();
 
@@ -34,6 +36,9 @@ class StreamService {
     bool awaits_catalog = false;
   };
 
+  /// Call it at the limit. Removes the subscribers that have stopped, and returns false while it is
+  /// open whether another one has.
+  bool remove_silent_peers();
   void end_subscriptions_of_dropped_roles();
   void send_batch(const SubscriptionKey& key, Subscription& subscription);
 
@@ -43,6 +48,10 @@ class StreamService {
   absl::btree_map<SubscriptionKey, Subscription> subscriptions_;
   /// This version defines the role of every subscription.
   program::CatalogVersion checked_version_ = 0;
+  /// The last Hello or Subscribe of each peer that has subscribed.
+  absl::btree_map<PeerId, MonotonicTime> contact_times_;
+  /// When remove_silent_peers() began to wait for each subscriber's next Hello.
+  MonotonicTime probe_started_at_;
   protocol::StreamBatch batch_;
 };
 

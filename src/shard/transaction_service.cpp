@@ -68,6 +68,7 @@ Handling TransactionService::handle_execute(const Caller& caller, protocol::Exec
     return Handling::kDone;
   }
   unlogged_answers_.drop_expired(context_.log.get_horizon());
+  answered_reads_.drop_expired(context_.log.get_horizon());
   if (transaction == nullptr && repeat_answer(caller, id)) {
     return Handling::kDone;
   }
@@ -182,6 +183,13 @@ Handling TransactionService::start_transaction(const Caller& caller, protocol::E
   if (!step) {
     return Handling::kDeferred;
   }
+  // Invariant: a request that this term has answered without a record never writes, although DDL
+  // can give its procedure a write.
+  if ((step->program == nullptr || !step->program->is_read_only) &&
+      answered_reads_.find(request.id.get_client_deadline(), request.id) != nullptr) {
+    step = {.error = Error{Reason::kCatalogChanged,
+                           "DDL has changed a procedure since an earlier copy of the request ran"}};
+  }
   context_.log.observe_client_timestamp(request.min_timestamp);
   txn::Transaction& transaction =
       inherited != nullptr ? *inherited
@@ -276,6 +284,9 @@ void TransactionService::on_decision(const txn::Transaction& transaction, Decisi
   }
   // Running a read-only transaction again is harmless.
   const bool must_remember = !is_logged && (!client.is_read_only || client.is_interactive());
+  if (!must_remember && !is_logged && !client.is_declared_read_only) {
+    answered_reads_.insert(info.id.get_client_deadline(), info.id);
+  }
   if (!must_remember &&
       count_values(decision.result) + (kValuesPerReading * decision.readings.size()) >
           kMaxInlineValueCount &&

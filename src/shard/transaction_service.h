@@ -63,7 +63,9 @@ class TransactionService final : public txn::ClientListener {
   ArmingConfirmer& confirmer_;
   /// The answers that this term gave without a log record.
   state::ExpiringMap<TransactionId, UnloggedAnswer> unlogged_answers_;
-  /// The ids and sizes of the large ones, oldest first.
+  /// The answered requests that only read, but are not declared read-only. A copy runs again.
+  state::ExpiringMap<TransactionId> answered_reads_;
+  /// The ids and sizes of the large `unlogged_answers_`, oldest first.
   std::deque<std::pair<TransactionId, std::size_t>> large_answers_;
   std::size_t large_answer_bytes_ = 0;
   std::optional<program::CatalogVersion> digested_version_;

@@ -89,6 +89,58 @@ TEST_F(ClientCatalogTest, ChangeThatOvertakesItsGrantIsDelivered) {
   }
 }
 
+TEST_F(ClientCatalogTest, SiteThatMissedUnrelatedDdlServesNewClients) {
+  cluster.get_world().links.add_fault({.matches = [](const Host& sender, const Host& receiver) {
+    return sender.node && receiver.node && (sender.location == 2) != (receiver.location == 2);
+  }});
+  define("CREATE ROLE visitor");
+  const ChangeFollower& follower =
+      follow_changes(connect_client(0, "admin"), {.site = 2, .start_sequence = 0});
+  EXPECT_EQ(publish_rows(connect_client(0, "admin"), "flow", {{2, 0, 1.0, cluster.get_time()}})
+                .accepted_count,
+            1);
+  EXPECT_THAT(follower.tables, testing::SizeIs(4));
+}
+
+TEST_F(ClientCatalogTest, DeadSiteDoesNotBlockOtherStreams) {
+  faults.kill_nodes(cluster.list_replicas(2), 20s);
+  ClientProcess& client = connect_client(0, "admin");
+  follow_changes(client, {.site = 2});
+  EXPECT_THAT(follow_changes(client, {.start_sequence = 0}).tables, testing::SizeIs(4));
+}
+
+TEST_F(ClientCatalogTest, LongRowDoesNotBlockAFeedWhoseHomeStops) {
+  replace_phasor_table("mw float8");
+  publish_rows(*clients[2], "phasor", {{1, cluster.get_time(), 1.0}});
+  faults.kill_nodes(cluster.list_replicas(2), 20s);
+  const auto long_result =
+      clients[2]->start_request<PublishResult>(&client::ClientCore::publish_readings, "phasor",
+                                               std::vector<Row>{{1, cluster.get_time(), 1.0, 0}});
+  run_for(1ms);
+  const WallTime start_time = cluster.get_time();
+  EXPECT_EQ(publish_rows(*clients[2], "phasor", {{1, start_time, 2.0}}).accepted_count, 1);
+  EXPECT_LT(cluster.get_time() - start_time, 500ms);
+  EXPECT_EQ(clients[2]->wait_for(long_result).rejected_count, 1);
+}
+
+TEST_F(ClientCatalogTest, OnlyRunningClientsCountAgainstTheSubscriptionLimit) {
+  const auto count_rejections = [&](ClientProcess& client) {
+    const auto count = std::make_shared<int>();
+    for (int index = 0; index < 150; ++index) {
+      client.invoke(&client::ClientCore::follow_changes, client.create_stream_id(), StreamOptions(),
+                    StreamHandler<Change>{.on_error = [count](const Error&) { ++*count; }});
+    }
+    run_for(2s);
+    return *count;
+  };
+  ClientProcess& first = connect_client(0, "admin");
+  EXPECT_EQ(count_rejections(first), 0);
+  first.get_process().pause();
+  EXPECT_EQ(count_rejections(connect_client(0, "admin")), 0);
+  // The fixture has two subscriptions.
+  EXPECT_EQ(count_rejections(connect_client(0, "admin")), 302 - 256);
+}
+
 TEST_F(ClientCatalogTest, StreamOfADroppedRoleEnds) {
   define("CREATE ROLE actuator; GRANT SELECT ON feeder TO actuator");
   const ChangeFollower& follower = follow_changes(connect_client(0, "actuator"));

@@ -25,6 +25,12 @@ class LateRequestTest : public ClientProtocolTest {
     }
   }
 
+  void drop_replies(NodeId node) {
+    cluster.get_world().links.add_fault({.matches = [=](const Host& sender, const Host& receiver) {
+      return sender.node == node && !receiver.node;
+    }});
+  }
+
   std::vector<Row> list_cursors() { return query_rows(0, "SELECT name FROM firmdb_cursors"); }
 };
 
@@ -46,6 +52,35 @@ TEST_F(LateRequestTest, FailedScriptStaysFailedAfterManyOthers) {
   define(make_table_definition("item"));
   repeat_request(*clients[0], request);
   EXPECT_THAT(run_sql(0, "SELECT id FROM item"), is_committed());
+}
+
+TEST_F(LateRequestTest, AnsweredCallDoesNotRunAReplacementThatWrites) {
+  const auto define_trip = [&](std::string_view body) {
+    define(fmt::format("CREATE OR REPLACE PROCEDURE trip() LANGUAGE plpgsql AS $$ BEGIN {}; END $$",
+                       body));
+  };
+  define_trip("RAISE EXCEPTION 'blocked'");
+  const Bytes call = capture_request<protocol::Execute>([&] {
+    EXPECT_THAT(wait_for_answer(submit_call(0, "trip", {}, {10s})),
+                is_aborted(Reason::kRaisedException));
+  });
+  define_trip("PERFORM 1");
+  const Bytes statement = capture_request<protocol::Execute>(
+      [&] { EXPECT_THAT(run_sql(0, "CALL trip()", {10s}), is_committed()); });
+  define_trip("CALL shed(0, 0, 1)");
+  repeat_request(*clients[0], call);
+  repeat_request(*clients[0], statement);
+  EXPECT_EQ(get_load(0, 0), kInitialLoad);
+}
+
+TEST_F(LateRequestTest, TransferWhoseReplyIsLostHappensOnce) {
+  const NodeId leader = get_leader(0).get_id();
+  const std::uint64_t leadership_count = get_counter("leaderships");
+  drop_replies(leader);
+  EXPECT_FALSE(clients[0]->run_request<std::optional<Error>>(&ClientCore::transfer_leadership,
+                                                             SiteId{0}, std::nullopt));
+  run_for(1s);
+  EXPECT_EQ(get_counter("leaderships"), leadership_count + 1);
 }
 
 TEST_F(LateRequestTest, DropDoesNotDeleteALaterCursor) {
@@ -83,10 +118,7 @@ TEST_F(LateRequestTest, CursorUpdateWithoutAReplyHasAnUnknownOutcome) {
 
 TEST_F(LateRequestTest, ReadingsThatThePreviousLeaderStoredCountAsAccepted) {
   publish_flow(0, 0, 1);
-  const NodeId leader = get_leader(0).get_id();
-  cluster.get_world().links.add_fault({.matches = [=](const Host& sender, const Host& receiver) {
-    return sender.node == leader && !receiver.node;
-  }});
+  drop_replies(get_leader(0).get_id());
   const Future<PublishResult> result = submit_flow(0, 1, 1);
   run_for(20ms);
   faults.kill_nodes({&get_leader(0)}, 1s);

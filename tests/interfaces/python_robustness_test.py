@@ -1,10 +1,12 @@
 """Signals, repeated calls and unrepresentable values in the Python package."""
 
+import multiprocessing
 import signal
 import threading
 from datetime import UTC, datetime, timedelta, timezone
 from decimal import Decimal
 
+import numpy as np
 from cluster_test_case import TIMEOUT_SECONDS, ClusterTestCase
 
 import firmdb
@@ -80,3 +82,28 @@ class PythonRobustnessTest(ClusterTestCase):
                 self.client.call_procedure("add_load", [0, 1, Decimal(text)], timeout=50)
             result = self.client.execute_sql("SELECT $1::float8", [Decimal(text)], timeout=50)
             self.assertEqual(result.rows, [(float(text),)])
+
+    def test_numpy_values_without_a_type_are_rejected(self) -> None:
+        for value in (np.complex128(3 + 4j), np.timedelta64(5, "ns"), np.datetime64(5, "ns")):
+            with self.assertRaises(TypeError):
+                self.client.execute_sql("SELECT $1::float8", [value], timeout=50)
+
+    def test_forked_process_gets_errors_and_can_connect(self) -> None:
+        inherited = [firmdb.Client(self.cluster_file)]
+        streams = [inherited[0].follow_changes(cursor="forked", raise_on_silence=False)]
+
+        def run_child() -> None:
+            with self.assertRaisesRegex(firmdb.InvalidRequestError, "another process"):
+                inherited[0].execute_sql("SELECT 1")
+            with self.assertRaisesRegex(firmdb.InvalidRequestError, "another process"):
+                streams[0].read_record()
+            streams.clear()
+            inherited[0] = firmdb.Client(self.cluster_file)
+            inherited[0].execute_sql("SELECT 1", timeout=50)
+
+        child = multiprocessing.get_context("fork").Process(target=run_child)
+        child.start()
+        self.addCleanup(child.kill)
+        child.join(TIMEOUT_SECONDS)
+        self.assertEqual(child.exitcode, 0)
+        self.assertEqual(inherited[0].execute_sql("SELECT 1", timeout=50).rows, [(1,)])
