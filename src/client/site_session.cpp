@@ -66,7 +66,6 @@ bool SiteSession::detect_history_loss(protocol::Term term, const protocol::Leade
   if (term > leader_term_ ||
       (term == leader_term_ && (!history_ || info.history->entry_count >= history_->entry_count))) {
     history_ = info.history;
-    history_received_at_ = now;
   }
   return info.is_history_lost;
 }
@@ -142,8 +141,7 @@ void SiteSession::restart_search() {
 
 void SiteSession::send_hello(ReplicaIndex replica, MonotonicTime now) {
   protocol::encode_envelope<protocol::Request>(
-      writer_, leader_term_,
-      protocol::Hello{acting_role_, now, acting_role_id_, history_, now - history_received_at_});
+      writer_, leader_term_, protocol::Hello{acting_role_, now, acting_role_id_, history_});
   network_.send_message(
       to_peer_id({site_, replica}), writer_.get_view(),
       {.priority = kControlPriority, .lifetime = kHelloInterval, .is_urgent = true});

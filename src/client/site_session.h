@@ -85,7 +85,6 @@ class SiteSession {
   Epoch epoch_ = 1;
   /// See protocol::Hello::history.
   std::optional<protocol::HistoryMark> history_;
-  MonotonicTime history_received_at_;
   /// The replies to earlier Hellos are about the lost history.
   MonotonicTime history_lost_at_ = MonotonicTime::min();
   /// When the oldest Hello after the leader's last reply was sent.

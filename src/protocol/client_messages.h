@@ -47,9 +47,8 @@ struct Hello {
   MonotonicTime sent_at;
   /// If not 0, the id of the role's definition. A later role of the same name is another one.
   std::uint32_t role_id = 0;
-  /// The latest LeaderInfo::history, and how long ago the client received it.
+  /// The latest LeaderInfo::history.
   std::optional<HistoryMark> history;
-  Duration history_age{};
 };
 
 /// Also pushed to every connected client by a replica that becomes the leader, and by a leader
@@ -73,7 +72,8 @@ struct LeaderInfo {
   /// Set if a serving leader answers a Hello.
   std::optional<HistoryMark> history;
   /// The site has been erased or has returned to older files since Hello::history. It drops the
-  /// connection's requests until a Hello has another history.
+  /// connection's requests until a Hello has another history. Such a message has no other field
+  /// than `hello_sent_at` and `history`.
   bool is_history_lost = false;
 };
 

@@ -60,13 +60,4 @@ inline bool can_read_table(const program::Role& role, program::TableId table) {
   return role.is_administrator || role.readable_tables.contains(table);
 }
 
-/// A role sees the outcomes of the procedures that it may execute, or all with SELECT on
-/// firmdb_transactions.
-inline bool can_read_outcome(const program::Role& role, const program::Catalog& catalog,
-                             const TransactionInfo& info) {
-  const program::Program* procedure = catalog.find_procedure(info.procedure);
-  return can_read_table(role, program::kTransactionsTable) ||
-         (procedure != nullptr && role.executable_procedures.contains(procedure->id));
-}
-
 }  // namespace firmdb::shard

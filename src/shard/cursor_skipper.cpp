@@ -59,8 +59,8 @@ bool CursorSkipper::scan_window(Window& window, protocol::StreamKind kind) {
 bool CursorSkipper::is_hidden(const state::Cursor& cursor, const program::Role& role,
                               std::uint64_t sequence) {
   --budget_;
-  return get_access(role, *catalog_, context_.state, get_stream_kind(cursor),
-                    get_stream(context_.state, cursor).get_record(sequence)) == Access::kHidden;
+  return get_access(role, *catalog_, context_.state, get_stream_kind(cursor), sequence) ==
+         Access::kHidden;
 }
 
 void CursorSkipper::skip_records(state::Cursor& cursor, const program::Role& role,

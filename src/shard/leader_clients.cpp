@@ -1,6 +1,7 @@
 // Routes client requests, and holds those that wait for a compilation or a log write.
 #include <boost/hana/functional/overload.hpp>
 
+#include "shard/history_check.h"
 #include "shard/leader.h"
 #include "txn/commit_timing.h"
 
@@ -61,6 +62,7 @@ void Leader::adopt_compiled_catalog() {
   const txn::CatalogCache& catalogs = programs_.get_catalogs();
   if (catalogs.has_reached(initial_catalog_version_) && catalogs.get_latest() != catalog_) {
     catalog_ = catalogs.get_latest();
+    streams_.adopt_catalog(*catalog_);
     time_rules_.adopt_catalog(catalog_);
     arming_.adopt_catalog(catalog_);
     coordinator_.on_catalog_compiled();
@@ -111,7 +113,8 @@ Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Req
 
 void Leader::handle_client_request(PeerId peer, const Login& login, protocol::Request& request,
                                    std::size_t byte_count) {
-  if (std::holds_alternative<protocol::Hello>(request)) {
+  if (const auto* hello = std::get_if<protocol::Hello>(&request)) {
+    report_history_loss(context_, link_, peer, *hello);
     streams_.record_hello(peer);
   } else if (dispatch_request(peer, login, request) == Handling::kDeferred &&
              deferred_requests_.size() < scale_bound(kMaxDeferredRequests, request) &&

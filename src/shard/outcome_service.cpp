@@ -61,7 +61,9 @@ void OutcomeService::handle_get_outcome(const Caller& caller, const protocol::Ge
           outcome = {.info = {request.id},
                      .decision = explain_missing_outcome(request.id, context_.state.clock.horizon,
                                                          request.is_closed)};
-        } else if (!can_read_outcome(*role, *catalog, outcome->info)) {
+        } else if (get_access(*role, *catalog, context_.state, protocol::StreamKind::kOutcomes,
+                              context_.state.outcomes.find_sequence(request.id).value()) !=
+                   Access::kVisible) {
           // Whoever knows a client's id may learn how the transaction ended, but not its data.
           const Decision& full = outcome->decision;
           outcome = {.info = {request.id},

@@ -1,4 +1,5 @@
 // Client connections, and the requests that do not need the leader's components.
+#include "shard/history_check.h"
 #include "shard/replicated_shard.h"
 #include "txn/failover_time.h"
 
@@ -7,13 +8,6 @@ namespace {
 
 constexpr std::size_t kMaxEarlyRequestCount = 1024;
 constexpr std::size_t kMaxEarlyRequestBytes = std::size_t{1} << 20U;
-
-bool lacks_history(const Login& login, const state::ShardState& state) {
-  const std::optional<protocol::HistoryMark>& mark = login.history;
-  return mark && ((mark->incarnation != 0 &&
-                   mark->incarnation != state.incarnations.get_incarnation(state.site)) ||
-                  !state.history.contains({mark->run, mark->entry_count}));
-}
 
 }  // namespace
 
@@ -67,8 +61,8 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message) {
       info.is_leader = info.is_leader && !is_early;
       make_link().send_reply(peer, info, 0);
     }
-  } else if (lacks_history(connection->second, *state_)) {
-    // This leader is deposed, or the reply to the next Hello reports the loss.
+  } else if (lacks_history(*state_, connection->second.history)) {
+    // This leader is deposed, or it reports the loss after the next Hello.
   } else if (const auto* transfer = std::get_if<protocol::TransferLeadership>(&request)) {
     handle_transfer(peer, connection->second, *transfer);
   } else {
@@ -139,15 +133,10 @@ void ReplicatedShard::handle_hello(PeerId peer, Connection& connection,
   connection.role_id = hello.role_id;
   connection.history = hello.history;
   if (leader_ && !is_rollback_suspected_) {
-    // Invariant: a leader has all that was committed before its election, unless the site has lost
-    // that. One that lacks only later entries is deposed.
-    const bool is_lacking = lacks_history(connection, *state_);
-    reply.is_history_lost =
-        is_lacking && node_.now.monotonic - node_.elected_at < hello.history_age;
-    if (const state::HistoryPoint& end = state_->history.end;
-        !is_lacking || reply.is_history_lost) {
-      reply.history = {state_->incarnations.get_incarnation(state_->site), end.run,
-                       end.entry_count};
+    if (lacks_history(*state_, hello.history)) {
+      reply.is_leader = false;
+    } else {
+      reply.history = make_history_mark(*state_);
     }
   }
   if (connection.role != connection.identity && !is_administrator(connection.identity)) {

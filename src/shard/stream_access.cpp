@@ -17,19 +17,50 @@ program::TableId decode_table_id(ByteView change) {
   return static_cast<program::TableId>(ByteReader(change).read_varint());
 }
 
+/// A role sees the outcomes of the procedures that it may execute, or all with SELECT on
+/// firmdb_transactions.
+Access get_outcome_access(const program::Role& role, const program::Catalog& catalog,
+                          const state::OutcomeStore& outcomes, std::uint64_t sequence) {
+  if (can_read_table(role, program::kTransactionsTable)) {
+    return Access::kVisible;
+  }
+  const std::string name = decode_info(outcomes.records.get_record(sequence)).procedure;
+  const program::Program* procedure = catalog.find_procedure(name);
+  if (procedure == nullptr || !role.executable_procedures.contains(procedure->id)) {
+    return Access::kHidden;
+  }
+  const auto start = outcomes.procedure_starts.find(name);
+  if (start == outcomes.procedure_starts.end()) {
+    return Access::kVisible;
+  }
+  if (start->second.id != procedure->id) {
+    return Access::kUnknown;
+  }
+  return sequence >= start->second.first_sequence ? Access::kVisible : Access::kHidden;
+}
+
+Access get_change_access(const program::Role& role, const program::Catalog& catalog,
+                         ByteView change) {
+  const program::TableId table = decode_table_id(change);
+  if (can_read_table(role, table)) {
+    return Access::kVisible;
+  }
+  return table >= catalog.source.next_id ? Access::kUnknown : Access::kHidden;
+}
+
 }  // namespace
 
 Access get_access(const program::Role& role, const program::Catalog& catalog,
-                  const state::ShardState& state, StreamKind kind, ByteView record) {
-  const bool is_change = kind == StreamKind::kChanges;
-  if (role.is_administrator || (is_change ? can_read_table(role, decode_table_id(record))
-                                          : can_read_outcome(role, catalog, decode_info(record)))) {
+                  const state::ShardState& state, StreamKind kind, std::uint64_t sequence) {
+  if (role.is_administrator) {
     return Access::kVisible;
   }
-  return catalog.source.version < state.min_role_version ||
-                 (is_change && decode_table_id(record) >= catalog.source.next_id)
+  const Access access = kind == StreamKind::kChanges
+                            ? get_change_access(role, catalog, state.changes.get_record(sequence))
+                            : get_outcome_access(role, catalog, state.outcomes, sequence);
+  return access == Access::kHidden && catalog.source.version < state.min_role_version
              ? Access::kUnknown
-             : Access::kHidden;
+             : access;
 }
 
 Bytes get_access_key(StreamKind kind, ByteView record) {

@@ -27,9 +27,10 @@ enum class Access : std::uint8_t {
   kUnknown,
 };
 
-/// `record` is of the stream `kind` of `state`.
+/// Requires that the stream `kind` of `state` retains the record `sequence`.
 Access get_access(const program::Role& role, const program::Catalog& catalog,
-                  const state::ShardState& state, protocol::StreamKind kind, ByteView record);
+                  const state::ShardState& state, protocol::StreamKind kind,
+                  std::uint64_t sequence);
 
 /// Returns what decides the access to `record`: its table's id or its procedure's name. If a record
 /// is hidden from a role, so is every earlier one with the same key.

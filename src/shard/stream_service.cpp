@@ -68,6 +68,17 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
   return Handling::kDone;
 }
 
+void StreamService::adopt_catalog(const program::Catalog& catalog) {
+  const auto& starts = context_.state.outcomes.procedure_starts;
+  for (const auto& procedure : catalog.procedures) {
+    // A record that is appended again before it is applied has no effect.
+    if (const auto start = starts.find(procedure->name);
+        start == starts.end() || start->second.id != procedure->id) {
+      context_.log.append_record(state::ProcedureRecord{procedure->name, procedure->id});
+    }
+  }
+}
+
 void StreamService::record_hello(PeerId peer) {
   if (const auto found = contact_times_.find(peer); found != contact_times_.end()) {
     found->second = context_.node.now.monotonic;
@@ -109,7 +120,7 @@ void StreamService::send_batch(const SubscriptionKey& key, Subscription& subscri
   for (sequence = batch_.first_sequence;
        sequence < ring.get_end_sequence() && byte_count < kMaxBatchBytes; ++sequence) {
     const ByteView record = ring.get_record(sequence);
-    const Access access = get_access(role, catalog, context_.state, subscription.kind, record);
+    const Access access = get_access(role, catalog, context_.state, subscription.kind, sequence);
     subscription.awaits_catalog = access == Access::kUnknown;
     if (subscription.awaits_catalog) {
       break;

@@ -13,6 +13,8 @@ class StreamService {
   /// Logs the origins of a new site's streams, so it must precede the term's first transaction.
   StreamService(site::LeaderContext& context, ClientLink& link, const txn::CatalogCache& catalogs);
 
+  /// Logs which procedure each name stands for. Call it before `catalog` runs a transaction.
+  void adopt_catalog(const program::Catalog& catalog);
   Handling handle_subscribe(const Caller& caller, const protocol::Subscribe& request);
   void remove_subscription(PeerId peer, protocol::RequestId id) {
     subscriptions_.erase({peer, id});

@@ -51,6 +51,10 @@ std::optional<Outcome> OutcomeStore::find_outcome(const TransactionId& id) const
   return record ? decode_bytes<Outcome>(*record) : std::nullopt;
 }
 
+std::optional<std::uint64_t> OutcomeStore::find_sequence(const TransactionId& id) const {
+  return records.find_newest_sequence(make_tag(id), encode_bytes(id));
+}
+
 std::optional<Decision> OutcomeStore::find_evicted_status(const TransactionId& id) const {
   for (const auto& block : status_blocks_) {
     const auto entry = std::ranges::find(block->entries, id, &StatusBlock::Entry::id);

@@ -22,6 +22,13 @@ struct StatusBlock {
   std::vector<Entry> entries;
 };
 
+/// The latest procedure of one name.
+struct ProcedureStart {
+  std::uint32_t id = 0;
+  /// The outcomes before this one are of dropped procedures.
+  std::uint64_t first_sequence = 0;
+};
+
 struct OutcomeStore {
   using StatusBlocks = std::deque<std::shared_ptr<const StatusBlock>>;
 
@@ -32,12 +39,20 @@ struct OutcomeStore {
   ByteView add_outcome(const TransactionId& id, ByteView description, const Verdict& verdict,
                        ByteView output);
   [[nodiscard]] std::optional<Outcome> find_outcome(const TransactionId& id) const;
+  [[nodiscard]] std::optional<std::uint64_t> find_sequence(const TransactionId& id) const;
   /// Returns the status, reason and timestamp of a client's transaction whose record is evicted.
   [[nodiscard]] std::optional<Decision> find_evicted_status(const TransactionId& id) const;
 
   void add_status_block(StatusBlock block);
   /// Oldest first.
   [[nodiscard]] const StatusBlocks& get_status_blocks() const { return status_blocks_; }
+  void apply_record(const ProcedureRecord& record) {
+    ProcedureStart& start =
+        procedure_starts.try_emplace(record.name, ProcedureStart{record.id}).first->second;
+    if (start.id != record.id) {
+      start = {record.id, records.get_end_sequence()};
+    }
+  }
   void apply_record(const RestoreRecord& record) {
     max_restored_deadline = std::max(max_restored_deadline, record.max_deadline);
   }
@@ -50,6 +65,8 @@ struct OutcomeStore {
   ExpiringMap<TransactionId, std::string> client_roles;
   /// No client transaction with a later deadline has had its status evicted.
   WallTime newest_evicted_deadline;
+  /// By name.
+  absl::btree_map<std::string, ProcedureStart> procedure_starts;
   /// See RestoreRecord.
   WallTime max_restored_deadline;
 

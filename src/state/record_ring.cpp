@@ -72,12 +72,17 @@ ByteView RecordRing::get_record(std::uint64_t sequence) const {
 }
 
 std::optional<ByteView> RecordRing::find_newest(char tag, ByteView prefix) const {
-  std::optional<ByteView> newest;
+  const std::optional<std::uint64_t> sequence = find_newest_sequence(tag, prefix);
+  return sequence ? std::optional(get_record(*sequence)) : std::nullopt;
+}
+
+std::optional<std::uint64_t> RecordRing::find_newest_sequence(char tag, ByteView prefix) const {
+  std::optional<std::uint64_t> newest;
   for (auto block = blocks_.rbegin(); block != blocks_.rend() && !newest; ++block) {
     const Bytes& tags = (*block)->tags;
     for (auto index = tags.find(tag); index != Bytes::npos; index = tags.find(tag, index + 1)) {
-      if (const ByteView record = (*block)->get_record(index); record.starts_with(prefix)) {
-        newest = record;
+      if ((*block)->get_record(index).starts_with(prefix)) {
+        newest = (*block)->first_sequence + index;
       }
     }
   }

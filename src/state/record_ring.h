@@ -45,6 +45,7 @@ class RecordRing {
   [[nodiscard]] ByteView get_record(std::uint64_t sequence) const;
   /// Returns the newest record that has `tag` and starts with `prefix`.
   [[nodiscard]] std::optional<ByteView> find_newest(char tag, ByteView prefix) const;
+  [[nodiscard]] std::optional<std::uint64_t> find_newest_sequence(char tag, ByteView prefix) const;
 
   /// Returns the present contents, oldest first; later appends do not change them.
   [[nodiscard]] std::deque<std::shared_ptr<const RecordBlock>> share_blocks() const;

@@ -337,6 +337,12 @@ struct RetentionRecord {
   WallTime retained_until;
 };
 
+/// From here on, outcomes with this procedure name are of the definition `id`.
+struct ProcedureRecord {
+  std::string name;
+  std::uint32_t id = 0;
+};
+
 using Record =
     std::variant<ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord,
                  ApplyRecord, WatermarkRecord, BlockRecord, CommitRecord, BallotRecord,
@@ -345,6 +351,6 @@ using Record =
                  RuleChangeBatch, CursorRecord, ArmingRecord, RefusalRecord, UnknownOutcomeRecord,
                  TimeGapRecord, IncarnationRecord, RunRecord, PeerPointRecord, RollbackRecord,
                  ScriptRecord, RoleVersionRecord, RestoreRecord, HandoffProgressRecord,
-                 HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord>;
+                 HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord, ProcedureRecord>;
 
 }  // namespace firmdb::state

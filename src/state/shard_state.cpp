@@ -304,6 +304,7 @@ class RecordApplier {
   void operator()(const RoleVersionRecord& record) {
     state_.min_role_version = std::max(state_.min_role_version, record.version);
   }
+  void operator()(const ProcedureRecord& record) { state_.outcomes.apply_record(record); }
   void operator()(const RestoreRecord& record) { state_.outcomes.apply_record(record); }
 
   void operator()(const RetentionRecord& record) { state_.retention = record; }

@@ -88,6 +88,9 @@ struct ItemLoader {
   void operator()(const ScriptRecord& item) const { state.scripts.apply_record(item); }
   void operator()(const RoleVersionRecord& item) const { state.min_role_version = item.version; }
   void operator()(const RestoreRecord& item) const { state.outcomes.apply_record(item); }
+  void operator()(const MapItem<std::string, ProcedureStart>& item) const {
+    state.outcomes.procedure_starts[item.key] = item.value;
+  }
   void operator()(StatusBlock& item) const { state.outcomes.add_status_block(std::move(item)); }
   void operator()(const EventPolicy& item) const { state.events.policy = item; }
   void operator()(const MapItem<EventLogKind, EventTotals>& item) const {
@@ -187,6 +190,9 @@ void SnapshotWriter::add_events(const EventStore& events) {
 void SnapshotWriter::add_client_state(const ShardState& state) {
   for (const ScriptRecord& record : state.scripts.get_records()) {
     add_item(record);
+  }
+  for (const auto& [name, start] : state.outcomes.procedure_starts) {
+    add_item(MapItem<std::string, ProcedureStart>{name, start});
   }
   add_item(RoleVersionRecord{state.min_role_version});
   add_item(RestoreRecord{state.outcomes.max_restored_deadline});

@@ -61,6 +61,6 @@ using AnyItem = std::variant<
     EventBlockItem, BatchItem, MapItem<std::string, Cursor>, StoredArming,
     MapItem<TransactionId, ExpectedFiring>, TimeGapItem, IncarnationTable, SiteHistory,
     ScriptRecord, RoleVersionRecord, RestoreRecord, StatusBlock, MapItem<program::Key, RowEpisodes>,
-    MapItem<TransactionId, HandedFamily>>;
+    MapItem<TransactionId, HandedFamily>, MapItem<std::string, ProcedureStart>>;
 
 }  // namespace firmdb::state::snapshot_items

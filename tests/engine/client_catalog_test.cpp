@@ -141,6 +141,33 @@ TEST_F(ClientCatalogTest, OnlyRunningClientsCountAgainstTheSubscriptionLimit) {
   EXPECT_EQ(count_rejections(connect_client(0, "admin")), 302 - 256);
 }
 
+TEST_F(ClientCatalogTest, GrantShowsNoOutcomeOfAnEarlierProcedureOfTheSameName) {
+  const std::string definition =
+      "CREATE PROCEDURE configure(code text) LANGUAGE plpgsql AS $$ BEGIN CALL shed(0, 0, 1); END "
+      "$$;";
+  define(definition);
+  const Submission earlier = submit_call(0, "configure", {"secret"});
+  ASSERT_THAT(wait_for_answer(earlier), is_committed());
+  define("DROP PROCEDURE configure;" + definition +
+         "CREATE ROLE guest; GRANT EXECUTE ON PROCEDURE configure TO guest");
+  ASSERT_THAT(wait_for_answer(submit_call(0, "configure", {"public"})), is_committed());
+  faults.cut_power(cluster.list_replicas(0), 10ms);
+  run_for(1s);
+
+  ClientProcess& guest = connect_client(0, "guest");
+  const auto arguments = std::make_shared<std::vector<Row>>();
+  guest.invoke(&client::ClientCore::follow_outcomes, guest.create_stream_id(),
+               StreamOptions{.start_sequence = 0},
+               StreamHandler<Outcome>{[arguments](std::uint64_t, Outcome&& outcome) {
+                 arguments->push_back(outcome.info.arguments);
+               }});
+  run_for(200ms);
+  EXPECT_THAT(*arguments, ElementsAre(Row{"public"}));
+  const auto outcome =
+      guest.run_request<Result<Outcome>>(&client::ClientCore::get_outcome, earlier.id);
+  EXPECT_THAT(std::get<Outcome>(outcome).info.arguments, IsEmpty());
+}
+
 TEST_F(ClientCatalogTest, StreamOfADroppedRoleEnds) {
   define("CREATE ROLE actuator; GRANT SELECT ON feeder TO actuator");
   const ChangeFollower& follower = follow_changes(connect_client(0, "actuator"));

@@ -114,6 +114,25 @@ TEST_F(LostHistoryTest, RestoredSiteDoesNotDenyEarlierTransactions) {
   EXPECT_EQ(get_reason(later_id), Reason::kNoEffect);
 }
 
+TEST_F(LostHistoryTest, ClientThatReadsTheOldLeadersReplyLateUsesTheNewCluster) {
+  ClientProcess& client = *clients[0];
+  const NodeId leader = get_leader(0).get_id();
+  bool is_reply_sent = false;
+  cluster.get_world().send_observer = [&](const Host& host, ByteView message) {
+    const auto reply = decode_bytes<protocol::Envelope<protocol::Reply>>(message);
+    const auto* info = reply ? std::get_if<protocol::LeaderInfo>(&reply->body) : nullptr;
+    is_reply_sent |= host.node == leader && info != nullptr && info->hello_sent_at;
+  };
+  ASSERT_TRUE(cluster.get_scheduler().run_until([&] { return is_reply_sent; }, 1s));
+  cluster.get_world().send_observer = nullptr;
+  client.get_process().pause();
+  run_for(20ms);
+  replace_disks({});
+  client.get_process().resume();
+  run_for(1s);
+  EXPECT_THAT(run_sql(0, "SELECT 1"), is_committed());
+}
+
 TEST_F(LostHistoryTest, RestartAndDeposedLeaderEndNoStream) {
   const ChangeFollower& follower = follow_changes(*clients[0]);
   faults.pause_nodes({&get_leader(0)}, 1s);

@@ -1,0 +1,34 @@
+#include "shard/history_check.h"
+
+namespace firmdb::shard {
+
+protocol::HistoryMark make_history_mark(const state::ShardState& state) {
+  return {state.incarnations.get_incarnation(state.site), state.history.end.run,
+          state.history.end.entry_count};
+}
+
+bool lacks_history(const state::ShardState& state,
+                   const std::optional<protocol::HistoryMark>& mark) {
+  return mark && ((mark->incarnation != 0 &&
+                   mark->incarnation != state.incarnations.get_incarnation(state.site)) ||
+                  !state.history.contains({mark->run, mark->entry_count}));
+}
+
+// Invariant: the client's point was committed before its Hello arrived. A leader that commits an
+// entry after that has the point, unless the site has lost it.
+void report_history_loss(site::LeaderContext& context, ClientLink& link, PeerId peer,
+                         const protocol::Hello& hello) {
+  if (!lacks_history(context.state, hello.history)) {
+    return;
+  }
+  context.log.run_after(
+      context.log.request_confirming_entry(), [&state = context.state, &link, peer, hello] {
+        if (lacks_history(state, hello.history)) {
+          link.send_reply(peer, protocol::LeaderInfo{.hello_sent_at = hello.sent_at,
+                                                     .history = make_history_mark(state),
+                                                     .is_history_lost = true});
+        }
+      });
+}
+
+}  // namespace firmdb::shard
