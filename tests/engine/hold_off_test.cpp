@@ -86,6 +86,8 @@ TEST_F(HoldOffTest, CorridorShedsOnceInEachHoldOffWhileTheOverloadRemains) {
 TEST_F(HoldOffTest, CorridorWaitsForALineWithMissingData) {
   start_corridor();
   publish_rows(1, "tie_flow", {{1, 1, kMissing, cluster.get_time()}});
+  // A check that is concurrent with this sample may be serialized before it.
+  run_for(1ms);
   publish_flows({2000, 2000});
   EXPECT_EQ(get_shed_mw(2), 0);
   run_corridor(3120, 1s);
