@@ -77,7 +77,9 @@ bool EpisodeTracker::is_repeat_due(const Rule& rule, const state::Episode& episo
            episode.last_fired_at > event.time + rule.repeat_interval;
   }
   if (rule.repeat == RepeatPolicy::kInterval) {
-    return event.time - episode.last_fired_at >= rule.repeat_interval;
+    // A recurring expiry event has no new data, so one waiting firing suffices.
+    return event.time - episode.last_fired_at >= rule.repeat_interval &&
+           (event.kind != program::RuleEvent::kExpiry || !order_.has_waiter(event.key, rule.id));
   }
   // A firing from before the rule was replaced may have had another policy, and never settles.
   return rule.repeat == RepeatPolicy::kUntilCommitted && !episode.is_satisfied() &&

@@ -3,15 +3,19 @@
 namespace firmdb::rules {
 
 void EpisodeView::drop_applied() {
-  for (; !append_order_.empty() && context_.log.is_passed(append_order_.front().first);
-       append_order_.pop_front()) {
-    const auto row = appended_.find(append_order_.front().second);
+  for (; !append_order_.empty(); append_order_.pop_front()) {
+    const auto& [applied, key, rule] = append_order_.front();
+    if (!context_.log.is_passed(applied)) {
+      return;
+    }
+    const auto row = appended_.find(key);
     if (row == appended_.end()) {
       continue;
     }
-    const auto applied = std::ranges::remove_if(
-        row->second, [&](const Appended& entry) { return context_.log.is_passed(entry.applied); });
-    row->second.erase(applied.begin(), applied.end());
+    if (const auto entry = row->second.find(rule);
+        entry != row->second.end() && context_.log.is_passed(entry->second.applied)) {
+      row->second.erase(entry);
+    }
     if (row->second.empty()) {
       appended_.erase(row);
     }
@@ -25,14 +29,30 @@ state::RowEpisodes* EpisodeView::find_episodes(ByteView key) {
   if (row == appended_.end()) {
     return stored;
   }
-  merged_ = stored != nullptr ? *stored : state::RowEpisodes();
-  for (const Appended& entry : row->second) {
-    merged_.apply_record({key, entry.rule, std::nullopt});
+  merged_.episodes.clear();
+  if (stored != nullptr) {
+    std::ranges::copy_if(
+        stored->episodes, std::back_inserter(merged_.episodes),
+        [&](const state::Episode& episode) { return !row->second.contains(episode.rule); });
+  }
+  for (const auto& [rule, entry] : row->second) {
     if (entry.episode) {
       merged_.episodes.push_back(*entry.episode);
     }
   }
   return &merged_;
+}
+
+const state::Episode* EpisodeView::find_episode(ByteView key, program::RuleId rule) {
+  drop_applied();
+  if (const auto row = appended_.find(absl::string_view(key.data(), key.size()));
+      row != appended_.end()) {
+    if (const auto entry = row->second.find(rule); entry != row->second.end()) {
+      return entry->second.episode ? &*entry->second.episode : nullptr;
+    }
+  }
+  state::RowEpisodes* stored = context_.state.episodes.find(key);
+  return stored != nullptr ? stored->find_episode(rule) : nullptr;
 }
 
 void EpisodeView::append_record(const state::EpisodeRecord& record) {
@@ -43,11 +63,9 @@ void EpisodeView::append_record(const state::EpisodeRecord& record) {
   updated.apply_record(record);
   context_.log.append_record(record);
   const site::Barrier applied{.entry_count = context_.log.get_appended_entry_count()};
-  auto& row = appended_[append_order_.emplace_back(applied, record.key).second];
-  auto* entry = std::ranges::find(row, record.rule, &Appended::rule);
-  (entry != row.end() ? *entry : row.emplace_back()) = {
-      record.rule, record.fired_at ? std::optional(std::move(updated.episodes[0])) : std::nullopt,
-      applied};
+  const auto& entry = append_order_.emplace_back(applied, record.key, record.rule);
+  appended_[std::get<program::Key>(entry)][record.rule] = {
+      record.fired_at ? std::optional(std::move(updated.episodes[0])) : std::nullopt, applied};
 }
 
 }  // namespace firmdb::rules

@@ -1,6 +1,8 @@
 // A site's episodes after the records that its leader has appended, including unapplied ones.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
 
 #include "program/catalog.h"
@@ -14,17 +16,13 @@ class EpisodeView {
 
   /// These may return nullptr. A result is valid until the next call.
   state::RowEpisodes* find_episodes(ByteView key);
-  const state::Episode* find_episode(ByteView key, program::RuleId rule) {
-    state::RowEpisodes* row = find_episodes(key);
-    return row != nullptr ? row->find_episode(rule) : nullptr;
-  }
+  const state::Episode* find_episode(ByteView key, program::RuleId rule);
   void append_record(const state::EpisodeRecord& record);
 
  private:
   /// One rule's episode on a row, until its last record is applied. The row's other episodes are
   /// not copied, because outcomes change them meanwhile.
   struct Appended {
-    program::RuleId rule = 0;
     /// nullopt if it has ended.
     std::optional<state::Episode> episode;
     site::Barrier applied;
@@ -33,8 +31,8 @@ class EpisodeView {
   void drop_applied();
 
   site::LeaderContext& context_;
-  absl::flat_hash_map<program::Key, absl::InlinedVector<Appended, 1>> appended_;
-  std::deque<std::pair<site::Barrier, program::Key>> append_order_;
+  absl::flat_hash_map<program::Key, absl::btree_map<program::RuleId, Appended>> appended_;
+  std::deque<std::tuple<site::Barrier, program::Key, program::RuleId>> append_order_;
   state::RowEpisodes merged_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 namespace firmdb::rules {
 namespace {
 
@@ -9,6 +11,8 @@ namespace {
 constexpr int kSupersedePercent = 33;
 constexpr int kTimeoutPercent = 60;
 constexpr std::ptrdiff_t kMaxFamiliesPerSensor = 256;
+/// Bounds the time of a poll. The remaining sensors wait for the next one.
+constexpr std::size_t kMaxFamiliesPerPoll = 2048;
 
 }  // namespace
 
@@ -48,7 +52,7 @@ void FiringOrder::inherit_firings() {
   for (const state::Firing* firing : firings) {
     const state::EpisodeLink& link = *firing->episode;
     Families& families = sensors_[link.key];
-    if (Family* family = find_family(families, *firing)) {
+    if (Family* family = firing->is_sensor_root() ? nullptr : find_family(families, *firing)) {
       family->members.push_back(firing->id);
       continue;
     }
@@ -107,22 +111,47 @@ void FiringOrder::queue_root(Families& families, SensorFiring root, std::optiona
     return;
   }
   context_.node.metrics.increment(site::Counter::kOrderWaits);
-  changed_sensors_.push_back(root.firing.episode->key);
+  mark_changed(root.firing.episode->key);
   family.waiter = std::make_unique<Waiter>(Waiter{std::move(root), context_.node.now.monotonic});
   set_timeouts(*family.waiter);
   if (error) {
     end_waiter(family, Status::kAborted, std::move(*error));
   }
-  while (family.waiter && std::ranges::count(families, family.is_shadow, &Family::is_shadow) >
-                              kMaxFamiliesPerSensor) {
+  if (family.waiter && std::ssize(families) > kMaxFamiliesPerSensor &&
+      std::ranges::count(families, family.is_shadow, &Family::is_shadow) > kMaxFamiliesPerSensor) {
+    shed_waiter(families, family.is_shadow);
+  }
+  // A waiter that is as critical has raised its own predecessors already.
+  const Family* raiser = nullptr;
+  for (Family& other : families | std::views::reverse) {
+    if (!family.waiter || (raiser != nullptr && other.precedes(*raiser))) {
+      return;
+    }
+    if (is_earlier(other)) {
+      impose_demand(other, {family.root_criticality});
+      raiser = other.waiter && other.root_criticality >= family.root_criticality ? &other : raiser;
+    }
+  }
+}
+
+void FiringOrder::shed_waiter(Families& families, bool is_shadow) {
+  Family* victim = &families.back();
+  for (Family& other : families | std::views::reverse) {
+    if (other.waiter && other.is_shadow == is_shadow &&
+        other.root_criticality < victim->root_criticality) {
+      victim = &other;
+    }
+  }
+  while (victim->waiter) {
     end_waiter(
-        family, Status::kRefused,
+        *victim, Status::kRefused,
         {Reason::kOverload, fmt::format("its sensor has {} open firings", kMaxFamiliesPerSensor)});
   }
-  for (Family& other : families) {
-    if (family.waiter && is_earlier(other)) {
-      impose_demand(other, {family.waiter->root.criticality});
-    }
+}
+
+void FiringOrder::mark_changed(const program::Key& key) {
+  if (changed_keys_.insert(key).second) {
+    changed_sensors_.push_back(key);
   }
 }
 
@@ -214,6 +243,13 @@ void FiringOrder::raise_families(ByteView key, program::RuleId rule, Criticality
   }
 }
 
+bool FiringOrder::has_waiter(ByteView key, program::RuleId rule) const {
+  const auto sensor = sensors_.find(absl::string_view(key.data(), key.size()));
+  return sensor != sensors_.end() && std::ranges::any_of(sensor->second, [&](const Family& family) {
+           return family.rule == rule && family.waiter;
+         });
+}
+
 void FiringOrder::on_episode_ended(ByteView key, program::RuleId rule) {
   const auto sensor = sensors_.find(absl::string_view(key.data(), key.size()));
   if (sensor == sensors_.end()) {
@@ -223,7 +259,7 @@ void FiringOrder::on_episode_ended(ByteView key, program::RuleId rule) {
     family.is_episode_open = family.is_episode_open && family.rule != rule;
   }
   if (sensor->second.size() > 1) {
-    changed_sensors_.push_back(sensor->first);
+    mark_changed(sensor->first);
   }
 }
 
@@ -246,19 +282,34 @@ void FiringOrder::on_firing_ended(const state::Firing& firing) {
   Family* family = find_family(families, firing);
   family->members.erase(std::ranges::find(family->members, firing.id));
   if (!family->members.empty()) {
+    state::RowEpisodes* row = context_.state.episodes.find(sensor->first);
+    const state::Episode* episode =
+        row != nullptr ? row->find_episode(firing.episode->rule) : nullptr;
+    if (episode != nullptr &&
+        state::has_position(episode->retry.failed_positions, firing.episode->position)) {
+      family->retry_criticality =
+          std::max(family->retry_criticality, firing.decode_info().criticality);
+      mark_changed(sensor->first);
+    }
     return;
   }
   if (families.size() == 1) {
     sensors_.erase(sensor);
   } else {
     families.erase(family);
-    changed_sensors_.push_back(sensor->first);
+    mark_changed(sensor->first);
   }
 }
 
 bool FiringOrder::is_unreachable(const Family& family) const {
   return !family.waiter && std::ranges::all_of(family.members, [&](const TransactionId& id) {
-    return id.get_home() != context_.get_site() && !context_.router.is_reachable(id.get_home());
+    if (id.get_home() != context_.get_site()) {
+      return !context_.router.is_reachable(id.get_home());
+    }
+    // It has proposed commit, so its timestamp precedes that of any later firing.
+    const txn::Transaction* member = coordinator_.find_transaction(id);
+    return member != nullptr && member->stage == txn::Stage::kDeciding &&
+           member->info.deadline + kAnswerGrace < context_.node.now.wall;
   });
 }
 
@@ -282,13 +333,8 @@ std::optional<state::Demand> FiringOrder::make_supersession(const Family& family
   return demand;
 }
 
-bool FiringOrder::is_protected(const Family& family, const Family& later) const {
-  Criticality criticality = 0;
-  for (const TransactionId& id : family.members) {
-    const state::Firing* firing = context_.state.firings.find(id);
-    criticality = std::max(criticality, firing != nullptr ? handoffs_.get_criticality(*firing)
-                                                          : family.root_criticality);
-  }
+bool FiringOrder::is_protected(const Family& family, const Family& later) {
+  const Criticality criticality = family.criticality;
   const std::optional<state::Demand> demand = make_supersession(family, later);
   return !family.demand.supersedes(criticality) && !(demand && demand->supersedes(criticality));
 }
@@ -303,14 +349,13 @@ void FiringOrder::advance_waiter(std::span<Family> earlier, Family& family) {
     return;
   }
   const MonotonicTime now = context_.node.now.monotonic;
-  const bool can_wait =
-      has_predecessor([&](const Family& other) { return !is_unreachable(other); });
+  const bool can_wait = has_predecessor([&](const Family& other) { return !other.is_unreachable; });
   if (can_wait && now < family.waiter->supersede_at) {
     return;
   }
   const bool is_timed_out = !can_wait || now >= family.waiter->timeout_at;
   if (has_predecessor([&](const Family& other) {
-        return !is_unreachable(other) && is_protected(other, family);
+        return !other.is_unreachable && is_protected(other, family);
       })) {
     if (is_timed_out) {
       end_waiter(family, Status::kRefused,
@@ -331,20 +376,46 @@ void FiringOrder::advance_waiter(std::span<Family> earlier, Family& family) {
   }
 }
 
-void FiringOrder::poll() {
-  timers_.run_due_timers(context_.node.now.monotonic,
-                         [&](program::Key& key) { changed_sensors_.push_back(std::move(key)); });
-  for (const program::Key& key : changed_sensors_) {
-    const auto sensor = sensors_.find(key);
-    const std::span families =
-        sensor != sensors_.end() ? std::span<Family>(sensor->second) : std::span<Family>();
-    for (std::size_t index = 0; index < families.size(); ++index) {
-      if (families[index].waiter) {
-        advance_waiter(families.first(index), families[index]);
+void FiringOrder::refresh_family(Family& family) const {
+  const bool has_started = family.started_at != MonotonicTime::max();
+  family.criticality = 0;
+  for (const TransactionId& id : family.members) {
+    const state::Firing* firing = has_started ? context_.state.firings.find(id) : nullptr;
+    family.criticality =
+        std::max(family.criticality,
+                 firing != nullptr ? handoffs_.get_criticality(*firing) : family.root_criticality);
+  }
+  family.is_unreachable = is_unreachable(family);
+}
+
+void FiringOrder::advance_sensor(std::span<Family> families) {
+  std::size_t refreshed_count = 0;
+  for (std::size_t index = 0; index < families.size(); ++index) {
+    Family& family = families[index];
+    if (family.waiter) {
+      while (refreshed_count < index) {
+        refresh_family(families[refreshed_count++]);
       }
+      advance_waiter(families.first(index), family);
+    } else if (family.retry_criticality > 0) {
+      impose_demand(family, {family.retry_criticality});
     }
   }
-  changed_sensors_.clear();
+}
+
+void FiringOrder::poll() {
+  timers_.run_due_timers(context_.node.now.monotonic,
+                         [&](const program::Key& key) { mark_changed(key); });
+  for (std::size_t family_count = 0;
+       family_count < kMaxFamiliesPerPoll && !changed_sensors_.empty();) {
+    const auto sensor = sensors_.find(changed_sensors_.front());
+    changed_keys_.erase(changed_sensors_.front());
+    changed_sensors_.pop_front();
+    const std::span families =
+        sensor != sensors_.end() ? std::span<Family>(sensor->second) : std::span<Family>();
+    advance_sensor(families);
+    family_count += 1 + families.size();
+  }
 }
 
 }  // namespace firmdb::rules

@@ -2,6 +2,9 @@
 // A firing starts once the earlier ones and their descendants have outcomes.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
 #include <span>
 
 #include "rules/handoff_service.h"
@@ -33,6 +36,8 @@ class FiringOrder {
   [[nodiscard]] bool has_family(ByteView key, program::RuleId rule) const;
   /// Raises such firings whose root is less critical, and those that they wait for.
   void raise_families(ByteView key, program::RuleId rule, Criticality criticality);
+  /// Whether a firing of `rule` for the sensor waits for an earlier one.
+  [[nodiscard]] bool has_waiter(ByteView key, program::RuleId rule) const;
   void on_episode_ended(ByteView key, program::RuleId rule);
   /// For the firings that have an EpisodeLink to a sensor of this site.
   void on_firing_logged(const state::Firing& firing);
@@ -68,6 +73,11 @@ class FiringOrder {
     bool is_shadow = false;
     /// The root's, which is not in the replicated state until its record is applied.
     Criticality root_criticality = 0;
+    /// The highest of its children that need a retry, which waits for the other members.
+    Criticality retry_criticality = 0;
+    /// What refresh_family() last found.
+    Criticality criticality = 0;
+    bool is_unreachable = false;
     state::Demand demand;
     /// Those without a logged outcome.
     absl::InlinedVector<TransactionId, 4> members;
@@ -85,6 +95,9 @@ class FiringOrder {
   static Family* find_family(Families& families, const state::Firing& firing);
   void inherit_firings();
   void queue_root(Families& families, SensorFiring root, std::optional<Error> error);
+  /// Refuses the least critical waiter, and among those the latest.
+  void shed_waiter(Families& families, bool is_shadow);
+  void mark_changed(const program::Key& key);
   void set_timeouts(Waiter& waiter);
   void start_root(Family& family, SensorFiring root);
   void start_waiter(Family& family);
@@ -92,18 +105,23 @@ class FiringOrder {
   void end_waiter(Family& family, Status status, Error error);
   void impose_demand(Family& family, state::Demand demand);
   void advance_waiter(std::span<Family> earlier, Family& family);
+  /// Whether waiting for `family` is futile, because its outcomes need a site that does not answer.
   [[nodiscard]] bool is_unreachable(const Family& family) const;
   /// The demand with which `later` aborts `family`, or nullopt if it may abort none of it.
   [[nodiscard]] static std::optional<state::Demand> make_supersession(const Family& family,
                                                                       const Family& later);
-  [[nodiscard]] bool is_protected(const Family& family, const Family& later) const;
+  [[nodiscard]] static bool is_protected(const Family& family, const Family& later);
+  /// Looks up its members once for all waiters of its sensor.
+  void refresh_family(Family& family) const;
+  void advance_sensor(std::span<Family> families);
 
   site::LeaderContext& context_;
   txn::Coordinator& coordinator_;
   HandoffService& handoffs_;
   absl::flat_hash_map<program::Key, Families> sensors_;
   /// The sensors whose waiters poll() reconsiders.
-  std::vector<program::Key> changed_sensors_;
+  std::deque<program::Key> changed_sensors_;
+  absl::flat_hash_set<program::Key> changed_keys_;
   sched::TimerQueue<program::Key> timers_;
 };
 

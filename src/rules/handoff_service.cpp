@@ -69,9 +69,14 @@ void HandoffService::on_firing_ended(const state::Firing& firing) {
   if (!firing.is_result_unknown()) {
     incoming_.remove_member(firing);
   }
-  if (const TransactionId id = firing.episode->get_handed_id();
-      incoming_.find_family(id) == nullptr) {
+  const TransactionId id = firing.episode->get_handed_id();
+  if (incoming_.find_family(id) == nullptr) {
     publish_result(id);
+  } else if (const state::HandedFamily* family = context_.state.handed_families.find(id);
+             family != nullptr && family->is_root &&
+             state::has_position(family->progress.retry.failed_positions,
+                                 firing.episode->position)) {
+    blocked_retries_.emplace_back(id, firing.decode_info().criticality);
   }
 }
 
@@ -188,17 +193,21 @@ void HandoffService::handle_handoff(SiteId source, site::Handoff& message) {
       [this, source, id, demand = message.demand] { confirm_handoff(source, id, demand); });
 }
 
+void HandoffService::impose_on_family(HandedFamilies::Family& family, state::Demand demand) {
+  if (family.demand.merge(demand)) {
+    for (const TransactionId& member : family.members) {
+      impose_demand(member, family.demand);
+    }
+  }
+}
+
 void HandoffService::confirm_handoff(SiteId source, const TransactionId& id, state::Demand demand) {
   HandedFamilies::Family* family = incoming_.find_family(id);
   if (family == nullptr) {
     send_result(id);
     return;
   }
-  if (family->demand.merge(demand)) {
-    for (const TransactionId& member : family->members) {
-      impose_demand(member, family->demand);
-    }
-  }
+  impose_on_family(*family, demand);
   site::HandoffLogged message{id};
   for (const TransactionId& member : family->members) {
     message.criticality =
@@ -280,6 +289,11 @@ void HandoffService::handle_timer(const TransactionId& id) {
 }
 
 MonotonicTime HandoffService::poll() {
+  for (const auto& [id, criticality] : std::exchange(blocked_retries_, {})) {
+    if (HandedFamilies::Family* family = incoming_.find_family(id)) {
+      impose_on_family(*family, {criticality});
+    }
+  }
   resends_.run_due_timers(context_.node.now.monotonic,
                           [&](const TransactionId& id) { handle_timer(id); });
   result_resends_.run_due_timers(context_.node.now.monotonic, [&](const TransactionId& id) {

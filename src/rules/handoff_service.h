@@ -45,6 +45,7 @@ class HandoffService {
   void send_firing(const state::Firing& firing);
   void start_handoff(const state::Firing& firing);
   void handle_timer(const TransactionId& id);
+  void impose_on_family(HandedFamilies::Family& family, state::Demand demand);
   void confirm_handoff(SiteId source, const TransactionId& id, state::Demand demand);
   /// Reports on a firing that was handed to this site, and of which no member is running.
   void send_result(const TransactionId& id);
@@ -58,6 +59,9 @@ class HandoffService {
   txn::Coordinator& coordinator_;
   absl::flat_hash_map<TransactionId, Outgoing> outgoing_;
   HandedFamilies incoming_;
+  /// The roots from other sites whose child of this criticality needs a retry, which waits for the
+  /// other members.
+  std::vector<std::pair<TransactionId, Criticality>> blocked_retries_;
   sched::TimerQueue<TransactionId> resends_;
   sched::TimerQueue<TransactionId> result_resends_;
 };

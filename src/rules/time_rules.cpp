@@ -10,6 +10,10 @@ namespace {
 using program::RuleEvent;
 
 constexpr std::size_t kRowsPerStep = 128;
+/// Each expired reading of a table costs an event in each interval.
+constexpr Duration kMinExpiryInterval = std::chrono::milliseconds(10);
+/// Bounds the lifetime of a timer that an earlier one has replaced.
+constexpr Duration kMaxTimerDelay = std::chrono::seconds(10);
 
 /// Returns nullopt if `table` has no enabled expiry rule.
 std::optional<Duration> find_expiry_interval(const program::Table& table) {
@@ -18,7 +22,7 @@ std::optional<Duration> find_expiry_interval(const program::Table& table) {
   }
   for (const auto& [schedule, rule_count] : table.rule_index->get_rule_counts()) {
     if (schedule.first == RuleEvent::kExpiry && schedule.second > Duration()) {
-      return std::min(table.valid_for, schedule.second);
+      return std::min(table.valid_for, std::max(schedule.second, kMinExpiryInterval));
     }
   }
   return table.valid_for;
@@ -42,6 +46,7 @@ void TimeRules::adopt_catalog(txn::CatalogPointer catalog) {
   if (intervals != expiry_intervals_) {
     expiry_intervals_ = std::move(intervals);
     unwatched_ranges_ = std::move(ranges);
+    watches_.clear();
     expiries_ = {};
   }
 }
@@ -54,15 +59,38 @@ void TimeRules::handle_clock_step() {
 
 void TimeRules::watch_reading(const program::Table& table, ByteView key, WallTime expires_at) {
   if (!expiry_intervals_.empty() && expiry_intervals_.contains(table.id)) {
-    expiries_.add_timer(context_.node.to_monotonic(context_.node.steps.to_site_time(
-                            table.to_sample_time(expires_at) + table.valid_for)),
-                        {program::Key(key), expires_at});
+    schedule_event(key, context_.node.to_monotonic(context_.node.steps.to_site_time(
+                            table.to_sample_time(expires_at) + table.valid_for)));
+  }
+}
+
+void TimeRules::schedule_event(ByteView key, MonotonicTime event_at) {
+  Watch& watch = watches_[absl::string_view(key.data(), key.size())];
+  watch.event_at = event_at;
+  if (event_at < watch.timer_at) {
+    watch.timer_at = std::min(event_at, context_.node.now.monotonic + kMaxTimerDelay);
+    expiries_.add_timer(watch.timer_at, program::Key(key));
+  }
+}
+
+void TimeRules::handle_timer(const program::Key& key) {
+  const MonotonicTime now = context_.node.now.monotonic;
+  const auto watch = watches_.find(key);
+  if (watch == watches_.end() || watch->second.timer_at > now) {
+    return;
+  }
+  const MonotonicTime event_at = watch->second.event_at;
+  watches_.erase(watch);
+  if (event_at > now) {
+    schedule_event(key, event_at);
+  } else {
+    raise_expiry_event(key, context_.node.get_steady_time());
   }
 }
 
 void TimeRules::expire_reading(const program::Table& table, ByteView key, WallTime sampled_at) {
   if (expiry_intervals_.contains(table.id)) {
-    raise_expiry_event({program::Key(key), table.to_stored_expiry(sampled_at)}, sampled_at);
+    raise_expiry_event(program::Key(key), sampled_at);
   }
 }
 
@@ -77,7 +105,7 @@ void TimeRules::watch_stored_readings() {
       return false;
     }
     if (!row.row.empty() && program::is_missing_sample(table, row.get_latest_row())) {
-      expiries_.add_timer(context_.node.now.monotonic, {key, row.expires_at});
+      schedule_event(key, context_.node.now.monotonic);
     } else if (!row.row.empty()) {
       watch_reading(table, key, row.expires_at);
     }
@@ -88,30 +116,27 @@ void TimeRules::watch_stored_readings() {
   }
 }
 
-void TimeRules::raise_expiry_event(WatchedReading watched, WallTime event_time) {
-  const state::RowEntry* entry = context_.state.rows.find_row(watched.key);
-  if (entry == nullptr || entry->expires_at != watched.expires_at) {
+void TimeRules::raise_expiry_event(const program::Key& key, WallTime event_time) {
+  const state::RowEntry* entry = context_.state.rows.find_row(key);
+  if (entry == nullptr || entry->get_latest_row().empty()) {
     return;
   }
-  const Instant now = context_.node.now;
-  const program::Table& table = *catalog_->find_table(program::get_table_id(watched.key));
-  if (context_.node.get_steady_time() <
-          table.to_sample_time(watched.expires_at) + table.valid_for &&
+  const program::Table& table = *catalog_->find_table(program::get_table_id(key));
+  if (context_.node.get_steady_time() < table.to_sample_time(entry->expires_at) + table.valid_for &&
       !program::is_missing_sample(table, entry->get_latest_row())) {
-    watch_reading(table, watched.key, watched.expires_at);
+    watch_reading(table, key, entry->expires_at);
     return;
   }
   const std::optional<Row> row = program::decode_last_data(table, entry->get_latest_row());
   // Site time is never later than steady time.
   const WallTime last_data_time = row && program::is_missing_sample(table, entry->get_latest_row())
                                       ? std::get<WallTime>((*row)[table.time_column])
-                                      : table.to_sample_time(watched.expires_at);
-  if (row && episodes_.handle_event({*catalog_, table, RuleEvent::kExpiry, watched.key, *row,
+                                      : table.to_sample_time(entry->expires_at);
+  if (row && episodes_.handle_event({*catalog_, table, RuleEvent::kExpiry, key, *row,
                                      event_time, entry->timestamp, false, last_data_time})) {
-    context_.state.rows.find_or_insert_row(watched.key).episode_free_term = {};
+    context_.state.rows.find_or_insert_row(key).episode_free_term = {};
   }
-  expiries_.add_timer(now.monotonic + expiry_intervals_[table.id].repeat_interval,
-                      std::move(watched));
+  schedule_event(key, context_.node.now.monotonic + expiry_intervals_[table.id].repeat_interval);
 }
 
 void TimeRules::raise_timer_event() {
@@ -136,12 +161,7 @@ MonotonicTime TimeRules::poll() {
   if (now >= next_timer_event_at_) {
     raise_timer_event();
   }
-  expiries_.run_due_timers(
-      now,
-      [&](WatchedReading& watched) {
-        raise_expiry_event(std::move(watched), context_.node.get_steady_time());
-      },
-      kRowsPerStep);
+  expiries_.run_due_timers(now, [&](const program::Key& key) { handle_timer(key); }, kRowsPerStep);
   if (unwatched_ranges_.empty()) {
     return std::min(next_timer_event_at_, expiries_.get_next_time());
   }

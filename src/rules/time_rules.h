@@ -20,9 +20,11 @@ class TimeRules {
   MonotonicTime poll();
 
  private:
-  struct WatchedReading {
-    program::Key key;
-    WallTime expires_at;
+  /// A reading has one timer that counts, however many samples arrive.
+  struct Watch {
+    MonotonicTime event_at;
+    /// Not after `event_at`.
+    MonotonicTime timer_at = MonotonicTime::max();
   };
 
   struct ExpiryIntervals {
@@ -34,7 +36,9 @@ class TimeRules {
   };
 
   void raise_timer_event();
-  void raise_expiry_event(WatchedReading watched, WallTime event_time);
+  void schedule_event(ByteView key, MonotonicTime event_at);
+  void handle_timer(const program::Key& key);
+  void raise_expiry_event(const program::Key& key, WallTime event_time);
   void watch_stored_readings();
 
   site::LeaderContext& context_;
@@ -45,7 +49,8 @@ class TimeRules {
   absl::flat_hash_map<program::TableId, ExpiryIntervals> expiry_intervals_;
   /// The key ranges of stored readings that are not watched yet.
   std::vector<program::KeyRange> unwatched_ranges_;
-  sched::TimerQueue<WatchedReading> expiries_;
+  absl::flat_hash_map<program::Key, Watch> watches_;
+  sched::TimerQueue<program::Key> expiries_;
 };
 
 }  // namespace firmdb::rules

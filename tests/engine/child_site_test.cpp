@@ -31,18 +31,26 @@ TEST_F(ChildSiteTest, ProbeOfAChildHasTheSiteOfItsParent) {
 
 class FirstContactTest : public SensorTest {
  public:
-  FirstContactTest() : SensorTest([](ClusterOptions& options) { options.site_count = 18; }) {}
+  FirstContactTest()
+      : SensorTest([](ClusterOptions& options) {
+          options.neighbor_count = 2;
+          options.site_count = 8;
+        }) {}
 };
 
 TEST_F(FirstContactTest, ChildRunsAtASiteThatIsNoContactYet) {
   define_procedure("report()", "RETURN;");
-  define_rule("overload", "WHERE NEW.mw >= 1000", "report(), site => 16, deadline => '90ms'");
+  define_rule("overload", "WHERE NEW.mw >= 1000", "report(), site => NEW.line, deadline => '90ms'");
   run_for(500ms);
-  publish_flow(1, 0, 1100);
+  for (int line = 0; line < 8; ++line) publish_flow(5, line, 1100);
   run_for(200ms);
-  const Outcome outcome = get_only_outcome("report");
-  EXPECT_EQ(outcome.info.id.get_home(), 16);
-  EXPECT_THAT(outcome.decision, is_committed());
+  const std::vector<Outcome> outcomes = list_outcomes("report");
+  EXPECT_THAT(outcomes, testing::SizeIs(8));
+  for (const Outcome& outcome : outcomes) {
+    EXPECT_EQ(outcome.firing_reading.value().key[1],
+              Value(std::int64_t{outcome.info.id.get_home()}));
+    EXPECT_THAT(outcome.decision, is_committed());
+  }
 }
 
 }  // namespace
