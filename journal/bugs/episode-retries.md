@@ -16,7 +16,13 @@
     skips an `IF FOUND`, or returns a counter that never committed. With the former values, a replay is a special case and needs no code.
   - An unlogged probe: it would need its own ordering, handoff and failover. A logged firing has those.
   - Pairing by the longest common prefix of the arguments: it pairs the wrong children of `shed(kw, site)` when one's new amount is the other's old one.
+- **Found in the fix** by the model tester who verified it:
+  - A recheck dropped its guards, so a child acted although `IF reserve < 50 THEN RAISE` held. It now reads and evaluates them, except those on the root's own rows.
+    Exact reads in every recheck were rejected: a `CHECK` on a row that the root updated by an intent would fail on the second subtraction.
+  - A child got the key of a dropped `INSERT`, such as `event_time()`. An argument that named a written row now keeps the committed key. Keeping all arguments would act on expired readings.
+  - `shed(1, 60), shed(2, 40)` and `shed(2, 60), shed(1, 40)` were paired by order. A tie now goes to equal leading arguments. Without a declared identity, that remains a guess.
 - **Tests:** `engine.*RetryTest`, `state.Episode*`; scripts `rules_primary_write_dropped_after_contingency`, `rules_retry_fails_on_own_write`,
-  `rules_dropped_write_fires_child`, `rules_remote_root_repeats_child`, `rules_retry_ignores_hold_off`, `rules_shadow_rule_shifts_positions`.
+  `rules_dropped_write_fires_child`, `rules_remote_root_repeats_child`, `rules_retry_ignores_hold_off`, `rules_shadow_rule_shifts_positions`,
+  `rules_recheck_ignores_guard`, `rules_retry_acts_on_dropped_write`, `rules_retry_pairs_wrong_child`.
 - **Cost:** A root that writes and triggers, or has several children, logs its plan: about 12 bytes for each child, 5 for each argument, and the former rows.
   An episode whose root wrote before the upgrade is retried only if the root now writes nothing, because the old data does not say whether it or its contingency wrote.

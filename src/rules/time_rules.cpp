@@ -132,8 +132,8 @@ void TimeRules::raise_expiry_event(const program::Key& key, WallTime event_time)
   const WallTime last_data_time = row && program::is_missing_sample(table, entry->get_latest_row())
                                       ? std::get<WallTime>((*row)[table.time_column])
                                       : table.to_sample_time(entry->expires_at);
-  if (row && episodes_.handle_event({*catalog_, table, RuleEvent::kExpiry, key, *row,
-                                     event_time, entry->timestamp, false, last_data_time})) {
+  if (row && episodes_.handle_event({*catalog_, table, RuleEvent::kExpiry, key, *row, event_time,
+                                     entry->timestamp, false, last_data_time})) {
     context_.state.rows.find_or_insert_row(key).episode_free_term = {};
   }
   schedule_event(key, context_.node.now.monotonic + expiry_intervals_[table.id].repeat_interval);

@@ -5,6 +5,7 @@
 #include "txn/coordinator.h"
 #include "txn/event_samples.h"
 #include "txn/outcome_limits.h"
+#include "txn/recheck_guards.h"
 #include "txn/retry_plan.h"
 #include "txn/row_existence.h"
 
@@ -117,9 +118,19 @@ bool Execution::prepare_rule_effects(Transaction& transaction) {
         firings_.make_children(transaction, transaction.lineage.data_deadline)};
     effects = {.readings = std::move(effects.readings)};
   } else if (transaction.is_recheck() && find_committed_root(transaction)) {
-    effects.writes.clear();
-    effects.guards.clear();
-    effects.arming_changes.clear();
+    const GuardState guards = evaluate_recheck_guards(context_, transaction);
+    if (guards == GuardState::kHold) {
+      drop_recheck_writes(transaction);
+      return true;
+    }
+    effects = {};
+    if (guards == GuardState::kNeedRows) {
+      request_rows(transaction, false);
+    } else {
+      transaction.needs_exact_reads = true;
+      admission_.enqueue_transaction(transaction);
+    }
+    return false;
   } else if (transaction.is_recheck() && !effects.writes.empty()) {
     // Data of format 2 or 3 does not say which transaction has written, or what it triggered.
     coordinator_.abort_transaction(

@@ -1,9 +1,11 @@
 #include "txn/retry_plan.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <xxhash.h>
 
-#include <numeric>
+#include <bit>
 
+#include "program/key.h"
 #include "txn/undo_writes.h"
 
 namespace firmdb::txn {
@@ -39,37 +41,106 @@ ChildSignature make_signature(const program::Trigger& trigger, ByteWriter& scrat
   return signature;
 }
 
-std::size_t count_differences(const ChildSignature& left, const ChildSignature& right) {
-  if (left.argument_hashes.size() != right.argument_hashes.size()) {
-    return kMaxArgumentHashCount;
+std::vector<ChildSignature> make_signatures(const Transaction& root) {
+  ByteWriter scratch;
+  std::vector<ChildSignature> signatures;
+  for (const program::Trigger& trigger : root.attempt.run->effects.triggers) {
+    const bool is_counted = !trigger.is_shadow || root.lineage.is_shadow();
+    signatures.push_back(is_counted ? make_signature(trigger, scratch) : ChildSignature());
   }
-  return std::transform_reduce(left.argument_hashes.begin(), left.argument_hashes.end(),
-                               right.argument_hashes.begin(), std::size_t{0}, std::plus(),
-                               std::not_equal_to());
+  return signatures;
 }
 
-/// Pairs children of one procedure: first those with the fewest different arguments, then in order.
-Matches match_children(const std::vector<ChildSignature>& current,
-                       const std::vector<ChildSignature>& earlier, std::size_t max_differences) {
-  std::vector<std::tuple<std::size_t, std::size_t, std::size_t>> pairs;
-  for (std::size_t index = 0; index < current.size(); ++index) {
-    for (std::size_t position = 0; position < earlier.size(); ++position) {
-      if (current[index].action_hash != 0 &&
-          current[index].action_hash == earlier[position].action_hash) {
-        pairs.emplace_back(count_differences(current[index], earlier[position]), index, position);
+/// Returns the encoded values of the key columns of the rows that `root` writes.
+absl::flat_hash_set<Bytes> list_written_keys(const Transaction& root) {
+  absl::flat_hash_set<Bytes> values;
+  for (const program::Write& write : root.attempt.run->effects.writes) {
+    const program::Table& table = *root.catalog->find_table(program::get_table_id(write.key));
+    if (table.id != program::kHoldOffsTable) {
+      for (const Value& value : program::decode_key(table, write.site, write.key)) {
+        values.insert(encode_bytes(value));
       }
     }
   }
-  std::ranges::sort(pairs);
-  Matches matches(current.size());
-  std::vector<bool> is_taken(earlier.size());
-  for (const auto& [differences, index, position] : pairs) {
-    if (differences <= max_differences && !matches[index] && !is_taken[position]) {
-      matches[index] = static_cast<std::int32_t>(position);
-      is_taken[position] = true;
+  return values;
+}
+
+void add_key_arguments(const Transaction& root, std::vector<ChildSignature>& signatures) {
+  const absl::flat_hash_set<Bytes> keys = list_written_keys(root);
+  for (std::size_t child = 0; child < signatures.size(); ++child) {
+    const Row& arguments = root.attempt.run->effects.triggers[child].invocation.arguments;
+    for (std::uint32_t index = 0; index < arguments.size(); ++index) {
+      if (keys.contains(encode_bytes(arguments[index]))) {
+        signatures[child].key_arguments.push_back({index, arguments[index]});
+      }
     }
   }
-  return matches;
+}
+
+/// Returns a bit for each different argument. Earlier arguments have higher bits.
+std::uint32_t compare_arguments(const ChildSignature& left, const ChildSignature& right) {
+  if (left.argument_hashes.size() != right.argument_hashes.size()) {
+    return (1U << kMaxArgumentHashCount) - 1;
+  }
+  std::uint32_t mask = 0;
+  for (std::size_t index = 0; index < left.argument_hashes.size(); ++index) {
+    mask = (mask << 1U) | (left.argument_hashes[index] != right.argument_hashes[index] ? 1U : 0U);
+  }
+  return mask;
+}
+
+/// Two children of one procedure.
+struct Candidate {
+  int difference_count = 0;
+  std::uint32_t difference_mask = 0;
+  std::size_t index = 0;
+  std::size_t position = 0;
+
+  auto operator<=>(const Candidate&) const = default;
+};
+
+/// Takes each of `candidates` whose children are free. Returns the sum of their differences too.
+std::pair<int, Matches> take_candidates(const std::vector<Candidate>& candidates,
+                                        std::size_t current_count, std::size_t earlier_count) {
+  Matches matches(current_count);
+  std::vector<bool> is_taken(earlier_count);
+  int difference_count = 0;
+  for (const Candidate& candidate : candidates) {
+    if (!matches[candidate.index] && !is_taken[candidate.position]) {
+      matches[candidate.index] = static_cast<std::int32_t>(candidate.position);
+      is_taken[candidate.position] = true;
+      difference_count += candidate.difference_count;
+    }
+  }
+  return {difference_count, std::move(matches)};
+}
+
+/// Pairs children of one procedure, first those with the fewest different arguments. Equal leading
+/// arguments break a tie, unless the children's order gives fewer differences in all.
+Matches match_children(const std::vector<ChildSignature>& current, const RetryPlan& plan) {
+  const std::vector<ChildSignature>& earlier = plan.children;
+  // A run that has seen its own earlier writes may have derived other arguments from them.
+  const bool needs_equal_arguments = plan.committed_root && !plan.committed_root->undo_writes;
+  std::vector<Candidate> candidates;
+  for (std::size_t index = 0; index < current.size(); ++index) {
+    for (std::size_t position = 0; position < earlier.size(); ++position) {
+      if (current[index].action_hash == 0 ||
+          current[index].action_hash != earlier[position].action_hash) {
+        continue;
+      }
+      if (const std::uint32_t mask = compare_arguments(current[index], earlier[position]);
+          mask == 0 || !needs_equal_arguments) {
+        candidates.push_back({std::popcount(mask), mask, index, position});
+      }
+    }
+  }
+  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
+    return std::tuple(candidate.difference_count, candidate.index, candidate.position);
+  });
+  auto by_order = take_candidates(candidates, current.size(), earlier.size());
+  std::ranges::sort(candidates);
+  auto by_prefix = take_candidates(candidates, current.size(), earlier.size());
+  return std::move(by_order.first < by_prefix.first ? by_order.second : by_prefix.second);
 }
 
 bool may_have_written(const state::EpisodeLink& link, std::int32_t position) {
@@ -131,6 +202,7 @@ Bytes encode_plan(RetryPlan& plan) {
   plan.committed_root->undo_writes.reset();
   for (ChildSignature& child : plan.children) {
     child.rule_call.reset();
+    child.key_arguments.clear();
   }
   return encode_bytes(plan);
 }
@@ -147,6 +219,27 @@ std::optional<CommittedRoot> find_committed_root(const Transaction& transaction)
              : std::nullopt;
 }
 
+void drop_recheck_writes(Transaction& recheck) {
+  program::Effects& effects = recheck.attempt.run->effects;
+  const RetryPlan plan = decode_retry_plan(recheck.episode->extension.retry);
+  const Matches matches = match_children(make_signatures(recheck), plan);
+  const absl::flat_hash_set<Bytes> keys = list_written_keys(recheck);
+  for (std::size_t child = 0; child < matches.size(); ++child) {
+    if (!matches[child]) {
+      continue;
+    }
+    Row& arguments = effects.triggers[child].invocation.arguments;
+    for (const auto& [index, value] : plan.children[*matches[child]].key_arguments) {
+      if (index < arguments.size() && keys.contains(encode_bytes(arguments[index]))) {
+        arguments[index] = value;
+      }
+    }
+  }
+  effects.writes.clear();
+  effects.guards.clear();
+  effects.arming_changes.clear();
+}
+
 ChildSelection select_children(Transaction& root) {
   const state::EpisodeLink& link = *root.episode;
   Run& run = *root.attempt.run;
@@ -156,22 +249,16 @@ ChildSelection select_children(Transaction& root) {
   if (link.is_first_run() && !has_writes && triggers.size() == 1) {
     return {{0}};
   }
-  ByteWriter scratch;
-  std::vector<ChildSignature> signatures;
-  signatures.reserve(triggers.size());
-  for (const program::Trigger& trigger : triggers) {
-    const bool is_counted = !trigger.is_shadow || root.lineage.is_shadow();
-    signatures.push_back(is_counted ? make_signature(trigger, scratch) : ChildSignature());
-  }
+  std::vector<ChildSignature> signatures = make_signatures(root);
   RetryPlan plan = decode_retry_plan(link.extension.retry);
-  // A run that has seen its own earlier writes may have derived other arguments from them.
-  const bool needs_equal_arguments = plan.committed_root && !plan.committed_root->undo_writes;
-  ChildSelection selection{
-      match_children(signatures, plan.children, needs_equal_arguments ? 0 : kMaxArgumentHashCount)};
+  ChildSelection selection{match_children(signatures, plan)};
   if (plan.committed_root) {
     select_failed_children(link, plan, triggers, selection.positions);
     selection.parent_id = plan.committed_root->id;
     return selection;
+  }
+  if (has_writes) {
+    add_key_arguments(root, signatures);
   }
   select_unwritten_children(link, std::move(signatures), plan, selection.positions);
   if (has_writes) {

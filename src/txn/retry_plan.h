@@ -14,6 +14,12 @@ struct RuleCall {
   std::optional<SiteId> site;
 };
 
+/// An argument that equals a key column of a row which its parent wrote.
+struct KeyArgument {
+  std::uint32_t index = 0;
+  Value value;
+};
+
 /// Identifies a child among the triggers of a later run.
 struct ChildSignature {
   /// Of its rule and its procedure. 0: no child is known at this position.
@@ -21,6 +27,7 @@ struct ChildSignature {
   /// Of its site and of its arguments.
   std::vector<std::uint32_t> argument_hashes;
   std::optional<RuleCall> rule_call;
+  std::vector<KeyArgument> key_arguments;
 };
 
 /// The action or contingency that has written in an episode. It never commits again.
@@ -41,6 +48,10 @@ struct RetryPlan {
 RetryPlan decode_retry_plan(const state::RetryState& retry);
 /// Returns nullopt unless `transaction` is a recheck.
 std::optional<CommittedRoot> find_committed_root(const Transaction& transaction);
+
+/// Drops the writes of a recheck that has run to its end. An argument that names one of their rows
+/// gets the key that the root has committed instead.
+void drop_recheck_writes(Transaction& recheck);
 
 struct ChildSelection {
   /// For each trigger: its position, or nullopt if it must not fire.

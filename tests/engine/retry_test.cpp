@@ -177,6 +177,54 @@ TEST_P(RetryTest, ChildrenThatDifferOnlyInTheirSiteAreDistinct) {
   EXPECT_EQ(get_load(2, 0), 850);
 }
 
+TEST_P(RetryTest, RecheckRaisesOnARowThatItsParentOnlyGuarded) {
+  define_procedure("relieve()", fmt::format(R"(
+    SELECT load_kw INTO load FROM feeder WHERE site = 1 AND id = 1;
+    IF load < 50 THEN RAISE EXCEPTION 'no reserve'; END IF;
+    CALL shed(0, 0, 60); {})",
+                                            kShedTwo));
+  define_overload_rule("relieve()");
+  publish_overload(2);
+  query_rows(1, "UPDATE feeder SET load_kw = 0 WHERE site = 1 AND id = 1");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 1000);
+  query_rows(1, "UPDATE feeder SET load_kw = 50 WHERE site = 1 AND id = 1");
+  publish_overload(2);
+  expect_each_child_acted_once();
+}
+
+TEST_P(RetryTest, RetriedChildGetsTheCommittedKeyAndThePresentReading) {
+  define_procedure("shed_for(p_id text, p_kw bigint)", R"(
+    CALL shed(2, 0, p_kw);
+    UPDATE alarm SET value = p_kw WHERE site = 0 AND id = p_id;)");
+  define_procedure("relieve(mw float8)", R"(
+    INSERT INTO alarm VALUES (0, event_time()::text, 0);
+    PERFORM trigger_transaction(shed_for(event_time()::text, mw::bigint - 953));)");
+  define_overload_rule("relieve(NEW.mw)");
+  run_overload_with_repair();
+  EXPECT_EQ(list_alarm_values(), std::vector<Row>{{150}});
+}
+
+TEST_P(RetryTest, ChildrenThatExchangeTheirAmountsAreMatchedByTheirFirstArgument) {
+  define_procedure("plan(mw float8)", R"(
+    PERFORM trigger_transaction(shed(CASE WHEN mw = 1100 THEN 1 ELSE 2 END, 0, 10));
+    PERFORM trigger_transaction(shed(CASE WHEN mw = 1100 THEN 2 ELSE 1 END, 0, 150));)");
+  define_overload_rule("plan(NEW.mw)");
+  publish_overload(3);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 10);
+  EXPECT_EQ(get_load(2, 0), kInitialLoad - 10);
+}
+
+TEST_P(RetryTest, ChildIsNotMatchedByAnAmountThatAnotherHadBefore) {
+  define_procedure("shed_at(p_kw bigint, p_site integer)", "CALL shed(p_site, 0, p_kw);");
+  define_procedure("plan(mw float8)", R"(
+    PERFORM trigger_transaction(shed_at(CASE WHEN mw = 1100 THEN 10 ELSE 120 END, 1));
+    PERFORM trigger_transaction(shed_at(CASE WHEN mw = 1100 THEN 120 ELSE 150 END, 2));)");
+  define_overload_rule("plan(NEW.mw)");
+  run_overload_with_repair();
+  expect_each_child_acted_once();
+}
+
 TEST_P(RetryTest, RetriesOfSeveralSensorsKeepTheirHoldOff) {
   define_procedure("relieve()", R"(
     INSERT INTO alarm VALUES (0, transaction_id(), 0);
