@@ -14,15 +14,16 @@ bool lacks_history(const state::ShardState& state,
                   !state.history.contains({mark->run, mark->entry_count}));
 }
 
-// Invariant: the client's point was committed before its Hello arrived. A leader that commits an
-// entry after that has the point, unless the site has lost it.
+// Invariant: the client's point was committed before its Hello arrived. A leader that a majority
+// confirms after that has the point, unless the site has lost it. Log entries would confirm it too,
+// but would take the indexes of the lost ones, by which other sites detect the loss.
 void report_history_loss(site::LeaderContext& context, ClientLink& link, PeerId peer,
                          const protocol::Hello& hello) {
   if (!lacks_history(context.state, hello.history)) {
     return;
   }
   context.log.run_after(
-      context.log.request_confirming_entry(), [&state = context.state, &link, peer, hello] {
+      {.round = context.log.request_confirmation()}, [&state = context.state, &link, peer, hello] {
         if (lacks_history(state, hello.history)) {
           link.send_reply(peer, protocol::LeaderInfo{.hello_sent_at = hello.sent_at,
                                                      .history = make_history_mark(state),
