@@ -133,6 +133,7 @@ void IntentIndex::insert_intent(Intent& intent) {
   }
   // Invariant: a vote proposes above every commit timestamp that this site has learned.
   FIRMDB_ASSERT(position >= row.entries.begin() + row.scheduled_count);
+  version_budget_.add_intent(intent);
   row.entries.insert(position, entry);
   ++intent.owner->vote->intent_count;
   memory_limit_.add_pending_write(intent.operation);
@@ -147,6 +148,7 @@ void IntentIndex::remove_intent(Intent& intent) {
   }
   --intent.owner->vote->intent_count;
   memory_limit_.remove_pending_write(intent.operation);
+  version_budget_.remove_intent(intent);
 }
 
 void IntentIndex::add_attempt(PreparedAttempt& attempt, Timestamp proposal) {

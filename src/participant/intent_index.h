@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "participant/row_intents.h"
+#include "participant/version_budget.h"
 #include "site/log_writer.h"
 #include "site/memory_limit.h"
 #include "state/vote_store.h"
@@ -28,6 +29,7 @@ class IntentIndex {
   ~IntentIndex();
 
   Map& get_blocks() { return blocks_; }
+  [[nodiscard]] const VersionBudget& get_version_budget() const { return version_budget_; }
   /// Returns nullptr if the row has no intent.
   [[nodiscard]] RowIntents* find_row_intents(ByteView key) const {
     const state::RowEntry* row = rows_.find_row(key);
@@ -87,6 +89,7 @@ class IntentIndex {
 
   state::RowStore& rows_;
   site::MemoryLimit& memory_limit_;
+  VersionBudget version_budget_{rows_};
   Map blocks_;
   /// The writes of the appended ApplyRecords, then those of `ready_writes_`.
   std::deque<ScheduledIntent> scheduled_intents_;

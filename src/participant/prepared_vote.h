@@ -30,6 +30,8 @@ struct Intent {
   state::RowEntry* row = nullptr;
   /// The row's overlay, while `row` is set.
   RowIntents* row_intents = nullptr;
+  /// The estimated size of the row when this write applies. Set by VersionBudget.
+  std::size_t row_bytes = 0;
 };
 
 struct PreparedAttempt {

@@ -148,7 +148,9 @@ bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_m
     return false;
   }
   intents_.add_attempt(attempt, attempt.vote->logged.proposal);
-  const VoteCheck check = checker_.check_attempt(attempt);
+  const VoteCheck check = intents_.get_version_budget().admits_attempt(attempt, port_.node.options)
+                              ? checker_.check_attempt(attempt)
+                              : VoteCheck{Cause::kOverload};
   if (!check.reservation) {
     conflicts_.release_reservations(header.id.block, state::to_mask(header.id.slot));
   }

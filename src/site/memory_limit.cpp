@@ -58,6 +58,16 @@ bool is_addition(const state::RowOperation& operation) {
   return result;
 }
 
+/// An addition still grows a row that lacks added columns, because it stores their defaults.
+bool can_change_size(ByteView row, const state::RowOperation& operation) {
+  if (!is_addition(operation)) {
+    return operation.kind.has_value();
+  }
+  const state::RowPadding padding = state::read_row_padding(operation.payload);
+  return ByteReader(row).read_varint() <
+         padding.first_column + ByteReader(padding.defaults).read_varint();
+}
+
 Error make_limit_error(SiteId site, std::string_view refused_growth) {
   return {
       Reason::kLimitExceeded,
@@ -83,13 +93,13 @@ bool MemoryLimit::admits_any_work(std::size_t byte_count, Criticality criticalit
 std::int64_t MemoryLimit::compute_write_growth(ByteView row,
                                                std::span<const state::RowOperation> earlier_writes,
                                                const state::RowOperation& operation) {
-  if (!operation.kind || is_addition(operation)) {
+  if (!can_change_size(row, operation)) {
     return 0;
   }
   ByteWriter scratch;
   Bytes old_row(row);
   for (const state::RowOperation& write : earlier_writes) {
-    if (write.kind && !is_addition(write)) {
+    if (can_change_size(old_row, write)) {
       old_row = state::apply_operation(old_row, write, scratch);
     }
   }

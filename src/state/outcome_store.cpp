@@ -37,7 +37,7 @@ ByteView OutcomeStore::add_outcome(const TransactionId& id, ByteView description
     scratch_.write_raw(output);
   }
   records.append_record(scratch_.get_view(), make_tag(id));
-  if (const auto block = records.evict_block()) {
+  while (const auto block = records.evict_block()) {
     keep_statuses(*block);
   }
   if (id.is_from_client()) {

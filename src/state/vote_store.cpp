@@ -228,7 +228,8 @@ void VoteStore::apply_write(const PendingWrite& write) {
                                               .is_delete = new_row.empty(),
                                               .row = new_row.empty() ? old_row : new_row},
                        scratch_));
-  changes_.evict_block();
+  while (changes_.evict_block()) {
+  }
   rows_.add_version(row, {.timestamp = timestamp, .row = new_row});
 }
 

@@ -111,8 +111,22 @@ void Execution::release_locks(const Attempt& attempt) {
 void Execution::end_reads(Attempt& attempt) {
   if (attempt.run && attempt.run->reader &&
       readers_.erase(attempt.run->reader->block.sequence) > 0) {
+    read_budget_.release_reader(attempt.run->reader->block.sequence);
     release_locks(attempt);
   }
+}
+
+bool Execution::charge_reads(Transaction& transaction) {
+  const Run& run = *transaction.attempt.run;
+  if (read_budget_.try_charge_reader(run.reader->block.sequence, run.reads,
+                                     transaction.attempt.header.criticality,
+                                     context_.node.options)) {
+    return true;
+  }
+  coordinator_.refuse_transaction(
+      transaction,
+      {Reason::kOverload, "open transactions have used up the site's memory for reads"});
+  return false;
 }
 
 program::ExecutionContext Execution::make_execution_context(const Transaction& transaction) const {
@@ -277,7 +291,7 @@ void Execution::run_interpreter(Transaction& transaction) {
   if (is_first_run && transaction.client) {
     protect_snapshot(context_.log, run, step && step->status == ExecutionStatus::kNeedsRows);
   }
-  if (!coordinator_.check_parent_rows(transaction)) {
+  if (!coordinator_.check_parent_rows(transaction) || !charge_reads(transaction)) {
     return;
   }
   if (!step) {
@@ -383,6 +397,9 @@ void Execution::handle_read_reply(SiteId sender, site::ReadReply& reply) {
   attempt.timestamp = std::max(attempt.timestamp, reply.read_at);
   context_.log.observe_timestamp(reply.read_at);
   attempt.run->reads.add_reply(sender, reply);
+  if (!charge_reads(*transaction)) {
+    return;
+  }
   if (is_hold_off_site(transaction->lineage, sender)) [[unlikely]] {
     // A sample may be 2 x max_clock_error ahead of this site, and this site as far of the sender.
     attempt.run->latest_event_time = reply.site_time + (4 * context_.node.options.max_clock_error);

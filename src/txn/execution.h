@@ -8,6 +8,7 @@
 #include "txn/admission.h"
 #include "txn/decider.h"
 #include "txn/firing_factory.h"
+#include "txn/read_budget.h"
 #include "txn/site_skipper.h"
 
 namespace firmdb::txn {
@@ -67,6 +68,7 @@ class Execution {
   void run_interpreter(Transaction& transaction);
   /// Returns nullopt if the run is too long for this thread.
   std::optional<program::ExecutionResult> execute_step(Transaction& transaction);
+  bool charge_reads(Transaction& transaction);
   void request_rows(Transaction& transaction, bool is_first_round);
   bool should_predict_children(const Transaction& check);
   void predict_children(Transaction& check);
@@ -121,6 +123,7 @@ class Execution {
   /// The interpreted attempts of this term that have not ended, by the sequence of their reader id.
   SiteSkipper::Readers readers_;
   SiteSkipper skipper_;
+  ReadBudget read_budget_;
   std::uint64_t reader_count_ = 0;
   program::WriteSet writes_;
   /// A transaction's memory may have been freed or reused when these two refer to it. Its

@@ -50,6 +50,7 @@ class ReadSet {
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   [[nodiscard]] const std::vector<std::unique_ptr<Entry>>& get_entries() const { return entries_; }
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   /// If true, no more rows may be read.
   [[nodiscard]] bool is_full() const { return byte_count_ > kMaxBytes; }
   [[nodiscard]] bool has_optional_entry() const { return has_optional_entry_; }

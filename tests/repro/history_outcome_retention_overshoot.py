@@ -22,7 +22,10 @@ def count_retained_outcomes(case):
     for _ in range(0 if case.is_control else 1400):
         client.call_procedure("add_one", ["x" * 20_000])
     ids = [client.call_procedure("add_one", ["x" * 1_000_000]).transaction_id for _ in range(200)]
-    retained_megabytes = sum(client.get_outcome(identifier).status == "committed" for identifier in ids)
+    # An evicted outcome keeps its status, but not its arguments.
+    retained_megabytes = sum(bool(client.get_outcome(identifier).arguments) for identifier in ids)
+    if retained_megabytes < 20:
+        raise PromiseBroken(f"the site retains only {retained_megabytes} MB of outcomes; the limit is 24 MiB")
     if retained_megabytes > 48:
         raise PromiseBroken(f"the site retains {retained_megabytes} MB of outcomes; the limit is 24 MiB")
     return f"{retained_megabytes} MB retained"

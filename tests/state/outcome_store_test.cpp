@@ -23,6 +23,22 @@ TEST(OutcomeStore, EvictionKeepsTombstonesAndRecordsTheNewestLostDeadline) {
   EXPECT_NE(store.client_tombstones.find(WallTime(Duration(1)), make_client_id(1)), nullptr);
 }
 
+TEST(OutcomeStore, LargeOutcomeEvictsSeveralBlocks) {
+  constexpr std::size_t kCapacityBytes = std::size_t{4} << 20U;
+  OutcomeStore store(kCapacityBytes);
+  for (std::int64_t index = 1; index <= 1020; ++index) {
+    const TransactionId id = make_client_id(index);
+    const Bytes output(index <= 1000 ? 5000 : 1'000'000, '\0');
+    store.add_outcome(id, encode_bytes(Description{{id}}), {Status::kCommitted}, output);
+  }
+  std::size_t byte_count = 0;
+  for (const auto& block : store.records.share_blocks()) {
+    byte_count += block->data.size();
+  }
+  EXPECT_LE(byte_count, kCapacityBytes);
+  EXPECT_GT(byte_count, kCapacityBytes / 2);
+}
+
 TEST(HandoffChannel, AcceptsEachSequenceOnceInAnyOrder) {
   HandoffChannel channel;
   for (const std::uint64_t sequence : {2, 0, 3, 1}) {

@@ -1,0 +1,28 @@
+// Bounds the memory of old versions. An update is a few bytes in the log but supersedes a whole
+// row, so the log's throughput does not bound it: docs/overload.md.
+#pragma once
+
+#include "base/engine_options.h"
+#include "participant/row_intents.h"
+
+namespace firmdb::participant {
+
+class VersionBudget {
+ public:
+  /// `rows` must outlive it.
+  explicit VersionBudget(const state::RowStore& rows) : rows_(rows) {}
+
+  /// Counts the version that `intent` will supersede. Requires that `intent.row_intents` is set and
+  /// does not list it yet.
+  void add_intent(Intent& intent);
+  void remove_intent(const Intent& intent);
+  /// Requires that the intents of `attempt` are added.
+  [[nodiscard]] bool admits_attempt(const PreparedAttempt& attempt,
+                                    const EngineOptions& options) const;
+
+ private:
+  const state::RowStore& rows_;
+  std::size_t pending_bytes_ = 0;
+};
+
+}  // namespace firmdb::participant
