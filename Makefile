@@ -22,7 +22,7 @@ test: ## Run the tests; CTEST_ARGS='-R regex' selects some
 
 test-faults: ## Run the fault tests in tests/repro as root; FAULT_ARGS='rules_*' selects some
 	@scripts/install-packages.sh build test faults
-	@scripts/build.sh $(BUILD_DIR) 'firmdb firmdb-sim firmdb_python'
+	@scripts/build.sh $(BUILD_DIR) all
 	@set -f; tests/repro/run_all.py --build $(BUILD_DIR) $(FAULT_ARGS)
 
 test-known-issues: ## Check that each known issue still shows, as root
