@@ -12,3 +12,6 @@
 - **Cost:** A burst of logins during a stall of over 1 s is partly refused. The script now makes 5 logins instead of
   about 40: its cluster has no definitions, so each also waits 2 s for the dead site (gateway_login_site.md). The
   first guess, that the waiting threads caused this, was wrong.
+- **After an independent test:** the wait for site 0 counted against the login's home, so half of the logins to a
+  healthy site failed while site 0 was down. Each wait now counts against the site that is asked
+  (`test_waiting_for_site_0_does_not_count_against_the_home`; script `gateway_logins_fail_without_catalog_site`).

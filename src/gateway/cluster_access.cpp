@@ -44,17 +44,16 @@ RoleClient& ClusterAccess::get_administrator(SiteId site) {
   return administrators_.try_emplace(site, options).first->second;
 }
 
-// A session also sends DDL, readings and scans to other sites, so a home site that is cut off or
-// has lost its disks must not accept a password that they know to be replaced.
-session::CatalogPointer ClusterAccess::fetch_login_catalog(SiteId home_site) {
-  RoleClient& home = get_administrator(home_site);
+session::CatalogPointer ClusterAccess::fetch_site_catalog(SiteId site,
+                                                          session::CatalogCache::Timeout timeout) {
+  RoleClient& administrator = get_administrator(site);
   const auto now = std::chrono::steady_clock::now();
   std::unique_lock lock(mutex_);
-  auto& waiting = waiting_logins_[home_site];
+  auto& waiting = waiting_logins_[site];
   if (waiting.size() >= kMaxStalledLoginCount && now - waiting.front() > kLoginStallTime) {
-    throw session::SqlError(Error{
-        Reason::kSiteUnreachable,
-        fmt::format("site {} has not answered {} earlier logins", home_site, waiting.size())});
+    throw session::SqlError(
+        Error{Reason::kSiteUnreachable,
+              fmt::format("site {} has not answered {} earlier logins", site, waiting.size())});
   }
   const auto entry = waiting.insert(waiting.end(), now);
   lock.unlock();
@@ -62,11 +61,16 @@ session::CatalogPointer ClusterAccess::fetch_login_catalog(SiteId home_site) {
     const std::lock_guard guard(mutex_);
     waiting.erase(entry);
   };
-  session::CatalogPointer catalog = home.catalogs.fetch_catalog();
+  return administrator.catalogs.fetch_catalog(timeout);
+}
+
+// A session also sends DDL, readings and scans to other sites, so a home site that is cut off or
+// has lost its disks must not accept a password that they know to be replaced.
+session::CatalogPointer ClusterAccess::fetch_login_catalog(SiteId home_site) {
+  session::CatalogPointer catalog = fetch_site_catalog(home_site, {});
   const auto adopt_newer_catalog = [&](SiteId site) {
     try {
-      session::CatalogPointer other =
-          get_administrator(site).catalogs.fetch_catalog(kConfirmationTimeout);
+      session::CatalogPointer other = fetch_site_catalog(site, kConfirmationTimeout);
       catalog = other->source.version > catalog->source.version ? std::move(other) : catalog;
     } catch (const session::SqlError&) {
       // An unreachable site must not prevent logins to the others.
@@ -76,7 +80,7 @@ session::CatalogPointer ClusterAccess::fetch_login_catalog(SiteId home_site) {
   if (home_site != protocol::kCatalogSite) {
     adopt_newer_catalog(protocol::kCatalogSite);
   }
-  const SiteId site_count = home.client->get_site_count();
+  const SiteId site_count = get_administrator(home_site).client->get_site_count();
   for (SiteId offset = 1;
        catalog->source.version == 0 && offset < site_count && offset <= kMaxConfirmingSiteCount;
        ++offset) {

@@ -40,6 +40,7 @@ class ClusterAccess {
  private:
   /// Does not wait for the site. The client is kept until destruction.
   RoleClient& get_administrator(SiteId site);
+  session::CatalogPointer fetch_site_catalog(SiteId site, session::CatalogCache::Timeout timeout);
   session::CatalogPointer fetch_login_catalog(SiteId home_site);
 
   const ClientOptions options_;

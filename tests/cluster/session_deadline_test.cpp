@@ -58,9 +58,13 @@ TEST_F(SessionDeadlineTest, LaterStatementOfABlockGetsNoNewCatalogTimeout) {
   std::this_thread::sleep_for(std::chrono::seconds(3));
   // COPY is the only statement of a block that fetches the catalog again.
   const auto copy = session::get_or_throw(sql::split_script("COPY missing FROM STDIN"));
+  get_processes().pause_node({0, 0});
+  const auto started_at = std::chrono::steady_clock::now();
   EXPECT_THAT(
       [&] { sql_session.execute_statement(copy.front(), {}, frontend); },
       testing::ThrowsMessage<session::SqlError>(testing::HasSubstr("catalog before the deadline")));
+  // A new timeout would take all of this.
+  EXPECT_LT(std::chrono::steady_clock::now() - started_at, std::chrono::seconds(3));
 }
 
 }  // namespace

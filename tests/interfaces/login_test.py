@@ -58,17 +58,23 @@ class SessionTest(LoginTestCase):
         self.addCleanup(os.kill, process_id, signal.SIGCONT)
         self.assertEqual(self.connect("dbname=site1").execute("SELECT 1").fetchall(), [(1,)])
 
-    def test_logins_to_a_silent_site_do_not_accumulate(self) -> None:
-        process_id = self.find_node_process(2)
+    def list_login_errors(self, paused_site: int, home_site: int) -> list[str]:
+        process_id = self.find_node_process(paused_site)
         os.kill(process_id, signal.SIGSTOP)
         self.addCleanup(os.kill, process_id, signal.SIGCONT)
-        text = self.format_connection_string("dbname=site2 sslmode=disable")
+        text = self.format_connection_string(f"dbname=site{home_site} sslmode=disable")
         with ThreadPoolExecutor(60) as pool:
             logins = []
             for _ in range(60):
-                logins.append(pool.submit(psycopg.connect, text))
+                logins.append(pool.submit(lambda: psycopg.connect(text).close()))
                 time.sleep(0.05)
-        self.assertTrue(any("earlier logins" in str(login.exception()) for login in logins))
+        return [str(login.exception()) for login in logins if login.exception()]
+
+    def test_logins_to_a_silent_site_do_not_accumulate(self) -> None:
+        self.assertIn("earlier logins", "".join(self.list_login_errors(2, 2)))
+
+    def test_waiting_for_site_0_does_not_count_against_the_home(self) -> None:
+        self.assertNotIn("site 1 has not answered", "".join(self.list_login_errors(0, 1)))
 
 
 class InitialPasswordTest(LoginTestCase):

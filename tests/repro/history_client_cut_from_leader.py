@@ -21,8 +21,7 @@ CUT_SECONDS = 8
 def check_answers(case: Case) -> str:
     cluster = case.start_cluster()
     client = cluster.connect_client()
-    client.apply_definitions("CREATE TABLE meter (site integer PRIMARY KEY, kwh bigint) "
-                             "WITH (site_column = site)")
+    client.apply_definitions("CREATE TABLE meter (site integer PRIMARY KEY, kwh bigint) WITH (site_column = site)")
     client.execute_sql("INSERT INTO meter VALUES (0, 0), (1, 0)")
     leader = cluster.find_leader(0)
     follower = next(node for node in cluster.get_site_nodes(0) if node != leader)
@@ -33,8 +32,7 @@ def check_answers(case: Case) -> str:
     def repeat_call() -> None:
         while time.monotonic() < end_time:
             try:
-                client.execute_sql("UPDATE meter SET kwh = kwh + 1 WHERE site IN (0, 1)",
-                                   timeout=0.3, criticality=15)
+                client.execute_sql("UPDATE meter SET kwh = kwh + 1 WHERE site IN (0, 1)", timeout=0.3, criticality=15)
                 result = "committed"
             except case.firmdb.Error as error:
                 result = type(error).__name__
@@ -45,10 +43,16 @@ def check_answers(case: Case) -> str:
     for thread in threads:
         thread.start()
     time.sleep(1)
-    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=(
-        "add table inet cuts\nadd chain inet cuts input { type filter hook input priority 0; }\n"
-        f"add rule inet cuts input udp sport {port} udp dport != 7400-7600 drop\n"
-        f"add rule inet cuts input udp sport != 7400-7600 udp dport {port} drop\n"))
+    subprocess.run(
+        ["nft", "-f", "-"],
+        text=True,
+        check=True,
+        input=(
+            "add table inet cuts\nadd chain inet cuts input { type filter hook input priority 0; }\n"
+            f"add rule inet cuts input udp sport {port} udp dport != 7400-7600 drop\n"
+            f"add rule inet cuts input udp sport != 7400-7600 udp dport {port} drop\n"
+        ),
+    )
     cut_time = time.monotonic()
     for thread in threads:
         thread.join()

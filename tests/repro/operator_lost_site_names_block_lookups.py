@@ -26,7 +26,7 @@ ADDRESS_RECORD = b"\xc0\x0c\0\1\0\1\0\0\0\x3c\0\4\x7f\0\0\1"
 def serve_names(server: socket.socket, is_zone_lost: threading.Event) -> None:
     while True:
         query, source = server.recvfrom(512)
-        question = query[12:query.index(0, 12) + 5]
+        question = query[12 : query.index(0, 12) + 5]
         if is_zone_lost.is_set() and b"site0" in question:
             continue
         answer = ADDRESS_RECORD if question[-4:-2] == b"\0\1" else b""
@@ -52,10 +52,13 @@ def check_healthy_site(case: Case) -> str:
     cluster = case.create_cluster(settings="preallocated_log_bytes = 4096\n")
     numeric_text = cluster.file.read_text()
     numeric_file, named_file = cluster.file, cluster.root / "named.toml"
-    named_file.write_text(re.sub(
-        r"127\.0\.0\.1:(\d+)",
-        lambda match: f"n{match[1]}.site{(int(match[1]) - FIRST_PORT) // 3}.test:{match[1]}",
-        numeric_text))
+    named_file.write_text(
+        re.sub(
+            r"127\.0\.0\.1:(\d+)",
+            lambda match: f"n{match[1]}.site{(int(match[1]) - FIRST_PORT) // 3}.test:{match[1]}",
+            numeric_text,
+        )
+    )
     cluster.file = named_file
     cluster.start_nodes(*cluster.nodes)
     assert cluster.wait_until_healthy()
@@ -83,8 +86,10 @@ def check_healthy_site(case: Case) -> str:
     start_time = time.monotonic()
     wait_until(lambda: cluster.get_roles().get(follower) in ("follower", "leader"), 90)
     restart_seconds = time.monotonic() - start_time
-    summary = (f"a write at site 1 took {client_seconds:.1f} s (error: {client_error!r}); "
-               f"node {follower} rejoined after {restart_seconds:.1f} s")
+    summary = (
+        f"a write at site 1 took {client_seconds:.1f} s (error: {client_error!r}); "
+        f"node {follower} rejoined after {restart_seconds:.1f} s"
+    )
     if client_error or restart_seconds > TIMEOUT_SECONDS:
         raise PromiseBroken(summary)
     return summary

@@ -20,8 +20,21 @@ def check_status(case: Case) -> None:
     admin_file = cluster.root / "credentials/role-admin.pem"
     admin_certificate = admin_file.read_bytes()
     offset = "+0" if case.is_control else f"-{86400 - VALID_SECONDS}"
-    subprocess.run(["faketime", "-f", offset, case.build / "bin/firmdb", "credentials", "renew",
-                    "--valid-days", "1", "--cluster", cluster.file], check=True)
+    subprocess.run(
+        [
+            "faketime",
+            "-f",
+            offset,
+            case.build / "bin/firmdb",
+            "credentials",
+            "renew",
+            "--valid-days",
+            "1",
+            "--cluster",
+            cluster.file,
+        ],
+        check=True,
+    )
     admin_file.write_bytes(admin_certificate)
     cluster.start_nodes(*cluster.nodes)
     assert cluster.wait_until_healthy()
