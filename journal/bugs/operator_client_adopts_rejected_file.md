@@ -9,3 +9,5 @@
 - **After an independent test:** a client that started during a rejected file ignored all valid ones. It now also
   accepts a file that is a permitted change of the previous one (only the script
   `gateway_keeps_rejected_cluster_file`).
+- **After a second one:** that let a file without a site pass when it was saved twice. Such a file is now always
+  ignored (the same test; script `operator_client_adopts_resaved_rejected_file`).

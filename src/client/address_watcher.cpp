@@ -30,7 +30,8 @@ void AddressWatcher::poll(net::Endpoint& endpoint, MonotonicTime now) {
       const std::lock_guard lock(configs->mutex);
       const config::ClusterConfig previous = std::exchange(configs->previous, next);
       if (!config::find_forbidden_change(configs->initial, next) ||
-          !config::find_forbidden_change(previous, next)) {
+          (next.sites.size() >= configs->initial.sites.size() &&
+           !config::find_forbidden_change(previous, next))) {
         endpoint.set_directory(config::make_directory(next));
       }
     } catch (const config::ConfigError&) {

@@ -24,8 +24,8 @@ class AddressWatcher {
 
   std::filesystem::path cluster_file_;
   std::filesystem::file_time_type modification_time_;
-  /// A file is ignored if a node would reject it after both of these. The first may itself be one
-  /// that the nodes rejected.
+  /// A file is ignored if it lacks a site of the first, or if a node would reject it after both of
+  /// these. The first may itself be one that the nodes rejected.
   struct KnownConfigs {
     std::mutex mutex;
     config::ClusterConfig initial;

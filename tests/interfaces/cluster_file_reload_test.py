@@ -12,7 +12,8 @@ class ClusterFileReloadTest(ClusterTestCase):
         with firmdb.Client(self.cluster_file, site=2) as client:
             text = self.cluster_file.read_text()
             start, end = text.rindex("[[sites]]"), text.index("[process]")
-            self.cluster_file.write_text(text[:start] + text[end:])
-            # The client checks the file once a second.
-            time.sleep(3)
+            for _ in range(2):
+                self.cluster_file.write_text(text[:start] + text[end:])
+                # The client checks the file once a second.
+                time.sleep(2)
             self.assertEqual(client.execute_sql("SELECT 1", timeout=20).rows, [(1,)])
