@@ -1,6 +1,9 @@
-// A validation must assume that a freed deleted row was in every range that was read before the
-// delete. This keeps the rows that were deleted since the oldest lock was taken.
+// A leader's record of recent deletes, for validating reads after the deleted rows were freed. It
+// keeps the deletes since the oldest lock was taken. Reads never visit it.
 #pragma once
+
+#include <deque>
+#include <map>
 
 #include "participant/lock_table.h"
 
@@ -8,35 +11,35 @@ namespace firmdb::participant {
 
 class DeleteRetention {
  public:
-  /// `rows` must outlive it.
-  explicit DeleteRetention(state::RowStore& rows) : rows_(rows) {}
+  static constexpr std::size_t kMaxDeleteCount = std::size_t{1} << 17U;
+
+  /// `rows` must outlive it. Every delete above `clock` must be passed to record_delete().
+  DeleteRetention(const state::RowStore& rows, Timestamp clock)
+      : rows_(rows), newest_unrecorded_(clock) {}
   DeleteRetention(const DeleteRetention&) = delete;
   DeleteRetention& operator=(const DeleteRetention&) = delete;
-  ~DeleteRetention() { rows_.retain_deletes(std::nullopt); }
 
-  void poll(const LockTable& locks, MonotonicTime now) {
-    if (now < next_scan_at_) {
-      return;
-    }
-    next_scan_at_ = now + kScanInterval;
-    std::optional<Timestamp> oldest;
-    for (const auto& [id, holder] : locks.get_holders()) {
-      oldest = std::min(oldest.value_or(holder.locked_at), holder.locked_at);
-    }
-    if (!retained_ || (oldest && *oldest <= *retained_) || now >= retained_until_) {
-      retained_ = oldest;
-      retained_until_ = now + kValidationTime;
-      rows_.retain_deletes(retained_);
-    }
-  }
+  void record_delete(ByteView key, Timestamp timestamp);
+  /// Returns false only if no row of `range` was deleted after `read_at` and then freed. Adds the
+  /// number of examined deletes to `cost`.
+  bool may_have_freed_delete(const program::KeyRange& range, Timestamp read_at,
+                             std::size_t& cost) const;
+  /// Evicts some of the deletes that are older than every lock and every readable timestamp.
+  void poll(const LockTable& locks, MonotonicTime now);
 
  private:
-  /// Every deleted row stays for longer than this anyway.
-  static constexpr Duration kScanInterval = std::chrono::milliseconds(100);
-  /// A validation releases its locks when it starts.
-  static constexpr Duration kValidationTime = std::chrono::seconds(1);
+  using DeleteMap = std::multimap<program::Key, Timestamp, std::less<>>;
 
-  state::RowStore& rows_;
+  void update_retained_timestamp(const LockTable& locks, MonotonicTime now);
+  void evict_oldest_delete();
+
+  const state::RowStore& rows_;
+  DeleteMap deletes_;
+  /// The entries of `deletes_`, in the order of their insertion.
+  std::deque<DeleteMap::iterator> eviction_queue_;
+  /// Invariant: `deletes_` has every applied delete above this timestamp, unless a later version of
+  /// its row was applied with it.
+  Timestamp newest_unrecorded_;
   std::optional<Timestamp> retained_;
   MonotonicTime retained_until_;
   MonotonicTime next_scan_at_;

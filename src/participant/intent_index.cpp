@@ -299,6 +299,10 @@ void IntentIndex::on_writes_applied(std::size_t write_count) {
     Intent& intent = *scheduled_intents_.front().intent;
     --scheduled_intents_.front().row->scheduled_count;
     scheduled_intents_.pop_front();
+    if (const state::RowEntry& row = *intent.row;
+        row.row.empty() && row.timestamp != Timestamp{} && delete_listener_) {
+      delete_listener_(intent.operation.key, row.timestamp);
+    }
     remove_intent(intent);
     if (const PreparedVote& vote = *intent.owner->vote; vote.intent_count == 0) {
       erase_finished_votes(*blocks_.find(vote.logged.header.id));

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "participant/row_intents.h"
 #include "participant/version_budget.h"
@@ -21,6 +22,7 @@ class IntentIndex {
     SlotMask resolving_slots = 0;
   };
   using Map = state::StableMap<BlockId, Block>;
+  using DeleteListener = std::function<void(ByteView key, Timestamp timestamp)>;
 
   /// Indexes the votes of earlier terms. The references must outlive the index.
   IntentIndex(state::RowStore& rows, state::VoteStore& votes, site::MemoryLimit& memory_limit);
@@ -70,6 +72,8 @@ class IntentIndex {
   /// fit need another call after that record is applied.
   void append_ready_writes(site::LogWriter& log);
   void on_writes_applied(std::size_t write_count);
+  /// on_writes_applied() calls `listener` for each of its rows whose latest version is a delete.
+  void set_delete_listener(DeleteListener listener) { delete_listener_ = std::move(listener); }
 
  private:
   /// With what removing the intent touches, so that those cache misses can overlap.
@@ -91,6 +95,7 @@ class IntentIndex {
   site::MemoryLimit& memory_limit_;
   VersionBudget version_budget_{rows_};
   Map blocks_;
+  DeleteListener delete_listener_;
   /// The writes of the appended ApplyRecords, then those of `ready_writes_`.
   std::deque<ScheduledIntent> scheduled_intents_;
   ByteWriter ready_writes_;

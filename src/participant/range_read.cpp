@@ -139,9 +139,6 @@ void RangeRead::read_range(const program::KeyRange& range, std::uint32_t row_lim
     }
     return !failure && row_count - first_row_count != row_limit;
   });
-  if (!range.is_point() || row_count == first_row_count) {
-    newest_write = std::max(newest_write, store.get_newest_freed_delete());
-  }
 }
 
 }  // namespace firmdb::participant

@@ -446,10 +446,17 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
   bool is_valid = true;
   while (index < request.reads.size() && is_valid && read.cost < read.max_cost) {
     const site::ValidatedRead& validated = request.reads[index];
+    const std::size_t earlier_row_count = read.row_count;
     read.read_range(validated.range, validated.row_limit, nullptr);
     // A range without rows takes time too.
     ++read.cost;
     is_valid = !read.failure && read.newest_write <= validated.read_at;
+    // The version of a single key that has a row is newer than the key's deletes.
+    const bool has_point_row = validated.range.is_point() && read.row_count > earlier_row_count;
+    if (is_valid && !read.continuation && !has_point_row) {
+      is_valid =
+          !delete_retention_.may_have_freed_delete(validated.range, validated.read_at, read.cost);
+    }
     index += read.continuation ? 0 : 1;
   }
   context_.node.charge_rows(read.cost, 0);

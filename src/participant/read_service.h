@@ -40,7 +40,10 @@ class ReadService {
         intents_(intents),
         conflicts_(conflicts),
         make_system_generator_(std::move(make_system_generator)),
-        get_catalog_(std::move(get_catalog)) {}
+        get_catalog_(std::move(get_catalog)) {
+    intents_.set_delete_listener(
+        std::bind_front(&DeleteRetention::record_delete, &delete_retention_));
+  }
 
   void handle_read(site::Read request);
   void handle_validate(site::Validate request);
@@ -88,7 +91,7 @@ class ReadService {
   CatalogGetter get_catalog_;
   GuardEvaluator guards_;
   SentPages sent_pages_;
-  DeleteRetention delete_retention_{context_.state.rows};
+  DeleteRetention delete_retention_{context_.state.rows, context_.log.get_clock()};
   /// By the index of the last item, which is in every resent copy.
   ActiveRequests<std::pair<AttemptId, std::uint32_t>, PendingRead> active_reads_;
   ActiveRequests<std::tuple<AttemptId, Timestamp, std::uint32_t>, PendingValidation>

@@ -30,6 +30,14 @@ class FalseAbortTest : public EngineTest {
     clients[3]->run_request<PublishResult>(&client::ClientCore::publish_readings, "rating", rows);
   }
 
+  /// Takes 6 s. The garbage collection of site 3 advances with its log.
+  void collect_deleted_rows() {
+    for (int step = 0; step < 600; ++step) {
+      publish_rating();
+      run_for(10ms);
+    }
+  }
+
   Submission begin_with_reads(const std::string& first_statement) {
     const Submission block = begin_transaction(0, kLongBlock);
     run_statement(block, first_statement);
@@ -46,20 +54,36 @@ TEST_F(FalseAbortTest, DeleteOfAnotherRowDoesNotAbortABlock) {
   EXPECT_THAT(commit_transaction(block), is_committed());
 }
 
-TEST_F(FalseAbortTest, DeletedRowsAreFreedAfterTheBlock) {
-  const auto count_rows = [&] {
-    const std::vector<protocol::Metric> metrics = get_leader(3).get_shard().get_status().metrics;
-    return std::ranges::find(metrics, "firmdb_rows", &protocol::Metric::name)->value;
-  };
+// Every scan of the table would visit the deleted rows that remain.
+TEST_F(FalseAbortTest, DeletedRowsAreFreedDuringTheBlock) {
   const Submission block = begin_with_reads("SELECT count(*) FROM feeder WHERE site = 3");
+  run_statement(block, "INSERT INTO command VALUES (3, 1000)");
   insert_and_delete_commands();
-  EXPECT_GE(count_rows(), 30);
-  commit_transaction(block);
-  for (int step = 0; step < 600; ++step) {
-    publish_rating();
-    run_for(10ms);
+  collect_deleted_rows();
+  const std::vector<protocol::Metric> metrics = get_leader(3).get_shard().get_status().metrics;
+  EXPECT_LT(std::ranges::find(metrics, "firmdb_rows", &protocol::Metric::name)->value, 10);
+  EXPECT_THAT(commit_transaction(block), is_committed());
+}
+
+// The writer reads without locks, and its vote waits for the block until the row is freed.
+TEST_F(FalseAbortTest, FreedDeleteOfAReadRowRestartsAWriter) {
+  for (const char* condition : {"site = 3 AND id = 7", "site = 3"}) {
+    query_rows(3, "INSERT INTO command VALUES (3, 7)");
+    const Submission block = begin_transaction(0, {30s, kMaxCriticality});
+    run_statement(block, "SELECT * FROM feeder WHERE site IN (2, 3)");
+    const std::string statement = fmt::format(R"(DO $$ DECLARE total bigint; BEGIN
+        SELECT max(id) INTO total FROM command WHERE {};
+        UPDATE feeder SET load_kw = coalesce(total, 0) WHERE site = 2 AND id = 0;
+      END $$)",
+                                              condition);
+    const Submission writer = submit_sql(0, statement, kLongBlock);
+    run_for(100ms);
+    query_rows(3, "DELETE FROM command WHERE site = 3");
+    collect_deleted_rows();
+    EXPECT_THAT(commit_transaction(block), is_committed());
+    EXPECT_THAT(wait_for_answer(writer), is_committed());
+    EXPECT_EQ(get_load(2, 0), 0) << condition;
   }
-  EXPECT_LT(count_rows(), 10);
 }
 
 TEST_F(FalseAbortTest, IdleReaderCommits) {
