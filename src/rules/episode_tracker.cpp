@@ -31,6 +31,11 @@ void select_rechecked_action(const state::Episode& episode, program::Trigger& tr
   }
 }
 
+state::EpisodeLink make_root_link(ByteView key, const state::Episode& episode) {
+  return {program::Key(key),           episode.rule,   episode.started_at, state::kRootPosition,
+          episode.committed_positions, {episode.retry}};
+}
+
 state::EpisodeKind get_episode_kind(const Rule& rule) {
   return rule.is_shadow ? state::EpisodeKind::kShadow : state::EpisodeKind::kLive;
 }
@@ -224,7 +229,8 @@ void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
     return;
   }
   if (is_probe_due(rule, *episode, event)) {
-    if (rule.hold_off > Duration() && episode->is_satisfied() &&
+    if (rule.hold_off > Duration() &&
+        (episode->is_satisfied() || event.time - episode->started_at >= rule.hold_off) &&
         !order_.has_family(event.key, rule.id)) {
       // The hold-off decides when the rule acts again, alike for all of its sensors.
       end_episode(event.key, rule.id);
@@ -233,6 +239,11 @@ void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
     }
     if (SensorFiring root; !make_root(rule, event, nullptr, RootKind::kProbe, root)) {
       context_.node.metrics.increment(site::Counter::kEpisodeProbes);
+      if (!episode->is_satisfied() || episode->unsettled_count > 0 ||
+          !episode->retry.unknown_positions.empty()) {
+        // Like a recheck, it must not take the root's own writes for the end of the overload.
+        root.firing.episode = make_root_link(event.key, *episode);
+      }
       prober_.start_probe({program::Key(event.key), rule.id, episode->started_at, event.time},
                           root.firing);
     }
@@ -334,9 +345,7 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, bool is_
   std::optional<Error> error = make_root(rule, event, episode, RootKind::kFiring, root);
   state::Firing& firing = root.firing;
   if (episode != nullptr) {
-    firing.episode = {program::Key(event.key),      rule.id,
-                      episode->started_at,          state::kRootPosition,
-                      episode->committed_positions, {episode->retry}};
+    firing.episode = make_root_link(event.key, *episode);
     if (firing.contingency) {
       firing.episode->extension.contingency_id = firing.contingency->id;
     }

@@ -201,7 +201,8 @@ void Coordinator::commit_reader(Transaction& transaction) {
   transaction.serialized_at = transaction.attempt.timestamp;
   execution_.end_reads(transaction.attempt);
   adopt_predicted_children(transaction);
-  if (const std::optional<CommittedRoot> root = find_committed_root(transaction)) [[unlikely]] {
+  if (const std::optional<CommittedRoot> root = find_committed_root(transaction);
+      root && !transaction.probe) [[unlikely]] {
     finish_transaction(
         transaction, Status::kAborted,
         {Reason::kNotNeeded, fmt::format("{} has committed; ran only to retry its failed children",

@@ -114,7 +114,7 @@ bool Execution::prepare_rule_effects(Transaction& transaction) {
   program::Effects& effects = transaction.attempt.run->effects;
   if (transaction.probe) {
     transaction.probe->result = {
-        !effects.writes.empty(),
+        has_probe_written(transaction),
         firings_.make_children(transaction, transaction.lineage.data_deadline)};
     effects = {.readings = std::move(effects.readings)};
   } else if (transaction.is_recheck() && find_committed_root(transaction)) {

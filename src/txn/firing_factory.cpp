@@ -167,7 +167,8 @@ std::vector<state::Firing> FiringFactory::make_children(
   const std::int32_t live_budget = origin.lineage.descendant_budget;
   const std::int32_t shadow_budget =
       std::min(live_budget, kMaxDescendants / static_cast<std::int32_t>(triggers.size()));
-  const bool is_episode_root = parent.is_episode_member() && parent.episode->is_root();
+  const bool is_episode_root =
+      !parent.probe && parent.is_episode_member() && parent.episode->is_root();
   ChildSelection selection = is_episode_root ? select_children(parent) : ChildSelection();
   origin.parent = selection.parent_id.value_or(parent.info.id);
   children.reserve(triggers.size());
@@ -178,13 +179,12 @@ std::vector<state::Firing> FiringFactory::make_children(
     if (is_episode_root && !selection.positions[index]) {
       continue;
     }
-    // A live episode neither waits for a shadow rule's firing nor counts its writes.
-    const bool is_unlinked = triggers[index].is_shadow && !parent.lineage.is_shadow();
+    const bool is_counted = is_counted_child(parent, triggers[index]);
     origin.lineage.descendant_budget = triggers[index].is_shadow ? shadow_budget : live_budget;
     origin.predicted_id = find_predicted_id(*parent.attempt.run, index);
     state::Firing& child = children.emplace_back(
         make_firing(origin, std::move(triggers[index]), index, &infos.emplace_back()));
-    if (parent.episode && !is_unlinked) {
+    if (parent.episode && is_counted) {
       child.episode =
           make_child_link(*parent.episode, is_episode_root ? *selection.positions[index]
                                                            : static_cast<std::int32_t>(index));

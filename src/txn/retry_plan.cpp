@@ -45,8 +45,8 @@ std::vector<ChildSignature> make_signatures(const Transaction& root) {
   ByteWriter scratch;
   std::vector<ChildSignature> signatures;
   for (const program::Trigger& trigger : root.attempt.run->effects.triggers) {
-    const bool is_counted = !trigger.is_shadow || root.lineage.is_shadow();
-    signatures.push_back(is_counted ? make_signature(trigger, scratch) : ChildSignature());
+    signatures.push_back(is_counted_child(root, trigger) ? make_signature(trigger, scratch)
+                                                         : ChildSignature());
   }
   return signatures;
 }
@@ -217,6 +217,18 @@ std::optional<CommittedRoot> find_committed_root(const Transaction& transaction)
   return transaction.is_recheck()
              ? decode_retry_plan(transaction.episode->extension.retry).committed_root
              : std::nullopt;
+}
+
+bool is_counted_child(const Transaction& parent, const program::Trigger& trigger) {
+  return (!trigger.is_shadow || parent.lineage.is_shadow()) &&
+         (!trigger.error || trigger.contingency);
+}
+
+bool has_probe_written(const Transaction& probe) {
+  const std::vector<program::Write>& writes = probe.attempt.run->effects.writes;
+  const std::optional<CommittedRoot> root = find_committed_root(probe);
+  return root && root->undo_writes ? encode_bytes(writes) != encode_bytes(*root->undo_writes)
+                                   : !writes.empty();
 }
 
 void drop_recheck_writes(Transaction& recheck) {

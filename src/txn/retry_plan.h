@@ -49,6 +49,14 @@ RetryPlan decode_retry_plan(const state::RetryState& retry);
 /// Returns nullopt unless `transaction` is a recheck.
 std::optional<CommittedRoot> find_committed_root(const Transaction& transaction);
 
+/// A live episode neither waits for a shadow rule's firing nor counts its writes, and it does not
+/// retry a child that has nothing but an error.
+bool is_counted_child(const Transaction& parent, const program::Trigger& trigger);
+
+/// Whether a probe that has run to its end has other writes than the undo writes that it began
+/// with.
+bool has_probe_written(const Transaction& probe);
+
 /// Drops the writes of a recheck that has run to its end. An argument that names one of their rows
 /// gets the key that the root has committed instead.
 void drop_recheck_writes(Transaction& recheck);

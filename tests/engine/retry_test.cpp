@@ -225,6 +225,38 @@ TEST_P(RetryTest, ChildIsNotMatchedByAnAmountThatAnotherHadBefore) {
   expect_each_child_acted_once();
 }
 
+TEST_P(RetryTest, RuleWithoutAConditionRetriesUntilItsCheckFindsNothingToDo) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 0)");
+  define_procedure("relieve(mw float8)", fmt::format(R"(
+    IF mw >= 1000 THEN
+      UPDATE alarm SET value = 1 WHERE site = 0 AND value = 0;
+      IF FOUND THEN {} END IF;
+    END IF;)",
+                                                     kShedTwo));
+  define_rule("overload", "", fmt::format("relieve(NEW.mw){}", GetParam()));
+  publish_overload(2);
+  publish_series({500}, 100ms);
+  query_rows(0, "UPDATE alarm SET value = 0 WHERE site = 0");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 20);
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
+TEST_P(RetryTest, FailingChildDoesNotStopARuleThatActsOnceInEachHoldOff) {
+  define_procedure("plan()", kShedTwo);
+  define_rule("overload", "", fmt::format("plan(), hold_off => '450ms'{}", GetParam()));
+  publish_series(std::vector<double>(13, 1100), 100ms);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 30);
+}
+
+TEST_P(RetryTest, ConditionErrorOfADurableRuleNeedsNoRetry) {
+  define(R"(CREATE RULE invalid AS ON UPDATE TO feeder WHERE 1 / NEW.id > 0
+            DO ALSO SELECT trigger_transaction(shed(1, 1, 1));)");
+  define_overload_rule("shed_pair(0, 1)");
+  publish_overload(3);
+  EXPECT_THAT(list_outcomes("shed_pair"), SizeIs(1));
+}
+
 TEST_P(RetryTest, RetriesOfSeveralSensorsKeepTheirHoldOff) {
   define_procedure("relieve()", R"(
     INSERT INTO alarm VALUES (0, transaction_id(), 0);
