@@ -23,9 +23,13 @@
   - `shed(1, 60), shed(2, 40)` and `shed(2, 60), shed(1, 40)` were paired by order. A tie now goes to equal leading arguments. Without a declared identity, that remains a guess.
   - The probe of a rule without a condition saw the root's write, and ended the episode with its failed child. It now gets the former rows too, while a child may need a retry.
   - With a hold-off, such a rule did not act again while one child kept failing. Its episode now also ends after the hold-off's duration. An error of a rule on a durable table is no child to retry.
+  - A retried child shed 750 MW against a committed debit of 50. If a recheck's updates differ from the committed ones, the child now keeps its committed arguments.
+  - A sibling that wrote nothing counted as a new child each time, and so cancelled the retry.
+- **Not fixed:** A substitute for a child that has written, with the same procedure, is taken for that child (`rules_retry_suppresses_substitute`). It cannot be told from
+  the same child with a new amount, and acting twice is worse.
 - **Tests:** `engine.*RetryTest`, `state.Episode*`; scripts `rules_primary_write_dropped_after_contingency`, `rules_retry_fails_on_own_write`,
   `rules_dropped_write_fires_child`, `rules_remote_root_repeats_child`, `rules_retry_ignores_hold_off`, `rules_shadow_rule_shifts_positions`,
   `rules_recheck_ignores_guard`, `rules_retry_acts_on_dropped_write`, `rules_retry_pairs_wrong_child`, `rules_probe_cancels_retry`,
-  `rules_lost_site_stops_hold_off_rule`.
+  `rules_lost_site_stops_hold_off_rule`, `rules_retry_exceeds_committed_debit`, `rules_idle_sibling_cancels_retry`.
 - **Cost:** A root that writes and triggers, or has several children, logs its plan: about 12 bytes for each child, 5 for each argument, and the former rows.
   An episode whose root wrote before the upgrade is retried only if the root now writes nothing, because the old data does not say whether it or its contingency wrote.

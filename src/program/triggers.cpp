@@ -170,6 +170,15 @@ void fire_separate_rule(Execution& writer, const Rule& rule, const Datum* row) {
   execution.context = writer.context;
   const bool is_due =
       evaluate_filter(execution, rule.code->condition, row).is_boolean(true) || execution.error;
+  // A failed condition is recorded once in a transaction, if there is room.
+  const auto has_failed = [&](const Trigger& other) {
+    return other.error && other.rule == rule.name;
+  };
+  if (execution.error && (!has_trigger_capacity(*writer.effects, rule.is_shadow) ||
+                          std::ranges::any_of(writer.effects->triggers, has_failed))) {
+    writer.charge_steps(execution.step_count);
+    return;
+  }
   if (Trigger* trigger = is_due ? add_trigger(writer, rule.is_shadow) : nullptr) {
     trigger->error = evaluate_action(execution, rule, row, writer.context->site_count, *trigger);
   }

@@ -104,7 +104,9 @@ void MemberCounter::add_child(const Firing& parent, Firing& child) {
     episode->retry.plan = std::move(plan);
   }
   episode->needs_retry = false;
-  if (std::erase(episode->retry.failed_positions, child.episode->position) == 0) {
+  // A child that an earlier root has fired too has its position in its own RetryState.
+  const bool is_new = child.episode->extension.retry.failed_positions.empty();
+  if (std::erase(episode->retry.failed_positions, child.episode->position) == 0 && is_new) {
     forget_failures(*episode, *parent.episode);
   }
 }

@@ -189,6 +189,9 @@ std::vector<state::Firing> FiringFactory::make_children(
           make_child_link(*parent.episode, is_episode_root ? *selection.positions[index]
                                                            : static_cast<std::int32_t>(index));
       child.episode->extension.retry.plan = std::exchange(selection.plan, {});
+      if (state::has_position(selection.repeated_positions, child.episode->position)) {
+        child.episode->extension.retry.failed_positions = {child.episode->position};
+      }
     }
   }
   return children;

@@ -35,9 +35,6 @@ ChildSignature make_signature(const program::Trigger& trigger, ByteWriter& scrat
     }
     hashes.back() = static_cast<std::uint32_t>(hash_value(argument, hashes.back(), scratch));
   }
-  if (!trigger.rule.empty()) {
-    signature.rule_call = {trigger.invocation, trigger.contingency, trigger.site};
-  }
   return signature;
 }
 
@@ -51,13 +48,17 @@ std::vector<ChildSignature> make_signatures(const Transaction& root) {
   return signatures;
 }
 
-/// Returns the encoded values of the key columns of the rows that `root` writes.
+/// Returns the encoded values of the keys that `root` writes, and of the rows that it puts.
 absl::flat_hash_set<Bytes> list_written_keys(const Transaction& root) {
   absl::flat_hash_set<Bytes> values;
   for (const program::Write& write : root.attempt.run->effects.writes) {
     const program::Table& table = *root.catalog->find_table(program::get_table_id(write.key));
     if (table.id != program::kHoldOffsTable) {
       for (const Value& value : program::decode_key(table, write.site, write.key)) {
+        values.insert(encode_bytes(value));
+      }
+      const bool is_put = write.kind == program::WriteKind::kPut;
+      for (const Value& value : is_put ? decode_bytes<Row>(write.row).value_or(Row()) : Row()) {
         values.insert(encode_bytes(value));
       }
     }
@@ -68,13 +69,23 @@ absl::flat_hash_set<Bytes> list_written_keys(const Transaction& root) {
 void add_key_arguments(const Transaction& root, std::vector<ChildSignature>& signatures) {
   const absl::flat_hash_set<Bytes> keys = list_written_keys(root);
   for (std::size_t child = 0; child < signatures.size(); ++child) {
-    const Row& arguments = root.attempt.run->effects.triggers[child].invocation.arguments;
+    const program::Trigger& trigger = root.attempt.run->effects.triggers[child];
+    signatures[child].rule_call = {trigger.invocation, trigger.contingency, trigger.site};
+    const Row& arguments = trigger.invocation.arguments;
     for (std::uint32_t index = 0; index < arguments.size(); ++index) {
       if (keys.contains(encode_bytes(arguments[index]))) {
         signatures[child].key_arguments.push_back({index, arguments[index]});
       }
     }
   }
+}
+
+std::uint64_t hash_updates(const Transaction& root, const CommittedRoot& committed) {
+  ByteWriter scratch;
+  return committed.undo_writes ? hash_value(list_updates(*root.catalog, *committed.undo_writes,
+                                                         root.attempt.run->effects.writes),
+                                            0, scratch)
+                               : 0;
 }
 
 /// Returns a bit for each different argument. Earlier arguments have higher bits.
@@ -149,17 +160,11 @@ bool may_have_written(const state::EpisodeLink& link, std::int32_t position) {
 }
 
 /// Fires only the children that have failed.
-void select_failed_children(const state::EpisodeLink& link, const RetryPlan& plan,
-                            std::vector<program::Trigger>& triggers, Matches& positions) {
-  for (std::size_t index = 0; index < triggers.size(); ++index) {
-    std::optional<std::int32_t>& position = positions[index];
+void select_failed_children(const state::EpisodeLink& link, Matches& positions) {
+  for (std::optional<std::int32_t>& position : positions) {
     if (!position || may_have_written(link, *position) ||
         !state::has_position(link.extension.retry.failed_positions, *position)) {
       position.reset();
-    } else if (const std::optional<RuleCall>& call = plan.children[*position].rule_call) {
-      triggers[index].invocation = call->invocation;
-      triggers[index].contingency = call->contingency;
-      triggers[index].site = call->site;
     }
   }
 }
@@ -236,11 +241,20 @@ void drop_recheck_writes(Transaction& recheck) {
   const RetryPlan plan = decode_retry_plan(recheck.episode->extension.retry);
   const Matches matches = match_children(make_signatures(recheck), plan);
   const absl::flat_hash_set<Bytes> keys = list_written_keys(recheck);
+  const bool has_other_updates =
+      hash_updates(recheck, *plan.committed_root) != plan.committed_root->update_hash;
   for (std::size_t child = 0; child < matches.size(); ++child) {
     if (!matches[child]) {
       continue;
     }
-    Row& arguments = effects.triggers[child].invocation.arguments;
+    program::Trigger& trigger = effects.triggers[child];
+    if (const std::optional<RuleCall>& call = plan.children[*matches[child]].rule_call;
+        call && (has_other_updates || !trigger.rule.empty())) {
+      trigger.invocation = call->invocation;
+      trigger.contingency = call->contingency;
+      trigger.site = call->site;
+    }
+    Row& arguments = trigger.invocation.arguments;
     for (const auto& [index, value] : plan.children[*matches[child]].key_arguments) {
       if (index < arguments.size() && keys.contains(encode_bytes(arguments[index]))) {
         arguments[index] = value;
@@ -265,9 +279,14 @@ ChildSelection select_children(Transaction& root) {
   RetryPlan plan = decode_retry_plan(link.extension.retry);
   ChildSelection selection{match_children(signatures, plan)};
   if (plan.committed_root) {
-    select_failed_children(link, plan, triggers, selection.positions);
+    select_failed_children(link, selection.positions);
     selection.parent_id = plan.committed_root->id;
     return selection;
+  }
+  for (const std::optional<std::int32_t>& position : selection.positions) {
+    if (position) {
+      selection.repeated_positions.push_back(*position);
+    }
   }
   if (has_writes) {
     add_key_arguments(root, signatures);
@@ -276,6 +295,7 @@ ChildSelection select_children(Transaction& root) {
   if (has_writes) {
     plan.committed_root = {root.info.id, link.extension.contingency_id == root.info.id,
                            make_undo_writes(*root.catalog, run.reads, run.effects.writes)};
+    plan.committed_root->update_hash = hash_updates(root, *plan.committed_root);
   }
   selection.plan = encode_plan(plan);
   return selection;

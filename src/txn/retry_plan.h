@@ -7,14 +7,14 @@
 
 namespace firmdb::txn {
 
-/// What a rule on a durable table called for a committed write.
+/// What a root that has written called, itself or through a rule on a durable table.
 struct RuleCall {
   program::Invocation invocation;
   std::optional<program::Invocation> contingency;
   std::optional<SiteId> site;
 };
 
-/// An argument that equals a key column of a row which its parent wrote.
+/// An argument that equals a key of a row which its parent wrote, or a value that it inserted.
 struct KeyArgument {
   std::uint32_t index = 0;
   Value value;
@@ -36,6 +36,8 @@ struct CommittedRoot {
   bool is_contingency = false;
   /// Restore the rows that it read and wrote. nullopt if those are too large or were not kept.
   std::optional<std::vector<program::Write>> undo_writes;
+  /// Of list_updates().
+  std::uint64_t update_hash = 0;
 };
 
 struct RetryPlan {
@@ -57,8 +59,8 @@ bool is_counted_child(const Transaction& parent, const program::Trigger& trigger
 /// with.
 bool has_probe_written(const Transaction& probe);
 
-/// Drops the writes of a recheck that has run to its end. An argument that names one of their rows
-/// gets the key that the root has committed instead.
+/// Drops the writes of a recheck that has run to its end. An argument that they store gets the
+/// value that the root has committed instead. All do if they update a row differently.
 void drop_recheck_writes(Transaction& recheck);
 
 struct ChildSelection {
@@ -66,6 +68,8 @@ struct ChildSelection {
   std::vector<std::optional<std::int32_t>> positions;
   /// The episode's new RetryPlan, encoded. Empty if it needs none.
   Bytes plan;
+  /// Those of `positions` that an earlier run has fired.
+  state::Positions repeated_positions;
   /// For a recheck: the parent of the children.
   std::optional<TransactionId> parent_id;
 };

@@ -257,6 +257,39 @@ TEST_P(RetryTest, ConditionErrorOfADurableRuleNeedsNoRetry) {
   EXPECT_THAT(list_outcomes("shed_pair"), SizeIs(1));
 }
 
+TEST_P(RetryTest, RetriedChildActsOnTheAmountThatItsParentDebited) {
+  query_rows(0, "UPDATE feeder SET load_kw = 1000 WHERE site = 0 AND id = 0");
+  define_procedure("relieve(mw float8)", R"(
+    CALL shed(0, 0, mw::bigint - 1050);
+    PERFORM trigger_transaction(shed(2, 0, 3 * (mw::bigint - 1050)));)");
+  define_overload_rule("relieve(NEW.mw)");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(0, 0), 950);
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
+TEST_P(RetryTest, ParentWithUnchangedUpdatesPassesThePresentReading) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 0)");
+  define_procedure("relieve(mw float8)", R"(
+    UPDATE alarm SET value = 1 WHERE site = 0 AND value = 0;
+    CALL shed(0, 0, 1);
+    PERFORM trigger_transaction(shed(2, 0, mw::bigint - 953));)");
+  define_overload_rule("relieve(NEW.mw)");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
+TEST_P(RetryTest, SiblingThatWritesNothingDoesNotCancelARetry) {
+  define_procedure("report()", "RETURN;");
+  define_procedure("plan(mw float8)", R"(
+    PERFORM trigger_transaction(shed(1, 0, 10));
+    PERFORM trigger_transaction(report());
+    IF mw <> 1101 THEN PERFORM trigger_transaction(shed(2, 0, 150)); END IF;)");
+  define_overload_rule("plan(NEW.mw)");
+  run_overload_with_repair();
+  expect_each_child_acted_once();
+}
+
 TEST_P(RetryTest, RetriesOfSeveralSensorsKeepTheirHoldOff) {
   define_procedure("relieve()", R"(
     INSERT INTO alarm VALUES (0, transaction_id(), 0);

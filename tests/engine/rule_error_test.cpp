@@ -11,6 +11,16 @@ constexpr const char* kFallible = "WHERE 1000 / NEW.mw <= 1";
 
 class RuleErrorTest : public SensorTest {
  public:
+  /// Inserts more rows than a transaction may have children.
+  void insert_feeders() {
+    std::vector<std::string> rows;
+    for (int id = 10; id < 310; ++id) {
+      rows.push_back(fmt::format("(0, {}, 0)", id));
+    }
+    query_rows(0, fmt::format("INSERT INTO feeder VALUES {}", fmt::join(rows, ", ")));
+    run_for(200ms);
+  }
+
   [[nodiscard]] std::ptrdiff_t count_errors() const {
     return std::ranges::count_if(list_outcomes("shed"), [](const Outcome& outcome) {
       return outcome.decision.error.reason == Reason::kDataError;
@@ -79,13 +89,15 @@ TEST_F(RuleErrorTest, ChildrenOfAShadowRuleDoNotCountAgainstTheWriter) {
             DO ALSO SELECT trigger_transaction(report(), shadow => true);
             CREATE RULE live AS ON INSERT TO feeder WHERE NEW.id >= 300
             DO ALSO SELECT trigger_transaction(shed(1, 0, 1));)");
-  std::vector<std::string> rows;
-  for (int id = 10; id < 310; ++id) {
-    rows.push_back(fmt::format("(0, {}, 0)", id));
-  }
-  query_rows(0, fmt::format("INSERT INTO feeder VALUES {}", fmt::join(rows, ", ")));
-  run_for(200ms);
+  insert_feeders();
   EXPECT_EQ(get_load(1, 0), kInitialLoad - 10);
+}
+
+TEST_F(RuleErrorTest, ConditionErrorOnManyRowsIsRecordedOnce) {
+  define(R"(CREATE RULE invalid AS ON INSERT TO feeder WHERE 1 / NEW.load_kw > 0
+            DO ALSO SELECT trigger_transaction(shed(1, 0, 1));)");
+  insert_feeders();
+  EXPECT_EQ(count_errors(), 1);
 }
 
 TEST_F(RuleErrorTest, InvalidArgumentOfADurableRuleRunsItsContingency) {
