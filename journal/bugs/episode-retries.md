@@ -19,7 +19,8 @@
 - **Found in the fix** by the model tester who verified it:
   - A recheck dropped its guards, so a child acted although `IF reserve < 50 THEN RAISE` held. It now reads and evaluates them, except those on the root's own rows.
     Exact reads in every recheck were rejected: a `CHECK` on a row that the root updated by an intent would fail on the second subtraction.
-  - A child got the key of a dropped `INSERT`, such as `event_time()`. An argument that named a written row now keeps the committed key. Keeping all arguments would act on expired readings.
+  - A child got the key of a dropped `INSERT`, such as `event_time()`. Such a child now keeps its whole committed call. The first attempt replaced only the arguments that equalled
+    any written key: that opened the old feeder at the new site, and mistook 0 and 1 for keys (`rules_recheck_mixes_arguments`).
   - `shed(1, 60), shed(2, 40)` and `shed(2, 60), shed(1, 40)` were paired by order. A tie now goes to equal leading arguments. Without a declared identity, that remains a guess.
   - The probe of a rule without a condition saw the root's write, and ended the episode with its failed child. It now gets the former rows too, while a child may need a retry.
   - With a hold-off, such a rule did not act again while one child kept failing. Its episode now also ends after the hold-off's duration. An error of a rule on a durable table is no child to retry.

@@ -1,11 +1,11 @@
 #include "txn/retry_plan.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <xxhash.h>
 
 #include <bit>
+#include <set>
 
-#include "program/key.h"
 #include "txn/undo_writes.h"
 
 namespace firmdb::txn {
@@ -48,36 +48,67 @@ std::vector<ChildSignature> make_signatures(const Transaction& root) {
   return signatures;
 }
 
-/// Returns the encoded values of the keys that `root` writes, and of the rows that it puts.
-absl::flat_hash_set<Bytes> list_written_keys(const Transaction& root) {
-  absl::flat_hash_set<Bytes> values;
-  for (const program::Write& write : root.attempt.run->effects.writes) {
-    const program::Table& table = *root.catalog->find_table(program::get_table_id(write.key));
-    if (table.id != program::kHoldOffsTable) {
-      for (const Value& value : program::decode_key(table, write.site, write.key)) {
-        values.insert(encode_bytes(value));
-      }
-      const bool is_put = write.kind == program::WriteKind::kPut;
-      for (const Value& value : is_put ? decode_bytes<Row>(write.row).value_or(Row()) : Row()) {
-        values.insert(encode_bytes(value));
-      }
+using Column = std::pair<program::TableId, std::uint32_t>;
+/// For each encoded value: the columns that have it.
+using StoredValues = absl::flat_hash_map<Bytes, std::set<Column>>;
+
+StoredValues list_stored_values(const std::vector<program::Write>& writes) {
+  StoredValues values;
+  for (const program::Write& write : writes) {
+    const program::TableId table = program::get_table_id(write.key);
+    if (write.kind != program::WriteKind::kPut || table == program::kHoldOffsTable) {
+      continue;
+    }
+    const Row row = decode_bytes<Row>(write.row).value_or(Row());
+    for (std::uint32_t column = 0; column < row.size(); ++column) {
+      values[encode_bytes(row[column])].emplace(table, column);
     }
   }
   return values;
 }
 
-void add_key_arguments(const Transaction& root, std::vector<ChildSignature>& signatures) {
-  const absl::flat_hash_set<Bytes> keys = list_written_keys(root);
+/// Returns the encoded arguments of `call`, and then its site.
+template <typename Call>
+std::vector<Bytes> encode_arguments(const Call& call) {
+  std::vector<Bytes> arguments;
+  std::ranges::transform(call.invocation.arguments, std::back_inserter(arguments),
+                         encode_bytes<Value>);
+  arguments.push_back(call.site ? encode_bytes(Value(std::int64_t{*call.site})) : Bytes());
+  return arguments;
+}
+
+void add_committed_calls(const program::Effects& effects, std::vector<ChildSignature>& signatures) {
+  // Bounds the plan of a parent that inserts one value into many columns.
+  constexpr std::size_t kMaxStoredArgumentCount = 64;
+  StoredValues values = list_stored_values(effects.writes);
   for (std::size_t child = 0; child < signatures.size(); ++child) {
-    const program::Trigger& trigger = root.attempt.run->effects.triggers[child];
+    const program::Trigger& trigger = effects.triggers[child];
     signatures[child].rule_call = {trigger.invocation, trigger.contingency, trigger.site};
-    const Row& arguments = trigger.invocation.arguments;
-    for (std::uint32_t index = 0; index < arguments.size(); ++index) {
-      if (keys.contains(encode_bytes(arguments[index]))) {
-        signatures[child].key_arguments.push_back({index, arguments[index]});
+    std::vector<StoredArgument>& stored = signatures[child].stored_arguments;
+    const std::vector<Bytes> arguments = encode_arguments(trigger);
+    for (std::uint32_t index = 0;
+         index < arguments.size() && stored.size() < kMaxStoredArgumentCount; ++index) {
+      for (const auto& [table, column] : values[arguments[index]]) {
+        stored.push_back({index, table, column});
       }
     }
   }
+}
+
+/// Whether `trigger` passes a value of a dropped row where `committed` passed one of a stored row.
+bool has_dropped_argument(const program::Trigger& trigger, const ChildSignature& committed,
+                          const StoredValues& dropped_values) {
+  const std::vector<Bytes> arguments = encode_arguments(trigger);
+  const std::vector<Bytes> earlier = encode_arguments(*committed.rule_call);
+  return std::ranges::any_of(committed.stored_arguments, [&](const StoredArgument& stored) {
+    if (stored.index >= std::min(arguments.size(), earlier.size()) ||
+        arguments[stored.index] == earlier[stored.index]) {
+      return false;
+    }
+    const auto columns = dropped_values.find(arguments[stored.index]);
+    return columns != dropped_values.end() &&
+           columns->second.contains({stored.table, stored.column});
+  });
 }
 
 std::uint64_t hash_updates(const Transaction& root, const CommittedRoot& committed) {
@@ -207,7 +238,7 @@ Bytes encode_plan(RetryPlan& plan) {
   plan.committed_root->undo_writes.reset();
   for (ChildSignature& child : plan.children) {
     child.rule_call.reset();
-    child.key_arguments.clear();
+    child.stored_arguments.clear();
   }
   return encode_bytes(plan);
 }
@@ -240,7 +271,7 @@ void drop_recheck_writes(Transaction& recheck) {
   program::Effects& effects = recheck.attempt.run->effects;
   const RetryPlan plan = decode_retry_plan(recheck.episode->extension.retry);
   const Matches matches = match_children(make_signatures(recheck), plan);
-  const absl::flat_hash_set<Bytes> keys = list_written_keys(recheck);
+  const StoredValues values = list_stored_values(effects.writes);
   const bool has_other_updates =
       hash_updates(recheck, *plan.committed_root) != plan.committed_root->update_hash;
   for (std::size_t child = 0; child < matches.size(); ++child) {
@@ -248,17 +279,13 @@ void drop_recheck_writes(Transaction& recheck) {
       continue;
     }
     program::Trigger& trigger = effects.triggers[child];
-    if (const std::optional<RuleCall>& call = plan.children[*matches[child]].rule_call;
-        call && (has_other_updates || !trigger.rule.empty())) {
+    const ChildSignature& committed = plan.children[*matches[child]];
+    if (const std::optional<RuleCall>& call = committed.rule_call;
+        call && (has_other_updates || !trigger.rule.empty() ||
+                 has_dropped_argument(trigger, committed, values))) {
       trigger.invocation = call->invocation;
       trigger.contingency = call->contingency;
       trigger.site = call->site;
-    }
-    Row& arguments = trigger.invocation.arguments;
-    for (const auto& [index, value] : plan.children[*matches[child]].key_arguments) {
-      if (index < arguments.size() && keys.contains(encode_bytes(arguments[index]))) {
-        arguments[index] = value;
-      }
     }
   }
   effects.writes.clear();
@@ -289,7 +316,7 @@ ChildSelection select_children(Transaction& root) {
     }
   }
   if (has_writes) {
-    add_key_arguments(root, signatures);
+    add_committed_calls(run.effects, signatures);
   }
   select_unwritten_children(link, std::move(signatures), plan, selection.positions);
   if (has_writes) {

@@ -14,10 +14,12 @@ struct RuleCall {
   std::optional<SiteId> site;
 };
 
-/// An argument that equals a key of a row which its parent wrote, or a value that it inserted.
-struct KeyArgument {
+/// An argument that equals a column of a row which its parent inserted. The child's site counts as
+/// its last argument.
+struct StoredArgument {
   std::uint32_t index = 0;
-  Value value;
+  program::TableId table = 0;
+  std::uint32_t column = 0;
 };
 
 /// Identifies a child among the triggers of a later run.
@@ -27,7 +29,7 @@ struct ChildSignature {
   /// Of its site and of its arguments.
   std::vector<std::uint32_t> argument_hashes;
   std::optional<RuleCall> rule_call;
-  std::vector<KeyArgument> key_arguments;
+  std::vector<StoredArgument> stored_arguments;
 };
 
 /// The action or contingency that has written in an episode. It never commits again.
@@ -59,8 +61,8 @@ bool is_counted_child(const Transaction& parent, const program::Trigger& trigger
 /// with.
 bool has_probe_written(const Transaction& probe);
 
-/// Drops the writes of a recheck that has run to its end. An argument that they store gets the
-/// value that the root has committed instead. All do if they update a row differently.
+/// Drops the writes of a recheck that has run to its end. A child gets its whole committed call if
+/// they update a row differently, or insert one of its arguments with another value.
 void drop_recheck_writes(Transaction& recheck);
 
 struct ChildSelection {

@@ -193,13 +193,13 @@ TEST_P(RetryTest, RecheckRaisesOnARowThatItsParentOnlyGuarded) {
   expect_each_child_acted_once();
 }
 
-TEST_P(RetryTest, RetriedChildGetsTheCommittedKeyAndThePresentReading) {
+TEST_P(RetryTest, RetriedChildGetsTheCommittedKeyWithItsCommittedAmount) {
   define_procedure("shed_for(p_id text, p_kw bigint)", R"(
     CALL shed(2, 0, p_kw);
     UPDATE alarm SET value = p_kw WHERE site = 0 AND id = p_id;)");
   define_procedure("relieve(mw float8)", R"(
     INSERT INTO alarm VALUES (0, event_time()::text, 0);
-    PERFORM trigger_transaction(shed_for(event_time()::text, mw::bigint - 953));)");
+    PERFORM trigger_transaction(shed_for(event_time()::text, mw::bigint - 950));)");
   define_overload_rule("relieve(NEW.mw)");
   run_overload_with_repair();
   EXPECT_EQ(list_alarm_values(), std::vector<Row>{{150}});
@@ -288,6 +288,17 @@ TEST_P(RetryTest, SiblingThatWritesNothingDoesNotCancelARetry) {
   define_overload_rule("plan(NEW.mw)");
   run_overload_with_repair();
   expect_each_child_acted_once();
+}
+
+TEST_P(RetryTest, ArgumentThatOnlyEqualsAWrittenValueFollowsTheReading) {
+  define_procedure("shed_step(p_step integer)", "CALL shed(2, 0, 150 + p_step);");
+  define_procedure("relieve(mw float8)", R"(
+    INSERT INTO alarm VALUES (0, event_time()::text, 1);
+    CALL shed(0, 1, 1);
+    PERFORM trigger_transaction(shed_step(CASE WHEN mw = 1100 THEN 1 ELSE 0 END));)");
+  define_overload_rule("relieve(NEW.mw)");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 850);
 }
 
 TEST_P(RetryTest, RetriesOfSeveralSensorsKeepTheirHoldOff) {
