@@ -9,4 +9,4 @@
 - **Rejected:** Each table's last changing version: it is not stored.
 - **Tests:** `engine.ClientCatalogTest.SiteThatMissedUnrelatedDdlServesNewClients`; script
   `client_site_with_older_catalog`.
-- **Cost:** A site that has not heard of a replacement with the same columns stores the readings in its old table.
+- **Cost:** It caused [client_lagging_site_loses_accepted_reading](client_lagging_site_loses_accepted_reading.md).

@@ -13,8 +13,8 @@
   expiry, or validating the skipped rows: among thousands of sensors, one always changes.
 - **Also found:** If a commit needed longer than `valid_for`, even a new sample was skipped, and the count of 0 committed.
   That is now `stale_reading`.
-- **Failed attempt:** In a block, the age of the rows restarted with each statement, although they stay cached. It now counts from the first
-  statement that fetched readings (script `sql_block_is_fresh_skips_live_sensor`), so a later one may fail where it could have skipped.
+- **Failed attempt:** In a block, the age of the rows restarted with each statement, although they stay cached. It now counts from the
+  statement that fetched them (scripts `sql_block_is_fresh_skips_live_sensor`, `sql_block_is_fresh_fails_on_dead_sensor`).
 - **Tests:** `engine.SkippedDataTest.IsFresh*`; scripts `rules_is_fresh_skips_live_sensor`, `rules_is_fresh_scan_loops`.
 - **Cost:** One more round of reads if a reading expires while the query waits for rows. A sensor that reports less than
   twice in each `valid_for` can still be skipped in the second attempt or in a transaction block.

@@ -11,6 +11,17 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{4} << 20U;
 constexpr std::size_t kDecodedBytesPerPoll = std::size_t{40} << 10U;
 constexpr std::size_t kMaxPendingReplies = 16'384;
 
+/// Rows for a dropped table fit its replacement if the column names are equal. If `source` is older
+/// than the client's catalog, `table` may be the dropped one, so its id must be equal too.
+bool matches_table(const protocol::Publish& request, const program::Table& table,
+                   const program::CatalogSource& source) {
+  if (request.column_count > table.columns.size()) {
+    return false;
+  }
+  const auto id = program::extract_table_id(request.column_hash, table, request.column_count);
+  return id == table.id || (source.version >= request.min_catalog_version && id < source.next_id);
+}
+
 std::optional<Error> check_publish(const Caller& caller, const protocol::Publish& request,
                                    const program::Table* table) {
   if (table == nullptr || table->kind != program::TableKind::kReading) {
@@ -19,8 +30,7 @@ std::optional<Error> check_publish(const Caller& caller, const protocol::Publish
   if (!caller.role.is_administrator && !caller.role.insertable_tables.contains(table->id)) {
     return caller.make_denial(fmt::format("publish to \"{}\"", table->name));
   }
-  if (request.column_count > table->columns.size() ||
-      request.column_hash != program::hash_column_names(*table, request.column_count)) {
+  if (!matches_table(request, *table, caller.catalog->source)) {
     return protocol::make_replaced_table_error(table->name);
   }
   return std::nullopt;

@@ -198,6 +198,7 @@ std::optional<program::ExecutionResult> Execution::execute_step(Transaction& tra
   AttemptReadSource source(context_, run.reads, transaction.info.id, run.snapshot,
                            transaction.is_interactive() || transaction.locks_all_reads,
                            can_use_background);
+  source.track_snapshot_age(execution);
   // Only a finished run may change the effects of the earlier statements.
   program::Effects effects = run.effects;
   program::ExecutionResult result =
@@ -321,11 +322,12 @@ void Execution::run_interpreter(Transaction& transaction) {
         transaction, {Reason::kInvalidRequest, "a read-only transaction cannot write or trigger"});
   } else if (transaction.is_in_statement()) {
     // Later statements reuse the readings that this one has fetched.
-    if (std::ranges::none_of(run.reads.get_entries(), [&](const auto& entry) {
-          return is_reading_entry(transaction, *entry);
-        })) {
-      run.started_at.reset();
+    for (const auto& entry : run.reads.get_entries()) {
+      if (!entry->requested_at && is_reading_entry(transaction, *entry)) {
+        entry->requested_at = run.started_at;
+      }
     }
+    run.started_at.reset();
     conclude_attempt(transaction);
   } else {
     commit_effects(transaction);

@@ -19,7 +19,8 @@ std::uint32_t get_criticality_bit(int criticality) {
 
 /// Owns everything that the run uses, because its transaction can end meanwhile.
 struct Execution::BackgroundRun final : program::ReadSource {
-  BackgroundRun(Transaction& transaction, const program::ExecutionContext& context)
+  BackgroundRun(Transaction& transaction, const program::ExecutionContext& context,
+                MonotonicTime now)
       : attempt(transaction.attempt.header.id),
         info(transaction.info),
         catalog(transaction.catalog),
@@ -27,6 +28,7 @@ struct Execution::BackgroundRun final : program::ReadSource {
         code(transaction.program),
         skipped_sites(transaction.skipped_sites),
         execution(context),
+        created_at(now),
         locks_all_reads(transaction.is_interactive() || transaction.locks_all_reads),
         // An abort still needs the list of locks.
         reads(std::exchange(transaction.attempt.run->reads,
@@ -46,6 +48,7 @@ struct Execution::BackgroundRun final : program::ReadSource {
   const std::vector<program::StoredRow>* read_rows(const program::ReadRequest& request) override {
     const auto [entry, is_new] = reads.find_or_add(request, locks_all_reads);
     paged_scans->request_count += is_new ? 1 : 0;
+    entry->raise_snapshot_age(execution, created_at);
     if (entry->encoded_rows.empty()) {
       return entry->read_at ? &entry->rows : nullptr;
     }
@@ -91,6 +94,7 @@ struct Execution::BackgroundRun final : program::ReadSource {
   std::vector<SiteId> skipped_sites;
   program::RuleIdSet disarmed_rules;
   program::ExecutionContext execution;
+  MonotonicTime created_at;
   bool locks_all_reads;
   ReadSet reads;
   /// Not stored in `reads`, which the shard's thread destroys.
@@ -129,8 +133,8 @@ void Execution::start_next_background_run() {
       continue;
     }
     running_criticalities_ |= get_criticality_bit(criticality);
-    const auto run =
-        std::make_shared<BackgroundRun>(*transaction, make_execution_context(*transaction));
+    const auto run = std::make_shared<BackgroundRun>(
+        *transaction, make_execution_context(*transaction), context_.node.now.monotonic);
     auto complete = [run, criticality, handle = std::weak_ptr(handle_)] {
       if (const auto execution = handle.lock()) {
         (*execution)->finish_background_run(*run, criticality);

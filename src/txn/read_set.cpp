@@ -25,6 +25,13 @@ std::vector<program::StoredRow> ReadSet::Entry::decode_rows() const {
   return decoded;
 }
 
+void ReadSet::Entry::raise_snapshot_age(program::ExecutionContext& execution,
+                                        MonotonicTime now) const {
+  if (requested_at) {
+    execution.snapshot_age = std::max<Duration>(execution.snapshot_age, now - *requested_at);
+  }
+}
+
 ReadSet::Entry* ReadSet::find_entry(const program::ReadRequest& request) {
   if (entries_.size() <= kMaxUnindexedEntries) {
     const auto found = std::ranges::find(entries_, request, &Entry::request);
@@ -206,6 +213,9 @@ void AttemptReadSource::read_local_rows(ReadSet::Entry& entry, bool is_bounded) 
 const std::vector<program::StoredRow>* AttemptReadSource::read_rows(
     const program::ReadRequest& request) {
   const auto [entry, is_new] = reads_.find_or_add(request, locks_all_reads_);
+  if (execution_ != nullptr) {
+    entry->raise_snapshot_age(*execution_, context_.node.now.monotonic);
+  }
   const bool is_bounded = is_bounded_ && !request.range.is_point();
   if (is_new && entry->lock == site::LockMode::kNone && request.site == context_.get_site() &&
       !reads_.is_full() && !participant::is_system_key(request.range.begin)) {

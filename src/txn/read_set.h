@@ -24,7 +24,11 @@ class ReadSet {
     std::vector<program::StoredRow> rows;
     /// See site::ReadResult.
     Bytes encoded_rows;
+    /// Set for readings that an earlier statement of the block fetched: when it started.
+    std::optional<MonotonicTime> requested_at;
 
+    /// Raises `execution.snapshot_age` to the time from `requested_at` to `now`.
+    void raise_snapshot_age(program::ExecutionContext& execution, MonotonicTime now) const;
     [[nodiscard]] bool is_pending() const { return !read_at && !is_cancelled; }
     [[nodiscard]] std::vector<program::StoredRow> decode_rows() const;
   };
@@ -93,6 +97,8 @@ class AttemptReadSource final : public program::ReadSource {
         is_bounded_(is_bounded) {}
 
   const std::vector<program::StoredRow>* read_rows(const program::ReadRequest& request) override;
+  /// read_rows() then calls Entry::raise_snapshot_age() for `execution`.
+  void track_snapshot_age(program::ExecutionContext& execution) { execution_ = &execution; }
   [[nodiscard]] bool has_unlogged_reading() const { return has_unlogged_reading_; }
   /// Rows that have arrived were withheld because of the bound, so the run's result is void.
   [[nodiscard]] bool has_withheld_rows() const { return has_withheld_rows_; }
@@ -106,6 +112,7 @@ class AttemptReadSource final : public program::ReadSource {
   Timestamp snapshot_;
   bool locks_all_reads_;
   bool is_bounded_;
+  program::ExecutionContext* execution_ = nullptr;
   std::size_t range_cost_ = 0;
   bool has_withheld_rows_ = false;
   bool has_unlogged_reading_ = false;

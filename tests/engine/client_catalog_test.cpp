@@ -102,6 +102,34 @@ TEST_F(ClientCatalogTest, SiteThatMissedUnrelatedDdlServesNewClients) {
   EXPECT_THAT(follower.tables, testing::SizeIs(4));
 }
 
+TEST_F(ClientCatalogTest, SiteThatMissedAReplacementStoresTheReadingInTheNewTable) {
+  replace_phasor_table("mw float8");
+  bool is_cut = true;
+  cluster.get_world().links.add_fault({.matches = [&](const Host& sender, const Host& receiver) {
+    return is_cut && sender.node && receiver.node &&
+           (sender.location == 2) != (receiver.location == 2);
+  }});
+  replace_phasor_table("mw float8");
+  ClientProcess& feed = connect_client(0, "admin");
+  const auto result =
+      feed.start_request<PublishResult>(&client::ClientCore::publish_readings, "phasor",
+                                        std::vector<Row>{{2, cluster.get_time(), 900.0}});
+  run_for(300ms);
+  is_cut = false;
+  EXPECT_EQ(feed.wait_for(result).accepted_count, 1);
+  run_for(2s);
+  EXPECT_THAT(query_rows(2, "SELECT mw FROM phasor"), ElementsAre(Row{900.0}));
+}
+
+TEST_F(ClientCatalogTest, ReadingInFlightIsStoredInAReplacementWithTheSameColumns) {
+  replace_phasor_table("mw float8");
+  const Bytes request = capture_request<protocol::Publish>(
+      [&] { publish_rows(*clients[1], "phasor", {{0, cluster.get_time(), 900.0}}); });
+  replace_phasor_table("mw float8");
+  repeat_request(*clients[1], request);
+  EXPECT_THAT(query_rows(0, "SELECT mw FROM phasor"), ElementsAre(Row{900.0}));
+}
+
 TEST_F(ClientCatalogTest, DeadSiteDoesNotBlockOtherStreams) {
   faults.kill_nodes(cluster.list_replicas(2), 20s);
   ClientProcess& client = connect_client(0, "admin");

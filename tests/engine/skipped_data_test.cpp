@@ -79,6 +79,30 @@ TEST_F(SkippedDataTest, IsFreshInABlockDoesNotSkipARowOfAnEarlierStatement) {
   EXPECT_EQ(std::get<Error>(result).reason, Reason::kStaleReading);
 }
 
+TEST_F(SkippedDataTest, IsFreshInABlockSkipsADeadSensorAfterOtherReadings) {
+  publish_flow(1, 0, 1);
+  publish_flow(0, 0, 1);
+  const Submission block = begin_transaction(0, {.timeout = 5s});
+  run_statement(block, "SELECT count(*) FROM flow WHERE site = 2 AND is_fresh(sampled_at)");
+  run_for(2s);
+  const Result<ResultSet> result = run_statement(block, kCountFresh);
+  ASSERT_TRUE(std::holds_alternative<ResultSet>(result));
+  EXPECT_THAT(std::get<ResultSet>(result).rows, ElementsAre(Row{0}));
+}
+
+TEST_F(SkippedDataTest, IsFreshInALongStatementDoesNotSkipARowOfAnEarlierStatement) {
+  publish_flow(0, 1, 1);
+  const Submission block = begin_transaction(0, {.timeout = 5s});
+  run_statement(block, fmt::format("{} AND line % 2 = 0", kCountFresh));
+  run_for(500ms);
+  const Result<ResultSet> result = run_statement(
+      block, fmt::format("DO $$ DECLARE n bigint := 0; BEGIN FOR i IN 1..20000 LOOP n := n + 1; "
+                         "END LOOP; {} INTO n; END $$",
+                         kCountFresh));
+  ASSERT_TRUE(std::holds_alternative<Error>(result));
+  EXPECT_EQ(std::get<Error>(result).reason, Reason::kStaleReading);
+}
+
 TEST_F(SkippedDataTest, IsReachableWaitsForALock) {
   const Submission holder = lock_feeder();
   const Submission update = submit_sql(
