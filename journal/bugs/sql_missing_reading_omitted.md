@@ -11,7 +11,9 @@
   tables that give its key in any alternative, before it compares costs.
 - **Also found:** A join checked a missing reading only for the first row with the same plan, although the key filter
   can depend on the row. It now checks it for each row. A key in the `WHERE` clause of a `LEFT JOIN` named nothing; such a
-  join is now planned as the inner join that it equals.
+  join is now planned as the inner join that it equals. The tester who verified that found `IS NOT NULL`, `IS TRUE` and
+  optional filters left out (script `sql_left_join_optional_filter_omits_reading`). The first two now make an inner join too,
+  and an optional filter on a key is repeated in `ON`.
 - **Failed attempt:** Naming the key of `choice = 0 OR line = choice` made such optional filters fail for "all lines" (script
   `sql_wildcard_alternative_requires_reading`). In an `OR` that scans, a key is now NULL while a
   condition without columns makes it irrelevant.

@@ -27,6 +27,10 @@ void visit_equalities(const ExpressionList& conjuncts, Visitor visit) {
 
 bool is_column(const Expression* expression) { return expression->operation == Operation::kColumn; }
 
+bool is_non_null_constant(const Expression& expression) {
+  return expression.operation == Operation::kConstant && !expression.constant.is_null();
+}
+
 /// Adds `b = 1` for `a = b AND a = 1`, so that either table can be read first.
 void propagate_constants(Scope& scope, ExpressionList& conjuncts) {
   const ExpressionList original = conjuncts;
@@ -97,6 +101,7 @@ class JoinPlanner {
     for (std::size_t index = sources_.size(); index-- > 0;) {
       if (requires_readings(index, fresh_tables)) {
         convert_to_inner_join(index);
+        copy_optional_key_filters(index);
       }
     }
     propagate_constants(scope_, clause_.conditions.conjuncts);
@@ -215,7 +220,42 @@ class JoinPlanner {
     if (condition->operation == Operation::kOr) {
       return absl::c_all_of(condition->operands, rejects);
     }
+    if (condition->operation == Operation::kNot) {
+      // IS NOT NULL, IS TRUE and IS FALSE.
+      const Expression& test = *condition->operands[0];
+      if (test.operation == Operation::kIsNull ||
+          (test.operation == Operation::kIsDistinct && is_non_null_constant(*test.operands[1]))) {
+        return is_strict(test.operands[0], index);
+      }
+    }
     return is_strict(condition, index);
+  }
+
+  /// Whether `condition` is like `$1 = 0 OR id = $1` for the table `index`: it compares a key
+  /// column, and either holds for all rows or rejects the row of NULLs.
+  bool is_optional_key_filter(const Expression* condition, std::size_t index) {
+    if (condition->operation != Operation::kOr ||
+        (list_tables(condition) >> index) != TableSet(1) ||
+        !absl::c_all_of(condition->operands, [&](const Expression* operand) {
+          return operand->columns == 0 || rejects_nulls(operand, index);
+        })) {
+      return false;
+    }
+    const KeyPredicates predicates =
+        extract_key_predicates(scope_, *sources_[index].table,
+                               localize_expression(condition, index), KeyUse::kRequiredReadings);
+    return !predicates.alternatives.front().empty();
+  }
+
+  /// Repeats the optional key filters of WHERE in the condition of a left join, where they name
+  /// rows. WHERE rejects any row of NULLs that this adds.
+  void copy_optional_key_filters(std::size_t index) {
+    std::optional<Conditions>& left_join = clause_.left_join_conditions[index];
+    for (const Expression* conjunct : clause_.conditions.conjuncts) {
+      if (left_join && is_optional_key_filter(conjunct, index)) {
+        left_join->conjuncts.push_back(conjunct);
+      }
+    }
   }
 
   /// A left join whose rows of NULLs the common conditions reject is an inner join, in which those

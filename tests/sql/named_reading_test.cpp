@@ -115,6 +115,23 @@ TEST_F(NamedReadingTest, WhereClauseNamesAReadingOfALeftJoin) {
   EXPECT_EQ(database.run_query(query + "AND f.mw < 0 WHERE f.line = 10 OR f.line IS NULL"), "1");
 }
 
+TEST_F(NamedReadingTest, NullTestsAndOptionalFiltersNameAReadingOfALeftJoin) {
+  const auto count_rows = [&](std::string_view condition) {
+    return database.run_query(fmt::format(
+        "SELECT count(*) FROM corridor c LEFT JOIN flow f ON f.site = c.site {}", condition));
+  };
+  EXPECT_EQ(count_rows("WHERE f.line = 20 OR f.mw IS NOT NULL"), kMissing);
+  EXPECT_EQ(count_rows("WHERE f.line = 20 OR (f.mw > 900) IS TRUE"), kMissing);
+  EXPECT_EQ(count_rows("WHERE now() IS NULL OR f.line = 20"), kMissing);
+  EXPECT_EQ(count_rows("WHERE now() IS NULL OR f.line = 10"), "1");
+  EXPECT_EQ(count_rows("WHERE now() IS NOT NULL OR f.line = 20"), "1");
+  // The row of NULLs.
+  EXPECT_EQ(count_rows("AND f.mw < 0 WHERE now() IS NOT NULL OR f.line = 20"), "1");
+  EXPECT_EQ(count_rows("AND f.mw < 0 WHERE now() IS NULL OR f.line = 10"), "0");
+  EXPECT_EQ(count_rows("AND f.mw < 0 WHERE (f.mw > 900) IS UNKNOWN"), "1");
+  EXPECT_EQ(count_rows("AND f.mw < 0 WHERE (f.mw > 900) IS NOT TRUE"), "1");
+}
+
 TEST_F(NamedReadingTest, TableWithIsFreshNamesTheReadingsOfAnother) {
   database.put_row("flow", {1, 20, 1.0, kTestTime});
   for (const char* tables : {"flow a JOIN flow b", "flow b JOIN flow a"}) {
