@@ -25,6 +25,8 @@
   - The probe of a rule without a condition saw the root's write, and ended the episode with its failed child. It now gets the former rows too, while a child may need a retry.
   - With a hold-off, such a rule did not act again while one child kept failing. Its episode now also ends after the hold-off's duration. An error of a rule on a durable table is no child to retry.
   - A retried child shed 750 MW against a committed debit of 50. If a recheck's updates differ from the committed ones, the child now keeps its committed arguments.
+  - A guard over several rows saw the root's own debit, and prevented every retry. The debit is now added back (`rules_recheck_guard_sees_own_debit`).
+    Such a guard still sees a value that the root has set without reading it.
   - A sibling that wrote nothing counted as a new child each time, and so cancelled the retry.
 - **Not fixed:** A substitute for a child that has written, with the same procedure, is taken for that child (`rules_retry_suppresses_substitute`). It cannot be told from
   the same child with a new amount, and acting twice is worse.

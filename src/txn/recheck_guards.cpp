@@ -1,6 +1,6 @@
 #include "txn/recheck_guards.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/numeric/int128.h>
 
 #include "program/added_columns.h"
@@ -8,8 +8,25 @@
 namespace firmdb::txn {
 namespace {
 
+using WriteMap = absl::flat_hash_map<std::pair<SiteId, ByteView>, const program::Write*>;
+
+/// Returns what an intent of the recheck adds to the column of `term`, as its root has done.
+std::int64_t find_own_addition(const WriteMap& writes, const program::GuardTerm& term) {
+  const auto write = writes.find(std::pair(term.site, ByteView(term.key)));
+  if (write == writes.end()) {
+    return 0;
+  }
+  for (const program::Assignment& assignment : write->second->assignments) {
+    if (assignment.column == term.column && assignment.kind >= program::AssignmentKind::kAdd16 &&
+        assignment.kind <= program::AssignmentKind::kAdd64) {
+      return std::get<std::int64_t>(assignment.operand);
+    }
+  }
+  return 0;
+}
+
 GuardState evaluate_guard(const program::Catalog& catalog, const program::Guard& guard,
-                          program::ReadSource& source) {
+                          const WriteMap& writes, program::ReadSource& source) {
   GuardState state = GuardState::kHold;
   absl::int128 sum = guard.constant;
   for (const program::GuardTerm& term : guard.terms) {
@@ -25,7 +42,8 @@ GuardState evaluate_guard(const program::Catalog& catalog, const program::Guard&
       if (cells[term.column].is_null()) {
         return GuardState::kMayFail;
       }
-      sum += absl::int128(cells[term.column].integer) * term.coefficient;
+      sum += (absl::int128(cells[term.column].integer) - find_own_addition(writes, term)) *
+             term.coefficient;
     }
   }
   return state == GuardState::kHold && sum < 0 ? GuardState::kMayFail : state;
@@ -35,9 +53,9 @@ GuardState evaluate_guard(const program::Catalog& catalog, const program::Guard&
 
 GuardState evaluate_recheck_guards(site::LeaderContext& context, Transaction& recheck) {
   Run& run = *recheck.attempt.run;
-  absl::flat_hash_set<std::pair<SiteId, ByteView>> written_rows;
+  WriteMap written_rows;
   for (const program::Write& write : run.effects.writes) {
-    written_rows.emplace(write.site, write.key);
+    written_rows.emplace(std::pair(write.site, ByteView(write.key)), &write);
   }
   const auto is_written = [&](const program::GuardTerm& term) {
     return written_rows.contains(std::pair(term.site, ByteView(term.key)));
@@ -46,7 +64,8 @@ GuardState evaluate_recheck_guards(site::LeaderContext& context, Transaction& re
   GuardState state = GuardState::kHold;
   for (const program::GuardedError& guarded : run.effects.guards) {
     if (!std::ranges::all_of(guarded.guard.terms, is_written)) {
-      state = std::max(state, evaluate_guard(*recheck.catalog, guarded.guard, source));
+      state =
+          std::max(state, evaluate_guard(*recheck.catalog, guarded.guard, written_rows, source));
     }
   }
   return state;

@@ -42,7 +42,9 @@ TEST_F(FirstContactTest, ChildRunsAtASiteThatIsNoContactYet) {
   define_procedure("report()", "RETURN;");
   define_rule("overload", "WHERE NEW.mw >= 1000", "report(), site => NEW.line, deadline => '90ms'");
   run_for(500ms);
-  for (int line = 0; line < 8; ++line) publish_flow(5, line, 1100);
+  for (int line = 0; line < 8; ++line) {
+    publish_flow(5, line, 1100);
+  }
   run_for(200ms);
   const std::vector<Outcome> outcomes = list_outcomes("report");
   EXPECT_THAT(outcomes, testing::SizeIs(8));

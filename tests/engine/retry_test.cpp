@@ -301,6 +301,20 @@ TEST_P(RetryTest, ArgumentThatOnlyEqualsAWrittenValueFollowsTheReading) {
   EXPECT_EQ(get_load(2, 0), 850);
 }
 
+TEST_P(RetryTest, GuardOverSeveralRowsDoesNotSeeTheParentsOwnDebit) {
+  define_procedure("relieve()", fmt::format(R"(
+    DECLARE other_load bigint; BEGIN
+      SELECT load_kw INTO load FROM feeder WHERE site = 0 AND id = 0;
+      SELECT load_kw INTO other_load FROM feeder WHERE site = 1 AND id = 1;
+      IF load + other_load < 200 THEN RAISE EXCEPTION 'no reserve'; END IF;
+    END;
+    CALL shed(0, 0, 60); {})",
+                                            kShedTwo));
+  define_overload_rule("relieve()");
+  run_overload_with_repair();
+  expect_each_child_acted_once();
+}
+
 TEST_P(RetryTest, RetriesOfSeveralSensorsKeepTheirHoldOff) {
   define_procedure("relieve()", R"(
     INSERT INTO alarm VALUES (0, transaction_id(), 0);
