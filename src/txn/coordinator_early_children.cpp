@@ -40,7 +40,9 @@ bool Coordinator::check_parent_rows(Transaction& child) {
 // These failures are not validated, and a transaction that precedes the parent may have removed
 // their cause after the snapshot.
 bool Coordinator::try_repeat_early_failure(Transaction& child, Reason reason) {
-  if (!child.precedes_parent() || child.attempt.run->reads.empty() ||
+  // After its control point, another run could only replace the reason by a missed deadline.
+  const bool is_late = get_time() >= child.timeline.started_at + child.timeline.control_point;
+  if (is_late || !child.precedes_parent() || child.attempt.run->reads.empty() ||
       (reason != Reason::kStaleReading && reason != Reason::kSiteUnreachable &&
        reason != Reason::kLimitExceeded)) {
     return false;

@@ -57,6 +57,16 @@ class EarlyChildTest : public SensorTest {
   }
 };
 
+TEST_F(EarlyChildTest, WaitForAReadingUntilTheControlPointEndsWithItsOwnReason) {
+  define_procedure("read_sensor()", "SELECT mw INTO far_mw FROM flow WHERE site = 0 AND line = 1;");
+  define_procedure("delegate()", "CALL shed(1, 0, 1); PERFORM trigger_transaction(read_sensor());");
+  publish_flow(0, 1, 50);
+  run_for(kValidity);
+  wait_for_answer(submit_call(0, "delegate", {}, {200ms}));
+  run_for(400ms);
+  EXPECT_THAT(get_only_outcome("read_sensor").decision, is_aborted(Reason::kStaleReading));
+}
+
 constexpr const char* kReadSensor =
     "SELECT mw INTO far_mw FROM flow WHERE site = 0 AND line = load; CALL shed(0, 1, 1);";
 
