@@ -147,13 +147,15 @@ void VoteChecker::check_write(const Intent& intent, VoteCheck& check) {
     }
   }
   const auto is_oversized = [&] {
-    // The home has checked a whole row, which in a restore may exceed the limit.
-    if (intent.operation.kind != program::WriteKind::kUpdate) {
+    const ByteView row =
+        state::apply_operation(guards_.compute_exact_row(*intent.row), intent.operation, scratch_);
+    // The home has checked the payload, which in a restore may exceed the limit. It has not checked
+    // the stored values that a put keeps in columns of a later catalog version.
+    if (intent.operation.has_whole_row() && row == intent.operation.payload) {
       return false;
     }
     RowBounds exact;
-    exact.reset(
-        state::apply_operation(guards_.compute_exact_row(*intent.row), intent.operation, scratch_));
+    exact.reset(row);
     return exact.may_exceed_size_limit();
   };
   if (check.blockers.empty() && (may_overflow || (may_be_oversized && is_oversized()))) {

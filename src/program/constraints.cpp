@@ -47,9 +47,7 @@ bool check_restored_row(Execution& execution, const Table& table, const Datum* c
   if (role == nullptr || !role->is_administrator) {
     execution.set_error(Reason::kPermissionDenied, "only an administrator may restore rows");
   }
-  return check_nulls_and_size(
-      execution, table, cells,
-      kMaxRowBytes + table.row_padding.size() + (kBytesPerColumn * table.added_column_count));
+  return check_nulls_and_size(execution, table, cells, SIZE_MAX);
 }
 
 bool check_site(Execution& execution, std::int64_t site, SiteId site_count) {

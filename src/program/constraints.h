@@ -8,8 +8,8 @@ namespace firmdb::program {
 /// Checks NOT NULL, CHECK and kMaxRowBytes on known `cells`. Returns false if the run has failed.
 bool check_constraints(Execution& execution, const Table& table, const Datum* cells);
 
-/// The same without CHECK, and with room for the defaults of added columns. Both can differ from
-/// when the row was committed.
+/// Checks only NOT NULL. A CHECK can have another result than when the row was committed, and a
+/// hold-off or the defaults of added columns can exceed kMaxRowBytes.
 bool check_restored_row(Execution& execution, const Table& table, const Datum* cells);
 
 /// Returns whether `site` is less than `site_count`, and otherwise fails the run.

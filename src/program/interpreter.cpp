@@ -15,6 +15,14 @@
 namespace firmdb::program {
 namespace {
 
+/// Whether an administrator runs `code` to load the rows of a backup.
+bool is_authorized_restore(const Execution& execution, const Code& code) {
+  const auto* const run =
+      code.body.size() == 1 ? std::get_if<RunQuery>(&code.body.front().node) : nullptr;
+  return run != nullptr && run->query->is_restore && execution.context->role != nullptr &&
+         execution.context->role->is_administrator;
+}
+
 bool has_trigger(const StatementList& statements) {
   const auto is_triggering = boost::hana::overload(
       [](const TriggerCall&) { return true; },
@@ -199,15 +207,20 @@ Datum* bind_arguments(Execution& execution, const Program& program, const Row& a
   }
   for (std::size_t index = 0; index < arguments.size() && !execution.error; ++index) {
     const Parameter& parameter = program.code->parameters[index];
-    if (const Datum value = to_datum(arguments[index]);
-        parameter.rejects_other_types && !value.is_null() && value.kind != DatumKind::kText) {
+    const Datum value = to_datum(arguments[index]);
+    if (parameter.rejects_other_types && !value.is_null() && value.kind != DatumKind::kText) {
       execution.set_error(Reason::kInvalidRequest,
                           "the type of {0} cannot be inferred, and its value is not text; add a "
                           "cast, as in {0}::float8",
                           parameter.name);
     }
+    // Earlier releases have committed text with NUL or invalid UTF-8, which coerce_value() rejects.
+    const bool is_restored_text = value.kind == DatumKind::kText && parameter.type == Type::kText &&
+                                  is_authorized_restore(execution, *program.code);
     variables[kFirstParameterSlot + index] =
-        coerce_value(execution, arguments[index], parameter.type, parameter.name);
+        is_restored_text
+            ? value
+            : coerce_value(execution, arguments[index], parameter.type, parameter.name);
   }
   return variables;
 }

@@ -46,5 +46,42 @@ TEST_F(RestorableStateTest, EnablingARuleRespectsTheLimitOfRulesPerKey) {
   define("ALTER TABLE feeder ENABLE RULE r0, DISABLE RULE r1000");
 }
 
+constexpr const char* kAssetTable = R"(CREATE TABLE asset (site int, id int, note text,
+    PRIMARY KEY (site, id)) WITH (site_column = site))";
+
+TEST_F(RestorableStateTest, UpsertFromBeforeAnAddedColumnRespectsTheRowSizeLimit) {
+  const std::string text(40'000, 'x');
+  define(kAssetTable);
+  query_rows(0, "INSERT INTO asset VALUES (0, 1, '')");
+  const Submission transaction = begin_transaction(0, {.timeout = 5s});
+  run_statement(transaction, "INSERT INTO asset VALUES (0, 2, '')");
+  define("ALTER TABLE asset ADD COLUMN drawing text");
+  query_rows(0, fmt::format("UPDATE asset SET drawing = '{}' WHERE site = 0 AND id = 1", text));
+  run_statement(transaction, fmt::format("INSERT INTO asset VALUES (0, 1, '{}') ON CONFLICT "
+                                         "(site, id) DO UPDATE SET note = excluded.note",
+                                         text));
+  EXPECT_EQ(commit_transaction(transaction).status, Status::kAborted);
+  EXPECT_EQ(query_rows(0, "SELECT id FROM asset WHERE note = ''"), (std::vector<Row>{{1}}));
+}
+
+TEST_F(RestorableStateTest, OnlyARestoreAcceptsAnOversizedRowOrInvalidText) {
+  define(kAssetTable);
+  std::int64_t id = 0;
+  for (const std::string& text :
+       {std::string(200'000, 'x'), std::string("north\0\0", 7), std::string("\xff")}) {
+    const auto insert_row = [&](const std::string& clause) {
+      return clients[0]
+          ->run_request<TransactionResult>(
+              &client::ClientCore::execute_sql, clients[0]->create_ticket({.timeout = 5s}),
+              "INSERT INTO asset VALUES (0, $1, $2)" + clause, Row{++id, text})
+          .decision;
+    };
+    EXPECT_EQ(insert_row("").status, Status::kAborted);
+    EXPECT_THAT(insert_row(" ON CONFLICT ON CONSTRAINT firmdb_restore DO NOTHING"), is_committed());
+    EXPECT_EQ(query_rows(0, fmt::format("SELECT note FROM asset WHERE site = 0 AND id = {}", id)),
+              (std::vector<Row>{{text}}));
+  }
+}
+
 }  // namespace
 }  // namespace firmdb::sim
