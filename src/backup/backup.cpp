@@ -9,6 +9,8 @@
 namespace firmdb::backup {
 namespace {
 
+constexpr int kMaxSnapshotCount = 5;
+
 std::vector<ScanPage> scan_in_parallel(Client& client, const std::vector<ScanRequest>& requests) {
   std::vector<Future<Result<ScanPage>>> futures;
   for (const ScanRequest& request : requests) {
@@ -66,23 +68,11 @@ void check_erased_cluster(const BackupHeader& header, const std::filesystem::pat
       path.string()));
 }
 
-}  // namespace
-
-BackupSummary write_backup(Client& client, const std::filesystem::path& path,
-                           const std::set<SiteId>& skipped_sites) {
-  if (!skipped_sites.empty() && std::filesystem::exists(path)) {
-    throw std::runtime_error(fmt::format(
-        "{} exists and may have the only copy of the skipped sites' rows: name a new file",
-        path.string()));
-  }
-  std::vector<SiteId> sites;
-  for (SiteId site = 0; site < client.get_site_count(); ++site) {
-    if (!skipped_sites.contains(site)) {
-      sites.push_back(site);
-    }
-  }
-  const std::uint64_t history_loss_count = client.get_history_loss_count();
-  Snapshot snapshot(client, std::move(sites));
+/// `history_loss_count` is the client's at the start of the backup.
+BackupSummary copy_snapshot(Client& client, const std::filesystem::path& path,
+                            const std::vector<SiteId>& sites, const std::set<SiteId>& skipped_sites,
+                            std::uint64_t history_loss_count) {
+  Snapshot snapshot(client, sites);
   BackupHeader header = snapshot.get_header();
   header.skipped_sites = {skipped_sites.begin(), skipped_sites.end()};
   check_erased_cluster(header, path);
@@ -101,6 +91,35 @@ BackupSummary write_backup(Client& client, const std::filesystem::path& path,
   }
   writer.commit_file();
   return summary;
+}
+
+}  // namespace
+
+BackupSummary write_backup(Client& client, const std::filesystem::path& path,
+                           const std::set<SiteId>& skipped_sites) {
+  if (!skipped_sites.empty() && std::filesystem::exists(path)) {
+    throw std::runtime_error(fmt::format(
+        "{} exists and may have the only copy of the skipped sites' rows: name a new file",
+        path.string()));
+  }
+  std::vector<SiteId> sites;
+  for (SiteId site = 0; site < client.get_site_count(); ++site) {
+    if (!skipped_sites.contains(site)) {
+      sites.push_back(site);
+    }
+  }
+  const std::uint64_t history_loss_count = client.get_history_loss_count();
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return copy_snapshot(client, path, sites, skipped_sites, history_loss_count);
+    } catch (const session::SqlError& error) {
+      // A table was replaced, or a leader that restarted from a newer checkpoint lacks the
+      // snapshot's row versions. A new snapshot is readable.
+      if (error.reason != Reason::kConflict || attempt == kMaxSnapshotCount) {
+        throw;
+      }
+    }
+  }
 }
 
 }  // namespace firmdb::backup

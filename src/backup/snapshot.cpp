@@ -56,7 +56,8 @@ std::vector<SnapshotState> Snapshot::describe_sites(Timestamp timestamp) {
   for (std::size_t index = 0; index < sites_.size(); ++index) {
     Result<SnapshotState> result = futures[index].wait_for_result();
     if (const auto* error = std::get_if<Error>(&result)) {
-      throw std::runtime_error(fmt::format("site {}: {}", sites_[index], error->message));
+      throw session::SqlError(
+          Error{error->reason, fmt::format("site {}: {}", sites_[index], error->message)});
     }
     states.push_back(std::get<SnapshotState>(std::move(result)));
   }

@@ -1,6 +1,7 @@
 """`firmdb backup` and `firmdb restore` on clusters whose sites are lost, cut off or at a limit."""
 
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
@@ -146,6 +147,27 @@ class BackupTest(unittest.TestCase):
         while not condition():
             self.assertLess(time.monotonic(), deadline)
             time.sleep(0.02)
+
+    def test_backup_starts_again_if_its_snapshot_becomes_unreadable(self) -> None:
+        for first in range(1000, 41_000, 1000):
+            values = ", ".join(f"(0, {key})" for key in range(first, first + 1000))
+            self.execute_sql(f"INSERT INTO account VALUES {values}")
+        self.client.apply_definitions(TABLE.format("report"))
+        command = [EXECUTABLE, "backup", self.backup_file, "-C", self.cluster_file]
+        backup = self.enterContext(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        self.addCleanup(backup.kill)
+        while backup.poll() is None and not any(self.directory.glob("*.partial")):
+            time.sleep(0.001)
+        backup.send_signal(signal.SIGSTOP)
+        self.client.apply_definitions(f"DROP TABLE report; {TABLE.format('report')}")
+        backup.send_signal(signal.SIGCONT)
+        errors = backup.communicate()[1]
+        self.assertEqual(backup.returncode, 0, errors)
+
+        self.erase_sites(*SITES)
+        self.start_cluster()
+        self.run_successfully("restore", self.backup_file)
+        self.assertEqual(self.execute_sql("SELECT count(*) FROM account"), [(40_003,)])
 
     def test_erased_site_fails_the_backup(self) -> None:
         self.write_backup()
