@@ -82,6 +82,7 @@ void ReplicatedShard::set_time(Instant now) {
   if (!has_site_time_) {
     return;
   }
+  node_.steps.observe_logged_time(state_->clock.horizon + site::kHorizonLag);
   const Duration step =
       node_.steps.observe_time(node_.now, state_->clock.step_offset, get_step_tolerance());
   if (step != Duration() && leader_) [[unlikely]] {

@@ -116,7 +116,11 @@ void ReplicatedShard::create_leader() {
   set_time(machine_time_);
   node_.steps.adopt_log(node_.now, state_->clock.step_offset,
                         state_->clock.horizon + site::kHorizonLag, get_step_tolerance());
+  // Sets the baseline now: after a step-down, the log can lack a step that this leader measured.
   node_.steps.forget_missed_forward_steps();
+  node_.steps.check_missed_forward_step(
+      state_->clock.forward_offset + node_.steps.get_unlogged_forward_offset(),
+      get_step_tolerance());
   node_.metrics.increment(site::Counter::kLeaderships);
   router_.set_own_term(term);
   leader_ = std::make_unique<Leader>(

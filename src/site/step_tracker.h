@@ -36,6 +36,14 @@ class StepTracker {
     was_continuous_ |= is_continuous_;
   }
 
+  /// Excludes the forward steps so far from get_unlogged_forward_offset() if they all precede
+  /// `logged_time`, that of the last applied entry.
+  void observe_logged_time(WallTime logged_time) {
+    if (last_forward_step_time_ <= logged_time) {
+      logged_forward_step_sum_ = forward_step_sum_;
+    }
+  }
+
   /// Returns true if the applied log, whose forward steps sum to `logged_sum`, has one that this
   /// replica did not measure while it ran. It was then paused until after the step's correction.
   bool check_missed_forward_step(Duration logged_sum, Duration tolerance);
@@ -78,6 +86,8 @@ class StepTracker {
   MonotonicTime logged_offset_changed_at_;
   WallTime first_observed_at_;
   Duration forward_step_sum_{};
+  /// The part of `forward_step_sum_` that precedes an applied entry.
+  Duration logged_forward_step_sum_{};
   /// The logged forward steps from before this replica followed a leader.
   std::optional<Duration> unmeasured_forward_sum_;
   WallTime last_forward_step_time_;

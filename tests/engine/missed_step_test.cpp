@@ -54,5 +54,23 @@ TEST_F(MissedStepTest, ReadingSurvivesARollingRestartAfterAnEarlierStep) {
   EXPECT_THAT(read_sample(), is_committed());
 }
 
+TEST_F(MissedStepTest, ReadingSurvivesTheReturnOfALeaderThatCouldNotLogAStep) {
+  for (Duration clock_offset = 1s; clock_offset <= 3s; clock_offset += 1s) {
+    // Site time steps only when a majority of the clocks has.
+    faults.step_clocks({followers[0]}, 1s, 1h);
+    run_for(1s);
+    faults.isolate_from_replicas(leader, 1s);
+    faults.step_clocks({&leader, followers[1]}, 1s, 1h);
+    run_for(3s);
+    ASSERT_NE(&get_leader(0), &leader);
+    publish_sample(clock_offset);
+    run_for(100ms);
+    get_leader(0).get_shard().transfer_leadership(leader.get_id().replica);
+    run_for(500ms);
+    ASSERT_EQ(&get_leader(0), &leader);
+    EXPECT_THAT(read_sample(), is_committed()) << clock_offset.count();
+  }
+}
+
 }  // namespace
 }  // namespace firmdb::sim
