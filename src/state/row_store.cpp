@@ -9,7 +9,6 @@ constexpr std::size_t kCollectedSlotsPerCall = 2;
 /// Applies while the deleted and dropped rows exceed an eighth of the others plus kMinGarbageRows.
 constexpr std::size_t kFastCollectedSlotsPerCall = 16;
 constexpr std::size_t kMinGarbageRows = 1024;
-constexpr std::size_t kMaxRetainedDeletes = std::size_t{1} << 17U;
 
 }  // namespace
 
@@ -93,13 +92,9 @@ void RowStore::collect_garbage(Timestamp oldest_readable) {
   const std::size_t slot_count = rows_.size() > row_count + (row_count / 8) + kMinGarbageRows
                                      ? kFastCollectedSlotsPerCall
                                      : kCollectedSlotsPerCall;
-  const Timestamp max_delete =
-      retained_deletes_ && rows_.size() <= row_count + (row_count / 8) + kMaxRetainedDeletes
-          ? std::min(oldest_readable_, *retained_deletes_)
-          : oldest_readable_;
   collection_cursor_ =
       rows_.visit_slots(collection_cursor_, slot_count * (1 + std::exchange(new_row_count_, 0)),
-                        [&](RowEntry& row) { collect_row(row, max_delete); });
+                        [&](RowEntry& row) { collect_row(row); });
 }
 
 void RowStore::finish_restore(Timestamp ceiling) {
@@ -107,12 +102,12 @@ void RowStore::finish_restore(Timestamp ceiling) {
   newest_freed_delete_ = ceiling;
 }
 
-void RowStore::collect_row(RowEntry& row, Timestamp max_delete) {
+void RowStore::collect_row(RowEntry& row) {
   if (row.overlay != nullptr || row.unlogged_count > 0) {
     return;
   }
   const ByteView key = Map::get_key(row);
-  if (row.row.empty() && row.timestamp <= max_delete) {
+  if (row.row.empty() && row.timestamp <= oldest_readable_) {
     newest_freed_delete_ = std::max(newest_freed_delete_, row.timestamp);
   } else if (!is_table_dropped(key)) {
     return;

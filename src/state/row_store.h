@@ -114,9 +114,6 @@ class RowStore {
   [[nodiscard]] Timestamp get_newest_expired_version() const { return newest_expired_version_; }
   /// No delete above this timestamp has had its row freed.
   [[nodiscard]] Timestamp get_newest_freed_delete() const { return newest_freed_delete_; }
-  /// Leader only: keeps the rows that were deleted after `timestamp`, up to a bound on their
-  /// number. nullopt ends that.
-  void retain_deletes(std::optional<Timestamp> timestamp) { retained_deletes_ = timestamp; }
   /// A snapshot holds only each row's last version, so no history below `ceiling` is restored.
   void finish_restore(Timestamp ceiling);
 
@@ -132,7 +129,7 @@ class RowStore {
  private:
   void set_latest(RowEntry& row, const Version& version);
   [[nodiscard]] bool is_table_dropped(program::TableId id) const;
-  void collect_row(RowEntry& row, Timestamp max_delete);
+  void collect_row(RowEntry& row);
 
   Map rows_;
   absl::btree_map<program::Key, RowEntry*, std::less<>> ordered_rows_;
@@ -142,7 +139,6 @@ class RowStore {
   Timestamp oldest_readable_{};
   Timestamp newest_expired_version_{};
   Timestamp newest_freed_delete_{};
-  std::optional<Timestamp> retained_deletes_;
   std::size_t collection_cursor_ = 0;
   /// Rows added since the last collection, which keeps pace with them.
   std::size_t new_row_count_ = 0;
