@@ -19,78 +19,22 @@ std::vector<SiteId> list_adjacent_sites(const Topology& topology, SiteId center)
   return sites;
 }
 
-bool is_latest_of_rule(const state::ArmingPage& page, std::size_t index) {
-  return index + 1 == page.changes.size() ||
-         page.changes[index + 1].rule != page.changes[index].rule;
-}
-
 }  // namespace
-
-void ArmingService::adopt_catalog(txn::CatalogPointer catalog) {
-  catalog_ = std::move(catalog);
-  rights_.adopt_catalog(*catalog_, context_.node.now.wall);
-}
-
-state::ArmingPage ArmingService::read_page(std::uint64_t after_sequence) const {
-  state::ArmingPage page = context_.state.arming.read_page(after_sequence);
-  page.catalog_version = get_known_version();
-  return page;
-}
 
 state::ArmingPage ArmingService::make_direct_page(const TransactionId& transaction,
                                                   const std::vector<std::uint32_t>& rules) const {
-  state::ArmingPage page{.catalog_version = get_known_version(), .transaction = transaction};
+  state::ArmingPage page{.transaction = transaction};
   for (const std::uint32_t rule : rules) {
-    context_.state.arming.append_history(rule, page);
+    page.changes.push_back(context_.state.arming.get_change(rule));
   }
   return page;
-}
-
-bool ArmingService::is_revoked(const program::ArmingChange& change) const {
-  const program::Rule* rule = catalog_ ? catalog_->rules->find_rule(change.rule) : nullptr;
-  return rule != nullptr && !change.role.empty() &&
-         rights_.is_denied_since(change.role, rule->table,
-                                 change.changed_at - (2 * context_.node.options.max_clock_error));
-}
-
-// A revoked role's change is superseded by one without a role, which restores the state before it.
-// That spreads like any other, so the sites that have adopted the revoked change converge too.
-std::optional<std::vector<program::ArmingChange>> ArmingService::select_changes(
-    const state::ArmingPage& page) const {
-  const state::ArmingStore& store = context_.state.arming;
-  std::vector<program::ArmingChange> selected;
-  const auto has_selected = [&](std::uint32_t rule) {
-    return !selected.empty() && selected.back().rule == rule;
-  };
-  for (std::size_t index = 0; index < page.changes.size(); ++index) {
-    const program::ArmingChange& change = page.changes[index];
-    if (!store.is_newer(change)) {
-      continue;
-    }
-    if (!is_revoked(change)) {
-      if (has_selected(change.rule)) {
-        selected.pop_back();
-      }
-      selected.push_back(change);
-    } else if (catalog_->source.version < page.catalog_version) {
-      return std::nullopt;
-    } else if (is_latest_of_rule(page, index)) {
-      const bool was_armed = has_selected(change.rule)
-                                 ? selected.back().is_armed
-                                 : !store.get_disarmed_rules().contains(change.rule);
-      selected.push_back({change.rule, change.rule_name, was_armed, "",
-                          change.changed_at + Duration(1), context_.get_site()});
-    }
-  }
-  return selected;
 }
 
 void ArmingService::reply_when_applied(SiteId sender, const state::ArmingPage& page) {
   std::vector<std::pair<std::uint32_t, bool>> states;
-  for (std::size_t index = 0; index < page.changes.size(); ++index) {
-    if (is_latest_of_rule(page, index)) {
-      states.emplace_back(page.changes[index].rule, page.changes[index].is_armed);
-    }
+  states.reserve(page.changes.size());
+  for (const program::ArmingChange& change : page.changes) {
+    states.emplace_back(change.rule, change.is_armed);
   }
   // The entry also confirms that no successor, which might lack the changes, leads this site.
   context_.log.run_after(
@@ -119,25 +63,24 @@ void ArmingService::handle_announcement(SiteId sender, std::uint64_t last_sequen
 }
 
 void ArmingService::handle_request(SiteId sender, const site::ArmingRequest& request) {
-  if (const state::ArmingPage page = read_page(request.after_sequence); !page.changes.empty()) {
+  if (const state::ArmingPage page = context_.state.arming.read_page(request.after_sequence);
+      !page.changes.empty()) {
     context_.send_completion(sender, page);
   }
 }
 
 void ArmingService::handle_page(SiteId sender, const state::ArmingPage& page) {
-  heard_version_ = std::max(heard_version_, page.catalog_version);
-  std::optional<std::vector<program::ArmingChange>> changes = select_changes(page);
-  if (!changes) {
-    // It is requested again after the next heartbeat.
-    return;
-  }
   std::uint64_t& received_sequence = received_sequences_[sender];
   if (page.after_sequence <= received_sequence && page.last_sequence > received_sequence) {
     received_sequence = page.last_sequence;
     context_.send_completion(sender, site::ArmingRequest{received_sequence});
   }
-  if (!changes->empty()) {
-    context_.log.append_record(state::ArmingRecord{std::move(*changes)});
+  std::vector<program::ArmingChange> changes = page.changes;
+  std::erase_if(changes, [&](const program::ArmingChange& change) {
+    return !context_.state.arming.is_newer(change);
+  });
+  if (!changes.empty()) {
+    context_.log.append_record(state::ArmingRecord{std::move(changes)});
   }
   if (page.transaction) {
     reply_when_applied(sender, page);
@@ -149,7 +92,7 @@ void ArmingService::push_changes() {
   if (pushed_sequence_ == context_.state.arming.get_last_sequence()) {
     return;
   }
-  const state::ArmingPage page = read_page(pushed_sequence_);
+  const state::ArmingPage page = context_.state.arming.read_page(pushed_sequence_);
   pushed_sequence_ = page.last_sequence;
   for (const SiteId site : context_.router.get_contacts()) {
     context_.send_completion(site, page, kMaxCriticality);

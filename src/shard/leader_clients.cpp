@@ -64,7 +64,6 @@ void Leader::adopt_compiled_catalog() {
     catalog_ = catalogs.get_latest();
     streams_.adopt_catalog(*catalog_);
     time_rules_.adopt_catalog(catalog_);
-    arming_.adopt_catalog(catalog_);
     coordinator_.on_catalog_compiled();
     // A subscription looks its role up by name, which does not show that the login is void.
     absl::erase_if(acting_subscribers_, [&](const auto& subscriber) {

@@ -296,7 +296,7 @@ struct ArmingRequest {
 /// Answers a state::ArmingPage that names a transaction, once its changes are applied.
 struct ArmingReply {
   TransactionId transaction;
-  /// False if a rule has a later change with the other state, or its change was rejected.
+  /// False if a rule has a later change with the other state.
   bool has_same_state = false;
 };
 

@@ -4,21 +4,7 @@ namespace firmdb::state {
 namespace {
 
 constexpr std::size_t kMaxPageChanges = 256;
-constexpr std::size_t kMaxSupersededCount = 16;
 constexpr std::size_t kMaxTransactionCount = 1024;
-
-// Repeats of one call must not evict the first, which its role may have made before a REVOKE.
-void keep_latest_change(ArmingHistory& history) {
-  std::vector<program::ArmingChange>& superseded = history.superseded;
-  if (superseded.size() >= kMaxSupersededCount) {
-    if (superseded.back().role == history.change.role &&
-        superseded.back().is_armed == history.change.is_armed) {
-      return;
-    }
-    superseded.erase(superseded.begin());
-  }
-  superseded.push_back(std::move(history.change));
-}
 
 }  // namespace
 
@@ -45,15 +31,8 @@ bool ArmingStore::merge_change(const program::ArmingChange& change) {
 
 void ArmingStore::store_change(StoredArming stored) {
   const std::uint32_t rule = stored.change.rule;
-  ArmingHistory& history = by_rule_.find_or_insert(rule);
-  if (stored.sequence == 0) {
-    history.superseded.push_back(std::move(stored.change));
-    return;
-  }
-  if (by_sequence_.erase(history.sequence) > 0) {
-    keep_latest_change(history);
-  }
-  StoredArming& entry = history;
+  StoredArming& entry = by_rule_.find_or_insert(rule);
+  by_sequence_.erase(entry.sequence);
   entry = std::move(stored);
   by_sequence_[entry.sequence] = &entry;
   last_sequence_ = std::max(last_sequence_, entry.sequence);
@@ -83,18 +62,12 @@ const std::vector<std::uint32_t>* ArmingStore::find_changed_rules(const Transact
   return entry != changed_rules_.end() ? &entry->second : nullptr;
 }
 
-void ArmingStore::append_history(std::uint32_t rule, ArmingPage& page) const {
-  const ArmingHistory& history = *by_rule_.find(rule);
-  page.changes.insert(page.changes.end(), history.superseded.begin(), history.superseded.end());
-  page.changes.push_back(history.change);
-}
-
 ArmingPage ArmingStore::read_page(std::uint64_t after_sequence) const {
   ArmingPage page{after_sequence, after_sequence};
   for (auto entry = by_sequence_.upper_bound(after_sequence);
        entry != by_sequence_.end() && page.changes.size() < kMaxPageChanges; ++entry) {
     page.last_sequence = entry->first;
-    append_history(entry->second->change.rule, page);
+    page.changes.push_back(entry->second->change);
   }
   return page;
 }

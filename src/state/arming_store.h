@@ -9,52 +9,44 @@
 #include <vector>
 
 #include "program/arming_change.h"
-#include "program/catalog_source.h"
 #include "state/stable_map.h"
 
 namespace firmdb::state {
 
 struct StoredArming {
   program::ArmingChange change;
-  /// Numbers the changes in the order in which this site adopted them, from 1. In a snapshot, 0
-  /// marks a superseded change.
+  /// Numbers the changes in the order in which this site adopted them, from 1.
   std::uint64_t sequence = 0;
-};
-
-struct ArmingHistory : StoredArming {
-  /// Some earlier changes, oldest first. A site that rejects the latest one needs them.
-  std::vector<program::ArmingChange> superseded;
 };
 
 /// A site's changes with a sequence in (`after_sequence`, `last_sequence`].
 struct ArmingPage {
   std::uint64_t after_sequence = 0;
   std::uint64_t last_sequence = 0;
-  /// Those of one rule are adjacent, oldest first.
   std::vector<program::ArmingChange> changes;
-  /// No change was authorized by a later catalog.
-  program::CatalogVersion catalog_version = 0;
   /// Set if the page has the rules of this transaction instead of a range, and needs a reply.
   std::optional<TransactionId> transaction;
 };
 
 class ArmingStore {
  public:
-  using Map = StableMap<std::uint32_t, ArmingHistory>;
+  using Map = StableMap<std::uint32_t, StoredArming>;
 
   /// Dates a `change` that `site` commits at `time`, so that it supersedes the stored one.
   void stamp_change(program::ArmingChange& change, WallTime time, SiteId site) const;
   [[nodiscard]] bool is_newer(const program::ArmingChange& change) const;
   /// Stores `change` and returns true if it is newer.
   bool merge_change(const program::ArmingChange& change);
-  /// Replaces the stored change of its rule, or adds a superseded one.
+  /// Replaces the stored change of its rule.
   void store_change(StoredArming stored);
   /// Notes that the client's transaction `id` has changed `rule`.
   void record_transaction(const TransactionId& id, std::uint32_t rule);
   /// Returns nullptr unless `id` is among the latest such transactions. Snapshots omit them.
   [[nodiscard]] const std::vector<std::uint32_t>* find_changed_rules(const TransactionId& id) const;
   /// Requires a stored change of `rule`.
-  void append_history(std::uint32_t rule, ArmingPage& page) const;
+  [[nodiscard]] const program::ArmingChange& get_change(std::uint32_t rule) const {
+    return by_rule_.find(rule)->change;
+  }
 
   /// Returns the first changes above `after_sequence`.
   [[nodiscard]] ArmingPage read_page(std::uint64_t after_sequence) const;

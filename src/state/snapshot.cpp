@@ -257,12 +257,8 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   add_map(state.expected_firings, save_entry);
   add_map(state.episodes, save_entry);
   add_map(state.handed_families, save_entry);
-  add_map(state.arming.get_map(), [this](std::uint32_t, const ArmingHistory& history) {
-    for (const program::ArmingChange& change : history.superseded) {
-      add_item(StoredArming{change});
-    }
-    add_item<StoredArming>(history);
-  });
+  add_map(state.arming.get_map(),
+          [this](std::uint32_t, const StoredArming& item) { add_item(item); });
   add_shared<BlockItem>(false, state.changes.share_blocks());
   add_shared<BlockItem>(true, state.outcomes.records.share_blocks());
   add_events(state.events);

@@ -20,13 +20,8 @@ class ArmingConfirmationTest : public EngineTest {
   ArmingConfirmationTest() : EngineTest(use_frequent_checkpoints) {
     define(R"(CREATE RULE overload AS ON UPDATE TO flow WHERE NEW.mw >= 1000
               DO ALSO SELECT trigger_transaction(shed(NEW.site, 0, 1));
-              CREATE PROCEDURE switch_off() LANGUAGE plpgsql AS $$
-              BEGIN FOR i IN 1..1 LOOP CALL disarm_rule('overload'); END LOOP; END $$;
-              CREATE PROCEDURE begin_maintenance() LANGUAGE plpgsql AS $$
-              BEGIN IF true THEN CALL switch_off(); END IF; END $$;
               CREATE ROLE dispatcher; GRANT ARM ON flow TO dispatcher;
-              GRANT EXECUTE ON PROCEDURE shed TO dispatcher;
-              CREATE ROLE crew; GRANT EXECUTE ON PROCEDURE begin_maintenance TO crew;)");
+              GRANT EXECUTE ON PROCEDURE shed TO dispatcher;)");
     run_for(100ms);
   }
 
@@ -122,31 +117,6 @@ TEST_F(ArmingConfirmationTest, CallOfAProcedureThatHidesTheBuiltInOneMustNameIts
   EXPECT_THAT(list_firing_sites(), IsEmpty());
 }
 
-TEST_F(ArmingConfirmationTest, DisarmingAfterARevokeIsUndoneAtEverySite) {
-  ClientProcess& dispatcher = isolate_client("dispatcher");
-  revoke();
-  expect_commit(dispatcher, kDisarm);
-  define("CREATE ROLE unrelated");
-  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(0, 1, 2, 3));
-  EXPECT_EQ(query_rows(0,
-                       "SELECT count(*) FROM firmdb_rule_changes "
-                       "WHERE site <> 2 AND role_name = 'dispatcher'"),
-            std::vector<Row>{{0}});
-}
-
-TEST_F(ArmingConfirmationTest, DisarmingThroughAProcedureFollowsItsPrivilege) {
-  ClientProcess& crew = isolate_client("crew");
-  expect_commit(crew, "CALL begin_maintenance()");
-  EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
-  query_rows(0, "CALL arm_rule('overload')");
-
-  faults.isolate_sites({2}, Direction::kBoth, 30s);
-  run_for(200ms);
-  revoke("DROP ROLE crew");
-  expect_commit(crew, "CALL begin_maintenance()");
-  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(0, 1, 2, 3));
-}
-
 TEST_F(ArmingConfirmationTest, DisarmingBeforeARevokeSpreads) {
   expect_commit(isolate_client("dispatcher"), kDisarm);
   revoke();
@@ -160,18 +130,12 @@ TEST_F(ArmingConfirmationTest, DisarmingByARoleThatASiteDoesNotKnowYetSpreads) {
   EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
 }
 
-TEST_F(ArmingConfirmationTest, DisarmingBeforeARevokeOutlastsLaterCallsAndARestart) {
-  ClientProcess& dispatcher = isolate_client("dispatcher");
-  expect_commit(dispatcher, kDisarm);
-  revoke();
-  for (int repeat = 0; repeat < 40; ++repeat) {
-    expect_commit(dispatcher, kDisarm);
-  }
-  expect_commit(dispatcher, "CALL arm_rule('overload')");
-  for (int index = 0; index < 100; ++index) {
-    query_rows(2, "CALL shed(2, 1, 1)");
-  }
-  faults.cut_power(cluster.list_nodes_at(2), 100ms);
+TEST_F(ArmingConfirmationTest, SiteThatMissedAGrantAndItsRevokeKeepsTheDisarming) {
+  define("CREATE ROLE crew");
+  faults.isolate_sites({2}, Direction::kBoth, 30s);
+  define("GRANT ARM ON flow TO crew");
+  expect_commit(connect_client(0, "crew"), kDisarm);
+  revoke("REVOKE ARM ON flow FROM crew");
   EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
 }
 

@@ -60,12 +60,16 @@ TEST_P(ArmingWithLossTest, DispatcherDisarmsAndArmsEverySite) {
   for (const bool is_armed : {false, true}) {
     stop_site(lost_site, 1s);
     const Submission call = submit_sql(dispatcher, is_armed ? kArm : kDisarm, {50ms});
+    const WallTime applied_at = call.submitted_at + 3ms;
+    run_until(applied_at);
+    EXPECT_EQ(does_fire(home), is_armed);
+    run_until(applied_at + (kRoundTrip / 2) + 2ms);
+    EXPECT_EQ(list_firing_sites(other_sites), is_armed ? other_sites : std::vector<SiteId>());
     const Decision decision = wait_for_answer(call);
     EXPECT_THAT(decision, is_committed());
     EXPECT_LT(decision.decided_at - call.submitted_at, 5ms);
     EXPECT_LT(call.answer->completed_at, call.deadline + 1ms);
     EXPECT_THAT(decision.result.skipped_sites, ElementsAre(lost_site));
-    EXPECT_EQ(list_firing_sites(other_sites), is_armed ? other_sites : std::vector<SiteId>());
 
     run_until(faults.get_repair_time() + 1s);
     EXPECT_EQ(does_fire(lost_site), is_armed);
