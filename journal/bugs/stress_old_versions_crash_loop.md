@@ -9,3 +9,7 @@
 - **Tests:** `engine.MemoryBudgetTest.ShedsUpdatesOfLargeRowsByCriticality`; script `stress_old_versions_crash_loop`.
 - **Cost:** Updates of rows over 256 bytes can be refused, and one transaction cannot update more than its share.
   Speed was not measured. The version log still counts a row of over 56 KiB as 56 KiB once it is applied.
+- **After an independent test:** minor updates and readings filled every share, and got trips of criticality 15
+  refused: the version log counts whole blocks, and readings are never shed. Each criticality above 0 now has a
+  reserve (`MinorUpdatesDoNotGetACriticalOneRefused`; scripts `memory_minor_updates_refuse_trip`,
+  `memory_readings_refuse_trip`).

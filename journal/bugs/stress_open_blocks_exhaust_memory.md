@@ -8,3 +8,5 @@
 - **Tests:** `engine.MemoryBudgetTest.ShedsReadsOfOpenBlocksByCriticality`; script `stress_open_blocks_exhaust_memory`.
 - **Cost:** A transaction that reads over 32 KiB can be refused while others hold the budget. No holder is preempted,
   so each criticality can exceed the budget by its reserve and one transaction. Speed was not measured.
+- **After an independent test:** the buffered writes of open blocks were not counted, and still ran two replicas out
+  of memory. They count now (`ShedsWritesOfOpenBlocks`; script `memory_open_block_writes_exhaust_memory`).

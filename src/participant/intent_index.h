@@ -31,7 +31,7 @@ class IntentIndex {
   ~IntentIndex();
 
   Map& get_blocks() { return blocks_; }
-  [[nodiscard]] const VersionBudget& get_version_budget() const { return version_budget_; }
+  VersionBudget& get_version_budget() { return version_budget_; }
   /// Returns nullptr if the row has no intent.
   [[nodiscard]] RowIntents* find_row_intents(ByteView key) const {
     const state::RowEntry* row = rows_.find_row(key);

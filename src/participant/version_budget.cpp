@@ -9,6 +9,10 @@ constexpr std::size_t kMinBudgetBytes = std::size_t{64} << 20U;
 /// Above the 50% at which the leader releases old snapshots, so that a scan causes no refusal.
 constexpr std::size_t kBasePercent = 60;
 constexpr std::size_t kPercentPerCriticality = 2;
+/// Readings, deletes and less critical updates can fill every share. So each criticality above 0
+/// has this fraction of the budget in each interval regardless.
+constexpr std::size_t kReserveDivisor = 128;
+constexpr Duration kReserveInterval = std::chrono::seconds(1);
 
 /// A delete frees its row, and the log has carried as many bytes for every other write.
 std::size_t get_counted_bytes(const Intent& intent) {
@@ -31,16 +35,28 @@ void VersionBudget::remove_intent(const Intent& intent) {
   pending_bytes_ -= get_counted_bytes(intent);
 }
 
-bool VersionBudget::admits_attempt(const PreparedAttempt& attempt,
-                                   const EngineOptions& options) const {
+bool VersionBudget::admits_attempt(const PreparedAttempt& attempt, const EngineOptions& options,
+                                   MonotonicTime now) {
   const std::size_t budget_bytes =
       std::max(options.row_memory_limit_bytes.value_or(SIZE_MAX), kMinBudgetBytes);
-  const std::size_t percent =
-      kBasePercent +
-      (kPercentPerCriticality * std::min(attempt.header.criticality, kMaxCriticality));
-  return rows_.get_old_version_bytes() + pending_bytes_ <= budget_bytes / 100 * percent ||
-         std::ranges::none_of(attempt.intents,
-                              [](const Intent& intent) { return get_counted_bytes(intent) > 0; });
+  const Criticality criticality = std::min(attempt.header.criticality, kMaxCriticality);
+  const std::size_t percent = kBasePercent + (kPercentPerCriticality * criticality);
+  if (rows_.get_old_version_bytes() + pending_bytes_ <= budget_bytes / 100 * percent) [[likely]] {
+    return true;
+  }
+  if (now >= reserve_renewal_time_) {
+    reserve_renewal_time_ = now + kReserveInterval;
+    used_reserve_bytes_ = {};
+  }
+  std::size_t used_bytes = used_reserve_bytes_.at(criticality);
+  for (const Intent& intent : attempt.intents) {
+    used_bytes += get_counted_bytes(intent);
+  }
+  if (used_bytes > (criticality > 0 ? budget_bytes / kReserveDivisor : 0)) {
+    return false;
+  }
+  used_reserve_bytes_.at(criticality) = used_bytes;
+  return true;
 }
 
 }  // namespace firmdb::participant

@@ -148,7 +148,8 @@ bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_m
     return false;
   }
   intents_.add_attempt(attempt, attempt.vote->logged.proposal);
-  const VoteCheck check = intents_.get_version_budget().admits_attempt(attempt, port_.node.options)
+  const VoteCheck check = intents_.get_version_budget().admits_attempt(attempt, port_.node.options,
+                                                                       port_.node.now.monotonic)
                               ? checker_.check_attempt(attempt)
                               : VoteCheck{Cause::kOverload};
   if (!check.reservation) {

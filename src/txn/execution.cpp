@@ -118,14 +118,21 @@ void Execution::end_reads(Attempt& attempt) {
 
 bool Execution::charge_reads(Transaction& transaction) {
   const Run& run = *transaction.attempt.run;
-  if (read_budget_.try_charge_reader(run.reader->block.sequence, run.reads,
+  // Only an open block keeps its writes for long.
+  std::size_t write_bytes = 0;
+  if (transaction.is_in_statement()) {
+    for (const program::Write& write : run.effects.writes) {
+      write_bytes += encode_temporary(write, context_.scratch).size();
+    }
+  }
+  if (read_budget_.try_charge_reader(run.reader->block.sequence, run.reads, write_bytes,
                                      transaction.attempt.header.criticality,
                                      context_.node.options)) {
     return true;
   }
   coordinator_.refuse_transaction(
       transaction,
-      {Reason::kOverload, "open transactions have used up the site's memory for reads"});
+      {Reason::kOverload, "open transactions have used up the site's memory for their rows"});
   return false;
 }
 

@@ -21,9 +21,11 @@ std::size_t estimate_memory_bytes(const ReadSet& reads) {
 // Only other attempts count against an attempt, so one within ReadSet::kMaxBytes can always run
 // alone. Each criticality has a reserve, so less critical work alone causes no refusal.
 bool ReadBudget::try_charge_reader(std::uint64_t reader, const ReadSet& reads,
-                                   Criticality criticality, const EngineOptions& options) {
+                                   std::size_t write_bytes, Criticality criticality,
+                                   const EngineOptions& options) {
   const std::size_t old_bytes = release_reader(reader);
-  const Charge charge{estimate_memory_bytes(reads), std::min(criticality, kMaxCriticality)};
+  const Charge charge{estimate_memory_bytes(reads) + write_bytes,
+                      std::min(criticality, kMaxCriticality)};
   if (charge.byte_count <= kMaxUncountedBytes) [[likely]] {
     return true;
   }

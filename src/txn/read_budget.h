@@ -12,10 +12,11 @@ namespace firmdb::txn {
 
 class ReadBudget {
  public:
-  /// Records the present size of `reads`, which belong to the reader with sequence `reader`.
-  /// Returns false if they have grown and the attempt must be refused.
+  /// Records the present size of `reads` and of buffered writes, which belong to the reader with
+  /// sequence `reader`. Returns false if they have grown and the attempt must be refused.
   [[nodiscard]] bool try_charge_reader(std::uint64_t reader, const ReadSet& reads,
-                                       Criticality criticality, const EngineOptions& options);
+                                       std::size_t write_bytes, Criticality criticality,
+                                       const EngineOptions& options);
   /// Returns the number of bytes that were charged to `reader`.
   std::size_t release_reader(std::uint64_t reader);
 

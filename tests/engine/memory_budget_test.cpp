@@ -67,6 +67,40 @@ TEST_F(MemoryBudgetTest, ShedsUpdatesOfLargeRowsByCriticality) {
             std::vector<Row>{{committed_count + 2}});
 }
 
+TEST_F(MemoryBudgetTest, MinorUpdatesDoNotGetACriticalOneRefused) {
+  // The version log holds one such row in a block of almost twice its size.
+  constexpr int kRowCount = 70;
+  insert_notes(kRowCount, 29'000);
+  std::vector<Submission> updates(60);
+  for (Submission& update : updates) {
+    update = submit_call(3, "increment_notes", {kRowCount}, {.criticality = 0});
+  }
+  for (const Submission& update : updates) {
+    wait_for_answer(update);
+  }
+  run_for(50ms);
+  ASSERT_GT(read_metric("firmdb_old_version_bytes"), 0.9 * kBudgetBytes);
+  EXPECT_THAT(wait_for_answer(submit_call(0, "increment_notes", {1}, {.criticality = 15})),
+              is_committed());
+}
+
+TEST_F(MemoryBudgetTest, ShedsWritesOfOpenBlocks) {
+  constexpr int kBodyBytes = 60'000;
+  int block_count = 0;
+  for (;; ++block_count) {
+    ASSERT_LT(block_count * kBodyBytes, 1.1 * kBudgetBytes);
+    const Submission block = begin_transaction(0, {.timeout = 50s, .criticality = 0});
+    const Result<ResultSet> result =
+        run_statement(block, fmt::format("INSERT INTO note VALUES (0, {}, repeat('x', {}), 0)",
+                                         block_count, kBodyBytes));
+    if (const Error* error = std::get_if<Error>(&result)) {
+      EXPECT_EQ(error->reason, Reason::kOverload);
+      break;
+    }
+  }
+  EXPECT_GT(block_count * kBodyBytes, 0.8 * kBudgetBytes);
+}
+
 TEST_F(MemoryBudgetTest, ShedsReadsOfOpenBlocksByCriticality) {
   constexpr int kReadBytes = 40 * 50'000;
   const std::string query = "SELECT max(length(body)) FROM note WHERE site = 0";
