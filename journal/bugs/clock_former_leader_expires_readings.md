@@ -11,6 +11,7 @@
 - **Tests:** `engine.MissedStepTest.ReadingSurvivesTheReturnOfALeaderThatCouldNotLogAStep`; script
   `clock_former_leader_expires_readings`.
 - **Cost:** None known.
-- **Still open:** The script fails intermittently. The probable cause, from the code: a stalled follower receives the
-  leader's record, measures the step later, and logs it again when it is elected. Subtracting the logged sum would avoid
-  that, but can log too little after a missed step and so end a hold-off early. That change was not made.
+- **Still open:** The script still fails in most runs. A stalled follower receives the leader's record, measures the step
+  later, and logs it again: at its election, or as the leader. The former leader counts that as a missed step.
+- **Failed attempt:** Subtracting recently logged steps at the election left the second case, and 8 of 25 runs failed.
+  Subtracting them on the leader too could hide a later missed step, and keep an expired reading. Neither was kept.
