@@ -228,6 +228,14 @@ void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
     }
     return;
   }
+  if (rule.hold_off > Duration() && rule.repeat == RepeatPolicy::kUntilCommitted &&
+      rule.code->condition == nullptr && !episode->may_have_written() && !episode->needs_retry &&
+      episode->retry.failed_positions.empty() && !order_.has_family(event.key, rule.id)) {
+    // The hold-off below counts from the episode's start, which must be the sample that acts.
+    end_episode(event.key, rule.id);
+    fire_rule(rule, event, false);
+    return;
+  }
   if (is_probe_due(rule, *episode, event)) {
     if (rule.hold_off > Duration() &&
         (episode->is_satisfied() || event.time - episode->started_at >= rule.hold_off) &&

@@ -250,9 +250,18 @@ RetryPlan decode_retry_plan(const state::RetryState& retry) {
 }
 
 std::optional<CommittedRoot> find_committed_root(const Transaction& transaction) {
-  return transaction.is_recheck()
-             ? decode_retry_plan(transaction.episode->extension.retry).committed_root
-             : std::nullopt;
+  if (!transaction.is_recheck()) {
+    return std::nullopt;
+  }
+  std::optional<CommittedRoot> root =
+      decode_retry_plan(transaction.episode->extension.retry).committed_root;
+  if (root && root->undo_writes && transaction.catalog) {
+    // A table may have been dropped since the root committed.
+    std::erase_if(*root->undo_writes, [&](const program::Write& write) {
+      return transaction.catalog->find_table(program::get_table_id(write.key)) == nullptr;
+    });
+  }
+  return root;
 }
 
 bool is_counted_child(const Transaction& parent, const program::Trigger& trigger) {

@@ -85,6 +85,12 @@ std::vector<Bytes> list_updates(const program::Catalog& catalog,
       continue;
     }
     program::Write update{write.site, write.key, write.kind, write.assignments};
+    const auto is_time = [&](std::size_t column) {
+      return table.columns[column].type == Type::kTimestamp;
+    };
+    std::erase_if(update.assignments, [&](const program::Assignment& assignment) {
+      return is_time(assignment.column);
+    });
     if (was_read && write.kind != WriteKind::kDelete) {
       program::Execution execution;
       std::vector<program::Datum> cells(table.columns.size());
@@ -93,6 +99,9 @@ std::vector<Bytes> list_updates(const program::Catalog& catalog,
       for (const program::Assignment& assignment : write.assignments) {
         cells[assignment.column] = apply_assignment(
             execution, assignment, table.columns[assignment.column].type, cells[assignment.column]);
+      }
+      for (std::size_t column = 0; column < cells.size(); ++column) {
+        cells[column] = is_time(column) ? program::Datum() : cells[column];
       }
       update = {write.site, write.key, WriteKind::kPut, {}, encode_bytes(program::to_row(cells))};
     }

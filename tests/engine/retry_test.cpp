@@ -242,6 +242,42 @@ TEST_P(RetryTest, RuleWithoutAConditionRetriesUntilItsCheckFindsNothingToDo) {
   EXPECT_EQ(get_load(2, 0), 850);
 }
 
+TEST_P(RetryTest, HoldOffDoesNotCancelTheRetryAfterNormalSamples) {
+  define_procedure("relieve(mw float8)", fmt::format("IF mw >= 1000 THEN {} END IF;", kShedTwo));
+  define_rule("overload", "", fmt::format("relieve(NEW.mw), hold_off => '5s'{}", GetParam()));
+  publish_series(std::vector<double>(60, 500), 100ms);
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 10);
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
+TEST_P(RetryTest, UpdatedTimestampDoesNotKeepAnExpiredArgument) {
+  define(
+      R"(CREATE TABLE note (site integer PRIMARY KEY, at timestamptz) WITH (site_column = site))");
+  query_rows(0, "INSERT INTO note VALUES (0, NULL)");
+  define_procedure("relieve(mw float8)", R"(
+    UPDATE note SET at = event_time() WHERE site = 0;
+    PERFORM trigger_transaction(shed(2, 0, CASE WHEN mw > 1500 THEN 150 ELSE 20 END));)");
+  define_rule("overload", "WHERE NEW.mw >= 1000", fmt::format("relieve(NEW.mw){}", GetParam()));
+  publish_series({2000, 1100, 1100}, 100ms);
+  EXPECT_EQ(get_load(2, 0), kInitialLoad - 20);
+}
+
+TEST_P(RetryTest, RecheckSurvivesTheReplacementOfATableThatItsRootWrote) {
+  constexpr const char* kCreate =
+      "CREATE TABLE note (site integer PRIMARY KEY, total bigint) WITH (site_column = site)";
+  define(kCreate);
+  query_rows(0, "INSERT INTO note VALUES (0, 1)");
+  define_procedure(
+      "plan()",
+      fmt::format("UPDATE note SET total = total * total + 1 WHERE site = 0; {}", kShedTwo));
+  define_overload_rule("plan()");
+  publish_overload(2);
+  define(fmt::format("DROP TABLE note; {}", kCreate));
+  run_overload_with_repair();
+  expect_each_child_acted_once();
+}
+
 TEST_P(RetryTest, FailingChildDoesNotStopARuleThatActsOnceInEachHoldOff) {
   define_procedure("plan()", kShedTwo);
   define_rule("overload", "", fmt::format("plan(), hold_off => '450ms'{}", GetParam()));
