@@ -13,7 +13,7 @@ namespace {
 [[noreturn]] void use_openssl_and_exit() {
   std::ignore = std::atexit(
       [] { std::_Exit(OPENSSL_init_crypto(OPENSSL_INIT_ADD_ALL_CIPHERS, nullptr) == 1 ? 0 : 1); });
-  const OpenSslLock lock = lock_openssl();
+  [[maybe_unused]] const OpenSslLock lock = lock_openssl();
   SSL_CTX_free(SSL_CTX_new(DTLS_method()));
   std::exit(2);  // NOLINT(concurrency-mt-unsafe): the exit handlers are under test.
 }
