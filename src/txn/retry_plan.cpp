@@ -6,6 +6,7 @@
 #include <bit>
 #include <set>
 
+#include "program/code.h"
 #include "txn/undo_writes.h"
 
 namespace firmdb::txn {
@@ -77,13 +78,34 @@ std::vector<Bytes> encode_arguments(const Call& call) {
   return arguments;
 }
 
-void add_committed_calls(const program::Effects& effects, std::vector<ChildSignature>& signatures) {
+/// Hashes the parameters that `catalog` gives the procedure and the contingency of `call`.
+std::uint64_t hash_parameters(const program::Catalog& catalog, const RuleCall& call) {
+  ByteWriter scratch;
+  std::uint64_t hash = 0;
+  const auto add_parameters = [&](const program::Invocation& invocation) {
+    if (const program::Program* procedure = catalog.find_procedure(invocation.procedure)) {
+      for (const program::Parameter& parameter : procedure->code->parameters) {
+        hash = hash_value(parameter.type, hash_value(parameter.name, hash, scratch), scratch);
+      }
+    }
+  };
+  add_parameters(call.invocation);
+  if (call.contingency) {
+    add_parameters(*call.contingency);
+  }
+  return hash;
+}
+
+void add_committed_calls(const program::Catalog& catalog, const program::Effects& effects,
+                         std::vector<ChildSignature>& signatures) {
   // Bounds the plan of a parent that inserts one value into many columns.
   constexpr std::size_t kMaxStoredArgumentCount = 64;
   StoredValues values = list_stored_values(effects.writes);
   for (std::size_t child = 0; child < signatures.size(); ++child) {
     const program::Trigger& trigger = effects.triggers[child];
-    signatures[child].rule_call = {trigger.invocation, trigger.contingency, trigger.site};
+    RuleCall call{trigger.invocation, trigger.contingency, trigger.site};
+    call.parameter_hash = hash_parameters(catalog, call);
+    signatures[child].rule_call = std::move(call);
     std::vector<StoredArgument>& stored = signatures[child].stored_arguments;
     const std::vector<Bytes> arguments = encode_arguments(trigger);
     for (std::uint32_t index = 0;
@@ -290,8 +312,9 @@ void drop_recheck_writes(Transaction& recheck) {
     program::Trigger& trigger = effects.triggers[child];
     const ChildSignature& committed = plan.children[*matches[child]];
     if (const std::optional<RuleCall>& call = committed.rule_call;
-        call && (has_other_updates || !trigger.rule.empty() ||
-                 has_dropped_argument(trigger, committed, values))) {
+        call && call->parameter_hash == hash_parameters(*recheck.catalog, *call) &&
+        (has_other_updates || !trigger.rule.empty() ||
+         has_dropped_argument(trigger, committed, values))) {
       trigger.invocation = call->invocation;
       trigger.contingency = call->contingency;
       trigger.site = call->site;
@@ -325,7 +348,7 @@ ChildSelection select_children(Transaction& root) {
     }
   }
   if (has_writes) {
-    add_committed_calls(run.effects, signatures);
+    add_committed_calls(*root.catalog, run.effects, signatures);
   }
   select_unwritten_children(link, std::move(signatures), plan, selection.positions);
   if (has_writes) {

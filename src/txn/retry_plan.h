@@ -12,6 +12,8 @@ struct RuleCall {
   program::Invocation invocation;
   std::optional<program::Invocation> contingency;
   std::optional<SiteId> site;
+  /// Of the names and types of the parameters that the arguments were bound to.
+  std::uint64_t parameter_hash = 0;
 };
 
 /// An argument that equals a column of a row which its parent inserted. The child's site counts as
@@ -62,7 +64,8 @@ bool is_counted_child(const Transaction& parent, const program::Trigger& trigger
 bool has_probe_written(const Transaction& probe);
 
 /// Drops the writes of a recheck that has run to its end. A child gets its whole committed call if
-/// they update a row differently, or insert one of its arguments with another value.
+/// they update a row differently, or insert one of its arguments with another value, unless DDL has
+/// changed the parameters of its procedure or contingency.
 void drop_recheck_writes(Transaction& recheck);
 
 struct ChildSelection {

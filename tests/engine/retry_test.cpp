@@ -278,6 +278,24 @@ TEST_P(RetryTest, RecheckSurvivesTheReplacementOfATableThatItsRootWrote) {
   expect_each_child_acted_once();
 }
 
+TEST_P(RetryTest, RetriedChildGetsArgumentsForItsPresentParameters) {
+  constexpr const char* kProcedures = R"(
+    CREATE OR REPLACE PROCEDURE shed_feeder({}) LANGUAGE plpgsql AS $$
+    BEGIN CALL shed(2, p_id::integer, p_kw); END $$;
+    CREATE OR REPLACE PROCEDURE relieve(mw float8) LANGUAGE plpgsql AS $$
+    BEGIN
+      UPDATE alarm SET value = mw::bigint WHERE site = 0 AND id = 'a' AND value >= 0;
+      PERFORM trigger_transaction(shed_feeder({}));
+    END $$)";
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 0)");
+  define(fmt::format(kProcedures, "p_id bigint, p_kw bigint", "0, 150"));
+  define_overload_rule("relieve(NEW.mw)");
+  publish_overload(2);
+  define(fmt::format(kProcedures, "p_kw bigint, p_id bigint", "150, 0"));
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
 TEST_P(RetryTest, FailingChildDoesNotStopARuleThatActsOnceInEachHoldOff) {
   define_procedure("plan()", kShedTwo);
   define_rule("overload", "", fmt::format("plan(), hold_off => '450ms'{}", GetParam()));

@@ -11,7 +11,7 @@ import subprocess
 
 from harness import Case, PromiseBroken, run_case
 
-FAILING_SEEDS = [("standard", 0)]
+FAILING_SEEDS = [("standard", 83001445), ("standard", 83015988), ("standard", 83019149)]
 CONTROL_SEEDS = [("standard", 1), ("partitions", 1)]
 
 
