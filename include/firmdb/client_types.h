@@ -148,7 +148,15 @@ struct NodeStatus {
     double value = 0;
   };
 
-  /// "leader", "follower", "candidate", "lagging" or "recovering".
+  struct Action {
+    TransactionId id;
+    WallTime decided_at;
+    Criticality criticality = 0;
+    Reason reason = Reason::kNone;
+    bool has_parent = false;
+  };
+
+  /// "leader", "follower", "candidate", "lagging", "recovering" or "rolled_back".
   std::string role;
   std::uint32_t term = 0;
   std::uint64_t applied_index = 0;
@@ -156,6 +164,11 @@ struct NodeStatus {
   std::vector<std::string> warnings;
   std::vector<SiteId> unreachable_sites;
   std::vector<Metric> metrics;
+  /// The last triggered transaction that the node decided, for each combination of criticality,
+  /// reason and has_parent.
+  std::vector<Action> latest_actions;
+  /// Leaders only: up to 10 rows of firmdb_rule_warnings, as text.
+  std::vector<std::string> rule_warnings;
 };
 
 enum class StreamId : std::uint64_t {};

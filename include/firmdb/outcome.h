@@ -43,13 +43,13 @@ enum class Reason : std::uint8_t {
   kInvalidRequest,
   kPermissionDenied,
   kRolledBack,
-  /// The home site's leader changed during an interactive transaction.
+  /// The home site's leader changed during an interactive transaction, which could not be replayed.
   kLeaderChanged,
   /// The catalog version that the firing uses is no longer loaded.
   kCatalogChanged,
   /// A contingency whose primary action committed.
   kNotNeeded,
-  /// get_outcome: the deadline has passed and the transaction wrote and fired nothing.
+  /// get_outcome: the transaction wrote and fired nothing, and can no longer start.
   kNoEffect,
   /// get_outcome: the transaction is undecided.
   kInProgress,
@@ -82,7 +82,13 @@ enum class Coupling : std::uint8_t {
 /// The term of the deadline formula that was smallest.
 enum class DeadlineSource : std::uint8_t { kDeclared, kParent, kData, kMaxValue = kData };
 
-enum class CriticalitySource : std::uint8_t { kDeclared, kInherited, kMaxValue = kInherited };
+enum class CriticalitySource : std::uint8_t {
+  kDeclared,
+  kInherited,
+  /// Inherited, because the rule's criticality expression raised an error.
+  kFailed,
+  kMaxValue = kFailed,
+};
 
 /// A reading that a transaction used, or that fired it.
 struct ReadingUse {

@@ -11,3 +11,7 @@
   `gateway_keeps_rejected_cluster_file`).
 - **After a second one:** that let a file without a site pass when it was saved twice. Such a file is now always
   ignored (the same test; script `operator_client_adopts_resaved_rejected_file`).
+- **After a third one:** both patches were incomplete, because no sequence of files tells a client which of them the
+  nodes accepted. Nodes now report their site count and a digest of the replica counts, and the client judges a file
+  by those (the same test; scripts `operator_client_keeps_withdrawn_site_file` and
+  `operator_client_adopts_resaved_replica_count`). That costs 12 bytes in each `LeaderInfo`.

@@ -58,7 +58,7 @@ std::string_view to_string(DeadlineSource source) {
 }
 
 std::string_view to_string(CriticalitySource source) {
-  return select_name(source, "declared", "inherited");
+  return select_name(source, "declared", "inherited", "failed");
 }
 
 }  // namespace firmdb

@@ -6,16 +6,15 @@ namespace firmdb::client {
 
 AddressWatcher::AddressWatcher(const std::filesystem::path& cluster_file)
     : cluster_file_(std::filesystem::absolute(cluster_file)),
-      modification_time_(read_modification_time()) {
-  configs_->initial = configs_->previous = config::load_cluster_config(cluster_file);
-}
+      modification_time_(read_modification_time()),
+      cluster_name_(config::load_cluster_config(cluster_file).name) {}
 
 std::filesystem::file_time_type AddressWatcher::read_modification_time() const {
   std::error_code ignored;
   return std::filesystem::last_write_time(cluster_file_, ignored);
 }
 
-void AddressWatcher::poll(net::Endpoint& endpoint, MonotonicTime now) {
+void AddressWatcher::poll(net::Endpoint& endpoint, const ClusterLayout& layout, MonotonicTime now) {
   if (now < next_check_time_) {
     return;
   }
@@ -24,14 +23,10 @@ void AddressWatcher::poll(net::Endpoint& endpoint, MonotonicTime now) {
   if (previous_time == modification_time_) {
     return;
   }
-  const auto reload_addresses = [&endpoint, file = cluster_file_, configs = configs_] {
+  const auto reload_addresses = [&endpoint, file = cluster_file_, name = cluster_name_, layout] {
     try {
       const config::ClusterConfig next = config::load_cluster_config(file);
-      const std::lock_guard lock(configs->mutex);
-      const config::ClusterConfig previous = std::exchange(configs->previous, next);
-      if (!config::find_forbidden_change(configs->initial, next) ||
-          (next.sites.size() >= configs->initial.sites.size() &&
-           !config::find_forbidden_change(previous, next))) {
+      if (next.name == name && extends_layout(config::derive_topology(next), layout)) {
         endpoint.set_directory(config::make_directory(next));
       }
     } catch (const config::ConfigError&) {

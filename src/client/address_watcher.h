@@ -3,8 +3,8 @@
 #pragma once
 
 #include <filesystem>
-#include <mutex>
 
+#include "base/cluster_layout.h"
 #include "config/cluster_config.h"
 #include "net/endpoint.h"
 
@@ -16,22 +16,16 @@ class AddressWatcher {
   explicit AddressWatcher(const std::filesystem::path& cluster_file);
 
   /// Call it on the endpoint's thread. Checks the modification time at most once a second, and
-  /// parses a changed file in the background.
-  void poll(net::Endpoint& endpoint, MonotonicTime now);
+  /// parses a changed file in the background. Like the nodes, it ignores a file that has another
+  /// cluster name or does not extend their `layout`.
+  void poll(net::Endpoint& endpoint, const ClusterLayout& layout, MonotonicTime now);
 
  private:
   [[nodiscard]] std::filesystem::file_time_type read_modification_time() const;
 
   std::filesystem::path cluster_file_;
   std::filesystem::file_time_type modification_time_;
-  /// A file is ignored if it lacks a site of the first, or if a node would reject it after both of
-  /// these. The first may itself be one that the nodes rejected.
-  struct KnownConfigs {
-    std::mutex mutex;
-    config::ClusterConfig initial;
-    config::ClusterConfig previous;
-  };
-  std::shared_ptr<KnownConfigs> configs_ = std::make_shared<KnownConfigs>();
+  std::string cluster_name_;
   MonotonicTime next_check_time_;
 };
 

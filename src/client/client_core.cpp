@@ -36,10 +36,11 @@ Result<ScanPage> to_scan_page(protocol::ScanReply& reply) {
 }
 
 NodeStatus to_node_status(protocol::StatusReply& reply, protocol::Term term) {
-  return {std::move(reply.role),     static_cast<std::uint32_t>(term),
-          reply.applied_index,       reply.catalog_version,
-          std::move(reply.warnings), std::move(reply.unreachable_sites),
-          std::move(reply.metrics)};
+  return {std::move(reply.role),         static_cast<std::uint32_t>(term),
+          reply.applied_index,           reply.catalog_version,
+          std::move(reply.warnings),     std::move(reply.unreachable_sites),
+          std::move(reply.metrics),      std::move(reply.latest_actions),
+          std::move(reply.rule_warnings)};
 }
 
 class Core final : public ClientCore {
@@ -265,6 +266,8 @@ class Core final : public ClientCore {
     return history_loss_count_;
   }
 
+  [[nodiscard]] ClusterLayout get_reported_layout() const override { return reported_layout_; }
+
   void on_connect(PeerId peer, std::string_view /*identity*/, Instant now) override {
     if (SiteSession* session = context_.find_session(peer)) {
       session->send_hello(to_node_id(peer).replica, now.monotonic);
@@ -401,6 +404,7 @@ class Core final : public ClientCore {
     if (info.is_history_lost) {
       return;
     }
+    reported_layout_ = info.layout;
     const bool can_send = session.handle_leader_info(node.replica, term, info);
     if (node.site == home_ && info.is_leader && !info.error && term == session.get_leader_term()) {
       context_.observe_catalog_version(info.catalog_version);
@@ -450,6 +454,7 @@ class Core final : public ClientCore {
   /// The first nonce after the home site last lost its history.
   std::uint64_t history_nonce_ = first_nonce_;
   std::atomic<std::uint64_t> history_loss_count_ = 0;
+  ClusterLayout reported_layout_;
   Context context_;
   SiteClock clock_;
   TransactionTable transactions_{context_};

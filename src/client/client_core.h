@@ -9,7 +9,7 @@
 #include <memory>
 
 #include "base/actor.h"
-#include "base/engine_options.h"
+#include "base/cluster_layout.h"
 #include "firmdb/client_types.h"
 
 namespace firmdb::client {
@@ -103,6 +103,8 @@ class ClientCore : public Actor {
   [[nodiscard]] virtual std::uint64_t get_catalog_version() const = 0;
   /// Thread-safe.
   [[nodiscard]] virtual std::uint64_t get_history_loss_count() const = 0;
+  /// The latest one that a node reported; empty before the first.
+  [[nodiscard]] virtual ClusterLayout get_reported_layout() const = 0;
 };
 
 /// `network` must outlive the core. The first poll() contacts the home site.

@@ -119,12 +119,15 @@ void RequestTable::expire_entry(protocol::RequestId id) {
   auto node = entries_.extract(id);
   Entry& entry = node.mapped();
   const SiteId site = entry.options.site;
+  const std::string receiver = entry.options.replica
+                                   ? fmt::format("node {}.{}", site, *entry.options.replica)
+                                   : fmt::format("site {}", site);
   context_.release_operation();
   context_.defer_callback(
       std::move(entry.callback),
       entry.sent_epoch == 0 ? context_.use_session(site).make_unreachable_error()
                             : Error{Reason::kDeadlineMissed,
-                                    fmt::format("site {} did not reply before the timeout", site)});
+                                    fmt::format("{} did not reply before the timeout", receiver)});
 }
 
 void RequestTable::close() {

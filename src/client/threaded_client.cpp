@@ -41,7 +41,10 @@ class ThreadedClient final : public Client, private IoSource {
         endpoint_(config::make_client_endpoint_options(
             cluster, options.role, options.location.value_or(options.home_site))),
         core_(create_client_core(make_core_options(cluster, options), endpoint_)) {
-    endpoint_.set_error_handler([this](std::string_view cause) { transport_error_ = cause; });
+    endpoint_.set_error_handler([this](std::string_view cause) {
+      transport_error_ = cause;
+      transport_error_time_ = read_monotonic_clock();
+    });
     loop_->run_and_wait([this] { loop_->add_source(*this); });
   }
 
@@ -59,9 +62,7 @@ class ThreadedClient final : public Client, private IoSource {
     Future<std::optional<Error>> future;
     enqueue_command(&ClientCore::wait_until_connected, timeout,
                     [this, callback = future.get_callback()](std::optional<Error> error) {
-                      if (error && !transport_error_.empty()) {
-                        error->message += " (" + transport_error_ + ")";
-                      }
+                      append_transport_error(error ? &*error : nullptr, MonotonicTime());
                       callback(std::move(error));
                     });
     return future.wait_for_result();
@@ -162,7 +163,16 @@ class ThreadedClient final : public Client, private IoSource {
 
   void get_node_status(SiteId site, std::uint8_t replica,
                        Callback<Result<NodeStatus>> callback) override {
-    enqueue_command(&ClientCore::get_node_status, NodeId{site, replica}, std::move(callback));
+    // The endpoint reports one error a second, so that of this request can precede it.
+    const MonotonicTime min_error_time = read_monotonic_clock() - std::chrono::seconds(2);
+    enqueue_command(
+        &ClientCore::get_node_status, NodeId{site, replica},
+        [this, min_error_time, callback = std::move(callback)](Result<NodeStatus>&& status) {
+          append_transport_error(std::get_if<Error>(&status), min_error_time);
+          if (callback) {
+            callback(std::move(status));
+          }
+        });
   }
 
   void transfer_leadership(SiteId site, std::optional<std::uint8_t> target,
@@ -226,6 +236,13 @@ class ThreadedClient final : public Client, private IoSource {
     return ticket.id;
   }
 
+  /// `error` may be null.
+  void append_transport_error(Error* error, MonotonicTime min_error_time) const {
+    if (error != nullptr && !transport_error_.empty() && transport_error_time_ >= min_error_time) {
+      error->message += " (" + transport_error_ + ")";
+    }
+  }
+
   void run_commands() {
     if (!has_commands_) {
       return;
@@ -247,7 +264,7 @@ class ThreadedClient final : public Client, private IoSource {
 
   MonotonicTime run_iteration() override {
     run_commands();
-    address_watcher_.poll(endpoint_, read_monotonic_clock());
+    address_watcher_.poll(endpoint_, core_->get_reported_layout(), read_monotonic_clock());
     return endpoint_.run_iteration(*core_);
   }
 
@@ -259,6 +276,7 @@ class ThreadedClient final : public Client, private IoSource {
   const std::unique_ptr<ClientCore> core_;
   /// The last handshake or name lookup failure. Loop thread only.
   std::string transport_error_;
+  MonotonicTime transport_error_time_;
   std::vector<Command> running_commands_;
 
   std::mutex commands_mutex_;

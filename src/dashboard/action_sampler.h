@@ -4,10 +4,17 @@
 #include <mutex>
 #include <optional>
 
-#include "dashboard/activity.h"
-#include "firmdb/client.h"
+#include "launcher/status_probe.h"
 
 namespace firmdb::dashboard {
+
+/// Orders outcomes by their importance to an operator.
+struct Severity {
+  Criticality criticality = 0;
+  bool is_miss = false;
+
+  auto operator<=>(const Severity&) const = default;
+};
 
 struct SampleRank {
   Severity severity;
@@ -20,29 +27,12 @@ struct SampleRank {
 
 class ActionSampler {
  public:
-  /// `client` must outlive this object.
-  explicit ActionSampler(Client& client) : client_(client) {}
-
-  /// Records which sites have new outcomes. Does not wait for the cluster.
-  void record_activity(const Activity& activity, WallTime time);
-  /// Reads the last outcomes of at most one site. Blocks, and throws std::runtime_error if the site
-  /// does not answer.
-  std::optional<TransactionId> find_recent_action();
+  void record_actions(const std::vector<launcher::NodeReport>& reports);
+  [[nodiscard]] std::optional<TransactionId> find_recent_action() const;
 
  private:
-  std::optional<SiteId> take_pending_site();
-  void sample_site(SiteId site);
-
-  Client& client_;
-
-  std::mutex pending_mutex_;
-  /// The sites that have finished a transaction since their last sample.
-  std::map<SiteId, SampleRank> pending_sites_;
-
-  std::mutex sample_mutex_;
+  mutable std::mutex mutex_;
   std::optional<TransactionId> action_;
-  SampleRank action_rank_;
-  std::chrono::steady_clock::time_point next_sample_at_;
 };
 
 }  // namespace firmdb::dashboard

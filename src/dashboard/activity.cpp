@@ -1,7 +1,5 @@
 #include "dashboard/activity.h"
 
-#include <absl/strings/numbers.h>
-
 #include <algorithm>
 #include <array>
 
@@ -33,12 +31,6 @@ double ReadingActivity::* find_reading_field(std::string_view name) {
   return field != kFields.end() ? field->second : nullptr;
 }
 
-void raise_severity(Severity& severity, const std::string& criticality_label, bool is_miss) {
-  if (unsigned criticality = 0; absl::SimpleAtoi(criticality_label, &criticality)) {
-    severity = std::max(severity, {static_cast<Criticality>(criticality), is_miss});
-  }
-}
-
 void add_increase(Activity& activity, SiteId site, const Metric& metric, double increase) {
   const std::string label = get_label(metric, "criticality");
   const std::string reason = get_label(metric, "reason");
@@ -47,11 +39,9 @@ void add_increase(Activity& activity, SiteId site, const Metric& metric, double 
     activity.site_readings[site].*field += increase;
   } else if (metric.name == "firmdb_transactions_total") {
     activity.classes[label].status_counts[get_label(metric, "status")] += increase;
-    raise_severity(activity.site_severities[site], label, false);
   } else if (metric.name == "firmdb_transaction_failures_total") {
     activity.classes[label].reason_counts[reason] += increase;
     activity.classes[label].miss_count += is_miss(reason) ? increase : 0;
-    raise_severity(activity.site_severities[site], label, is_miss(reason));
   } else if (metric.name == "firmdb_commit_slack_seconds_sum") {
     activity.classes[label].slack_sum_seconds += increase;
   } else if (metric.name == "firmdb_rule_outcomes_total") {

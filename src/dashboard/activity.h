@@ -32,21 +32,11 @@ struct ReadingActivity {
   double age_sum_seconds = 0;
 };
 
-/// Orders outcomes by their importance to an operator.
-struct Severity {
-  Criticality criticality = 0;
-  bool is_miss = false;
-
-  auto operator<=>(const Severity&) const = default;
-};
-
 struct Activity {
   /// Keyed by the criticality label.
   std::map<std::string, ClassActivity> classes;
   ReadingActivity readings;
   std::map<SiteId, ReadingActivity> site_readings;
-  /// The highest severity at each site that finished a transaction.
-  std::map<SiteId, Severity> site_severities;
 };
 
 /// False for a commit and for the aborts that the application chose.

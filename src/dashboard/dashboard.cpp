@@ -1,6 +1,5 @@
 #include "dashboard/dashboard.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "config/cluster_config.h"
@@ -53,8 +52,7 @@ HttpResponse serve_page_file(std::string_view path) {
 Dashboard::Dashboard(const DashboardOptions& options)
     : client_(connect_client(options.monitor.client)),
       access_token_(load_access_token(options.monitor.client.cluster_file)),
-      sampler_(*client_),
-      monitor_(options.monitor, *client_, sampler_),
+      monitor_(options.monitor, sampler_),
       server_(HttpServer::create(options.http, std::bind_front(&Dashboard::handle_request, this))) {
 }
 
@@ -82,10 +80,6 @@ HttpResponse Dashboard::serve_timeline(std::string_view id_text, std::string_vie
     return {403, fmt::format("timelines need the access token from {} in the credentials directory",
                              kTokenFileName)};
   }
-  if (!lookup_slots_.try_acquire()) {
-    return {503, "too many timeline lookups are in progress"};
-  }
-  const absl::Cleanup release_slot = [this] { lookup_slots_.release(); };
   const bool is_recent = id_text == "recent";
   if (const auto id = is_recent ? sampler_.find_recent_action() : parse_transaction_id(id_text)) {
     return {200, fetch_timeline(*client_, *id), kJsonType};

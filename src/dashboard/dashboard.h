@@ -3,7 +3,6 @@
 #pragma once
 
 #include <memory>
-#include <semaphore>
 
 #include "dashboard/http_server.h"
 #include "dashboard/monitor.h"
@@ -35,8 +34,6 @@ class Dashboard {
   const Result<std::string> access_token_;
   ActionSampler sampler_;
   Monitor monitor_;
-  /// A lookup blocks an HTTP thread. One thread stays free for the state and the metrics.
-  std::counting_semaphore<> lookup_slots_{HttpServer::kThreadCount - 1};
 
   std::unique_ptr<HttpServer> server_;
 };

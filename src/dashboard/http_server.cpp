@@ -133,7 +133,7 @@ class BeastServer final : public HttpServer {
   const std::vector<std::string> allowed_hosts_;
   const Handler handler_;
   std::atomic<int> connection_count_ = 0;
-  asio::thread_pool threads_{kThreadCount};
+  asio::thread_pool threads_{kMaxConnectionCount + 1};
   tcp::acceptor acceptor_;
   const std::string url_;
 };

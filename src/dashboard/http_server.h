@@ -28,8 +28,8 @@ struct HttpResponse {
 
 class HttpServer {
  public:
-  static constexpr int kThreadCount = 4;
-  /// Runs on up to kThreadCount threads at once. An exception becomes a response with status 503.
+  /// May block, since there is a thread for each connection. An exception becomes a response with
+  /// status 503.
   /// `authorization` is the value of that header, or empty.
   using Handler =
       std::function<HttpResponse(std::string_view path, std::string_view authorization)>;

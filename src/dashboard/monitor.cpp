@@ -33,13 +33,12 @@ Json describe_node(const config::ReplicaConfig& replica, const launcher::NodeRep
 
 }  // namespace
 
-Monitor::Monitor(MonitorOptions options, Client& client, ActionSampler& sampler)
+Monitor::Monitor(MonitorOptions options, ActionSampler& sampler)
     : options_(std::move(options)),
       sampler_(sampler),
       config_(config::load_cluster_config(options_.client.cluster_file)),
       probe_(options_.client.cluster_file, options_.client.role,
-             std::chrono::milliseconds(options_.poll_interval_ms)),
-      rule_warnings_(client) {
+             std::chrono::milliseconds(options_.poll_interval_ms)) {
   poll_cluster();
   thread_ = std::jthread([this](const std::stop_token& token) { run_polling_loop(token); });
 }
@@ -72,7 +71,7 @@ void Monitor::poll_cluster() {
   std::vector<launcher::NodeReport> reports = probe_.query_nodes(config_.list_nodes());
   const Activity activity = tracker_.measure_activity(reports);
   record_activity(activity, polled_at_ - previous_poll_at);
-  sampler_.record_activity(activity, wall_time);
+  sampler_.record_actions(reports);
   if (std::ranges::any_of(reports, [](const launcher::NodeReport& report) {
         return std::holds_alternative<NodeStatus>(report.status);
       })) {
@@ -80,8 +79,11 @@ void Monitor::poll_cluster() {
   }
 
   launcher::Diagnosis diagnosis = launcher::diagnose_cluster(config_, reports);
-  rule_warnings_.poll_next_site();
-  rule_warnings_.append_warnings(diagnosis.problems);
+  for (const launcher::NodeReport& report : reports) {
+    if (const auto* status = std::get_if<NodeStatus>(&report.status)) {
+      std::ranges::copy(status->rule_warnings, std::back_inserter(diagnosis.problems));
+    }
+  }
   std::string state = serialize_json({{"cluster", config_.name},
                                       {"time_ms", history_.back()["time_ms"]},
                                       {"wall_time_ms", wall_time_ms},

@@ -11,7 +11,6 @@
 #include "dashboard/action_sampler.h"
 #include "dashboard/activity.h"
 #include "dashboard/json.h"
-#include "dashboard/rule_warnings.h"
 
 namespace firmdb::dashboard {
 
@@ -25,9 +24,9 @@ class Monitor {
  public:
   static constexpr std::size_t kMaxHistorySize = 240;
 
-  /// Blocks for the first poll. `client` and `sampler` must outlive this object. Throws
+  /// Blocks for the first poll. `sampler` must outlive this object. Throws
   /// std::runtime_error.
-  Monitor(MonitorOptions options, Client& client, ActionSampler& sampler);
+  Monitor(MonitorOptions options, ActionSampler& sampler);
 
   /// The JSON document that the page renders.
   [[nodiscard]] std::string get_state() const;
@@ -49,7 +48,6 @@ class Monitor {
   const config::ClusterConfig config_;
   const launcher::StatusProbe probe_;
   ActivityTracker tracker_;
-  RuleWarnings rule_warnings_;
   std::deque<Json> history_;
   Clock::time_point polled_at_ = started_at_;
   /// The Unix time of the latest poll that a node answered; null before it.

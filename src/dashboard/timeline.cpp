@@ -19,7 +19,8 @@ Json describe_outcome(const Outcome& outcome) {
                       {"status", to_string(decision.status)},
                       {"reason", to_string(decision.error.reason)}};
   if (session::is_record_missing(outcome)) {
-    description.update({{"status", session::kNoRecordStatus}, {"message", decision.error.message}});
+    description.update({{"status", session::describe_missing_record(outcome)},
+                        {"message", decision.error.message}});
     return description;
   }
   // The role may not read the details, or the site did not answer.

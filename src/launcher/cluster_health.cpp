@@ -98,7 +98,11 @@ Diagnosis diagnose_cluster(const config::ClusterConfig& config,
   for (std::size_t site = 0; site < config.sites.size(); ++site) {
     if (!find_reported_leader(reports, static_cast<SiteId>(site))) {
       diagnosis.health = Health::kUnavailable;
-      diagnosis.problems.push_back(fmt::format("site {} has no leader", site));
+      const bool has_silent_node = std::ranges::any_of(reports, [&](const NodeReport& report) {
+        return report.node.site == site && std::holds_alternative<Error>(report.status);
+      });
+      diagnosis.problems.push_back(
+          fmt::format("site {} has no leader{}", site, has_silent_node ? " that answers" : ""));
     }
   }
   diagnose_clocks(config, reports, diagnosis.problems);

@@ -1,8 +1,9 @@
-// The resolved addresses of the nodes. Loop thread only; host names are looked up on another
-// thread.
+// The resolved addresses of the nodes. Loop thread only; each host name is looked up on a
+// thread of its own, so that one that times out delays no other.
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "net/loop_context.h"
 #include "net/task_thread.h"
@@ -12,6 +13,10 @@ namespace firmdb::net {
 class NodeDirectory {
  public:
   explicit NodeDirectory(LoopContext& context);
+  /// Does not wait for running lookups.
+  ~NodeDirectory();
+  NodeDirectory(const NodeDirectory&) = delete;
+  NodeDirectory& operator=(const NodeDirectory&) = delete;
 
   /// Returns the nodes that were removed or have another address.
   std::vector<NodeId> replace_entries(const Directory& directory);
@@ -30,12 +35,19 @@ class NodeDirectory {
     MonotonicTime next_lookup_time;
   };
 
+  /// Shared with the lookups' threads.
+  struct Receiver {
+    std::mutex mutex;
+    /// Null after the directory's destruction.
+    NodeDirectory* directory = nullptr;
+  };
+
   void finish_lookup(NodeId node, const Address& address, const Resolution& resolution);
 
   LoopContext& context_;
   const int family_;
   std::map<NodeId, Entry> entries_;
-  std::optional<TaskThread> resolver_;
+  const std::shared_ptr<Receiver> receiver_ = std::make_shared<Receiver>();
 };
 
 }  // namespace firmdb::net

@@ -1,5 +1,6 @@
 #include "net/task_thread.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -8,17 +9,33 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include <csignal>
+#include <thread>
 #include <tuple>
 
 namespace firmdb::net {
 
-TaskThread::TaskThread(const char* name, int nice_increment) {
+namespace {
+
+/// The threads that `start_threads` creates inherit the signal mask.
+void run_with_signals_blocked(const std::function<void()>& start_threads) {
   sigset_t all_signals;
   sigset_t previous_signals;
   ::sigfillset(&all_signals);
   ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  pool_ = std::make_unique<boost::asio::thread_pool>(1);
-  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  const absl::Cleanup restore_mask = [&] {
+    ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  };
+  start_threads();
+}
+
+}  // namespace
+
+void start_detached_task(std::function<void()> task) {
+  run_with_signals_blocked([&] { std::thread(std::move(task)).detach(); });
+}
+
+TaskThread::TaskThread(const char* name, int nice_increment) {
+  run_with_signals_blocked([this] { pool_ = std::make_unique<boost::asio::thread_pool>(1); });
   post_task([name, nice_increment] {
     std::ignore = ::nice(nice_increment);
     ::pthread_setname_np(::pthread_self(), name);

@@ -27,4 +27,8 @@ class TaskThread {
   std::unique_ptr<boost::asio::thread_pool> pool_;
 };
 
+/// Runs `task` on a new thread with all signals blocked, for which nobody waits. Throws
+/// std::system_error.
+void start_detached_task(std::function<void()> task);
+
 }  // namespace firmdb::net

@@ -54,6 +54,8 @@ struct Trigger {
   std::string rule;
   /// The rule's condition or arguments could not be evaluated, so only `contingency` runs.
   std::optional<Error> error;
+  /// `criticality` is nullopt because its expression raised an error.
+  bool has_criticality_error = false;
 };
 
 struct GuardedError {

@@ -107,7 +107,7 @@ Trigger evaluate_failed_trigger(Execution& execution, const Rule& rule, const Da
     trigger.contingency.reset();
   }
   trigger.criticality = evaluate_criticality(execution, call, row);
-  execution.error.reset();
+  trigger.has_criticality_error = std::exchange(execution.error, std::nullopt).has_value();
   if (const auto deadline = evaluate_duration(execution, call.deadline, row, "deadline");
       !execution.error) {
     trigger.deadline = deadline;
@@ -148,7 +148,9 @@ std::optional<Error> evaluate_action(Execution& execution, const Rule& rule, con
                                      SiteId site_count, Trigger& trigger) {
   trigger = make_rule_trigger(rule);
   if (std::optional<Error> error = std::exchange(execution.error, std::nullopt)) {
-    trigger.criticality = evaluate_failed_trigger(execution, rule, row, site_count).criticality;
+    const Trigger failed = evaluate_failed_trigger(execution, rule, row, site_count);
+    trigger.criticality = failed.criticality;
+    trigger.has_criticality_error = failed.has_criticality_error;
     return error;
   }
   evaluate_trigger(execution, rule.code->action, row, site_count, trigger);

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/actor.h"
+#include "base/cluster_layout.h"
 #include "base/codec.h"
 #include "firmdb/client_types.h"
 #include "program/catalog_source.h"
@@ -75,6 +76,8 @@ struct LeaderInfo {
   /// connection's requests until a Hello has another history. Such a message has no other field
   /// than `hello_sent_at` and `history`.
   bool is_history_lost = false;
+  /// That of the cluster file which the node has accepted.
+  ClusterLayout layout;
 };
 
 struct PublishedRow {
@@ -338,6 +341,8 @@ struct StatusReply {
   /// Leaders only: the sites that this one exchanges heartbeats with but cannot reach.
   std::vector<SiteId> unreachable_sites;
   std::vector<Metric> metrics;
+  std::vector<NodeStatus::Action> latest_actions;
+  std::vector<std::string> rule_warnings;
 };
 
 /// Administrators only. Acknowledged when the handover starts.

@@ -23,6 +23,10 @@ std::string format_row(const Row& row) {
 }
 
 std::string_view describe_criticality_source(const TransactionInfo& info) {
+  if (info.criticality_source == CriticalitySource::kFailed) {
+    return info.parent ? "inherited from the parent, because the rule's expression raised an error"
+                       : "the default, because the rule's expression raised an error";
+  }
   if (info.criticality_source == CriticalitySource::kInherited) {
     return info.parent ? "inherited from the parent"
                        : "the default, because the rule gave none or NULL";
@@ -49,7 +53,7 @@ class SectionWriter {
   void write_section() {
     const auto& [info, firing_reading, decision] = outcome_;
     if (is_record_missing(outcome_)) {
-      write_field("outcome", kNoRecordStatus);
+      write_field("outcome", describe_missing_record(outcome_));
       write_field("reason", decision.error.message);
       return;
     }
@@ -161,6 +165,10 @@ bool is_record_missing(const Outcome& outcome) {
   const Reason reason = outcome.decision.error.reason;
   return reason == Reason::kNoEffect || reason == Reason::kInProgress ||
          reason == Reason::kNotRetained;
+}
+
+std::string_view describe_missing_record(const Outcome& outcome) {
+  return outcome.info.deadline != WallTime{} ? to_string(Reason::kInProgress) : "no_record";
 }
 
 std::string format_explanation(const std::vector<Outcome>& ancestry) {

@@ -13,12 +13,12 @@ namespace firmdb::session {
 /// does not answer ends the list with Status::kOutcomeUnknown. Blocks, and throws SqlError.
 std::vector<Outcome> fetch_ancestry(Client& client, TransactionId id);
 
-/// Stands in for the status of an id that its site has no record of.
-inline constexpr std::string_view kNoRecordStatus = "no_record";
-
 /// The status of such an `outcome` tells whether a retry is safe, not how the transaction ended.
 /// Its error message has the possible causes.
 bool is_record_missing(const Outcome& outcome);
+/// Returns what stands in for the status of such an `outcome`: "in_progress" if its site is running
+/// the transaction, else "no_record".
+std::string_view describe_missing_record(const Outcome& outcome);
 
 std::string format_explanation(const std::vector<Outcome>& ancestry);
 

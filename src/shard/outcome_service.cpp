@@ -61,6 +61,10 @@ void OutcomeService::handle_get_outcome(const Caller& caller, const protocol::Ge
           outcome = {.info = {request.id},
                      .decision = explain_missing_outcome(request.id, context_.state.clock.horizon,
                                                          request.is_closed)};
+          // The deadline tells an undecided transaction from an id that the site does not know.
+          if (const txn::Transaction* transaction = coordinator_.find_transaction(request.id)) {
+            outcome->info.deadline = transaction->info.deadline;
+          }
         } else if (get_access(*role, *catalog, context_.state, protocol::StreamKind::kOutcomes,
                               context_.state.outcomes.find_sequence(request.id).value()) !=
                    Access::kVisible) {

@@ -57,6 +57,7 @@ void ReplicatedShard::attach_state() {
 
 void ReplicatedShard::update_topology(Topology topology) {
   configured_site_count_ = topology.size();
+  configured_layout_ = compute_layout(topology);
   topology.insert(
       topology.end(),
       node_.topology.begin() + std::min(std::ssize(topology), std::ssize(node_.topology)),

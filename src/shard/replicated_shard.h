@@ -124,6 +124,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   std::unique_ptr<Leader> leader_;
   /// The number of sites in the cluster file.
   std::size_t configured_site_count_ = node_.topology.size();
+  ClusterLayout configured_layout_ = compute_layout(node_.topology);
   /// The machine's clocks at the event being handled.
   Instant machine_time_;
   bool has_site_time_ = false;

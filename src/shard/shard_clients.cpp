@@ -122,7 +122,8 @@ protocol::LeaderInfo ReplicatedShard::make_leader_info() const {
           .steady_time = node_.get_steady_time(),
           .catalog_version = catalogs.has_reached(0) ? catalogs.get_latest()->source.version : 0,
           .min_timeout = txn::estimate_min_timeout(node_, router_),
-          .step_offset = is_early ? state_->clock.step_offset : node_.steps.get_offset()};
+          .step_offset = is_early ? state_->clock.step_offset : node_.steps.get_offset(),
+          .layout = configured_layout_};
 }
 
 void ReplicatedShard::handle_hello(PeerId peer, Connection& connection,

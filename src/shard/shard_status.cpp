@@ -6,6 +6,23 @@ namespace {
 
 constexpr Duration kLongCompilationTime = std::chrono::milliseconds(500);
 
+std::vector<std::string> list_rule_warnings(const site::NodeContext& node,
+                                            const program::Catalog& catalog) {
+  constexpr std::size_t kMaxWarningCount = 10;
+  std::vector<std::string> warnings;
+  for (const std::uint32_t id : node.infeasible_rules) {
+    if (const program::Rule* rule = catalog.rules->find_rule(id)) {
+      warnings.push_back(
+          fmt::format("rule {} at site {}: {}", rule->name, node.id.site,
+                      site::describe_min_deadline(node.rule_statistics.at(id).min_deadline)));
+    }
+    if (warnings.size() == kMaxWarningCount) {
+      break;
+    }
+  }
+  return warnings;
+}
+
 }  // namespace
 
 protocol::StatusReply ReplicatedShard::get_status() const {
@@ -59,6 +76,11 @@ protocol::StatusReply ReplicatedShard::get_status() const {
   if (leader_) {
     leader_->describe_load(status);
   }
+  if (const txn::CatalogCache& catalogs = programs_.get_catalogs();
+      leader_ && catalogs.has_reached(0)) {
+    status.rule_warnings = list_rule_warnings(node_, *catalogs.get_latest());
+  }
+  status.latest_actions = node_.metrics.list_latest_actions();
   return status;
 }
 

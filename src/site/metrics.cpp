@@ -64,6 +64,22 @@ void Metrics::count_outcome(const TransactionInfo& info, const state::Verdict& v
   } else {
     ++failure_reasons_[criticality][static_cast<std::size_t>(verdict.error.reason)];
   }
+  if (info.id != TransactionId{} && !info.id.is_from_client() && verdict.decided_at != WallTime{}) {
+    const bool has_parent = info.parent.has_value();
+    latest_actions_[{criticality, verdict.error.reason, has_parent}] = {
+        info.id, verdict.decided_at, criticality, verdict.error.reason, has_parent};
+  }
+}
+
+std::vector<NodeStatus::Action> Metrics::list_latest_actions() const {
+  std::vector<NodeStatus::Action> actions;
+  actions.reserve(latest_actions_.size());
+  for (const auto& [key, action] : latest_actions_) {
+    actions.push_back(action);
+  }
+  // The map's order differs between processes.
+  std::ranges::sort(actions, {}, &NodeStatus::Action::id);
+  return actions;
 }
 
 void Metrics::count_rule_outcome(Criticality criticality, Reason reason, std::size_t child_count) {

@@ -1,7 +1,10 @@
 // A node's engine counters. They last as long as the process.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
+#include <tuple>
 #include <vector>
 
 #include "protocol/client_messages.h"
@@ -59,6 +62,8 @@ class Metrics {
   void count_reading_age(Duration age) { reading_age_.add_sample(age); }
 
   void append_samples(std::vector<protocol::Metric>& samples) const;
+  /// See NodeStatus::latest_actions.
+  [[nodiscard]] std::vector<NodeStatus::Action> list_latest_actions() const;
 
  private:
   struct Histogram {
@@ -87,6 +92,7 @@ class Metrics {
   std::array<Counts<Status>, kMaxCriticality + 1> outcomes_{};
   std::array<Histogram, kMaxCriticality + 1> commit_slack_{};
   Histogram reading_age_;
+  absl::flat_hash_map<std::tuple<Criticality, Reason, bool>, NodeStatus::Action> latest_actions_;
 };
 
 }  // namespace firmdb::site

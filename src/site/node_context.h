@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <fmt/format.h>
 
 #include "base/engine_options.h"
@@ -43,6 +44,8 @@ struct NodeContext {
   std::uint64_t work_count = 0;
   /// By rule id.
   absl::btree_map<std::uint32_t, RuleStatistics> rule_statistics;
+  /// The keys of `rule_statistics` whose is_infeasible is set.
+  absl::btree_set<std::uint32_t> infeasible_rules;
   /// The longest measured round trip between two of this shard's replicas.
   Duration replica_round_trip{};
   /// When this node last appended the first entry of a term.
@@ -67,7 +70,11 @@ struct NodeContext {
     if (rule != 0) {
       RuleStatistics& statistics = rule_statistics[rule];
       statistics.min_deadline = min_deadline;
-      statistics.is_infeasible = is_infeasible;
+      if (std::exchange(statistics.is_infeasible, is_infeasible) && !is_infeasible) {
+        infeasible_rules.erase(rule);
+      } else if (is_infeasible) {
+        infeasible_rules.insert(rule);
+      }
     }
   }
 

@@ -46,7 +46,8 @@ void Admission::impose_demand(const TransactionId& id, state::Demand demand) {
 void Admission::refuse_firing(const FiringBacklog::Entry& entry) {
   const state::Verdict verdict = state::make_overload_verdict(context_.node.now.wall);
   context_.log.append_record(state::FinishRecord{entry.work.id, verdict});
-  context_.node.metrics.count_outcome({.criticality = entry.criticality}, verdict);
+  context_.node.metrics.count_outcome({.id = entry.work.id, .criticality = entry.criticality},
+                                      verdict);
   context_.node.metrics.count_rule_outcome(entry.criticality, Reason::kOverload, 0);
   context_.load.record_refused_firing(entry.criticality, context_.node.now.monotonic);
 }

@@ -85,8 +85,9 @@ state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Tr
        .deadline = deadline,
        .event_time = origin.event_time,
        .criticality = trigger.criticality.value_or(origin.criticality),
-       .criticality_source =
-           trigger.criticality ? CriticalitySource::kDeclared : CriticalitySource::kInherited,
+       .criticality_source = trigger.criticality             ? CriticalitySource::kDeclared
+                             : trigger.has_criticality_error ? CriticalitySource::kFailed
+                                                             : CriticalitySource::kInherited,
        .deadline_source = deadline_source,
        .coupling = trigger.coupling,
        .depth = origin.depth,

@@ -1,6 +1,7 @@
 firmdb_add_python_test(dashboard.browser browser)
 if(TARGET firmdb_python)
   firmdb_add_python_test(dashboard.endpoints endpoints)
+  firmdb_add_python_test(dashboard.reports reports)
 endif()
 firmdb_add_python_test(dashboard.misses misses)
 firmdb_add_python_test(dashboard.totals totals FIRMDB_BENCH=$<TARGET_FILE:firmdb-bench>)

@@ -37,15 +37,5 @@ TEST(ActivityTracker, CountsFromZeroAfterARestart) {
   EXPECT_EQ(count_commits(tracker.measure_activity({make_report(0, 1, 4)})), 4);
 }
 
-TEST(ActivityTracker, RanksOnlySitesWithNewOutcomes) {
-  ActivityTracker tracker;
-  tracker.measure_activity(
-      {make_report(0, 1, 0), make_report(1, 1, 0), make_report(2, 1, 5, "15")});
-  const Activity activity = tracker.measure_activity(
-      {make_report(0, 2, 9), make_report(1, 2, 1, "12"), make_report(2, 2, 5, "15")});
-  const std::map<SiteId, Severity> expected{{0, {8, false}}, {1, {12, false}}};
-  EXPECT_EQ(activity.site_severities, expected);
-}
-
 }  // namespace
 }  // namespace firmdb::dashboard

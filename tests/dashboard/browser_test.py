@@ -1,28 +1,15 @@
 """Tests the live page in headless Chromium."""
 
-import os
 import re
-import signal
 import subprocess
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
 
 from browser_test_case import UPDATED_TIME, BrowserTestCase
-from cluster_test_case import EXECUTABLE, run_program
+from cluster_test_case import EXECUTABLE
 
 TRANSACTION_ID_PATTERN = r"[0-9a-f]{8,}-[0-9a-f]+"
 
 
 class BrowserTest(BrowserTestCase):
-    @contextmanager
-    def pause_sites(self, site_pattern: str) -> Iterator[None]:
-        processes = self.get_output(run_program("pgrep", "-af", str(self.cluster_file)))
-        with ExitStack() as stack:
-            for process_id in re.findall(rf"(?m)^(\d+) .*--node {site_pattern}\.0", processes):
-                os.kill(int(process_id), signal.SIGSTOP)
-                stack.callback(os.kill, int(process_id), signal.SIGCONT)
-            yield
-
     def test_action_appears_and_names_stay_text(self) -> None:
         self.execute_sql("""
             CREATE RULE "<em>high</em>" AS ON UPDATE TO flow WHERE NEW.line = 5
@@ -61,6 +48,41 @@ class BrowserTest(BrowserTestCase):
             self.wait_for_markup("#timeline:not(:has(.track))", "site")
         self.wait_for_markup("#timeline", "aborted (constraint_violation)")
         self.wait_for_markup("#health", "healthy")
+
+    def test_selection_clears_the_previous_result(self) -> None:
+        result = self.run_sql("-c", "INSERT INTO feeder VALUES (0, 2, 1, ''), (0, 2, 1, '')")
+        self.select_transaction(re.findall(TRANSACTION_ID_PATTERN, result.stderr)[0])
+        self.wait_for_markup("#timeline", "duplicate_key")
+        self.wait_for_markup("#lookup-status", "Decided")
+        markup = self.browser.execute_script("""
+            document.getElementById("transaction-id").value = "8000000000001000-1";
+            document.getElementById("lookup").requestSubmit();
+            return ["timeline", "explanation", "lookup-status"]
+                .map((id) => document.getElementById(id).textContent).join("");""")
+        self.assertEqual(markup, "Waiting for the outcome.")
+
+    def test_decision_time_appears_with_its_timeline(self) -> None:
+        result = self.run_sql("-c", "INSERT INTO feeder VALUES (0, 3, 1, ''), (0, 3, 1, '')")
+        transaction_id = re.findall(TRANSACTION_ID_PATTERN, result.stderr)[0]
+        self.wait_for_markup("#sites", "Site 2")
+        self.select_transaction("not an id")
+        self.wait_for_markup("#timeline", "two hexadecimal numbers")
+        self.wait_for_markup("#lookup-status:empty", "lookup-status")
+        self.browser.execute_script("""
+            new MutationObserver(() => {
+                if (document.querySelector("#timeline .track")) {
+                    window.firstStatus ??= document.getElementById("lookup-status").textContent;
+                }
+            }).observe(document.getElementById("timeline"), { childList: true, subtree: true });""")
+        self.select_transaction(transaction_id)
+        self.wait_for_markup("#timeline", transaction_id)
+        self.assertIn("Decided", self.browser.execute_script("return window.firstStatus"))
+
+    def test_unanswered_request_marks_the_page_before_its_timeout(self) -> None:
+        self.wait_for_markup("#sites", "Site 2")
+        # This request never ends, not even by its timeout.
+        self.browser.execute_script("window.fetch = () => new Promise(() => {})")
+        self.wait_for_markup(".disconnected #health", "no connection")
 
     def test_updated_time_stops_when_no_node_answers(self) -> None:
         self.execute_sql("INSERT INTO flow VALUES (0, 7, 1, now())")

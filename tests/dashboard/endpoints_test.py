@@ -3,10 +3,7 @@
 import json
 import re
 import socket
-from contextlib import closing
-from http.client import HTTPConnection
 from pathlib import Path
-from typing import Any
 
 from cluster_test_case import EXECUTABLE, TIMEOUT_SECONDS, run_program
 from dashboard_test_case import DashboardTestCase
@@ -17,13 +14,6 @@ MANUAL = Path(__file__).parents[2] / "docs/monitoring.md"
 
 
 class EndpointsTest(DashboardTestCase):
-    def send_request(self, path: str, method: str = "GET", **options: Any) -> tuple[int, str]:
-        options.setdefault("headers", {"Authorization": f"Bearer {self.token}"})
-        with closing(HTTPConnection("127.0.0.1", self.port, TIMEOUT_SECONDS)) as connection:
-            connection.request(method, path, **options)
-            response = connection.getresponse()
-            return response.status, response.read().decode()
-
     def test_metrics_pass_promtool_and_match_the_manual(self) -> None:
         with firmdb.Client(self.cluster_file, site=2) as client:
             client.follow_changes(cursor="bay_1").close()

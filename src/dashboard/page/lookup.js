@@ -13,6 +13,7 @@ const tokenField = document.getElementById("access-token");
 let selectedId = "";
 // The latest response for selectedId: a timeline, an Error or null.
 let result = null;
+let latestState = null;
 
 function isFinal(timeline) {
   return timeline?.transactions?.every(({ status }) => FINAL_STATUSES.includes(status));
@@ -39,16 +40,23 @@ async function refreshTimeline() {
   } else {
     renderTimelineMessage(result?.message ?? "No recent triggered transaction.");
   }
+  renderLookupStatus(latestState);
 }
 
 function selectId(id) {
   selectedId = idField.value = id;
   result = null;
+  renderTimelineMessage("Waiting for the outcome.");
+  renderLookupStatus(latestState);
   refreshTimeline();
 }
 
 /** Shows the age of the timeline, and the recent misses that a sampled commit would hide. */
 export function renderLookupStatus(state) {
+  latestState = state;
+  if (!state) {
+    return;
+  }
   const transaction = result?.transactions?.at(-1);
   const lines = [];
   if (transaction?.stages && !container.classList.contains("paused")) {

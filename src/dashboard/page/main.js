@@ -9,6 +9,8 @@ import { renderSites } from "./sites.js";
 import { selectRecentIntervals, summarizeReadings } from "./statistics.js";
 
 const STATE_INTERVAL_MS = 500;
+// A request that takes longer marks the page as stale, and its response is still used.
+const STALE_TIMEOUT_MS = 1500;
 
 function renderSummary(state) {
   const nodes = state.sites.flatMap((site) => site.nodes);
@@ -37,15 +39,21 @@ function renderState(state) {
   renderLookupStatus(state);
 }
 
+function renderDisconnection() {
+  renderHealthBadge("unavailable", "no connection to the dashboard");
+  document.body.classList.add("disconnected");
+}
+
 async function refreshState() {
+  const staleTimer = setTimeout(renderDisconnection, STALE_TIMEOUT_MS);
   try {
     renderState(await fetchJson("api/state"));
     document.body.classList.remove("disconnected");
   } catch (error) {
     console.error(error);
-    renderHealthBadge("unavailable", "no connection to the dashboard");
-    document.body.classList.add("disconnected");
+    renderDisconnection();
   }
+  clearTimeout(staleTimer);
 }
 
 runPeriodically(refreshState, STATE_INTERVAL_MS);
