@@ -128,10 +128,14 @@ void RangeRead::read_range(const program::KeyRange& range, std::uint32_t row_lim
       return true;
     }
     count_row(row);
-    if (failure && can_truncate && !range.is_point()) [[unlikely]] {
+    if (failure && can_truncate) [[unlikely]] {
       failure.reset();
       is_truncated = true;
-      rows->push_back({Bytes(state::RowStore::Map::get_key(entry)), program::kTruncationVersion});
+      // A single row cannot be paged, so it is the last one of its reply.
+      rows->push_back(range.is_point()
+                          ? std::move(row)
+                          : program::StoredRow{Bytes(state::RowStore::Map::get_key(entry)),
+                                               program::kTruncationVersion});
       return false;
     }
     if (rows != nullptr) {

@@ -51,7 +51,8 @@ struct RangeRead {
   std::size_t byte_count = 0;
   /// The newest write that the last read_range() found, deletes included.
   Timestamp newest_write{};
-  /// The last read_range() ended its rows with the first key that it did not read.
+  /// The last read_range() filled the reply. A range then ends its rows with the first key that
+  /// it did not read.
   bool is_truncated = false;
   /// Set if the last read_range() paused. The next one must be for the same range, and resumes it.
   std::optional<Continuation> continuation;

@@ -73,10 +73,19 @@ class Modification {
     return is_known;
   }
 
+  /// 0 and -0 are the same key, and an upsert keeps the stored one. Null `cells` are unknown.
+  bool may_replace_zero_key(const Datum* cells) const {
+    return query_.conflict_action == ConflictAction::kReplace &&
+           std::ranges::any_of(table_.key_columns, [&](ColumnIndex column) {
+             return table_.columns[column].type == Type::kDouble &&
+                    (cells == nullptr || cells[column].real == 0);
+           });
+  }
+
   /// Returns the row that `cells` belong to, or nullptr if they are unknown or invalid.
   RowHandle* validate_new_row(Datum* cells) {
     if (execution_.recorder != nullptr) {
-      if (query_.is_restore) {
+      if (query_.is_restore || may_replace_zero_key(nullptr)) {
         execution_.recorder->reject_path();
         return nullptr;
       }
@@ -102,7 +111,7 @@ class Modification {
     RowList existing;
     const Write* const write = execution_.store->find_write(row);
     const bool is_blind = query_.conflict_action == ConflictAction::kReplace &&
-                          table_.rule_index == nullptr &&
+                          table_.rule_index == nullptr && !may_replace_zero_key(cells) &&
                           (write == nullptr || write->kind != WriteKind::kUpdate);
     if (!is_blind && !execution_.store->read_rows(table_, {row.site, {Key(row.key), {}}, 0, true},
                                                   kAllColumns, existing)) {

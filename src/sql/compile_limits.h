@@ -7,6 +7,8 @@ namespace firmdb::sql {
 
 inline constexpr std::size_t kMaxScriptBytes = std::size_t{32} << 20U;
 inline constexpr std::size_t kMaxStatementBytes = std::size_t{1} << 20U;
+/// Also within a procedure. A parse tree takes up to 600 bytes for each token.
+inline constexpr std::size_t kMaxStatementTokens = std::size_t{1} << 18U;
 /// Counted in tokens along a chain of nested operators and parentheses.
 inline constexpr std::size_t kMaxNestingDepth = 1000;
 inline constexpr std::size_t kMaxBlockDepth = 32;

@@ -239,6 +239,7 @@ AppliedScript apply_script(const Catalog& catalog, std::string_view script) {
   CatalogEditor editor(catalog);
   const std::vector<Token> tokens = scan_script(script);
   for (const Tokens statement : split_statements(tokens)) {
+    check_token_count(statement);
     editor.apply_statement(ParseTree(statement));
   }
   editor.store_roles();

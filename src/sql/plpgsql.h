@@ -15,7 +15,12 @@ class PlpgsqlCompiler {
  public:
   /// `scope` already has the parameters. `position` is that of the first byte of `body`.
   PlpgsqlCompiler(Scope& scope, std::string_view body, Position position)
-      : scope_(scope), cursor_(body, position) {}
+      : scope_(scope), cursor_(body, position) {
+    if (!scope.catalog.is_compiling_stored_definition) {
+      std::ranges::for_each(split_statements(cursor_.get_tokens()),
+                            [](Tokens statement) { check_token_count(statement); });
+    }
+  }
 
   /// Appends the compiled body to `scope.code`.
   void compile_body();

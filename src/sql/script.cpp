@@ -33,6 +33,7 @@ void describe_setting(const Node& node, Statement& statement) {
 }
 
 Statement classify_statement(Tokens tokens) {
+  check_token_count(tokens);
   const ParseTree tree(tokens);
   const Node node = tree.get_root();
   Statement statement{kOther, std::string(get_source_text(tokens)), tokens.front().position - 1};

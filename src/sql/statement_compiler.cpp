@@ -65,6 +65,7 @@ void compile_top_level_query(Scope& scope, const Node& statement, Program& compi
 
 std::shared_ptr<const Program> build_program(const program::Catalog& catalog,
                                              std::string_view text) {
+  check_token_count(text, 1);
   const ParseTree tree(std::string(text), 1);
   const Node statement = tree.get_root();
   check_statement_kind(statement, StatementKind::kQuery);

@@ -14,6 +14,8 @@ class TokenCursor {
   [[nodiscard]] const Token& peek_token(std::size_t offset = 0) const;
   [[nodiscard]] Position get_position() const { return peek_token().position; }
 
+  [[nodiscard]] Tokens get_tokens() const { return tokens_; }
+
   /// Consumes the next token if it is `keyword`.
   bool accept_keyword(std::string_view keyword);
   void expect_keyword(std::string_view keyword);

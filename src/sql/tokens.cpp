@@ -73,6 +73,17 @@ std::vector<Token> scan_script(std::string_view script) {
   return scan_tokens(text, script.size() - text.size() + 1);
 }
 
+void check_token_count(Tokens tokens) {
+  check_limit(tokens.size(), kMaxStatementTokens, "number of tokens in a statement",
+              tokens.empty() ? 0 : tokens.front().position);
+}
+
+void check_token_count(std::string_view text, Position position) {
+  if (text.size() > kMaxStatementTokens && text.size() <= kMaxStatementBytes) {
+    check_token_count(scan_tokens(text, position));
+  }
+}
+
 std::vector<Tokens> split_statements(Tokens tokens) {
   std::vector<Tokens> statements;
   std::size_t begin = 0;

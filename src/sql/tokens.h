@@ -35,6 +35,11 @@ std::vector<Token> scan_tokens(std::string_view text, Position position);
 /// Like scan_tokens() at position 1, but skips a byte order mark.
 std::vector<Token> scan_script(std::string_view script);
 
+/// Applies kMaxStatementTokens. It is not part of parsing, because stored definitions are exempt.
+void check_token_count(Tokens tokens);
+/// Leaves a `text` over kMaxStatementBytes to the parser's check.
+void check_token_count(std::string_view text, Position position);
+
 /// Returns the nonempty statements, without their semicolons.
 std::vector<Tokens> split_statements(Tokens tokens);
 

@@ -76,6 +76,19 @@ TEST_F(LargeReadTest, ValidationDoesNotDelayCriticalWork) {
   EXPECT_EQ(get_load(1, 0), kRowCount);
 }
 
+TEST_F(LargeReadTest, KeyIsReadAfterARangeThatFillsTheReply) {
+  add_meters(kRowCount, 21'000);
+  for (const std::int64_t count : {19'999, 20'000, 20'001}) {
+    const std::string query = fmt::format(
+        "SELECT (SELECT count(*) FROM meter WHERE site = 0 AND id < {}), "
+        "(SELECT id FROM meter WHERE site = 0 AND id = 20500), "
+        "(SELECT id FROM meter WHERE site = 0 AND id = 20600)",
+        count);
+    EXPECT_EQ(wait_for_answer(submit_sql(1, query, {2s, 0})).result.rows,
+              (std::vector<Row>{{count, std::int64_t{20'500}, std::int64_t{20'600}}}));
+  }
+}
+
 TEST_F(LargeReadTest, AllStepsReadOneSnapshot) {
   slow_site();
   const Submission query = submit_sql(1, "SELECT sum(kwh) FROM meter", {2s, 0});

@@ -117,6 +117,18 @@ TEST_F(QueryTest, FullRowUpsertReadsNothing) {
   EXPECT_EQ(database.run_query("SELECT n, s FROM t WHERE id = 1"), "4|z");
 }
 
+TEST_F(QueryTest, FullRowUpsertKeepsTheSignOfAZeroKey) {
+  database.apply_script(R"(
+    CREATE TABLE point (site int, x float8, n int, PRIMARY KEY (site, x)) WITH (site_column = site);
+    CREATE PROCEDURE put_point(new_x float8, new_n int) LANGUAGE plpgsql AS $$ BEGIN
+      INSERT INTO point VALUES (0, new_x, new_n) ON CONFLICT (site, x) DO UPDATE SET n = excluded.n;
+    END $$)");
+  database.run_query("CALL put_point('-0', 1)");
+  database.run_query("CALL put_point(0, 2)");
+  EXPECT_EQ(database.run_query("SELECT x::text, n FROM point"), "-0|2");
+  EXPECT_TRUE(database.run_transaction("CALL put_point(1, 3)").reads.empty());
+}
+
 TEST_F(QueryTest, RejectsInvalidRows) {
   const std::pair<const char*, Reason> cases[] = {
       {"INSERT INTO t VALUES (0, 1)", Reason::kDuplicateKey},

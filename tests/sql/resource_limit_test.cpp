@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "program/grouping.h"
+#include "sql/script.h"
 #include "tests/sql/test_database.h"
 
 namespace firmdb::sql {
@@ -50,6 +51,24 @@ TEST_F(ResourceLimitTest, CompiledFormOfAStatementIsBounded) {
               "ERROR: size in bytes of the compiled code exceeds the limit of 134217728")
         << statement;
   }
+}
+
+TEST_F(ResourceLimitTest, TokensAreCountedBeforeParsing) {
+  const std::string expected = "number of tokens in a statement exceeds the limit of 262144";
+  const std::string values = fmt::format("1 IN ({}1)", repeat_text("1,", 140'000));
+  EXPECT_EQ(database.run_query("SELECT " + values), "ERROR: " + expected);
+  EXPECT_EQ(compile_copies("PERFORM " + values + ";", 1), "ERROR: " + expected);
+  const auto statements = split_script("SELECT 1; SELECT " + values);
+  ASSERT_TRUE(std::holds_alternative<Error>(statements));
+  EXPECT_EQ(std::get<Error>(statements).message, expected);
+  const auto catalog = apply_definitions(
+      *database.catalog,
+      fmt::format("CREATE TABLE t (site int PRIMARY KEY CHECK ({})) WITH (site_column = site)",
+                  values));
+  ASSERT_TRUE(std::holds_alternative<Error>(catalog));
+  EXPECT_EQ(std::get<Error>(catalog).message, expected);
+  EXPECT_EQ(database.run_query(fmt::format("SELECT length('{}')", repeat_text("1,", 300'000))),
+            "600000");
 }
 
 TEST_F(ResourceLimitTest, JoinCopiesASharedExpressionOnce) {
