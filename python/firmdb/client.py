@@ -89,7 +89,11 @@ class Client:
         return self._get_native().get_outcome(transaction_id)
 
     def scan_table(self, table: str) -> Iterator[Row]:
-        """Yield the rows of all sites as of one timestamp, without a bound on their number."""
+        """Yield the rows of all sites as of one timestamp, without a bound on their number.
+
+        The scan fails if a site discards that snapshot: after 10 s without a page, or when its old
+        versions exceed their memory budget.
+        """
         scanner = _native.TableScanner(self._get_native(), table)
         while (rows := scanner.read_page()) is not None:
             yield from rows
