@@ -13,7 +13,8 @@ constexpr int kUsageExitCode = 2;
 constexpr std::size_t kMaxPrintedViolations = 3;
 /// Indexed by Variant.
 constexpr std::array kVariantNames{"standard",         "dense_faults",       "full_blocks",
-                                   "contended_guards", "protection_schemes", "partitions"};
+                                   "contended_guards", "protection_schemes", "partitions",
+                                   "one_fault",        "two_faults"};
 
 struct CommandOptions {
   std::string seeds;

@@ -150,6 +150,29 @@ void use_partitions(Random& random, Scenario& scenario) {
                      .max_duration = 400ms};
 }
 
+void use_short_deadlines(Random& random, int fault_count, Scenario& scenario) {
+  ClusterOptions& cluster = scenario.cluster;
+  while (cluster.site_count < 3) {
+    cluster = draw_cluster(random);
+  }
+  cluster.links.loss_ratio = 0;
+  TransactionWorkloadOptions& transactions = scenario.transactions;
+  transactions.keys_per_site = 10;
+  transactions.mean_interval = random.draw_duration(400us, 1500us);
+  transactions.min_timeout = 10ms;
+  transactions.max_timeout = cluster.placement == Placement::kSameSite ? 70ms : 140ms;
+  scenario.load_duration = std::min<Duration>(scenario.load_duration, 200ms);
+  scenario.burst_count = 0;
+  // A clock step of a majority suspends P2's time limits, and so does a stopped cluster.
+  scenario.faults = {
+      .mean_interval = 20ms, .start_delay = 70ms, .max_duration = 200ms, .max_count = fault_count};
+  for (int kind = 0; kind < static_cast<int>(FaultKind::kClusterClockStep); ++kind) {
+    scenario.faults.kinds.push_back(kind == static_cast<int>(FaultKind::kSiteClockStep)
+                                        ? FaultKind::kLinkCut
+                                        : static_cast<FaultKind>(kind));
+  }
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant variant) {
@@ -175,6 +198,8 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
     scenario.has_schemes = true;
   } else if (variant == Variant::kPartitions) {
     use_partitions(random, scenario);
+  } else if (variant == Variant::kOneFault || variant == Variant::kTwoFaults) {
+    use_short_deadlines(random, variant == Variant::kOneFault ? 1 : 2, scenario);
   }
   return scenario;
 }

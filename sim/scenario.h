@@ -41,6 +41,10 @@ enum class Variant : std::uint8_t {
   kProtectionSchemes,
   /// Cascades across sites, and only cut links and splits.
   kPartitions,
+  /// One fault among frequent transactions, many of which are proposed at their control points.
+  kOneFault,
+  /// The same with a second fault, about 20 ms after the first.
+  kTwoFaults,
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of

@@ -41,8 +41,10 @@ void FaultGenerator::schedule_next_fault() {
   Scheduler& scheduler = cluster_.get_scheduler();
   // A short interval makes the fault strike during the recovery from the previous one.
   const bool is_follow_up = fault_count_ > 0 && random_.draw_boolean(0.25);
-  const Duration delay = random_.draw_exponential(is_follow_up ? 15ms : options_.mean_interval);
-  if (cluster_.get_time() + delay + kTriggerTimeout >= end_time_) {
+  const Duration delay = random_.draw_exponential(is_follow_up ? 15ms : options_.mean_interval) +
+                         (fault_count_ == 0 ? options_.start_delay : Duration());
+  if (cluster_.get_time() + delay + kTriggerTimeout >= end_time_ ||
+      fault_count_ == options_.max_count) {
     return;
   }
   const int fault_index = ++fault_count_;

@@ -2,6 +2,7 @@
 // protocol messages.
 #pragma once
 
+#include <limits>
 #include <map>
 #include <set>
 
@@ -41,7 +42,10 @@ struct FaultGeneratorOptions {
   /// Drawn uniformly. Empty: no faults.
   std::vector<FaultKind> kinds;
   Duration mean_interval = 200ms;
+  /// From the start to the first interval.
+  Duration start_delay{};
   Duration max_duration = 300ms;
+  int max_count = std::numeric_limits<int>::max();
 };
 
 class FaultGenerator {

@@ -1,5 +1,7 @@
 #include "participant/witness.h"
 
+#include "protocol/client_messages.h"
+
 namespace firmdb::participant {
 namespace {
 
@@ -101,14 +103,37 @@ SlotMask Witness::observe_reply(SiteId sender, const state::BallotRequest& reply
   return useful_slots;
 }
 
+MonotonicTime Witness::find_deferral_end(SiteId home, const Recovery& recovery) const {
+  const Duration home_round_trip = port_.router.get_round_trip(home);
+  const Duration log_time = port_.log.get_latency();
+  const MonotonicTime limit = port_.node.to_monotonic(recovery.deadline + kAnswerGrace);
+  if (port_.node.now.monotonic + home_round_trip + (2 * log_time) > limit) {
+    // Only the partner's reply can still end the attempt in time.
+    return recovery.reply_due_at;
+  }
+  // The acceptance must reach home in time for its messages to the participants, and before the
+  // ballot that home would run with the partner instead.
+  Duration remaining_time = 5 * port_.router.get_round_trip(*recovery.partner) / 4;
+  for (const SiteId requester : recovery.requesters) {
+    remaining_time =
+        std::max(remaining_time, (home_round_trip + port_.router.get_round_trip(requester)) / 2);
+  }
+  return std::min(recovery.reply_due_at,
+                  limit - protocol::kAnswerMargin - (2 * port_.node.options.max_clock_error) -
+                      (home_round_trip / 2) - remaining_time - (3 * log_time));
+}
+
 // Accepting the revocation discards the partner's reply, and the participants then need another
 // round trip.
 SlotMask Witness::defer_revocation(const state::BallotRequest& revocation) {
   SlotMask deferred_slots = 0;
   const BlockSlots revoked_slots{revocation.block, revocation.slots};
   update_recoveries(revoked_slots, [&](const BlockSlots& slots, Recovery& recovery) {
-    if (recovery.partner && port_.node.now.monotonic < recovery.reply_due_at &&
-        port_.router.has_heard_recently(*recovery.partner)) {
+    if (!recovery.partner || !port_.router.has_heard_recently(*recovery.partner)) {
+      return false;
+    }
+    recovery.reply_due_at = find_deferral_end(slots.block.home, recovery);
+    if (port_.node.now.monotonic < recovery.reply_due_at) {
       recovery.deferred_revocation = revocation.input;
       deferred_slots |= slots.slots;
       timers_.add_timer(recovery.reply_due_at, slots.block);

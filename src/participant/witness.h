@@ -60,6 +60,8 @@ class Witness {
   void accept_proposal(SiteId sender, const site::BallotMessage& proposal);
   /// Returns the slots of a partner's reply that this site can use.
   state::SlotMask observe_reply(SiteId sender, const state::BallotRequest& reply);
+  /// Until when a revocation may wait for the reply of `recovery.partner`, which must be set.
+  [[nodiscard]] MonotonicTime find_deferral_end(SiteId home, const Recovery& recovery) const;
   /// Returns the slots of `revocation` that wait for the partner's reply to a ballot in flight.
   state::SlotMask defer_revocation(const state::BallotRequest& revocation);
   void append_step(const state::BallotRecord& record);

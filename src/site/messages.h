@@ -58,6 +58,8 @@ struct Heartbeat {
   /// The newest point of the receiver's history that the sender knows.
   state::HistoryPoint echo;
   HeartbeatKind kind = HeartbeatKind::kRegular;
+  /// To the sender's nearest contacts, without queueing.
+  std::vector<PartnerRoundTrip> round_trips;
 };
 
 enum class LockMode : std::uint8_t { kNone, kShared, kExclusive, kMaxValue = kExclusive };

@@ -211,6 +211,9 @@ bool SiteRouter::observe_envelope(NodeId sender, const Envelope& envelope) {
   if (heartbeat != nullptr) {
     peer.recovery_partner = heartbeat->recovery_partner;
     peer.partner_round_trip = heartbeat->partner_round_trip;
+    if (heartbeat->kind == HeartbeatKind::kRegular) {
+      peer.round_trips = heartbeat->round_trips;
+    }
   }
   return is_leading && (heartbeat == nullptr || observe_heartbeat(sender.site, *heartbeat));
 }
@@ -294,10 +297,12 @@ MonotonicTime SiteRouter::send_heartbeats(Heartbeat own) {
   if (own_term_ != state::Term{}) {
     own.silent_sites = list_silent_sites();
   }
+  own.round_trips = list_round_trips();
   for (const SiteId site : contacts_) {
     send_heartbeat(site, own);
   }
   select_witnesses();
+  update_relayed_round_trips(own);
   next_heartbeat_at_ = now + (own_term_ != state::Term{} ? kHeartbeatInterval : kProbeInterval / 4);
   return next_heartbeat_at_;
 }

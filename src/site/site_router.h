@@ -98,6 +98,13 @@ class SiteRouter {
   [[nodiscard]] Duration get_min_round_trip(SiteId site) const;
   /// Between two witnesses: at most the path through this site, and less if `first` reports that.
   [[nodiscard]] Duration get_witness_round_trip(SiteId first, SiteId second) const;
+  /// The round trip to `site` through the slowest relay that a message uses if their link is cut.
+  /// It is at least get_round_trip().
+  [[nodiscard]] Duration get_relayed_round_trip(SiteId site) const;
+  /// The same between the two sites of get_witnesses(); 0 if it is unknown.
+  [[nodiscard]] Duration get_relayed_witness_round_trip() const {
+    return relayed_witness_round_trip_;
+  }
   /// The longest round trip between two replicas of `site`; 0 if they share one location.
   [[nodiscard]] Duration get_replica_round_trip(SiteId site) const;
   /// From the failure of the leader of `site` until its successor serves; 0 with one replica.
@@ -148,7 +155,9 @@ class SiteRouter {
     Duration round_trip{};
     PathDelay path_delay;
     std::optional<Duration> replica_round_trip;
-    /// These two are from its latest heartbeat.
+    Duration relayed_round_trip{};
+    /// These three are from its latest heartbeat.
+    std::vector<PartnerRoundTrip> round_trips;
     std::optional<SiteId> recovery_partner;
     std::optional<PartnerRoundTrip> partner_round_trip;
     /// For is_deadline_near().
@@ -235,6 +244,8 @@ class SiteRouter {
   // site_router_relay.cpp
   [[nodiscard]] bool needs_relay(SiteId site, bool is_near_deadline) const;
   [[nodiscard]] state::SiteList list_silent_sites() const;
+  [[nodiscard]] std::vector<PartnerRoundTrip> list_round_trips() const;
+  void update_relayed_round_trips(const Heartbeat& own);
   [[nodiscard]] state::SiteList select_relays(SiteId destination) const;
   /// Overwrites `envelope_`.
   void relay_envelope(SiteId destination);
@@ -251,6 +262,7 @@ class SiteRouter {
   std::vector<SiteId> contacts_;
   std::vector<SiteEvent> events_;
   state::SiteList witnesses_;
+  Duration relayed_witness_round_trip_{};
   MonotonicTime next_heartbeat_at_;
   /// Since the last heartbeat.
   std::size_t broadcast_count_ = 0;

@@ -13,6 +13,45 @@ constexpr std::size_t kMaxRelayCount = 3;
 constexpr std::size_t kMaxSilentSiteCount = 32;
 constexpr std::size_t kMaxRelayedBytes = std::size_t{256} << 10U;
 constexpr SendOptions kRelayOptions{kCompletionPriority, std::chrono::milliseconds(100), true};
+constexpr std::size_t kMaxRoundTripCount = 16;
+constexpr Duration kMaxReportedRoundTrip = std::chrono::seconds(1);
+
+std::optional<Duration> find_round_trip(const std::vector<PartnerRoundTrip>& round_trips,
+                                        SiteId site) {
+  const auto found = std::ranges::find(round_trips, site, &PartnerRoundTrip::partner);
+  if (found == round_trips.end()) {
+    return std::nullopt;
+  }
+  return std::clamp(found->round_trip, Duration(), kMaxReportedRoundTrip);
+}
+
+/// One site's links.
+struct LinkReport {
+  const std::vector<PartnerRoundTrip>& round_trips;
+  const state::SiteList& silent_sites;
+};
+
+/// The round trip between two sites through the slowest of their kMaxRelayCount best relays, or
+/// through the best that works if that is slower. Returns 0 if they have no common contact.
+Duration compute_relayed_round_trip(const LinkReport& first, const LinkReport& second) {
+  absl::InlinedVector<std::pair<Duration, SiteId>, kMaxRoundTripCount> paths;
+  for (const auto& [relay, first_leg] : first.round_trips) {
+    if (const std::optional<Duration> second_leg = find_round_trip(second.round_trips, relay)) {
+      paths.emplace_back(std::clamp(first_leg, Duration(), kMaxReportedRoundTrip) + *second_leg,
+                         relay);
+    }
+  }
+  if (paths.empty()) {
+    return {};
+  }
+  std::ranges::sort(paths);
+  const auto working = std::ranges::find_if(paths, [&](const auto& path) {
+    return !absl::c_linear_search(first.silent_sites, path.second) &&
+           !absl::c_linear_search(second.silent_sites, path.second);
+  });
+  return std::max(paths[std::min(paths.size(), kMaxRelayCount) - 1].first,
+                  working != paths.end() ? working->first : Duration());
+}
 
 }  // namespace
 
@@ -33,6 +72,43 @@ state::SiteList SiteRouter::list_silent_sites() const {
   return sites;
 }
 
+std::vector<PartnerRoundTrip> SiteRouter::list_round_trips() const {
+  std::vector<PartnerRoundTrip> round_trips;
+  for (const SiteId site : contacts_) {
+    if (peers_[site].term != state::Term{}) {
+      round_trips.push_back({site, get_min_round_trip(site)});
+    }
+  }
+  std::ranges::sort(round_trips, {}, [](const PartnerRoundTrip& entry) {
+    return std::pair(entry.round_trip, entry.partner);
+  });
+  round_trips.resize(std::min(round_trips.size(), kMaxRoundTripCount));
+  return round_trips;
+}
+
+void SiteRouter::update_relayed_round_trips(const Heartbeat& own) {
+  // Among three sites the only relay is a decider, which can decide with either of the others.
+  if (peers_.size() <= 3) {
+    return;
+  }
+  const auto get_report = [&](SiteId site) {
+    return LinkReport{peers_[site].round_trips, peers_[site].silent_sites};
+  };
+  for (const SiteId site : contacts_) {
+    peers_[site].relayed_round_trip =
+        compute_relayed_round_trip({own.round_trips, own.silent_sites}, get_report(site));
+  }
+  relayed_witness_round_trip_ = witnesses_.empty()
+                                    ? Duration()
+                                    : compute_relayed_round_trip(get_report(witnesses_.front()),
+                                                                 get_report(witnesses_.back()));
+}
+
+Duration SiteRouter::get_relayed_round_trip(SiteId site) const {
+  return std::max(get_round_trip(site),
+                  site < peers_.size() ? peers_[site].relayed_round_trip : Duration());
+}
+
 state::SiteList SiteRouter::select_relays(SiteId destination) const {
   state::SiteList relays;
   for (const SiteId site : contacts_) {
@@ -42,14 +118,16 @@ state::SiteList SiteRouter::select_relays(SiteId destination) const {
       relays.push_back(site);
     }
   }
-  // A site lists its neighbors from the nearest, and has open sessions with them.
   const std::vector<SiteId>& neighbors = node_.topology[destination].neighbors;
   const std::size_t count = std::min(relays.size(), kMaxRelayCount);
   std::ranges::partial_sort(relays, relays.begin() + count, {}, [&](SiteId site) {
-    const auto rank = std::ranges::find(neighbors, site) - neighbors.begin();
-    // The next neighbor is assumed to add 1 ms.
-    return std::tuple(rank == std::ssize(neighbors), needs_relay(site, true),
-                      peers_[site].round_trip + std::chrono::milliseconds(rank), site);
+    std::optional<Duration> second_leg = find_round_trip(peers_[site].round_trips, destination);
+    if (!second_leg) {
+      second_leg = find_round_trip(peers_[destination].round_trips, site);
+    }
+    // Without a reported round trip, only the destination's neighbors have sessions with it.
+    return std::tuple(!second_leg, !second_leg && !absl::c_linear_search(neighbors, site),
+                      get_min_round_trip(site) + second_leg.value_or(Duration()), site);
   });
   relays.resize(count);
   return relays;

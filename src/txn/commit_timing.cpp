@@ -5,31 +5,46 @@
 namespace firmdb::txn {
 
 CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
-                             const state::SiteList& witnesses) {
+                             const state::SiteList& witnesses, Duration relayed_round_trip) {
   const Duration log_time = port.log.get_latency();
   const Duration clock_error = port.node.options.max_clock_error;
   const Duration release_lead = (round_trip / 2) + log_time + clock_error - kAnswerGrace;
+  // A participant that a cut link has kept from the outcome asks for it through a relay.
+  const Duration inquiry_lead = relayed_round_trip + log_time + clock_error - kAnswerGrace;
   if (witnesses.empty()) {
-    const Duration control_lead = log_time + std::max(clock_error, release_lead);
+    const Duration control_lead = log_time + std::max({clock_error, release_lead, inquiry_lead});
     return {round_trip, control_lead - log_time, control_lead, log_time};
   }
   const Duration nearer = port.router.get_round_trip(witnesses.front());
   const Duration farther = port.router.get_round_trip(witnesses.back());
   const Duration decide_time = farther + (2 * log_time);
   // The first witness waits half of `nearer` for a proposal, runs a ballot with the second, and
-  // tells a participant. The path through home bounds that last leg.
+  // tells a participant. The path through home bounds that last leg. Any ballot may need a relay.
+  const Duration ballot_round_trip =
+      std::max(port.router.get_witness_round_trip(witnesses.front(), witnesses.back()),
+               port.router.get_relayed_witness_round_trip());
   const Duration recovery_lead =
-      nearer + port.router.get_witness_round_trip(witnesses.front(), witnesses.back()) +
-      (3 * log_time) + release_lead;
+      std::max(nearer + ballot_round_trip + (3 * log_time) + release_lead, inquiry_lead);
   const Duration revocation_lead = farther + (2 * log_time) + release_lead;
+  // While home is cut from both witnesses, they tell the participants.
+  const Duration relayed_revocation_lead =
+      std::max(port.router.get_relayed_round_trip(witnesses.front()),
+               port.router.get_relayed_round_trip(witnesses.back())) +
+      (2 * log_time) + protocol::kAnswerMargin - kAnswerGrace;
   // The second witness accepts a proposal until the first one has logged its ballot. The nearer
   // acceptance must reach home before it has to revoke the proposal.
-  const Duration control_lead = std::max(
-      {decide_time + clock_error, recovery_lead - log_time, revocation_lead + nearer + log_time});
+  const Duration control_lead = std::max({decide_time + clock_error, recovery_lead - log_time,
+                                          revocation_lead + nearer + log_time,
+                                          relayed_revocation_lead + log_time + decide_time});
   const bool can_recover = port.router.has_heard_recently(witnesses.front()) &&
                            port.router.has_heard_recently(witnesses.back());
-  return {round_trip,  recovery_lead,   control_lead,
-          decide_time, revocation_lead, can_recover ? Duration() : farther + log_time};
+  return {round_trip,
+          recovery_lead,
+          control_lead,
+          decide_time,
+          revocation_lead,
+          relayed_revocation_lead,
+          can_recover ? Duration() : farther + log_time};
 }
 
 Duration estimate_child_lead(const site::LeaderPort& port,

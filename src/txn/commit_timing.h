@@ -7,10 +7,6 @@
 
 namespace firmdb::txn {
 
-/// Home may use a witness's acceptance this long past the deadline, as a recovery would also choose
-/// commit, and a revocation would end three log writes later.
-inline constexpr Duration kAcceptanceGrace = kAnswerGrace / 2;
-
 struct CommitTiming {
   /// The least time from the prepares to the last vote.
   Duration vote_time{};
@@ -22,14 +18,17 @@ struct CommitTiming {
   Duration decide_time{};
   /// With witnesses, home must revoke a proposal this long before the deadline.
   Duration revocation_lead{};
+  /// The same if its links to both witnesses are cut.
+  Duration relayed_revocation_lead{};
   /// The revocation by home's next leader, if a witness is silent. Otherwise the witnesses'
   /// recovery decides during the failover, and this is 0.
   Duration takeover_time{};
 };
 
-/// `round_trip` is the longest to any participant.
+/// `round_trip` is the longest to any participant, and `relayed_round_trip` the longest if its link
+/// is cut.
 CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
-                             const state::SiteList& witnesses);
+                             const state::SiteList& witnesses, Duration relayed_round_trip = {});
 
 /// The control lead with which every child in `triggers` has a recorded outcome within kAnswerGrace
 /// after its parent's deadline. `decide_time` is CommitTiming::decide_time.

@@ -1,6 +1,5 @@
 // Prepares a check's likely children while its reads are in flight (docs/commit-protocol.md). They
 // are children of an undecided parent, so none is proposed before its firing is logged.
-#include "txn/commit_timing.h"
 #include "txn/coordinator.h"
 
 namespace firmdb::txn {
@@ -17,10 +16,11 @@ bool is_same_firing(const state::Firing& firing, const state::Firing& predicted)
 /// Whether `child` has planned nothing that depends on a later data deadline than `data_deadline`.
 bool is_within_data_deadline(const Transaction& child, WallTime data_deadline) {
   const Run* run = child.attempt.run.get();
-  return child.info.deadline + kAcceptanceGrace <= data_deadline &&
-         (run == nullptr || std::ranges::all_of(run->child_infos, [&](const TransactionInfo& info) {
-            return info.deadline < data_deadline;
-          }));
+  return child.info.deadline < data_deadline &&
+         (run == nullptr ||
+          std::ranges::all_of(
+              run->child_infos,
+              [&](const TransactionInfo& info) { return info.deadline < data_deadline; }));
 }
 
 /// A failure or an attempt without writes is cheap to repeat after the parent's commit.

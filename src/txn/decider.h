@@ -105,9 +105,7 @@ class Decider {
   void propose_ready_slots(OpenBlock& block);
   [[nodiscard]] WallTime find_revocation_time(const OpenBlock& block, Slot slot) const;
   void send_proposals(const OpenBlock& block, SlotMask slots, SiteId witness);
-  [[nodiscard]] bool is_acceptance_in_time(const OpenBlock& block, Slot slot) const;
-  /// `accepted_at` is the time of the witness's acceptance.
-  void accept_commit(OpenBlock& block, SlotMask slots, WallTime accepted_at);
+  void accept_commit(OpenBlock& block, SlotMask slots);
 
   // decider_revocation.cpp: the ballots above 0.
   void revoke_slots(OpenBlock& block, SlotMask slots);

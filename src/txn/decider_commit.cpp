@@ -13,18 +13,20 @@ WallTime Decider::find_revocation_time(const OpenBlock& block, Slot slot) const 
   const OpenBlock::SlotState& attempt = block.slots[slot];
   const Duration reply_time = estimate_reply_time(block);
   const WallTime overdue_at = get_time() + (3 * reply_time / 2);
-  if (overdue_at <= attempt.deadline - attempt.recovery_lead) {
-    return attempt.deadline - attempt.recovery_lead;
-  }
   Duration round_trip{};
-  for (const SiteId participant : list_participants({block.header.id, slot})) {
-    round_trip = std::max(round_trip, port_.router.get_round_trip(participant));
+  if (overdue_at > attempt.deadline - attempt.recovery_lead) {
+    for (const SiteId participant : list_participants({block.header.id, slot})) {
+      round_trip = std::max(round_trip, port_.router.get_round_trip(participant));
+    }
   }
-  const Duration lead = estimate_timing(port_, round_trip, block.header.witnesses).revocation_lead;
+  const CommitTiming timing = estimate_timing(port_, round_trip, block.header.witnesses);
   // The promise is logged first, but not while a reply can still be on time.
   const WallTime promise_at =
-      std::max(attempt.deadline - lead - port_.log.get_latency(), get_time() + reply_time);
-  return std::min({overdue_at, promise_at, attempt.deadline - std::max(lead, Duration())});
+      std::max(attempt.deadline - std::max(timing.revocation_lead, timing.relayed_revocation_lead) -
+                   port_.log.get_latency(),
+               get_time() + reply_time);
+  return std::min({std::max(overdue_at, attempt.deadline - attempt.recovery_lead), promise_at,
+                   attempt.deadline - std::max(timing.revocation_lead, Duration())});
 }
 
 void Decider::propose_ready_slots(OpenBlock& block) {
@@ -52,7 +54,7 @@ void Decider::propose_ready_slots(OpenBlock& block) {
   block.set_stage(slots, SlotStage::kProposed);
   const state::SiteList& witnesses = block.header.witnesses;
   if (witnesses.empty()) {
-    accept_commit(block, slots, get_time());
+    accept_commit(block, slots);
     return;
   }
   WallTime revocation_time = WallTime::max();
@@ -104,14 +106,6 @@ void Decider::send_proposals(const OpenBlock& block, SlotMask slots, SiteId witn
   }
 }
 
-bool Decider::is_acceptance_in_time(const OpenBlock& block, Slot slot) const {
-  const WallTime deadline = block.slots[slot].deadline;
-  const auto is_live = [&](SiteId witness) { return port_.router.has_heard_recently(witness); };
-  return get_time() <= deadline || (get_time() <= deadline + kAcceptanceGrace &&
-                                    (block.able_to_commit_late & state::to_mask(slot)) != 0 &&
-                                    std::ranges::all_of(block.header.witnesses, is_live));
-}
-
 void Decider::handle_report(SiteId witness, const state::BallotRequest& report) {
   OpenBlock* block = find_block(report.block);
   if (block == nullptr || !block->is_sealed ||
@@ -120,42 +114,42 @@ void Decider::handle_report(SiteId witness, const state::BallotRequest& report) 
   }
   const state::DeciderState& other = report.input;
   SlotMask slots = report.slots & block->get_slots(SlotStage::kVoting, SlotStage::kRecovering);
-  SlotMask timely_slots = 0;
+  // Invariant (P2, P3): no leader of home accepts ballot 0 after the deadline, when a reading may
+  // have expired.
+  const SlotMask timely_slots = state::select_slots(
+      slots, [&](Slot slot) { return get_time() <= block->slots[slot].deadline; });
   // Invariant: once a witness has accepted commit in any ballot, only home can bring about abort.
-  if (other.accepted && other.accepted->commit && report.block.term == port_.term) {
-    timely_slots =
-        state::select_slots(slots, [&](Slot slot) { return is_acceptance_in_time(*block, slot); });
+  if (other.accepted && other.accepted->commit) {
     if (const SlotMask accepted = timely_slots & block->get_slots(SlotStage::kProposed);
         accepted != 0) {
       load_.add_delay_sample(get_time() -
                              block->slots[state::get_first_slot(accepted)].proposed_at -
                              port_.router.get_round_trip(witness));
-      accept_commit(*block, accepted, other.accepted->commit->decided_at);
+      accept_commit(*block, accepted);
       slots &= ~accepted;
     }
+    // It cancels a revocation that has not been sent.
+    if (const SlotMask unrevoked = timely_slots & block->get_slots(SlotStage::kUnrevoked);
+        unrevoked != 0 && !other.is_chosen) {
+      state::DeciderState proof = other;
+      proof.accepted->commit->decided_at = get_time();
+      learn_outcome(*block, unrevoked, proof, witness);
+      slots &= ~unrevoked;
+    }
   }
-  if (other.promised == state::kCommitBallot && report.block.term == port_.term) {
-    // It can only cancel a revocation.
-    slots &= timely_slots;
-  }
-  if (slots != 0) {
+  if (slots != 0 && (other.promised != state::kCommitBallot || other.is_chosen)) {
     handle_recovery_report(*block, slots, witness, other);
   }
 }
 
-void Decider::accept_commit(OpenBlock& block, SlotMask slots, WallTime accepted_at) {
+void Decider::accept_commit(OpenBlock& block, SlotMask slots) {
   // Invariant: home accepts ballot 0 only for a slot that it has proposed and not revoked.
   FIRMDB_ASSERT((slots & ~block.get_slots(SlotStage::kProposed)) == 0);
   block.set_stage(slots, SlotStage::kLearned);
   for (SlotMask group = 0; (slots &= ~group) != 0;) {
     group = block.select_by_timestamp(slots);
-    const WallTime deadline = block.get_earliest_deadline(group);
-    // After the deadline, home only records what a recovery would choose too.
-    const bool is_late = get_time() > deadline;
     state::CommitRecord record{
-        block.header.id,
-        group,
-        {block.slots[state::get_first_slot(group)].timestamp, is_late ? accepted_at : get_time()}};
+        block.header.id, group, {block.slots[state::get_first_slot(group)].timestamp, get_time()}};
     for (const Slot slot : state::SlotRange(group)) {
       record.voted_at = std::max(record.voted_at, block.slots[slot].voted_at);
       record.proposed_at = std::max(record.proposed_at, block.slots[slot].proposed_at);
@@ -163,9 +157,6 @@ void Decider::accept_commit(OpenBlock& block, SlotMask slots, WallTime accepted_
     const site::LogWriter::AtomicGroup atomic_group(port_.log);
     port_.log.append_record(record);
     port_.log.expedite_top_class(block.header.criticality);
-    if (is_late) {
-      port_.log.expedite_entry(deadline);
-    }
     for (const Slot slot : state::SlotRange(group & block.with_children)) {
       listener_.on_commit_appended(*block.slots[slot].owner);
     }

@@ -152,11 +152,11 @@ void Decider::handle_recovery_report(OpenBlock& block, SlotMask slots, SiteId wi
   }
   SlotMask learned_slots = 0;
   block.revocations.update_groups(slots, [&](SlotMask group, Revocation& revocation) {
-    // Invariant: once a witness has accepted commit in any ballot, only home can bring about abort.
+    // Once the second witness has accepted commit in a recovery, home's own ballot would select it.
     const bool is_learned = block.is_in_stage(group, SlotStage::kUnrevoked)
-                                ? other.accepted && other.accepted->commit
-                                : other.promised != state::kCommitBallot &&
-                                      advance_revocation(block, group, revocation, witness, other);
+                                ? other.accepted && other.accepted->commit &&
+                                      other.accepted->ballot != state::kCommitBallot
+                                : advance_revocation(block, group, revocation, witness, other);
     learned_slots |= is_learned ? group : 0;
   });
   learn_outcome(block, learned_slots, other, witness);

@@ -195,9 +195,6 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
        .remote_children = remote_children,
        .needs_validation = run != nullptr && !run->reads.empty(),
        .has_children = has_children,
-       .can_commit_late = header.deadline == transaction.info.deadline &&
-                          effects.readings.empty() &&
-                          header.deadline + kAcceptanceGrace <= transaction.lineage.data_deadline,
        .is_predicted = transaction.is_predicted},
       witnesses, writes_);
   skipper_.watch_round(transaction);
@@ -214,6 +211,7 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
   const TransactionInfo& info = transaction.info;
   Duration round_trip{};
   Duration min_round_trip{};
+  Duration relayed_round_trip{};
   ShardDelays shards(context_, context_.get_site());
   for (const program::WriteSet::Part& part : writes_.parts) {
     if (part.site == context_.get_site()) {
@@ -224,6 +222,8 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
     }
     round_trip = std::max(round_trip, context_.router.get_round_trip(part.site));
     min_round_trip = std::max(min_round_trip, context_.router.get_min_round_trip(part.site));
+    relayed_round_trip =
+        std::max(relayed_round_trip, context_.router.get_relayed_round_trip(part.site));
     shards.add_site(context_, part.site);
   }
   for (const program::Trigger& trigger : effects.triggers) {
@@ -238,7 +238,7 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
       effects.inline_deadline
           ? std::min(attempt.header.deadline, info.event_time + *effects.inline_deadline)
           : attempt.header.deadline;
-  const CommitTiming timing = estimate_timing(context_, round_trip, witnesses);
+  const CommitTiming timing = estimate_timing(context_, round_trip, witnesses, relayed_round_trip);
 
   const ControlLeads leads =
       estimate_control_leads(context_, effects.triggers, writes_, timing, shards);

@@ -48,7 +48,6 @@ Slot OpenBlock::add_slot(Transaction& owner, const AttemptPlan& plan,
   awaiting_parent |= slot_header.parent ? mask : 0;
   needing_validation |= plan.needs_validation ? mask : 0;
   with_children |= plan.has_children ? mask : 0;
-  able_to_commit_late |= plan.can_commit_late ? mask : 0;
   from_clients |= slot_header.transaction.is_from_client() ? mask : 0;
 
   append_bytes(home_slots,

@@ -32,8 +32,6 @@ struct AttemptPlan {
   /// It has read rows. An attempt whose guards are not all promised is validated anyway.
   bool needs_validation = false;
   bool has_children = false;
-  /// Nothing that it depends on expires shortly after its deadline.
-  bool can_commit_late = false;
   bool is_predicted = false;
 };
 
@@ -123,7 +121,6 @@ struct OpenBlock {
   SlotMask needing_validation = 0;
   SlotMask unpromised = 0;
   SlotMask with_children = 0;
-  SlotMask able_to_commit_late = 0;
   SlotMask from_clients = 0;
   /// This leader has appended their UnknownOutcomeRecord.
   SlotMask reported_as_unknown = 0;

@@ -44,14 +44,33 @@ TEST_F(RecoveryTest, RevocationOverridesARecoveryInOneRoundTrip) {
   EXPECT_EQ(get_counter("home_ballots"), 0);
 }
 
-TEST_F(RecoveryTest, SlightlyLateHomeDoesNotOverrideARecoveryOfLiveWitnesses) {
+TEST_F(RecoveryTest, SlightlyLateHomeAbortsInTimeIfTheRecoveryStalls) {
   const Submission call = submit_write(50ms);
   run_until_sent<site::BallotMessage>(0);
   faults.pause_nodes(cluster.list_nodes_at(0), call.deadline + 1ms - cluster.get_time());
   run_until_sent<site::BallotMessage>(1);
   faults.slow_disks(cluster.list_nodes_at(2), 100ms, 100ms);
-  EXPECT_THAT(wait_for_answer(call), is_committed());
-  EXPECT_EQ(get_counter("revocations"), 0);
+  EXPECT_THAT(wait_for_answer(call), is_aborted(Reason::kDeadlineMissed));
+  measure_release_time();
+  EXPECT_LE(cluster.get_time(), call.deadline + kAnswerGrace);
+}
+
+// The witnesses cannot recover, so only home could choose commit.
+TEST_F(RecoveryTest, NewHomeLeaderDoesNotCommitAfterAReadingHasExpired) {
+  publish_flow(0, 0, 1, kValidity - 70ms);
+  const WallTime expires_at = cluster.get_time() + 70ms;
+  const Submission call = submit_sql(0, R"(DO $$ BEGIN
+      IF (SELECT mw FROM flow WHERE site = 0 AND line = 0) > 0 THEN CALL shed_pair(0, 10); END IF;
+      END $$)",
+                                     {300ms, kMaxCriticality});
+  run_until_sent<site::YesVote>(3);
+  pause_site(2);
+  run_until_sent<site::BallotMessage>(0);
+  faults.kill_nodes({&get_leader(0)}, 1s);
+  faults.pause_nodes({&cluster.get_node({0, 1}), &cluster.get_node({0, 2})},
+                     expires_at + 5ms - cluster.get_time());
+  EXPECT_THAT(wait_for_answer(call), is_aborted(Reason::kStaleReading));
+  EXPECT_EQ(get_load(3, 0), kInitialLoad);
 }
 
 // Without a pause, home logs the commit. With one, it does so after the deadline, or learns that

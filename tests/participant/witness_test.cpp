@@ -117,6 +117,16 @@ TEST_F(WitnessTest, DefersARevocationUntilThePartnersReplyIsOverdue) {
   EXPECT_EQ(wait_for_output(8ms), Lines{"log: Accept b1{1} ballot 3 abort"});
 }
 
+TEST_F(WitnessTest, DoesNotDeferARevocationThatWouldThenEndTooLate) {
+  propose_commit(0b1);
+  apply_log();
+  advance_time(deadline - node.now.wall);
+  request_recovery(0b1);
+  apply_log();
+  EXPECT_EQ(send_step(kHome, kAccept, 0b1, {.accepted = Acceptance{3}}),
+            Lines{"log: Accept b1{0} ballot 3 abort"});
+}
+
 TEST_F(WitnessTest, OnlyAProposalInRecoverySkipsTheEntryInterval) {
   // The first entries of a term have no interval.
   for (int count = 0; count < 200; ++count) {

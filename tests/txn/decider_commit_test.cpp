@@ -97,6 +97,17 @@ TEST_F(DeciderTest, CommitsOnlyTheSlotsThatAWitnessHasAccepted) {
   EXPECT_EQ(receive_acceptance(2, 0b11), Lines{"log: Commit b1{0}@10"});
 }
 
+TEST_F(DeciderTest, NewLeaderCommitsOnlyTheSlotsWhoseDeadlinesHaveNotPassed) {
+  add_attempt({3});
+  add_attempt({3}, 20ms);
+  log_block();
+  receive_vote(3, 0b11, 10);
+  node.now.wall += kDeadline + 1ms;
+  replace_leader();
+  EXPECT_EQ(receive_acceptance(1, 0b11), (Lines{"log: Learn b1{1} ballot 0 commit@10 chosen",
+                                                "log: Accept b1{0} ballot 1 abort"}));
+}
+
 TEST_F(DeciderTest, WithoutWitnessesOneRecordCommits) {
   witnesses = {};
   add_attempt({3});

@@ -1,0 +1,133 @@
+// P2 under scripted faults, which meet transactions in every phase and with every deadline from
+// below the shortest that is admitted.
+#include "tests/engine/engine_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+constexpr Duration kFaultDuration = 1s;
+constexpr Duration kStepInterval = 1ms;
+/// From the first submission to FaultScript::inject_faults.
+constexpr Duration kFaultTime = 50ms;
+
+/// Six sites in a row. Site 5 has the witnesses 4 and 3, and each relay is far from it.
+void use_row_of_sites(ClusterOptions& options) {
+  options.site_count = 6;
+  options.neighbor_count = 5;
+  options.links = {.column_count = 6, .base_round_trip = 6ms, .step_round_trip = 2800us};
+  options.sync_delay = 1500us;
+}
+
+struct FaultScript {
+  const char* name;
+  SiteId written_site;
+  void (*inject_faults)(EngineTest&);
+  /// Home has a path to no witness, so its answers may be outcome_unknown.
+  bool is_home_lost = false;
+  EngineTest::OptionsEditor edit_options = use_row_of_sites;
+};
+
+constexpr SiteId kHome = 5;
+constexpr SiteId kFirstWitness = 4;
+constexpr SiteId kSecondWitness = 3;
+
+void PrintTo(const FaultScript& script, std::ostream* stream) { *stream << script.name; }
+
+template <Direction kDirection>
+void cut_home_from_witnesses(EngineTest& test) {
+  test.faults.cut_links(kHome, {kFirstWitness, kSecondWitness, 2}, kDirection, kFaultDuration);
+}
+
+template <Direction kDirection>
+void cut_participant_from_deciders(EngineTest& test) {
+  test.faults.cut_links(2, {kHome, kFirstWitness, kSecondWitness}, kDirection, kFaultDuration);
+}
+
+template <SiteId kLostWitness, SiteId kCutWitness, Direction kDirection>
+void lose_one_witness_and_cut_the_other(EngineTest& test) {
+  test.faults.isolate_sites({kLostWitness}, Direction::kBoth, kFaultDuration);
+  test.faults.cut_links(kHome, {kCutWitness}, kDirection, kFaultDuration);
+}
+
+void fail_first_witness_and_stall_second(EngineTest& test) {
+  test.faults.kill_nodes({&test.get_leader(kFirstWitness)}, kFaultDuration);
+  test.faults.slow_disks(test.cluster.list_replicas(kSecondWitness), 100ms, kFaultDuration);
+}
+
+template <SiteId kSite>
+void hand_over(EngineTest& test) {
+  test.faults.transfer_leadership(test.get_leader(kSite));
+}
+
+template <SiteId kSite>
+void kill_leader(EngineTest& test) {
+  test.faults.kill_nodes({&test.get_leader(kSite)}, kFaultDuration);
+}
+
+constexpr FaultScript kScripts[] = {
+    {"HomeCannotSendToWitnesses", 2, cut_home_from_witnesses<Direction::kOutgoing>},
+    {"ParticipantIsCutFromDeciders", 2, cut_participant_from_deciders<Direction::kBoth>},
+    {"ParticipantCannotSendToDeciders", 2, cut_participant_from_deciders<Direction::kOutgoing>},
+    {"FirstWitnessIsLostAndSecondIsCut", 2,
+     lose_one_witness_and_cut_the_other<kFirstWitness, kSecondWitness, Direction::kBoth>},
+    {"FirstWitnessIsLostAndSecondIsUnheard", 2,
+     lose_one_witness_and_cut_the_other<kFirstWitness, kSecondWitness, Direction::kIncoming>},
+    {"FirstWitnessFailsOverAndSecondStalls", kFirstWitness, fail_first_witness_and_stall_second},
+    {"HomeHandsOver", 2, hand_over<kHome>},
+    {"ParticipantHandsOver", 2, hand_over<2>},
+    {"HomeFailsOver", 2, kill_leader<kHome>},
+    {"ParticipantFailsOver", 2, kill_leader<2>},
+};
+
+class FaultSweepTest : public testing::WithParamInterface<FaultScript>, public EngineTest {
+ public:
+  FaultSweepTest() : EngineTest(GetParam().edit_options) {}
+
+  void record_late_locks(SiteId site) {
+    if (Node* leader = cluster.find_leader(site)) {
+      for (const shard::HeldLock& lock : leader->get_shard().list_locks()) {
+        if (cluster.get_time() > lock.deadline + kAnswerGrace) {
+          late_locks.insert(format_value(lock));
+        }
+      }
+    }
+  }
+
+  std::set<std::string> late_locks;
+};
+
+TEST_P(FaultSweepTest, AnswersAndReleasesWithinTheGrace) {
+  const FaultScript& script = GetParam();
+  run_for(100ms);
+  std::vector<Submission> calls;
+  for (Duration elapsed{}; elapsed < 250ms; elapsed += kStepInterval) {
+    if (elapsed == kFaultTime) {
+      script.inject_faults(*this);
+    }
+    for (Duration timeout = 16ms + (elapsed % 3ms); timeout < 90ms && elapsed < 110ms;
+         timeout += 3ms) {
+      calls.push_back(
+          submit_call(kHome, "shed", {script.written_site, 0, -1}, {timeout, kMaxCriticality}));
+    }
+    run_for(kStepInterval);
+    record_late_locks(script.written_site);
+  }
+  std::vector<std::string> unknown_answers;
+  std::set<Status> statuses;
+  for (const Submission& call : calls) {
+    const Status status = wait_for_answer(call).status;
+    statuses.insert(status);
+    if (status == Status::kOutcomeUnknown && !script.is_home_lost) {
+      unknown_answers.push_back(
+          fmt::format("{} with deadline {}", format_value(call.id), format_time(call.deadline)));
+    }
+  }
+  EXPECT_THAT(late_locks, testing::IsEmpty());
+  EXPECT_THAT(unknown_answers, testing::IsEmpty());
+  EXPECT_THAT(statuses, testing::IsSupersetOf({Status::kCommitted, Status::kRefused}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Scripts, FaultSweepTest, testing::ValuesIn(kScripts));
+
+}  // namespace
+}  // namespace firmdb::sim
