@@ -37,6 +37,8 @@ struct Program {
   bool can_write = false;
   /// Null if every run needs the interpreter: write_template.h.
   std::shared_ptr<const WriteTemplate> write_template;
+  /// The approximate memory of a statement's code; 0 for a procedure.
+  std::size_t compiled_bytes = 0;
 };
 
 enum class RuleEvent : std::uint8_t { kReading, kExpiry, kTimer, kInsert, kUpdate, kDelete };

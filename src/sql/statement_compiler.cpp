@@ -84,6 +84,7 @@ std::shared_ptr<const Program> build_program(const program::Catalog& catalog,
     compile_top_level_query(scope, statement, *compiled);
   }
   compiled->code = code;
+  compiled->compiled_bytes = scope.compiled_bytes + text.size();
   compiled->can_write = scope.can_write;
   compiled->is_read_only = !scope.can_write && !scope.can_trigger;
   for (const Program* callee : scope.inline_callees) {

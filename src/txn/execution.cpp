@@ -118,14 +118,10 @@ void Execution::end_reads(Attempt& attempt) {
 
 bool Execution::charge_reads(Transaction& transaction) {
   const Run& run = *transaction.attempt.run;
-  // Only an open block keeps its writes for long.
-  std::size_t write_bytes = 0;
-  if (transaction.is_in_statement()) {
-    for (const program::Write& write : run.effects.writes) {
-      write_bytes += encode_temporary(write, context_.scratch).size();
-    }
-  }
-  if (read_budget_.try_charge_reader(run.reader->block.sequence, run.reads, write_bytes,
+  // Only an open block keeps its effects and its result for long.
+  const std::size_t block_bytes =
+      transaction.is_in_statement() ? estimate_block_bytes(transaction, context_.scratch) : 0;
+  if (read_budget_.try_charge_reader(run.reader->block.sequence, run.reads, block_bytes,
                                      transaction.attempt.header.criticality,
                                      context_.node.options)) {
     return true;
@@ -335,7 +331,9 @@ void Execution::run_interpreter(Transaction& transaction) {
       }
     }
     run.started_at.reset();
-    conclude_attempt(transaction);
+    if (charge_reads(transaction)) {
+      conclude_attempt(transaction);
+    }
   } else {
     commit_effects(transaction);
   }

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "txn/transaction.h"
+
 namespace firmdb::txn {
 namespace {
 
@@ -18,13 +20,41 @@ std::size_t estimate_memory_bytes(const ReadSet& reads) {
 
 }  // namespace
 
+std::size_t estimate_block_bytes(const Transaction& block, ByteWriter& scratch) {
+  const auto measure_encoding = [&](const auto& value) {
+    return encode_temporary(value, scratch).size();
+  };
+  const auto measure_row = [&](const Row& row) {
+    return measure_encoding(row) + (row.size() * sizeof(Value));
+  };
+  const Run& run = *block.attempt.run;
+  const ClientRequest& client = *block.client;
+  std::size_t byte_count = measure_row(block.info.arguments) + measure_encoding(run.result) +
+                           (client.statement ? client.statement->compiled_bytes : 0) +
+                           (client.statement_reply ? client.statement_reply->size() : 0);
+  for (const program::Write& write : run.effects.writes) {
+    byte_count += measure_encoding(write);
+  }
+  for (const program::Trigger& trigger : run.effects.triggers) {
+    byte_count += sizeof(trigger) + measure_row(trigger.invocation.arguments) +
+                  (trigger.contingency ? measure_row(trigger.contingency->arguments) : 0);
+  }
+  for (const program::Invocation& deferred : run.effects.deferred) {
+    byte_count += sizeof(deferred) + measure_row(deferred.arguments);
+  }
+  for (const ReadingUse& reading : run.effects.readings) {
+    byte_count += sizeof(reading) + measure_row(reading.key);
+  }
+  return byte_count;
+}
+
 // Only other attempts count against an attempt, so one within ReadSet::kMaxBytes can always run
 // alone. Each criticality has a reserve, so less critical work alone causes no refusal.
 bool ReadBudget::try_charge_reader(std::uint64_t reader, const ReadSet& reads,
-                                   std::size_t write_bytes, Criticality criticality,
+                                   std::size_t other_bytes, Criticality criticality,
                                    const EngineOptions& options) {
   const std::size_t old_bytes = release_reader(reader);
-  const Charge charge{estimate_memory_bytes(reads) + write_bytes,
+  const Charge charge{estimate_memory_bytes(reads) + other_bytes,
                       std::min(criticality, kMaxCriticality)};
   if (charge.byte_count <= kMaxUncountedBytes) [[likely]] {
     return true;

@@ -10,12 +10,17 @@
 
 namespace firmdb::txn {
 
+struct Transaction;
+
+/// Returns the memory that an open block keeps between its statements, apart from its read set.
+std::size_t estimate_block_bytes(const Transaction& block, ByteWriter& scratch);
+
 class ReadBudget {
  public:
-  /// Records the present size of `reads` and of buffered writes, which belong to the reader with
+  /// Records the present size of `reads` and `other_bytes`, which belong to the reader with
   /// sequence `reader`. Returns false if they have grown and the attempt must be refused.
   [[nodiscard]] bool try_charge_reader(std::uint64_t reader, const ReadSet& reads,
-                                       std::size_t write_bytes, Criticality criticality,
+                                       std::size_t other_bytes, Criticality criticality,
                                        const EngineOptions& options);
   /// Returns the number of bytes that were charged to `reader`.
   std::size_t release_reader(std::uint64_t reader);

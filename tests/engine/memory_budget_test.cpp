@@ -101,6 +101,36 @@ TEST_F(MemoryBudgetTest, ShedsWritesOfOpenBlocks) {
   EXPECT_GT(block_count * kBodyBytes, 0.8 * kBudgetBytes);
 }
 
+TEST_F(MemoryBudgetTest, ShedsOpenBlocksForWhatElseTheyRetain) {
+  constexpr int kRetainedBytes = 400'000;
+  define("CREATE PROCEDURE ignore_text(body text) LANGUAGE plpgsql AS $$ BEGIN END $$");
+  for (const std::string& statement :
+       {fmt::format("SELECT repeat('x', {})", kRetainedBytes),
+        fmt::format("SELECT trigger_transaction(ignore_text(repeat('x', {})))", kRetainedBytes),
+        fmt::format("DO $$ BEGIN PERFORM trigger_transaction(ignore_text(repeat('x', {})), "
+                    "coupling => 'deferred'); END $$",
+                    kRetainedBytes),
+        fmt::format("SELECT count(*) FROM note WHERE site = 0 AND body = '{}'",
+                    std::string(kRetainedBytes, 'x'))}) {
+    SCOPED_TRACE(statement.substr(0, 60));
+    std::vector<Submission> blocks;
+    for (;;) {
+      ASSERT_LT(blocks.size() * kRetainedBytes, 1.1 * kBudgetBytes);
+      const Submission block = begin_transaction(0, {.timeout = 50s, .criticality = 0});
+      const Result<ResultSet> result = run_statement(block, statement);
+      if (const Error* error = std::get_if<Error>(&result)) {
+        EXPECT_EQ(error->reason, Reason::kOverload) << error->message;
+        break;
+      }
+      blocks.push_back(block);
+    }
+    EXPECT_GT(blocks.size() * kRetainedBytes, 0.3 * kBudgetBytes);
+    for (const Submission& block : blocks) {
+      EXPECT_THAT(commit_transaction(block), is_committed());
+    }
+  }
+}
+
 TEST_F(MemoryBudgetTest, ShedsReadsOfOpenBlocksByCriticality) {
   constexpr int kReadBytes = 40 * 50'000;
   const std::string query = "SELECT max(length(body)) FROM note WHERE site = 0";
