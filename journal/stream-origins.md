@@ -29,5 +29,5 @@ would skip records silently, so every batch carries the origin.
 
 ## Not covered
 
-A copy of all data directories has the same origins. Detecting a return to such a copy needs a cursor that
-names the last record's contents.
+A disk snapshot has the same origins, and looks like the original. A [copy of the files](bugs/client_stored_sequence_after_copies.md)
+gets new ones.

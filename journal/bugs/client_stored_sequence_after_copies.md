@@ -1,15 +1,15 @@
-# A number that a subscriber stored is valid again after a return to copies
+# A number that a subscriber stored was valid again after a return to copies
 
 - **Found by:** a review of the stream origins.
-- **How it showed:** Every site returns to copies of its files. Once the stream has grown past the subscriber's
-  stored number, that number is accepted, and the records before it are skipped without a gap.
-- **Cause:** The copies have the same origins, so the streams reuse the lost numbers.
-- **Fix:** Partial. A running subscription fails, its client refuses to acknowledge old records, and a cursor
-  returns with the data. A number that a program stores itself and presents later stays undetected.
-- **Rejected:** While the numbers are consecutive and one number is the whole position, no site can detect it: a
-  start from a copy is the same as an ordinary restart from the same files, after which that number is valid. A
-  random jump of the numbers at each restart of a whole site would detect it, but breaks every program that relies
-  on consecutive numbers at each power loss. An optional second value protects no existing program, and a program
-  that is changed can use a cursor.
-- **Tests:** `engine.LostHistoryTest.StreamEndsAndItsCursorSkipsNothing`; script
-  `client_stored_sequence_after_copies` shows what remains.
+- **How it showed:** Every site returned to copies of its files. Once the stream had grown past the stored number,
+  that number was accepted, and the records before it were skipped without a gap.
+- **Cause:** The copies have the same origins, so the streams reused the lost numbers.
+- **Fix:** A site [recognizes copied files](storage_isolated_site_serves_older_copy.md). Before it serves them, it
+  moves its streams and cursors to new random origins.
+- **Rejected:** The first analysis found no fix, because it took a start from a copy for the same as a restart. The
+  bytes are the same, but the files' birth times are not. A jump of the numbers at every restart of a site would break
+  each program that relies on consecutive numbers.
+- **Tests:** `engine.UnverifiedFilesTest.ReturnToCopiesInvalidatesStoredNumbersAndKeepsCursors`; script
+  `client_stored_sequence_after_copies`.
+- **Cost:** Stored numbers also fail after most replicas of a site were moved to other disks at once. A disk snapshot
+  is not recognized.

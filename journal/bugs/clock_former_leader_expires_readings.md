@@ -6,12 +6,12 @@
 - **Cause:** A replica compares the logged forward steps with those that it measured. A former leader took the baseline
   of that comparison after it stepped down, so its successor's record of the step looked like a missed step. Also, a
   successor could log earlier steps a second time.
-- **Fix:** A leader takes the baseline when it starts to serve. That alone failed at the script's second step. So a new
-  leader also logs at most the steps that it measured since the log last passed all of them.
-- **Tests:** `engine.MissedStepTest.ReadingSurvivesTheReturnOfALeaderThatCouldNotLogAStep`; script
-  `clock_former_leader_expires_readings`.
-- **Cost:** None known.
-- **Still open:** The script still fails in most runs. A stalled follower receives the leader's record, measures the step
-  later, and logs it again: at its election, or as the leader. The former leader counts that as a missed step.
-- **Failed attempt:** Subtracting recently logged steps at the election left the second case, and 8 of 25 runs failed.
-  Subtracting them on the leader too could hide a later missed step, and keep an expired reading. Neither was kept.
+- **Fix:** Each replica keeps its own sum of the forward steps, aligned with the log, and a leader logs that sum instead of
+  adding each step to the logged one. A new leader that adopts a step which it has not measured does not count it again if it
+  measures it within 2 s.
+- **Failed attempts:** Taking the baseline when a leader starts to serve failed at the script's second step. Logging at most
+  the steps since the log last passed all of them still failed in most runs: a stalled follower receives the record, measures
+  the step later and logs it again. Subtracting recently logged steps at the election left 8 of 25 runs failing.
+- **Tests:** `engine.MissedStepTest.ReadingSurvivesTheReturnOfALeaderThatCouldNotLogAStep`, `site.LateMeasurementTest`;
+  script `clock_former_leader_expires_readings`.
+- **Cost:** A further forward step within those 2 s is logged short by the adopted one.

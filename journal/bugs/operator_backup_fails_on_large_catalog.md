@@ -4,5 +4,5 @@
 - **How it showed:** "the scan's timestamp is no longer readable", without a fault.
 - **Cause:** The backup compiled all rules again after choosing its timestamp, which a site retains for 10 s.
 - **Fix:** It compiles only the tables, before it chooses the timestamp.
-- **Tests:** The script `operator_backup_fails_on_large_catalog`. It depends on compilation time, so `make test` has no copy.
+- **Tests:** `backup.SnapshotTest.SavesRulesWithoutCompilingThem`; script `operator_backup_fails_on_large_catalog`.
 - **Cost:** None.

@@ -11,6 +11,5 @@
 - **Rejected:** Comparing the arming after the copy, which fails a long backup at any call of `arm_rule`. Comparing it
   without the undecided transactions, because a scan waits for such a transaction and then has its rows.
 - **Tests:** `interfaces.backup` (arming at a cut-off site), `SnapshotDescriptionTest.ReportsAnUndecidedDisarming`; scripts
-  `operator_backup_splits_new_table`, `operator_backup_misses_arming`. Only the script shows the race with DDL, which needs
-  a delayed system call.
+  `operator_backup_splits_new_table`, `operator_backup_misses_arming`. `backup.SnapshotTest` has the race with DDL.
 - **Cost:** Three round trips and log entries at each site.

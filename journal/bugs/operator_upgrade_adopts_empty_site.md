@@ -5,4 +5,4 @@
 - **Cause:** Format 2 has no incarnations, so each site believed the first that it heard.
 - **Fix:** Before an upgraded site serves, it logs one fixed incarnation for every site of its cluster file.
 - **Tests:** `upgrade.old_directories`; script `operator_upgrade_adopts_empty_site`.
-- **Cost:** A site cannot be added in the same step as an upgrade from format 2.
+- **Cost:** A site that is added in the same step [needs an option](operator_upgrade_with_added_site.md).

@@ -36,7 +36,8 @@ replication::RecoveredLog Disk::take_recovered_log() {
                                 LogIndex{image_.first_index},
                                 {},
                                 image_.site_incarnation,
-                                image_.has_discarded_data};
+                                image_.has_discarded_data,
+                                image_.file_status};
   for (const DiskImage::Entry& entry : image_.entries) {
     log.entry_terms.push_back(entry.term);
   }

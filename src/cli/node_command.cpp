@@ -84,6 +84,16 @@ void add_node_command(CLI::App& app) {
                 "Serve again although the files say `rolled_back`: only for the site's current "
                 "files, with the site that reported it stopped")
       ->needs(node);
+  command
+      .add_flag("--accept-unverified-files", arguments->settings.accepts_unverified_files,
+                "Serve from copied or partly lost files although a neighbor does not answer, and "
+                "so cannot report missing commits")
+      ->needs(node);
+  command
+      .add_flag("--added-at-upgrade", arguments->settings.is_added_at_upgrade,
+                "For the first start of a new site that was in the cluster file when the other "
+                "sites were upgraded from data format 2")
+      ->needs(node);
   command.callback([arguments] { run_node_command(*arguments); });
 }
 

@@ -56,6 +56,9 @@ void Stream::handle_batch(const protocol::StreamBatch& batch) {
   if (!subscription_.cursor.empty()) {
     subscription_ = {subscription_.request_id, subscription_.kind, batch.first_sequence};
     send_subscription();
+    if (batch.missed_count > 0) {
+      invoke_if_set(sink_.on_gap, batch.first_sequence - batch.missed_count, batch.missed_count);
+    }
     return;
   }
   const MonotonicTime now = context_.get_time();

@@ -207,6 +207,9 @@ Election::Outcome Election::poll() {
     if (context_.check_deadline(get_deadline())) {
       start_pre_vote();
     }
+  } else if (context_.get_time() >= get_deadline()) {
+    // This disk may hang for good, and the shard may need a restarted peer to elect a leader.
+    record_participation();
   }
   return pre_vote_ && poll_ballot(*pre_vote_, true) ? Outcome::kWonPreVote : Outcome::kNone;
 }

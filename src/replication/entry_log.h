@@ -26,6 +26,11 @@ class EntryLog {
   /// `incarnation` must be committed, because a replica that stores another one is ignored. 0 has
   /// no effect.
   void set_site_incarnation(SiteIncarnation incarnation);
+  void set_file_status(FileStatus status) {
+    if (std::exchange(file_status_, status) != status) {
+      store_.write_file_status(status);
+    }
+  }
   void remove_discarded_data() {
     if (std::exchange(has_discarded_data_, false)) {
       store_.remove_discarded_data();
@@ -48,6 +53,7 @@ class EntryLog {
   [[nodiscard]] LogIndex find_match_bound(LogPosition other) const;
 
   [[nodiscard]] SiteIncarnation get_site_incarnation() const { return site_incarnation_; }
+  [[nodiscard]] FileStatus get_file_status() const { return file_status_; }
   [[nodiscard]] bool has_discarded_data() const { return has_discarded_data_; }
   [[nodiscard]] Term get_term() const { return term_; }
   [[nodiscard]] bool is_term_durable() const {
@@ -84,6 +90,7 @@ class EntryLog {
   StoreProgress progress_;
   SiteIncarnation site_incarnation_ = 0;
   bool has_discarded_data_ = false;
+  FileStatus file_status_ = FileStatus::kUnverified;
   Term term_{};
   /// The base position, then the first entry of each later term.
   std::deque<LogPosition> term_starts_;

@@ -41,6 +41,8 @@ struct ProbeReply {
   bool has_discarded_data = false;
   /// The sender's ReplacedProcesses, if `probe.needs_floor`.
   std::vector<std::uint64_t> replaced_epochs;
+  /// The sender would campaign, which offers its log for a copy, but cannot store its term.
+  bool offers_log = false;
 };
 
 /// A pre-vote asks about the term after the sender's and changes no durable state.
@@ -136,8 +138,9 @@ struct MessageHeader {
   std::uint64_t restart_epoch = 0;
   /// Set in a CopyRequest and in the Append, CheckpointChunk and Ack messages of that copy.
   CopyId copy_id = kNoCopy;
-  /// That of the sender's disk.
+  /// These two describe the sender's disk.
   SiteIncarnation site_incarnation = 0;
+  FileStatus file_status = FileStatus::kVerified;
 };
 
 struct Message {

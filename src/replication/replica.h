@@ -64,6 +64,10 @@ class Replica : public ReplicatedLog {
   /// True if, since the last call, a majority was recovering from restarts at once. That majority
   /// may have lost committed entries that this replica lacks too.
   bool take_majority_restart();
+  /// True if a majority has FileStatus::kUnverified, so that the log may lack committed entries.
+  [[nodiscard]] bool has_unverified_majority() const;
+  /// Lets this replica take the log of a peer with FileStatus::kRolledBack.
+  void accept_rolled_back_peers();
 
   /// The median of the replicas' wall clocks. It is not monotonic: it may move within the range of
   /// the correct clocks.
@@ -76,6 +80,8 @@ class Replica : public ReplicatedLog {
   [[nodiscard]] std::optional<ReplicaIndex> get_leader() const;
   /// Includes the entry that is being applied.
   [[nodiscard]] LogIndex get_applied_index() const;
+  /// The term of the entry that is being applied. Call it only from StateMachine::apply_entry().
+  [[nodiscard]] Term get_applied_term() const;
   /// True for a follower that has caught up and has applied its leader's first entry.
   [[nodiscard]] bool is_current_follower() const;
   [[nodiscard]] bool has_empty_log() const;

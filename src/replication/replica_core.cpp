@@ -66,6 +66,7 @@ void ReplicaCore::run_steps() {
   recovery_.check_progress();
   if (recovery_.is_caught_up()) {
     log.remove_discarded_data();
+    file_statuses_.on_caught_up();
   }
   site_clock_.send_probes(now_, !recovery_.has_floor());
   poll_copies();
@@ -89,6 +90,8 @@ void ReplicaCore::run_steps() {
     return;
   }
   log.set_site_incarnation(state_machine_.get_site_incarnation());
+  file_statuses_.observe_applied_state(state_machine_.get_file_status(),
+                                       is_serving_ || is_current_follower());
   applier_.measure_backlog(recovery_.is_caught_up());
   is_lagging_ = applier_.has_backlog() && (is_lagging_ || !is_serving_);
   checkpointer_.poll(leader != nullptr ? leader->is_serving_catch_up() : copy_sender_.has_copies());

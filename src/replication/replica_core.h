@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "replication/election.h"
+#include "replication/file_status_tracker.h"
 #include "replication/follower.h"
 #include "replication/home_link_monitor.h"
 #include "replication/leader.h"
@@ -28,6 +29,7 @@ class ReplicaCore {
   void propose_entry(ByteView entry);
   void transfer_leadership(std::optional<ReplicaIndex> target);
   bool take_majority_restart() { return recovery_.take_majority_restart(); }
+  void accept_rolled_back_peers() { file_statuses_.accept_rolled_back_peers(); }
   void begin_shutdown() { is_stopping_ = true; }
 
   [[nodiscard]] ConfirmationRounds& get_rounds() { return rounds_; }
@@ -37,6 +39,12 @@ class ReplicaCore {
   [[nodiscard]] Term get_term() const { return context_.log.get_term(); }
   [[nodiscard]] std::optional<ReplicaIndex> get_leader() const;
   [[nodiscard]] LogIndex get_applied_index() const { return applier_.get_applied_index(); }
+  [[nodiscard]] Term get_applied_term() const {
+    return context_.log.get_position(get_applied_index()).term;
+  }
+  [[nodiscard]] bool has_unverified_majority() const {
+    return file_statuses_.has_unverified_majority();
+  }
   [[nodiscard]] bool is_current_follower() const;
   [[nodiscard]] bool has_empty_log() const { return context_.log.get_last_index() == LogIndex{}; }
   [[nodiscard]] std::string_view get_leadership_loss_cause() const {
@@ -101,6 +109,7 @@ class ReplicaCore {
   SiteClock site_clock_;
   HomeLinkMonitor home_link_;
   Recovery recovery_;
+  FileStatusTracker file_statuses_{context_};
   Election election_;
   Applier applier_;
   Checkpointer checkpointer_;

@@ -27,6 +27,10 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
   if (!mask_foreign_disk(from, *message)) {
     return;
   }
+  file_statuses_.observe_peer(from, message->header.file_status);
+  if (file_statuses_.is_ignored(from) && !is_probe(message->body)) {
+    return;
+  }
   now_ = now;
   context_.health.advance_time(now.monotonic);
   const MessageBody& body = message->body;
@@ -65,6 +69,7 @@ bool ReplicaCore::mask_foreign_disk(ReplicaIndex from, Message& message) {
     return true;
   }
   message.header.term = get_term();
+  message.header.file_status = FileStatus::kUnverified;
   if (auto* reply = std::get_if<ProbeReply>(&message.body)) {
     reply->last_position = {};
     reply->is_caught_up = false;
@@ -134,6 +139,8 @@ void ReplicaCore::handle_message(ReplicaIndex from, const Probe& probe) {
                    .reaches_home = home_link_.reaches_home(),
                    .site_time_offset = site_clock_.get_site_time(now_) - now_.wall,
                    .has_discarded_data = is_foreign || context_.log.has_discarded_data()};
+  reply.offers_log =
+      reply.is_caught_up && !context_.log.is_term_durable() && election_.is_leader_silent();
   if (probe.needs_floor) {
     reply.replaced_epochs = replaced_processes_.get_epochs();
   }
@@ -163,6 +170,9 @@ void ReplicaCore::handle_message(ReplicaIndex from, const ProbeReply& reply) {
   recovery_.on_probe_reply(from, reply);
   if (!had_floor && recovery_.has_floor()) {
     election_.on_floor_learned();
+  }
+  if (reply.offers_log && reply.is_caught_up && !file_statuses_.is_ignored(from)) {
+    consider_copy(from, reply.last_position);
   }
 }
 
@@ -206,6 +216,8 @@ void ReplicaCore::handle_message(ReplicaIndex from, const Append& append) {
       election_.on_quorum_lost();
     }
   }
+  // This log now continues that leader's, and so shares its verdict.
+  file_statuses_.accept_rolled_back_peers();
   follower.on_append(append);
   applier_.observe_leader_commit_index(append.commit_index);
 }

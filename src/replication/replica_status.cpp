@@ -52,6 +52,12 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
     warnings.emplace_back("waiting for more replicas to report their logs after a restart");
   }
   for (const ReplicaIndex peer : context_.peers) {
+    if (file_statuses_.is_ignored(peer)) {
+      warnings.push_back(fmt::format(
+          "replica {} is ignored, because its files are rolled back: start it from its current "
+          "directory",
+          peer));
+    }
     if (const auto& heard_at = replaced_heard_at_[peer];
         heard_at && now_.monotonic - *heard_at < std::chrono::seconds(1)) {
       warnings.push_back(fmt::format(

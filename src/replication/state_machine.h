@@ -13,6 +13,16 @@ enum class LogIndex : std::uint64_t {};
 /// Tells a shard's data from that of a predecessor with the same name. 0 is unknown.
 using SiteIncarnation = std::uint32_t;
 
+/// What is known of a replica's files: docs/replication.md#file-status.
+enum class FileStatus : std::uint8_t {
+  /// They are new, copied or damaged, and nothing has shown yet that they lack no commit.
+  kUnverified,
+  kVerified,
+  /// They lack a commit that another site has seen.
+  kRolledBack,
+  kMaxValue = kRolledBack,
+};
+
 /// Called only from Replica::on_message and Replica::poll.
 class StateMachine {
  public:
@@ -27,6 +37,8 @@ class StateMachine {
 
   /// That of the applied state.
   [[nodiscard]] virtual SiteIncarnation get_site_incarnation() const { return 0; }
+  /// What the applied state proves of the log that it results from.
+  [[nodiscard]] virtual FileStatus get_file_status() const { return FileStatus::kVerified; }
 
   /// The entry that starts a term which this replica has just won; it may be empty. Earlier entries
   /// may be unapplied, so it must be valid in any state.

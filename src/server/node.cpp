@@ -110,6 +110,8 @@ class Node {
             .replication = make_replica_options(config, settings),
             .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy),
             .should_clear_rollback = settings.should_clear_rollback,
+            .accepts_unverified_files = settings.accepts_unverified_files,
+            .is_added_at_upgrade = settings.is_added_at_upgrade,
             .extend_status = [this](protocol::StatusReply& status) {
               append_runtime_metrics(endpoint_, *log_store_, status.metrics);
               describe_certificate_expiry(endpoint_, status);

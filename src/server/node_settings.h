@@ -18,6 +18,8 @@ struct NodeSettings {
   bool use_send_thread = true;
   /// See shard::ShardOptions.
   bool should_clear_rollback = false;
+  bool accepts_unverified_files = false;
+  bool is_added_at_upgrade = false;
 };
 
 }  // namespace firmdb::server

@@ -27,6 +27,13 @@ Error make_owner_error(const Caller& caller, const std::string& name) {
   return caller.make_denial(fmt::format("use cursor \"{}\", which belongs to another role", name));
 }
 
+/// A restored site cannot know which cursors the previous cluster had, or what they had left to
+/// read. So each one starts with a gap, which takes the sequence number before its position.
+bool has_restore_gap(const state::ShardState& state, const state::Cursor& cursor) {
+  return state.outcomes.max_restored_deadline != WallTime() && !cursor.acknowledged_at &&
+         cursor.next_sequence > 0;
+}
+
 }  // namespace
 
 Handling CursorService::handle_open(const Caller& caller, const protocol::Subscribe& request) {
@@ -39,9 +46,11 @@ Handling CursorService::handle_open(const Caller& caller, const protocol::Subscr
     send_confirmed_reply(context_.log, link_, caller.peer,
                          protocol::Acknowledgement{request.request_id, std::move(*error)});
   } else {
+    const bool has_gap = has_restore_gap(context_.state, cursors_.at(request.cursor));
     send_confirmed_reply(context_.log, link_, caller.peer,
                          protocol::StreamBatch{.request_id = request.request_id,
                                                .first_sequence = std::get<0>(position),
+                                               .missed_count = has_gap ? 1U : 0U,
                                                .origin = stream.get_origin()});
   }
   return Handling::kDone;
@@ -133,14 +142,16 @@ std::optional<Error> CursorService::acknowledge_sequence(const Caller& caller,
     return make_owner_error(caller, name);
   }
   const state::RecordRing& stream = get_stream(context_.state, cursor);
-  if (sequence < stream.get_origin() || sequence >= stream.get_end_sequence()) {
+  const bool is_restored = context_.state.outcomes.max_restored_deadline != WallTime();
+  if (sequence + (is_restored ? 1 : 0) < stream.get_origin() ||
+      sequence >= stream.get_end_sequence()) {
     return Error{
         Reason::kInvalidRequest,
         fmt::format("the stream of cursor \"{}\" has no record with sequence {}", name, sequence)};
   }
   // Invariant: a cursor never moves back, so a repeated or late acknowledgement is harmless.
-  if (sequence >= cursor.next_sequence) {
-    cursor.next_sequence = sequence + 1;
+  if (sequence >= cursor.next_sequence || has_restore_gap(context_.state, cursor)) {
+    cursor.next_sequence = std::max(cursor.next_sequence, sequence + 1);
     cursor.acknowledged_at = context_.node.now.wall;
     context_.log.append_record(state::CursorRecord{name, cursor});
   }

@@ -46,8 +46,13 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
                make_replica_options(options, node_.topology[node_.id.site].replica_locations),
                options.random_seed, network, log_store, *this),
       random_seed_(options.random_seed),
-      should_clear_rollback_(options.should_clear_rollback) {
+      should_clear_rollback_(options.should_clear_rollback),
+      accepts_unverified_files_(options.accepts_unverified_files),
+      is_added_at_upgrade_(options.is_added_at_upgrade) {
   attach_state();
+  if (should_clear_rollback_) {
+    replica_.accept_rolled_back_peers();
+  }
 }
 
 void ReplicatedShard::attach_state() {
@@ -125,7 +130,11 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
   if (!envelope || sender.site >= node_.get_site_count()) {
     return false;
   }
-  if (state_->history.rollback || !router_.accept_envelope(sender.site, *envelope)) {
+  if (state_->history.rollback) {
+    return true;
+  }
+  if (!router_.accept_envelope(sender.site, *envelope)) {
+    answer_rejected_envelope(sender.site, *envelope);
     return true;
   }
   complete_topology();
@@ -232,17 +241,14 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
 void ReplicatedShard::apply_entry(ByteView entry) {
   has_replica_progress_ = true;
   // The point of a message that the entry causes must include it.
-  state_->history.end.entry_count = static_cast<std::uint64_t>(replica_.get_applied_index());
+  state_->history.advance_end(static_cast<std::uint64_t>(replica_.get_applied_index()),
+                              replica_.get_applied_term());
   const state::RunId previous_run = state_->history.end.run;
-  const WallTime previous_horizon = state_->clock.horizon;
   const std::optional<std::size_t> byte_count =
       leader_ ? leader_->apply_next_entry() : loader_.apply_entry(*state_, entry);
   FIRMDB_ASSERT(byte_count.has_value());
   const bool is_new_run = state_->history.end.run != previous_run;
   needs_new_run_ = needs_new_run_ && !is_new_run;
-  // Only a serving leader advances the horizon.
-  is_run_unverified_ =
-      (is_run_unverified_ || is_new_run) && state_->clock.horizon == previous_horizon;
   if (takeover_) {
     takeover_->has_unapplied_entry = false;
   }
@@ -285,7 +291,6 @@ void ReplicatedShard::finish_restore() { loader_.finish_restore(*state_); }
 
 void ReplicatedShard::begin_restore() {
   loader_.reset();
-  is_run_unverified_ = false;
   state_ = std::make_unique<state::ShardState>(node_.id.site, node_.options);
   attach_state();
 }

@@ -47,6 +47,13 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
     MonotonicTime echo_deadline;
     MonotonicTime next_request_at;
     bool has_unapplied_entry = false;
+    /// A majority of the replicas has new or copied files, and the streams still have their
+    /// numbers.
+    bool has_unverified_files = false;
+
+    [[nodiscard]] bool is_waiting(MonotonicTime now) const {
+      return !awaited_sites.empty() && now < echo_deadline;
+    }
   };
 
   void apply_entry(ByteView entry) override;
@@ -85,6 +92,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   /// The records that must be applied before this replica serves, if there are any.
   std::vector<state::Record> take_takeover_records();
   void create_leader();
+  [[nodiscard]] replication::FileStatus get_file_status() const override;
+  void answer_rejected_envelope(SiteId sender, const site::Envelope& envelope);
   void handle_echo(SiteId site, const site::Heartbeat& heartbeat);
   /// Requires `leader_`.
   void check_echo(SiteId site);
@@ -133,9 +142,10 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   bool has_joined_run_ = false;
   /// A majority of the replicas has restarted during the applied run.
   bool needs_new_run_ = false;
-  /// The applied run has no entry of a leader that served.
-  bool is_run_unverified_ = false;
+  /// These three are as in ShardOptions.
   bool should_clear_rollback_;
+  bool accepts_unverified_files_;
+  bool is_added_at_upgrade_;
   /// `leader_` has appended a state::RollbackRecord.
   bool is_rollback_suspected_ = false;
   /// The latest term that the connected clients were told of.

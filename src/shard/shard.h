@@ -22,6 +22,10 @@ struct ShardOptions {
   std::uint64_t random_seed = 0;
   /// When this replica first leads, it clears a logged rollback, so that the site serves again.
   bool should_clear_rollback = false;
+  /// A site on new or copied files serves although a neighbor has not confirmed them.
+  bool accepts_unverified_files = false;
+  /// An empty site takes the incarnation that sites of data format 2 expect after their upgrade.
+  bool is_added_at_upgrade = false;
   /// If set, adds the runtime's metrics and warnings to each reply to GetStatus.
   std::function<void(protocol::StatusReply&)> extend_status;
   CatalogCompiler compiler;

@@ -1,4 +1,6 @@
 // Reports a replica's health, metrics and locks.
+#include <fmt/ranges.h>
+
 #include "shard/replicated_shard.h"
 
 namespace firmdb::shard {
@@ -39,6 +41,13 @@ protocol::StatusReply ReplicatedShard::get_status() const {
         "site {} has stopped serving: it was started from older copies of its files, which lack "
         "commits that site {} has seen",
         node_.id.site, rollback->reporter));
+  }
+  if (takeover_ && takeover_->echo_deadline == MonotonicTime::max()) {
+    status.warnings.push_back(fmt::format(
+        "most replicas of site {} have new or copied files, so it does not serve until these sites "
+        "confirm that no commit is missing: {}; see \"A site on older copies\" in "
+        "docs/operations.md",
+        node_.id.site, fmt::join(takeover_->awaited_sites, ", ")));
   }
   if (configured_site_count_ < node_.topology.size()) {
     status.warnings.push_back(fmt::format(

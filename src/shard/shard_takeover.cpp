@@ -3,11 +3,13 @@
 #include <random>
 
 #include "shard/replicated_shard.h"
+#include "shard/stream_access.h"
 
 namespace firmdb::shard {
 namespace {
 
-/// How long a site that starts a run waits for its neighbors. It must also run in isolation.
+/// How long a site that restarts from its own files waits for its neighbors. It must also run in
+/// isolation.
 constexpr Duration kEchoTimeout = std::chrono::milliseconds(500);
 constexpr Duration kEchoRequestInterval = std::chrono::milliseconds(20);
 
@@ -29,6 +31,7 @@ Bytes ReplicatedShard::make_first_entry() {
   node_.elected_at = node_.now.monotonic;
   update_continuity();
   check_majority_restart();
+  needs_new_run_ = needs_new_run_ || replica_.has_unverified_majority();
   std::optional<state::RunRecord> new_run;
   if ((!has_joined_run_ || needs_new_run_) && !replica_.has_empty_log()) {
     new_run = draw_run();
@@ -46,8 +49,13 @@ void ReplicatedShard::on_leadership_gained(state::Term /*term*/) {
   set_time(machine_time_);
   complete_topology();
   takeover_ = Takeover{.echo_deadline = node_.now.monotonic + kEchoTimeout};
-  if (is_run_unverified_) {
+  if (state_->history.is_run_unverified) {
     takeover_->awaited_sites = node_.topology[node_.id.site].neighbors;
+    takeover_->has_unverified_files =
+        get_site_incarnation() != 0 && replica_.has_unverified_majority();
+  }
+  if (takeover_->has_unverified_files && !accepts_unverified_files_) {
+    takeover_->echo_deadline = MonotonicTime::max();
   }
   advance_takeover();
 }
@@ -71,7 +79,7 @@ MonotonicTime ReplicatedShard::advance_takeover() {
     takeover_.reset();
     return MonotonicTime::max();
   }
-  if (takeover_->awaited_sites.empty() || now >= takeover_->echo_deadline) {
+  if (!takeover_->is_waiting(now)) {
     takeover_.reset();
     create_leader();
     return now;
@@ -99,13 +107,22 @@ std::vector<state::Record> ReplicatedShard::take_takeover_records() {
   for (SiteId site = 0; site < node_.get_site_count(); ++site) {
     if (is_upgraded) {
       records.emplace_back(state::IncarnationRecord{site, state::kUpgradedIncarnation});
-    } else if (is_run_unverified_ && router_.get_histories().has_unknown_echo(site)) {
+    } else if (state_->history.is_run_unverified &&
+               router_.get_histories().has_unknown_echo(site)) {
       return {state::RollbackRecord{site}};
     }
   }
+  if (is_added_at_upgrade_ && get_site_incarnation() == 0) {
+    records.emplace_back(state::IncarnationRecord{node_.id.site, state::kUpgradedIncarnation});
+  }
+  // No neighbor can rule out that the whole cluster has returned to older copies.
+  if (!takeover_->is_waiting(node_.now.monotonic) &&
+      std::exchange(takeover_->has_unverified_files, false)) {
+    records.emplace_back(state::StreamRenumberRecord{draw_origins(node_.id.site, node_.now.wall)});
+  }
   // The correction of that step may be unlogged, and the stored expiries then too late.
   if (node_.steps.check_missed_forward_step(state_->clock.forward_offset, get_step_tolerance())) {
-    node_.steps.forget_missed_forward_steps();
+    node_.steps.adopt_missed_forward_step(state_->clock.forward_offset, node_.now.monotonic);
     records.emplace_back(state::TimeGapRecord{});
   }
   return records;
@@ -116,11 +133,7 @@ void ReplicatedShard::create_leader() {
   set_time(machine_time_);
   node_.steps.adopt_log(node_.now, state_->clock.step_offset,
                         state_->clock.horizon + site::kHorizonLag, get_step_tolerance());
-  // Sets the baseline now: after a step-down, the log can lack a step that this leader measured.
-  node_.steps.forget_missed_forward_steps();
-  node_.steps.check_missed_forward_step(
-      state_->clock.forward_offset + node_.steps.get_unlogged_forward_offset(),
-      get_step_tolerance());
+  node_.steps.adopt_forward_offset(state_->clock.forward_offset);
   node_.metrics.increment(site::Counter::kLeaderships);
   router_.set_own_term(term);
   leader_ = std::make_unique<Leader>(
@@ -135,6 +148,24 @@ void ReplicatedShard::create_leader() {
     leader_->handle_buffered_message(std::move(entry));
   }
   announce_term();
+}
+
+replication::FileStatus ReplicatedShard::get_file_status() const {
+  using enum replication::FileStatus;
+  if (state_->history.rollback) {
+    return kRolledBack;
+  }
+  return state_->history.is_run_unverified ? kUnverified : kVerified;
+}
+
+// The sender has had more runs since the last contact than a message names. The echo lets it name
+// the point that this site knows, or shows it that it is rolled back.
+void ReplicatedShard::answer_rejected_envelope(SiteId sender, const site::Envelope& envelope) {
+  const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope.message);
+  if (leader_ && heartbeat != nullptr && heartbeat->kind == site::HeartbeatKind::kRegular &&
+      envelope.sender_incarnation == state_->incarnations.get_incarnation(sender)) {
+    router_.send_echo(sender, site::HeartbeatKind::kEchoReply);
+  }
 }
 
 void ReplicatedShard::handle_echo(SiteId site, const site::Heartbeat& heartbeat) {

@@ -1,5 +1,7 @@
 #include "shard/stream_access.h"
 
+#include <random>
+
 namespace firmdb::shard {
 
 using protocol::StreamKind;
@@ -68,6 +70,14 @@ Bytes get_access_key(StreamKind kind, ByteView record) {
                                       : decode_info(record).procedure;
 }
 
+state::StreamOriginRecord draw_origins(SiteId site, WallTime time) {
+  const auto microseconds = static_cast<std::uint64_t>(time.time_since_epoch().count());
+  std::seed_seq seed{std::uint64_t{site}, microseconds, microseconds >> 32U};
+  std::mt19937_64 generator(seed);
+  const auto draw_origin = [&] { return (std::uint64_t{1} << 62U) + (generator() >> 3U); };
+  return {draw_origin(), draw_origin()};
+}
+
 Result<std::uint64_t> resolve_start_sequence(const state::RecordRing& stream,
                                              const protocol::Subscribe& request) {
   const std::uint64_t sequence = request.start_sequence == 0
@@ -79,7 +89,8 @@ Result<std::uint64_t> resolve_start_sequence(const state::RecordRing& stream,
   return Error{
       Reason::kInvalidRequest,
       fmt::format("start_sequence {} is outside this stream's range, {} to {}: it belongs to "
-                  "another stream, site or cluster, such as the one before a restore",
+                  "another stream, site or cluster, such as the one before a restore or a "
+                  "start from copied files",
                   sequence, stream.get_origin(), stream.get_end_sequence())};
 }
 

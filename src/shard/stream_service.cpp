@@ -1,7 +1,5 @@
 #include "shard/stream_service.h"
 
-#include <random>
-
 namespace firmdb::shard {
 namespace {
 
@@ -13,16 +11,6 @@ constexpr Duration kProbeLifetime = std::chrono::milliseconds(250);
 constexpr std::size_t kMaxBatchBytes = std::size_t{60} << 10U;
 constexpr std::size_t kMaxHiddenCount = 1024;
 constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 20U;
-
-/// Returns origins in [2^62, 2^62 + 2^61), so that sequence numbers fit a signed 64-bit integer. A
-/// stream of n records accepts a number of another stream with a probability of n / 2^61.
-state::StreamOriginRecord draw_origins(SiteId site, WallTime time) {
-  const auto microseconds = static_cast<std::uint64_t>(time.time_since_epoch().count());
-  std::seed_seq seed{std::uint64_t{site}, microseconds, microseconds >> 32U};
-  std::mt19937_64 generator(seed);
-  const auto draw_origin = [&] { return (std::uint64_t{1} << 62U) + (generator() >> 3U); };
-  return {draw_origin(), draw_origin()};
-}
 
 }  // namespace
 

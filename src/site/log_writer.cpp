@@ -62,7 +62,8 @@ LogWriter::LogWriter(NodeContext& node, replication::ReplicatedLog& log,
       latency_(std::min(node.now.monotonic - node.elected_at, kMaxInitialLatency)) {
   retained_snapshots_[logged_clock.oldest_readable] = node.now.monotonic + kVersionRetention;
   sealed_clock_.step_offset = node.steps.get_offset();
-  sealed_clock_.forward_offset += node.steps.get_unlogged_forward_offset();
+  sealed_clock_.forward_offset =
+      std::max(sealed_clock_.forward_offset, node.steps.get_forward_offset());
   update_timestamp_offset();
 }
 
@@ -93,7 +94,8 @@ void LogWriter::handle_clock_step(Duration step) {
   timestamp_offset_ = {};
   update_timestamp_offset();
   sealed_clock_.step_offset = node_.steps.get_offset();
-  sealed_clock_.forward_offset += std::max(step, Duration());
+  sealed_clock_.forward_offset =
+      std::max(sealed_clock_.forward_offset, node_.steps.get_forward_offset());
   request_entry();
 }
 

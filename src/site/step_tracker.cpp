@@ -6,6 +6,8 @@ namespace {
 /// A follower can apply the leader's record of a step before it measures that step itself. It
 /// adopts a logged offset only after this delay, so that it counts the step once.
 constexpr Duration kAdoptionDelay = std::chrono::milliseconds(500);
+/// A replica that was stalled measures a step once its peers have answered new clock probes.
+constexpr Duration kMaxMeasurementDelay = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -29,7 +31,10 @@ Duration StepTracker::observe_time(Instant now, Duration logged_offset, Duration
     last_step_ = -step;
     raise_offset(offset_ - step, now.wall);
   } else {
-    add_forward_step(step, now.wall);
+    const Duration adopted_step =
+        now.monotonic < expected_step_deadline_ ? std::min(step, expected_step_) : Duration();
+    expected_step_ -= adopted_step;
+    add_forward_step(step - adopted_step, now.wall);
   }
   return step;
 }
@@ -43,12 +48,15 @@ void StepTracker::adopt_log(Instant now, Duration logged_offset, WallTime logged
   } else {
     adopt_offset(logged_offset, now.wall, tolerance);
   }
+  step_margin_ = {};
   if (const Duration lag = logged_time - to_steady_time(now.wall); lag > tolerance) {
     // The step that no replica saw is `lag` plus the unknown time since the last entry. Too large
     // an offset only expires readings and client ids early, so that time is estimated generously.
     const Duration margin = std::min(lag, kMaxTimeout);
     raise_offset(offset_ + lag + margin, now.wall);
     add_forward_step(margin, now.wall);
+    step_margin_ = margin;
+    expected_step_ = std::max(expected_step_ - lag, Duration());
   }
   // Invariant: steady time less the forward offset never falls, so no hold-off starts again.
   const Duration unlogged_time = last_forward_step_time_ - logged_time;
@@ -70,6 +78,23 @@ bool StepTracker::check_missed_forward_step(Duration logged_sum, Duration tolera
     unmeasured_forward_sum_ = unmeasured_sum;
   }
   return growth > tolerance;
+}
+
+void StepTracker::adopt_missed_forward_step(Duration logged_sum, MonotonicTime now) {
+  expected_step_ = logged_sum - get_forward_offset();
+  expected_step_deadline_ = now + kMaxMeasurementDelay;
+  unmeasured_forward_sum_ = logged_sum - forward_step_sum_;
+}
+
+// Invariant: no step is logged twice, although the replicas measure it at different times. Another
+// replica would take the second record for a step that it has missed.
+void StepTracker::adopt_forward_offset(Duration logged_sum) {
+  Duration unlogged_sum = unlogged_forward_offset_;
+  if (unmeasured_forward_sum_) {
+    unlogged_sum =
+        std::min(unlogged_sum, std::max(get_forward_offset() - logged_sum, step_margin_));
+  }
+  unmeasured_forward_sum_ = logged_sum + unlogged_sum - forward_step_sum_;
 }
 
 void StepTracker::adopt_offset(Duration logged_offset, WallTime site_time, Duration tolerance) {

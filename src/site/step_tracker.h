@@ -45,10 +45,13 @@ class StepTracker {
   }
 
   /// Returns true if the applied log, whose forward steps sum to `logged_sum`, has one that this
-  /// replica did not measure while it ran. It was then paused until after the step's correction.
+  /// replica has not measured while it ran. It may have been paused until after the correction.
   bool check_missed_forward_step(Duration logged_sum, Duration tolerance);
-  /// Makes check_missed_forward_step() ignore the steps up to its next call.
-  void forget_missed_forward_steps() { unmeasured_forward_sum_.reset(); }
+  /// Adopts the step that check_missed_forward_step() has reported. This replica may be about to
+  /// measure it, and then does not count it again.
+  void adopt_missed_forward_step(Duration logged_sum, MonotonicTime now);
+  /// For a new leader, after adopt_log(): makes get_forward_offset() continue `logged_sum`.
+  void adopt_forward_offset(Duration logged_sum);
 
   [[nodiscard]] Duration get_offset() const { return offset_; }
   [[nodiscard]] WallTime to_steady_time(WallTime site_time) const { return site_time + offset_; }
@@ -63,6 +66,10 @@ class StepTracker {
   /// The steady time since which this replica has run without a step in either direction.
   [[nodiscard]] WallTime get_stable_since() const {
     return std::max({first_observed_at_, last_step_time_, last_forward_step_time_});
+  }
+  /// What a leader logs as state::ClockRecord::forward_offset.
+  [[nodiscard]] Duration get_forward_offset() const {
+    return forward_step_sum_ + unmeasured_forward_sum_.value_or(Duration());
   }
   /// The forward steps of steady time that the log lacked at the last adopt_log().
   [[nodiscard]] Duration get_unlogged_forward_offset() const { return unlogged_forward_offset_; }
@@ -88,8 +95,13 @@ class StepTracker {
   Duration forward_step_sum_{};
   /// The part of `forward_step_sum_` that precedes an applied entry.
   Duration logged_forward_step_sum_{};
-  /// The logged forward steps from before this replica followed a leader.
+  /// The logged forward steps that precede this replica's first leader, or that it has adopted.
   std::optional<Duration> unmeasured_forward_sum_;
+  /// The part of an adopted step that this replica may still measure, and until when.
+  Duration expected_step_{};
+  MonotonicTime expected_step_deadline_;
+  /// What the last adopt_log() added to the offset beyond the step that it could prove.
+  Duration step_margin_{};
   WallTime last_forward_step_time_;
   Duration unlogged_forward_offset_{};
   bool has_followed_leader_ = false;

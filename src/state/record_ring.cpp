@@ -23,6 +23,18 @@ void RecordRing::set_origin(std::uint64_t origin) {
   }
 }
 
+void RecordRing::move_origin(std::uint64_t origin) {
+  for (std::shared_ptr<RecordBlock>& block : blocks_) {
+    // An open snapshot can share the block.
+    if (block.use_count() > 1) {
+      block = std::make_shared<RecordBlock>(*block);
+    }
+    block->first_sequence = origin + (block->first_sequence - origin_);
+  }
+  end_sequence_ = origin + (end_sequence_ - origin_);
+  origin_ = origin;
+}
+
 void RecordRing::append_record(ByteView record, char tag) {
   const std::size_t block_bytes = std::min(kMaxBlockBytes, capacity_bytes_ / kMinBlockCount);
   if (blocks_.empty() || blocks_.back()->data.size() + record.size() > block_bytes) {

@@ -29,6 +29,8 @@ class RecordRing {
 
   /// Numbers the records from `origin`, unless the ring has had an origin or a record.
   void set_origin(std::uint64_t origin);
+  /// Renumbers all records, so that the stream's first one has `origin`.
+  void move_origin(std::uint64_t origin);
   void append_record(ByteView record, char tag = 0);
   /// Removes and returns the oldest block if the ring is over its capacity.
   std::shared_ptr<const RecordBlock> evict_block();

@@ -285,6 +285,12 @@ struct StreamOriginRecord {
   std::uint64_t outcomes = 0;
 };
 
+/// Moves both streams and their cursors to new origins. The site may have returned to older files,
+/// and would otherwise reuse sequence numbers that subscribers have stored.
+struct StreamRenumberRecord {
+  StreamOriginRecord origins;
+};
+
 /// A named position in a stream.
 struct Cursor {
   /// Only this role may use it.
@@ -349,8 +355,9 @@ using Record =
                  FinishRecord, ForgetRecord, HandoffRecord, HandoffDoneRecord, HandoffResultRecord,
                  UnorderedRecord, OwnerRecord, CatalogChunk, StreamOriginRecord, EventPolicy,
                  RuleChangeBatch, CursorRecord, ArmingRecord, RefusalRecord, UnknownOutcomeRecord,
-                 TimeGapRecord, IncarnationRecord, RunRecord, PeerPointRecord, RollbackRecord,
-                 ScriptRecord, RoleVersionRecord, RestoreRecord, HandoffProgressRecord,
-                 HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord, ProcedureRecord>;
+                 TimeGapRecord, IncarnationRecord, RunRecord, Format3PeerPointRecord,
+                 RollbackRecord, ScriptRecord, RoleVersionRecord, RestoreRecord,
+                 HandoffProgressRecord, HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord,
+                 ProcedureRecord, PeerPointRecord, StreamRenumberRecord>;
 
 }  // namespace firmdb::state

@@ -33,6 +33,8 @@ class RecordApplier {
 
   void operator()(const ClockRecord& record) {
     ClockRecord& clock = state_.clock;
+    // Only a serving leader advances the horizon.
+    state_.history.is_run_unverified &= record.horizon <= clock.horizon;
     clock.horizon = std::max(clock.horizon, record.horizon);
     clock.ceiling = std::max(clock.ceiling, record.ceiling);
     clock.oldest_readable = std::max(clock.oldest_readable, record.oldest_readable);
@@ -315,9 +317,14 @@ class RecordApplier {
 
   void operator()(const StreamOriginRecord& record) { state_.set_stream_origins(record); }
 
+  void operator()(const StreamRenumberRecord& record) { state_.renumber_streams(record.origins); }
+
   void operator()(const IncarnationRecord& record) { state_.incarnations.apply_record(record); }
   void operator()(const RunRecord& record) { state_.history.apply_record(record); }
   void operator()(const PeerPointRecord& record) { state_.history.apply_record(record); }
+  void operator()(const Format3PeerPointRecord& record) {
+    (*this)(PeerPointRecord{record.site, record.point.convert_point()});
+  }
   void operator()(const RollbackRecord& record) { state_.history.rollback = record; }
 
   void operator()(const ArmingRecord& record) {
@@ -560,6 +567,22 @@ void ShardState::apply_records(ByteView encoded, StateObserver& observer) {
 void ShardState::set_stream_origins(const StreamOriginRecord& origins) {
   changes.set_origin(origins.changes);
   outcomes.records.set_origin(origins.outcomes);
+}
+
+void ShardState::renumber_streams(const StreamOriginRecord& origins) {
+  const auto move_sequence = [&](std::uint64_t& sequence, bool is_outcomes) {
+    const std::uint64_t old_origin = (is_outcomes ? outcomes.records : changes).get_origin();
+    sequence = (is_outcomes ? origins.outcomes : origins.changes) +
+               (std::max(sequence, old_origin) - old_origin);
+  };
+  for (auto& [name, cursor] : cursors) {
+    move_sequence(cursor.next_sequence, cursor.is_outcomes);
+  }
+  for (auto& [name, start] : outcomes.procedure_starts) {
+    move_sequence(start.first_sequence, true);
+  }
+  changes.move_origin(origins.changes);
+  outcomes.records.move_origin(origins.outcomes);
 }
 
 void ShardState::apply_catalog_chunk(CatalogChunk chunk) {

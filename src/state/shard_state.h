@@ -76,6 +76,7 @@ struct ShardState {
   void apply_records(ByteView encoded, StateObserver& observer);
   void apply_catalog_chunk(CatalogChunk chunk);
   void set_stream_origins(const StreamOriginRecord& origins);
+  void renumber_streams(const StreamOriginRecord& origins);
 
   const SiteId site;
   IncarnationTable incarnations;

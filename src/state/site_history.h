@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <utility>
 #include <vector>
 
 #include "state/attempt.h"
@@ -19,10 +20,13 @@ struct HistoryPoint {
   RunId run = 0;
   /// The log index of the last entry.
   std::uint64_t entry_count = 0;
+  /// Of the last entry; 0 if unknown. After a loss of files, a deposed leader's entries can take
+  /// the indexes of a later term's.
+  Term term{};
 
   /// False for an `other` of another run, which the two points alone cannot order.
   [[nodiscard]] bool includes(const HistoryPoint& other) const {
-    return run == other.run && entry_count >= other.entry_count;
+    return run == other.run && entry_count >= other.entry_count && term >= other.term;
   }
 };
 
@@ -37,6 +41,19 @@ struct RunRecord {
 struct PeerPointRecord {
   SiteId site = 0;
   HistoryPoint point;
+};
+
+/// A HistoryPoint as format 3 has it. This and the other such structs are only read.
+struct Format3Point {
+  RunId run = 0;
+  std::uint64_t entry_count = 0;
+
+  [[nodiscard]] HistoryPoint convert_point() const { return {run, entry_count}; }
+};
+
+struct Format3PeerPointRecord {
+  SiteId site = 0;
+  Format3Point point;
 };
 
 /// A peer knows a point that this site's log lacks.
@@ -59,7 +76,16 @@ struct SiteHistory {
   /// By site.
   std::vector<HistoryPoint> peer_points;
   std::optional<RollbackRecord> rollback;
+  /// The term of `end` before its last change.
+  Term previous_term{};
+  /// The run has no entry of a leader that served.
+  bool is_run_unverified = false;
 
+  /// Call it before an entry is applied.
+  void advance_end(std::uint64_t index, Term term) {
+    end.entry_count = index;
+    previous_term = std::exchange(end.term, term);
+  }
   /// Also true for a `point` whose run is evicted.
   [[nodiscard]] bool contains(const HistoryPoint& point) const;
   [[nodiscard]] HistoryPoint get_peer_point(SiteId site) const {
@@ -67,6 +93,16 @@ struct SiteHistory {
   }
   void apply_record(const RunRecord& record);
   void apply_record(const PeerPointRecord& record);
+};
+
+struct Format3History {
+  Format3Point end;
+  std::vector<Format3Point> run_ends;
+  std::uint64_t evicted_entry_count = 0;
+  std::vector<Format3Point> peer_points;
+  std::optional<RollbackRecord> rollback;
+
+  [[nodiscard]] SiteHistory convert_history() const;
 };
 
 }  // namespace firmdb::state

@@ -24,6 +24,7 @@ struct ItemLoader {
     state.rows.expire_readings(item.newest_expired_version);
   }
   void operator()(IncarnationTable& item) const { state.incarnations = std::move(item); }
+  void operator()(const Format3History& item) const { state.history = item.convert_history(); }
   void operator()(SiteHistory& item) const { state.history = std::move(item); }
   void operator()(CatalogChunk& item) const { state.apply_catalog_chunk(std::move(item)); }
   void operator()(const StreamOriginRecord& item) const { state.set_stream_origins(item); }

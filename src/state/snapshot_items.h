@@ -59,8 +59,8 @@ using AnyItem = std::variant<
     Format3EpisodesItem, MapItem<SiteId, HandoffChannel>, TombstoneItem, BlockItem, OwnerRecord,
     StreamOriginRecord, UnorderedRecord, EventPolicy, MapItem<EventLogKind, EventTotals>,
     EventBlockItem, BatchItem, MapItem<std::string, Cursor>, StoredArming,
-    MapItem<TransactionId, ExpectedFiring>, TimeGapItem, IncarnationTable, SiteHistory,
+    MapItem<TransactionId, ExpectedFiring>, TimeGapItem, IncarnationTable, Format3History,
     ScriptRecord, RoleVersionRecord, RestoreRecord, StatusBlock, MapItem<program::Key, RowEpisodes>,
-    MapItem<TransactionId, HandedFamily>, MapItem<std::string, ProcedureStart>>;
+    MapItem<TransactionId, HandedFamily>, MapItem<std::string, ProcedureStart>, SiteHistory>;
 
 }  // namespace firmdb::state::snapshot_items

@@ -45,22 +45,29 @@ void create_directory_durably(const path& directory) {
 
 }  // namespace
 
+void replace_file(const path& target,
+                  const std::function<std::string(const path&)>& format_contents) {
+  const path temporary_path = target.string() + ".tmp";
+  std::filesystem::remove(temporary_path);
+  const File file = File::open_direct(temporary_path);
+  const std::string contents = format_contents(temporary_path);
+  AlignedBuffer block;
+  append_bytes(block, contents);
+  pad_to_block(block);
+  file.write_at(0, block);
+  std::filesystem::resize_file(temporary_path, contents.size());
+  file.sync_contents();
+  std::filesystem::rename(temporary_path, target);
+  File::open_directory(target.parent_path()).sync_contents();
+}
+
 void write_identity(const FileLogStoreOptions& options, replication::SiteIncarnation incarnation) {
   std::string identity = format_identity(options);
   if (incarnation != 0) {
     identity += fmt::format("\n{}{}", kIncarnationPrefix, incarnation);
   }
-  const path identity_path = path(options.directory) / kIdentityFileName;
-  const path temporary_path = identity_path.string() + ".tmp";
-  const File file = File::open_direct(temporary_path);
-  AlignedBuffer block;
-  append_bytes(block, identity + "\n");
-  pad_to_block(block);
-  file.write_at(0, block);
-  std::filesystem::resize_file(temporary_path, identity.size() + 1);
-  file.sync_contents();
-  std::filesystem::rename(temporary_path, identity_path);
-  File::open_directory(options.directory).sync_contents();
+  replace_file(path(options.directory) / kIdentityFileName,
+               [&](const path&) { return identity + "\n"; });
 }
 
 File open_data_directory(const FileLogStoreOptions& options) {

@@ -21,6 +21,9 @@ void discard_files(const FileLogStoreOptions& options,
 /// Throws std::runtime_error if `directory`, its IDENTITY or one of `paths` is deleted or moved.
 void check_files_exist(const FileLogStoreOptions& options, const File& directory,
                        std::vector<std::filesystem::path> paths);
+/// Durably replaces the file `target`. `format_contents` gets the path of the new file.
+void replace_file(const std::filesystem::path& target,
+                  const std::function<std::string(const std::filesystem::path&)>& format_contents);
 /// Returns 0 if none is stored.
 replication::SiteIncarnation read_site_incarnation(const FileLogStoreOptions& options);
 /// Durably stores `incarnation` and the current format version, which earlier builds refuse.

@@ -8,6 +8,7 @@
 #include "storage/checkpoint_store.h"
 #include "storage/data_directory.h"
 #include "storage/log_writer.h"
+#include "storage/status_file.h"
 
 namespace firmdb::storage {
 namespace {
@@ -130,6 +131,10 @@ class DirectoryStore final : public FileLogStore {
     }
     directory_.sync_contents();
     log_scan.log.has_discarded_data = std::filesystem::exists(get_discarded_directory(options));
+    log_scan.log.file_status = renew_status_file(
+        options.directory,
+        log_scan.log.entry_terms.empty() && checkpoint_scan.latest.header.info.chunk_count == 0,
+        log_scan.log.has_discarded_data);
     recovered_log_ = std::move(log_scan.log);
     checkpoints_.emplace(options.directory, std::move(checkpoint_scan.latest), background_);
     segments_.create_initial_spares(options.initial_spare_bytes);
@@ -157,6 +162,10 @@ class DirectoryStore final : public FileLogStore {
 
   void write_site_incarnation(replication::SiteIncarnation incarnation) override {
     background_.post_task([this, incarnation] { write_identity(options_, incarnation); });
+  }
+
+  void write_file_status(replication::FileStatus status) override {
+    background_.post_task([this, status] { write_status_file(options_.directory, status); });
   }
 
   void remove_discarded_data() override {

@@ -186,6 +186,11 @@ TEST_F(RemainingSiteTest, WitnessIgnoresTheSuccessorOfAHomeThatItNeverHeard) {
 }
 
 TEST_F(RemainingSiteTest, RemainingReplicaKeepsItsSiteOutOfTheNewCluster) {
+  // Otherwise the site would not even serve.
+  for (Node* node : cluster.list_replicas(7)) {
+    node->get_options().accepts_unverified_files = true;
+  }
+  restart_site(7, 1);
   erase_nodes([](NodeId node) { return node != NodeId{7, 1}; });
   expect_site_7_ignored();
 }

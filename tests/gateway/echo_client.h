@@ -8,7 +8,7 @@
 
 namespace firmdb::gateway {
 
-class EchoClient final : public Client {
+class EchoClient : public Client {
  public:
   [[nodiscard]] Duration get_last_timeout() const { return last_timeout_; }
 

@@ -85,6 +85,19 @@ class OldDirectoryTest(unittest.TestCase):
             self.assertEqual(self.query_rows("SELECT site FROM t"), [(1,)])
         self.assertNotIn("rolled_back", self.run_command("status").stdout)
 
+    def test_admits_a_site_that_is_added_at_the_upgrade(self) -> None:
+        self.unpack_archive("format2-logs", site_count=4)
+        self.run_command("credentials", "init").check_returncode()
+        for site in range(4):
+            for replica in range(3):
+                command = [EXECUTABLE, "node", f"--node={site}.{replica}", "-C", self.cluster_file]
+                if site == 3:
+                    command.append("--added-at-upgrade")
+                node = self.enterContext(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+                self.addCleanup(node.kill)
+        self.query_rows("INSERT INTO account VALUES (0, 9, 1), (3, 9, 1) ON CONFLICT DO NOTHING")
+        self.assertEqual(self.query_rows("SELECT count(*) FROM account"), [(11,)])
+
     def test_ignores_a_site_that_is_empty_at_the_upgrade(self) -> None:
         self.unpack_archive("format2-logs")
         names = [f"node-2.{replica}" for replica in range(3)]

@@ -1,0 +1,70 @@
+// How a backup chooses its timestamp and its catalog, against two scripted sites.
+#include "backup/snapshot.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "tests/gateway/echo_client.h"
+
+namespace firmdb::backup {
+namespace {
+
+using Kind = CatalogDefinition::Kind;
+
+/// The clock of site 1 is ahead of site 0's, which orders the DDL.
+class ScriptedClient final : public gateway::EchoClient {
+ public:
+  void add_definition(Kind kind, const std::string& name, const std::string& sql) {
+    ++catalog_.version;
+    catalog_.definitions.push_back({kind, catalog_.next_id++, name, sql});
+  }
+  void add_table(const std::string& name) {
+    add_definition(
+        Kind::kTable, name,
+        fmt::format("CREATE TABLE {} (site int PRIMARY KEY) WITH (site_column = site)", name));
+  }
+
+  void fetch_catalog(Callback<Result<CatalogSnapshot>> callback) override { callback(catalog_); }
+  void describe_snapshot(SnapshotRequest request,
+                         Callback<Result<SnapshotState>> callback) override {
+    Timestamp& clock = clocks_.at(request.site);
+    const SnapshotState state{std::max(clock, request.timestamp), catalog_.version, 2};
+    if (request.timestamp > clock && before_clock_advance) {
+      std::exchange(before_clock_advance, nullptr)();
+    }
+    clock = state.timestamp;
+    callback(state);
+  }
+  [[nodiscard]] SiteId get_site_count() const override { return 2; }
+
+  /// Runs at the last moment at which a transaction can commit below the backup's timestamp. The
+  /// reply to that request does not show its effects yet.
+  std::function<void()> before_clock_advance;
+
+ private:
+  CatalogSnapshot catalog_{.next_id = program::kFirstDefinitionId};
+  std::array<Timestamp, 2> clocks_{Timestamp{100}, Timestamp{200}};
+};
+
+TEST(SnapshotTest, HasATableThatIsCreatedAndWrittenBelowItsTimestamp) {
+  ScriptedClient client;
+  client.add_table("account");
+  client.before_clock_advance = [&] { client.add_table("reserve"); };
+  const Snapshot snapshot(client, {0, 1});
+  EXPECT_EQ(snapshot.get_header().timestamp, Timestamp{200});
+  EXPECT_EQ(snapshot.get_header().catalog.definitions.size(), 2);
+  EXPECT_NE(snapshot.get_tables().find_table("reserve"), nullptr);
+}
+
+// Rules can take longer to compile than a site retains a snapshot.
+TEST(SnapshotTest, SavesRulesWithoutCompilingThem) {
+  ScriptedClient client;
+  client.add_table("account");
+  client.add_definition(Kind::kRule, "invalid", "CREATE RULE that no compiler accepts");
+  const Snapshot snapshot(client, {0, 1});
+  EXPECT_EQ(snapshot.get_header().catalog.definitions.size(), 2);
+  EXPECT_NE(snapshot.get_tables().find_table("account"), nullptr);
+}
+
+}  // namespace
+}  // namespace firmdb::backup

@@ -1,0 +1,80 @@
+// A store tells its own directory from a copy.
+#include "tests/storage/store_fixture.h"
+
+namespace firmdb::storage {
+namespace {
+
+using replication::FileStatus;
+
+class StatusFileTest : public StoreFixture {
+ protected:
+  StatusFileTest() {
+    reopen_store();
+    EXPECT_EQ(recovered_.file_status, FileStatus::kUnverified);
+    write_entries(1, 1, 3);
+    store_status(FileStatus::kVerified, "verified ");
+  }
+
+  void store_status(FileStatus status, std::string_view name) {
+    store_->write_file_status(status);
+    wait_until(
+        [&](const auto&) { return test_support::read_file(status_path_).starts_with(name); });
+    store_.reset();
+  }
+
+  /// Birth times have the resolution of the kernel's timer.
+  static void wait_for_next_tick() { std::this_thread::sleep_for(std::chrono::milliseconds(20)); }
+
+  void copy_directory() {
+    wait_for_next_tick();
+    const std::filesystem::path copy = root_.get_path() / "copy";
+    std::filesystem::copy(options_.directory, copy);
+    options_.directory = copy;
+  }
+
+  FileStatus get_status_at_start() {
+    reopen_store();
+    return recovered_.file_status;
+  }
+
+  std::filesystem::path status_path_ = std::filesystem::path(options_.directory) / "STATUS";
+};
+
+TEST_F(StatusFileTest, RestartedAndRenamedDirectoryStaysVerified) {
+  EXPECT_EQ(get_status_at_start(), FileStatus::kVerified);
+  store_.reset();
+  std::filesystem::rename(options_.directory, root_.get_path() / "renamed");
+  options_.directory = root_.get_path() / "renamed";
+  EXPECT_EQ(get_status_at_start(), FileStatus::kVerified);
+}
+
+TEST_F(StatusFileTest, CopyIsUnverifiedAtEveryStart) {
+  if (test_support::read_file(status_path_).ends_with("unknown\n")) {
+    GTEST_SKIP() << "the file system has no birth times";
+  }
+  copy_directory();
+  EXPECT_EQ(get_status_at_start(), FileStatus::kUnverified);
+  EXPECT_EQ(get_status_at_start(), FileStatus::kUnverified);
+}
+
+TEST_F(StatusFileTest, OlderContentsInTheSameFileAreUnverified) {
+  const Bytes old_contents = test_support::read_file(status_path_);
+  if (old_contents.ends_with("unknown\n")) {
+    GTEST_SKIP() << "the file system has no birth times";
+  }
+  wait_for_next_tick();
+  reopen_store();
+  store_.reset();
+  test_support::write_file(status_path_, old_contents);
+  EXPECT_EQ(get_status_at_start(), FileStatus::kUnverified);
+}
+
+TEST_F(StatusFileTest, CopyOfRolledBackFilesStaysRolledBack) {
+  reopen_store();
+  store_status(FileStatus::kRolledBack, "rolled_back ");
+  copy_directory();
+  EXPECT_EQ(get_status_at_start(), FileStatus::kRolledBack);
+}
+
+}  // namespace
+}  // namespace firmdb::storage
