@@ -59,7 +59,9 @@ def check_rule_outcomes(history: History) -> Iterator[Violation]:
             yield Violation("P4.wrong_outcome", str(outcome))
     if any(stream.missed_count for stream in history.streams if stream.kind == "outcomes"):
         return
-    firing_counts = Counter(outcome.token for outcome in outcomes)
+    # A later firing of the episode replaces one that a restart has interrupted.
+    firing_counts = Counter(outcome.token for outcome in outcomes if not outcome.is_interrupted)
+    firing_counts |= Counter({outcome.token for outcome in outcomes})
     once_tokens = {f"{episode}:parent" for episode in history.acknowledged_episodes}
     expired_tokens = _list_expired_tokens(history)
     for token in once_tokens:

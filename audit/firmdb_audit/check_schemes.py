@@ -32,6 +32,8 @@ class _State(NamedTuple):
     previous: Sample | None = None
     is_in_episode: bool = False
     pickup_started_at: float | None = None
+    # A restart has interrupted the episode's latest firing, so a later sample may fire again.
+    is_interrupted: bool = False
 
 
 # The next state, and the `old_sample` argument of each expected firing.
@@ -41,7 +43,10 @@ _Model: TypeAlias = Callable[[History, _State, Sample], _Transitions]
 
 def _step_once(_: History, state: _State, sample: Sample) -> _Transitions:
     is_high = sample.level == _HIGH_LEVEL
-    yield _State(sample, is_high), [None] * (is_high and not state.is_in_episode)
+    if is_high and state.is_interrupted:
+        yield _State(sample, is_in_episode=True, is_interrupted=True), []
+    is_due = is_high and (state.is_interrupted or not state.is_in_episode)
+    yield _State(sample, is_high), [None] * is_due
 
 
 def _step_hysteresis(history: History, state: _State, sample: Sample) -> _Transitions:
@@ -109,9 +114,16 @@ def _group_firings(history: History) -> defaultdict[tuple[int, str, int], list[i
     return firings
 
 
+def _list_interrupted_firings(history: History) -> set[tuple[int, str, int]]:
+    """Return the keys of `_group_firings` whose action has failed because of a restart."""
+    outcomes = history.list_outcomes()
+    return {outcome.firing[:3] for outcome in outcomes if outcome.firing and outcome.is_interrupted}
+
+
 def check_firings(history: History) -> Iterator[Violation]:
     """Report the first sample of each sensor whose firings its model cannot produce."""
     firings = _group_firings(history)
+    interrupted_firings = _list_interrupted_firings(history)
     for site in history.list_complete_sites("outcomes"):
         samples = [sample for sample in history.samples if sample.site == site]
         for scheme, step_model in _MODELS.items():
@@ -122,6 +134,8 @@ def check_firings(history: History) -> Iterator[Violation]:
                 if not sample.is_accepted:
                     allowed += [(state, []) for state in states]
                 states = {state for state, expected in allowed if expected == observed}
+                if (site, scheme, sample.number) in interrupted_firings:
+                    states = {state._replace(is_interrupted=True) for state in states}
                 if not states:
                     description = f"{sample} fired with {observed}; the model allows {allowed[:4]}"
                     yield Violation(f"rule.wrong_{scheme}_firing", description)

@@ -120,6 +120,11 @@ class StreamedOutcome:
     reason: str = ""
     message: str = ""
 
+    @property
+    def is_interrupted(self) -> bool:
+        """A restart of its site has made it fail, so its `once` rule may fire again."""
+        return self.message.endswith("has expired with a restart of a site")
+
 
 @dataclass
 class StreamedChange:

@@ -26,10 +26,8 @@
   - With a hold-off, such a rule did not act again while one child kept failing. Its episode now also ends after the hold-off's duration. An error of a rule on a durable table is no child to retry.
   - A retried child shed 750 MW against a committed debit of 50. If a recheck's updates differ from the committed ones, the child now keeps its committed arguments.
   - A guard over several rows saw the root's own debit, and prevented every retry. The debit is now added back (`rules_recheck_guard_sees_own_debit`).
-    Such a guard still sees a value that the root has set without reading it.
   - A sibling that wrote nothing counted as a new child each time, and so cancelled the retry.
-- **Not fixed:** A substitute for a child that has written, with the same procedure, is taken for that child (`rules_retry_suppresses_substitute`). It cannot be told from
-  the same child with a new amount, and acting twice is worse.
+- **Later fixes:** [retried-arguments.md](retried-arguments.md) replaced the selection of arguments and the pairing.
 - **Tests:** `engine.*RetryTest`, `state.Episode*`; scripts `rules_primary_write_dropped_after_contingency`, `rules_retry_fails_on_own_write`,
   `rules_dropped_write_fires_child`, `rules_remote_root_repeats_child`, `rules_retry_ignores_hold_off`, `rules_shadow_rule_shifts_positions`,
   `rules_recheck_ignores_guard`, `rules_retry_acts_on_dropped_write`, `rules_retry_pairs_wrong_child`, `rules_probe_cancels_retry`,

@@ -7,8 +7,5 @@
 - **Fix:** An event has the time of the sensor's last data. An episode ends if that expired over 60 s ago, not counting clock steps and
   the site's downtime. It also ends if it started on the other side of that time than the rule's event implies.
 - **Not chosen:** Ending an episode at each expiry would shed load twice after a few lost samples.
-- **Failed attempt:** A `once` rule also stays silent after a restart of its site has aborted its firing. Ending such an episode if nothing
-  had written made it act, but broke the promise of one firing for each episode: `P4.repeat_once` or `P4.hysteresis` failed in 7 of 351
-  seeds, such as 91000108. `until_committed` is the policy that retries. Script: `rules_once_firing_lost_in_restart`.
 - **Tests:** `engine.EpisodeBoundaryTest`.
 - **Cost:** A sensor that stays expired for over 60 s between samples starts an episode with each one.

@@ -7,6 +7,5 @@
 - **Fix:** Timestamps are left out of that comparison.
 - **Tests:** `engine.RetryTest.UpdatedTimestampDoesNotKeepAnExpiredArgument`; script
   `rules_retry_acts_on_expired_reading`.
-- **Cost:** Still open for any other value that differs (`rules_retry_keeps_expired_argument`). Undoing f1fa6bd would
-  bring back a child that sheds 750 MW against a debit of 50. A complete fix must know which arguments derive from
-  readings.
+- **Cost:** It left the bug for any other value, and passed a child a timestamp that never committed.
+  [retried-arguments.md](retried-arguments.md) has replaced it.

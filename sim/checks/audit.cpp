@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/faults/fault_injector.h"
+#include "state/firing.h"
 
 namespace firmdb::sim {
 
@@ -101,6 +102,23 @@ SensorFirings collect_firings(const Audit& audit, std::string_view rule, RowKey 
     }
   }
   return firings;
+}
+
+bool is_interrupted(const Audit& audit, const TransactionRecord& firing) {
+  bool has_interruption = false;
+  for (std::vector family{&firing}; !family.empty();) {
+    const TransactionRecord& member = *family.back();
+    family.pop_back();
+    if (!member.changes.empty()) {
+      return false;
+    }
+    has_interruption |=
+        member.streamed->record.decision.error.message.ends_with(state::kInterruptionMessage);
+    for (const Outcome* child : member.children) {
+      family.push_back(&audit.transactions.at(child->info.id));
+    }
+  }
+  return has_interruption;
 }
 
 bool has_change_at(const TransactionRecord& record, SiteId site) {

@@ -101,4 +101,8 @@ using SensorFirings = std::map<WallTime, const TransactionRecord*>;
 /// `rule` must watch one sensor of each site. Reports a sample that fired it twice.
 SensorFirings collect_firings(const Audit& audit, std::string_view rule, RowKey sensor);
 
+/// True if a restart of a site has made `firing` or a descendant fail, and none of them has
+/// changed a row. A `once` rule then fires again in its episode.
+bool is_interrupted(const Audit& audit, const TransactionRecord& firing);
+
 }  // namespace firmdb::sim

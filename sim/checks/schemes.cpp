@@ -35,6 +35,13 @@ void expect_firing(const Audit& audit, std::string_view check, const SensorFirin
                         is_expected ? 1 : 0);
 }
 
+/// True if `sample` has fired in place of the previous firing, which a restart has interrupted.
+bool is_resumption(const Audit& audit, const SensorFirings& firings, const StoredSample& sample) {
+  const auto firing = firings.find(sample.sampled_at);
+  return sample.is_alarm() && firing != firings.end() && firing != firings.begin() &&
+         is_interrupted(audit, *std::prev(firing)->second);
+}
+
 void check_pickup(const Audit& audit, const StoredRun& run, const SensorFirings& firings) {
   bool is_known = false;
   bool has_fired = false;
@@ -54,7 +61,8 @@ void check_pickup(const Audit& audit, const StoredRun& run, const SensorFirings&
     }
     const bool is_due = !has_fired && started_at && sample.sampled_at - *started_at >= kPickupDelay;
     if (is_known) {
-      expect_firing(audit, "P4.pickup_delay", firings, sample, is_due);
+      expect_firing(audit, "P4.pickup_delay", firings, sample,
+                    is_due || (has_fired && is_resumption(audit, firings, sample)));
     }
     has_fired = has_fired || is_due;
     expires_at = sample.sampled_at + kSensorValidity;
@@ -65,7 +73,8 @@ void check_hysteresis(const Audit& audit, const StoredRun& run, const SensorFiri
   std::optional<bool> is_armed;
   for (const StoredSample& sample : run) {
     if (is_armed) {
-      expect_firing(audit, "P4.hysteresis", firings, sample, *is_armed && sample.is_alarm());
+      expect_firing(audit, "P4.hysteresis", firings, sample,
+                    *is_armed ? sample.is_alarm() : is_resumption(audit, firings, sample));
     }
     if (sample.is_alarm() || sample.level % kResetDivisor == 0) {
       is_armed = !sample.is_alarm();

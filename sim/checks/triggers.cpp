@@ -49,7 +49,8 @@ void check_repeats(const Audit& audit, RowKey sensor, const SensorHistory& sampl
     const bool is_repeat = previous != nullptr && is_same_episode(samples, *previous, firing) &&
                            audit.are_clocks_correct(record.streamed->received_at);
     if (policy == AlarmPolicy::kOnce) {
-      audit.findings.expect(!is_repeat, "P4.repeat_once", "{} repeats in an episode", record.id);
+      audit.findings.expect(!is_repeat || is_interrupted(audit, *previous->second),
+                            "P4.repeat_once", "{} repeats in an episode", record.id);
     } else if (policy == AlarmPolicy::kInterval && is_repeat) {
       audit.findings.expect(firing.first - previous->first >= kRepeatInterval, "P4.repeat_interval",
                             "{} repeats after {}", record.id, firing.first - previous->first);
@@ -65,6 +66,26 @@ void check_repeats(const Audit& audit, RowKey sensor, const SensorHistory& sampl
       }
     }
     previous = &firing;
+  }
+}
+
+/// After an interrupted firing, the first alarm sample that follows its outcome fires at the
+/// latest.
+void check_resumptions(const Audit& audit, const SensorHistory& samples,
+                       const SensorFirings& firings) {
+  for (const auto& [fired_at, record] : firings) {
+    if (record->commit != nullptr || !is_interrupted(audit, *record)) {
+      continue;
+    }
+    const auto due = std::find_if(
+        samples.upper_bound(record->streamed->received_at), samples.end(), [](const auto& sample) {
+          return sample.second.level >= kAlarmLevel && sample.second.get_acceptance_time();
+        });
+    if (due != samples.end() && audit.are_clocks_correct(due->first)) {
+      audit.findings.expect(firings.upper_bound(fired_at) != firings.upper_bound(due->first),
+                            "P4.once_resumes", "no firing has replaced {} by {}", record->id,
+                            due->first);
+    }
   }
 }
 
@@ -123,6 +144,9 @@ void check_triggers(const Audit& audit) {
     check_order(audit, firings);
     if (policy != AlarmPolicy::kOnce) {
       continue;
+    }
+    if (audit.is_history_complete()) {
+      check_resumptions(audit, samples, firings);
     }
     for (const auto& [sampled_at, record] : collect_firings(audit, kExpiryRule, sensor)) {
       const WallTime received_at = record->streamed->received_at;

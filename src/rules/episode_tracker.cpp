@@ -40,6 +40,22 @@ state::EpisodeKind get_episode_kind(const Rule& rule) {
   return rule.is_shadow ? state::EpisodeKind::kShadow : state::EpisodeKind::kLive;
 }
 
+/// Whether the episode of a rule without a condition, which may have written, starts again.
+bool is_renewal_due(const Rule& rule, const state::Episode& episode, const RowEvent& event) {
+  if (rule.hold_off == Duration()) {
+    return false;
+  }
+  const bool has_root_written =
+      state::has_position(episode.committed_positions, state::kRootPosition);
+  if (episode.is_satisfied() && (!has_root_written || episode.retry.unknown_positions.empty())) {
+    return true;
+  }
+  // A recheck runs between two renewals, because those may never trigger the failed child.
+  return event.time - episode.written_at.value_or(episode.started_at) >= rule.hold_off &&
+         (!has_root_written || episode.is_satisfied() ||
+          episode.last_fired_at > episode.started_at);
+}
+
 bool needs_sample_history(const RowEvent& event) {
   return event.kind == program::RuleEvent::kReading && event.table.rule_index != nullptr &&
          event.table.rule_index->needs_sample_history();
@@ -86,8 +102,12 @@ bool EpisodeTracker::is_repeat_due(const Rule& rule, const state::Episode& episo
     return event.time - episode.last_fired_at >= rule.repeat_interval &&
            (event.kind != program::RuleEvent::kExpiry || !order_.has_waiter(event.key, rule.id));
   }
+  if (rule.repeat == RepeatPolicy::kOnce) {
+    return episode.is_interrupted && !episode.may_have_written() &&
+           !order_.has_family(event.key, rule.id);
+  }
   // A firing from before the rule was replaced may have had another policy, and never settles.
-  return rule.repeat == RepeatPolicy::kUntilCommitted && !episode.is_satisfied() &&
+  return !episode.is_satisfied() &&
          (episode.unsettled_count == 0 || !order_.has_family(event.key, rule.id));
 }
 
@@ -224,25 +244,14 @@ void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
   }
   if (episode == nullptr || episode->is_pending()) {
     if (advance_pickup(rule, episode, event)) {
-      fire_rule(rule, event, false);
+      fire_rule(rule, event, FiringKind::kFirst);
     }
     return;
   }
-  if (rule.hold_off > Duration() && rule.repeat == RepeatPolicy::kUntilCommitted &&
-      rule.code->condition == nullptr && !episode->may_have_written() && !episode->needs_retry &&
-      episode->retry.failed_positions.empty() && !order_.has_family(event.key, rule.id)) {
-    // The hold-off below counts from the episode's start, which must be the sample that acts.
-    end_episode(event.key, rule.id);
-    fire_rule(rule, event, false);
-    return;
-  }
   if (is_probe_due(rule, *episode, event)) {
-    if (rule.hold_off > Duration() &&
-        (episode->is_satisfied() || event.time - episode->started_at >= rule.hold_off) &&
-        !order_.has_family(event.key, rule.id)) {
+    if (is_renewal_due(rule, *episode, event) && !order_.has_family(event.key, rule.id)) {
       // The hold-off decides when the rule acts again, alike for all of its sensors.
-      end_episode(event.key, rule.id);
-      fire_rule(rule, event, false);
+      fire_rule(rule, event, FiringKind::kRenewal);
       return;
     }
     if (SensorFiring root; !make_root(rule, event, nullptr, RootKind::kProbe, root)) {
@@ -257,7 +266,7 @@ void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
     }
   }
   if (is_repeat_due(rule, *episode, event)) {
-    fire_rule(rule, event, true);
+    fire_rule(rule, event, FiringKind::kRepeat);
   } else if (rule.repeat == RepeatPolicy::kUntilCommitted &&
              order_.has_family(event.key, rule.id)) {
     // The sample waits for the open firing, which must not be less critical than its own would be.
@@ -343,9 +352,12 @@ std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const Row
   return error;
 }
 
-void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, bool is_repeat) {
+void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKind kind) {
+  const bool is_repeat = kind == FiringKind::kRepeat;
   const site::LogWriter::AtomicGroup group(context_.log);
-  view_.append_record({event.key, rule.id, event.time, get_episode_kind(rule)});
+  view_.append_record(
+      {event.key, rule.id, event.time,
+       kind == FiringKind::kRenewal ? state::EpisodeKind::kRenewal : get_episode_kind(rule)});
   const state::Episode* episode = rule.repeat == RepeatPolicy::kUntilCommitted
                                       ? view_.find_episode(event.key, rule.id)
                                       : nullptr;

@@ -69,7 +69,8 @@ class EpisodeTracker {
   std::optional<Error> attach_hold_off(const program::Rule& rule, const RowEvent& event,
                                        const state::Episode* episode,
                                        txn::FiringOrigin& origin) const;
-  void fire_rule(const program::Rule& rule, const RowEvent& event, bool is_repeat);
+  enum class FiringKind : std::uint8_t { kFirst, kRepeat, kRenewal };
+  void fire_rule(const program::Rule& rule, const RowEvent& event, FiringKind kind);
   /// Logs the firing, and starts it or records `error`.
   void submit_root(const program::Rule& rule, SensorFiring root, std::optional<Error> error);
   enum class RootKind : std::uint8_t { kFiring, kProbe };

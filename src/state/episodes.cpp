@@ -28,6 +28,36 @@ void remove_member(Episode& episode, const EpisodeLink& link) {
   }
 }
 
+void renew_episode(Episode& episode, WallTime fired_at) {
+  RetryState suspended;
+  if (has_position(episode.committed_positions, kRootPosition)) {
+    std::ranges::copy_if(episode.retry.failed_positions,
+                         std::back_inserter(suspended.failed_positions),
+                         [&](std::int32_t position) { return episode.needs_firing(position); });
+    suspended.plan = std::move(episode.retry.plan);
+  }
+  episode = {.rule = episode.rule,
+             .started_at = fired_at,
+             .kind = episode.kind,
+             .written_at = episode.written_at,
+             .suspended_retry = std::move(suspended)};
+}
+
+/// The root of a renewal sees what the earlier root has written, and may therefore omit its child.
+void resume_retry(Episode& episode) {
+  if (episode.unsettled_count > 0) {
+    return;
+  }
+  RetryState suspended = std::exchange(episode.suspended_retry, {});
+  const auto is_root = [](std::int32_t position) { return position == kRootPosition; };
+  if (!suspended.failed_positions.empty() && episode.retry.failed_positions.empty() &&
+      episode.retry.unknown_positions.empty() &&
+      std::ranges::all_of(episode.committed_positions, is_root)) {
+    episode.committed_positions = {kRootPosition};
+    episode.retry = std::move(suspended);
+  }
+}
+
 }  // namespace
 
 Episode* RowEpisodes::find_episode(std::uint32_t rule) {
@@ -47,7 +77,11 @@ void RowEpisodes::apply_record(const EpisodeRecord& record) {
     episode = episode != nullptr ? episode : &episodes.emplace_back();
     *episode = {.rule = record.rule, .started_at = *record.fired_at, .kind = record.kind};
   }
+  if (record.kind == EpisodeKind::kRenewal) {
+    renew_episode(*episode, *record.fired_at);
+  }
   episode->last_fired_at = *record.fired_at;
+  episode->is_interrupted = false;
   episode->unsettled_count = episode->is_pending() ? 0 : 1;
   if (!episode->may_have_written()) {
     episode->retry = {};
@@ -111,16 +145,30 @@ void MemberCounter::add_child(const Firing& parent, Firing& child) {
   }
 }
 
-void MemberCounter::record_uncounted_write(const Firing& firing) {
+Episode* MemberCounter::find_uncounted_episode(const Firing& firing) {
   const std::optional<EpisodeLink>& link = firing.episode;
   if (!link || link->rule != 0 || link->is_handed_over()) {
-    return;
+    return nullptr;
   }
   RowEpisodes* row = episodes_.find_for_update(link->key);
   Episode* episode = row != nullptr ? row->find_episode(firing.lineage.root_rule) : nullptr;
-  if (episode != nullptr && episode->started_at <= link->started_at) {
+  return episode != nullptr && episode->started_at <= link->started_at ? episode : nullptr;
+}
+
+void MemberCounter::record_uncounted_write(const Firing& firing) {
+  if (Episode* episode = find_uncounted_episode(firing)) {
     insert_position(episode->committed_positions, kRootPosition);
-    forget_failures(*episode, *link);
+    forget_failures(*episode, *firing.episode);
+  }
+}
+
+void MemberCounter::record_failure(const Firing& firing) {
+  if (Episode* episode =
+          firing.lineage.is_interrupted() ? find_uncounted_episode(firing) : nullptr) {
+    episode->is_interrupted = true;
+  }
+  if (Episode* episode = find_progress(firing); episode != nullptr && !firing.episode->is_root()) {
+    insert_position(episode->retry.failed_positions, firing.episode->position);
   }
 }
 
@@ -138,10 +186,12 @@ void MemberCounter::settle_member(const Firing& firing, FiringResult result) {
     insert_position(episode->retry.failed_positions, link.position);
   } else if (result == FiringResult::kWritten) {
     insert_position(episode->committed_positions, link.position);
+    episode->written_at = episode->last_fired_at;
     if (link.is_root()) {
       forget_failures(*episode, link);
     }
   }
+  resume_retry(*episode);
 }
 
 void MemberCounter::settle_root(const Firing& root, const Episode& progress) {
@@ -164,6 +214,10 @@ void MemberCounter::settle_root(const Firing& root, const Episode& progress) {
     insert_position(episode->committed_positions, position);
   }
   episode->retry.plan = progress.retry.plan;
+  if (progress.committed_positions != link.committed_positions) {
+    episode->written_at = episode->last_fired_at;
+  }
+  resume_retry(*episode);
 }
 
 void MemberCounter::mark_unknown(const Firing& firing) {
@@ -171,6 +225,7 @@ void MemberCounter::mark_unknown(const Firing& firing) {
   if (Episode* episode = find_progress(firing)) {
     --episode->unsettled_count;
     episode->retry.unknown_positions.push_back(firing.episode->position);
+    episode->written_at = episode->last_fired_at;
   }
 }
 

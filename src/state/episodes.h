@@ -44,6 +44,8 @@ class MemberCounter {
   void prepare_outcome(const Firing& firing);
   /// Takes the plan out of the link of `child`.
   void add_child(const Firing& parent, Firing& child);
+  /// Records the failure of a firing whose contingency replaces it as a member.
+  void record_failure(const Firing& firing);
   void settle_member(const Firing& firing, FiringResult result);
   /// Settles a root that had another home by the `progress` of its HandedFamily.
   void settle_root(const Firing& root, const Episode& progress);
@@ -52,6 +54,8 @@ class MemberCounter {
 
  private:
   Episode* find_progress(const Firing& firing);
+  /// Returns the episode of a firing whose policy is not until_committed, or nullptr.
+  Episode* find_uncounted_episode(const Firing& firing);
   /// Remembers that a firing of another policy may have written, in case its rule is replaced.
   void record_uncounted_write(const Firing& firing);
 

@@ -1,5 +1,7 @@
 #include "state/firing.h"
 
+#include <functional>
+
 namespace firmdb::state {
 namespace {
 
@@ -17,14 +19,17 @@ void visit_plain_fields(Link& link, Visitor visit) {
 
 }  // namespace
 
+bool Episode::needs_firing(std::int32_t position) const {
+  return has_position(retry.failed_positions, position) &&
+         !has_position(committed_positions, position) &&
+         !has_position(retry.unknown_positions, position);
+}
+
 bool Episode::is_satisfied() const {
-  const auto needs_firing = [&](std::int32_t position) {
-    return !has_position(committed_positions, position) &&
-           !has_position(retry.unknown_positions, position);
-  };
   return has_position(retry.unknown_positions, kRootPosition) ||
          (may_have_written() && !needs_retry &&
-          std::ranges::none_of(retry.failed_positions, needs_firing));
+          std::ranges::none_of(retry.failed_positions,
+                               std::bind_front(&Episode::needs_firing, this)));
 }
 
 void encode_to(ByteWriter& writer, const std::optional<EpisodeLink>& link) {

@@ -42,7 +42,10 @@ enum class EpisodeKind : std::uint8_t {
   kShadow,
   /// The rule has not fired yet, and its `pickup_delay` counts from the episode's start.
   kPending,
-  kMaxValue = kPending,
+  /// Only in an EpisodeRecord: the episode's hold-off has passed, so it starts again, and keeps
+  /// its failed children in Episode::suspended_retry.
+  kRenewal,
+  kMaxValue = kRenewal,
 };
 
 /// What a retry needs to know besides the positions that have written.
@@ -70,11 +73,20 @@ struct Episode {
   Positions committed_positions;
   EpisodeKind kind = EpisodeKind::kLive;
   RetryState retry;
+  /// The event time of the latest firing that may have written, if the data has it.
+  std::optional<WallTime> written_at;
+  /// Until the first firing after a renewal has ended: the failed children of a root that has
+  /// written. They need their retry unless a child of that firing writes or fails.
+  RetryState suspended_retry;
+  /// For the policy `once`: a restart of the site has expired the reading of a member that failed.
+  bool is_interrupted = false;
 
   [[nodiscard]] bool is_pending() const { return kind == EpisodeKind::kPending; }
   [[nodiscard]] bool may_have_written() const {
     return !committed_positions.empty() || !retry.unknown_positions.empty();
   }
+  /// Whether the child at `position` has failed, and nothing at that position may have written.
+  [[nodiscard]] bool needs_firing(std::int32_t position) const;
   /// Whether a further firing would find nothing to retry, or might repeat the root's writes.
   [[nodiscard]] bool is_satisfied() const;
 };
@@ -175,11 +187,17 @@ struct Lineage {
   [[nodiscard]] bool has_data_deadline() const {
     return data_deadline.time_since_epoch() < Duration::max() / 2;
   }
+  /// Whether a restart of a site has expired a reading that an ancestor used or was fired by.
+  [[nodiscard]] bool is_interrupted() const { return data_deadline <= program::kUnknownExpiry; }
   [[nodiscard]] program::FiringOptions decode_options() const;
   void set_options(const program::FiringOptions& value);
   [[nodiscard]] Lineage copy_for_contingency() const;
   [[nodiscard]] bool is_shadow() const { return !options.empty() && decode_options().is_shadow; }
 };
+
+/// In the message of each firing that fails while Lineage::is_interrupted().
+inline constexpr std::string_view kInterruptionMessage =
+    "a reading that caused it has expired with a restart of a site";
 
 struct Firing {
   TransactionId id;

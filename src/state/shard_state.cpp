@@ -437,6 +437,12 @@ class RecordApplier {
     if (firing != nullptr) {
       members_.prepare_outcome(*firing);
     }
+    if (firing != nullptr && result == FiringResult::kFailed) {
+      members_.record_failure(*firing);
+      if (firing->lineage.is_interrupted()) [[unlikely]] {
+        verdict.error.message = kInterruptionMessage;
+      }
+    }
     if (firing != nullptr && firing->lineage.is_shadow()) [[unlikely]] {
       mark_shadow_verdict(verdict, completion);
     }

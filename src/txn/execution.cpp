@@ -231,10 +231,9 @@ void Execution::run_transaction(Transaction& transaction) {
     }
     return;
   }
-  if (transaction.lineage.data_deadline <= program::kUnknownExpiry) [[unlikely]] {
+  if (transaction.lineage.is_interrupted()) [[unlikely]] {
     coordinator_.abort_transaction(
-        transaction,
-        {Reason::kStaleReading, "a reading that caused it has expired with a restart of a site"});
+        transaction, {Reason::kStaleReading, std::string(state::kInterruptionMessage)});
     return;
   }
   if (!transaction.lineage.options.empty()) [[unlikely]] {
@@ -285,9 +284,11 @@ void Execution::run_interpreter(Transaction& transaction) {
     readers_.emplace(reader_count_, &transaction);
   }
   run.started_at = run.started_at.value_or(context_.node.now.monotonic);
-  if (auto root = find_committed_root(transaction); root && root->undo_writes) [[unlikely]] {
-    // A recheck sees the rows as they were before its root's writes. A background run that has
-    // finished has its own copy, and the writes of a recheck are dropped.
+  if (auto root = find_committed_root(transaction);
+      root && root->undo_writes &&
+      (!run.background_result || run.background_result->status == ExecutionStatus::kNeedsRows))
+      [[unlikely]] {
+    // A recheck starts on the rows as they were before its root's writes.
     run.effects.writes = std::move(*root->undo_writes);
   }
   std::optional<program::ExecutionResult> step = execute_step(transaction);

@@ -139,8 +139,12 @@ bool Execution::prepare_rule_effects(Transaction& transaction) {
   } else if (transaction.lineage.is_shadow()) [[unlikely]] {
     transaction.attempt.run->completion.shadow_writes =
         program::extract_shadow_writes(*transaction.catalog, effects.writes);
-  } else if (transaction.is_episode_member() && effects.writes.empty() && !effects.guards.empty()) {
+  } else if (transaction.is_episode_member() && !effects.guards.empty() &&
+             (effects.writes.empty() ||
+              (transaction.episode->is_root() && !effects.triggers.empty() &&
+               overwrites_guarded_value(effects)))) {
     // Invariant: an episode's firing has participants only if it writes. Exact reads need no guard.
+    // They also give a recheck the former value of each row.
     transaction.needs_exact_reads = true;
     effects = {};
     admission_.enqueue_transaction(transaction);

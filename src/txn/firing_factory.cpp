@@ -170,7 +170,9 @@ std::vector<state::Firing> FiringFactory::make_children(
       std::min(live_budget, kMaxDescendants / static_cast<std::int32_t>(triggers.size()));
   const bool is_episode_root =
       !parent.probe && parent.is_episode_member() && parent.episode->is_root();
-  ChildSelection selection = is_episode_root ? select_children(parent) : ChildSelection();
+  ChildSelection selection =
+      is_episode_root ? select_children(parent, data_deadline) : ChildSelection();
+  origin.lineage.data_deadline = std::min(data_deadline, selection.data_deadline);
   origin.parent = selection.parent_id.value_or(parent.info.id);
   children.reserve(triggers.size());
   std::vector<TransactionInfo>& infos = parent.attempt.run->child_infos;
@@ -180,7 +182,8 @@ std::vector<state::Firing> FiringFactory::make_children(
     if (is_episode_root && !selection.positions[index]) {
       continue;
     }
-    const bool is_counted = is_counted_child(parent, triggers[index]);
+    // A recheck fires only failed children, and they stay in the episode whatever their error.
+    const bool is_counted = selection.parent_id || is_counted_child(parent, triggers[index]);
     origin.lineage.descendant_budget = triggers[index].is_shadow ? shadow_budget : live_budget;
     origin.predicted_id = find_predicted_id(*parent.attempt.run, index);
     state::Firing& child = children.emplace_back(

@@ -4,21 +4,30 @@
 #include <absl/numeric/int128.h>
 
 #include "program/added_columns.h"
+#include "txn/retry_plan.h"
+#include "txn/write_comparison.h"
 
 namespace firmdb::txn {
 namespace {
 
 using WriteMap = absl::flat_hash_map<std::pair<SiteId, ByteView>, const program::Write*>;
 
-/// Returns what an intent of the recheck adds to the column of `term`, as its root has done.
+WriteMap index_writes(const std::vector<program::Write>& writes) {
+  WriteMap rows;
+  for (const program::Write& write : writes) {
+    rows.emplace(std::pair(write.site, ByteView(write.key)), &write);
+  }
+  return rows;
+}
+
+/// Returns what an intent among `writes` adds to the column of `term`.
 std::int64_t find_own_addition(const WriteMap& writes, const program::GuardTerm& term) {
   const auto write = writes.find(std::pair(term.site, ByteView(term.key)));
   if (write == writes.end()) {
     return 0;
   }
   for (const program::Assignment& assignment : write->second->assignments) {
-    if (assignment.column == term.column && assignment.kind >= program::AssignmentKind::kAdd16 &&
-        assignment.kind <= program::AssignmentKind::kAdd64) {
+    if (assignment.column == term.column && is_addition(assignment)) {
       return std::get<std::int64_t>(assignment.operand);
     }
   }
@@ -51,12 +60,34 @@ GuardState evaluate_guard(const program::Catalog& catalog, const program::Guard&
 
 }  // namespace
 
+bool overwrites_guarded_value(const program::Effects& effects) {
+  if (effects.guards.empty()) {
+    return false;
+  }
+  const WriteMap rows = index_writes(effects.writes);
+  const auto is_unwritten = [&](const program::GuardTerm& term) {
+    return !rows.contains(std::pair(term.site, ByteView(term.key)));
+  };
+  const auto is_overwritten = [&](const program::GuardTerm& term) {
+    const auto row = rows.find(std::pair(term.site, ByteView(term.key)));
+    return row != rows.end() &&
+           (row->second->kind != program::WriteKind::kUpdate ||
+            std::ranges::any_of(row->second->assignments, [&](const auto& assignment) {
+              return assignment.column == term.column && !is_addition(assignment);
+            }));
+  };
+  return std::ranges::any_of(effects.guards, [&](const program::GuardedError& guarded) {
+    return std::ranges::any_of(guarded.guard.terms, is_unwritten) &&
+           std::ranges::any_of(guarded.guard.terms, is_overwritten);
+  });
+}
+
 GuardState evaluate_recheck_guards(site::LeaderContext& context, Transaction& recheck) {
   Run& run = *recheck.attempt.run;
-  WriteMap written_rows;
-  for (const program::Write& write : run.effects.writes) {
-    written_rows.emplace(std::pair(write.site, ByteView(write.key)), &write);
-  }
+  const CommittedRoot root = *find_committed_root(recheck);
+  const WriteMap written_rows = index_writes(run.effects.writes);
+  // If the plan is too large to have the committed writes, the recheck's are the best estimate.
+  const WriteMap committed_rows = root.undo_writes ? index_writes(root.writes) : written_rows;
   const auto is_written = [&](const program::GuardTerm& term) {
     return written_rows.contains(std::pair(term.site, ByteView(term.key)));
   };
@@ -65,7 +96,7 @@ GuardState evaluate_recheck_guards(site::LeaderContext& context, Transaction& re
   for (const program::GuardedError& guarded : run.effects.guards) {
     if (!std::ranges::all_of(guarded.guard.terms, is_written)) {
       state =
-          std::max(state, evaluate_guard(*recheck.catalog, guarded.guard, written_rows, source));
+          std::max(state, evaluate_guard(*recheck.catalog, guarded.guard, committed_rows, source));
     }
   }
   return state;

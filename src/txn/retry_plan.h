@@ -8,20 +8,12 @@
 namespace firmdb::txn {
 
 /// What a root that has written called, itself or through a rule on a durable table.
-struct RuleCall {
+struct CommittedCall {
   program::Invocation invocation;
   std::optional<program::Invocation> contingency;
   std::optional<SiteId> site;
   /// Of the names and types of the parameters that the arguments were bound to.
   std::uint64_t parameter_hash = 0;
-};
-
-/// An argument that equals a column of a row which its parent inserted. The child's site counts as
-/// its last argument.
-struct StoredArgument {
-  std::uint32_t index = 0;
-  program::TableId table = 0;
-  std::uint32_t column = 0;
 };
 
 /// Identifies a child among the triggers of a later run.
@@ -30,8 +22,8 @@ struct ChildSignature {
   std::uint64_t action_hash = 0;
   /// Of its site and of its arguments.
   std::vector<std::uint32_t> argument_hashes;
-  std::optional<RuleCall> rule_call;
-  std::vector<StoredArgument> stored_arguments;
+  /// Set if its parent has written.
+  std::optional<CommittedCall> call;
 };
 
 /// The action or contingency that has written in an episode. It never commits again.
@@ -40,8 +32,11 @@ struct CommittedRoot {
   bool is_contingency = false;
   /// Restore the rows that it read and wrote. nullopt if those are too large or were not kept.
   std::optional<std::vector<program::Write>> undo_writes;
-  /// Of list_updates().
-  std::uint64_t update_hash = 0;
+  /// Empty without `undo_writes`.
+  std::vector<program::Write> writes;
+  /// Those of its children's Lineage.
+  WallTime data_deadline;
+  Duration step_offset{};
 };
 
 struct RetryPlan {
@@ -63,9 +58,7 @@ bool is_counted_child(const Transaction& parent, const program::Trigger& trigger
 /// with.
 bool has_probe_written(const Transaction& probe);
 
-/// Drops the writes of a recheck that has run to its end. A child gets its whole committed call if
-/// they update a row differently, or insert one of its arguments with another value, unless DDL has
-/// changed the parameters of its procedure or contingency.
+/// Moves the writes of a recheck that has run to its end to Run::dropped_writes.
 void drop_recheck_writes(Transaction& recheck);
 
 struct ChildSelection {
@@ -77,10 +70,12 @@ struct ChildSelection {
   state::Positions repeated_positions;
   /// For a recheck: the parent of the children.
   std::optional<TransactionId> parent_id;
+  /// For a recheck: that of the commit, if a child has an argument from the commit's readings.
+  WallTime data_deadline = WallTime::max();
 };
 
 /// Requires an episode's root that has run to its end, and whose effects still have its writes.
-/// A recheck's triggers get the arguments that its committed writes gave to rules.
-ChildSelection select_children(Transaction& root);
+/// A recheck's triggers get the arguments that CallSelector selects.
+ChildSelection select_children(Transaction& root, WallTime data_deadline);
 
 }  // namespace firmdb::txn

@@ -4,7 +4,6 @@
 
 #include "program/added_columns.h"
 #include "program/key.h"
-#include "program/row_store.h"
 
 namespace firmdb::txn {
 namespace {
@@ -69,46 +68,6 @@ std::optional<std::vector<program::Write>> make_undo_writes(
     }
   }
   return undo_writes;
-}
-
-std::vector<Bytes> list_updates(const program::Catalog& catalog,
-                                const std::vector<program::Write>& undo_writes,
-                                const std::vector<program::Write>& writes) {
-  using program::WriteKind;
-  const auto get_row = [](const program::Write& write) { return std::tie(write.site, write.key); };
-  std::vector<Bytes> updates;
-  for (const program::Write& write : writes) {
-    const program::Table& table = *catalog.find_table(program::get_table_id(write.key));
-    const auto undo = std::ranges::lower_bound(undo_writes, get_row(write), {}, get_row);
-    const bool was_read = undo != undo_writes.end() && get_row(*undo) == get_row(write);
-    if (was_read ? undo->kind == WriteKind::kDelete : write.kind == WriteKind::kPut) {
-      continue;
-    }
-    program::Write update{write.site, write.key, write.kind, write.assignments};
-    const auto is_time = [&](std::size_t column) {
-      return table.columns[column].type == Type::kTimestamp;
-    };
-    std::erase_if(update.assignments, [&](const program::Assignment& assignment) {
-      return is_time(assignment.column);
-    });
-    if (was_read && write.kind != WriteKind::kDelete) {
-      program::Execution execution;
-      std::vector<program::Datum> cells(table.columns.size());
-      program::decode_table_cells(table, write.kind == WriteKind::kPut ? write.row : undo->row,
-                                  cells);
-      for (const program::Assignment& assignment : write.assignments) {
-        cells[assignment.column] = apply_assignment(
-            execution, assignment, table.columns[assignment.column].type, cells[assignment.column]);
-      }
-      for (std::size_t column = 0; column < cells.size(); ++column) {
-        cells[column] = is_time(column) ? program::Datum() : cells[column];
-      }
-      update = {write.site, write.key, WriteKind::kPut, {}, encode_bytes(program::to_row(cells))};
-    }
-    updates.push_back(encode_bytes(update));
-  }
-  std::ranges::sort(updates);
-  return updates;
 }
 
 }  // namespace firmdb::txn

@@ -11,11 +11,4 @@ std::optional<std::vector<program::Write>> make_undo_writes(
     const program::Catalog& catalog, const ReadSet& reads,
     const std::vector<program::Write>& writes);
 
-/// Returns what `writes` make of each existing row, encoded and sorted. The result is the same
-/// whether or not they were applied on top of `undo_writes`. Inserted rows are left out, and so are
-/// timestamps, which differ in every run.
-std::vector<Bytes> list_updates(const program::Catalog& catalog,
-                                const std::vector<program::Write>& undo_writes,
-                                const std::vector<program::Write>& writes);
-
 }  // namespace firmdb::txn

@@ -400,6 +400,97 @@ TEST_P(RetryTest, RetrySurvivesARestartOfAllNodes) {
   expect_each_child_acted_once();
 }
 
+TEST_P(RetryTest, StoredReadingDoesNotKeepAnExpiredArgument) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 1200)");
+  define_procedure("relieve(mw float8)", R"(
+    UPDATE alarm SET value = mw::bigint WHERE site = 0 AND id >= 'a';
+    PERFORM trigger_transaction(shed(2, 0, CASE WHEN mw > 1150 THEN 150 ELSE -20 END));)");
+  define_overload_rule("relieve(NEW.mw)");
+  publish_series({1300, 1100, 1100}, kValidity);
+  EXPECT_EQ(get_load(2, 0), kInitialLoad + 20);
+}
+
+TEST_P(RetryTest, ChildDoesNotActIfThePresentReadingReversesItsParentsDebit) {
+  define_procedure("relieve(mw float8)", R"(
+    CALL shed(0, 0, (mw::bigint - 1200) / 10);
+    PERFORM trigger_transaction(shed(2, 0, mw::bigint - 1200));)");
+  define_overload_rule("relieve(NEW.mw)");
+  publish_series({1350}, kValidity);
+  raise_load();
+  publish_series({1100, 1100}, 100ms);
+  EXPECT_EQ(get_load(2, 0), 1000);
+  EXPECT_THAT(list_outcomes("shed").back().decision, is_aborted(Reason::kStaleReading));
+  publish_series({1400, 1400}, 100ms);
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
+TEST_P(RetryTest, ChildThatLooksUpAnAssignedValueGetsTheCommittedOne) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 0)");
+  define_procedure("carry_out(p_value bigint)", R"(
+    IF (SELECT value FROM alarm WHERE site = 0 AND id = 'a') = p_value THEN
+      CALL shed(2, 0, 150);
+    END IF;)");
+  define_procedure("relieve(mw float8)", R"(
+    UPDATE alarm SET value = 2000 - mw::bigint WHERE site = 0 AND id = 'a';
+    PERFORM trigger_transaction(carry_out(2000 - mw::bigint));)");
+  define_overload_rule("relieve(NEW.mw)");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
+TEST_P(RetryTest, AddedColumnDoesNotKeepAnExpiredArgument) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 0)");
+  define_procedure("relieve(mw float8)", R"(
+    UPDATE alarm SET value = 1 WHERE site = 0 AND value = 0;
+    PERFORM trigger_transaction(shed(2, 0, mw::bigint - 953));)");
+  define_overload_rule("relieve(NEW.mw)");
+  publish_overload(1);
+  define("ALTER TABLE alarm ADD COLUMN note text");
+  publish_overload(2);
+  raise_load();
+  publish_overload(2);
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
+TEST_P(RetryTest, GuardOverSeveralRowsDoesNotSeeTheCommittedDebitIfTheAmountChanges) {
+  define_procedure("relieve(mw float8)", fmt::format(R"(
+    DECLARE other_load bigint; BEGIN
+      SELECT load_kw INTO load FROM feeder WHERE site = 0 AND id = 0;
+      SELECT load_kw INTO other_load FROM feeder WHERE site = 1 AND id = 1;
+      IF load + other_load < 200 THEN RAISE EXCEPTION 'no reserve'; END IF;
+    END;
+    CALL shed(0, 0, 1160 - mw::bigint); {})",
+                                                     kShedTwo));
+  define_overload_rule("relieve(NEW.mw)");
+  run_overload_with_repair();
+  expect_each_child_acted_once();
+}
+
+TEST_P(RetryTest, ChildThatWritesAnotherRowReplacesOneFailedChild) {
+  define_procedure("plan(mw float8)", R"(
+    IF mw = 1100 THEN
+      PERFORM trigger_transaction(shed(1, 0, 10));
+      PERFORM trigger_transaction(shed(2, 0, 150));
+    ELSIF mw = 1101 THEN PERFORM trigger_transaction(shed(1, 0, 11));
+    ELSE PERFORM trigger_transaction(shed(1, mw::integer - 1101, 10));
+    END IF;)");
+  define_overload_rule("plan(NEW.mw)");
+  publish_overload(5);
+  EXPECT_THAT((std::array{get_load(1, 0), get_load(1, 1), get_load(1, 2)}),
+              ElementsAre(kInitialLoad - 10, kInitialLoad - 10, kInitialLoad));
+}
+
+TEST_P(RetryTest, ChildrenThatExchangeTheirAmountsAreMatchedByTheRowsThatTheyWrite) {
+  define_procedure("shed_at(p_kw bigint, p_site integer)", "CALL shed(p_site, 0, p_kw);");
+  define_procedure("plan(mw float8)", R"(
+    PERFORM trigger_transaction(shed_at(10, CASE WHEN mw = 1100 THEN 1 ELSE 2 END));
+    PERFORM trigger_transaction(shed_at(150, CASE WHEN mw = 1100 THEN 2 ELSE 1 END));)");
+  define_overload_rule("plan(NEW.mw)");
+  publish_overload(3);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 10);
+  EXPECT_EQ(get_load(2, 0), kInitialLoad - 10);
+}
+
 INSTANTIATE_TEST_SUITE_P(Homes, RetryTest, testing::Values("", ", site => 3"));
 
 /// For the cases that choose their own sites.

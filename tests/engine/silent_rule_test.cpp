@@ -86,11 +86,11 @@ TEST_F(SilentRuleTest, ChildOfAParentWithoutReadingsSurvivesARestartOfItsSite) {
   const Submission holder = begin_transaction(0, {10s, 15});
   run_statement(holder, "SELECT load_kw FROM feeder WHERE site = 0 AND id = 1 FOR UPDATE");
   EXPECT_THAT(wait_for_answer(submit_call(0, "delegate", {}, {10s, 1})), is_committed());
+  // The holder's client would replay its block after the restart, and take the lock again.
+  clients[0]->get_process().pause();
   faults.kill_nodes(cluster.list_replicas(0), 100ms);
   run_for(2s);
-  // Its client may have replayed it, and taken the lock again.
-  commit_transaction(holder);
-  run_for(100ms);
+  clients[0] = &connect_client(0, "admin");
   EXPECT_EQ(get_load(0, 1), kInitialLoad - 1);
 }
 

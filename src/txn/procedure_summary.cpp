@@ -1,0 +1,241 @@
+#include "txn/procedure_summary.h"
+
+#include <boost/hana/functional/overload.hpp>
+
+namespace firmdb::txn {
+namespace {
+
+using program::ColumnMask;
+using program::Expression;
+using program::Operation;
+using program::Query;
+using program::QueryKind;
+
+constexpr std::size_t kMaxFrameCount = 128;
+
+bool has_column(const absl::flat_hash_map<program::TableId, ColumnMask>& columns,
+                program::TableId table, std::size_t column) {
+  const auto found = columns.find(table);
+  return found != columns.end() && (found->second & program::get_column_bit(column)) != 0;
+}
+
+bool is_integer(Type type) { return type >= Type::kSmallint && type <= Type::kBigint; }
+
+}  // namespace
+
+ProcedureSummary::ProcedureSummary(const program::Catalog& catalog, std::string_view procedure) {
+  const program::Program* program = catalog.find_procedure(procedure);
+  if (program == nullptr) {
+    return;
+  }
+  Frame& first = frames_.emplace_back(Frame{.code = program->code.get(), .site = 1});
+  first.stored_slots.resize(first.code->slot_count);
+  for (std::size_t index = 0; index < std::min(first.code->parameters.size(), kMaskedArgumentCount);
+       ++index) {
+    first.parameters.push_back(ArgumentMask{2} << index);
+  }
+  for (std::size_t index = 0; index < frames_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    add_frame(frames_[index]);
+  }
+}
+
+bool ProcedureSummary::may_read(program::TableId table, std::size_t column) const {
+  return is_incomplete_ || has_column(read_columns_, table, column);
+}
+
+bool ProcedureSummary::only_overwrites(program::TableId table, std::size_t column) const {
+  return has_column(assigned_columns_, table, column) && !is_incomplete_ &&
+         (!may_read(table, column) || !has_column(derived_columns_, table, column));
+}
+
+bool ProcedureSummary::writes_other_rows(ArgumentMask arguments,
+                                         ArgumentMask insert_arguments) const {
+  const auto has_all = [](const std::vector<ArgumentMask>& keys, ArgumentMask mask) {
+    return std::ranges::all_of(keys, [&](ArgumentMask key) { return (key & mask) != 0; });
+  };
+  return !is_incomplete_ && (!inserted_keys_.empty() || !updated_keys_.empty()) &&
+         has_all(inserted_keys_, arguments & insert_arguments) && has_all(updated_keys_, arguments);
+}
+
+bool ProcedureSummary::Frame::is_stored(const Expression& expression) const {
+  if (expression.operation == Operation::kVariable) {
+    return stored_slots[expression.index];
+  }
+  return expression.columns != 0 ||
+         (expression.operation == Operation::kSubquery &&
+          is_stored(*static_cast<const program::Subquery&>(expression).query)) ||
+         std::ranges::any_of(expression.operands, [&](const Expression* operand) {
+           return operand != nullptr && is_stored(*operand);
+         });
+}
+
+bool ProcedureSummary::Frame::is_stored(const Query& query) const {
+  return query.kind != QueryKind::kSelect ||
+         std::ranges::any_of(query.tables,
+                             [](const program::Table* table) {
+                               return table->kind != program::TableKind::kReading;
+                             }) ||
+         std::ranges::any_of(query.variable_slots,
+                             [&](program::Slot slot) { return stored_slots[slot]; });
+}
+
+ArgumentMask ProcedureSummary::Frame::find_argument(const Expression* expression) const {
+  while (expression != nullptr && expression->operation == Operation::kCast) {
+    expression = expression->operands.front();
+  }
+  if (expression == nullptr) {
+    return 0;
+  }
+  if (expression->operation == Operation::kCurrentSite) {
+    return site;
+  }
+  const std::size_t index = expression->index - program::kFirstParameterSlot;
+  return expression->operation == Operation::kVariable && index < parameters.size()
+             ? parameters[index]
+             : 0;
+}
+
+void ProcedureSummary::add_frame(Frame frame) {
+  for (const auto& subquery : frame.code->pool.subqueries) {
+    add_columns(*static_cast<const program::Subquery&>(*subquery).query);
+  }
+  for (const auto& table : frame.code->pool.derived_tables) {
+    add_columns(*table->query);
+  }
+  add_statements(frame.code->body, frame);
+}
+
+void ProcedureSummary::add_statements(const program::StatementList& statements, Frame& frame) {
+  const auto visitor = boost::hana::overload(
+      [&](const program::Assign& assign) {
+        frame.stored_slots[assign.slot] =
+            frame.stored_slots[assign.slot] ||
+            (assign.value != nullptr && frame.is_stored(*assign.value));
+      },
+      [&](const program::Conditional& conditional) {
+        for (const program::Branch& branch : conditional.branches) {
+          add_statements(branch.body, frame);
+        }
+        add_statements(conditional.otherwise, frame);
+      },
+      [&](const program::Block& block) { add_statements(block.body, frame); },
+      [&](const program::WhileLoop& loop) { add_statements(loop.block.body, frame); },
+      [&](const program::RangeLoop& loop) { add_statements(loop.block.body, frame); },
+      [&](const program::QueryLoop& loop) {
+        add_query(*loop.query, loop.targets, frame);
+        add_statements(loop.block.body, frame);
+      },
+      [&](const program::RunQuery& run) { add_query(*run.query, run.targets, frame); },
+      [&](const program::Call& call) { add_call(call, frame, frame.site); },
+      [&](const program::TriggerCall& call) {
+        const ArgumentMask site =
+            call.site != nullptr ? frame.find_argument(call.site) : frame.site;
+        add_call(call.action, frame, site);
+        if (call.contingency) {
+          add_call(*call.contingency, frame, site);
+        }
+      },
+      [](const auto&) {});
+  for (const program::Statement& statement : statements) {
+    std::visit(visitor, statement.node);
+  }
+}
+
+void ProcedureSummary::add_call(const program::Call& call, Frame& caller, ArgumentMask site) {
+  if (call.procedure == nullptr) {
+    is_incomplete_ = true;
+    return;
+  }
+  Frame frame{.code = call.procedure->code.get(), .site = site};
+  frame.stored_slots.resize(frame.code->slot_count);
+  for (const Expression* argument : call.arguments) {
+    frame.stored_slots[program::kFirstParameterSlot + frame.parameters.size()] =
+        argument != nullptr && caller.is_stored(*argument);
+    frame.parameters.push_back(caller.find_argument(argument));
+  }
+  for (const program::Assign& output : call.outputs) {
+    caller.stored_slots[output.slot] = true;
+  }
+  if (std::ranges::count(frames_, frame) > 0) {
+    return;
+  }
+  is_incomplete_ = is_incomplete_ || frames_.size() == kMaxFrameCount;
+  if (!is_incomplete_) {
+    frames_.push_back(std::move(frame));
+  }
+}
+
+void ProcedureSummary::add_query(const Query& query, std::span<const program::Slot> targets,
+                                 Frame& frame) {
+  add_columns(query);
+  add_keys(query, frame);
+  for (const program::ColumnUpdate& update : query.updates) {
+    derived_columns_[query.scan.table->id] |=
+        frame.is_stored(*update.value) ? program::get_column_bit(update.column) : 0;
+  }
+  if (query.conflict_action == program::ConflictAction::kReplace) {
+    derived_columns_[query.scan.table->id] = program::kAllColumns;
+  }
+  for (const program::Slot slot : targets) {
+    frame.stored_slots[slot] = frame.stored_slots[slot] || frame.is_stored(query);
+  }
+}
+
+void ProcedureSummary::add_columns(const Query& query) {
+  if (query.source) {
+    add_columns(*query.source);
+  }
+  for (const program::Join& join : query.joins) {
+    read_columns_[join.scan.table->id] |= join.scan.columns;
+  }
+  const program::Scan& scan = query.scan;
+  if (scan.table == nullptr) {
+    return;
+  }
+  ColumnMask& read = read_columns_[scan.table->id];
+  if (query.kind == QueryKind::kSelect || !query.joins.empty()) {
+    read |= scan.columns;
+  }
+  const auto add_expression = [&](const Expression* expression) {
+    read |= expression != nullptr ? expression->columns : 0;
+  };
+  add_expression(scan.filter);
+  std::ranges::for_each(query.outputs, add_expression);
+  ColumnMask& assigned = assigned_columns_[scan.table->id];
+  for (const program::ColumnUpdate& update : query.updates) {
+    add_expression(update.value);
+    assigned |= program::get_column_bit(update.column);
+  }
+  if (query.conflict_action == program::ConflictAction::kReplace) {
+    assigned = program::kAllColumns;
+  }
+}
+
+void ProcedureSummary::add_keys(const Query& query, const Frame& frame) {
+  const auto add_key = [&](ArgumentMask key) {
+    if (key != 0) {
+      (query.kind == QueryKind::kInsert ? inserted_keys_ : updated_keys_).push_back(key);
+    }
+  };
+  if (query.kind == QueryKind::kInsert) {
+    const program::Table& table = *query.scan.table;
+    for (const program::ExpressionList& row : query.rows) {
+      ArgumentMask key = 0;
+      for (const program::ColumnIndex column : table.primary_key) {
+        // A text or a time in an inserted key is often an id that differs in each run.
+        key |= is_integer(table.columns[column].type) ? frame.find_argument(row[column]) : 0;
+      }
+      add_key(key);
+    }
+  } else if (query.kind != QueryKind::kSelect) {
+    for (const program::KeyPattern& pattern : query.scan.patterns) {
+      ArgumentMask key = frame.find_argument(pattern.site);
+      for (const Expression* value : pattern.prefix) {
+        key |= frame.find_argument(value);
+      }
+      add_key(key);
+    }
+  }
+}
+
+}  // namespace firmdb::txn

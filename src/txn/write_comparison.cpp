@@ -1,0 +1,125 @@
+#include "txn/write_comparison.h"
+
+#include "base/codec.h"
+#include "program/added_columns.h"
+#include "program/key.h"
+
+namespace firmdb::txn {
+namespace {
+
+using program::Write;
+using program::WriteKind;
+
+Row decode_row(const program::Table& table, const Write& put) {
+  std::vector<program::Datum> cells(table.columns.size());
+  program::decode_table_cells(table, put.row, cells);
+  return program::to_row(cells);
+}
+
+}  // namespace
+
+std::optional<double> to_amount(const Value& value) {
+  if (const auto* integer = std::get_if<std::int64_t>(&value)) {
+    return static_cast<double>(*integer);
+  }
+  if (const auto* duration = std::get_if<Duration>(&value)) {
+    return static_cast<double>(duration->count());
+  }
+  const auto* number = std::get_if<double>(&value);
+  return number != nullptr ? std::optional(*number) : std::nullopt;
+}
+
+WriteSummary::WriteSummary(const program::Catalog& catalog, const ProcedureSummary& procedure,
+                           std::span<const Write> former_rows, std::span<const Write> writes) {
+  std::map<std::pair<SiteId, ByteView>, const Write*> former_by_row;
+  for (const Write& former : former_rows) {
+    former_by_row.try_emplace({former.site, former.key}, &former);
+  }
+  for (const Write& write : writes) {
+    const program::Table* table = catalog.find_table(program::get_table_id(write.key));
+    const Write* former = former_by_row[{write.site, write.key}];
+    if (table != nullptr && table->id != program::kHoldOffsTable &&
+        (former == nullptr || former->kind != write.kind || former->row != write.row)) {
+      add_write(*table, procedure, former, write);
+    }
+  }
+}
+
+void WriteSummary::add_write(const program::Table& table, const ProcedureSummary& procedure,
+                             const Write* former, const Write& write) {
+  const RowId id{write.site, write.key};
+  const Row former_row =
+      former != nullptr && former->kind == WriteKind::kPut ? decode_row(table, *former) : Row();
+  const auto add_amount = [&](std::size_t column, double amount) {
+    if (amount != 0) {
+      additions_[{id, column}] = amount;
+    }
+  };
+  const auto assign_value = [&](std::size_t column, const Value& value) {
+    values_.emplace(encode_bytes(value), TableColumn(table.id, column));
+    if (const std::optional<double> amount = to_amount(value);
+        amount && column < former_row.size() && !procedure.only_overwrites(table.id, column)) {
+      add_amount(column, *amount - to_amount(former_row[column]).value_or(0));
+    }
+  };
+  const Row key = program::decode_key(table, write.site, write.key);
+  for (std::size_t index = 0; index < key.size(); ++index) {
+    assign_value(table.primary_key[index], key[index]);
+  }
+  if (write.kind != WriteKind::kPut || !former_row.empty()) {
+    changed_rows_.insert(id);
+  }
+  const Row row = write.kind == WriteKind::kPut ? decode_row(table, write) : Row();
+  for (std::size_t column = 0; column < row.size(); ++column) {
+    assign_value(column, row[column]);
+  }
+  for (const program::Assignment& assignment : write.assignments) {
+    if (is_addition(assignment)) {
+      add_amount(assignment.column, *to_amount(assignment.operand));
+    } else {
+      assign_value(assignment.column, assignment.operand);
+    }
+  }
+}
+
+std::vector<TableColumn> WriteSummary::find_replacements(const Value& value,
+                                                         const WriteSummary& other,
+                                                         const Value& other_value) const {
+  const Bytes encoded = encode_bytes(value);
+  const Bytes other_encoded = encode_bytes(other_value);
+  std::vector<TableColumn> columns;
+  for (auto entry = values_.lower_bound({encoded, {}});
+       entry != values_.end() && entry->first == encoded; ++entry) {
+    if (other.values_.contains({other_encoded, entry->second}) && !other.values_.contains(*entry)) {
+      columns.push_back(entry->second);
+    }
+  }
+  return columns;
+}
+
+std::set<program::TableId> WriteSummary::list_tables_with_other_rows(
+    const WriteSummary& other) const {
+  std::set<program::TableId> tables;
+  for (const RowId& row : changed_rows_) {
+    if (!other.changed_rows_.contains(row)) {
+      tables.insert(program::get_table_id(row.second));
+    }
+  }
+  return tables;
+}
+
+WriteSummary::Debit WriteSummary::compare_debit(const WriteSummary& committed) const {
+  const bool is_covered = std::ranges::all_of(additions_, [&](const auto& addition) {
+    const auto limit = committed.additions_.find(addition.first);
+    return limit != committed.additions_.end() && is_within(addition.second, limit->second);
+  });
+  const std::set<program::TableId> omitted_tables = committed.list_tables_with_other_rows(*this);
+  if (!is_covered ||
+      std::ranges::any_of(list_tables_with_other_rows(committed),
+                          [&](program::TableId table) { return omitted_tables.contains(table); })) {
+    return Debit::kLarger;
+  }
+  return additions_ == committed.additions_ ? Debit::kEqual : Debit::kSmaller;
+}
+
+}  // namespace firmdb::txn

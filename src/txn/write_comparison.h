@@ -1,0 +1,60 @@
+// Compares the writes that an episode's root has committed with those that its recheck drops.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "txn/procedure_summary.h"
+
+namespace firmdb::txn {
+
+using TableColumn = std::pair<program::TableId, std::size_t>;
+
+/// What one run writes, independent of whether it used intents and of the tables' added columns.
+class WriteSummary {
+ public:
+  /// `former_rows` are from make_undo_writes(). A write that equals its former row is ignored, as
+  /// is one to a table that `catalog` lacks.
+  WriteSummary(const program::Catalog& catalog, const ProcedureSummary& procedure,
+               std::span<const program::Write> former_rows, std::span<const program::Write> writes);
+
+  /// Returns the columns that this run gives `value`, and `other` gives `other_value` instead.
+  [[nodiscard]] std::vector<TableColumn> find_replacements(const Value& value,
+                                                           const WriteSummary& other,
+                                                           const Value& other_value) const;
+
+  enum class Debit : std::uint8_t { kEqual, kSmaller, kLarger };
+  /// Compares what this run adds to existing rows with what `committed` has added. A row that it
+  /// changes instead of another of the same table counts as kLarger.
+  [[nodiscard]] Debit compare_debit(const WriteSummary& committed) const;
+
+ private:
+  using RowId = std::pair<SiteId, program::Key>;
+
+  void add_write(const program::Table& table, const ProcedureSummary& procedure,
+                 const program::Write* former, const program::Write& write);
+  [[nodiscard]] std::set<program::TableId> list_tables_with_other_rows(
+      const WriteSummary& other) const;
+
+  /// Encoded: the keys of all written rows, and the values that are assigned or inserted.
+  std::set<std::pair<Bytes, TableColumn>> values_;
+  /// Without the inserted ones.
+  std::set<RowId> changed_rows_;
+  /// For each row and column. None is 0.
+  std::map<std::pair<RowId, std::size_t>, double> additions_;
+};
+
+inline bool is_addition(const program::Assignment& assignment) {
+  return assignment.kind >= program::AssignmentKind::kAdd16 &&
+         assignment.kind <= program::AssignmentKind::kAdd64;
+}
+
+/// Returns nullopt unless `value` is an integer, a double or an interval.
+std::optional<double> to_amount(const Value& value);
+
+/// Whether `amount` is between 0 and `limit`.
+inline bool is_within(double amount, double limit) {
+  return amount >= std::min(0.0, limit) && amount <= std::max(0.0, limit);
+}
+
+}  // namespace firmdb::txn

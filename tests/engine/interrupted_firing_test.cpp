@@ -1,0 +1,46 @@
+// A `once` rule whose firing a restart of its site has aborted.
+#include "tests/engine/sensor_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+class InterruptedFiringTest : public SensorTest {
+ public:
+  /// The update of feeder 0 waits for a lock until the site restarts.
+  void run_overload_with_restart(std::string_view body) {
+    define_procedure("relieve()", body);
+    define_rule("overload", "WHERE NEW.mw >= 1000", "relieve(), repeat => 'once'");
+    const Submission holder = begin_transaction(0, {1s, 15});
+    run_statement(holder, "SELECT load_kw FROM feeder WHERE site = 0 AND id = 0 FOR UPDATE");
+    publish_series({1100});
+    faults.kill_nodes(cluster.list_replicas(0), 100ms);
+    run_for(2s);
+    ASSERT_EQ(get_load(0, 0), kInitialLoad);
+    publish_series({1100, 1100, 1100}, 100ms);
+  }
+};
+
+TEST_F(InterruptedFiringTest, ActionFiresOnceMore) {
+  run_overload_with_restart("CALL shed(0, 0, 1);");
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+}
+
+TEST_F(InterruptedFiringTest, CheckFiresOnceMoreForItsChild) {
+  run_overload_with_restart("PERFORM trigger_transaction(shed(0, 0, 1));");
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+}
+
+TEST_F(InterruptedFiringTest, FiringThatHasWrittenIsNotRepeated) {
+  run_overload_with_restart("CALL shed(0, 1, 1); PERFORM trigger_transaction(shed(0, 0, 1));");
+  EXPECT_EQ(get_load(0, 1), kInitialLoad - 1);
+}
+
+TEST_F(InterruptedFiringTest, RepeatThatFailsByItselfIsNotRepeated) {
+  run_overload_with_restart(
+      "CALL shed(0, 0, 1); CALL shed(0, 0, (SELECT load_kw FROM feeder WHERE site = 0 AND id = "
+      "1));");
+  EXPECT_THAT(list_outcomes("relieve"), testing::SizeIs(2));
+}
+
+}  // namespace
+}  // namespace firmdb::sim
