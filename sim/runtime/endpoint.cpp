@@ -2,12 +2,14 @@
 
 #include "base/assert.h"
 #include "sim/runtime/message_format.h"
+#include "sim/runtime/packet_link.h"
 
 namespace firmdb::sim {
 namespace {
 
 constexpr Duration kHandshakeRetryDelay = 10ms;
 constexpr Duration kRetransmissionMargin = 2ms;
+constexpr std::size_t kMaxStreamBacklogBytes = std::size_t{1} << 20U;
 
 }  // namespace
 
@@ -24,11 +26,13 @@ struct Endpoint::Session {
   std::vector<MessagePointer> queued_messages;
   WallTime last_arrival_time;
   std::size_t backlog_bytes = 0;
+  /// Set while an established session has a rate limit.
+  std::shared_ptr<PacketLink> packet_link;
 };
 
 struct Endpoint::Message {
-  Message(ByteView bytes, WallTime expiry, bool is_sent_twice)
-      : payload(bytes), expires_at(expiry), is_redundant(is_sent_twice) {}
+  Message(ByteView bytes, WallTime now, const SendOptions& send_options)
+      : payload(bytes), expires_at(now + send_options.lifetime), options(send_options) {}
   Message(const Message&) = delete;
   Message& operator=(const Message&) = delete;
   ~Message() {
@@ -45,7 +49,7 @@ struct Endpoint::Message {
 
   Bytes payload;
   WallTime expires_at;
-  bool is_redundant;
+  SendOptions options;
   SessionPointer session;
 };
 
@@ -62,6 +66,7 @@ Endpoint::Endpoint(World& world, Process& process, const Host& host, std::string
 void Endpoint::discard_sessions() {
   for (const auto& [peer, session] : sessions_) {
     session->state = Session::State::kClosed;
+    session->packet_link.reset();
   }
   sessions_.clear();
 }
@@ -90,16 +95,45 @@ void Endpoint::send_message(PeerId peer, ByteView message, const SendOptions& op
   }
   const SessionPointer& session = entry->second;
   const WallTime now = world_.scheduler.get_time();
-  auto copy = std::make_shared<Message>(message, now + options.lifetime, options.is_redundant);
+  auto copy = std::make_shared<Message>(message, now, options);
   if (session->state == Session::State::kEstablished) {
-    copy->attach_session(session);
-    transmit_message(copy, process_.get_busy_time() - now);
+    send_established(session, copy, process_.get_busy_time() - now);
   } else {
     session->queued_messages.push_back(std::move(copy));
   }
 }
 
+void Endpoint::send_established(const SessionPointer& session, const MessagePointer& message,
+                                Duration departure_delay) {
+  if (session->packet_link) {
+    session->packet_link->send_message(message->payload, message->options);
+  } else {
+    message->attach_session(session);
+    transmit_message(message, departure_delay);
+  }
+}
+
+const PacketLink* Endpoint::find_packet_link(PeerId peer) const {
+  const auto entry = sessions_.find(peer);
+  return entry == sessions_.end() ? nullptr : entry->second->packet_link.get();
+}
+
+Priority Endpoint::get_min_prompt_priority(PeerId peer, Duration max_delay) const {
+  const PacketLink* link = find_packet_link(peer);
+  return link != nullptr ? link->get_connection().get_min_prompt_priority(max_delay) : 0;
+}
+
+std::size_t Endpoint::get_spare_bytes(PeerId peer, Priority priority, Duration max_delay) const {
+  if (const PacketLink* link = find_packet_link(peer)) {
+    return link->get_connection().get_spare_bytes(priority, max_delay);
+  }
+  return kMaxStreamBacklogBytes - std::min(get_backlog_bytes(peer), kMaxStreamBacklogBytes);
+}
+
 std::optional<Duration> Endpoint::get_round_trip(PeerId peer) const {
+  if (const PacketLink* link = find_packet_link(peer)) {
+    return link->get_connection().get_round_trip();
+  }
   const auto entry = sessions_.find(peer);
   if (entry == sessions_.end() || entry->second->state != Session::State::kEstablished) {
     return std::nullopt;
@@ -111,6 +145,9 @@ std::optional<Duration> Endpoint::get_round_trip(PeerId peer) const {
 }
 
 std::size_t Endpoint::get_backlog_bytes(PeerId peer) const {
+  if (const PacketLink* link = find_packet_link(peer)) {
+    return link->get_backlog_bytes();
+  }
   const auto entry = sessions_.find(peer);
   return entry == sessions_.end() ? 0 : entry->second->backlog_bytes;
 }
@@ -124,6 +161,7 @@ Endpoint::SessionPointer Endpoint::add_session(PeerId peer, Endpoint& remote) {
 
 void Endpoint::close_session(const SessionPointer& session) {
   const Session::State state = std::exchange(session->state, Session::State::kClosed);
+  session->packet_link.reset();
   if (state != Session::State::kClosed) {
     sessions_.erase(session->peer);
   }
@@ -159,8 +197,37 @@ void Endpoint::finish_handshake(const SessionPointer& session) {
     remote.close_session(SessionPointer(entry->second));
   }
   const SessionPointer remote_session = remote.add_session(own_id, *this);
+  connect_packet_links(session, remote_session);
   remote.establish_session(remote_session, session);
   establish_session(session, remote_session);
+}
+
+void Endpoint::connect_packet_links(const SessionPointer& session,
+                                    const SessionPointer& remote_session) {
+  const auto& get_bandwidth_mbps = world_.links.get_options().get_bandwidth_mbps;
+  const double bandwidth_mbps =
+      get_bandwidth_mbps ? get_bandwidth_mbps(host_, session->remote->host_) : 0;
+  if (bandwidth_mbps == 0) {
+    return;
+  }
+  const auto create_link = [&](Endpoint& owner, const SessionPointer& end) {
+    auto deliver_message = [&owner, peer = end->peer](ByteView message) {
+      owner.process_.post_event([peer, payload = Bytes(message)](Actor& actor, Instant now) {
+        actor.on_message(peer, payload, now);
+      });
+    };
+    auto handle_reset = [&owner, weak_end = std::weak_ptr(end)] {
+      owner.close_session(weak_end.lock());
+    };
+    end->packet_link = std::make_shared<PacketLink>(
+        owner.world_, owner.process_,
+        PacketLink::Options{owner.host_, end->remote->host_, &end->remote->process_, bandwidth_mbps,
+                            deliver_message, handle_reset});
+  };
+  create_link(*this, session);
+  create_link(*session->remote, remote_session);
+  session->packet_link->connect_peer(remote_session->packet_link);
+  remote_session->packet_link->connect_peer(session->packet_link);
 }
 
 void Endpoint::establish_session(const SessionPointer& session,
@@ -173,8 +240,7 @@ void Endpoint::establish_session(const SessionPointer& session,
   });
   for (const MessagePointer& message : std::exchange(session->queued_messages, {})) {
     if (message->expires_at >= world_.scheduler.get_time()) {
-      message->attach_session(session);
-      transmit_message(message, {});
+      send_established(session, message, {});
     }
   }
 }
@@ -182,7 +248,7 @@ void Endpoint::establish_session(const SessionPointer& session,
 void Endpoint::transmit_message(const MessagePointer& message, Duration departure_delay) {
   Session& session = *message->session;
   const Host& receiver = session.remote->host_;
-  const bool is_redundant = message->is_redundant && receiver.location != host_.location;
+  const bool is_redundant = message->options.is_redundant && receiver.location != host_.location;
   std::optional transmission = world_.links.draw_transmission(host_, receiver);
   if (!transmission && is_redundant) {
     transmission = world_.links.draw_transmission(host_, receiver);

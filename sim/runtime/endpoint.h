@@ -1,5 +1,6 @@
 // A message-level model of the transport: sessions, retransmission and backlog. It does not model
-// bandwidth, so egress priorities have no effect.
+// bandwidth, so egress priorities have no effect. A session over a link with a rate limit uses
+// the real transport instead: see PacketLink.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -11,6 +12,8 @@
 #include "sim/runtime/world.h"
 
 namespace firmdb::sim {
+
+class PacketLink;
 
 /// The Network of one Process. The object persists across restarts.
 class Endpoint final : public Network {
@@ -26,6 +29,9 @@ class Endpoint final : public Network {
   void send_message(PeerId peer, ByteView message, const SendOptions& options) override;
   [[nodiscard]] std::optional<Duration> get_round_trip(PeerId peer) const override;
   [[nodiscard]] std::size_t get_backlog_bytes(PeerId peer) const override;
+  [[nodiscard]] Priority get_min_prompt_priority(PeerId peer, Duration max_delay) const override;
+  [[nodiscard]] std::size_t get_spare_bytes(PeerId peer, Priority priority,
+                                            Duration max_delay) const override;
 
   [[nodiscard]] const Host& get_host() const { return host_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
@@ -43,6 +49,11 @@ class Endpoint final : public Network {
   void schedule_handshake(const SessionPointer& session, Duration delay);
   void finish_handshake(const SessionPointer& session);
   void establish_session(const SessionPointer& session, const SessionPointer& remote_session);
+  void send_established(const SessionPointer& session, const MessagePointer& message,
+                        Duration departure_delay);
+  void connect_packet_links(const SessionPointer& session, const SessionPointer& remote_session);
+  /// Returns nullptr unless the session with `peer` has a rate limit.
+  [[nodiscard]] const PacketLink* find_packet_link(PeerId peer) const;
   void transmit_message(const MessagePointer& message, Duration departure_delay);
   void schedule_retransmission(const MessagePointer& message);
   void deliver_message(const MessagePointer& message);

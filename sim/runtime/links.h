@@ -12,6 +12,12 @@
 
 namespace firmdb::sim {
 
+struct Host {
+  SiteId location = 0;
+  /// nullopt for a client.
+  std::optional<NodeId> node;
+};
+
 /// Sites lie on a grid, in row-major order.
 struct LinkOptions {
   int column_count = 3;
@@ -27,13 +33,11 @@ struct LinkOptions {
   /// Share of messages that are delayed by up to one more one-way delay, so that others overtake.
   double reorder_ratio = 0;
 
-  [[nodiscard]] Duration get_round_trip(SiteId from, SiteId to) const;
-};
+  /// If set, returns the rate of the link between two hosts in Mbit/s, or 0 for an unlimited one.
+  /// It must not depend on the order of the hosts or change during a session.
+  std::function<double(const Host&, const Host&)> get_bandwidth_mbps;
 
-struct Host {
-  SiteId location = 0;
-  /// nullopt for a client.
-  std::optional<NodeId> node;
+  [[nodiscard]] Duration get_round_trip(SiteId from, SiteId to) const;
 };
 
 /// A temporary impairment of some directed links.
@@ -56,7 +60,7 @@ class Links {
     bool is_reordered = false;
   };
 
-  Links(const LinkOptions& options, Random& random) : options_(options), random_(random) {}
+  Links(LinkOptions options, Random& random) : options_(std::move(options)), random_(random) {}
 
   [[nodiscard]] Duration get_queue_delay(const Host& sender, const Host& receiver) const;
 

@@ -46,8 +46,8 @@ constexpr NodeId to_node_id(PeerId peer) {
   return {static_cast<SiteId>(number >> 8U), static_cast<ReplicaIndex>(number)};
 }
 
-/// First byte of every message.
-enum class Channel : std::uint8_t { kReplication, kSite, kClient };
+/// First byte of every message. kForwarded wraps a client's message on its way through a follower.
+enum class Channel : std::uint8_t { kReplication, kSite, kClient, kForwarded };
 
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{4} << 20U;
 
@@ -58,6 +58,20 @@ inline constexpr Priority kCompletionPriority = kMaxCriticality + 1;
 /// Heartbeats and elections.
 inline constexpr Priority kControlPriority = kMaxCriticality + 2;
 
+/// When a message outlives SendOptions::lifetime. It then expires once the peer has acknowledged no
+/// packet for that long.
+enum class LifetimeExtension : std::uint8_t {
+  /// For a message that is useless after a deadline.
+  kNever,
+  /// Once its first fragment has left, so that it arrives over a link of any rate.
+  kOnceStarted,
+  /// For an ordered stream, whose sender limits the bytes that it has outstanding.
+  kAlways,
+};
+
+/// The SendOptions::deduplication_key of a message whose copies have equal bytes.
+inline constexpr std::uint64_t kContentKey = 1;
+
 struct SendOptions {
   Priority priority = 0;
   /// The message is retransmitted until acknowledged or this old. 0: transmitted once.
@@ -66,6 +80,11 @@ struct SendOptions {
   bool is_urgent = false;
   /// Between sites, also transmit a copy in a later datagram, so one loss costs no round trip.
   bool is_redundant = false;
+  LifetimeExtension extension = LifetimeExtension::kNever;
+  /// If not 0, the sender resends the message with this key, and needs only one copy to arrive. On
+  /// a link with a backlog, a copy only extends the lifetime of an earlier one that is on its way
+  /// at the same or a higher priority.
+  std::uint64_t deduplication_key = 0;
 };
 
 /// Authenticated message delivery. Protocols must stay safe if messages are lost, delayed,
@@ -86,6 +105,12 @@ class Network {
   [[nodiscard]] virtual Priority get_min_prompt_priority(PeerId /*peer*/,
                                                          Duration /*max_delay*/) const {
     return 0;
+  }
+  /// How many more bytes with LifetimeExtension::kAlways can be queued at `priority` before those
+  /// that wait there occupy the link to `peer` for `max_delay`.
+  [[nodiscard]] virtual std::size_t get_spare_bytes(PeerId /*peer*/, Priority /*priority*/,
+                                                    Duration /*max_delay*/) const {
+    return SIZE_MAX;
   }
   /// From 0 to 1, which means that the Actor's thread has recently waited for a CPU an eighth of
   /// the time or more.

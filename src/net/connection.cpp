@@ -24,6 +24,8 @@ constexpr std::size_t kMinWindowBytes = std::size_t{64} << 10U;
 constexpr std::size_t kTransitBytesPerMicrosecond = 32;
 /// Bounds the time of one write_packets() call.
 constexpr std::size_t kMaxBurstBytes = std::size_t{128} << 10U;
+/// Enough to fill the smallest congestion window.
+constexpr std::size_t kMinStreamQueueBytes = 4096;
 constexpr std::size_t kMaxFrameHeaderBytes = 32;
 /// Larger stamps and sequence numbers are malformed, so arithmetic on them cannot overflow.
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 56U;
@@ -88,6 +90,10 @@ bool Connection::receive_chunks(ByteView body, MonotonicTime now, Sink deliver_m
 void Connection::receive_ack(const Ack& ack, std::uint64_t stamp, MonotonicTime arrived_at,
                              MonotonicTime now) {
   peer_window_bytes_ = std::max<std::size_t>(ack.window_bytes, kMinWindowBytes);
+  if (ack.echoed_stamp > echoed_stamp_) {
+    queue_.record_ack(now);
+    in_flight_.record_ack(now);
+  }
   const auto [earliest_stamp, delivered_bytes, lost_bytes, loss_span, delivery_span] =
       in_flight_.apply_ack(ack, now);
   congestion_.add_outcomes(delivered_bytes, lost_bytes);
@@ -282,6 +288,13 @@ bool Connection::is_window_open(Priority priority) const {
   return in_flight_.get_transit_bytes() <
              peer_window_bytes_ + round_trip_us * kTransitBytesPerMicrosecond &&
          in_flight_.count_transit_bytes(priority) < congestion_.get_limit_bytes();
+}
+
+std::size_t Connection::get_spare_bytes(Priority priority, Duration max_delay) const {
+  const std::size_t max_bytes =
+      std::clamp(congestion_.get_capacity_bytes(max_delay).value_or(kMaxBurstBytes),
+                 kMinStreamQueueBytes, kMaxBurstBytes);
+  return max_bytes - std::min(queue_.get_stream_bytes(priority), max_bytes);
 }
 
 MonotonicTime Connection::get_next_write_time() const {

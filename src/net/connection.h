@@ -62,6 +62,8 @@ class Connection {
     const std::optional<std::size_t> capacity_bytes = congestion_.get_capacity_bytes(max_delay);
     return capacity_bytes ? queue_.find_min_priority_within(*capacity_bytes) : 0;
   }
+  /// See Network::get_spare_bytes().
+  [[nodiscard]] std::size_t get_spare_bytes(Priority priority, Duration max_delay) const;
 
  private:
   struct Candidate {

@@ -275,6 +275,13 @@ Priority Endpoint::get_min_prompt_priority(PeerId peer, Duration max_delay) cons
              : 0;
 }
 
+std::size_t Endpoint::get_spare_bytes(PeerId peer, Priority priority, Duration max_delay) const {
+  const Peer* found = loop_->transport.get_peers().find_peer(peer);
+  return found != nullptr && found->session
+             ? found->session->connection.get_spare_bytes(priority, max_delay)
+             : 0;
+}
+
 void Endpoint::submit_work(std::function<void()> work, std::function<void()> completion) {
   loop_->workers.submit_work(std::move(work), std::move(completion));
 }

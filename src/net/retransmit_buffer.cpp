@@ -35,7 +35,7 @@ class AckCursor {
 
 const RetransmitBuffer::Entry& RetransmitBuffer::add_chunk(Chunk chunk, std::uint64_t stamp) {
   if (entries_.size() == kMaxEntryCount) {
-    counters_.messages_dropped += entries_.front().chunk.message_count;
+    counters_.messages_dropped += entries_.front().chunk.abandon_messages();
     release_entry(entries_.front());
     trim_front();
   }
@@ -90,7 +90,7 @@ RetransmitBuffer::AckResult RetransmitBuffer::apply_ack(const Ack& ack, Monotoni
 void RetransmitBuffer::schedule_probe(std::size_t max_bytes, MonotonicTime now) {
   std::size_t byte_count = 0;
   for (Entry& entry : entries_) {
-    if (!entry.is_outstanding || !entry.chunk.is_reliable || entry.chunk.expiry <= now) {
+    if (!entry.is_outstanding || !entry.chunk.is_reliable || entry.chunk.is_expired(now, acknowledged_at_)) {
       continue;
     }
     if (byte_count > 0 && byte_count + entry.chunk.payload.size() > max_bytes) {
@@ -122,10 +122,10 @@ Duration RetransmitBuffer::schedule_copies(Duration burst_time, std::uint64_t st
 const RetransmitBuffer::Entry* RetransmitBuffer::find_due_entry(MonotonicTime now) {
   while (!due_entries_.empty()) {
     Entry& entry = entries_[due_entries_.begin()->second - first_sequence_];
-    if (entry.chunk.expiry > now) {
+    if (!entry.chunk.is_expired(now, acknowledged_at_)) {
       return &entry;
     }
-    counters_.messages_expired += entry.chunk.message_count;
+    counters_.messages_expired += entry.chunk.abandon_messages();
     release_entry(entry);
     trim_front();
   }
@@ -144,6 +144,7 @@ void RetransmitBuffer::restore_chunks(SendQueue& queue) {
       queue.restore_chunk(std::move(entry.chunk));
     }
   }
+  queue.abandon_started_messages();
 }
 
 std::size_t RetransmitBuffer::count_transit_bytes(Priority priority) const {
@@ -177,11 +178,11 @@ void RetransmitBuffer::handle_loss(Entry& entry, MonotonicTime now) {
   if (entry.is_due) {
     return;
   }
-  if (entry.chunk.is_reliable && entry.chunk.expiry > now) {
+  if (entry.chunk.is_reliable && !entry.chunk.is_expired(now, acknowledged_at_)) {
     ++counters_.retransmissions;
     mark_due(entry);
   } else {
-    counters_.messages_expired += entry.chunk.message_count;
+    counters_.messages_expired += entry.chunk.abandon_messages();
     release_entry(entry);
   }
 }
@@ -191,6 +192,7 @@ void RetransmitBuffer::release_entry(Entry& entry) {
   byte_count_ -= entry.chunk.payload.size();
   transit_bytes_[entry.chunk.priority] -= entry.chunk.payload.size();
   Bytes().swap(entry.chunk.payload);
+  entry.chunk.pending.reset();
   entry.is_outstanding = false;
 }
 

@@ -40,6 +40,8 @@ class RetransmitBuffer {
   /// Releases the acknowledged chunks. A chunk is lost if the peer lacks it and has received a
   /// later packet: it becomes due, or is abandoned if it is expired or not reliable.
   AckResult apply_ack(const Ack& ack, MonotonicTime now);
+  /// Call it before apply_ack() if that acknowledges a new packet.
+  void record_ack(MonotonicTime now) { acknowledged_at_ = now; }
 
   /// After a timeout, makes the oldest live chunks due: at least one, and then up to `max_bytes`.
   void schedule_probe(std::size_t max_bytes, MonotonicTime now);
@@ -83,6 +85,7 @@ class RetransmitBuffer {
   std::uint64_t first_sequence_ = 1;
   std::size_t byte_count_ = 0;
   std::size_t due_bytes_ = 0;
+  MonotonicTime acknowledged_at_ = MonotonicTime::min();
   /// Indexed by priority.
   std::array<std::size_t, kControlPriority + 1> transit_bytes_{};
   /// The negated priority and the sequence number of each due entry.

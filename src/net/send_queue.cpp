@@ -1,5 +1,7 @@
 #include "net/send_queue.h"
 
+#include <absl/hash/hash.h>
+
 #include "base/assert.h"
 
 namespace firmdb::net {
@@ -10,6 +12,16 @@ constexpr std::size_t kMaxPrefixBytes = 2;
 constexpr std::size_t kInitialChunkBytes = 480;
 /// Keeps new messages from extending the expiry of old ones indefinitely.
 constexpr Duration kMaxOpenTime = std::chrono::milliseconds(2);
+/// A shorter queue is not worth a lookup for each small message.
+constexpr std::size_t kMinDeduplicatedBacklogBytes = 4096;
+constexpr std::size_t kMinPurgeSize = 16;
+/// Longer than any session stays silent, and short enough for arithmetic on times.
+constexpr Duration kMaxSilence = std::chrono::hours(1);
+
+std::size_t get_open_chunk_index(const SendOptions& options) {
+  return (options.extension == LifetimeExtension::kAlways ? 4 : 0) +
+         (options.lifetime > Duration::zero() ? 2 : 0) + (options.is_redundant ? 1 : 0);
+}
 
 void append_message(Bytes& payload, ByteView message) {
   std::size_t length = message.size();
@@ -36,20 +48,34 @@ void SendQueue::set_max_packet_bytes(std::size_t max_packet_bytes) {
 void SendQueue::push_message(ByteView message, const SendOptions& options, MonotonicTime now) {
   FIRMDB_ASSERT(options.priority <= kControlPriority);
   const std::size_t framed_bytes = message.size() + kMaxPrefixBytes;
+  const bool is_fragmented = framed_bytes > max_chunk_bytes_;
+  const bool is_reliable = options.lifetime > Duration::zero();
+  const MonotonicTime expiry =
+      now + (is_reliable ? std::min(options.lifetime, kNever - now) : kUnreliableQueueTime);
+  const bool has_key = options.deduplication_key != 0 && is_reliable &&
+                       (is_fragmented || byte_count_ >= kMinDeduplicatedBacklogBytes);
+  const std::uint64_t key = has_key && options.deduplication_key == kContentKey
+                                ? absl::HashOf(message)
+                                : options.deduplication_key;
+  if (has_key && try_merge_copy(key, options.priority, expiry)) {
+    return;
+  }
   if (message.size() > kMaxMessageBytes || !reserve_space(framed_bytes, options.priority)) {
     ++counters_.messages_dropped;
     return;
   }
   ++counters_.messages_sent;
-  const bool is_reliable = options.lifetime > Duration::zero();
-  const MonotonicTime expiry =
-      now + (is_reliable ? std::min(options.lifetime, kNever - now) : kUnreliableQueueTime);
-  if (framed_bytes > max_chunk_bytes_) {
-    push_fragments(message, options, expiry);
-    return;
+  Chunk& chunk = is_fragmented ? push_fragments(message, options, expiry)
+                               : push_whole(message, options, expiry, now);
+  if (has_key) {
+    register_key(key, chunk);
   }
-  OpenChunk& open =
-      levels_[options.priority].open_chunks[(is_reliable ? 2 : 0) + (options.is_redundant ? 1 : 0)];
+}
+
+Chunk& SendQueue::push_whole(ByteView message, const SendOptions& options, MonotonicTime expiry,
+                             MonotonicTime now) {
+  const std::size_t framed_bytes = message.size() + kMaxPrefixBytes;
+  OpenChunk& open = levels_[options.priority].open_chunks[get_open_chunk_index(options)];
   if (open.chunk == nullptr || open.chunk->payload.size() + framed_bytes > max_chunk_bytes_ ||
       now >= open.closes_at) {
     open = {&append_chunk(options, expiry), now + kMaxOpenTime};
@@ -58,26 +84,64 @@ void SendQueue::push_message(ByteView message, const SendOptions& options, Monot
   Chunk& chunk = *open.chunk;
   const std::size_t previous_size = chunk.payload.size();
   append_message(chunk.payload, message);
-  byte_count_ += chunk.payload.size() - previous_size;
+  add_bytes(chunk, chunk.payload.size() - previous_size);
   chunk.expiry = std::max(chunk.expiry, expiry);
   ++chunk.message_count;
+  return chunk;
+}
+
+bool SendQueue::try_merge_copy(std::uint64_t key, Priority priority, MonotonicTime expiry) {
+  const auto found = pending_by_key_.find(key);
+  const auto pending = found != pending_by_key_.end() ? found->second.lock() : nullptr;
+  if (!pending || pending->is_abandoned || pending->priority < priority) {
+    return false;
+  }
+  pending->expiry = std::max(pending->expiry, expiry);
+  return true;
+}
+
+void SendQueue::register_key(std::uint64_t key, Chunk& chunk) {
+  if (pending_by_key_.size() >= purge_size_) {
+    absl::erase_if(pending_by_key_, [](const auto& entry) { return entry.second.expired(); });
+    purge_size_ = (2 * pending_by_key_.size()) + kMinPurgeSize;
+  }
+  if (!chunk.pending) {
+    chunk.pending = std::make_shared<PendingMessage>(PendingMessage{.priority = chunk.priority});
+  }
+  pending_by_key_[key] = chunk.pending;
+}
+
+void SendQueue::add_bytes(const Chunk& chunk, std::size_t byte_count) {
+  byte_count_ += byte_count;
+  levels_[chunk.priority].stream_bytes +=
+      chunk.extension == LifetimeExtension::kAlways ? byte_count : 0;
 }
 
 void SendQueue::restore_chunk(Chunk chunk) {
   if (!reserve_space(chunk.payload.size(), chunk.priority)) {
-    counters_.messages_dropped += chunk.message_count;
+    counters_.messages_dropped += chunk.abandon_messages();
     return;
   }
-  byte_count_ += chunk.payload.size();
+  add_bytes(chunk, chunk.payload.size());
   occupied_levels_ |= 1U << chunk.priority;
   Level& level = levels_[chunk.priority];
   level.chunks.push_front(std::move(chunk));
 }
 
+void SendQueue::abandon_started_messages() {
+  for (const Level& level : levels_) {
+    for (const Chunk& chunk : level.chunks) {
+      if (chunk.pending && chunk.pending->is_started) {
+        chunk.pending->is_abandoned = true;
+      }
+    }
+  }
+}
+
 const Chunk* SendQueue::find_next_chunk(MonotonicTime now) {
   while (!empty()) {
     const Chunk& chunk = levels_[std::bit_width(occupied_levels_) - 1].chunks.front();
-    if (chunk.expiry > now) {
+    if (!chunk.is_expired(now, acknowledged_at_)) {
       return &chunk;
     }
     drop_expired(now);
@@ -86,14 +150,21 @@ const Chunk* SendQueue::find_next_chunk(MonotonicTime now) {
 }
 
 Chunk SendQueue::pop_chunk(Priority priority) {
-  return remove_chunk(levels_[priority].chunks.begin());
+  Chunk chunk = remove_chunk(levels_[priority].chunks.begin());
+  if (chunk.fragment) {
+    chunk.pending->is_started = true;
+  } else if (chunk.pending) {
+    // The peer may receive and ignore it at any time from now on, and then needs the next copy.
+    chunk.expiry = std::max(chunk.expiry, std::exchange(chunk.pending, nullptr)->expiry);
+  }
+  return chunk;
 }
 
 void SendQueue::drop_expired(MonotonicTime now) {
   for (std::uint32_t remaining = occupied_levels_; remaining != 0; remaining &= remaining - 1) {
     std::list<Chunk>& chunks = levels_[std::countr_zero(remaining)].chunks;
-    while (!chunks.empty() && chunks.front().expiry <= now) {
-      counters_.messages_expired += remove_chunk(chunks.begin()).message_count;
+    while (!chunks.empty() && chunks.front().is_expired(now, acknowledged_at_)) {
+      counters_.messages_expired += remove_chunk(chunks.begin()).abandon_messages();
     }
   }
 }
@@ -120,7 +191,7 @@ bool SendQueue::reserve_space(std::size_t byte_count, Priority priority) {
     // The other fragments of a message are useless without its last.
     std::list<Chunk>& chunks = levels_[lowest].chunks;
     do {
-      counters_.messages_dropped += remove_chunk(std::prev(chunks.end())).message_count;
+      counters_.messages_dropped += remove_chunk(std::prev(chunks.end())).abandon_messages();
     } while (!chunks.empty() && chunks.back().message_count == 0);
   }
   return true;
@@ -132,21 +203,27 @@ Chunk& SendQueue::append_chunk(const SendOptions& options, MonotonicTime expiry)
       Chunk{.expiry = expiry,
             .priority = options.priority,
             .is_reliable = options.lifetime > Duration::zero(),
-            .is_redundant = options.is_redundant});
+            .is_redundant = options.is_redundant,
+            .extension = options.extension,
+            .max_silence = std::min(options.lifetime, kMaxSilence)});
 }
 
-void SendQueue::push_fragments(ByteView message, const SendOptions& options, MonotonicTime expiry) {
+Chunk& SendQueue::push_fragments(ByteView message, const SendOptions& options, MonotonicTime expiry) {
   Fragment fragment{.message_id = next_message_id_++,
                     .message_bytes = static_cast<std::uint32_t>(message.size()),
                     .stride_bytes = static_cast<std::uint16_t>(max_chunk_bytes_)};
-  byte_count_ += message.size();
+  const auto pending =
+      std::make_shared<PendingMessage>(PendingMessage{.priority = options.priority});
   for (; !message.empty(); ++fragment.index) {
     Chunk& chunk = append_chunk(options, expiry);
     chunk.fragment = fragment;
     chunk.payload = message.substr(0, max_chunk_bytes_);
     message.remove_prefix(chunk.payload.size());
     chunk.message_count = message.empty() ? 1 : 0;
+    chunk.pending = pending;
+    add_bytes(chunk, chunk.payload.size());
   }
+  return levels_[options.priority].chunks.back();
 }
 
 Chunk SendQueue::remove_chunk(std::list<Chunk>::iterator position) {
@@ -162,6 +239,7 @@ Chunk SendQueue::remove_chunk(std::list<Chunk>::iterator position) {
     occupied_levels_ &= ~(1U << chunk.priority);
   }
   byte_count_ -= chunk.payload.size();
+  level.stream_bytes -= chunk.extension == LifetimeExtension::kAlways ? chunk.payload.size() : 0;
   return chunk;
 }
 

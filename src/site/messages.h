@@ -288,6 +288,9 @@ struct Relayed {
   Duration silence{};
   /// An encoded Envelope.
   ByteView envelope;
+  /// The SendOptions of both hops.
+  Priority priority = kCompletionPriority;
+  std::uint64_t deduplication_key = 0;
 };
 
 /// Answered by a state::ArmingPage, unless that would be empty.
