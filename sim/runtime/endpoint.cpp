@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kHandshakeRetryDelay = 10ms;
 constexpr Duration kRetransmissionMargin = 2ms;
-constexpr std::size_t kMaxStreamBacklogBytes = std::size_t{1} << 20U;
 
 }  // namespace
 
@@ -123,11 +122,12 @@ Priority Endpoint::get_min_prompt_priority(PeerId peer, Duration max_delay) cons
   return link != nullptr ? link->get_connection().get_min_prompt_priority(max_delay) : 0;
 }
 
-std::size_t Endpoint::get_spare_bytes(PeerId peer, Priority priority, Duration max_delay) const {
+std::size_t Endpoint::get_spare_bytes(PeerId peer, Priority priority, Duration max_delay,
+                                      std::size_t max_bytes) const {
   if (const PacketLink* link = find_packet_link(peer)) {
-    return link->get_connection().get_spare_bytes(priority, max_delay);
+    return link->get_connection().get_spare_bytes(priority, max_delay, max_bytes);
   }
-  return kMaxStreamBacklogBytes - std::min(get_backlog_bytes(peer), kMaxStreamBacklogBytes);
+  return max_bytes - std::min(get_backlog_bytes(peer), max_bytes);
 }
 
 std::optional<Duration> Endpoint::get_round_trip(PeerId peer) const {

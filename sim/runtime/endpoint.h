@@ -30,8 +30,8 @@ class Endpoint final : public Network {
   [[nodiscard]] std::optional<Duration> get_round_trip(PeerId peer) const override;
   [[nodiscard]] std::size_t get_backlog_bytes(PeerId peer) const override;
   [[nodiscard]] Priority get_min_prompt_priority(PeerId peer, Duration max_delay) const override;
-  [[nodiscard]] std::size_t get_spare_bytes(PeerId peer, Priority priority,
-                                            Duration max_delay) const override;
+  [[nodiscard]] std::size_t get_spare_bytes(PeerId peer, Priority priority, Duration max_delay,
+                                            std::size_t max_bytes) const override;
 
   [[nodiscard]] const Host& get_host() const { return host_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }

@@ -58,7 +58,8 @@ void PacketLink::write_packets() {
     schedule_write(get_time() + kPauseCheckInterval);
     return;
   }
-  connection_.write_packets(get_time(), scratch_, [&](ByteView packet) { transmit_packet(packet); });
+  connection_.write_packets(get_time(), scratch_,
+                            [&](ByteView packet) { transmit_packet(packet); });
   schedule_write(connection_.get_next_write_time());
 }
 

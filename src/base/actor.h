@@ -46,8 +46,16 @@ constexpr NodeId to_node_id(PeerId peer) {
   return {static_cast<SiteId>(number >> 8U), static_cast<ReplicaIndex>(number)};
 }
 
-/// First byte of every message. kForwarded wraps a client's message on its way through a follower.
-enum class Channel : std::uint8_t { kReplication, kSite, kClient, kForwarded };
+/// First byte of every message.
+enum class Channel : std::uint8_t {
+  kReplication,
+  kSite,
+  kClient,
+  /// Wraps a client's request, or the reply, on its way through a follower.
+  kForwarded,
+  /// Between a site's replicas, about their links to other sites.
+  kLinkCheck,
+};
 
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{4} << 20U;
 
@@ -106,11 +114,13 @@ class Network {
                                                          Duration /*max_delay*/) const {
     return 0;
   }
-  /// How many more bytes with LifetimeExtension::kAlways can be queued at `priority` before those
-  /// that wait there occupy the link to `peer` for `max_delay`.
+  /// How many more bytes with LifetimeExtension::kAlways can be sent at `priority` before the
+  /// unacknowledged ones reach `max_bytes`, or wait `max_delay` for a link that is known to be
+  /// narrow.
   [[nodiscard]] virtual std::size_t get_spare_bytes(PeerId /*peer*/, Priority /*priority*/,
-                                                    Duration /*max_delay*/) const {
-    return SIZE_MAX;
+                                                    Duration /*max_delay*/,
+                                                    std::size_t max_bytes) const {
+    return max_bytes;
   }
   /// From 0 to 1, which means that the Actor's thread has recently waited for a CPU an eighth of
   /// the time or more.

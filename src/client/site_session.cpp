@@ -173,7 +173,7 @@ MonotonicTime SiteSession::poll(MonotonicTime now) {
   return next_hello_time_;
 }
 
-bool SiteSession::send_request(ByteView request, const SendOptions& options,
+bool SiteSession::send_request(ByteView request, SendOptions options,
                                std::optional<ReplicaIndex> replica) {
   const std::optional<ReplicaIndex> target = replica ? replica : leader_;
   if (!target || !replicas_[*target].has_accepted_hello) {
@@ -183,6 +183,7 @@ bool SiteSession::send_request(ByteView request, const SendOptions& options,
   encode_to(writer_, Channel::kClient);
   encode_to(writer_, leader_term_);
   writer_.write_raw(request);
+  options.deduplication_key = kContentKey;
   network_.send_message(to_peer_id({site_, *target}), writer_.get_view(), options);
   return true;
 }

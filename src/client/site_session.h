@@ -34,7 +34,7 @@ class SiteSession {
 
   /// Sends an encoded protocol::Request to `replica`, or else to the leader. Returns false if that
   /// node is unknown or has not accepted a Hello.
-  bool send_request(ByteView request, const SendOptions& options,
+  bool send_request(ByteView request, SendOptions options,
                     std::optional<ReplicaIndex> replica = std::nullopt);
 
   /// The term of the latest known leader.

@@ -8,6 +8,7 @@ namespace {
 /// How long, plus two round trips, reordering may explain a hole.
 constexpr Duration kHoleTimeout = std::chrono::milliseconds(5);
 constexpr Duration kResubscribeInterval = 2 * protocol::kStreamHeartbeatInterval;
+constexpr Duration kRetryInterval = std::chrono::milliseconds(5);
 constexpr std::size_t kMaxBufferedBytes = std::size_t{4} << 20U;
 
 }  // namespace
@@ -72,19 +73,28 @@ void Stream::handle_batch(const protocol::StreamBatch& batch) {
     invoke_if_set(sink_.on_live, expected);
   }
 
-  bool is_complete = false;
-  if (const std::uint64_t start = batch.first_sequence - batch.missed_count; start <= expected) {
-    is_complete = deliver_batch(batch) && deliver_buffered_batches();
-    if (is_complete || subscription_.start_sequence != expected) {
-      resubscribe_time_ = now + kResubscribeInterval;
-    }
-  } else if (!batch.records.empty() && buffered_bytes_ < kMaxBufferedBytes &&
-             !buffered_batches_.contains(start)) {
-    buffered_bytes_ += buffered_batches_.emplace(start, encode_bytes(batch)).first->second.size();
+  // Another copy of a deferred record would not help, and could delay what the sink waits for.
+  const auto is_deferred = [&] { return retry_time_ != MonotonicTime::max(); };
+  const bool is_delivered = batch.first_sequence - batch.missed_count <= expected &&
+                            !is_deferred() && deliver_batch(batch);
+  if (!is_delivered) {
+    buffer_batch(batch);
   }
-  if (!is_complete) {
+  const bool is_complete = is_delivered && deliver_buffered_batches();
+  if (is_complete || is_deferred() || subscription_.start_sequence != expected) {
+    resubscribe_time_ = now + kResubscribeInterval;
+  }
+  if (!is_complete && !is_deferred()) {
     const Duration round_trip = context_.use_session(site_).get_round_trip();
     resubscribe_time_ = std::min(resubscribe_time_, now + kHoleTimeout + 2 * round_trip);
+  }
+}
+
+void Stream::buffer_batch(const protocol::StreamBatch& batch) {
+  const std::uint64_t start = batch.first_sequence - batch.missed_count;
+  if (!batch.records.empty() && buffered_bytes_ < kMaxBufferedBytes &&
+      !buffered_batches_.contains(start)) {
+    buffered_bytes_ += buffered_batches_.emplace(start, encode_bytes(batch)).first->second.size();
   }
 }
 
@@ -101,6 +111,9 @@ bool Stream::deliver_batch(const protocol::StreamBatch& batch) {
     if (status == DeliveryStatus::kMalformed) {
       fail({Reason::kDataError, fmt::format("record {} from site {} is malformed", next, site_)});
     }
+    if (status == DeliveryStatus::kRetryLater) {
+      retry_time_ = context_.get_time() + kRetryInterval;
+    }
     if (status != DeliveryStatus::kDelivered) {
       return false;
     }
@@ -111,11 +124,12 @@ bool Stream::deliver_batch(const protocol::StreamBatch& batch) {
 bool Stream::deliver_buffered_batches() {
   while (!buffered_batches_.empty() &&
          buffered_batches_.begin()->first <= *subscription_.start_sequence) {
-    const auto node = buffered_batches_.extract(buffered_batches_.begin());
-    buffered_bytes_ -= node.mapped().size();
-    if (!deliver_batch(decode_bytes<protocol::StreamBatch>(node.mapped()).value())) {
+    const Bytes& encoded = buffered_batches_.begin()->second;
+    if (!deliver_batch(decode_bytes<protocol::StreamBatch>(encoded).value())) {
       return false;
     }
+    buffered_bytes_ -= encoded.size();
+    buffered_batches_.erase(buffered_batches_.begin());
   }
   return buffered_batches_.empty();
 }
@@ -126,6 +140,13 @@ void Stream::run_timers() {
   }
   // A stream depends on the session to learn of a new leader.
   context_.use_session(site_);
+  if (context_.get_time() >= retry_time_) {
+    retry_time_ = MonotonicTime::max();
+    deliver_buffered_batches();
+    if (has_ended_) {
+      return;
+    }
+  }
   if (context_.get_time() >= resubscribe_time_) {
     send_subscription();
   }
@@ -136,7 +157,9 @@ void Stream::run_timers() {
   }
 }
 
-MonotonicTime Stream::get_next_time() const { return std::min(resubscribe_time_, silence_time_); }
+MonotonicTime Stream::get_next_time() const {
+  return std::min({resubscribe_time_, retry_time_, silence_time_});
+}
 
 void Stream::cancel() {
   if (!std::exchange(has_ended_, true)) {

@@ -51,17 +51,21 @@ class Stream {
   /// Returns false if delivery stopped before the end of `batch`.
   bool deliver_batch(const protocol::StreamBatch& batch);
   bool deliver_buffered_batches();
+  void buffer_batch(const protocol::StreamBatch& batch);
 
   Context& context_;
   SiteId site_;
   /// Its start_sequence is the next record to deliver, once the site has resolved its cursor.
   protocol::Subscribe subscription_;
   StreamSink sink_;
-  /// Encoded batches beyond a hole, by the first sequence number that each accounts for.
+  /// Encoded batches beyond a hole or with a record that the sink has deferred, by the first
+  /// sequence number that each accounts for.
   std::map<std::uint64_t, Bytes> buffered_batches_;
   std::size_t buffered_bytes_ = 0;
   Epoch subscribed_epoch_ = 0;
   MonotonicTime resubscribe_time_;
+  /// When to offer a deferred record again; MonotonicTime::max() if there is none.
+  MonotonicTime retry_time_ = MonotonicTime::max();
   /// MonotonicTime::max() once silence has been reported.
   MonotonicTime silence_time_;
   bool is_live_ = false;

@@ -48,6 +48,11 @@ struct Chunk {
     return !is_extended || acknowledged_at <= now - max_silence;
   }
 
+  /// What it adds to the bytes that Network::get_spare_bytes() limits.
+  [[nodiscard]] std::size_t get_stream_bytes() const {
+    return extension == LifetimeExtension::kAlways ? payload.size() : 0;
+  }
+
   /// Call it when the chunk is discarded without an acknowledgement. Returns `message_count`.
   [[nodiscard]] std::uint32_t abandon_messages() const {
     if (pending) {

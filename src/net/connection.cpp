@@ -24,8 +24,6 @@ constexpr std::size_t kMinWindowBytes = std::size_t{64} << 10U;
 constexpr std::size_t kTransitBytesPerMicrosecond = 32;
 /// Bounds the time of one write_packets() call.
 constexpr std::size_t kMaxBurstBytes = std::size_t{128} << 10U;
-/// Enough to fill the smallest congestion window.
-constexpr std::size_t kMinStreamQueueBytes = 4096;
 constexpr std::size_t kMaxFrameHeaderBytes = 32;
 /// Larger stamps and sequence numbers are malformed, so arithmetic on them cannot overflow.
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 56U;
@@ -290,11 +288,14 @@ bool Connection::is_window_open(Priority priority) const {
          in_flight_.count_transit_bytes(priority) < congestion_.get_limit_bytes();
 }
 
-std::size_t Connection::get_spare_bytes(Priority priority, Duration max_delay) const {
-  const std::size_t max_bytes =
-      std::clamp(congestion_.get_capacity_bytes(max_delay).value_or(kMaxBurstBytes),
-                 kMinStreamQueueBytes, kMaxBurstBytes);
-  return max_bytes - std::min(queue_.get_stream_bytes(priority), max_bytes);
+std::size_t Connection::get_spare_bytes(Priority priority, Duration max_delay,
+                                        std::size_t max_bytes) const {
+  if (const std::optional<std::size_t> capacity_bytes = congestion_.get_capacity_bytes(max_delay)) {
+    max_bytes = std::min(max_bytes, congestion_.get_limit_bytes() + *capacity_bytes);
+  }
+  const std::size_t used_bytes =
+      queue_.get_stream_bytes(priority) + in_flight_.get_stream_bytes(priority);
+  return max_bytes - std::min(used_bytes, max_bytes);
 }
 
 MonotonicTime Connection::get_next_write_time() const {

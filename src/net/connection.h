@@ -63,7 +63,8 @@ class Connection {
     return capacity_bytes ? queue_.find_min_priority_within(*capacity_bytes) : 0;
   }
   /// See Network::get_spare_bytes().
-  [[nodiscard]] std::size_t get_spare_bytes(Priority priority, Duration max_delay) const;
+  [[nodiscard]] std::size_t get_spare_bytes(Priority priority, Duration max_delay,
+                                            std::size_t max_bytes) const;
 
  private:
   struct Candidate {

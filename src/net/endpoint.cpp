@@ -275,10 +275,11 @@ Priority Endpoint::get_min_prompt_priority(PeerId peer, Duration max_delay) cons
              : 0;
 }
 
-std::size_t Endpoint::get_spare_bytes(PeerId peer, Priority priority, Duration max_delay) const {
+std::size_t Endpoint::get_spare_bytes(PeerId peer, Priority priority, Duration max_delay,
+                                      std::size_t max_bytes) const {
   const Peer* found = loop_->transport.get_peers().find_peer(peer);
   return found != nullptr && found->session
-             ? found->session->connection.get_spare_bytes(priority, max_delay)
+             ? found->session->connection.get_spare_bytes(priority, max_delay, max_bytes)
              : 0;
 }
 

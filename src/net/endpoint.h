@@ -64,8 +64,8 @@ class Endpoint final : public Network, public BackgroundExecutor {
   [[nodiscard]] std::optional<Duration> get_round_trip(PeerId peer) const override;
   [[nodiscard]] std::size_t get_backlog_bytes(PeerId peer) const override;
   [[nodiscard]] Priority get_min_prompt_priority(PeerId peer, Duration max_delay) const override;
-  [[nodiscard]] std::size_t get_spare_bytes(PeerId peer, Priority priority,
-                                            Duration max_delay) const override;
+  [[nodiscard]] std::size_t get_spare_bytes(PeerId peer, Priority priority, Duration max_delay,
+                                            std::size_t max_bytes) const override;
   [[nodiscard]] double get_cpu_shortage() const override;
   void submit_work(std::function<void()> work, std::function<void()> completion) override;
   void submit_low_priority_work(std::function<void()> work,

@@ -45,6 +45,7 @@ const RetransmitBuffer::Entry& RetransmitBuffer::add_chunk(Chunk chunk, std::uin
   }
   byte_count_ += chunk.payload.size();
   transit_bytes_[chunk.priority] += chunk.payload.size();
+  stream_bytes_[chunk.priority] += chunk.get_stream_bytes();
   return entries_.emplace_back(Entry{std::move(chunk), sequence, stamp, stamp});
 }
 
@@ -90,7 +91,8 @@ RetransmitBuffer::AckResult RetransmitBuffer::apply_ack(const Ack& ack, Monotoni
 void RetransmitBuffer::schedule_probe(std::size_t max_bytes, MonotonicTime now) {
   std::size_t byte_count = 0;
   for (Entry& entry : entries_) {
-    if (!entry.is_outstanding || !entry.chunk.is_reliable || entry.chunk.is_expired(now, acknowledged_at_)) {
+    if (!entry.is_outstanding || !entry.chunk.is_reliable ||
+        entry.chunk.is_expired(now, acknowledged_at_)) {
       continue;
     }
     if (byte_count > 0 && byte_count + entry.chunk.payload.size() > max_bytes) {
@@ -191,6 +193,7 @@ void RetransmitBuffer::release_entry(Entry& entry) {
   clear_due(entry);
   byte_count_ -= entry.chunk.payload.size();
   transit_bytes_[entry.chunk.priority] -= entry.chunk.payload.size();
+  stream_bytes_[entry.chunk.priority] -= entry.chunk.get_stream_bytes();
   Bytes().swap(entry.chunk.payload);
   entry.chunk.pending.reset();
   entry.is_outstanding = false;

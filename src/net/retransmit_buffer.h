@@ -66,6 +66,9 @@ class RetransmitBuffer {
   [[nodiscard]] std::size_t get_transit_bytes() const { return byte_count_ - due_bytes_; }
   /// The part of get_transit_bytes() at or above `priority`.
   [[nodiscard]] std::size_t count_transit_bytes(Priority priority) const;
+  [[nodiscard]] std::size_t get_stream_bytes(Priority priority) const {
+    return stream_bytes_[priority];
+  }
   [[nodiscard]] std::uint64_t get_first_sequence() const { return first_sequence_; }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
@@ -88,6 +91,7 @@ class RetransmitBuffer {
   MonotonicTime acknowledged_at_ = MonotonicTime::min();
   /// Indexed by priority.
   std::array<std::size_t, kControlPriority + 1> transit_bytes_{};
+  std::array<std::size_t, kControlPriority + 1> stream_bytes_{};
   /// The negated priority and the sequence number of each due entry.
   std::set<std::pair<int, std::uint64_t>> due_entries_;
   /// The sequence numbers of the redundant chunks that may need another copy.

@@ -208,7 +208,8 @@ Chunk& SendQueue::append_chunk(const SendOptions& options, MonotonicTime expiry)
             .max_silence = std::min(options.lifetime, kMaxSilence)});
 }
 
-Chunk& SendQueue::push_fragments(ByteView message, const SendOptions& options, MonotonicTime expiry) {
+Chunk& SendQueue::push_fragments(ByteView message, const SendOptions& options,
+                                 MonotonicTime expiry) {
   Fragment fragment{.message_id = next_message_id_++,
                     .message_bytes = static_cast<std::uint32_t>(message.size()),
                     .stride_bytes = static_cast<std::uint16_t>(max_chunk_bytes_)};
@@ -239,7 +240,7 @@ Chunk SendQueue::remove_chunk(std::list<Chunk>::iterator position) {
     occupied_levels_ &= ~(1U << chunk.priority);
   }
   byte_count_ -= chunk.payload.size();
-  level.stream_bytes -= chunk.extension == LifetimeExtension::kAlways ? chunk.payload.size() : 0;
+  level.stream_bytes -= chunk.get_stream_bytes();
   return chunk;
 }
 

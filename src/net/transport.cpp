@@ -105,7 +105,10 @@ void Transport::handle_unknown_record(Peer* peer, const ReceivedDatagram& datagr
     return;
   }
   ++context_.counters.datagrams_rejected;
-  if (peer == nullptr && context_.options.node) {
+  // An address translator may have given a client another port.
+  const bool is_moved_client = peer != nullptr && !is_node(peer->id) && peer->session &&
+                               peer->session->address != datagram.source;
+  if ((peer == nullptr || is_moved_client) && context_.options.node) {
     // No larger than the datagram that it answers, so it cannot amplify an attack.
     context_.send_datagram(datagram.source, DatagramType::kReset, id, {});
   }

@@ -8,6 +8,9 @@ constexpr long kPausedReadsPerCriticality = 8;
 /// How long a page or a step of a validation keeps its snapshot readable for the next one.
 constexpr Duration kPageRetention = std::chrono::seconds(10);
 constexpr Duration kValidationRetention = std::chrono::seconds(1);
+/// The same for a reply that a narrow link may take long to carry.
+constexpr Duration kReplyRetention = std::chrono::seconds(2);
+constexpr std::size_t kMaxPromptReplyBytes = std::size_t{32} << 10U;
 /// Taking a lock, in units of get_row_cost().
 constexpr std::size_t kLockCost = 4;
 /// A validation that has waited this long may be part of a deadlock.
@@ -48,6 +51,26 @@ std::vector<program::TableValidity> list_newer_validities(const program::Catalog
     }
   }
   return validities;
+}
+
+std::size_t count_row_bytes(const site::ReadReply& reply) {
+  std::size_t byte_count = 0;
+  for (const site::ReadResult& result : reply.results) {
+    byte_count += result.encoded_rows.size();
+    for (const program::StoredRow& row : result.rows) {
+      byte_count += row.row.size();
+    }
+  }
+  return byte_count;
+}
+
+/// Equal for the replies to the copies of one request.
+std::uint64_t compute_deduplication_key(const site::ReadReply& reply, ByteWriter& scratch) {
+  std::uint64_t key = site::make_deduplication_key(scratch, reply.attempt);
+  for (const site::ReadResult& result : reply.results) {
+    key = site::extend_key(key, result.index);
+  }
+  return key;
 }
 
 template <typename Action>
@@ -111,14 +134,6 @@ struct ReadService::PendingRead : Progress<site::Read> {
     }
   }
 };
-
-template <typename Reply>
-void ReadService::send_reply(const site::Barrier& barrier, Reply reply, Criticality criticality) {
-  auto send = [this, reply = std::move(reply), criticality] {
-    context_.send_completion(reply.attempt.block.home, reply, criticality);
-  };
-  run_when_passed(context_.log, barrier, std::move(send));
-}
 
 void ReadService::handle_read(site::Read request) {
   sent_pages_.remove_sent_items(request, context_.node.now.monotonic);
@@ -361,23 +376,21 @@ void ReadService::send_rows(const site::Read& request, const RangeRead& read,
   site::ReadReply reply{request.header.id, read.reader.position.first, std::move(results),
                         context_.node.get_steady_time() - read.step_offset,
                         list_newer_validities(get_catalog_(), request)};
-  if (read.is_page_end()) [[unlikely]] {
-    send_page(request, barrier, std::move(reply));
-  } else {
-    send_reply(barrier, std::move(reply), request.header.criticality);
-  }
-}
-
-void ReadService::send_page(const site::Read& request, const site::Barrier& barrier,
-                            site::ReadReply reply) {
   const AttemptHeader& header = request.header;
-  const Instant now = context_.node.now;
-  context_.log.retain_snapshot(request.snapshot,
-                               std::min(header.deadline - now.wall, kPageRetention));
-  sent_pages_.add_page(header.id, reply.results.back().index, now.monotonic);
-  // Unlike other replies, a page must not overtake more critical messages.
+  if (read.is_page_end()) [[unlikely]] {
+    const Instant now = context_.node.now;
+    context_.log.retain_snapshot(request.snapshot,
+                                 std::min(header.deadline - now.wall, kPageRetention));
+    sent_pages_.add_page(header.id, reply.results.back().index, now.monotonic);
+  } else if (!is_locking(request) && header.get_home() != context_.get_site() &&
+             count_row_bytes(reply) > kMaxPromptReplyBytes) [[unlikely]] {
+    // Home repeats the request until the reply has arrived, and a rejection would restart it.
+    context_.log.retain_snapshot(request.snapshot, kReplyRetention);
+  }
   auto send = [this, header, reply = std::move(reply)]() mutable {
-    context_.send_request(header.get_home(), std::move(reply), header.criticality, header.deadline);
+    const std::uint64_t key = compute_deduplication_key(reply, context_.scratch);
+    context_.send_payload(header.get_home(), std::move(reply), header.criticality, header.deadline,
+                          key);
   };
   run_when_passed(context_.log, barrier, std::move(send));
 }
@@ -472,7 +485,10 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
     pending->save_step(read, index);
     continue_validation(pending);
   } else if (bound_shares(pending, read.reader, reply)) {
-    send_reply(make_read_barrier(context_.log, read, 0), std::move(reply), header.criticality);
+    run_when_passed(context_.log, make_read_barrier(context_.log, read, 0),
+                    [this, reply = std::move(reply), criticality = header.criticality] {
+                      context_.send_completion(reply.attempt.block.home, reply, criticality);
+                    });
   }
 }
 

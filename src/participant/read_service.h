@@ -76,13 +76,10 @@ class ReadService {
   void continue_read(const std::shared_ptr<PendingRead>& pending);
   void send_rows(const site::Read& request, const RangeRead& read,
                  std::vector<site::ReadResult> results);
-  void send_page(const site::Read& request, const site::Barrier& barrier, site::ReadReply reply);
   void continue_validation(const std::shared_ptr<PendingValidation>& pending);
   void serve_validation(const std::shared_ptr<PendingValidation>& pending);
   bool bound_shares(const std::shared_ptr<PendingValidation>& pending, const Reader& reader,
                     site::Validated& reply);
-  template <typename Reply>
-  void send_reply(const site::Barrier& barrier, Reply reply, Criticality criticality);
 
   site::LeaderContext& context_;
   IntentIndex& intents_;

@@ -1,11 +1,13 @@
 #include "replication/follower_stream.h"
 
+#include <absl/hash/hash.h>
+
 namespace firmdb::replication {
 namespace {
 
 constexpr Priority kCatchUpPriority = 0;
-/// A message's lifetime in the transport allows for a link this slow.
-constexpr std::size_t kMinLinkBytesPerSecond = std::size_t{1} << 20U;
+/// Outlasts the transport's longest interval between two probes of a link.
+constexpr Duration kMinDataLifetime = std::chrono::milliseconds(250);
 
 Duration get_transfer_time(std::size_t byte_count, std::size_t bytes_per_second) {
   return Duration(byte_count * std::micro::den / bytes_per_second);
@@ -147,7 +149,8 @@ std::size_t FollowerStream::send_entries(Append append, Priority priority) {
     cost += get_entry_cost(*payload);
   }
   if (cost != 0) {
-    send_append(append, get_data_options(priority, cost));
+    send_append(append,
+                get_data_options(priority, absl::HashOf(sent_index_, append.entries.size())));
     sent_index_ = sent_index_ + append.entries.size();
     window_.record_send(to_number(sent_index_), cost, context_.get_time());
   }
@@ -164,8 +167,11 @@ std::size_t FollowerStream::send_chunk(Priority priority) {
     return 0;
   }
   const std::size_t cost = get_entry_cost(*data);
-  context_.send_message(peer_, CheckpointChunk{transfer_->checkpoint, transfer_->sent_count, *data},
-                        get_data_options(priority, cost), copy_id_);
+  context_.send_message(
+      peer_, CheckpointChunk{transfer_->checkpoint, transfer_->sent_count, *data},
+      get_data_options(priority, absl::HashOf(transfer_->checkpoint.position.index,
+                                              transfer_->sent_count, cost)),
+      copy_id_);
   window_.record_send(++transfer_->sent_count, cost, context_.get_time());
   return cost;
 }
@@ -180,11 +186,13 @@ void FollowerStream::send_append(Append& append, const SendOptions& options) {
   }
 }
 
-SendOptions FollowerStream::get_data_options(Priority priority, std::size_t byte_count) const {
-  const Duration lifetime =
-      4 * (context_.options.min_election_timeout + context_.get_round_trip(peer_)) +
-      get_transfer_time(byte_count, kMinLinkBytesPerSecond);
-  return {.priority = priority, .lifetime = lifetime, .is_urgent = true};
+SendOptions FollowerStream::get_data_options(Priority priority, std::uint64_t content_hash) const {
+  return {.priority = priority,
+          .lifetime = kMinDataLifetime +
+                      4 * (context_.options.min_election_timeout + context_.get_round_trip(peer_)),
+          .is_urgent = true,
+          .extension = LifetimeExtension::kAlways,
+          .deduplication_key = absl::HashOf(context_.log.get_term(), copy_id_, content_hash)};
 }
 
 std::uint64_t FollowerStream::get_stored_chunk_count() const {

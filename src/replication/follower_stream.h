@@ -43,7 +43,7 @@ class FollowerStream {
   std::size_t send_entries(Append append, Priority priority);
   std::size_t send_chunk(Priority priority);
   void send_append(Append& append, const SendOptions& options);
-  [[nodiscard]] SendOptions get_data_options(Priority priority, std::size_t byte_count) const;
+  [[nodiscard]] SendOptions get_data_options(Priority priority, std::uint64_t content_hash) const;
   [[nodiscard]] std::uint64_t get_stored_chunk_count() const;
   [[nodiscard]] bool is_retransmission_due() const;
 

@@ -10,6 +10,14 @@ constexpr Duration kMinResendInterval = std::chrono::milliseconds(10);
 /// A source that lacks a result asks for it sooner.
 constexpr Duration kResultResendInterval = std::chrono::seconds(1);
 
+Criticality get_priority(const site::Handoff& message) {
+  return std::max(message.firing.decode_info().criticality, message.demand.criticality);
+}
+
+std::uint64_t compute_deduplication_key(const site::Handoff& message, ByteWriter& scratch) {
+  return site::make_deduplication_key(scratch, message.firing.id, message.demand);
+}
+
 }  // namespace
 
 HandoffService::HandoffService(site::LeaderContext& context, txn::Coordinator& coordinator)
@@ -119,15 +127,24 @@ site::Handoff HandoffService::make_handoff(const state::Firing& firing) const {
           context_.node.get_steady_time() - firing.lineage.step_offset};
 }
 
+bool HandoffService::has_spare_capacity(const site::Handoff& message) const {
+  const SiteId home = message.firing.id.get_home();
+  return home >= context_.node.get_site_count() ||
+         get_priority(message) >= context_.router.get_link_level(home);
+}
+
 void HandoffService::send_firing(const state::Firing& firing) {
   const SiteId home = firing.id.get_home();
   const WallTime deadline = firing.decode_info().deadline;
   // Until its outcome is due, a relay may reach a site that is not reachable directly.
-  if (context_.router.is_reachable(home) ||
-      context_.node.get_steady_time() < deadline + firing.lineage.step_offset + kAnswerGrace) {
+  const bool is_overdue =
+      context_.node.get_steady_time() >= deadline + firing.lineage.step_offset + kAnswerGrace;
+  if (context_.router.is_reachable(home) || !is_overdue) {
     const site::Handoff message = make_handoff(firing);
-    context_.send_completion(home, message, message.demand.criticality,
-                             context_.router.is_deadline_near(home, deadline));
+    context_.send_payload(home, message, get_priority(message), std::nullopt,
+                          compute_deduplication_key(message, context_.scratch),
+                          !is_overdue && has_spare_capacity(message) &&
+                              context_.router.is_deadline_near(home, deadline));
   }
 }
 
@@ -281,7 +298,11 @@ void HandoffService::handle_timer(const TransactionId& id) {
   if (context_.node.get_steady_time() <
       firing.decode_info().deadline + firing.lineage.step_offset + kAnswerGrace) {
     // The router notices a cut in only this direction later.
-    context_.router.relay_message(id.get_home(), make_handoff(firing));
+    const site::Handoff message = make_handoff(firing);
+    if (has_spare_capacity(message)) {
+      context_.router.relay_message(id.get_home(), message, get_priority(message),
+                                    compute_deduplication_key(message, context_.scratch));
+    }
   } else if (stage == Stage::kUnanswered) {
     mark_unknown(firing);
   }

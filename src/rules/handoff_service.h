@@ -42,6 +42,9 @@ class HandoffService {
   };
 
   [[nodiscard]] site::Handoff make_handoff(const state::Firing& firing) const;
+  /// False while the link is too narrow for the criticality of `message`. Copies for followers and
+  /// relays would then only fill it further.
+  [[nodiscard]] bool has_spare_capacity(const site::Handoff& message) const;
   void send_firing(const state::Firing& firing);
   void start_handoff(const state::Firing& firing);
   void handle_timer(const TransactionId& id);

@@ -248,7 +248,10 @@ void CatalogService::request_chunk(SiteId site) {
 
 void CatalogService::handle_request(SiteId sender, const site::CatalogRequest& request) {
   if (const auto chunk = context_.state.catalog.read_chunk(request.end)) {
-    context_.router.send_message(sender, *chunk, {.lifetime = 2s});
+    context_.router.send_message(sender, *chunk,
+                                 {.lifetime = 2s,
+                                  .extension = LifetimeExtension::kOnceStarted,
+                                  .deduplication_key = kContentKey});
   }
 }
 

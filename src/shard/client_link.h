@@ -20,8 +20,31 @@ class ClientLink {
   }
 
   void send_encoded(PeerId peer, ByteView reply, Priority priority = kCompletionPriority) const {
-    constexpr Duration kLifetime = std::chrono::seconds(2);
-    node_.network.send_message(peer, reply, {priority, kLifetime, node_.policy.is_top(priority)});
+    node_.network.send_message(peer, reply, make_options(priority));
+  }
+
+  /// Sends a reply that can contain rows of transaction `id`. A small one has `priority`. A large
+  /// one has the transaction's `criticality`, and is useless after its deadline.
+  void send_result(PeerId peer, ByteView reply, const TransactionId& id,
+                   std::optional<std::uint32_t> step, Criticality criticality,
+                   Priority priority) const {
+    const bool is_large = reply.size() > kMaxSmallResultBytes;
+    SendOptions options = make_options(is_large ? criticality : priority);
+    // A read-only transaction runs again for each copy of its request.
+    options.deduplication_key = absl::HashOf(term_, id, step);
+    if (is_large) {
+      options.extension = LifetimeExtension::kNever;
+      options.lifetime =
+          std::max(node_.get_deadline(id) - node_.now.wall, Duration()) + (2 * kAnswerGrace);
+    }
+    node_.network.send_message(peer, reply, options);
+  }
+
+  void send_batch(PeerId peer, const protocol::StreamBatch& batch, Priority priority) {
+    SendOptions options = make_options(priority);
+    options.is_urgent = true;
+    options.extension = LifetimeExtension::kAlways;
+    node_.network.send_message(peer, encode_reply(batch), options);
   }
 
   template <typename Reply>
@@ -30,6 +53,17 @@ class ClientLink {
   }
 
  private:
+  static constexpr Duration kLifetime = std::chrono::seconds(2);
+  static constexpr std::size_t kMaxSmallResultBytes = 4096;
+
+  [[nodiscard]] SendOptions make_options(Priority priority) const {
+    return {.priority = priority,
+            .lifetime = kLifetime,
+            .is_urgent = node_.policy.is_top(priority),
+            .extension = LifetimeExtension::kOnceStarted,
+            .deduplication_key = kContentKey};
+  }
+
   const site::NodeContext& node_;
   protocol::Term term_;
   ByteWriter envelope_;

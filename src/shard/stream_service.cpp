@@ -8,9 +8,28 @@ constexpr std::size_t kMaxSubscriptions = 256;
 constexpr Duration kMaxSilentTime = std::chrono::seconds(1);
 /// Five Hello intervals, in which every running subscriber makes contact.
 constexpr Duration kProbeLifetime = std::chrono::milliseconds(250);
-constexpr std::size_t kMaxBatchBytes = std::size_t{60} << 10U;
+constexpr std::size_t kMaxBatchBytes = std::size_t{16} << 10U;
 constexpr std::size_t kMaxHiddenCount = 1024;
-constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 20U;
+/// More records than fit in a batch.
+constexpr std::size_t kMaxLiveRecordCount = 1024;
+constexpr Duration kMinRetryInterval = std::chrono::milliseconds(1);
+constexpr Duration kMaxRetryInterval = std::chrono::milliseconds(10);
+
+/// A priority, and the limits on the unacknowledged batches that one client has at it.
+struct FlowLimit {
+  Priority priority = 0;
+  Duration max_delay{};
+  std::size_t max_bytes = 0;
+};
+
+constexpr FlowLimit kLiveLimit{kCompletionPriority, std::chrono::milliseconds(50),
+                               std::size_t{64} << 10U};
+/// A subscription that has exceeded kLiveLimit or starts with a backlog yields to its client's
+/// answers, until the rest of the stream fits in one batch.
+constexpr FlowLimit kCatchUpLimit{0, std::chrono::milliseconds(20), std::size_t{512} << 10U};
+/// The records that one poll examines, for the live subscriptions and again for the lagging ones.
+constexpr std::size_t kMaxBytesPerPoll = std::size_t{100} << 10U;
+constexpr std::size_t kBatchCostBytes = 256;
 
 }  // namespace
 
@@ -51,7 +70,12 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
     // The caller's catalog can be older than the latest.
     checked_version_ = std::min(checked_version_, caller.catalog->source.version);
     contact_times_[caller.peer] = context_.node.now.monotonic;
-    subscriptions_[key] = {request.kind, caller.role.name, std::get<std::uint64_t>(start)};
+    Subscription& subscription = subscriptions_[key];
+    subscription = {.kind = request.kind,
+                    .role = caller.role.name,
+                    .next_sequence = std::get<std::uint64_t>(start),
+                    .served_at = subscription.served_at,
+                    .is_catching_up = subscription.is_catching_up};
   }
   return Handling::kDone;
 }
@@ -93,7 +117,8 @@ void StreamService::remove_peer(PeerId peer) {
   absl::erase_if(subscriptions_, [&](const auto& entry) { return entry.first.first == peer; });
 }
 
-void StreamService::send_batch(const SubscriptionKey& key, Subscription& subscription) {
+std::size_t StreamService::send_batch(const SubscriptionKey& key, Subscription& subscription,
+                                      Priority priority, std::size_t max_bytes) {
   const state::RecordRing& ring = get_stream(context_.state, subscription.kind);
   const program::Catalog& catalog = *catalogs_.get_latest();
   const program::Role& role = *catalog.find_role(subscription.role);
@@ -106,7 +131,7 @@ void StreamService::send_batch(const SubscriptionKey& key, Subscription& subscri
   std::size_t byte_count = 0;
   bool has_visible_record = false;
   for (sequence = batch_.first_sequence;
-       sequence < ring.get_end_sequence() && byte_count < kMaxBatchBytes; ++sequence) {
+       sequence < ring.get_end_sequence() && byte_count < max_bytes; ++sequence) {
     const ByteView record = ring.get_record(sequence);
     const Access access = get_access(role, catalog, context_.state, subscription.kind, sequence);
     subscription.awaits_catalog = access == Access::kUnknown;
@@ -124,13 +149,14 @@ void StreamService::send_batch(const SubscriptionKey& key, Subscription& subscri
   } else if (!has_visible_record && context_.node.now.monotonic < subscription.heartbeat_at &&
              hidden_count < kMaxHiddenCount) {
     subscription.hidden_count = hidden_count + batch_.records.size();
-    return;
+    return byte_count;
   } else {
     batch_.first_sequence -= hidden_count;
     batch_.records.insert(batch_.records.begin(), hidden_count, ByteView());
   }
-  link_.send_reply(key.first, batch_);
+  link_.send_batch(key.first, batch_, priority);
   subscription.heartbeat_at = context_.node.now.monotonic + protocol::kStreamHeartbeatInterval;
+  return byte_count;
 }
 
 void StreamService::end_subscriptions_of_dropped_roles() {
@@ -157,20 +183,69 @@ MonotonicTime StreamService::poll() {
   end_subscriptions_of_dropped_roles();
   const MonotonicTime now = context_.node.now.monotonic;
   MonotonicTime next_time = MonotonicTime::max();
+  due_subscriptions_.clear();
   for (auto& [key, subscription] : subscriptions_) {
-    const std::uint64_t end_sequence =
-        get_stream(context_.state, subscription.kind).get_end_sequence();
-    if (subscription.next_sequence < end_sequence || subscription.heartbeat_at <= now) {
-      if (context_.node.network.get_backlog_bytes(key.first) > kMaxBacklogBytes) {
-        next_time = std::min(next_time, now + protocol::kStreamHeartbeatInterval);
-        continue;
-      }
-      send_batch(key, subscription);
+    if (subscription.heartbeat_at <= now || has_unsent_records(subscription)) {
+      due_subscriptions_.emplace_back(key, &subscription);
+    } else {
+      next_time = std::min(next_time, subscription.heartbeat_at);
     }
-    const bool has_more = subscription.next_sequence < end_sequence && !subscription.awaits_catalog;
-    next_time = std::min(next_time, has_more ? now : subscription.heartbeat_at);
+  }
+  std::ranges::sort(due_subscriptions_, {}, [](const auto& entry) {
+    return std::pair(entry.second->served_at, entry.first);
+  });
+  std::size_t live_bytes = 0;
+  std::size_t catch_up_bytes = 0;
+  for (const auto& [key, subscription] : due_subscriptions_) {
+    std::size_t& byte_count = subscription->is_catching_up ? catch_up_bytes : live_bytes;
+    next_time = std::min(next_time, serve_subscription(key, *subscription, byte_count));
   }
   return next_time;
+}
+
+MonotonicTime StreamService::serve_subscription(const SubscriptionKey& key,
+                                                Subscription& subscription,
+                                                std::size_t& byte_count) {
+  const MonotonicTime now = context_.node.now.monotonic;
+  const auto get_spare_bytes = [&](const FlowLimit& limit) {
+    return context_.node.network.get_spare_bytes(key.first, limit.priority, limit.max_delay,
+                                                 limit.max_bytes);
+  };
+  while (byte_count < kMaxBytesPerPoll) {
+    subscription.is_catching_up = (subscription.is_catching_up && !is_near_end(subscription)) ||
+                                  get_spare_bytes(kLiveLimit) == 0;
+    const FlowLimit& limit = subscription.is_catching_up ? kCatchUpLimit : kLiveLimit;
+    const std::size_t spare_bytes = get_spare_bytes(limit);
+    if (spare_bytes == 0) {
+      // Each acknowledgement causes a poll too.
+      return now + std::clamp(now - subscription.served_at, kMinRetryInterval, kMaxRetryInterval);
+    }
+    byte_count += kBatchCostBytes + send_batch(key, subscription, limit.priority,
+                                               std::min(spare_bytes, kMaxBatchBytes));
+    subscription.served_at = now;
+    if (subscription.awaits_catalog || !has_unsent_records(subscription)) {
+      return subscription.heartbeat_at;
+    }
+  }
+  return now;
+}
+
+bool StreamService::has_unsent_records(const Subscription& subscription) const {
+  return subscription.next_sequence <
+         get_stream(context_.state, subscription.kind).get_end_sequence();
+}
+
+bool StreamService::is_near_end(const Subscription& subscription) const {
+  const state::RecordRing& ring = get_stream(context_.state, subscription.kind);
+  if (ring.get_end_sequence() - subscription.next_sequence > kMaxLiveRecordCount) {
+    return false;
+  }
+  std::size_t byte_count = 0;
+  for (std::uint64_t sequence = std::max(subscription.next_sequence, ring.get_first_sequence());
+       sequence < ring.get_end_sequence() && byte_count <= kMaxBatchBytes; ++sequence) {
+    byte_count += ring.get_record(sequence).size();
+  }
+  return byte_count <= kMaxBatchBytes;
 }
 
 }  // namespace firmdb::shard

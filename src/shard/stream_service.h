@@ -32,17 +32,29 @@ class StreamService {
     std::string role;
     std::uint64_t next_sequence = 0;
     MonotonicTime heartbeat_at;
+    /// When send_batch() last ran, which need not have sent anything.
+    MonotonicTime served_at;
     /// Unsent records before `next_sequence`, which the role may not read.
     std::uint64_t hidden_count = 0;
     /// See Access::kUnknown, for the record at `next_sequence`.
     bool awaits_catalog = false;
+    /// Its batches have the lowest priority.
+    bool is_catching_up = true;
   };
 
   /// Call it at the limit. Removes the subscribers that have stopped, and returns false while it is
   /// open whether another one has.
   bool remove_silent_peers();
   void end_subscriptions_of_dropped_roles();
-  void send_batch(const SubscriptionKey& key, Subscription& subscription);
+  [[nodiscard]] bool has_unsent_records(const Subscription& subscription) const;
+  /// True if its unsent records fit in one batch.
+  [[nodiscard]] bool is_near_end(const Subscription& subscription) const;
+  /// Adds its work to `byte_count`, and returns when to call it again.
+  MonotonicTime serve_subscription(const SubscriptionKey& key, Subscription& subscription,
+                                   std::size_t& byte_count);
+  /// Returns the size of the records that it has examined.
+  std::size_t send_batch(const SubscriptionKey& key, Subscription& subscription, Priority priority,
+                         std::size_t max_bytes);
 
   site::LeaderContext& context_;
   ClientLink& link_;
@@ -55,6 +67,8 @@ class StreamService {
   /// When remove_silent_peers() began to wait for each subscriber's next Hello.
   MonotonicTime probe_started_at_;
   protocol::StreamBatch batch_;
+  /// Used only during poll().
+  std::vector<std::pair<SubscriptionKey, Subscription*>> due_subscriptions_;
 };
 
 }  // namespace firmdb::shard

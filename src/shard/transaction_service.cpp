@@ -22,10 +22,18 @@ std::size_t count_values(const ResultSet& result) {
   return result.rows.size() * result.columns.size();
 }
 
+void send_statement_reply(const ClientLink& link, const txn::Transaction& transaction) {
+  const txn::ClientRequest& client = *transaction.client;
+  const TransactionInfo& info = transaction.info;
+  link.send_result(client.peer, *client.statement_reply, info.id, client.step, info.criticality,
+                   info.criticality);
+}
+
 /// `encoded_reply`, if it is not nullptr, receives what was sent.
 template <typename Reply>
 void send_large_reply(site::LeaderContext& context, const txn::Transaction& transaction,
-                      Reply reply, std::shared_ptr<Bytes> encoded_reply) {
+                      Reply reply, std::optional<std::uint32_t> step,
+                      std::shared_ptr<Bytes> encoded_reply) {
   compute_in_background(
       context.background,
       [term = context.term, reply = std::move(reply)] {
@@ -35,9 +43,9 @@ void send_large_reply(site::LeaderContext& context, const txn::Transaction& tran
       },
       // If the term has ended by now, this is like a delay in the network.
       [link = ClientLink(context.node, context.term), peer = transaction.client->peer,
-       priority = transaction.info.criticality,
+       id = transaction.info.id, step, criticality = transaction.info.criticality,
        encoded_reply = std::move(encoded_reply)](Bytes encoded) {
-        link.send_encoded(peer, encoded, priority);
+        link.send_result(peer, encoded, id, step, criticality, criticality);
         if (encoded_reply) {
           *encoded_reply = std::move(encoded);
         }
@@ -69,7 +77,7 @@ Handling TransactionService::handle_execute(const Caller& caller, protocol::Exec
   }
   unlogged_answers_.drop_expired(context_.log.get_horizon());
   answered_reads_.drop_expired(context_.log.get_horizon());
-  if (transaction == nullptr && repeat_answer(caller, id)) {
+  if (transaction == nullptr && repeat_answer(caller, id, request.criticality)) {
     return Handling::kDone;
   }
   if (unlogged_answers_.size() >= kMaxUnloggedAnswers && !request.is_read_only) {
@@ -103,12 +111,14 @@ void TransactionService::remember_answer(const txn::Transaction& transaction, By
   }
 }
 
-bool TransactionService::repeat_answer(const Caller& caller, const TransactionId& id) {
+bool TransactionService::repeat_answer(const Caller& caller, const TransactionId& id,
+                                       Criticality criticality) {
   const WallTime deadline = id.get_client_deadline();
   const state::OutcomeStore& outcomes = context_.state.outcomes;
   if (const UnloggedAnswer* unlogged = unlogged_answers_.find(deadline, id)) {
     if (!unlogged->answer.empty() && unlogged->role == caller.role.name) {
-      link_.send_encoded(caller.peer, unlogged->answer);
+      link_.send_result(caller.peer, unlogged->answer, id, std::nullopt, criticality,
+                        kCompletionPriority);
     }
     return true;
   }
@@ -118,7 +128,8 @@ bool TransactionService::repeat_answer(const Caller& caller, const TransactionId
   if (std::optional<Outcome> outcome = outcomes.find_outcome(id)) {
     protocol::Answer answer{id, std::move(outcome->decision)};
     if (!confirmer_.try_hold_answer(caller.peer, answer)) {
-      link_.send_reply(caller.peer, answer);
+      link_.send_result(caller.peer, link_.encode_reply(answer), id, std::nullopt, criticality,
+                        kCompletionPriority);
     }
   }
   return true;
@@ -221,7 +232,7 @@ Handling TransactionService::continue_transaction(const Caller& caller,
     coordinator_.abort_transaction(transaction, {Reason::kRolledBack});
   } else if (transaction.stage == txn::Stage::kIdle && request.step == client.step) {
     if (client.statement_reply && !client.statement_reply->empty()) {
-      link_.send_encoded(client.peer, *client.statement_reply, transaction.info.criticality);
+      send_statement_reply(link_, transaction);
     }
   } else if (transaction.stage == txn::Stage::kIdle && request.step == client.step + 1 &&
              request.mode >= ExecuteMode::kStatement) {
@@ -267,11 +278,11 @@ void TransactionService::on_statement_done(txn::Transaction& transaction) {
                                  std::exchange(transaction.attempt.run->result, {})};
   client.statement_reply = std::make_shared<Bytes>();
   if (count_values(reply.result) > kMaxInlineValueCount) {
-    send_large_reply(context_, transaction, std::move(reply), client.statement_reply);
+    send_large_reply(context_, transaction, std::move(reply), client.step, client.statement_reply);
     return;
   }
   *client.statement_reply = link_.encode_reply(reply);
-  link_.send_encoded(client.peer, *client.statement_reply, transaction.info.criticality);
+  send_statement_reply(link_, transaction);
 }
 
 void TransactionService::on_decision(const txn::Transaction& transaction, Decision decision,
@@ -292,7 +303,7 @@ void TransactionService::on_decision(const txn::Transaction& transaction, Decisi
           kMaxInlineValueCount &&
       client.is_read_only) {
     send_large_reply(context_, transaction, protocol::Answer{info.id, std::move(decision)},
-                     nullptr);
+                     std::nullopt, nullptr);
     return;
   }
   protocol::Answer reply{info.id, std::move(decision)};
@@ -303,8 +314,8 @@ void TransactionService::on_decision(const txn::Transaction& transaction, Decisi
   if (must_remember) {
     remember_answer(transaction, answer);
   }
-  link_.send_encoded(client.peer, answer,
-                     client.is_read_only ? info.criticality : kCompletionPriority);
+  link_.send_result(client.peer, answer, info.id, std::nullopt, info.criticality,
+                    client.is_read_only ? info.criticality : kCompletionPriority);
 }
 
 }  // namespace firmdb::shard

@@ -46,7 +46,7 @@ class TransactionService final : public txn::ClientListener {
   [[nodiscard]] bool has_other_owner(const Caller& caller, const TransactionId& id,
                                      bool is_inherited) const;
   /// Returns true if the transaction has ended or may have. Only its own role gets the answer.
-  bool repeat_answer(const Caller& caller, const TransactionId& id);
+  bool repeat_answer(const Caller& caller, const TransactionId& id, Criticality criticality);
   /// Returns nullopt while the statement is being compiled.
   std::optional<Step> resolve_step(const Caller& caller, const protocol::Execute& request);
   std::uint64_t get_schema_digest(const program::Catalog& catalog);

@@ -7,6 +7,8 @@
 
 namespace firmdb::site {
 
+inline constexpr Duration kCompletionLifetime = std::chrono::milliseconds(200);
+
 struct LeaderPort {
   NodeContext& node;
   SiteRouter& router;
@@ -31,8 +33,9 @@ struct LeaderPort {
                     WallTime control_point = WallTime::max()) {
     const bool has_urgency = is_urgent(site, criticality, control_point);
     const Duration lifetime = std::max(deadline - node.now.wall, Duration());
-    router.send_message(site, std::forward<Body>(body),
-                        {criticality, lifetime, has_urgency, has_urgency});
+    router.send_message(
+        site, std::forward<Body>(body),
+        {criticality, lifetime, has_urgency, has_urgency, LifetimeExtension::kNever, kContentKey});
   }
 
   /// Sends a message that finishes or releases work, ahead of all new work. `criticality` is that
@@ -41,11 +44,26 @@ struct LeaderPort {
   void send_completion(SiteId site, Body&& body,
                        std::optional<Criticality> criticality = std::nullopt,
                        bool is_for_all_replicas = false, WallTime control_point = WallTime::max()) {
-    constexpr Duration kLifetime = std::chrono::milliseconds(200);
     const bool has_urgency = criticality && is_urgent(site, *criticality, control_point);
     router.send_message(site, std::forward<Body>(body),
-                        {kCompletionPriority, kLifetime, has_urgency, has_urgency},
+                        {kCompletionPriority, kCompletionLifetime, has_urgency, has_urgency,
+                         LifetimeExtension::kOnceStarted, kContentKey},
                         is_for_all_replicas);
+  }
+
+  /// Sends a message that finishes work but carries rows or arguments, so that it must not overtake
+  /// more critical work. It is useless after `deadline`; nullopt if it is always needed.
+  template <typename Body>
+  void send_payload(SiteId site, Body&& body, Criticality criticality,
+                    std::optional<WallTime> deadline, std::uint64_t deduplication_key = kContentKey,
+                    bool is_for_all_replicas = false) {
+    const bool has_urgency = is_urgent(site, criticality, WallTime::max());
+    const Duration time_left = deadline.value_or(node.now.wall) - node.now.wall;
+    router.send_completion(
+        site, std::forward<Body>(body),
+        {criticality, std::max(time_left, kCompletionLifetime), has_urgency, has_urgency,
+         deadline ? LifetimeExtension::kNever : LifetimeExtension::kOnceStarted, deduplication_key},
+        is_for_all_replicas);
   }
 
   /// Sends a step of recovery, which a failover at `site` must not lose.

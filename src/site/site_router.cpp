@@ -73,9 +73,19 @@ void SiteRouter::transmit_envelope(SiteId site, const SendOptions& options,
   }
 }
 
-void SiteRouter::send_envelope(SiteId site, SendOptions options, bool is_for_all_replicas) {
-  mark_needed(site,
-              options.priority == kCompletionPriority ? kCompletionActiveTime : kContactLifetime);
+std::uint64_t SiteRouter::qualify_key(std::uint64_t deduplication_key) const {
+  if (deduplication_key == kContentKey) {
+    deduplication_key = hash_bytes(envelope_.get_view().substr(body_offset_));
+  }
+  return deduplication_key == 0
+             ? 0
+             : extend_key(deduplication_key, static_cast<std::uint64_t>(own_term_));
+}
+
+void SiteRouter::send_envelope(SiteId site, SendOptions options, bool is_for_all_replicas,
+                               bool is_completion) {
+  mark_needed(site, is_completion ? kCompletionActiveTime : kContactLifetime);
+  options.deduplication_key = qualify_key(options.deduplication_key);
   const std::size_t budget = node_.policy.redundancy_budget;
   // Delay brings more transactions near their deadlines, and their copies would add to its cause.
   is_for_all_replicas =
@@ -90,9 +100,8 @@ void SiteRouter::send_envelope(SiteId site, SendOptions options, bool is_for_all
   // A cut is detected only after it has lost messages, and near a deadline a retry is too late.
   const bool is_speculative =
       is_for_all_replicas && broadcast_count_ <= budget / kSpeculativeRelayDivisor;
-  if (options.priority == kCompletionPriority &&
-      (is_speculative || needs_relay(site, is_for_all_replicas))) {
-    relay_envelope(site);
+  if (is_completion && (is_speculative || needs_relay(site, is_for_all_replicas))) {
+    relay_envelope(site, options.priority, options.deduplication_key);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "site/deduplication_key.h"
 #include "site/history_tracker.h"
 #include "site/messages.h"
 #include "site/node_context.h"
@@ -45,12 +46,14 @@ class SiteRouter {
   template <typename Body>
   void send_message(SiteId site, Body&& body, const SendOptions& options,
                     bool is_for_all_replicas = false) {
-    if (site == node_.id.site) {
-      local_messages_.emplace_back(std::forward<Body>(body));
-    } else if (site < peers_.size()) {
-      encode_envelope(site, body);
-      send_envelope(site, options, is_for_all_replicas);
-    }
+    route_message(site, std::forward<Body>(body), options, is_for_all_replicas,
+                  options.priority == kCompletionPriority);
+  }
+  /// The same, but the message is relayed at any priority.
+  template <typename Body>
+  void send_completion(SiteId site, Body&& body, const SendOptions& options,
+                       bool is_for_all_replicas) {
+    route_message(site, std::forward<Body>(body), options, is_for_all_replicas, true);
   }
 
   /// Half of the redundancy budget is reserved for the top class.
@@ -59,10 +62,11 @@ class SiteRouter {
   }
   /// Sends `body` to another site only through third sites, although the link seems to work.
   template <typename Body>
-  void relay_message(SiteId site, const Body& body) {
+  void relay_message(SiteId site, const Body& body, Priority priority = kCompletionPriority,
+                     std::uint64_t deduplication_key = kContentKey) {
     if (site < peers_.size()) {
       encode_envelope(site, body);
-      relay_envelope(site);
+      relay_envelope(site, priority, qualify_key(deduplication_key));
     }
   }
   /// Sends a heartbeat with only an echo to every replica of `site`.
@@ -135,6 +139,10 @@ class SiteRouter {
   /// The lowest criticality that both `site` and the link to it serve promptly.
   [[nodiscard]] sched::AdmissionLevel get_admission_level(SiteId site) const {
     return std::max(peers_[site].admission_level, peers_[site].link_level);
+  }
+  /// The same for the link alone.
+  [[nodiscard]] sched::AdmissionLevel get_link_level(SiteId site) const {
+    return peers_[site].link_level;
   }
   [[nodiscard]] sched::AdmissionLevel get_max_admission_level() const;
   /// The two nearest neighbors, or other contacts in place of unreachable ones; none if this shard
@@ -225,11 +233,26 @@ class SiteRouter {
     encode_to(envelope_, histories_.get_own_point());
     encode_to(envelope_, histories_.list_ancestors(receiver));
     encode_to(envelope_, get_started_site_count());
+    body_offset_ = envelope_.size();
     encode_alternative<Message>(envelope_, body);
   }
 
+  template <typename Body>
+  void route_message(SiteId site, Body&& body, const SendOptions& options, bool is_for_all_replicas,
+                     bool is_completion) {
+    if (site == node_.id.site) {
+      local_messages_.emplace_back(std::forward<Body>(body));
+    } else if (site < peers_.size()) {
+      encode_envelope(site, body);
+      send_envelope(site, options, is_for_all_replicas, is_completion);
+    }
+  }
+
+  /// Returns the transport's key for `envelope_`, whose header differs between copies.
+  [[nodiscard]] std::uint64_t qualify_key(std::uint64_t deduplication_key) const;
   void transmit_envelope(SiteId site, const SendOptions& options, bool is_for_all_replicas);
-  void send_envelope(SiteId site, SendOptions options, bool is_for_all_replicas);
+  void send_envelope(SiteId site, SendOptions options, bool is_for_all_replicas,
+                     bool is_completion);
   /// The contact is active for at least `active_time`, and then on standby.
   void mark_needed(SiteId site, Duration active_time);
   void add_contact(SiteId site);
@@ -248,7 +271,7 @@ class SiteRouter {
   void update_relayed_round_trips(const Heartbeat& own);
   [[nodiscard]] state::SiteList select_relays(SiteId destination) const;
   /// Overwrites `envelope_`.
-  void relay_envelope(SiteId destination);
+  void relay_envelope(SiteId destination, Priority priority, std::uint64_t deduplication_key);
   void forward_relayed(const Relayed& relayed);
 
   NodeContext& node_;
@@ -269,6 +292,7 @@ class SiteRouter {
   std::size_t redundant_count_ = 0;
   sched::AdmissionLevel announced_level_ = 0;
   ByteWriter envelope_;
+  std::size_t body_offset_ = 0;
   std::vector<Message> local_messages_;
   std::uint64_t relayed_count_ = 0;
   /// A direct-mapped cache of the relayed messages that have arrived.

@@ -12,7 +12,6 @@ constexpr Duration kMaxBusySilence = std::chrono::milliseconds(5);
 constexpr std::size_t kMaxRelayCount = 3;
 constexpr std::size_t kMaxSilentSiteCount = 32;
 constexpr std::size_t kMaxRelayedBytes = std::size_t{256} << 10U;
-constexpr SendOptions kRelayOptions{kCompletionPriority, std::chrono::milliseconds(100), true};
 constexpr std::size_t kMaxRoundTripCount = 16;
 constexpr Duration kMaxReportedRoundTrip = std::chrono::seconds(1);
 
@@ -51,6 +50,14 @@ Duration compute_relayed_round_trip(const LinkReport& first, const LinkReport& s
   });
   return std::max(paths[std::min(paths.size(), kMaxRelayCount) - 1].first,
                   working != paths.end() ? working->first : Duration());
+}
+
+SendOptions make_relay_options(const Relayed& relayed) {
+  return {.priority = std::min(relayed.priority, kCompletionPriority),
+          .lifetime = std::chrono::milliseconds(100),
+          .is_urgent = true,
+          .extension = LifetimeExtension::kOnceStarted,
+          .deduplication_key = relayed.deduplication_key};
 }
 
 }  // namespace
@@ -138,21 +145,27 @@ bool SiteRouter::has_cut_link() const {
       contacts_, [&](SiteId site) { return !is_reachable(site) && !select_relays(site).empty(); });
 }
 
-void SiteRouter::relay_envelope(SiteId destination) {
+void SiteRouter::relay_envelope(SiteId destination, Priority priority,
+                                std::uint64_t deduplication_key) {
   const state::SiteList relays = select_relays(destination);
   if (relays.empty() || envelope_.size() > kMaxRelayedBytes) {
     return;
   }
   node_.metrics.increment(Counter::kRelayedMessages);
   const Bytes envelope(envelope_.get_view());
-  const Relayed relayed{node_.id,
-                        {destination, peers_[destination].leader},
-                        ++relayed_count_,
-                        get_silence(destination),
-                        envelope};
+  const Relayed relayed{
+      node_.id,
+      {destination, peers_[destination].leader},
+      ++relayed_count_,
+      get_silence(destination),
+      envelope,
+      priority,
+      deduplication_key == 0
+          ? 0
+          : extend_key(extend_key(deduplication_key, node_.id.site), destination)};
   for (const SiteId relay : relays) {
     encode_envelope(relay, relayed);
-    transmit_envelope(relay, kRelayOptions, false);
+    transmit_envelope(relay, make_relay_options(relayed), false);
   }
 }
 
@@ -163,7 +176,7 @@ void SiteRouter::forward_relayed(const Relayed& relayed) {
     leader.replica = peer.leader;
   }
   encode_envelope(leader.site, relayed);
-  node_.network.send_message(to_peer_id(leader), envelope_.get_view(), kRelayOptions);
+  node_.network.send_message(to_peer_id(leader), envelope_.get_view(), make_relay_options(relayed));
 }
 
 std::optional<Envelope> SiteRouter::handle_relayed(NodeId sender, const Relayed& relayed) {

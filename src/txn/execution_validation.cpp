@@ -86,6 +86,8 @@ void Execution::validate_attempt(Transaction& transaction, bool are_guards_promi
 
 void Execution::send_validations(Transaction& transaction, std::optional<SiteId> only_site,
                                  bool is_resend) {
+  // A longer request would delay more critical work by more than its release of locks saves.
+  constexpr std::size_t kMaxCompletionReadCount = 32;
   const Attempt& attempt = transaction.attempt;
   for (ValidatingSite& site : attempt.run->validating_sites) {
     if (only_site.value_or(site.site) == site.site &&
@@ -97,7 +99,12 @@ void Execution::send_validations(Transaction& transaction, std::optional<SiteId>
                              .first_read = site.first_read};
       site.next_read = attempt.run->reads.fill_validation(site.site, request);
       request.needs_bounds = site.needs_bounds && !site.next_read;
-      context_.send_completion(site.site, std::move(request), attempt.header.criticality);
+      if (request.reads.size() > kMaxCompletionReadCount) {
+        context_.send_payload(site.site, std::move(request), attempt.header.criticality,
+                              attempt.header.deadline);
+      } else {
+        context_.send_completion(site.site, std::move(request), attempt.header.criticality);
+      }
     }
   }
 }

@@ -54,9 +54,10 @@ TransactionId FiringFactory::allocate_id(SiteId home) {
   return {(leader << kSiteBits) | home, ++id_count_};
 }
 
-// A child whose site has fallen silent stays here, where it gets its outcome on time.
+// A child stays here, where it gets its outcome on time, if its site has fallen silent or the link
+// has no room for its handoff.
 SiteId FiringFactory::select_home(const FiringOrigin& origin, SiteId requested_site,
-                                  WallTime deadline) {
+                                  WallTime deadline, Criticality criticality) {
   constexpr Duration kFailoverTime = std::chrono::milliseconds(100);
   if (origin.has_failed) {
     return context_.get_site();
@@ -65,7 +66,8 @@ SiteId FiringFactory::select_home(const FiringOrigin& origin, SiteId requested_s
   if (std::ranges::count(origin.participants, requested_site, &program::WriteSet::Part::site) > 0) {
     return requested_site;
   }
-  if (requested_site == context_.get_site() || !context_.router.is_reachable(requested_site)) {
+  if (requested_site == context_.get_site() || !context_.router.is_reachable(requested_site) ||
+      criticality < context_.router.get_link_level(requested_site)) {
     return context_.get_site();
   }
   context_.router.prepare_contact(requested_site);
@@ -78,13 +80,14 @@ state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Tr
                                          std::uint32_t position, TransactionInfo* decoded_info) {
   const auto [deadline, deadline_source] = derive_deadline(origin, trigger, context_.node.now.wall);
   const SiteId site = trigger.site.value_or(origin.default_site.value_or(context_.get_site()));
-  const SiteId home = select_home(origin, site, deadline);
+  const Criticality criticality = trigger.criticality.value_or(origin.criticality);
+  const SiteId home = select_home(origin, site, deadline, criticality);
   state::Description description{
       {.id = origin.predicted_id && origin.predicted_id->get_home() == home ? *origin.predicted_id
                                                                             : allocate_id(home),
        .deadline = deadline,
        .event_time = origin.event_time,
-       .criticality = trigger.criticality.value_or(origin.criticality),
+       .criticality = criticality,
        .criticality_source = trigger.criticality             ? CriticalitySource::kDeclared
                              : trigger.has_criticality_error ? CriticalitySource::kFailed
                                                              : CriticalitySource::kInherited,

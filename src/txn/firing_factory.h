@@ -59,7 +59,8 @@ class FiringFactory {
  private:
   TransactionId allocate_id(SiteId home);
   FiringOrigin make_child_origin(const Transaction& parent, WallTime data_deadline);
-  SiteId select_home(const FiringOrigin& origin, SiteId requested_site, WallTime deadline);
+  SiteId select_home(const FiringOrigin& origin, SiteId requested_site, WallTime deadline,
+                     Criticality criticality);
 
   site::LeaderContext& context_;
   std::uint64_t id_count_ = 0;

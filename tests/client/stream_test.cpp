@@ -121,12 +121,18 @@ TEST_F(StreamTest, ChangeWaitsForTableName) {
   record_ = encode_bytes(protocol::ChangeRecord{.table = 16, .row = row});
   deliver_batch(0, 1);
   const auto fetch = take_requests<protocol::GetCatalog>().at(0).message;
+  take_requests<Subscribe>();
+  advance_time(20ms);
+  deliver_batch(1, 1);
+  advance_time(20ms);
+  EXPECT_THAT(events_, ElementsAre());
   deliver_reply(kLeader, 1,
                 protocol::CatalogReply{fetch.request_id, {1, 17, {{.id = 16, .name = "feeder"}}}});
   advance_time(10ms);
-  EXPECT_EQ(take_requests<Subscribe>().back().message.start_sequence, 0U);
+  EXPECT_THAT(events_, ElementsAre("feeder", "feeder"));
+  EXPECT_THAT(take_requests<Subscribe>(), SizeIs(0));
   deliver_batch(0, 1);
-  EXPECT_THAT(events_, ElementsAre("feeder"));
+  EXPECT_THAT(events_, SizeIs(2));
 }
 
 }  // namespace

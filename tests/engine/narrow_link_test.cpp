@@ -40,11 +40,10 @@ class NarrowLinkTest : public ClientProtocolTest {
   }
 
   void add_items(SiteId site, int row_count, int byte_count) {
-    const int step = std::min(row_count, 500'000 / (byte_count + 500));
-    for (int count = 0; count < row_count; count += step, next_id_ += step) {
-      ASSERT_THAT(wait_for_answer(submit_call(site, "add_items",
-                                              {std::int64_t{site}, next_id_, step, byte_count},
-                                              kMinor)),
+    for (int step = 0; row_count > 0; row_count -= step, next_id_ += step) {
+      step = std::min(row_count, 500'000 / (byte_count + 500));
+      ASSERT_THAT(wait_for_answer(submit_call(
+                      site, "add_items", {std::int64_t{site}, next_id_, step, byte_count}, kMinor)),
                   is_committed());
     }
   }
@@ -119,6 +118,30 @@ TEST_F(NarrowSiteLinkTest, MinorHandoffsYieldToCriticalWorkAndStayBounded) {
   });
   EXPECT_GT(parent_count, 0);
   EXPECT_EQ(std::ssize(list_outcomes("check_line")), 20 * parent_count);
+}
+
+class ManySubscriptionsTest : public NarrowLinkTest {
+ public:
+  ManySubscriptionsTest() : NarrowLinkTest([](ClusterOptions&) {}) {}
+};
+
+TEST_F(ManySubscriptionsTest, OnePollSendsABoundedPartOfTheirBacklogs) {
+  add_items(0, 200, 950);
+  std::map<WallTime, std::size_t> bytes_by_time;
+  cluster.get_world().send_observer = [&](const Host& host, ByteView message) {
+    bytes_by_time[cluster.get_time()] += host.node ? message.size() : 0;
+  };
+  std::vector<std::size_t> record_counts(50);
+  for (std::size_t& count : record_counts) {
+    clients[0]->invoke(
+        &client::ClientCore::follow_changes, clients[0]->create_stream_id(),
+        StreamOptions{.start_sequence = 0},
+        StreamHandler<Change>{.on_record = [&count](std::uint64_t, Change&&) { ++count; }});
+  }
+  run_for(1s);
+  cluster.get_world().send_observer = nullptr;
+  EXPECT_THAT(record_counts, Each(204U));
+  EXPECT_THAT(bytes_by_time, Each(testing::Pair(testing::_, testing::Lt(400'000U))));
 }
 
 /// The links of replica 2 of site 0 carry 2 Mbit/s.
@@ -206,7 +229,7 @@ TEST_F(NarrowClientLinkTest, TwoStreamsShareTheLink) {
   add_items(0, 2000, 950);
   const ChangeFollower& first = follow_changes(*client, {.start_sequence = 0});
   const ChangeFollower& second = follow_changes(*client, {.start_sequence = 0});
-  run_for(3s);
+  run_for(4s);
   EXPECT_GT(std::min(first.tables.size(), second.tables.size()), 400U);
 }
 
@@ -242,9 +265,9 @@ TEST_F(NarrowClientLinkTest, FeedRecoversAfterACut) {
       for (std::int64_t row = 0; row < (index % 2 == 0 ? 15 : 1); ++row) {
         rows.push_back({0, (index * 15) + row, std::string(480, 'x'), cluster.get_time()});
       }
-      calls.emplace_back(cluster.get_time(), client->start_request<PublishResult>(
-                                                 &client::ClientCore::publish_readings, "trace",
-                                                 rows));
+      calls.emplace_back(cluster.get_time(),
+                         client->start_request<PublishResult>(&client::ClientCore::publish_readings,
+                                                              "trace", rows));
       run_for(20ms);
     }
     return calls;
