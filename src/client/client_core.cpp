@@ -238,6 +238,7 @@ class Core final : public ClientCore {
 
   void close(Instant now) override {
     context_.set_time(now.monotonic);
+    publisher_.close();
     context_.set_closed();
     transactions_.close();
     requests_.close();
@@ -295,6 +296,7 @@ class Core final : public ClientCore {
     transactions_.run_timers();
     requests_.run_timers();
     streams_.run_timers();
+    publisher_.poll();
     report_connection();
     context_.run_deferred_callbacks();
     const MonotonicTime next_time =
@@ -303,7 +305,8 @@ class Core final : public ClientCore {
     if (context_.take_outage_flag()) {
       publisher_.handle_outage();
     }
-    return context_.has_deferred_callbacks() ? now.monotonic : next_time;
+    return publisher_.has_waiting_rows() || context_.has_deferred_callbacks() ? now.monotonic
+                                                                              : next_time;
   }
 
  private:

@@ -53,6 +53,8 @@ struct Publication {
   PublishResult result;
   /// By row index: the site has accepted or ignored the row.
   std::vector<bool> is_confirmed;
+  /// Some rows are in no queue yet.
+  bool is_routing = true;
   /// Set if the result was reported while requests to unreachable sites continued.
   std::optional<std::size_t> background_request_count;
   std::shared_ptr<const program::Table> schema;

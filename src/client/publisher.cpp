@@ -14,6 +14,8 @@ constexpr std::size_t kMaxBatchesInFlight = 4;
 /// Bounds on the background, so that an unreachable site cannot use up the client's resources.
 constexpr std::size_t kMaxBackgroundBytes = std::size_t{64} << 20U;
 constexpr std::size_t kBackgroundRequestDivisor = 4;
+/// A few milliseconds of work, so that a large publication delays no timeout and no answer.
+constexpr std::size_t kMaxRowsPerPoll = 16 * protocol::kMaxPublishRows;
 
 /// Returns WallTime{} for a value that the site rejects.
 WallTime to_sample_time(const Value& value) {
@@ -102,7 +104,7 @@ void Publisher::publish_readings(std::string table, std::vector<std::string> col
     return;
   }
   // Readings do not wait for another client's DDL: a site rejects the rows of an outdated route.
-  route_rows(publication, rows, *route);
+  route_rows(publication, std::move(rows), *route);
   refresh_routes();
 }
 
@@ -129,7 +131,7 @@ void Publisher::wait_for_route(const PublicationPointer& publication, std::vecto
 
 void Publisher::route_next(const std::string& table, std::optional<Error> fetch_error) {
   const auto waiting = unrouted_.find(table);
-  const UnroutedPublication next = std::move(waiting->second.front());
+  UnroutedPublication next = std::move(waiting->second.front());
   waiting->second.pop_front();
   if (waiting->second.empty()) {
     unrouted_.erase(waiting);
@@ -139,7 +141,7 @@ void Publisher::route_next(const std::string& table, std::optional<Error> fetch_
   if (auto* error = std::get_if<Error>(&route)) {
     reject_all_rows(*next.publication, std::move(fetch_error).value_or(std::move(*error)));
   } else {
-    route_rows(next.publication, next.rows, std::get<ReadingRoute>(route));
+    route_rows(next.publication, std::move(next.rows), std::get<ReadingRoute>(route));
   }
 }
 
@@ -178,7 +180,7 @@ std::optional<Error> Publisher::encode_row(Publication& publication, const Row& 
   return std::nullopt;
 }
 
-void Publisher::route_rows(const PublicationPointer& publication, const std::vector<Row>& rows,
+void Publisher::route_rows(const PublicationPointer& publication, std::vector<Row> rows,
                            const ReadingRoute& route) {
   if (!has_column_names(*route.table, publication->column_names)) {
     reject_all_rows(*publication, protocol::make_replaced_table_error(publication->table));
@@ -190,14 +192,46 @@ void Publisher::route_rows(const PublicationPointer& publication, const std::vec
   publication->min_catalog_version = route.column_versions.at(column_count - 1);
   publication->column_count = static_cast<std::uint32_t>(column_count);
   publication->column_hash = program::hash_column_names(*route.table, column_count);
+  UnroutedPublication unrouted{publication, std::move(rows)};
+  if (routing_.contains(publication->table) || !queue_rows(unrouted)) {
+    routing_[publication->table].push_back(std::move(unrouted));
+  }
+}
+
+void Publisher::poll() {
+  // Each table gets a share, so a large publication delays only those of its own table.
+  for (auto entry = routing_.begin(); entry != routing_.end();) {
+    std::deque<UnroutedPublication>& waiting = entry->second;
+    for (routed_rows_in_poll_ = 0; !waiting.empty() && queue_rows(waiting.front());) {
+      waiting.pop_front();
+    }
+    entry = waiting.empty() ? routing_.erase(entry) : std::next(entry);
+  }
+  routed_rows_in_poll_ = 0;
+}
+
+void Publisher::close() {
+  is_closed_ = true;
+  poll();
+}
+
+bool Publisher::queue_rows(UnroutedPublication& unrouted) {
+  const PublicationPointer& publication = unrouted.publication;
+  std::vector<Row>& rows = unrouted.rows;
+  const std::size_t row_count =
+      std::min(rows.size() - unrouted.next_index,
+               is_closed_ ? SIZE_MAX : kMaxRowsPerPoll - routed_rows_in_poll_);
+  routed_rows_in_poll_ += row_count;
   const auto reject_row = [&](const Error& error) {
     ++publication->result.rejected_count;
     publication->keep_first_error(error);
   };
   std::vector<Sample> samples;
-  samples.reserve(rows.size());
-  for (std::size_t index = 0; index < rows.size(); ++index) {
-    if (const std::optional<Error> error = encode_row(*publication, rows[index], samples)) {
+  samples.reserve(row_count);
+  for (std::size_t count = 0; count < row_count; ++count) {
+    const std::size_t index = unrouted.next_index++;
+    if (const std::optional<Error> error =
+            encode_row(*publication, std::exchange(rows[index], {}), samples)) {
       reject_row(*error);
     } else {
       samples.back().row_index = index;
@@ -209,11 +243,18 @@ void Publisher::route_rows(const PublicationPointer& publication, const std::vec
     }
   }
   for (auto& [site, queue] : publication->queues) {
-    queue.step_offset = context_.use_session(site).get_step_offset();
+    if (!queue.step_offset) {
+      queue.step_offset = context_.use_session(site).get_step_offset();
+    }
     send_batches(publication, site);
   }
+  if (unrouted.next_index < rows.size()) {
+    return false;
+  }
+  publication->is_routing = false;
   unreported_.emplace(publication->id, publication);
   update_progress(*publication);
+  return true;
 }
 
 std::optional<Error> Publisher::add_sample(const PublicationPointer& publication,
@@ -252,6 +293,9 @@ bool Publisher::is_waiting_for_reachable_site(const Publication& publication) co
 }
 
 void Publisher::update_progress(Publication& publication) {
+  if (publication.is_routing) {
+    return;
+  }
   const bool is_finished = publication.get_pending_row_count() == 0;
   std::optional<std::size_t>& request_count = publication.background_request_count;
   if (request_count) {
@@ -295,11 +339,14 @@ void Publisher::handle_outage() {
   }
 }
 
+// A sample is not newer than its publication, so it has expired valid_for after that.
+MonotonicTime Publisher::get_expiry(const Publication& publication) const {
+  return publication.started_at +
+         std::min(std::max(publication.schema->valid_for, protocol::kMinPublishTimeout),
+                  context_.get_options().request_timeout);
+}
+
 void Publisher::send_batches(const PublicationPointer& publication, SiteId site) {
-  // A sample is not newer than its publication, so it has expired valid_for after that.
-  const Duration lifetime =
-      std::min(std::max(publication->schema->valid_for, protocol::kMinPublishTimeout),
-               context_.get_options().request_timeout);
   Publication::SiteQueue& queue = publication->queues.at(site);
   std::list<Publication::Batch>& batches = queue.unsent_batches;
   const std::size_t window_size = kMaxBatchesInFlight * (queue.has_successor ? 2 : 1);
@@ -315,7 +362,7 @@ void Publisher::send_batches(const PublicationPointer& publication, SiteId site)
     requests_.submit_request<protocol::PublishReply>(
         {.site = site,
          .priority = kCompletionPriority,
-         .timeout = publication->started_at + lifetime - context_.get_time()},
+         .timeout = get_expiry(*publication) - context_.get_time()},
         protocol::Publish{.min_catalog_version = publication->min_catalog_version,
                           .table = publication->table,
                           .rows = Bytes(scratch_.get_view()),
@@ -359,10 +406,12 @@ void Publisher::handle_response(const PublicationPointer& publication, SiteId si
     const auto& error = std::get<Error>(response);
     const std::size_t sent_count = error.reason == Reason::kDeadlineMissed ? samples.size() : 0;
     // Only an oversized batch fails for a reason that does not apply to the unsent ones.
-    if (error.reason != Reason::kLimitExceeded) {
-      for (Publication::Batch& batch : std::exchange(queue.unsent_batches, {})) {
-        std::ranges::copy(batch.samples, std::back_inserter(samples));
-      }
+    // After the expiry, those that remain here fail with the next request, which is not sent.
+    const bool is_bounded = !is_closed_ && context_.get_time() >= get_expiry(*publication);
+    for (; error.reason != Reason::kLimitExceeded && !queue.unsent_batches.empty() &&
+           (!is_bounded || samples.size() < kMaxRowsPerPoll);
+         queue.unsent_batches.pop_front()) {
+      std::ranges::copy(queue.unsent_batches.front().samples, std::back_inserter(samples));
     }
     for (std::size_t index = 0; index < samples.size(); ++index) {
       const bool was_sent = index < sent_count || samples[index].was_sent;

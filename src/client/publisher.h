@@ -20,23 +20,33 @@ class Publisher {
   /// Reports the publications that now wait only for unreachable sites. If that is the home site,
   /// those that wait for a newer route use the cached one.
   void handle_outage();
+  /// Routes this poll's share of the waiting rows.
+  void poll();
+  [[nodiscard]] bool has_waiting_rows() const { return !routing_.empty(); }
+  /// Routes all waiting rows, so that closing the RequestTable reports their publications.
+  void close();
 
  private:
   struct UnroutedPublication {
     PublicationPointer publication;
     std::vector<Row> rows;
+    /// The rows before this index are routed.
+    std::size_t next_index = 0;
   };
 
   /// Routes or rejects the oldest of `unrouted_` for `table`.
   void route_next(const std::string& table, std::optional<Error> fetch_error);
   void wait_for_route(const PublicationPointer& publication, std::vector<Row> rows);
-  void route_rows(const PublicationPointer& publication, const std::vector<Row>& rows,
+  void route_rows(const PublicationPointer& publication, std::vector<Row> rows,
                   const ReadingRoute& route);
+  /// Queues the next rows of `unrouted`, within this poll's share. Returns true after the last.
+  bool queue_rows(UnroutedPublication& unrouted);
   /// Encodes `row` in `publication` and appends its sample to `samples`.
   std::optional<Error> encode_row(Publication& publication, const Row& row,
                                   std::vector<Sample>& samples) const;
   /// The site cannot store `sample` before its predecessor, so this widens that one's window.
   void expedite_predecessor(const Sample& sample);
+  [[nodiscard]] MonotonicTime get_expiry(const Publication& publication) const;
   void send_batches(const PublicationPointer& publication, SiteId site);
   void handle_response(const PublicationPointer& publication, SiteId site,
                        std::vector<Sample>& samples,
@@ -54,6 +64,11 @@ class Publisher {
   TableCache& tables_;
   /// By table, the publications that wait for its route. A later one must not overtake them.
   std::map<std::string, std::deque<UnroutedPublication>> unrouted_;
+  /// By table, the publications that have its route and wait for a poll's share, oldest first.
+  std::map<std::string, std::deque<UnroutedPublication>> routing_;
+  std::size_t routed_rows_in_poll_ = 0;
+  /// No later poll can continue any work.
+  bool is_closed_ = false;
   /// By id, the routed publications whose result has not been reported.
   absl::btree_map<std::uint64_t, PublicationPointer> unreported_;
   std::uint64_t next_id_ = 0;

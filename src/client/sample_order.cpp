@@ -10,7 +10,7 @@ std::size_t get_memory_bytes(const Sample& sample) { return sizeof sample + samp
 }  // namespace
 
 void SampleOrder::queue_sample(Publication& publication, Sample sample) {
-  Sensor& sensor = sensors_[sample.sensor];
+  Sensor& sensor = sensors_[sample.sensor % kSensorMapCount][sample.sensor];
   sample.predecessor_time =
       sensor.in_flight_count++ > 0 ? std::optional(sensor.latest_time) : std::nullopt;
   sensor.latest_time = std::max(sensor.latest_time, sample.sampled_at);
@@ -42,11 +42,12 @@ void SampleOrder::finish_sample(const PublicationPointer& publication, Sample sa
     sample.was_sent = true;
     hold_sample(publication, sample);
   }
-  const auto sensor = sensors_.find(sample.sensor);
+  SensorMap& sensors = sensors_[sample.sensor % kSensorMapCount];
+  const auto sensor = sensors.find(sample.sensor);
   if (--sensor->second.in_flight_count > 0) {
     return;
   }
-  sensors_.erase(sensor);
+  sensors.erase(sensor);
   const auto node = held_samples_.extract(sample.sensor);
   if (node.empty()) {
     return;

@@ -13,11 +13,14 @@ class SampleOrder {
   using QueueList = std::vector<std::pair<PublicationPointer, SiteId>>;
 
   /// Starts the cache miss that the next call for the sensor of `sample` would wait for.
-  void prefetch_sensor(const Sample& sample) const { sensors_.prefetch(sample.sensor); }
+  void prefetch_sensor(const Sample& sample) const {
+    sensors_[sample.sensor % kSensorMapCount].prefetch(sample.sensor);
+  }
   /// The id of the publication that has the latest unacknowledged sample of the same sensor.
   [[nodiscard]] std::optional<std::uint64_t> find_predecessor(const Sample& sample) const {
-    const auto sensor = sensors_.find(sample.sensor);
-    return sensor != sensors_.end() ? std::optional(sensor->second.publication_id) : std::nullopt;
+    const SensorMap& sensors = sensors_[sample.sensor % kSensorMapCount];
+    const auto sensor = sensors.find(sample.sensor);
+    return sensor != sensors.end() ? std::optional(sensor->second.publication_id) : std::nullopt;
   }
   /// Queues `sample` in `publication`, or holds it. Returns false if too many samples are held.
   bool add_sample(const PublicationPointer& publication, Sample sample);
@@ -36,12 +39,15 @@ class SampleOrder {
     WallTime latest_time;
     std::uint64_t publication_id = 0;
   };
+  using SensorMap = absl::flat_hash_map<std::uint64_t, Sensor>;
+  /// One map of a million sensors would stall the I/O thread when it grows.
+  static constexpr std::size_t kSensorMapCount = 64;
 
   void queue_sample(Publication& publication, Sample sample);
   void hold_sample(const PublicationPointer& publication, const Sample& sample);
 
   /// The sensors with a sample in flight.
-  absl::flat_hash_map<std::uint64_t, Sensor> sensors_;
+  std::array<SensorMap, kSensorMapCount> sensors_;
   /// Invariant: each key is in `sensors_`, so a reply or timeout releases its samples.
   absl::flat_hash_map<std::uint64_t, std::vector<HeldSample>> held_samples_;
   std::uint64_t next_sequence_ = 0;

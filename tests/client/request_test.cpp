@@ -115,6 +115,54 @@ TEST_F(RequestTest, LargePublicationHasFourBatchesInFlight) {
   EXPECT_EQ(results_.at(0).rejected_count, 2 * protocol::kMaxPublishRows);
 }
 
+constexpr std::size_t kHugeRowCount = 100'000;
+
+TEST_F(RequestTest, HugePublicationIsRoutedInStepsAndIsNotOvertaken) {
+  publish_to_sites({2});
+  announce_leader({2, 0}, 1);
+  accept_rows(2);
+  results_.clear();
+  std::vector<std::int64_t> sites(kHugeRowCount, kHome);
+  sites.push_back(2);
+  publish_to_sites(sites);
+  --next_line_;
+  publish_to_sites({2});
+  const auto first_requests = take_requests<Publish>();
+  ASSERT_THAT(first_requests, SizeIs(4));
+  advance_time(1us);
+  // The second sample of the sensor names the first as its predecessor.
+  const auto requests = take_requests<Publish>();
+  ASSERT_THAT(requests, SizeIs(2));
+  EXPECT_LT(requests[0].message.rows.size(), requests[1].message.rows.size());
+  for (const auto* batch : {&first_requests, &requests}) {
+    for (const auto& [node, term, options, message] : *batch) {
+      const auto row_count = static_cast<std::uint32_t>(decode_rows(message).size());
+      deliver_reply(node, term, protocol::PublishReply{message.request_id, row_count});
+    }
+  }
+  while (accept_rows(kHome) > 0) {
+  }
+  ASSERT_THAT(results_, SizeIs(2));
+  EXPECT_EQ(results_[1].accepted_count, kHugeRowCount + 1);
+}
+
+TEST_F(RequestTest, CloseReportsAPublicationThatIsPartlyRouted) {
+  publish_to_sites(std::vector<std::int64_t>(kHugeRowCount, kHome));
+  core_->close(now_);
+  ASSERT_THAT(results_, SizeIs(1));
+  EXPECT_EQ(results_[0].unacknowledged_count, 4 * protocol::kMaxPublishRows);
+  EXPECT_THAT(results_[0].unconfirmed_indexes, SizeIs(kHugeRowCount));
+}
+
+TEST_F(RequestTest, HugePublicationExpiresWhole) {
+  publish_to_sites(std::vector<std::int64_t>(kHugeRowCount, kHome));
+  advance_with_replies(protocol::kMinPublishTimeout + 1s, {kHome, 0}, true);
+  ASSERT_THAT(results_, SizeIs(1));
+  EXPECT_EQ(results_[0].unacknowledged_count, 4 * protocol::kMaxPublishRows);
+  EXPECT_EQ(results_[0].rejected_count, kHugeRowCount - (4 * protocol::kMaxPublishRows));
+  EXPECT_EQ(results_[0].error.value().reason, Reason::kDeadlineMissed);
+}
+
 TEST_F(RequestTest, LaterSampleDoublesTheWindowOfItsPredecessor) {
   publish_to_sites(std::vector<std::int64_t>(9 * protocol::kMaxPublishRows, kHome));
   publish_to_sites({kHome});
