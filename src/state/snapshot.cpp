@@ -10,6 +10,8 @@ namespace {
 using namespace snapshot_items;
 
 constexpr std::size_t kChunkBytes = std::size_t{56} << 10U;
+/// A step may save nothing, as for the free slots of a dropped table.
+constexpr std::size_t kMaxStepsPerChunk = 16'384;
 constexpr std::size_t kMaxIdsPerItem = 2048;
 
 struct ItemLoader {
@@ -274,14 +276,16 @@ SnapshotWriter::~SnapshotWriter() {
 
 bool SnapshotWriter::write_chunk(ByteWriter& chunk) {
   chunk.write_varint(kPlainTag);
-  while (full_chunks_.empty() && !sources_.empty()) {
+  for (std::size_t count = 0;
+       count < kMaxStepsPerChunk && full_chunks_.empty() && !sources_.empty(); ++count) {
     if (!sources_.front()()) {
       sources_.pop_front();
     }
   }
   if (full_chunks_.empty()) {
     chunk.write_raw(open_chunk_.get_view());
-    return true;
+    open_chunk_.clear();
+    return sources_.empty();
   }
   chunk.write_raw(full_chunks_.front());
   full_chunks_.pop_front();

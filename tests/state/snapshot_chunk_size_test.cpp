@@ -34,6 +34,25 @@ TEST(SnapshotChunkSize, TombstonesWithOneDeadlineAreSplit) {
             source.state.outcomes.client_tombstones.get_buckets());
 }
 
+TEST(SnapshotChunkSize, EmptyRowSlotsAreScannedInSteps) {
+  constexpr int kSlotCount = 200'000;
+  StateFixture source;
+  for (int index = 0; index < kSlotCount; ++index) {
+    source.state.rows.find_or_insert_row(std::to_string(index));
+  }
+  source.put_row("last", 7);
+  StateFixture restored;
+  SnapshotWriter writer(source.state);
+  int chunk_count = 0;
+  for (bool is_last = false; !is_last; ++chunk_count) {
+    ByteWriter chunk;
+    is_last = writer.write_chunk(chunk);
+    ASSERT_TRUE(restore_chunk(restored.state, chunk.get_view()));
+  }
+  EXPECT_GT(chunk_count, kSlotCount / 20'000);
+  EXPECT_NE(restored.state.rows.find_row("last"), nullptr);
+}
+
 TEST(SnapshotChunkSize, VotesOfOneBlockAreSplit) {
   // Slot 1 waits at first, so both votes have its work.
   const TestSlot large_slot{2, {{Bytes(kMaxMessageBytes / 2, 'k'), program::AssignmentKind::kSet}}};
