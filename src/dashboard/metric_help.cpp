@@ -61,6 +61,8 @@ constexpr auto kMetricHelp = std::to_array<MetricHelp>({
     {"firmdb_episode_retries_total", "Repeated firings of until_committed rules"},
     {"firmdb_episode_probes_total",
      "Checks of rules without a condition that ran with their effects discarded"},
+    {"firmdb_skipped_firings_total",
+     "Firings and probes that were left to a later sample, so that readings are stored"},
     {"firmdb_order_waits_total", "Firings that waited for those of their sensor's earlier samples"},
     {"firmdb_unordered_firings_total",
      "Firings that started although an earlier one had no outcome"},

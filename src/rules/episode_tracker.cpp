@@ -18,6 +18,8 @@ using program::Rule;
 
 /// A condition is not assumed to have held for longer than this after its reading has expired.
 constexpr Duration kMaxEpisodeSilence = std::chrono::seconds(60);
+/// Applying this many rules that fire nothing takes as long as one firing.
+constexpr std::size_t kMatchesPerWorkUnit = 8;
 
 /// A recheck runs the procedure that has written, which may be the contingency.
 void select_rechecked_action(const state::Episode& episode, program::Trigger& trigger) {
@@ -132,6 +134,7 @@ bool EpisodeTracker::handle_event(const RowEvent& event, bool may_have_episodes)
 std::vector<const Rule*> EpisodeTracker::match_rules(const RowEvent& event) {
   matching_rules_.clear();
   find_matching_rules(event.table, event.kind, event.row, matching_rules_);
+  context_.node.work_count += matching_rules_.size() / kMatchesPerWorkUnit;
   remove_rules(context_.state.arming.get_disarmed_rules(), matching_rules_);
   std::vector<const Rule*> failed_rules;
   std::erase_if(matching_rules_, [&](const Rule* rule) {
@@ -254,7 +257,8 @@ void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
       fire_rule(rule, event, FiringKind::kRenewal);
       return;
     }
-    if (SensorFiring root; !make_root(rule, event, nullptr, RootKind::kProbe, root)) {
+    if (SensorFiring root; !limiter_.try_skip_firing(rule, event.row, event.version, false) &&
+                           !make_root(rule, event, nullptr, RootKind::kProbe, root)) {
       context_.node.metrics.increment(site::Counter::kEpisodeProbes);
       if (!episode->is_satisfied() || episode->unsettled_count > 0 ||
           !episode->retry.unknown_positions.empty()) {
@@ -309,6 +313,7 @@ txn::FiringOrigin EpisodeTracker::make_origin(const Rule& rule, const RowEvent& 
 std::optional<Error> EpisodeTracker::make_root(const Rule& rule, const RowEvent& event,
                                                const state::Episode* episode, RootKind kind,
                                                SensorFiring& root) {
+  ++context_.node.work_count;
   program::Trigger trigger;
   std::optional<Error> error =
       evaluate_rule_action(rule, event.row, context_.node.get_site_count(), trigger);
@@ -354,6 +359,9 @@ std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const Row
 
 void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKind kind) {
   const bool is_repeat = kind == FiringKind::kRepeat;
+  if (limiter_.try_skip_firing(rule, event.row, event.version, !is_repeat)) {
+    return;
+  }
   const site::LogWriter::AtomicGroup group(context_.log);
   view_.append_record(
       {event.key, rule.id, event.time,
@@ -446,16 +454,21 @@ void EpisodeTracker::list_inherited_episodes() {
 }
 
 MonotonicTime EpisodeTracker::poll(const program::Catalog& catalog) {
-  if (inherited_cursor_) {
+  const std::uint64_t work_limit = limiter_.get_work_limit();
+  if (inherited_cursor_ && settled_episodes_.size() < work_limit) {
     list_inherited_episodes();
   }
-  for (const auto& [key, rule] : settled_episodes_) {
+  const std::uint64_t end_work_count = context_.node.work_count + work_limit;
+  for (std::size_t count = 0;
+       !settled_episodes_.empty() && context_.node.work_count < end_work_count &&
+       count < kMatchesPerWorkUnit * work_limit;
+       ++count, settled_episodes_.pop_front()) {
+    const auto& [key, rule] = settled_episodes_.front();
     const state::Episode* episode = view_.find_episode(key, rule);
     if (episode != nullptr && episode->unsettled_count == 0 && !episode->is_pending()) {
       check_newest_sample(catalog, key, rule, episode->last_fired_at);
     }
   }
-  settled_episodes_.clear();
   for (const ProbedSample& sample : prober_.poll()) {
     const state::Episode* episode = view_.find_episode(sample.key, sample.rule);
     if (episode != nullptr && episode->started_at == sample.episode_started_at) {
@@ -466,8 +479,9 @@ MonotonicTime EpisodeTracker::poll(const program::Catalog& catalog) {
       check_newest_sample(catalog, sample.key, sample.rule, checked_at);
     }
   }
-  return inherited_cursor_ || prober_.has_work() ? context_.node.now.monotonic
-                                                 : MonotonicTime::max();
+  return inherited_cursor_ || !settled_episodes_.empty() || prober_.has_work()
+             ? context_.node.now.monotonic
+             : MonotonicTime::max();
 }
 
 }  // namespace firmdb::rules

@@ -3,6 +3,7 @@
 
 #include "rules/episode_prober.h"
 #include "rules/episode_view.h"
+#include "rules/firing_limiter.h"
 #include "rules/firing_order.h"
 
 namespace firmdb::rules {
@@ -43,6 +44,7 @@ class EpisodeTracker {
   /// Checks the newest samples of the episodes whose firing has ended, and ends those whose probe
   /// wrote nothing. Returns when to call it again.
   MonotonicTime poll(const program::Catalog& catalog);
+  FiringLimiter& get_limiter() { return limiter_; }
 
  private:
   [[nodiscard]] bool is_probe_due(const program::Rule& rule, const state::Episode& episode,
@@ -91,11 +93,12 @@ class EpisodeTracker {
   FiringOrder& order_;
   EpisodeView view_{context_};
   EpisodeProber prober_{coordinator_};
+  FiringLimiter limiter_{context_, coordinator_.get_admission()};
   std::vector<const program::Rule*> matching_rules_;
   /// For each row: the rules whose condition failed at its latest event in this term.
   absl::flat_hash_map<program::Key, std::vector<program::RuleId>> failed_conditions_;
   /// The episodes that may have skipped a sample while a firing ran.
-  std::vector<std::pair<program::Key, program::RuleId>> settled_episodes_;
+  std::deque<std::pair<program::Key, program::RuleId>> settled_episodes_;
   /// The next slot of ShardState::episodes that this term has not looked at.
   std::optional<std::size_t> inherited_cursor_ = 0;
 };

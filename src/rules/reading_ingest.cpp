@@ -210,6 +210,7 @@ void ReadingIngest::store_backlog(const program::Catalog& catalog) {
                       backlog_.front().catalog_version != catalog.source.version);
   }
   stored_bytes_in_poll_ = 0;
+  episodes_.get_limiter().update_backlog(!backlog_.empty());
 }
 
 std::optional<WallTime> ReadingIngest::find_last_data_time(const program::Table& table,
@@ -255,10 +256,13 @@ void ReadingIngest::store_reading(const program::Catalog& catalog, const program
     ByteReader reader(reading.row);
     decode_from(reader, event_row_);
     program::pad_row(table, event_row_);
+    const std::uint64_t first_work_count = context_.node.work_count;
     const bool has_episodes =
         episodes_.handle_event({catalog, table, program::RuleEvent::kReading, key, event_row_,
                                 reading.sampled_at, version, false, last_data_time},
                                may_have_episodes);
+    stored_bytes_in_poll_ += kStoredBytesPerPoll * (context_.node.work_count - first_work_count) /
+                             episodes_.get_limiter().get_work_limit();
     entry.episode_free_term = has_episodes ? state::Term{} : context_.term;
   }
   time_rules_.watch_reading(table, key, expires_at);

@@ -69,6 +69,7 @@ class ReadingIngest {
   /// The values of the reading whose rules are being evaluated.
   Row event_row_;
   ReadingBacklog backlog_;
+  /// The bytes stored in this poll, plus an equivalent for the rules that they matched.
   std::size_t stored_bytes_in_poll_ = 0;
   using Waiter = std::pair<program::Key, state::AttemptId>;
   absl::btree_set<Waiter> waiters_;

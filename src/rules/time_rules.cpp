@@ -161,9 +161,19 @@ MonotonicTime TimeRules::poll() {
   if (now >= next_timer_event_at_) {
     raise_timer_event();
   }
-  expiries_.run_due_timers(now, [&](const program::Key& key) { handle_timer(key); }, kRowsPerStep);
+  if (due_keys_.empty()) {
+    expiries_.run_due_timers(
+        now, [&](program::Key& key) { due_keys_.push_back(std::move(key)); }, kRowsPerStep);
+  }
+  const std::uint64_t end_work_count =
+      context_.node.work_count + episodes_.get_limiter().get_work_limit();
+  for (std::size_t row_count = 0;
+       !due_keys_.empty() && row_count < kRowsPerStep && context_.node.work_count < end_work_count;
+       ++row_count, due_keys_.pop_front()) {
+    handle_timer(due_keys_.front());
+  }
   if (unwatched_ranges_.empty()) {
-    return std::min(next_timer_event_at_, expiries_.get_next_time());
+    return due_keys_.empty() ? std::min(next_timer_event_at_, expiries_.get_next_time()) : now;
   }
   watch_stored_readings();
   return now;

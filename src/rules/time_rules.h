@@ -51,6 +51,8 @@ class TimeRules {
   std::vector<program::KeyRange> unwatched_ranges_;
   absl::flat_hash_map<program::Key, Watch> watches_;
   sched::TimerQueue<program::Key> expiries_;
+  /// The keys of `expiries_` that are due, and wait for a poll with time for their firings.
+  std::deque<program::Key> due_keys_;
 };
 
 }  // namespace firmdb::rules

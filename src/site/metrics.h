@@ -21,6 +21,7 @@ enum class Counter : std::uint8_t {
   kRuleFirings,
   kEpisodeRetries,
   kEpisodeProbes,
+  kSkippedFirings,
   kOrderWaits,
   kUnorderedFirings,
   kAttempts,

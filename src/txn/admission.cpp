@@ -16,6 +16,8 @@ constexpr int kHoldTimeDivisor = 3;
 constexpr Duration kBacklogStartInterval = 100us;
 constexpr int kMaxBacklogStartsPerPoll = 4;
 constexpr std::size_t kMaxOvertakenTasks = 256;
+/// Longer than the pause between two refusals while a queue drains and fills again.
+constexpr Duration kRefusalHoldTime = 100ms;
 
 }  // namespace
 
@@ -50,6 +52,19 @@ void Admission::refuse_firing(const FiringBacklog::Entry& entry) {
                                       verdict);
   context_.node.metrics.count_rule_outcome(entry.criticality, Reason::kOverload, 0);
   context_.load.record_refused_firing(entry.criticality, context_.node.now.monotonic);
+  record_rule_refusal(entry.criticality);
+}
+
+void Admission::shed_transaction(Transaction& transaction) {
+  if (transaction.ticket.is_rule_root) {
+    record_rule_refusal(transaction.get_criticality());
+  }
+  coordinator_.refuse_transaction(transaction, {Reason::kOverload});
+}
+
+void Admission::record_rule_refusal(Criticality criticality) {
+  std::fill_n(refusing_until_.begin(), std::min(criticality, kMaxCriticality) + 1,
+              context_.node.now.monotonic + kRefusalHoldTime);
 }
 
 MonotonicTime Admission::poll() {
@@ -87,7 +102,7 @@ void Admission::submit_transaction(Transaction& transaction) {
     coordinator_.refuse_transaction(transaction, {Reason::kDeadlineMissed});
   } else if (!context_.queue.has_capacity(transaction.get_criticality()) ||
              (transaction.is_new_root() && transaction.get_criticality() < get_level())) {
-    coordinator_.refuse_transaction(transaction, {Reason::kOverload});
+    shed_transaction(transaction);
   } else {
     enqueue_transaction(transaction);
   }
@@ -131,7 +146,7 @@ bool Admission::try_refuse_overdue_root(Transaction& transaction) {
           std::max(transaction.info.deadline - now, sched::kMaxQueueDelay)) {
     return false;
   }
-  coordinator_.refuse_transaction(transaction, {Reason::kOverload});
+  shed_transaction(transaction);
   return true;
 }
 

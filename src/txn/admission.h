@@ -31,12 +31,19 @@ class Admission {
   bool check_site(Transaction& transaction, SiteId site, bool is_sheddable);
   bool try_refuse_overdue_root(Transaction& transaction);
 
+  /// Whether a rule's firing or probe of `criticality` or above was refused for overload just now.
+  [[nodiscard]] bool is_refusing_rules(Criticality criticality) const {
+    return context_.node.now.monotonic < refusing_until_[criticality];
+  }
+
   /// Starts or refuses held firings. Returns when to call it again.
   MonotonicTime poll();
   [[nodiscard]] const FiringBacklog& get_backlog() const { return backlog_; }
 
  private:
   void refuse_firing(const FiringBacklog::Entry& entry);
+  void shed_transaction(Transaction& transaction);
+  void record_rule_refusal(Criticality criticality);
   [[nodiscard]] sched::AdmissionLevel get_level() const {
     return context_.node.policy.admission_level;
   }
@@ -46,6 +53,7 @@ class Admission {
   Execution& execution_;
   FiringBacklog backlog_;
   MonotonicTime next_backlog_start_at_;
+  std::array<MonotonicTime, kMaxCriticality + 1> refusing_until_{};
 };
 
 }  // namespace firmdb::txn

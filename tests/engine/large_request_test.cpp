@@ -165,7 +165,7 @@ TEST_F(LargeRequestTest, StatementThatCompilesTooSlowlyIsRefusedInTime) {
 TEST_F(LargeRequestTest, PublishStopsWhenItsFiringsFillTheLog) {
   define(R"(CREATE PROCEDURE ignore_text(payload text) LANGUAGE plpgsql AS $$ BEGIN END $$;
             CREATE RULE amplify AS ON UPDATE TO flow
-            DO ALSO SELECT trigger_transaction(ignore_text(repeat('x', 60000))))");
+            DO ALSO SELECT trigger_transaction(ignore_text(repeat('x', 200000))))");
   std::vector<Row> rows(400);
   for (std::int64_t line = 0; Row & row : rows) {
     row = {0, line++, 1.0, cluster.get_time()};

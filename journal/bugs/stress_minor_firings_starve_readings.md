@@ -1,0 +1,25 @@
+# A storm of criticality-0 firings starved the readings
+
+- **Found by:** the model tester for stress.
+- **How it showed:** 3,300 sensors at 5 Hz exceeded the thresholds of 30 rules of criticality 0. The site accepted 3% of the
+  readings and committed 0 of 15 criticality-15 trips of another sensor.
+- **Cause:** A firing is built, logged and ordered before admission can refuse it, so 495,000 firings a second cost more than the
+  thread has even if all are refused. A poll's budget counted only the readings' bytes, so one poll made 15,000 firings and outlasted
+  the election timeout. The same held for simultaneous expiries, and for the episodes that a new leader rechecks.
+- **Fix:** Firings and probes count against each of those three budgets, at twice the poll's limit of tasks. With an equal limit, a
+  site could serve every firing and still fall behind on readings, and nothing would be shed. While readings have waited for 5 ms and
+  a criticality is being refused, `FiringLimiter` skips its repeats and probes, and all but the most critical new episode of each
+  sample. A skipped rule's episode is unchanged, so a later sample fires it. A reading therefore costs a bounded number of
+  refusals. The script now has 100% of the readings and 70 of 70 trips.
+- **Rejected, by argument:**
+  - Skipping only repeats. The first 99,000 firings still delay the readings by over a second, and flapping sensors for good.
+  - Skipping whatever is below the admission level. A short burst raises that level too, and its held firings would have run.
+  - Skipping every new episode. A sample that fires one rule would then have no outcome.
+  - Letting critical samples overtake the backlog. The minor tables' readings, which critical checks read, would still starve.
+- **Wrong guess:** A fixed limit of 128 firings a poll is enough. Simulated CPUs that were 20 times slower still changed leaders, so the
+  limit follows the measured poll time. Those changes were probably handovers, because a simulated node cannot tell its own work from a stall.
+- **Tests:** `engine.FiringStormTest.*`; script `stress_minor_firings_starve_readings`. `PublishStopsWhenItsFiringsFillTheLog` needs larger
+  firings now, because one poll no longer makes enough of them to fill the log.
+- **Cost:** A skipped firing has no outcome; `firmdb_skipped_firings_total` counts it. If its condition ends with that sample, only the
+  sample's other firing shows the event. No design records firings that arrive faster than a thread can log them. A burst of firings is
+  stored over more polls, with tasks between them.

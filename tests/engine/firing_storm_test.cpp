@@ -1,0 +1,106 @@
+// Each sample of many sensors fires many rules, which is far more than the site's CPU can serve.
+#include "tests/engine/sensor_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+constexpr int kSensorCount = 300;
+constexpr int kRuleCount = 30;
+constexpr Duration kSamplePeriod = 100ms;
+
+class FiringStormTest : public SensorTest {
+ public:
+  FiringStormTest() {
+    define_procedure("check_line(p_line integer)",
+                     "SELECT load_kw INTO load FROM feeder WHERE site = 0 AND id = 3;");
+    define(R"(CREATE RULE trip AS ON UPDATE TO far_flow WHERE NEW.mw > 100 DO ALSO SELECT
+              trigger_transaction(shed(0, 0, 1), criticality => 15, deadline => '100ms',
+                                  repeat => '1us');)");
+  }
+
+  void define_minor_rules(std::string_view event, std::string_view row, std::string_view options) {
+    std::string script;
+    for (int index = 0; index < kRuleCount; ++index) {
+      script += fmt::format(
+          "CREATE RULE level{0} AS ON {1} TO flow WHERE {2}.mw > {0} DO ALSO SELECT "
+          "trigger_transaction(check_line({2}.line), criticality => 0{3});",
+          index, event, row, options);
+    }
+    define(script);
+    faults.slow_cpus(cluster.list_replicas(0), 10us, 10s);
+  }
+
+  Future<PublishResult> publish_rows(const char* table, std::vector<Row> rows) {
+    return clients[0]->start_request<PublishResult>(&client::ClientCore::publish_readings, table,
+                                                    std::move(rows));
+  }
+
+  Future<PublishResult> publish_sensors(int first_line, int line_count, double mw) {
+    std::vector<Row> rows;
+    for (int line = first_line; line < first_line + line_count; ++line) {
+      rows.push_back({0, line, mw, cluster.get_time()});
+    }
+    return publish_rows("flow", std::move(rows));
+  }
+
+  /// Publishes `get_value(index)` for each sensor in each period, and one trip.
+  void expect_readings_and_trips(int period_count, const std::function<double(int)>& get_value) {
+    constexpr int kFeedCount = 10;
+    constexpr int kLinesPerFeed = kSensorCount / kFeedCount;
+    const std::uint64_t pre_vote_count = get_counter("replication_pre_votes");
+    std::vector<Future<PublishResult>> results;
+    for (int period = 0; period < period_count; ++period) {
+      for (int feed = 0; feed < kFeedCount; ++feed) {
+        results.push_back(publish_sensors(feed * kLinesPerFeed, kLinesPerFeed, get_value(period)));
+        run_for(kSamplePeriod / kFeedCount);
+      }
+      publish_rows("far_flow", {{0, 900.0, cluster.get_time()}});
+    }
+    run_for(1s);
+    EXPECT_EQ(std::ranges::count_if(results,
+                                    [](const Future<PublishResult>& result) {
+                                      return result->value->accepted_count == kLinesPerFeed;
+                                    }),
+              results.size());
+    EXPECT_EQ(get_load(0, 0), kInitialLoad - period_count);
+    EXPECT_EQ(get_counter("replication_pre_votes"), pre_vote_count);
+  }
+};
+
+TEST_F(FiringStormTest, RepeatsStarveNoReadingAndNoTrip) {
+  define_minor_rules("UPDATE", "NEW", "");
+  expect_readings_and_trips(12, [](int) { return 900; });
+}
+
+TEST_F(FiringStormTest, NewEpisodesStarveNoReadingAndNoTrip) {
+  define_minor_rules("UPDATE", "NEW", ", repeat => 'once'");
+  expect_readings_and_trips(12, [](int period) { return period % 2 == 0 ? 900 : -1; });
+}
+
+TEST_F(FiringStormTest, SkippedRuleFiresOnceAtALaterSample) {
+  define_minor_rules("UPDATE", "NEW", ", repeat => 'once'");
+  expect_readings_and_trips(kRuleCount, [](int) { return 900; });
+  EXPECT_GT(get_counter("skipped_firings"), 0);
+  EXPECT_EQ(list_outcomes("check_line").size(), kSensorCount * kRuleCount);
+}
+
+TEST_F(FiringStormTest, BurstThatTheSiteCanServeSkipsNothing) {
+  define_minor_rules("UPDATE", "NEW", ", repeat => 'once'");
+  publish_sensors(0, 10, 900);
+  run_for(1s);
+  const std::vector<Outcome> outcomes = list_outcomes("check_line");
+  EXPECT_EQ(outcomes.size(), 10 * kRuleCount);
+  EXPECT_THAT(outcomes, testing::Each(testing::Field(&Outcome::decision, is_committed())));
+}
+
+TEST_F(FiringStormTest, SimultaneousExpiriesCauseNoElection) {
+  define_minor_rules("DELETE", "OLD", ", repeat => 'once'");
+  const std::uint64_t pre_vote_count = get_counter("replication_pre_votes");
+  publish_sensors(0, kSensorCount, 900);
+  run_for(3s);
+  EXPECT_EQ(list_outcomes("check_line").size(), kSensorCount * kRuleCount);
+  EXPECT_EQ(get_counter("replication_pre_votes"), pre_vote_count);
+}
+
+}  // namespace
+}  // namespace firmdb::sim
