@@ -162,6 +162,9 @@ struct Role {
   absl::flat_hash_set<TableId> armable_tables;
   /// Of its definition; 0 for kAdministratorRole.
   std::uint32_t id = 0;
+  /// Ids of the tables that it could read, and the procedures that it could execute, when they were
+  /// dropped. Their records stay visible in its streams.
+  absl::flat_hash_set<std::uint32_t> dropped_objects;
 
   /// Whether any transaction of the role can have an effect.
   [[nodiscard]] bool can_write() const {

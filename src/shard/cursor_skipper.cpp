@@ -51,7 +51,7 @@ bool CursorSkipper::scan_window(Window& window, protocol::StreamKind kind) {
   std::uint64_t& next = window.next_sequence;
   for (next = std::max(next, stream.get_first_sequence());
        next < window.end_sequence && budget_ > 0; ++next, --budget_) {
-    window.newest_sequences[get_access_key(kind, stream.get_record(next))] = next;
+    window.newest_sequences[get_access_key(context_.state, kind, next)] = next;
   }
   return next >= window.end_sequence;
 }

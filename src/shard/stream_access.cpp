@@ -27,11 +27,15 @@ Access get_outcome_access(const program::Role& role, const program::Catalog& cat
     return Access::kVisible;
   }
   const std::string name = decode_info(outcomes.records.get_record(sequence)).procedure;
+  const auto start = outcomes.procedure_starts.find(name);
+  if (start != outcomes.procedure_starts.end() &&
+      role.dropped_objects.contains(start->second.find_procedure_id(sequence))) {
+    return Access::kVisible;
+  }
   const program::Program* procedure = catalog.find_procedure(name);
   if (procedure == nullptr || !role.executable_procedures.contains(procedure->id)) {
     return Access::kHidden;
   }
-  const auto start = outcomes.procedure_starts.find(name);
   if (start == outcomes.procedure_starts.end()) {
     return Access::kVisible;
   }
@@ -44,7 +48,7 @@ Access get_outcome_access(const program::Role& role, const program::Catalog& cat
 Access get_change_access(const program::Role& role, const program::Catalog& catalog,
                          ByteView change) {
   const program::TableId table = decode_table_id(change);
-  if (can_read_table(role, table)) {
+  if (can_read_table(role, table) || role.dropped_objects.contains(table)) {
     return Access::kVisible;
   }
   return table >= catalog.source.next_id ? Access::kUnknown : Access::kHidden;
@@ -65,9 +69,15 @@ Access get_access(const program::Role& role, const program::Catalog& catalog,
              : access;
 }
 
-Bytes get_access_key(StreamKind kind, ByteView record) {
-  return kind == StreamKind::kChanges ? encode_bytes(decode_table_id(record))
-                                      : decode_info(record).procedure;
+Bytes get_access_key(const state::ShardState& state, StreamKind kind, std::uint64_t sequence) {
+  const ByteView record = get_stream(state, kind).get_record(sequence);
+  if (kind == StreamKind::kChanges) {
+    return encode_bytes(decode_table_id(record));
+  }
+  const std::string name = decode_info(record).procedure;
+  const auto& starts = state.outcomes.procedure_starts;
+  const auto start = starts.find(name);
+  return encode_bytes(start != starts.end() ? start->second.find_procedure_id(sequence) : 0) + name;
 }
 
 state::StreamOriginRecord draw_origins(SiteId site, WallTime time) {

@@ -32,9 +32,10 @@ Access get_access(const program::Role& role, const program::Catalog& catalog,
                   const state::ShardState& state, protocol::StreamKind kind,
                   std::uint64_t sequence);
 
-/// Returns what decides the access to `record`: its table's id or its procedure's name. If a record
-/// is hidden from a role, so is every earlier one with the same key.
-Bytes get_access_key(protocol::StreamKind kind, ByteView record);
+/// Returns what decides the access to a retained record: its table or its procedure. If a record is
+/// hidden from a role, so is every earlier one with the same key.
+Bytes get_access_key(const state::ShardState& state, protocol::StreamKind kind,
+                     std::uint64_t sequence);
 
 /// Returns the sequence number that `request.start_sequence` stands for, if `stream` has it.
 Result<std::uint64_t> resolve_start_sequence(const state::RecordRing& stream,

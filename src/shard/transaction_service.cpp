@@ -2,6 +2,7 @@
 
 #include "program/schema_digest.h"
 #include "shard/background_work.h"
+#include "txn/outdated_block.h"
 
 namespace firmdb::shard {
 namespace {
@@ -246,7 +247,13 @@ Handling TransactionService::continue_transaction(const Caller& caller,
     if (!step) {
       return Handling::kDeferred;
     }
-    run_step(transaction, request, std::move(*step));
+    if (std::optional<Error> error =
+            txn::check_block_catalog(transaction, step->program, *caller.catalog);
+        error && coordinator_.can_abort(transaction)) {
+      coordinator_.abort_transaction(transaction, std::move(*error));
+    } else {
+      run_step(transaction, request, std::move(*step));
+    }
   }
   return Handling::kDone;
 }

@@ -31,6 +31,16 @@ constexpr Privilege kPrivileges[] = {
     {"execute", DefinitionKind::kProcedure, &Role::executable_procedures},
 };
 
+/// A stored definition has Role::dropped_objects in this setting. Scripts cannot change it, since
+/// ids have another meaning in another cluster.
+constexpr std::string_view kDroppedObjectsSetting = "dropped_object_ids";
+constexpr std::size_t kMaxDroppedObjectCount = 256;
+
+bool sets_dropped_objects(const Node& statement) {
+  return statement.get_type() == "AlterRoleSetStmt" &&
+         statement["setstmt"]["name"].get_text() == kDroppedObjectsSetting;
+}
+
 /// An absent `list` means ALL. That revokes ARM, but does not grant it.
 std::vector<program::PrivilegeSet> get_privileges(const Node& list, DefinitionKind kind,
                                                   bool is_grant) {
@@ -109,6 +119,9 @@ RoleSet::RoleSet(DefinitionSet& definitions) : definitions_(definitions) {
       if (tree.get_root().get_type() == "DropRoleStmt") {
         tree.get_root().throw_unsupported("DROP ROLE in a stored definition");
       }
+      if (sets_dropped_objects(tree.get_root())) {
+        load_dropped_objects(tree.get_root());
+      }
       apply_statement(tree.get_root());
     }
   }
@@ -116,6 +129,9 @@ RoleSet::RoleSet(DefinitionSet& definitions) : definitions_(definitions) {
 
 void RoleSet::apply_statement(const Node& statement) {
   const std::string_view type = statement.get_type();
+  if (sets_dropped_objects(statement)) {
+    return;
+  }
   if (type == "CreateRoleStmt") {
     create_role(statement);
   } else if (type == "AlterRoleStmt") {
@@ -163,6 +179,33 @@ void RoleSet::drop_roles(const Node& statement) {
   }
 }
 
+void RoleSet::load_dropped_objects(const Node& statement) {
+  for (const Node& value : statement["setstmt"]["args"].get_items()) {
+    if (const auto id = static_cast<std::uint32_t>(value.get_integer());
+        id != 0 && definitions_.find_definition(id) == nullptr) {
+      get_role(statement["role"]).dropped_objects.insert(id);
+    }
+  }
+}
+
+std::vector<std::uint32_t> RoleSet::list_dropped_objects(const Role& role) const {
+  std::vector<std::uint32_t> ids;
+  for (const auto* objects :
+       {&role.dropped_objects, &role.readable_tables, &role.executable_procedures}) {
+    std::ranges::copy_if(*objects, std::back_inserter(ids), [&](std::uint32_t id) {
+      return definitions_.find_definition(id) == nullptr;
+    });
+  }
+  // The objects of this script come last, so only those of earlier ones are left out.
+  const auto earlier_end = ids.begin() + std::ssize(role.dropped_objects);
+  std::sort(ids.begin(), earlier_end);
+  std::sort(earlier_end, ids.end());
+  const std::size_t excess_count = ids.size() - std::min(ids.size(), kMaxDroppedObjectCount);
+  ids.erase(ids.begin(), ids.begin() + std::min(excess_count, role.dropped_objects.size()));
+  std::ranges::sort(ids);
+  return ids;
+}
+
 void RoleSet::apply_grant(const Node& statement) {
   statement.check_fields(
       {"is_grant", "targtype", "objtype", "objects", "privileges", "grantees", "behavior"});
@@ -203,6 +246,10 @@ std::string RoleSet::format_role(const Role& role) const {
                            get_kind_name(object->kind), quote_identifier(object->name), name);
       }
     }
+  }
+  if (const std::vector<std::uint32_t> ids = list_dropped_objects(role); !ids.empty()) {
+    sql += fmt::format(";\nALTER ROLE {} SET {} = {}", name, kDroppedObjectsSetting,
+                       fmt::join(ids, ", "));
   }
   return sql;
 }

@@ -27,8 +27,14 @@ class RoleSet {
   program::Role& get_role(const Node& specification);
   void create_role(const Node& statement);
   void drop_roles(const Node& statement);
+  /// Ignores the ids of existing objects.
+  void load_dropped_objects(const Node& statement);
   void apply_grant(const Node& statement);
   [[nodiscard]] std::string format_role(const program::Role& role) const;
+
+  /// Returns the newest of the role's Role::dropped_objects, including those that this script
+  /// drops.
+  [[nodiscard]] std::vector<std::uint32_t> list_dropped_objects(const program::Role& role) const;
 
   DefinitionSet& definitions_;
   std::map<std::string, program::Role, std::less<>> roles_;

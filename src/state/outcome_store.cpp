@@ -124,4 +124,27 @@ void OutcomeStore::evict_status_block(WallTime cutoff) {
   add_status_block(std::move(remainder));
 }
 
+std::uint32_t ProcedureStart::find_procedure_id(std::uint64_t sequence) const {
+  if (sequence >= first_sequence) {
+    return id;
+  }
+  std::uint64_t distance = first_sequence - sequence;
+  for (const Predecessor& predecessor : predecessors) {
+    if (distance <= predecessor.record_count) {
+      return predecessor.id;
+    }
+    distance -= predecessor.record_count;
+  }
+  return 0;
+}
+
+void ProcedureStart::add_successor(std::uint32_t successor_id, std::uint64_t end_sequence) {
+  if (end_sequence > first_sequence) {
+    predecessors.insert(predecessors.begin(), {id, end_sequence - first_sequence});
+    predecessors.resize(std::min(predecessors.size(), kMaxPredecessorCount));
+  }
+  id = successor_id;
+  first_sequence = end_sequence;
+}
+
 }  // namespace firmdb::state

@@ -27,6 +27,19 @@ struct ProcedureStart {
   std::uint32_t id = 0;
   /// The outcomes before this one are of dropped procedures.
   std::uint64_t first_sequence = 0;
+
+  struct Predecessor {
+    std::uint32_t id = 0;
+    /// The length of the stream between its start and its successor's.
+    std::uint64_t record_count = 0;
+  };
+  static constexpr std::size_t kMaxPredecessorCount = 256;
+  /// The dropped procedures, newest first.
+  std::vector<Predecessor> predecessors;
+
+  /// Returns the procedure that the outcome `sequence` with this name is of, or 0.
+  [[nodiscard]] std::uint32_t find_procedure_id(std::uint64_t sequence) const;
+  void add_successor(std::uint32_t successor_id, std::uint64_t end_sequence);
 };
 
 struct OutcomeStore {
@@ -50,7 +63,7 @@ struct OutcomeStore {
     ProcedureStart& start =
         procedure_starts.try_emplace(record.name, ProcedureStart{record.id}).first->second;
     if (start.id != record.id) {
-      start = {record.id, records.get_end_sequence()};
+      start.add_successor(record.id, records.get_end_sequence());
     }
   }
   void apply_record(const RestoreRecord& record) {

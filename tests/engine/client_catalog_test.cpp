@@ -196,6 +196,52 @@ TEST_F(ClientCatalogTest, GrantShowsNoOutcomeOfAnEarlierProcedureOfTheSameName) 
   EXPECT_THAT(std::get<Outcome>(outcome).info.arguments, IsEmpty());
 }
 
+TEST_F(ClientCatalogTest, CursorsKeepTheRecordsOfObjectsThatAScriptReplaces) {
+  const std::string objects = R"(
+    CREATE TABLE command (site int, id int, PRIMARY KEY (site, id)) WITH (site_column = site);
+    CREATE PROCEDURE send_trip(id int) LANGUAGE plpgsql AS $$
+      BEGIN INSERT INTO command VALUES (0, id); END $$;)";
+  const std::string grants =
+      "GRANT SELECT ON command TO actuator; GRANT EXECUTE ON PROCEDURE send_trip TO actuator;";
+  define("CREATE ROLE actuator;" + objects);
+  ClientProcess& actuator = connect_client(0, "actuator");
+  const auto follow_cursor = [&]<typename Record>(auto follow, const std::string& cursor,
+                                                  StreamHandler<Record> handler) {
+    const StreamId stream = actuator.create_stream_id();
+    actuator.invoke(follow, stream, StreamOptions{.cursor = cursor}, std::move(handler));
+    run_for(300ms);
+    actuator.invoke(&client::ClientCore::cancel_stream, stream);
+  };
+  follow_cursor(&client::ClientCore::follow_changes, "changes", StreamHandler<Change>());
+  follow_cursor(&client::ClientCore::follow_outcomes, "outcomes", StreamHandler<Outcome>());
+
+  // The role has no privilege on the objects' first and last versions.
+  std::vector<TransactionId> expected_ids;
+  for (const bool is_granted : {false, true, true, false}) {
+    define("DROP PROCEDURE send_trip; DROP TABLE command;" + objects + (is_granted ? grants : ""));
+    const Submission call = submit_call(0, "send_trip", {1});
+    ASSERT_THAT(wait_for_answer(call), is_committed());
+    if (is_granted) {
+      expected_ids.push_back(call.id);
+    }
+  }
+  faults.cut_power(cluster.list_replicas(0), 10ms);
+  run_for(2s);
+
+  std::vector<TransactionId> change_ids;
+  std::vector<TransactionId> outcome_ids;
+  follow_cursor(&client::ClientCore::follow_changes, "changes",
+                StreamHandler<Change>{[&](std::uint64_t, Change&& change) {
+                  change_ids.push_back(change.transaction);
+                }});
+  follow_cursor(&client::ClientCore::follow_outcomes, "outcomes",
+                StreamHandler<Outcome>{[&](std::uint64_t, Outcome&& outcome) {
+                  outcome_ids.push_back(outcome.info.id);
+                }});
+  EXPECT_EQ(change_ids, expected_ids);
+  EXPECT_EQ(outcome_ids, expected_ids);
+}
+
 TEST_F(ClientCatalogTest, StreamOfADroppedRoleEnds) {
   define("CREATE ROLE actuator; GRANT SELECT ON feeder TO actuator");
   const ChangeFollower& follower = follow_changes(connect_client(0, "actuator"));

@@ -1,0 +1,15 @@
+# A migration made an actuator's cursor skip commands
+
+- **Found by:** the model tester for SQL and the clients
+- **How it showed:** One script dropped a table or procedure, created it again and repeated the `GRANT`. A cursor that
+  was behind lost the earlier records without a gap. For procedures, the fix of `client_outcomes_of_dropped_procedure`
+  had caused that.
+- **Cause:** Access was judged by the present catalog, in which the old id has no grants.
+- **Fix:** A role's stored definition lists the objects that it could read or execute when they were dropped. The
+  catalog carries that atomically with the drop. Each site also keeps where a name's earlier procedures started in its
+  outcome stream.
+- **Rejected:** A gap for every record of a dropped object: unrelated actuators would get false gaps. Access by name:
+  a new grantee would see the old object's records.
+- **Tests:** `ClientCatalogTest.CursorsKeepTheRecordsOfObjectsThatAScriptReplaces`; script
+  `client_replaced_table_skips_commands`.
+- **Cost:** A setting in role definitions, and a list in a snapshot item, each bounded at 256 earlier objects.

@@ -1,0 +1,14 @@
+# An open block bypassed a new rule and fired a dropped one
+
+- **Found by:** the model tester for SQL and the clients
+- **How it showed:** A second after `CREATE RULE` of an interlock, a block that had been open since before it updated
+  the table and committed, although it had read a row from after the DDL.
+- **Cause:** A block keeps the catalog of its first statement, and nothing compared that with the latest.
+- **Fix:** Before each statement and the commit, a block aborts with `catalog_changed` if the rules of a table that it
+  has written differ, or if it can depend on a replaced or dropped procedure.
+- **Rejected:** Switching the block to the new catalog: its earlier writes would still have missed the rule.
+- **Tests:** `OutdatedBlockTest.*`; script `sql_open_block_skips_new_rule`.
+- **The same cause:** a block disarmed a dropped rule instead of its successor of the same name. It now aborts too
+  (script `sql_open_block_disarms_dropped_rule`).
+- **Cost:** Such blocks must be repeated. Calls between procedures are not tracked, so replacing one aborts blocks
+  that use only others.

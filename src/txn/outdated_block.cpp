@@ -1,0 +1,82 @@
+#include "txn/outdated_block.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "program/code.h"
+#include "program/key.h"
+
+namespace firmdb::txn {
+namespace {
+
+using program::Catalog;
+
+Error make_error(std::string_view object) {
+  return {Reason::kCatalogChanged,
+          fmt::format("{} changed while the transaction was open; run it again", object)};
+}
+
+/// Returns a procedure of `earlier` that `latest` has replaced or dropped, or nullptr.
+const program::Definition* find_changed_procedure(const Catalog& earlier, const Catalog& latest) {
+  absl::flat_hash_map<std::uint32_t, std::string_view> texts;
+  for (const program::Definition& definition : latest.source.definitions) {
+    texts.emplace(definition.id, definition.sql);
+  }
+  const auto changed =
+      std::ranges::find_if(earlier.source.definitions, [&](const program::Definition& definition) {
+        return definition.kind == program::DefinitionKind::kProcedure &&
+               texts[definition.id] != definition.sql;
+      });
+  return changed != earlier.source.definitions.end() ? &*changed : nullptr;
+}
+
+bool calls_procedure(const program::Program* statement) {
+  return statement != nullptr && std::ranges::count(statement->code->required_privileges,
+                                                    &program::Role::executable_procedures,
+                                                    &program::RequiredPrivilege::privilege) > 0;
+}
+
+}  // namespace
+
+std::optional<Error> check_block_catalog(const Transaction& block,
+                                         const program::Program* next_statement,
+                                         const Catalog& latest) {
+  const Catalog& earlier = *block.catalog;
+  if (&earlier == &latest) [[likely]] {
+    return std::nullopt;
+  }
+  const program::Effects no_effects;
+  const program::Effects& effects = block.attempt.run ? block.attempt.run->effects : no_effects;
+  for (const program::ArmingChange& change : effects.arming_changes) {
+    if (latest.rules->find_rule(change.rule) == nullptr) {
+      return make_error("rule " + change.rule_name);
+    }
+  }
+  // A deferred child has not run yet, and can write any table.
+  const bool can_write_any_table = !effects.deferred.empty();
+  bool uses_procedure =
+      can_write_any_table || !effects.triggers.empty() || calls_procedure(next_statement);
+  absl::flat_hash_set<program::TableId> written_tables;
+  for (const program::Write& write : effects.writes) {
+    written_tables.insert(program::get_table_id(write.key));
+  }
+  for (const auto& table : earlier.tables) {
+    if (table->kind != program::TableKind::kDurable ||
+        (!can_write_any_table && !written_tables.contains(table->id))) {
+      continue;
+    }
+    const program::RuleIndex* rules = earlier.rules->find_index(table->id);
+    if (rules != latest.rules->find_index(table->id)) {
+      return make_error("a rule of table " + table->name);
+    }
+    uses_procedure = uses_procedure || rules != nullptr;
+  }
+  const program::Definition* procedure =
+      uses_procedure ? find_changed_procedure(earlier, latest) : nullptr;
+  return procedure != nullptr ? std::optional(make_error("procedure " + procedure->name))
+                              : std::nullopt;
+}
+
+}  // namespace firmdb::txn

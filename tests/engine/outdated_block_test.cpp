@@ -1,0 +1,92 @@
+// Interactive transactions that are open while a rule or procedure changes.
+#include "tests/engine/engine_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+constexpr std::string_view kUpdate =
+    "UPDATE breaker SET is_closed = true WHERE site = 0 AND id = 1";
+
+std::string make_procedure(std::string_view name, std::string_view body) {
+  return fmt::format("CREATE OR REPLACE PROCEDURE {}() LANGUAGE plpgsql AS $$ BEGIN {} END $$;",
+                     name, body);
+}
+
+std::string make_rule(std::string_view table, std::string_view coupling = "immediate") {
+  return fmt::format(
+      "CREATE RULE interlock AS ON UPDATE TO {} "
+      "DO ALSO SELECT trigger_transaction(check_bay(), coupling => '{}');",
+      table, coupling);
+}
+
+class OutdatedBlockTest : public EngineTest {
+ protected:
+  OutdatedBlockTest() {
+    define(
+        "CREATE TABLE breaker (site int, id int, is_closed boolean, PRIMARY KEY (site, id)) "
+        "WITH (site_column = site);" +
+        make_procedure("check_bay", "") +
+        make_procedure("close_breaker", std::string(kUpdate) + ";"));
+    query_rows(0, "INSERT INTO breaker VALUES (0, 1, false)");
+  }
+
+  /// Runs one block with `script` between its two statements, and returns its outcome's reason.
+  Reason run_block(std::string_view first, const std::string& script, std::string_view second) {
+    const Submission block = begin_transaction(0, {.timeout = 10s});
+    EXPECT_TRUE(std::holds_alternative<ResultSet>(run_statement(block, std::string(first))));
+    define(script);
+    run_statement(block, std::string(second));
+    return commit_transaction(block).error.reason;
+  }
+
+  void expect_abort(std::string_view first, const std::string& script, std::string_view second) {
+    EXPECT_EQ(run_block(first, script, second), Reason::kCatalogChanged);
+    EXPECT_EQ(query_rows(0, "SELECT is_closed FROM breaker"), std::vector<Row>{{false}});
+  }
+
+  const std::string rejecting_check = make_procedure("check_bay", "RAISE EXCEPTION 'earthed';");
+};
+
+TEST_F(OutdatedBlockTest, LaterWriteDoesNotBypassANewRule) {
+  expect_abort("SELECT 1", make_rule("breaker"), kUpdate);
+}
+
+TEST_F(OutdatedBlockTest, EarlierWriteDoesNotBypassANewRule) {
+  expect_abort(kUpdate, make_rule("breaker", "parallel"), "SELECT 1");
+}
+
+TEST_F(OutdatedBlockTest, DeferredChildDoesNotBypassANewRule) {
+  expect_abort("SELECT trigger_transaction(close_breaker(), coupling => 'deferred')",
+               make_rule("breaker"), "SELECT 1");
+}
+
+TEST_F(OutdatedBlockTest, DroppedRuleDoesNotFire) {
+  define(make_rule("breaker", "parallel"));
+  expect_abort("SELECT 1", "DROP RULE interlock ON breaker", kUpdate);
+}
+
+TEST_F(OutdatedBlockTest, RuleDoesNotRunAReplacedProcedure) {
+  define(make_rule("breaker"));
+  expect_abort("SELECT 1", rejecting_check, kUpdate);
+}
+
+TEST_F(OutdatedBlockTest, CallDoesNotRunAReplacedProcedure) {
+  expect_abort("SELECT 1", make_procedure("close_breaker", ""), "CALL close_breaker()");
+}
+
+TEST_F(OutdatedBlockTest, DisarmingOfARecreatedRuleDoesNotCommit) {
+  define(make_rule("breaker"));
+  expect_abort("SELECT 1", "DROP RULE interlock ON breaker;" + make_rule("breaker"),
+               "CALL disarm_rule('interlock')");
+}
+
+TEST_F(OutdatedBlockTest, UnrelatedDefinitionsAbortNothing) {
+  EXPECT_EQ(run_block("SELECT 1", make_rule("feeder") + rejecting_check, kUpdate), Reason::kNone);
+  define("DROP RULE interlock ON feeder;" + make_procedure("check_bay", "") + make_rule("breaker"));
+  EXPECT_EQ(
+      run_block(kUpdate, make_procedure("other", "") + "CREATE ROLE guest", "CALL close_breaker()"),
+      Reason::kNone);
+}
+
+}  // namespace
+}  // namespace firmdb::sim
