@@ -18,6 +18,8 @@ class Transaction:
         # What a repeated commit() raises once the transaction has ended; None after a commit.
         self._failure: Error | None = None
         self.transaction_id = native.get_id()
+        # Set by the commit: the sites that were skipped, or have not confirmed a rule's arming.
+        self.skipped_sites: tuple[int, ...] = ()
 
     def execute_sql(self, statement: str, parameters: Sequence[Value] = ()) -> Result:
         """Run one statement with parameters $1, $2, ... A firmdb.Error aborts the transaction."""
@@ -32,7 +34,7 @@ class Transaction:
         # The native object repeats its decision, so it is kept if a signal handler raises.
         if native := self._native:
             try:
-                native.commit()
+                self.skipped_sites = native.commit().skipped_sites
             except Error as error:
                 self._failure = copy.copy(error)
                 self._native = None

@@ -56,12 +56,17 @@ const Constants& get_constants() {
 }
 
 Duration read_timedelta(py::handle delta) {
-  const chrono::days day_count(PyDateTime_DELTA_GET_DAYS(delta.ptr()));
+  // A subclass, such as the Timedelta of pandas 2, can override these and leave the C fields zero.
+  const auto read_field = [&](const char* name, int c_field) {
+    return PyDelta_CheckExact(delta.ptr()) ? c_field : delta.attr(name).cast<std::int64_t>();
+  };
+  const chrono::days day_count(read_field("days", PyDateTime_DELTA_GET_DAYS(delta.ptr())));
   if (chrono::abs(day_count) >= chrono::floor<chrono::days>(Duration::max())) {
     throw std::overflow_error("the timedelta does not fit in 64-bit microseconds");
   }
-  return day_count + chrono::seconds(PyDateTime_DELTA_GET_SECONDS(delta.ptr())) +
-         Duration(PyDateTime_DELTA_GET_MICROSECONDS(delta.ptr()));
+  return day_count +
+         chrono::seconds(read_field("seconds", PyDateTime_DELTA_GET_SECONDS(delta.ptr()))) +
+         Duration(read_field("microseconds", PyDateTime_DELTA_GET_MICROSECONDS(delta.ptr())));
 }
 
 std::int64_t read_integer(py::handle object) {

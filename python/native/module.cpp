@@ -214,8 +214,8 @@ void bind_transaction(py::module_& module) {
            })
       .def("commit",
            [](Self& self) {
-             get_committed_result({self.invoke_method(&Transaction::get_id),
-                                   self.invoke_method(&Transaction::commit)});
+             return get_committed_result({self.invoke_method(&Transaction::get_id),
+                                          self.invoke_method(&Transaction::commit)});
            })
       .def("rollback", [](Self& self) { self.invoke_method(&Transaction::rollback); });
 }

@@ -388,7 +388,9 @@ class Core final : public ClientCore {
         if (!message.error || term >= session.get_leader_term()) {
           requests_.handle_reply(node.site, message.request_id, reply);
         }
-      } else {
+      } else if (!std::is_same_v<Message, protocol::Acknowledgement> ||
+                 !requests_.was_sent_after(message.request_id, term)) {
+        // A later leader ignores late copies of a command only once it has answered one.
         requests_.handle_reply(node.site, message.request_id, reply);
       }
     };

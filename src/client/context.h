@@ -66,7 +66,7 @@ class Context {
   void run_deferred_callbacks();
   [[nodiscard]] bool has_deferred_callbacks() const { return !deferred_.empty(); }
 
-  /// Thread-safe. The newest version that the home site reported or this client created. Versions
+  /// Thread-safe. The newest version that the home site reported or confirmed. Versions
   /// of other sites are left out: an isolated home site would wait for them.
   [[nodiscard]] program::CatalogVersion get_catalog_version() const { return catalog_version_; }
   void observe_catalog_version(program::CatalogVersion version);

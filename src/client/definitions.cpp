@@ -33,8 +33,9 @@ struct Propagation {
   }
 };
 
-void wait_for_sites(const CoreOptions& options, RequestTable& requests, DefinitionResult result,
-                    Callback<Result<DefinitionResult>> callback) {
+void wait_for_sites(Context& context, RequestTable& requests, TableCache& tables,
+                    DefinitionResult result, Callback<Result<DefinitionResult>> callback) {
+  const CoreOptions& options = context.get_options();
   const protocol::GetCatalog request{.min_catalog_version = result.catalog_version};
   const auto site_count = static_cast<SiteId>(options.topology.size());
   const auto propagation = std::make_shared<Propagation>(
@@ -42,8 +43,14 @@ void wait_for_sites(const CoreOptions& options, RequestTable& requests, Definiti
   for (SiteId site = 0; site < site_count; ++site) {
     requests.submit_request<protocol::CatalogReply>(
         {.site = site, .timeout = std::min(kPropagationTimeout, options.request_timeout)}, request,
-        [propagation, site](const Result<protocol::CatalogReply>& reply) {
-          propagation->finish_site(site, !std::holds_alternative<Error>(reply));
+        [&context, &tables, propagation, site](const Result<protocol::CatalogReply>& reply) {
+          const bool is_confirmed = !std::holds_alternative<Error>(reply);
+          // An isolated home would hold every request that requires a version which it lacks.
+          if (is_confirmed && site == context.get_options().home_site) {
+            context.observe_catalog_version(propagation->result.catalog_version);
+            tables.invalidate_tables(propagation->result.catalog_version);
+          }
+          propagation->finish_site(site, is_confirmed);
         });
   }
 }
@@ -82,9 +89,7 @@ void submit_definitions(Context& context, RequestTable& requests, TableCache& ta
           invoke_if_set(callback, std::move(*reply.error));
           return;
         }
-        context.observe_catalog_version(reply.catalog_version);
-        tables.invalidate_tables(reply.catalog_version);
-        wait_for_sites(context.get_options(), requests,
+        wait_for_sites(context, requests, tables,
                        {reply.catalog_version, std::move(reply.warnings)}, callback);
       });
 }

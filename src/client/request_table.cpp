@@ -63,6 +63,11 @@ void RequestTable::handle_reply(SiteId site, protocol::RequestId id, protocol::R
   callback(&reply);
 }
 
+bool RequestTable::was_sent_after(protocol::RequestId id, protocol::Term term) const {
+  const auto found = entries_.find(id);
+  return found != entries_.end() && found->second.sent_term > term;
+}
+
 void RequestTable::resend_requests(SiteId site) {
   for (auto& [id, entry] : entries_) {
     if (entry.options.site == site && entry.sent_epoch != context_.use_session(site).get_epoch()) {

@@ -51,6 +51,8 @@ class RequestTable {
   }
 
   void handle_reply(SiteId site, protocol::RequestId id, protocol::Reply& reply);
+  /// Whether request `id` has been sent to the leader of a later term than `term`.
+  [[nodiscard]] bool was_sent_after(protocol::RequestId id, protocol::Term term) const;
   /// Sends, oldest first, what the current leader of `site` has not been sent.
   void resend_requests(SiteId site);
   /// Ends the requests to `site` as if they had timed out.

@@ -30,6 +30,7 @@ class ExtendedQuery::PortalWriter final : public ResultWriter {
       : ResultWriter(stream, settings), portal_(portal) {}
 
   void send_result(std::string command_tag, ResultSet result) override {
+    end_copy_output();
     portal_.command_tag = std::move(command_tag);
     portal_.result = std::move(result);
   }

@@ -68,13 +68,17 @@ void ResultWriter::write_rows(const std::vector<ResultColumn>& columns, std::spa
   }
 }
 
-void ResultWriter::write_command_complete(std::string_view command_tag) {
+void ResultWriter::end_copy_output() {
   if (copy_format_ == Format::kBinary) {
     write_copy_row(copy_payload_.append(kBinaryCopyTrailer));
   }
   if (std::exchange(copy_format_, std::nullopt)) {
     stream_.write_message('c');
   }
+}
+
+void ResultWriter::write_command_complete(std::string_view command_tag) {
+  end_copy_output();
   std::string payload;
   append_string(payload, command_tag);
   stream_.write_message('C', payload);

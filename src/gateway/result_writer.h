@@ -33,6 +33,8 @@ class ResultWriter : public session::Frontend {
   void write_row_description(const std::vector<ResultColumn>& columns, const FormatList& formats);
   void write_rows(const std::vector<ResultColumn>& columns, std::span<const Row> rows,
                   const FormatList& formats);
+  /// Does nothing unless this writer has begun a COPY TO.
+  void end_copy_output();
   void write_command_complete(std::string_view command_tag);
 
   void send_result(std::string command_tag, ResultSet result) override;

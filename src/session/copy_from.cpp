@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <set>
 #include <thread>
 
 #include "base/codec.h"
@@ -44,6 +45,7 @@ struct CopyLoader::Progress {
   std::size_t last_line = 0;
   std::optional<TransactionResult> first_failure;
   std::vector<std::string> failed_ranges;
+  std::set<SiteId> skipped_sites;
 
   void split_oldest_batch() {
     auto& [batch, future] = running.front();
@@ -74,6 +76,8 @@ struct CopyLoader::Progress {
     last_line = batch.lines.back();
     if (result.decision.status == Status::kCommitted) {
       committed_row_count += batch.lines.size();
+      const std::vector<SiteId>& sites = result.decision.result.skipped_sites;
+      skipped_sites.insert(sites.begin(), sites.end());
     } else {
       failed_ranges.push_back(fmt::format("lines {} to {} ({})", batch.lines.front(),
                                           batch.lines.back(), to_string(result.decision.status)));
@@ -209,7 +213,7 @@ Future<TransactionResult> CopyLoader::start_batch(const Batch& batch,
   return future;
 }
 
-std::uint64_t CopyLoader::insert_in_batches(const TransactionOptions& options) {
+std::uint64_t CopyLoader::insert_in_batches(const TransactionOptions& options, Frontend& frontend) {
   Progress progress{*this, options};
   const bool fits_transaction = row_count_ <= program::kMaxWrittenRows &&
                                 parsed_rows_.get_view().size() <= program::kMaxWrittenBytes;
@@ -223,6 +227,9 @@ std::uint64_t CopyLoader::insert_in_batches(const TransactionOptions& options) {
   }
   while (!progress.running.empty()) {
     progress.finish_oldest_batch();
+  }
+  if (const std::set<SiteId>& sites = progress.skipped_sites; !sites.empty()) {
+    frontend.send_warning(format_skipped_sites({.skipped_sites = {sites.begin(), sites.end()}}));
   }
   if (progress.first_failure) {
     throw SqlError(progress.first_failure->id, progress.first_failure->decision)

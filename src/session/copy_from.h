@@ -4,6 +4,7 @@
 #include "base/bytes.h"
 #include "firmdb/blocking.h"
 #include "session/copy_rows.h"
+#include "session/frontend.h"
 #include "session/reading_publisher.h"
 
 namespace firmdb::session {
@@ -27,7 +28,7 @@ class CopyLoader {
   /// Input within the limits of a transaction is one batch. Each batch is its own transaction, and
   /// one that is shed for overload is repeated for `options.timeout`. An error's detail says which
   /// lines were committed.
-  std::uint64_t insert_in_batches(const TransactionOptions& options);
+  std::uint64_t insert_in_batches(const TransactionOptions& options, Frontend& frontend);
   void publish_rows(const program::Catalog& catalog, ReadingPublisher& publisher);
 
  private:

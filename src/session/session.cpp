@@ -135,6 +135,9 @@ void Session::dispatch_statement(const sql::Statement& statement, Row parameters
       }
       if (!result.skipped_sites.empty()) {
         frontend.send_warning(format_skipped_sites(result));
+        if (block_) {
+          block_->skipped_sites = result.skipped_sites;
+        }
       }
       tag = format_query_tag(tag, result);
       break;

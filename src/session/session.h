@@ -96,6 +96,8 @@ class Session {
     /// `catalog` also has the rules that existed before the block.
     bool has_all_rules = false;
     std::uint64_t published_row_count = 0;
+    /// Those of the last warning about skipped sites.
+    std::vector<SiteId> skipped_sites;
   };
 
   struct CompiledQuery {

@@ -51,6 +51,9 @@ void Session::commit_block(Frontend& frontend) {
     if (!decision.error.message.empty()) {
       frontend.send_warning(decision.error.message);
     }
+    if (!std::ranges::includes(block->skipped_sites, decision.result.skipped_sites)) {
+      frontend.send_warning(format_skipped_sites(decision.result));
+    }
   } else if (block->catalog) {
     apply_definitions(block->definitions, frontend);
   }

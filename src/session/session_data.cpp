@@ -79,7 +79,8 @@ std::uint64_t Session::execute_copy(sql::CopyOptions options, Frontend& frontend
   frontend.unread_copy_data(loader.get_trailing_data());
   if (table->kind != program::TableKind::kReading) {
     return block_ ? loader.insert_in_transaction(get_transaction())
-                  : loader.insert_in_batches(settings_.make_options(kDefaultStatementDeadline));
+                  : loader.insert_in_batches(settings_.make_options(kDefaultStatementDeadline),
+                                             frontend);
   }
   ReadingPublisher publisher(client_, *table);
   loader.publish_rows(*catalog, publisher);
