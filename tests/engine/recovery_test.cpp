@@ -378,9 +378,25 @@ TEST_F(OneFailoverReserveTest, RefusesARequestForAMissingCatalogBeforeTheReserve
   cluster.get_world().links.add_fault({[](const Host& sender, const Host& receiver) {
     return sender.node && receiver.node && sender.node->site != 3 && receiver.node->site == 3;
   }});
-  ASSERT_TRUE(
-      std::holds_alternative<DefinitionResult>(clients[3]->run_request<Result<DefinitionResult>>(
-          &client::ClientCore::apply_definitions, "DROP PROCEDURE shed_pair")));
+  const auto result = std::get<DefinitionResult>(clients[3]->run_request<Result<DefinitionResult>>(
+      &client::ClientCore::apply_definitions, "DROP PROCEDURE shed_pair"));
+  // The client requires a version once a leader of its home has reported it.
+  Bytes report;
+  cluster.get_world().send_observer = [&](const Host& host, ByteView message) {
+    auto reply = decode_bytes<protocol::Envelope<protocol::Reply>>(message);
+    auto* info = reply ? std::get_if<protocol::LeaderInfo>(&reply->body) : nullptr;
+    if (info != nullptr && info->is_leader && host.node && host.node->site == 3) {
+      *info = {.is_leader = true, .catalog_version = result.catalog_version};
+      report = encode_bytes(*reply);
+    }
+  };
+  run_for(60ms);
+  cluster.get_world().send_observer = nullptr;
+  clients[3]->get_process().post_event(
+      [&, leader = to_peer_id(get_leader(3).get_id())](Actor& client, Instant now) {
+        client.on_message(leader, report, now);
+      });
+  run_for(60ms);
   const Submission call = submit_call(3, "shed", {3, 0, 1}, {150ms});
   EXPECT_THAT(wait_for_answer(call), ends_with(Status::kRefused, Reason::kDeadlineMissed));
   EXPECT_LT(call.answer->completed_at, call.deadline - (5 * kRoundTrip));

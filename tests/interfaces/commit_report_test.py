@@ -39,6 +39,8 @@ class ValueTest(GatewayTestCase):
             data = b""
             while (chunk := connection.pgconn.get_copy_data(0))[0] > 0:
                 data += bytes(chunk[1])
+            while connection.pgconn.get_result():
+                pass
         self.assertEqual(data, b"PGCOPY\n\xff\r\n\0" + bytes(8) + b"\xff\xff")
 
 

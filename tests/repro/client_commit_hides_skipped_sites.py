@@ -16,7 +16,8 @@ CREATE TABLE closing (site int, id int, PRIMARY KEY (site, id)) WITH (site_colum
 CREATE PROCEDURE check_closings() LANGUAGE plpgsql AS $$ BEGIN
   IF (SELECT count(*) FROM closing WHERE is_reachable(site)) > 9 THEN RAISE EXCEPTION 'too many closings'; END IF;
 END $$;
-CREATE RULE interlock AS ON INSERT TO closing DO ALSO SELECT trigger_transaction(check_closings(), coupling => 'deferred');
+CREATE RULE interlock AS ON INSERT TO closing
+DO ALSO SELECT trigger_transaction(check_closings(), coupling => 'deferred');
 CREATE RULE reclose AS ON DELETE TO closing DO ALSO SELECT trigger_transaction(check_closings());
 """
 DISARM_STATEMENT = "CALL disarm_rule('reclose')"
