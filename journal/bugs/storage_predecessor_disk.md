@@ -11,6 +11,5 @@
   intact two would wait forever.
 - **Tests:** `engine.ThreeReplicaForeignDiskTest`, `FiveReplicaForeignDiskTest`; scripts `storage_predecessor_disk`,
   `storage_foreign_disk_diverges`.
-- **Cost:** Up to four bytes in each replication message. Not covered: a foreign directory of format 2, or of format 3
-  without a checkpoint, which has no incarnation that is known to be committed; and one that remains beside only empty
-  replicas, which looks like the survivor of a site that lost its other disks.
+- **Cost:** Up to four bytes in each replication message. Later fixes cover [earlier formats](storage_old_format_foreign_disk.md)
+  and a directory that [remains beside only empty replicas](storage_isolated_site_serves_older_copy.md).

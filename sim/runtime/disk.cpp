@@ -37,7 +37,7 @@ replication::RecoveredLog Disk::take_recovered_log() {
                                 {},
                                 image_.site_incarnation,
                                 image_.has_discarded_data,
-                                image_.file_status};
+                                image_.file_state};
   for (const DiskImage::Entry& entry : image_.entries) {
     log.entry_terms.push_back(entry.term);
   }

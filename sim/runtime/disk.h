@@ -28,7 +28,7 @@ struct DiskImage {
   Checkpoint checkpoint;
   replication::SiteIncarnation site_incarnation = 0;
   bool has_discarded_data = false;
-  replication::FileStatus file_status = replication::FileStatus::kUnverified;
+  replication::FileState file_state;
 };
 
 class Disk final : public replication::LogStore {
@@ -60,7 +60,7 @@ class Disk final : public replication::LogStore {
   void write_site_incarnation(replication::SiteIncarnation incarnation) override {
     image_.site_incarnation = incarnation;
   }
-  void write_file_status(replication::FileStatus status) override { image_.file_status = status; }
+  void write_file_state(replication::FileState state) override { image_.file_state = state; }
   void remove_discarded_data() override { image_.has_discarded_data = false; }
   replication::WriteSequence write_term(replication::Term term) override;
   replication::WriteSequence append_entry(replication::LogPosition position,

@@ -30,6 +30,11 @@ void check_target_cluster(Client& client, const BackupHeader& header) {
         fmt::format("the cluster is not empty: it defines {}; restore into a new cluster",
                     catalog.definitions.front().name));
   }
+  // Its hold-offs, cursors and streams outlive a DROP, and would be mixed with the restored state.
+  if (catalog.version != 0) {
+    throw std::runtime_error(
+        "the cluster is not new: it has had definitions; restore into empty data directories");
+  }
 }
 
 void mark_sites_restored(Client& client, Timestamp backup_timestamp) {

@@ -15,6 +15,20 @@ void resize_row(const Table& table, Row& row) {
   row.resize(std::min(row.size(), table.columns.size()));
 }
 
+std::size_t count_stored_cells(const Table& table, const Datum* cells) {
+  const auto encode_cell = [](const Datum& cell) {
+    ByteWriter writer;
+    encode_datum(writer, cell);
+    return Bytes(writer.get_view());
+  };
+  std::size_t count = table.columns.size();
+  while (count > table.get_initial_column_count() &&
+         encode_cell(cells[count - 1]) == encode_cell(table.code->defaults[count - 1]->constant)) {
+    --count;
+  }
+  return count;
+}
+
 Bytes encode_row_padding(const Table& table) {
   ByteWriter writer;
   writer.write_varint(table.get_initial_column_count());

@@ -30,6 +30,9 @@ void pad_row(const Table& table, Row& row);
 /// Like pad_row(), and also removes the values of columns that `table` does not have yet.
 void resize_row(const Table& table, Row& row);
 
+/// The number of `cells` without the trailing added columns that have their defaults.
+std::size_t count_stored_cells(const Table& table, const Datum* cells);
+
 /// Returns the value of Table::row_padding.
 Bytes encode_row_padding(const Table& table);
 

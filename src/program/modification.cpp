@@ -121,7 +121,7 @@ class Modification {
       return resolve_conflict(row, concatenate_rows(existing.front().cells, cells), first_step);
     }
     row.upsert_step = first_step;
-    execution_.store->put_row(row, cells);
+    execution_.store->put_row(row, cells, query_.is_restore && write == nullptr);
     record_change(RuleEvent::kInsert, cells, nullptr);
     return true;
   }

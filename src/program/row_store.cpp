@@ -266,10 +266,12 @@ void RowStore::edit_write(RowHandle& row, WriteKind kind, Editor edit) {
   }
 }
 
-void RowStore::put_row(RowHandle& row, const Datum* cells) {
+void RowStore::put_row(RowHandle& row, const Datum* cells, bool omits_defaults) {
+  const std::size_t value_count =
+      omits_defaults ? count_stored_cells(*row.table, cells) : row.table->columns.size();
   edit_write(row, WriteKind::kPut, [&](Write& write) {
     write.assignments.clear();
-    write.row = encode_bytes(to_row({cells, row.table->columns.size()}));
+    write.row = encode_bytes(to_row({cells, value_count}));
   });
 }
 

@@ -61,7 +61,9 @@ class RowStore {
   /// Returns the cells of a WriteKind::kPut. They stay valid after further writes.
   Datum* decode_put(const Table& table, const Write& write);
 
-  void put_row(RowHandle& row, const Datum* cells);
+  /// `omits_defaults`: the row is new, and is stored without its trailing added columns that have
+  /// their defaults.
+  void put_row(RowHandle& row, const Datum* cells, bool omits_defaults = false);
   void delete_row(RowHandle& row);
   /// Replaces the row's earlier assignments to the same columns. `assignments` is sorted by
   /// column, and any earlier write of the row is a WriteKind::kUpdate.

@@ -14,7 +14,7 @@ EntryLog::EntryLog(LogStore& store, std::size_t max_cached_bytes)
   term_ = recovered.term;
   site_incarnation_ = recovered.site_incarnation;
   has_discarded_data_ = recovered.has_discarded_data;
-  file_status_ = recovered.file_status;
+  file_state_ = recovered.file_state;
   if (get_last_position().term > term_) {
     set_term(get_last_position().term);
   }

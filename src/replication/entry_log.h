@@ -26,9 +26,9 @@ class EntryLog {
   /// `incarnation` must be committed, because a replica that stores another one is ignored. 0 has
   /// no effect.
   void set_site_incarnation(SiteIncarnation incarnation);
-  void set_file_status(FileStatus status) {
-    if (std::exchange(file_status_, status) != status) {
-      store_.write_file_status(status);
+  void set_file_state(FileState state) {
+    if (std::exchange(file_state_, state) != state) {
+      store_.write_file_state(state);
     }
   }
   void remove_discarded_data() {
@@ -53,7 +53,7 @@ class EntryLog {
   [[nodiscard]] LogIndex find_match_bound(LogPosition other) const;
 
   [[nodiscard]] SiteIncarnation get_site_incarnation() const { return site_incarnation_; }
-  [[nodiscard]] FileStatus get_file_status() const { return file_status_; }
+  [[nodiscard]] FileState get_file_state() const { return file_state_; }
   [[nodiscard]] bool has_discarded_data() const { return has_discarded_data_; }
   [[nodiscard]] Term get_term() const { return term_; }
   [[nodiscard]] bool is_term_durable() const {
@@ -90,7 +90,7 @@ class EntryLog {
   StoreProgress progress_;
   SiteIncarnation site_incarnation_ = 0;
   bool has_discarded_data_ = false;
-  FileStatus file_status_ = FileStatus::kUnverified;
+  FileState file_state_;
   Term term_{};
   /// The base position, then the first entry of each later term.
   std::deque<LogPosition> term_starts_;

@@ -12,8 +12,10 @@ class FileStatusTracker {
   void observe_peer(ReplicaIndex peer, FileStatus status) { peer_statuses_[peer] = status; }
   /// Call it in every poll of a replica that is caught up, before that votes.
   void on_caught_up();
-  /// `status` is the state machine's. `is_current`: it has applied an entry of a running leader.
-  void observe_applied_state(FileStatus status, bool is_current);
+  /// True if the sender of `header` has another branch, and that process has never had this one.
+  bool check_other_branch(ReplicaIndex peer, const MessageHeader& header);
+  /// `state` is the state machine's. `is_current`: it has applied an entry of a running leader.
+  void observe_applied_state(FileState state, bool is_current);
   void accept_rolled_back_peers() { accepts_rolled_back_peers_ = true; }
 
   /// A peer that has not been heard counts as unverified.
@@ -22,10 +24,16 @@ class FileStatusTracker {
   [[nodiscard]] bool is_ignored(ReplicaIndex peer) const;
 
  private:
+  [[nodiscard]] FileStatus get_status() const { return context_.log.get_file_state().status; }
+  void set_status(FileStatus status) {
+    context_.log.set_file_state({status, context_.log.get_file_state().branch});
+  }
   [[nodiscard]] bool has_empty_log() const { return context_.log.get_last_index() == LogIndex{}; }
 
   Context& context_;
   PerReplica<FileStatus> peer_statuses_{};
+  /// The restart epoch of each peer's last message with the branch that this replica then had.
+  PerReplica<std::optional<std::uint64_t>> same_branch_epochs_{};
   bool accepts_rolled_back_peers_ = false;
 };
 

@@ -44,7 +44,7 @@ struct RecoveredLog {
   SiteIncarnation site_incarnation = 0;
   /// This or an earlier start found corruption, and LogStore::remove_discarded_data() is still due.
   bool has_discarded_data = false;
-  FileStatus file_status = FileStatus::kUnverified;
+  FileState file_state;
 
   /// True if the entries after `checkpoint` follow from it. Otherwise they are to be discarded.
   [[nodiscard]] bool continues_checkpoint(LogPosition checkpoint) const {
@@ -97,8 +97,8 @@ class LogStore {
 
   /// Starts replacing RecoveredLog::site_incarnation. It is not ordered with other writes.
   virtual void write_site_incarnation(SiteIncarnation incarnation) = 0;
-  /// The same for RecoveredLog::file_status.
-  virtual void write_file_status(FileStatus status) = 0;
+  /// The same for RecoveredLog::file_state.
+  virtual void write_file_state(FileState state) = 0;
   /// Starts resetting RecoveredLog::has_discarded_data. The replica must have caught up.
   virtual void remove_discarded_data() = 0;
 

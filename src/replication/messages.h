@@ -140,7 +140,7 @@ struct MessageHeader {
   CopyId copy_id = kNoCopy;
   /// These two describe the sender's disk.
   SiteIncarnation site_incarnation = 0;
-  FileStatus file_status = FileStatus::kVerified;
+  FileState file_state{FileStatus::kVerified};
 };
 
 struct Message {

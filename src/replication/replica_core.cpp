@@ -90,7 +90,7 @@ void ReplicaCore::run_steps() {
     return;
   }
   log.set_site_incarnation(state_machine_.get_site_incarnation());
-  file_statuses_.observe_applied_state(state_machine_.get_file_status(),
+  file_statuses_.observe_applied_state(state_machine_.get_file_state(),
                                        is_serving_ || is_current_follower());
   applier_.measure_backlog(recovery_.is_caught_up());
   is_lagging_ = applier_.has_backlog() && (is_lagging_ || !is_serving_);

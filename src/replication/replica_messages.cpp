@@ -27,7 +27,7 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
   if (!mask_foreign_disk(from, *message)) {
     return;
   }
-  file_statuses_.observe_peer(from, message->header.file_status);
+  file_statuses_.observe_peer(from, message->header.file_state.status);
   if (file_statuses_.is_ignored(from) && !is_probe(message->body)) {
     return;
   }
@@ -64,12 +64,15 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
 bool ReplicaCore::mask_foreign_disk(ReplicaIndex from, Message& message) {
   const SiteIncarnation own = context_.log.get_site_incarnation();
   const SiteIncarnation other = message.header.site_incarnation;
-  foreign_peers_[from] = own != 0 && other != 0 && own != other;
+  // A follower is on its leader's branch, which it adopts once it has applied that log.
+  const bool is_other_branch =
+      file_statuses_.check_other_branch(from, message.header) && get_leader() != from;
+  foreign_peers_[from] = (own != 0 && other != 0 && own != other) || is_other_branch;
   if (!foreign_peers_[from]) {
     return true;
   }
   message.header.term = get_term();
-  message.header.file_status = FileStatus::kUnverified;
+  message.header.file_state.status = FileStatus::kUnverified;
   if (auto* reply = std::get_if<ProbeReply>(&message.body)) {
     reply->last_position = {};
     reply->is_caught_up = false;

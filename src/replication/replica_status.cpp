@@ -42,8 +42,9 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
   std::vector<std::string> warnings;
   if (has_foreign_disk()) {
     warnings.emplace_back(
-        "the data directory belongs to another incarnation of this site than the other replicas': "
-        "stop the node, and start it with its current or an empty directory");
+        "the data directory belongs to another incarnation of this site than the other replicas', "
+        "or is from before their return to copies: stop the node, and start it with its current or "
+        "an empty directory");
   } else if (!recovery_.has_floor() && recovery_.has_damaged_majority()) {
     warnings.emplace_back(
         "a majority of the replicas has discarded corrupt or foreign data, so commits may be "

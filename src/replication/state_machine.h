@@ -23,6 +23,17 @@ enum class FileStatus : std::uint8_t {
   kMaxValue = kRolledBack,
 };
 
+/// Changes when a shard continues from unverified files, which abandons the rest of its earlier
+/// history. The two branches reuse the same terms and indexes. 0 is unknown.
+using BranchId = std::uint32_t;
+
+struct FileState {
+  FileStatus status = FileStatus::kUnverified;
+  BranchId branch = 0;
+
+  bool operator==(const FileState&) const = default;
+};
+
 /// Called only from Replica::on_message and Replica::poll.
 class StateMachine {
  public:
@@ -38,7 +49,7 @@ class StateMachine {
   /// That of the applied state.
   [[nodiscard]] virtual SiteIncarnation get_site_incarnation() const { return 0; }
   /// What the applied state proves of the log that it results from.
-  [[nodiscard]] virtual FileStatus get_file_status() const { return FileStatus::kVerified; }
+  [[nodiscard]] virtual FileState get_file_state() const { return {FileStatus::kVerified}; }
 
   /// The entry that starts a term which this replica has just won; it may be empty. Earlier entries
   /// may be unapplied, so it must be valid in any state.

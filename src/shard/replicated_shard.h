@@ -92,7 +92,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   /// The records that must be applied before this replica serves, if there are any.
   std::vector<state::Record> take_takeover_records();
   void create_leader();
-  [[nodiscard]] replication::FileStatus get_file_status() const override;
+  [[nodiscard]] replication::FileState get_file_state() const override;
   void answer_rejected_envelope(SiteId sender, const site::Envelope& envelope);
   void handle_echo(SiteId site, const site::Heartbeat& heartbeat);
   /// Requires `leader_`.

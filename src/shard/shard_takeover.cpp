@@ -102,8 +102,7 @@ std::vector<state::Record> ReplicatedShard::take_takeover_records() {
     }
     return records;
   }
-  // A leader logs the incarnation in its first entry with a horizon, except in data format 2.
-  const bool is_upgraded = get_site_incarnation() == 0 && state_->clock.horizon != WallTime();
+  const bool is_upgraded = lacks_incarnation(*state_);
   for (SiteId site = 0; site < node_.get_site_count(); ++site) {
     if (is_upgraded) {
       records.emplace_back(state::IncarnationRecord{site, state::kUpgradedIncarnation});
@@ -150,12 +149,18 @@ void ReplicatedShard::create_leader() {
   announce_term();
 }
 
-replication::FileStatus ReplicatedShard::get_file_status() const {
+replication::FileState ReplicatedShard::get_file_state() const {
   using enum replication::FileStatus;
   if (state_->history.rollback) {
-    return kRolledBack;
+    return {kRolledBack};
   }
-  return state_->history.is_run_unverified ? kUnverified : kVerified;
+  // The origin is random, and changes exactly when the site continues from unverified files. The
+  // branch takes four bytes in a message.
+  constexpr std::uint64_t kMaxBranchId = (1U << 28U) - 1;
+  const state::RecordRing& stream = state_->changes;
+  const std::uint64_t branch = stream.is_numbered() ? 1 + (stream.get_origin() % kMaxBranchId) : 0;
+  return {state_->history.is_run_unverified ? kUnverified : kVerified,
+          static_cast<replication::BranchId>(branch)};
 }
 
 // The sender has had more runs since the last contact than a message names. The echo lets it name

@@ -52,7 +52,6 @@ state::Incarnation verify_old_data(SiteId site, const EngineOptions& options,
   data.read_checkpoint_chunks(
       [&](ByteView chunk) { check_decoded(loader.restore_chunk(*state, chunk)); });
   loader.finish_restore(*state);
-  const state::Incarnation incarnation = state->incarnations.get_incarnation(site);
   data.read_entries(
       [&](ByteView entry) { check_decoded(loader.apply_entry(*state, entry).has_value()); });
 
@@ -61,7 +60,15 @@ state::Incarnation verify_old_data(SiteId site, const EngineOptions& options,
     refuse_upgrade("this build cannot compile a definition in its files: " + error->message,
                    "change or drop that definition");
   }
-  return incarnation;
+  // If these entries are uncommitted, a site that replaced them treats this disk as foreign. That
+  // is safe, and needs a failover during the site's very first log write.
+  return lacks_incarnation(*state) ? state::kUpgradedIncarnation
+                                   : state->incarnations.get_incarnation(site);
+}
+
+// A leader logs the incarnation in its first entry with a horizon, except in data format 2.
+bool lacks_incarnation(const state::ShardState& state) {
+  return state.incarnations.get_incarnation(state.site) == 0 && state.clock.horizon != WallTime();
 }
 
 }  // namespace firmdb::shard

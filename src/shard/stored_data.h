@@ -23,8 +23,11 @@ class StateLoader {
 };
 
 /// Replays `data` of an earlier format and compiles its catalog. Throws std::runtime_error if this
-/// build could not serve it. Returns the incarnation of `site` that its checkpoint has, or 0.
+/// build could not serve it. Returns the incarnation of `site` that it has or will get, or 0.
 state::Incarnation verify_old_data(SiteId site, const EngineOptions& options,
                                    const replication::StoredData& data);
+
+/// True if `state` is of data format 2, and so is to get state::kUpgradedIncarnation.
+bool lacks_incarnation(const state::ShardState& state);
 
 }  // namespace firmdb::shard

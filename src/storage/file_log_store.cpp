@@ -131,7 +131,7 @@ class DirectoryStore final : public FileLogStore {
     }
     directory_.sync_contents();
     log_scan.log.has_discarded_data = std::filesystem::exists(get_discarded_directory(options));
-    log_scan.log.file_status = renew_status_file(
+    log_scan.log.file_state = renew_status_file(
         options.directory,
         log_scan.log.entry_terms.empty() && checkpoint_scan.latest.header.info.chunk_count == 0,
         log_scan.log.has_discarded_data);
@@ -164,8 +164,8 @@ class DirectoryStore final : public FileLogStore {
     background_.post_task([this, incarnation] { write_identity(options_, incarnation); });
   }
 
-  void write_file_status(replication::FileStatus status) override {
-    background_.post_task([this, status] { write_status_file(options_.directory, status); });
+  void write_file_state(replication::FileState state) override {
+    background_.post_task([this, state] { write_status_file(options_.directory, state); });
   }
 
   void remove_discarded_data() override {

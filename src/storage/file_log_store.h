@@ -41,7 +41,7 @@ struct FileLogStoreOptions {
   /// How long opening waits for a log write that a killed process has left in progress.
   Duration earlier_write_timeout = std::chrono::seconds(30);
   /// If set, it is called for an earlier format version before any file changes. It returns the
-  /// committed incarnation that the data has, or 0, and throws std::runtime_error to refuse it.
+  /// incarnation that the data has, or 0, and throws std::runtime_error to refuse it.
   std::function<replication::SiteIncarnation(const replication::StoredData&)> verify_old_data;
 };
 

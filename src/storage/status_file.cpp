@@ -12,6 +12,7 @@
 namespace firmdb::storage {
 namespace {
 
+using replication::FileState;
 using replication::FileStatus;
 using std::filesystem::path;
 
@@ -34,42 +35,44 @@ std::string format_birth_time(const path& file) {
 }
 
 /// Earlier data formats have no such file.
-FileStatus read_status_file(const path& file) {
+FileState read_status_file(const path& file) {
   if (!std::filesystem::exists(file)) {
-    return FileStatus::kVerified;
+    return {FileStatus::kVerified};
   }
   std::string name;
   std::string birth_time;
-  std::ifstream(file) >> name >> birth_time;
+  FileState state;
+  std::ifstream(file) >> name >> birth_time >> state.branch;
   if (name == get_name(FileStatus::kRolledBack)) {
-    return FileStatus::kRolledBack;
+    state.status = FileStatus::kRolledBack;
+  } else if (name == get_name(FileStatus::kVerified) && birth_time == format_birth_time(file)) {
+    state.status = FileStatus::kVerified;
   }
-  return name == get_name(FileStatus::kVerified) && birth_time == format_birth_time(file)
-             ? FileStatus::kVerified
-             : FileStatus::kUnverified;
+  return state;
 }
 
 }  // namespace
 
-FileStatus renew_status_file(const path& directory, bool is_empty, bool is_damaged) {
-  const FileStatus stored = read_status_file(directory / kFileName);
-  const FileStatus status = is_empty || (is_damaged && stored == FileStatus::kVerified)
-                                ? FileStatus::kUnverified
-                                : stored;
+FileState renew_status_file(const path& directory, bool is_empty, bool is_damaged) {
+  const FileState stored = read_status_file(directory / kFileName);
+  FileState state = is_empty ? FileState{} : stored;
+  if (is_damaged && state.status == FileStatus::kVerified) {
+    state.status = FileStatus::kUnverified;
+  }
   try {
-    write_status_file(directory, status);
+    write_status_file(directory, state);
   } catch (const std::system_error&) {
     // The log is preallocated, so a node can run on a full disk.
-    if (status != stored) {
+    if (state != stored) {
       throw;
     }
   }
-  return status;
+  return state;
 }
 
-void write_status_file(const path& directory, FileStatus status) {
+void write_status_file(const path& directory, FileState state) {
   replace_file(directory / kFileName, [&](const path& file) {
-    return fmt::format("{} {}\n", get_name(status), format_birth_time(file));
+    return fmt::format("{} {} {}\n", get_name(state.status), format_birth_time(file), state.branch);
   });
 }
 

@@ -1,4 +1,4 @@
-// Stores a directory's replication::FileStatus in a file that names its own birth time. No copy of
+// Stores a directory's replication::FileState in a file that names its own birth time. No copy of
 // the file has that birth time, so the file also tells the original directory from a copy.
 #pragma once
 
@@ -8,10 +8,10 @@
 
 namespace firmdb::storage {
 
-/// Returns the status of `directory` at a start, and stores it in a new file, which outdates the
+/// Returns the state of `directory` at a start, and stores it in a new file, which outdates the
 /// copies so far. `is_empty`: it has no log or checkpoint. `is_damaged`: it has discarded data.
-replication::FileStatus renew_status_file(const std::filesystem::path& directory, bool is_empty,
-                                          bool is_damaged);
-void write_status_file(const std::filesystem::path& directory, replication::FileStatus status);
+replication::FileState renew_status_file(const std::filesystem::path& directory, bool is_empty,
+                                         bool is_damaged);
+void write_status_file(const std::filesystem::path& directory, replication::FileState state);
 
 }  // namespace firmdb::storage

@@ -24,11 +24,15 @@ class ScriptedClient final : public gateway::EchoClient {
         fmt::format("CREATE TABLE {} (site int PRIMARY KEY) WITH (site_column = site)", name));
   }
 
-  void fetch_catalog(Callback<Result<CatalogSnapshot>> callback) override { callback(catalog_); }
+  void fetch_catalog(Callback<Result<CatalogSnapshot>> callback) override {
+    spread_version_ = catalog_.version;
+    callback(catalog_);
+  }
   void describe_snapshot(SnapshotRequest request,
                          Callback<Result<SnapshotState>> callback) override {
     Timestamp& clock = clocks_.at(request.site);
-    const SnapshotState state{std::max(clock, request.timestamp), catalog_.version, 2};
+    const SnapshotState state{std::max(clock, request.timestamp),
+                              request.site == 0 ? catalog_.version : spread_version_, 2};
     if (request.timestamp > clock && before_clock_advance) {
       std::exchange(before_clock_advance, nullptr)();
     }
@@ -43,6 +47,8 @@ class ScriptedClient final : public gateway::EchoClient {
 
  private:
   CatalogSnapshot catalog_{.next_id = program::kFirstDefinitionId};
+  /// That of site 1.
+  std::uint64_t spread_version_ = 0;
   std::array<Timestamp, 2> clocks_{Timestamp{100}, Timestamp{200}};
 };
 

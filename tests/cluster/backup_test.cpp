@@ -116,6 +116,31 @@ TEST_F(BackupTest, RestoresAlteredTables) {
   EXPECT_EQ(list_definitions(), expected_definitions);
 }
 
+TEST_F(BackupTest, RestoredDefaultsOfAddedColumnsTakeNoMemory) {
+  config::ClusterConfig config = make_test_config(1, 1);
+  config.engine.row_memory_limit_bytes = std::size_t{16} << 20U;
+  start_cluster(config);
+  apply_definitions(
+      "CREATE TABLE item (site int, id int, PRIMARY KEY (site, id)) WITH (site_column = site)");
+  for (int first_id = 0; first_id < 20'000; first_id += 1000) {
+    std::string statement = fmt::format("INSERT INTO item VALUES (0, {})", first_id);
+    for (int id = first_id + 1; id < first_id + 1000; ++id) {
+      statement += fmt::format(", (0, {})", id);
+    }
+    commit_statement(statement);
+  }
+  apply_definitions(fmt::format(
+      "ALTER TABLE item ADD quota int DEFAULT 5, ADD note text DEFAULT '{:x<1000}'", ""));
+  commit_statement("UPDATE item SET note = NULL WHERE site = 0 AND id = 1");
+  run_successfully("backup");
+
+  start_cluster(config);
+  run_successfully("restore");
+  commit_statement("UPDATE item SET quota = quota + 1 WHERE site = 0 AND id = 2");
+  EXPECT_EQ(commit_statement("SELECT quota, length(note) FROM item WHERE site = 0 AND id < 3"),
+            (std::vector<Row>{{5, 1000}, {5, Value()}, {6, 1000}}));
+}
+
 TEST_F(BackupTest, RestoredDefinitionsKeepTheValueOfAShortYear) {
   using Kind = CatalogDefinition::Kind;
   CatalogSnapshot catalog{.next_id = 18};
@@ -211,6 +236,11 @@ TEST_F(BackupTest, RefusedRestoreChangesNothing) {
   apply_definitions(kAuditDefinitions);
   run_successfully("backup");
   expect_refusal("the cluster is not empty");
+
+  start_cluster(make_test_config(2, 1));
+  apply_definitions("CREATE ROLE visitor");
+  apply_definitions("DROP ROLE visitor");
+  expect_refusal("the cluster is not new");
 
   start_cluster(make_test_config(1, 1));
   expect_refusal("the backup has 2 sites, but the cluster has only 1");

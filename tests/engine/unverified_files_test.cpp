@@ -27,7 +27,7 @@ class UnverifiedFilesTest : public ClientProtocolTest {
   Images copy_files(SiteId site) {
     Images images = get_images(site);
     for (DiskImage& image : images) {
-      image.file_status = replication::FileStatus::kUnverified;
+      image.file_state.status = replication::FileStatus::kUnverified;
     }
     return images;
   }
@@ -164,6 +164,36 @@ TEST_F(UnverifiedFilesTest, RolledBackReplicasKeepOffTheCurrentFilesThatReturnOn
   }
   ASSERT_THAT(list_roles(3), Each(Not("rolled_back")));
   EXPECT_EQ(get_load(3, 0), 90);
+}
+
+TEST_F(UnverifiedFilesTest, DiskOfTheAbandonedHistoryDoesNotOverwriteTheCopies) {
+  std::vector<Images> copies;
+  copies.reserve(cluster.get_site_count());
+  for (SiteId site = 0; site < cluster.get_site_count(); ++site) {
+    copies.push_back(copy_files(site));
+  }
+  query_rows(0, "CALL shed(0, 0, 50)");
+  for (int count = 0; count < 10; ++count) {
+    faults.transfer_leadership(get_leader(0));
+    run_for(200ms);
+  }
+  const DiskImage abandoned_image = get_images(0)[1];
+  for (Node& node : cluster.get_nodes()) {
+    faults.replace_disk(node, copies[node.get_id().site][node.get_id().replica], 10ms);
+  }
+  run_for(3s);
+  clients[0] = &connect_client(0, "admin");
+  query_rows(0, "CALL shed(0, 0, 10)");
+  ASSERT_THAT(list_roles(0), Each(Not("recovering")));
+
+  Images images = get_images(0);
+  images[1] = abandoned_image;
+  start_site(0, images);
+  EXPECT_EQ(get_load(0, 0), 90);
+  EXPECT_THAT(list_warnings(0), Contains(HasSubstr("before their return to copies")));
+  faults.replace_disk(*cluster.list_replicas(0)[1], {}, 10ms);
+  run_for(2s);
+  EXPECT_THAT(list_roles(0), Each(Not("recovering")));
 }
 
 /// A leader without a quorum appends entries for three election timeouts.

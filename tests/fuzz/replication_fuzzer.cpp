@@ -30,7 +30,7 @@ class Environment final : public Network, public LogStore, public StateMachine {
   StoreProgress poll_progress() override { return progress_; }
   [[nodiscard]] std::string get_failure() const override { return {}; }
   void write_site_incarnation(SiteIncarnation) override {}
-  void write_file_status(FileStatus) override {}
+  void write_file_state(FileState) override {}
   void remove_discarded_data() override {}
   WriteSequence write_term(Term) override { return ++progress_.durable_sequence; }
   WriteSequence append_entry(LogPosition, ByteView) override {

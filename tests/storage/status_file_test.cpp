@@ -10,13 +10,13 @@ class StatusFileTest : public StoreFixture {
  protected:
   StatusFileTest() {
     reopen_store();
-    EXPECT_EQ(recovered_.file_status, FileStatus::kUnverified);
+    EXPECT_EQ(recovered_.file_state.status, FileStatus::kUnverified);
     write_entries(1, 1, 3);
     store_status(FileStatus::kVerified, "verified ");
   }
 
   void store_status(FileStatus status, std::string_view name) {
-    store_->write_file_status(status);
+    store_->write_file_state({status, 4711});
     wait_until(
         [&](const auto&) { return test_support::read_file(status_path_).starts_with(name); });
     store_.reset();
@@ -34,7 +34,8 @@ class StatusFileTest : public StoreFixture {
 
   FileStatus get_status_at_start() {
     reopen_store();
-    return recovered_.file_status;
+    EXPECT_EQ(recovered_.file_state.branch, 4711);
+    return recovered_.file_state.status;
   }
 
   std::filesystem::path status_path_ = std::filesystem::path(options_.directory) / "STATUS";
@@ -49,7 +50,7 @@ TEST_F(StatusFileTest, RestartedAndRenamedDirectoryStaysVerified) {
 }
 
 TEST_F(StatusFileTest, CopyIsUnverifiedAtEveryStart) {
-  if (test_support::read_file(status_path_).ends_with("unknown\n")) {
+  if (test_support::read_file(status_path_).ends_with("unknown 4711\n")) {
     GTEST_SKIP() << "the file system has no birth times";
   }
   copy_directory();
@@ -59,7 +60,7 @@ TEST_F(StatusFileTest, CopyIsUnverifiedAtEveryStart) {
 
 TEST_F(StatusFileTest, OlderContentsInTheSameFileAreUnverified) {
   const Bytes old_contents = test_support::read_file(status_path_);
-  if (old_contents.ends_with("unknown\n")) {
+  if (old_contents.ends_with("unknown 4711\n")) {
     GTEST_SKIP() << "the file system has no birth times";
   }
   wait_for_next_tick();

@@ -7,6 +7,7 @@
 | format3-without-history | ea20d5c, whose checkpoints have no site history |
 """
 
+import contextlib
 import shutil
 import subprocess
 import tempfile
@@ -39,6 +40,17 @@ class OldDirectoryTest(unittest.TestCase):
         launcher = self.enterContext(start_cluster(EXECUTABLE, self.cluster_file))
         self.addCleanup(launcher.terminate)
         return launcher
+
+    def start_node(self, nodes: contextlib.ExitStack, *options: str) -> None:
+        command = [EXECUTABLE, "node", *options, "-C", str(self.cluster_file)]
+        nodes.callback(
+            nodes.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill
+        )
+
+    def wait_for_status_text(self, text: str) -> None:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while text not in (output := self.run_command("status").stdout):
+            self.assertLess(time.monotonic(), deadline, output)
 
     def query_rows(self, query: str) -> list[firmdb.Row]:
         """Repeats `query` while a site is starting or changing its leader."""
@@ -85,16 +97,33 @@ class OldDirectoryTest(unittest.TestCase):
             self.assertEqual(self.query_rows("SELECT site FROM t"), [(1,)])
         self.assertNotIn("rolled_back", self.run_command("status").stdout)
 
+    def test_keeps_a_directory_of_an_old_cluster_out_of_a_new_one(self) -> None:
+        for name in ("format2-logs", "format3-logs"):
+            with self.subTest(name):
+                self.unpack_archive(name)
+                old_data = self.data.rename(self.directory / "old")
+                launcher = self.start_nodes()
+                table = "CREATE TABLE t (site int PRIMARY KEY) WITH (site_column = site)"
+                self.run_command("sql", "-c", table).check_returncode()
+                self.query_rows("INSERT INTO t VALUES (0) ON CONFLICT DO NOTHING")
+                launcher.terminate()
+                launcher.wait()
+                shutil.rmtree(self.data / "node-0.1")
+                (old_data / "node-0.1").rename(self.data / "node-0.1")
+                with contextlib.ExitStack() as nodes:
+                    for replica in range(3):
+                        self.start_node(nodes, f"--node=0.{replica}")
+                    self.assertEqual(self.query_rows("SELECT site FROM t WHERE site = 0"), [(0,)])
+                    self.wait_for_status_text("another incarnation")
+
     def test_admits_a_site_that_is_added_at_the_upgrade(self) -> None:
         self.unpack_archive("format2-logs", site_count=4)
         self.run_command("credentials", "init").check_returncode()
+        nodes = self.enterContext(contextlib.ExitStack())
         for site in range(4):
+            options = ["--added-at-upgrade"] if site == 3 else []
             for replica in range(3):
-                command = [EXECUTABLE, "node", f"--node={site}.{replica}", "-C", self.cluster_file]
-                if site == 3:
-                    command.append("--added-at-upgrade")
-                node = self.enterContext(subprocess.Popen(command, stderr=subprocess.DEVNULL))
-                self.addCleanup(node.kill)
+                self.start_node(nodes, f"--node={site}.{replica}", *options)
         self.query_rows("INSERT INTO account VALUES (0, 9, 1), (3, 9, 1) ON CONFLICT DO NOTHING")
         self.assertEqual(self.query_rows("SELECT count(*) FROM account"), [(11,)])
 
