@@ -1,5 +1,5 @@
-// Keeps threads out of OpenSSL while its exit handler frees the library's global state. That
-// matters only to a process that exits without destroying its clients. Thread-safe.
+// Keeps threads out of OpenSSL while its exit handler frees the library's global state, and
+// for up to a second during fork(). Thread-safe.
 #pragma once
 
 #include <shared_mutex>
@@ -12,7 +12,7 @@ using OpenSslLock = std::shared_lock<std::shared_timed_mutex>;
 /// other. The first call disables that exit handler, unless the process has already used OpenSSL.
 [[nodiscard]] OpenSslLock lock_openssl();
 /// Waits for the holders, and makes every later lock_openssl() block until the process ends. Gives
-/// up after a second, because a forked process inherits locks without their threads.
+/// up after a second, because a holder may be waiting for the caller.
 void suspend_openssl_users();
 
 }  // namespace firmdb::net

@@ -8,13 +8,15 @@ constexpr Duration kScanInterval = std::chrono::milliseconds(100);
 /// A validation releases its locks when it starts.
 constexpr Duration kValidationTime = std::chrono::seconds(1);
 constexpr std::size_t kMaxEvictionsPerPoll = 256;
+constexpr std::size_t kMaxKeyBytes = std::size_t{16} << 20U;
 
 }  // namespace
 
 void DeleteRetention::record_delete(ByteView key, Timestamp timestamp) {
-  if (deletes_.size() == kMaxDeleteCount) {
+  while (deletes_.size() == kMaxDeleteCount || key_bytes_ > kMaxKeyBytes) {
     evict_oldest_delete();
   }
+  key_bytes_ += key.size();
   eviction_queue_.push_back(deletes_.emplace(key, timestamp));
 }
 
@@ -63,6 +65,7 @@ void DeleteRetention::update_retained_timestamp(const LockTable& locks, Monotoni
 
 void DeleteRetention::evict_oldest_delete() {
   newest_unrecorded_ = std::max(newest_unrecorded_, eviction_queue_.front()->second);
+  key_bytes_ -= eviction_queue_.front()->first.size();
   deletes_.erase(eviction_queue_.front());
   eviction_queue_.pop_front();
 }

@@ -35,6 +35,7 @@ class DeleteRetention {
 
   const state::RowStore& rows_;
   DeleteMap deletes_;
+  std::size_t key_bytes_ = 0;
   /// The entries of `deletes_`, in the order of their insertion.
   std::deque<DeleteMap::iterator> eviction_queue_;
   /// Invariant: `deletes_` has every applied delete above this timestamp, unless a later version of

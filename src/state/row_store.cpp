@@ -110,8 +110,13 @@ void RowStore::collect_row(RowEntry& row) {
   if (row.row.empty() && row.timestamp <= oldest_readable_) {
     newest_freed_delete_ = std::max(newest_freed_delete_, row.timestamp);
   } else if (!is_table_dropped(key)) {
+    // A row among deleted ones would keep its page of the heap from rows of other sizes.
+    if (std::exchange(has_collected_previous_row_, false) && row.row.size() > kInlineRowBytes) {
+      row.row = RowBuffer(row.row.begin(), row.row.end());
+    }
     return;
   }
+  has_collected_previous_row_ = true;
   ordered_rows_.erase(key);
   rows_.erase(row);
 }

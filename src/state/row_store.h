@@ -140,6 +140,7 @@ class RowStore {
   Timestamp newest_expired_version_{};
   Timestamp newest_freed_delete_{};
   std::size_t collection_cursor_ = 0;
+  bool has_collected_previous_row_ = false;
   /// Rows added since the last collection, which keeps pace with them.
   std::size_t new_row_count_ = 0;
   program::TableId next_table_id_ = program::kFirstDefinitionId;

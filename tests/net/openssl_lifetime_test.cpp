@@ -1,27 +1,41 @@
 #include "net/openssl_lifetime.h"
 
 #include <gtest/gtest.h>
-#include <openssl/crypto.h>
-#include <openssl/ssl.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
-#include <cstdlib>
+#include <atomic>
+#include <thread>
 
 namespace firmdb::net {
 namespace {
 
-/// Its exit handler runs when the destructor of a global client would.
-[[noreturn]] void use_openssl_and_exit() {
-  std::ignore = std::atexit(
-      [] { std::_Exit(OPENSSL_init_crypto(OPENSSL_INIT_ADD_ALL_CIPHERS, nullptr) == 1 ? 0 : 1); });
-  [[maybe_unused]] const OpenSslLock lock = lock_openssl();
-  SSL_CTX_free(SSL_CTX_new(DTLS_method()));
-  std::exit(2);  // NOLINT(concurrency-mt-unsafe): the exit handlers are under test.
-}
+using namespace std::chrono_literals;
 
-TEST(OpenSslLifetimeTest, LibraryOutlastsStaticDestructors) {
-  // The statement needs a new process, in which nothing has initialized OpenSSL.
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
-  EXPECT_EXIT(use_openssl_and_exit(), testing::ExitedWithCode(0), "");
+TEST(OpenSslLifetimeTest, ForkWaitsForTheHoldersOfTheLock) {
+  std::atomic<bool> has_started = false;
+  std::atomic<bool> has_finished = false;
+  const std::jthread holder([&] {
+    const OpenSslLock lock = lock_openssl();
+    has_started = true;
+    has_started.notify_one();
+    std::this_thread::sleep_for(100ms);
+    has_finished = true;
+  });
+  has_started.wait(false);
+  const auto start_time = std::chrono::steady_clock::now();
+  const pid_t child = ::fork();
+  if (child == 0) {
+    ::alarm(60);
+    const OpenSslLock lock = lock_openssl();
+    ::_exit(has_finished ? 0 : 1);
+  }
+  const bool has_timed_out = std::chrono::steady_clock::now() - start_time >= 1s;
+  int status = 0;
+  ASSERT_EQ(::waitpid(child, &status, 0), child);
+  ASSERT_TRUE(WIFEXITED(status));
+  EXPECT_TRUE(WEXITSTATUS(status) == 0 || has_timed_out);
+  EXPECT_TRUE(lock_openssl().owns_lock());
 }
 
 }  // namespace

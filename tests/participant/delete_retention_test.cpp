@@ -59,6 +59,19 @@ TEST_F(DeleteRetentionTest, EvictedDeleteConflictsWithEveryEarlierRead) {
   EXPECT_TRUE(has_conflict({"c"}, Timestamp{19}));
 }
 
+TEST_F(DeleteRetentionTest, LongKeysAreBoundedByTheirSize) {
+  free_deleted_row("c", Timestamp{20});
+  const std::string long_key(16'384, 'x');
+  for (int count = 0; count < 1000; ++count) {
+    retention.record_delete(long_key, Timestamp{30});
+  }
+  EXPECT_FALSE(has_conflict({"b"}, Timestamp{19}));
+  for (int count = 0; count < 100; ++count) {
+    retention.record_delete(long_key, Timestamp{30});
+  }
+  EXPECT_TRUE(has_conflict({"b"}, Timestamp{19}));
+}
+
 TEST_F(DeleteRetentionTest, DeleteBeyondTheLimitStillConflicts) {
   free_deleted_row("c", Timestamp{20});
   for (std::size_t count = 0; count < DeleteRetention::kMaxDeleteCount; ++count) {

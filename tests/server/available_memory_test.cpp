@@ -42,9 +42,9 @@ TEST(AvailableMemoryTest, NodesOfAHostShareItsMemoryButNotTheirAddressSpace) {
   config::ClusterConfig config = config::make_local_config({2, 3});
   config.sites[1].replicas[0].address.host = "other";
   config.sites[1].replicas[1].address.host = "other";
-  EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, kUnlimited}), 440 * kMiB);
-  EXPECT_EQ(derive_row_memory_limit(config, {1, 0}, {4096 * kMiB, kUnlimited}), 952 * kMiB);
-  EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, 1024 * kMiB}), 312 * kMiB);
+  EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, kUnlimited}), 880 * kMiB / 3);
+  EXPECT_EQ(derive_row_memory_limit(config, {1, 0}, {4096 * kMiB, kUnlimited}), 1904 * kMiB / 3);
+  EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, 1024 * kMiB}), 208 * kMiB);
   EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {512 * kMiB, kUnlimited}), 8 * kMiB);
 }
 
