@@ -118,7 +118,8 @@ the leader hands over to that follower. One report is not enough, because two re
 apart. Detection takes 250 to 450 ms by calculation, and answers are still late meanwhile. A flag in every acknowledgement would save only
 one interval of 100 ms. In the first version the home replica, which never probes itself, handed over too.
 
-The gap **remains** while the home replica is paused or dead: 0 of 30 again. The shard then has no process at that location, so its
+The gap remained while the home replica was paused or dead (0 of 30 again), until [followers forwarded](bugs/history_client_cut_from_leader.md) clients.
+No handover could close it. The shard then has no process at that location, so its
 replicas exchange the same messages with and without the cut.
 
 | Option | Verdict |

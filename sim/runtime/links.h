@@ -70,12 +70,15 @@ class Links {
   /// Returns nullopt if the message is lost.
   std::optional<Transmission> draw_transmission(const Host& sender, const Host& receiver);
   bool draw_duplicate() { return random_.draw_boolean(options_.duplicate_ratio); }
+  /// When the link between two locations will have serialized the packets that it holds.
+  MonotonicTime& get_idle_time(SiteId from, SiteId to) { return idle_times_[{from, to}]; }
   [[nodiscard]] const LinkOptions& get_options() const { return options_; }
 
  private:
   LinkOptions options_;
   Random& random_;
   std::map<FaultId, LinkFault> faults_;
+  std::map<std::pair<SiteId, SiteId>, MonotonicTime> idle_times_;
   FaultId next_fault_id_ = 0;
 };
 

@@ -27,6 +27,10 @@ std::string format_message(ByteView message, bool is_from_node) {
       return format_value(decode_bytes<replication::Message>(message));
     case Channel::kSite:
       return format_site_message(message);
+    case Channel::kForwarded:
+      return fmt::format("Forwarded {} bytes", message.size());
+    case Channel::kLinkCheck:
+      return "LinkCheck";
     default:
       return is_from_node
                  ? format_value(decode_bytes<protocol::Envelope<protocol::Reply>>(message))

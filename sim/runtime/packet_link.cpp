@@ -11,7 +11,9 @@ constexpr net::ConnectionOptions kConnectionOptions{.max_packet_bytes = 1351,
                                                     .receive_window_bytes = 256 << 10};
 /// IP, UDP, the envelope and the DTLS record.
 constexpr std::size_t kHeaderBytes = 77;
-constexpr Duration kMaxQueueDelay = 50ms;
+constexpr Duration kMaxQueueDelay = 128ms;
+/// After an idle period, the bytes of this much time pass at once.
+constexpr Duration kBucketTime = 64ms;
 /// How often a paused process is checked for having resumed.
 constexpr Duration kPauseCheckInterval = 1ms;
 
@@ -66,12 +68,15 @@ void PacketLink::write_packets() {
 void PacketLink::transmit_packet(ByteView packet) {
   const MonotonicTime now = get_time();
   const auto transmission = world_.links.draw_transmission(options_.host, options_.remote_host);
-  if (!transmission || idle_time_ > now + kMaxQueueDelay) {
+  const SiteId from = options_.host.location;
+  const SiteId to = options_.remote_host.location;
+  MonotonicTime& idle_time = from != to ? world_.links.get_idle_time(from, to) : idle_time_;
+  if (!transmission || idle_time > now + kMaxQueueDelay) {
     return;
   }
   const auto bit_count = static_cast<double>(8 * (packet.size() + kHeaderBytes));
-  idle_time_ =
-      std::max(idle_time_, now) + Duration(std::llround(bit_count / options_.bandwidth_mbps));
+  idle_time = std::max(idle_time, now - kBucketTime) +
+              Duration(std::llround(bit_count / options_.bandwidth_mbps));
   auto arrive = [weak_link = weak_from_this(), weak_peer = peer_, bytes = Bytes(packet)] {
     if (const auto peer = weak_peer.lock()) {
       peer->receive_packet(bytes, peer->get_time());
@@ -80,7 +85,8 @@ void PacketLink::transmit_packet(ByteView packet) {
       link->options_.handle_reset();
     }
   };
-  world_.scheduler.schedule_after(idle_time_ - now + transmission->delay, std::move(arrive));
+  world_.scheduler.schedule_after(std::max(idle_time - now, Duration()) + transmission->delay,
+                                  std::move(arrive));
 }
 
 void PacketLink::receive_packet(const Bytes& packet, MonotonicTime arrived_at) {

@@ -1,5 +1,6 @@
 // One end of a session over a link with a rate limit. It runs the real send queue and connection
-// in simulated time, and passes their packets through a FIFO queue that drops its overflow.
+// in simulated time, and passes their packets through a token bucket whose FIFO queue drops its
+// overflow. The sessions between two locations share one.
 #pragma once
 
 #include "net/connection.h"
@@ -47,7 +48,7 @@ class PacketLink : public std::enable_shared_from_this<PacketLink> {
   net::Connection connection_;
   ByteWriter scratch_;
   MonotonicTime write_time_ = net::kNever;
-  /// When the link has serialized the packets that it holds.
+  /// As Links::get_idle_time(), for a link within one location.
   MonotonicTime idle_time_;
 };
 

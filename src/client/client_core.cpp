@@ -10,6 +10,7 @@
 #include "client/site_clock.h"
 #include "client/stream_table.h"
 #include "client/transaction_table.h"
+#include "protocol/forwarding.h"
 
 namespace firmdb::client {
 namespace {
@@ -271,7 +272,7 @@ class Core final : public ClientCore {
 
   void on_connect(PeerId peer, std::string_view /*identity*/, Instant now) override {
     if (SiteSession* session = context_.find_session(peer)) {
-      session->send_hello(to_node_id(peer).replica, now.monotonic);
+      session->send_hello({to_node_id(peer).replica}, now.monotonic);
     }
   }
 
@@ -284,10 +285,18 @@ class Core final : public ClientCore {
   void on_message(PeerId peer, ByteView message, Instant now) override {
     context_.set_time(now.monotonic);
     SiteSession* session = context_.find_session(peer);
+    const bool is_forwarded =
+        static_cast<Channel>(ByteReader(message).read_byte()) == Channel::kForwarded;
+    if (is_forwarded) [[unlikely]] {
+      message = decode_bytes<protocol::ForwardedReply>(message)
+                    .value_or(protocol::ForwardedReply{})
+                    .envelope;
+    }
     auto envelope = decode_bytes<protocol::Envelope<protocol::Reply>>(message);
     if (session != nullptr && envelope && envelope->channel == Channel::kClient) {
-      session->record_reply(to_node_id(peer).replica, envelope->term, context_.get_time());
-      dispatch_reply(*session, to_node_id(peer), envelope->term, envelope->body);
+      const Route route{to_node_id(peer).replica, is_forwarded};
+      session->record_reply(route, envelope->term, context_.get_time());
+      dispatch_reply(*session, to_node_id(peer), route, envelope->term, envelope->body);
     }
   }
 
@@ -372,7 +381,7 @@ class Core final : public ClientCore {
     }
   }
 
-  void dispatch_reply(SiteSession& session, NodeId node, protocol::Term term,
+  void dispatch_reply(SiteSession& session, NodeId node, Route route, protocol::Term term,
                       protocol::Reply& reply) {
     const auto dispatch = [&]<typename Message>(Message& message) {
       if constexpr (std::is_same_v<Message, protocol::Answer>) {
@@ -382,7 +391,7 @@ class Core final : public ClientCore {
       } else if constexpr (std::is_same_v<Message, protocol::StreamBatch>) {
         streams_.handle_batch(session, message);
       } else if constexpr (std::is_same_v<Message, protocol::LeaderInfo>) {
-        handle_leader_info(session, node, term, message);
+        handle_leader_info(session, node, route, term, message);
       } else if constexpr (std::is_same_v<Message, protocol::DefineReply>) {
         // A later term may have received the script too, and may apply it.
         if (!message.error || term >= session.get_leader_term()) {
@@ -401,7 +410,7 @@ class Core final : public ClientCore {
     std::visit(dispatch, reply);
   }
 
-  void handle_leader_info(SiteSession& session, NodeId node, protocol::Term term,
+  void handle_leader_info(SiteSession& session, NodeId node, Route route, protocol::Term term,
                           const protocol::LeaderInfo& info) {
     if (session.detect_history_loss(term, info, context_.get_time())) {
       handle_history_loss(node.site);
@@ -410,7 +419,7 @@ class Core final : public ClientCore {
       return;
     }
     reported_layout_ = info.layout;
-    const bool can_send = session.handle_leader_info(node.replica, term, info);
+    const bool can_send = session.handle_leader_info(route, term, info);
     if (node.site == home_ && info.is_leader && !info.error && term == session.get_leader_term()) {
       context_.observe_catalog_version(info.catalog_version);
       publisher_.refresh_routes();

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/forwarding.h"
+
 namespace firmdb::client {
 namespace {
 
@@ -15,6 +17,9 @@ constexpr Duration kFirstSearchInterval = 4ms;
 /// The thresholds of is_unreachable(): journal/unreachable-sites.md.
 constexpr Duration kMaxSilentTime = 200ms;
 constexpr Duration kMaxLeaderlessTime = 1s;
+/// An election takes less, so a longer search also asks the followers for their leader.
+constexpr Duration kMaxDirectSearchTime = 50ms;
+constexpr Duration kMinLookupSilence = 5ms;
 
 }  // namespace
 
@@ -27,11 +32,14 @@ SiteSession::SiteSession(SiteId site, std::size_t replica_count, std::string act
       replicas_(replica_count),
       search_interval_(kFirstSearchInterval) {}
 
-void SiteSession::record_reply(ReplicaIndex replica, protocol::Term term, MonotonicTime now) {
-  replicas_[replica].term = term;
+void SiteSession::record_reply(Route route, protocol::Term term, MonotonicTime now) {
+  if (!route.is_forwarded) {
+    replicas_[route.replica].term = term;
+    replicas_[route.replica].replied_at = now;
+  }
   last_reply_time_ = now;
   silent_time_ = Duration();
-  if (replica == leader_) {
+  if (route == leader_) {
     unanswered_since_.reset();
   }
 }
@@ -70,18 +78,30 @@ bool SiteSession::detect_history_loss(protocol::Term term, const protocol::Leade
   return info.is_history_lost;
 }
 
-bool SiteSession::handle_leader_info(ReplicaIndex replica, protocol::Term term,
-                                     const protocol::LeaderInfo& info) {
+bool SiteSession::record_hello_result(ReplicaIndex replica, const protocol::LeaderInfo& info) {
   Replica& sender = replicas_[replica];
   const bool is_newly_accepted = !info.error && !sender.has_accepted_hello;
   sender.has_accepted_hello = !info.error;
   sender.has_rejected_hello = info.error.has_value();
   update_rejection(info);
+  return is_newly_accepted;
+}
 
+bool SiteSession::handle_leader_info(Route route, protocol::Term term,
+                                     const protocol::LeaderInfo& info) {
+  const bool is_newly_accepted = !route.is_forwarded && record_hello_result(route.replica, info);
+  const Duration hello_time =
+      info.hello_sent_at
+          ? last_reply_time_ -
+                std::clamp(*info.hello_sent_at, last_reply_time_ - kMaxTimeout, last_reply_time_)
+          : Duration::max();
+  if (route == leader_ && info.hello_sent_at) {
+    hello_unanswered_since_.reset();
+  }
   const bool is_new_term = term > highest_term_;
   highest_term_ = std::max(highest_term_, term);
   if (!info.is_leader || info.error) {
-    if (replica == leader_ || (leader_ && is_new_term)) {
+    if (route == leader_ || (leader_ && is_new_term)) {
       forget_leader();
     }
     return is_newly_accepted;
@@ -93,15 +113,22 @@ bool SiteSession::handle_leader_info(ReplicaIndex replica, protocol::Term term,
                               term == leader_term_ ? step_offset_.value_or(Duration()) : Duration(),
                               Duration::max() / 4);
   }
-  if (term < leader_term_ || (term == leader_term_ && leader_)) {
+  const bool is_link_repaired =
+      leader_ && leader_->is_forwarded && !route.is_forwarded && hello_time < get_hello_timeout();
+  if (term < leader_term_ || (term == leader_term_ && leader_ && !is_link_repaired)) {
     return is_newly_accepted;
   }
-  if (term > leader_term_) {
+  if (route.is_forwarded && info.hello_sent_at) {
+    round_trip_ = std::min(hello_time, kMaxSilentTime);
+  }
+  if (std::exchange(last_route_, route) != route || term > leader_term_) {
     ++epoch_;
     // The new leader's clock is sampled at once.
     next_hello_time_ = MonotonicTime::min();
   }
-  leader_ = replica;
+  leader_ = route;
+  search_started_at_.reset();
+  hello_unanswered_since_.reset();
   leader_term_ = term;
   leaderless_time_ = {};
   unanswered_since_.reset();
@@ -121,7 +148,7 @@ void SiteSession::handle_disconnect(ReplicaIndex replica) {
     // The replica may have restarted, and can be elected at any time.
     next_hello_time_ = MonotonicTime::min();
   }
-  if (replica == leader_) {
+  if (leader_ && leader_->replica == replica) {
     forget_leader();
   } else if (!leader_) {
     ++epoch_;
@@ -139,12 +166,40 @@ void SiteSession::restart_search() {
   next_hello_time_ = MonotonicTime::min();
 }
 
-void SiteSession::send_hello(ReplicaIndex replica, MonotonicTime now) {
+void SiteSession::send_hello(Route route, MonotonicTime now) {
   protocol::encode_envelope<protocol::Request>(
       writer_, leader_term_, protocol::Hello{acting_role_, now, acting_role_id_, history_});
-  network_.send_message(
-      to_peer_id({site_, replica}), writer_.get_view(),
-      {.priority = kControlPriority, .lifetime = kHelloInterval, .is_urgent = true});
+  send_envelope(route,
+                {.priority = kControlPriority, .lifetime = kHelloInterval, .is_urgent = true});
+}
+
+void SiteSession::send_envelope(Route route, SendOptions options, bool is_lookup) {
+  const PeerId peer = to_peer_id({site_, route.replica});
+  options.deduplication_key = kContentKey;
+  if (route.is_forwarded) [[unlikely]] {
+    network_.send_message(
+        peer,
+        encode_bytes(protocol::ForwardedRequest{
+            .priority = options.priority, .is_lookup = is_lookup, .envelope = writer_.get_view()}),
+        options);
+  } else {
+    network_.send_message(peer, writer_.get_view(), options);
+  }
+}
+
+void SiteSession::check_leader(MonotonicTime now) {
+  if (!leader_->is_forwarded) {
+    round_trip_ =
+        network_.get_round_trip(to_peer_id({site_, leader_->replica})).value_or(Duration{});
+  }
+  unanswered_since_ = unanswered_since_.value_or(now);
+  hello_unanswered_since_ = hello_unanswered_since_.value_or(now);
+  // Holding new transactions back from a silent leader lets them end as refused, not unknown.
+  if (now - *unanswered_since_ >= get_hello_timeout() ||
+      now - *hello_unanswered_since_ >= 2 * kHelloInterval + get_hello_timeout()) {
+    search_started_at_ = hello_unanswered_since_;
+    restart_search();
+  }
 }
 
 MonotonicTime SiteSession::poll(MonotonicTime now) {
@@ -157,15 +212,20 @@ MonotonicTime SiteSession::poll(MonotonicTime now) {
   if (!leader_) {
     leaderless_time_ += hello_interval_;
   } else {
-    round_trip_ = network_.get_round_trip(to_peer_id({site_, *leader_})).value_or(Duration{});
-    unanswered_since_ = unanswered_since_.value_or(now);
-    // Holding new transactions back from a silent leader lets them end as refused, not unknown.
-    if (now - *unanswered_since_ >= get_hello_timeout()) {
-      restart_search();
-    }
+    check_leader(now);
   }
-  for (std::size_t replica = 0; replica < replicas_.size(); ++replica) {
-    send_hello(static_cast<ReplicaIndex>(replica), now);
+  if (!leader_) {
+    search_started_at_ = search_started_at_.value_or(now);
+  }
+  const bool is_search_long = !leader_ && now - *search_started_at_ >= kMaxDirectSearchTime;
+  for (std::size_t index = 0; index < replicas_.size(); ++index) {
+    const auto replica = static_cast<ReplicaIndex>(index);
+    send_hello({replica}, now);
+    const bool can_forward = replicas_.size() > 1 && replicas_[index].has_accepted_hello &&
+                             now - replicas_[index].replied_at < kMaxSilentTime + (2 * round_trip_);
+    if (const Route route{replica, true}; route == leader_ || (is_search_long && can_forward)) {
+      send_hello(route, now);
+    }
   }
   hello_interval_ = leader_ ? kHelloInterval : search_interval_;
   next_hello_time_ = now + hello_interval_;
@@ -173,19 +233,40 @@ MonotonicTime SiteSession::poll(MonotonicTime now) {
   return next_hello_time_;
 }
 
-bool SiteSession::send_request(ByteView request, SendOptions options,
+bool SiteSession::send_request(ByteView request, const SendOptions& options,
                                std::optional<ReplicaIndex> replica) {
-  const std::optional<ReplicaIndex> target = replica ? replica : leader_;
-  if (!target || !replicas_[*target].has_accepted_hello) {
+  const std::optional<Route> route = replica ? Route{*replica} : leader_;
+  if (!route || !replicas_[route->replica].has_accepted_hello) {
     return false;
   }
+  encode_request(request);
+  send_envelope(*route, options);
+  return true;
+}
+
+void SiteSession::send_lookup(ByteView request, const SendOptions& options, MonotonicTime now) {
+  if (last_route_.is_forwarded ||
+      now - replicas_[last_route_.replica].replied_at < kMinLookupSilence) {
+    return;
+  }
+  std::optional<ReplicaIndex> follower;
+  for (std::size_t index = 0; index < replicas_.size(); ++index) {
+    if (index != last_route_.replica && replicas_[index].has_accepted_hello &&
+        (!follower || replicas_[index].replied_at > replicas_[*follower].replied_at)) {
+      follower = static_cast<ReplicaIndex>(index);
+    }
+  }
+  if (follower) {
+    encode_request(request);
+    send_envelope({*follower, true}, options, true);
+  }
+}
+
+void SiteSession::encode_request(ByteView request) {
   writer_.clear();
   encode_to(writer_, Channel::kClient);
   encode_to(writer_, leader_term_);
   writer_.write_raw(request);
-  options.deduplication_key = kContentKey;
-  network_.send_message(to_peer_id({site_, *target}), writer_.get_view(), options);
-  return true;
 }
 
 Error SiteSession::make_unreachable_error() const {

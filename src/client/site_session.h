@@ -1,4 +1,5 @@
-// Tracks the leader of one site by exchanging Hello and LeaderInfo with all of its replicas.
+// Tracks the leader of one site by exchanging Hello and LeaderInfo with all of its replicas. While
+// the leader does not answer directly, a follower forwards the messages.
 #pragma once
 
 #include <optional>
@@ -13,29 +14,40 @@ namespace firmdb::client {
 /// connection. 0 is never current.
 using Epoch = std::uint32_t;
 
+/// The replica that a message is exchanged with.
+struct Route {
+  ReplicaIndex replica = 0;
+  /// The other end is that replica's leader.
+  bool is_forwarded = false;
+
+  bool operator==(const Route&) const = default;
+};
+
 class SiteSession {
  public:
   SiteSession(SiteId site, std::size_t replica_count, std::string acting_role,
               std::uint32_t acting_role_id, Network& network);
 
   /// Records any reply. Call it before handle_leader_info().
-  void record_reply(ReplicaIndex replica, protocol::Term term, MonotonicTime now);
+  void record_reply(Route route, protocol::Term term, MonotonicTime now);
   /// Call it before handle_leader_info(). Returns true, once, if the site has lost a part of its
   /// log that this client has seen. The session then starts again without a term.
   bool detect_history_loss(protocol::Term term, const protocol::LeaderInfo& info,
                            MonotonicTime now);
   /// Returns true if requests that could not be sent, or must be sent again, can be sent now.
-  bool handle_leader_info(ReplicaIndex replica, protocol::Term term,
-                          const protocol::LeaderInfo& info);
+  bool handle_leader_info(Route route, protocol::Term term, const protocol::LeaderInfo& info);
   void handle_disconnect(ReplicaIndex replica);
-  void send_hello(ReplicaIndex replica, MonotonicTime now);
+  void send_hello(Route route, MonotonicTime now);
   /// Sends the Hellos that are due and returns the time of the next ones.
   MonotonicTime poll(MonotonicTime now);
 
   /// Sends an encoded protocol::Request to `replica`, or else to the leader. Returns false if that
   /// node is unknown or has not accepted a Hello.
-  bool send_request(ByteView request, SendOptions options,
+  bool send_request(ByteView request, const SendOptions& options,
                     std::optional<ReplicaIndex> replica = std::nullopt);
+  /// If the leader has just been silent, also asks it through a follower for the answer to an
+  /// encoded protocol::Execute. A deadline can pass before a cut is detected.
+  void send_lookup(ByteView request, const SendOptions& options, MonotonicTime now);
 
   /// The term of the latest known leader.
   [[nodiscard]] protocol::Term get_leader_term() const { return leader_term_; }
@@ -64,11 +76,19 @@ class SiteSession {
  private:
   struct Replica {
     protocol::Term term{};
+    MonotonicTime replied_at;
     bool has_accepted_hello = false;
     bool has_rejected_hello = false;
   };
 
   [[nodiscard]] Duration get_hello_timeout() const;
+  void encode_request(ByteView request);
+  /// Sends the envelope in `writer_`.
+  void send_envelope(Route route, SendOptions options, bool is_lookup = false);
+  /// Returns true if the replica had not accepted the previous Hello.
+  bool record_hello_result(ReplicaIndex replica, const protocol::LeaderInfo& info);
+  /// Forgets a leader that has not answered in time.
+  void check_leader(MonotonicTime now);
   void forget_leader();
   void restart_search();
   void update_rejection(const protocol::LeaderInfo& info);
@@ -79,7 +99,9 @@ class SiteSession {
   Network& network_;
   ByteWriter writer_;
   std::vector<Replica> replicas_;
-  std::optional<ReplicaIndex> leader_;
+  std::optional<Route> leader_;
+  /// The latest value of `leader_`.
+  Route last_route_;
   protocol::Term leader_term_{};
   protocol::Term highest_term_{};
   Epoch epoch_ = 1;
@@ -89,6 +111,10 @@ class SiteSession {
   MonotonicTime history_lost_at_ = MonotonicTime::min();
   /// When the oldest Hello after the leader's last reply was sent.
   std::optional<MonotonicTime> unanswered_since_;
+  /// The same for the replies to Hellos, which show that the leader hears this client too.
+  std::optional<MonotonicTime> hello_unanswered_since_;
+  /// While there is no leader: since when it has been missing or silent.
+  std::optional<MonotonicTime> search_started_at_;
   MonotonicTime last_reply_time_;
   MonotonicTime next_hello_time_ = MonotonicTime::min();
   Duration search_interval_;

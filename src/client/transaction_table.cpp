@@ -192,6 +192,10 @@ void TransactionTable::send_request(Entry& entry) {
     entry.sent_epoch = session_.get_epoch();
     entry.may_commit = entry.may_commit || (is_commit_request && !entry.ticket.is_read_only);
   }
+  if (options.lifetime > Duration::zero() && now >= entry.ticket.deadline && entry.may_commit &&
+      entry.sent_term == session_.get_leader_term()) {
+    session_.send_lookup(request, options, now);
+  }
 }
 
 // A leader runs a statement only if no earlier term's attempt of the transaction can commit.

@@ -62,6 +62,11 @@ class Connection {
     const std::optional<std::size_t> capacity_bytes = congestion_.get_capacity_bytes(max_delay);
     return capacity_bytes ? queue_.find_min_priority_within(*capacity_bytes) : 0;
   }
+  /// How many bytes the kernel may get as one segmented buffer. A traffic shaper passes such a run
+  /// at once and then pauses, which would hide the rate of a narrow link.
+  [[nodiscard]] std::size_t get_max_run_bytes() const {
+    return congestion_.get_capacity_bytes(std::chrono::milliseconds(1)).value_or(SIZE_MAX);
+  }
   /// See Network::get_spare_bytes().
   [[nodiscard]] std::size_t get_spare_bytes(Priority priority, Duration max_delay,
                                             std::size_t max_bytes) const;

@@ -4,10 +4,11 @@
 
 namespace firmdb::net {
 
-void SendBatch::add_datagram(const SocketAddress& destination, std::size_t byte_count) {
+void SendBatch::add_datagram(const SocketAddress& destination, std::size_t byte_count,
+                             std::size_t max_run_bytes) {
   Run* const last = empty() ? nullptr : &runs_[run_count_ - 1];
   if (last != nullptr && last->segment_count < max_segment_count_ &&
-      byte_count <= last->segment_bytes &&
+      byte_count <= last->segment_bytes && last->bytes.iov_len + byte_count <= max_run_bytes &&
       last->bytes.iov_len == last->segment_count * last->segment_bytes &&
       last->destination == destination) {
     last->bytes.iov_len += byte_count;

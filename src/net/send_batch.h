@@ -21,7 +21,8 @@ class SendBatch {
 
   /// These require !is_full().
   std::span<char> get_free_space() { return {&buffer_[byte_count_], kMaxDatagramBytes}; }
-  void add_datagram(const SocketAddress& destination, std::size_t byte_count);
+  void add_datagram(const SocketAddress& destination, std::size_t byte_count,
+                    std::size_t max_run_bytes);
 
   /// Empties the batch. A datagram that the kernel refuses is lost.
   void send_datagrams(int socket);

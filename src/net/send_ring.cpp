@@ -29,8 +29,9 @@ std::span<char> SendRing::reserve_datagram() {
   return get_open_batch().get_free_space();
 }
 
-void SendRing::commit_datagram(const SocketAddress& destination, std::size_t byte_count) {
-  get_open_batch().add_datagram(destination, byte_count);
+void SendRing::commit_datagram(const SocketAddress& destination, std::size_t byte_count,
+                               std::size_t max_run_bytes) {
+  get_open_batch().add_datagram(destination, byte_count, max_run_bytes);
 }
 
 void SendRing::submit_batch() {

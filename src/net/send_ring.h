@@ -17,7 +17,8 @@ class SendRing {
 
   /// Returns kMaxDatagramBytes of space for the next datagram.
   std::span<char> reserve_datagram();
-  void commit_datagram(const SocketAddress& destination, std::size_t byte_count);
+  void commit_datagram(const SocketAddress& destination, std::size_t byte_count,
+                       std::size_t max_run_bytes);
   /// Blocks only if the helper thread is in a system call and the ring is full.
   void submit_batch();
   /// Selects the thread for later batches.

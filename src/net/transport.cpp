@@ -208,7 +208,8 @@ void Transport::send_packet(const Session& session, ByteView packet) {
     const std::size_t padding_bytes =
         session.connection.get_path_mtu().get_padded_bytes(packet.size()) - packet.size();
     std::ranges::fill(datagram.subspan(sizeof envelope + size, padding_bytes), '\0');
-    context_.socket.commit_datagram(session.address, sizeof envelope + size + padding_bytes);
+    context_.socket.commit_datagram(session.address, sizeof envelope + size + padding_bytes,
+                                    session.connection.get_max_run_bytes());
   }
 }
 

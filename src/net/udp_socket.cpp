@@ -106,8 +106,9 @@ std::optional<WallTime> UdpSocket::read_control_messages(msghdr& header) {
   return timestamp;
 }
 
-void UdpSocket::commit_datagram(const SocketAddress& destination, std::size_t byte_count) {
-  output_.commit_datagram(destination, byte_count);
+void UdpSocket::commit_datagram(const SocketAddress& destination, std::size_t byte_count,
+                                std::size_t max_run_bytes) {
+  output_.commit_datagram(destination, byte_count, max_run_bytes);
   ++counters_.datagrams_sent;
   counters_.bytes_sent += byte_count;
 }

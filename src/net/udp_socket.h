@@ -37,7 +37,8 @@ class UdpSocket {
 
   /// Returns kMaxDatagramBytes of space for the next datagram of the batch.
   std::span<char> reserve_datagram() { return output_.reserve_datagram(); }
-  void commit_datagram(const SocketAddress& destination, std::size_t byte_count);
+  void commit_datagram(const SocketAddress& destination, std::size_t byte_count,
+                       std::size_t max_run_bytes = SIZE_MAX);
   void send_batch() { output_.submit_batch(); }
   /// While true, a helper thread makes the system calls of send_batch().
   void set_offloaded(bool is_offloaded) { output_.set_offloaded(is_offloaded); }

@@ -9,12 +9,21 @@ namespace firmdb::replication {
 class HomeLinkMonitor {
  public:
   /// `context` must outlive the monitor.
-  explicit HomeLinkMonitor(const Context& context) : context_(context) {}
+  explicit HomeLinkMonitor(const Context& context)
+      : context_(context), home_replica_(context.options.preferred_leader) {}
+
+  [[nodiscard]] std::optional<ReplicaIndex> get_home_replica() const { return home_replica_; }
+  void set_home_replica(std::optional<ReplicaIndex> replica) {
+    if (std::exchange(home_replica_, replica) != replica) {
+      home_replied_at_.reset();
+      cut_reports_ = {};
+    }
+  }
 
   void on_probe_reply(ReplicaIndex peer, const ProbeReply& reply) {
     const RunningTime now = context_.get_time();
     std::optional<CutReports>& reports = cut_reports_[peer];
-    if (peer == context_.options.preferred_leader) {
+    if (peer == home_replica_) {
       home_replied_at_ = now;
       cut_reports_ = {};
     } else if (reply.reaches_home && !reaches_home()) {
@@ -27,7 +36,7 @@ class HomeLinkMonitor {
   /// True if the home replica has answered a recent probe, or if this replica is at the site's
   /// location and so has no `preferred_leader`.
   [[nodiscard]] bool reaches_home() const {
-    return !context_.options.preferred_leader ||
+    return !home_replica_ ||
            (home_replied_at_ && context_.get_time() < *home_replied_at_ + get_timeout());
   }
 
@@ -56,6 +65,7 @@ class HomeLinkMonitor {
   }
 
   const Context& context_;
+  std::optional<ReplicaIndex> home_replica_;
   std::optional<RunningTime> home_replied_at_;
   PerReplica<std::optional<CutReports>> cut_reports_{};
 };

@@ -32,8 +32,12 @@ std::uint64_t Replica::request_confirmation() {
 
 std::uint64_t Replica::get_confirmed_round() const { return core_->get_rounds().confirmed; }
 
-void Replica::transfer_leadership(std::optional<ReplicaIndex> target) {
-  core_->transfer_leadership(target);
+void Replica::transfer_leadership(std::optional<ReplicaIndex> target, std::string_view cause) {
+  core_->transfer_leadership(target, cause);
+}
+
+void Replica::set_preferred_leader(std::optional<ReplicaIndex> replica) {
+  core_->set_preferred_leader(replica);
 }
 
 void Replica::begin_shutdown() { core_->begin_shutdown(); }

@@ -57,7 +57,11 @@ class Replica : public ReplicatedLog {
 
   /// Starts a handover if this replica leads. nullopt selects the most up-to-date follower. The
   /// request expires if no such follower is ready to lead within a second.
-  void transfer_leadership(std::optional<ReplicaIndex> target);
+  /// `cause` must be a literal; get_leadership_loss_cause() returns it.
+  void transfer_leadership(std::optional<ReplicaIndex> target,
+                           std::string_view cause = "transfer_requested");
+  /// Replaces ReplicaOptions::preferred_leader.
+  void set_preferred_leader(std::optional<ReplicaIndex> replica);
   /// From now on, this replica is no successor, and hands over whenever it leads.
   void begin_shutdown();
 

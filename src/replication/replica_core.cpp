@@ -162,6 +162,7 @@ void ReplicaCore::consider_handover(Leader& leader) {
   std::optional<ReplicaIndex> successor;
   std::string_view cause = "transfer_requested";
   if (is_stopping_ || now < transfer_request_.expiry) {
+    cause = is_stopping_ ? cause : transfer_request_.cause;
     successor = leader.find_successor(is_stopping_ ? std::nullopt : transfer_request_.target,
                                       Readiness::kImpaired);
   } else if (is_lagging_) {
@@ -182,7 +183,7 @@ void ReplicaCore::consider_handover(Leader& leader) {
              peer && now >= next_cut_link_handover_) {
     cause = "cut_from_home";
     successor = select_cut_link_successor(leader, *peer);
-  } else if (const std::optional<ReplicaIndex>& preferred = context_.options.preferred_leader;
+  } else if (const std::optional<ReplicaIndex> preferred = home_link_.get_home_replica();
              preferred && now >= elected_at_ + context_.options.min_handover_interval) {
     cause = "away_from_home";
     successor = leader.find_successor(preferred, Readiness::kHealthy);
@@ -210,9 +211,9 @@ void ReplicaCore::propose_entry(ByteView entry) {
   std::get<Leader>(role_).propose_entry(entry);
 }
 
-void ReplicaCore::transfer_leadership(std::optional<ReplicaIndex> target) {
+void ReplicaCore::transfer_leadership(std::optional<ReplicaIndex> target, std::string_view cause) {
   if (std::holds_alternative<Leader>(role_) && target != context_.self) {
-    transfer_request_ = {target, context_.get_time() + kTransferRequestLifetime};
+    transfer_request_ = {target, context_.get_time() + kTransferRequestLifetime, cause};
   }
 }
 

@@ -27,7 +27,10 @@ class ReplicaCore {
   void send_heartbeats(Instant now);
   void check_health(Instant now);
   void propose_entry(ByteView entry);
-  void transfer_leadership(std::optional<ReplicaIndex> target);
+  void transfer_leadership(std::optional<ReplicaIndex> target, std::string_view cause);
+  void set_preferred_leader(std::optional<ReplicaIndex> replica) {
+    home_link_.set_home_replica(replica);
+  }
   bool take_majority_restart() { return recovery_.take_majority_restart(); }
   void accept_rolled_back_peers() { file_statuses_.accept_rolled_back_peers(); }
   void begin_shutdown() { is_stopping_ = true; }
@@ -61,6 +64,7 @@ class ReplicaCore {
   struct TransferRequest {
     std::optional<ReplicaIndex> target;
     RunningTime expiry;
+    std::string_view cause;
   };
 
   /// Makes a peer with the disk of another site incarnation look like one with an empty disk that

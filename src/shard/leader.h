@@ -56,6 +56,9 @@ class Leader final : public state::StateObserver {
     cursors_.remove_peer(peer);
     acting_subscribers_.erase(peer);
   }
+  bool has_transaction(const TransactionId& id) {
+    return coordinator_.find_transaction(id) != nullptr;
+  }
   /// Applies the oldest of the term's entries, and returns the size of its records.
   std::size_t apply_next_entry();
 

@@ -12,16 +12,21 @@ constexpr int kBufferedFailoverCount = 4;
 /// A leader that has had no event for this long may have been stalled.
 constexpr Duration kHealthCheckGap = std::chrono::milliseconds(2);
 
+/// A site's clients and sensors are at its own location.
+std::optional<ReplicaIndex> find_preferred_leader(NodeId node,
+                                                  const std::vector<SiteId>& locations) {
+  const auto home = std::ranges::find(locations, node.site);
+  if (home == locations.end() || locations[node.replica] == node.site) {
+    return std::nullopt;
+  }
+  return static_cast<ReplicaIndex>(home - locations.begin());
+}
+
 replication::ReplicaOptions make_replica_options(const ShardOptions& options,
                                                  const std::vector<SiteId>& locations) {
   replication::ReplicaOptions replica_options = options.replication;
   replica_options.max_clock_error = options.engine.max_clock_error;
-  // A site's clients and sensors are at its own location, and nothing relays their messages.
-  const SiteId site = options.node.site;
-  const auto home = std::ranges::find(locations, site);
-  if (home != locations.end() && locations[options.node.replica] != site) {
-    replica_options.preferred_leader = static_cast<ReplicaIndex>(home - locations.begin());
-  }
+  replica_options.preferred_leader = find_preferred_leader(options.node, locations);
   return replica_options;
 }
 
@@ -35,7 +40,8 @@ std::unique_ptr<Shard> create_shard(ShardOptions options, Network& network,
 
 ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
                                  replication::LogStore& log_store, BackgroundExecutor& background)
-    : node_{options.node, options.engine, std::move(options.topology), network,
+    : forwarder_(network, options.random_seed),
+      node_{options.node, options.engine, std::move(options.topology), forwarder_,
             options.replication.get_local_failover_time()},
       background_(background),
       extend_status_(std::move(options.extend_status)),
@@ -68,6 +74,8 @@ void ReplicatedShard::update_topology(Topology topology) {
       node_.topology.begin() + std::min(std::ssize(topology), std::ssize(node_.topology)),
       node_.topology.end());
   node_.topology = std::move(topology);
+  replica_.set_preferred_leader(
+      find_preferred_leader(node_.id, node_.topology[node_.id.site].replica_locations));
   router_.adopt_topology();
 }
 
@@ -114,9 +122,15 @@ void ReplicatedShard::on_message(PeerId peer, ByteView message, Instant now) {
   const auto channel = static_cast<Channel>(ByteReader(message).read_byte());
   bool is_valid = true;
   if (!is_node(peer)) {
-    is_valid = channel == Channel::kClient && handle_client_message(peer, message);
+    is_valid = channel == Channel::kClient
+                   ? handle_client_message(peer, message)
+                   : channel == Channel::kForwarded && forward_client_request(peer, message);
   } else if (const NodeId sender = to_node_id(peer); sender.site != node_.id.site) {
     is_valid = channel == Channel::kSite && handle_site_message(sender, message);
+  } else if (channel == Channel::kForwarded) {
+    is_valid = handle_forwarded_message(sender, message);
+  } else if (channel == Channel::kLinkCheck) {
+    is_valid = link_checker_.handle_message(sender, message, leader_ != nullptr);
   } else {
     replica_.on_message(sender.replica, message, now);
   }
@@ -130,6 +144,7 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
   if (!envelope || sender.site >= node_.get_site_count()) {
     return false;
   }
+  link_checker_.record_contact(sender.site, envelope->term != state::Term{}, node_.now.monotonic);
   if (state_->history.rollback) {
     return true;
   }
@@ -204,6 +219,10 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
   programs_.compile_catalog(state_->catalog);
   complete_topology();
   check_majority_restart();
+  link_checker_.record_poll();
+  for (const PeerId peer : forwarder_.remove_idle_connections(now.monotonic)) {
+    on_disconnect(peer, now);
+  }
   if (takeover_) [[unlikely]] {
     replica_time = std::min(replica_time, advance_takeover());
   }
@@ -228,6 +247,9 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
       announce_term();
     }
     return std::min(replica_time, router_.send_heartbeats({}));
+  }
+  if (const std::optional<ReplicaIndex> successor = link_checker_.find_successor()) [[unlikely]] {
+    replica_.transfer_leadership(successor, "cut_from_sites");
   }
   const MonotonicTime leader_time = leader_->poll();
   // The second poll sends and writes what the leader proposed.

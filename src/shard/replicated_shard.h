@@ -2,7 +2,9 @@
 #pragma once
 
 #include "replication/replica.h"
+#include "shard/client_forwarder.h"
 #include "shard/leader.h"
+#include "shard/link_checker.h"
 #include "shard/shard.h"
 #include "shard/stored_data.h"
 #include "site/failover_buffer.h"
@@ -101,7 +103,10 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   [[nodiscard]] state::RunRecord draw_run() const;
 
   // shard_clients.cpp
-  bool handle_client_message(PeerId peer, ByteView message);
+  /// `is_lookup` is as in protocol::ForwardedRequest.
+  bool handle_client_message(PeerId peer, ByteView message, bool is_lookup = false);
+  bool forward_client_request(PeerId peer, ByteView message);
+  bool handle_forwarded_message(NodeId sender, ByteView message);
   void announce_term();
   /// Tells the clients of a shard that spans sites about this replica's election. Their requests
   /// then travel while the term's first entry commits, which saves a round trip.
@@ -118,6 +123,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   [[nodiscard]] protocol::LeaderInfo make_leader_info() const;
   [[nodiscard]] ClientLink make_link() const { return {node_, replica_.get_term()}; }
 
+  ClientForwarder forwarder_;
   site::NodeContext node_;
   BackgroundExecutor& background_;
   std::function<void(protocol::StatusReply&)> extend_status_;
@@ -125,6 +131,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   std::optional<state::SnapshotWriter> snapshot_;
   StateLoader loader_;
   site::SiteRouter router_{node_};
+  LinkChecker link_checker_{node_, router_};
   site::FailoverBuffer failover_buffer_;
   ProgramCache programs_;
   absl::btree_map<PeerId, Connection> connections_;

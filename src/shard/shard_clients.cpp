@@ -11,9 +11,11 @@ constexpr std::size_t kMaxEarlyRequestBytes = std::size_t{1} << 20U;
 
 }  // namespace
 
-void ReplicatedShard::on_connect(PeerId peer, std::string_view identity, Instant /*now*/) {
+void ReplicatedShard::on_connect(PeerId peer, std::string_view identity, Instant now) {
   if (!is_node(peer)) {
     connections_[peer] = {std::string(identity)};
+  } else {
+    link_checker_.record_contact(to_node_id(peer).site, false, now.monotonic);
   }
 }
 
@@ -25,7 +27,29 @@ void ReplicatedShard::on_disconnect(PeerId peer, Instant /*now*/) {
   }
 }
 
-bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message) {
+bool ReplicatedShard::forward_client_request(PeerId peer, ByteView message) {
+  const auto connection = connections_.find(peer);
+  const ReplicaIndex leader = replica_.get_leader().value_or(node_.id.replica);
+  return connection != connections_.end() &&
+         forwarder_.forward_request(peer, connection->second, message,
+                                    leader != node_.id.replica
+                                        ? std::optional(NodeId{node_.id.site, leader})
+                                        : std::nullopt);
+}
+
+bool ReplicatedShard::handle_forwarded_message(NodeId sender, ByteView message) {
+  std::optional<ClientForwarder::Request> request;
+  if (!forwarder_.handle_message(sender, message, node_.now.monotonic, request)) {
+    return false;
+  }
+  if (!request) {
+    return true;
+  }
+  connections_[request->peer] = std::move(request->login);
+  return handle_client_message(request->peer, request->envelope, request->is_lookup);
+}
+
+bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message, bool is_lookup) {
   const auto connection = connections_.find(peer);
   if (connection == connections_.end() || message.size() > protocol::kMaxRestoreRequestBytes) {
     return false;
@@ -38,6 +62,10 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message) {
   if (const auto* define = std::get_if<protocol::Define>(&request);
       message.size() > protocol::kMaxRequestBytes && (define == nullptr || !define->is_restore)) {
     return false;
+  }
+  if (const auto* execute = std::get_if<protocol::Execute>(&request);
+      is_lookup && (execute == nullptr || !leader_ || leader_->has_transaction(execute->id))) {
+    return true;
   }
   if (const auto* hello = std::get_if<protocol::Hello>(&request)) {
     handle_hello(peer, connection->second, *hello);

@@ -49,6 +49,12 @@ protocol::StatusReply ReplicatedShard::get_status() const {
         "docs/operations.md",
         node_.id.site, fmt::join(takeover_->awaited_sites, ", ")));
   }
+  if (const std::vector<SiteId> sites = link_checker_.list_silent_neighbors();
+      !leader_ && !sites.empty()) {
+    status.warnings.push_back(
+        fmt::format("this replica hears nothing from site {}, and could not reach it as the leader",
+                    fmt::join(sites, ", ")));
+  }
   if (configured_site_count_ < node_.topology.size()) {
     status.warnings.push_back(fmt::format(
         "the cluster file has {} sites, but the cluster has {}: the others are unreachable until "

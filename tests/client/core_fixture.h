@@ -78,6 +78,10 @@ class CoreFixture : public testing::Test, private Network {
 
  private:
   void send_message(PeerId peer, ByteView message, const SendOptions& options) override {
+    // These replicas do not forward to each other.
+    if (static_cast<Channel>(message.front()) == Channel::kForwarded) {
+      return;
+    }
     auto envelope = decode_bytes<protocol::Envelope<protocol::Request>>(message).value();
     sent_.push_back({to_node_id(peer), static_cast<std::uint32_t>(envelope.term), options,
                      std::move(envelope.body)});

@@ -1,0 +1,123 @@
+#include "shard/link_checker.h"
+
+namespace firmdb::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kCheckInterval = 100ms;
+/// Two replicas hear a site's last message, or its first after a repair, up to this far apart.
+constexpr Duration kMaxSkew = 200ms;
+constexpr Duration kMinEvidenceTime = 300ms;
+/// A leader sends a heartbeat to every replica of a neighbor each second.
+constexpr Duration kMaxRecentSilence = 1200ms;
+constexpr Duration kMaxNormalSilence = 3500ms;
+constexpr Duration kMinIsolationTime = 2s;
+constexpr Duration kTrialInterval = 5min;
+/// Longer than a request for a handover lasts.
+constexpr Duration kHandoverInterval = 2s;
+constexpr Duration kMaxSilence = 1h;
+
+}  // namespace
+
+void LinkChecker::record_contact(SiteId site, bool is_from_leader, MonotonicTime now) {
+  contacts_.resize(std::max<std::size_t>(contacts_.size(), site + 1));
+  contacts_[site].heard_at = now;
+  if (is_from_leader) {
+    contacts_[site].leader_heard_at = now;
+  }
+}
+
+Duration LinkChecker::get_leader_silence(SiteId site) const {
+  const MonotonicTime now = node_.now.monotonic;
+  return site < contacts_.size()
+             ? now - std::max(contacts_[site].leader_heard_at, now - kMaxSilence)
+             : kMaxSilence;
+}
+
+std::vector<SiteId> LinkChecker::list_silent_neighbors() const {
+  const MonotonicTime threshold = node_.now.monotonic - kMaxNormalSilence;
+  std::vector<SiteId> sites;
+  if (started_at_ && *started_at_ < threshold) {
+    std::ranges::copy_if(get_neighbors(), std::back_inserter(sites), [&](SiteId site) {
+      return site >= contacts_.size() || contacts_[site].heard_at < threshold;
+    });
+  }
+  return sites;
+}
+
+void LinkChecker::send_message(ReplicaIndex replica, const LinkCheck& message) const {
+  node_.network.send_message(to_peer_id({node_.id.site, replica}), encode_bytes(message),
+                             {.priority = kControlPriority, .is_urgent = true});
+}
+
+bool LinkChecker::handle_message(NodeId sender, ByteView message, bool is_leading) {
+  std::optional<LinkCheck> decoded = decode_bytes<LinkCheck>(message);
+  if (!decoded || sender.replica >= kMaxReplicaCount) {
+    return false;
+  }
+  std::optional<Evidence>& evidence = evidence_[sender.replica];
+  const MonotonicTime now = node_.now.monotonic;
+  if (!decoded->silences) {
+    auto& silences = decoded->silences.emplace();
+    for (const SiteId site : get_neighbors()) {
+      silences.push_back({site, get_leader_silence(site)});
+    }
+    send_message(sender.replica, *decoded);
+  } else if (is_leading && has_better_links(*decoded->silences)) {
+    const bool is_continued = evidence && now - evidence->last_at <= kMinEvidenceTime;
+    evidence = {is_continued ? evidence->first_at : now, now};
+  } else {
+    evidence.reset();
+  }
+  return true;
+}
+
+bool LinkChecker::has_better_links(const std::vector<NeighborSilence>& silences) const {
+  const bool is_trial_due = node_.now.monotonic >= next_trial_at_ && is_isolated();
+  bool is_better = false;
+  for (const auto& [site, silence] : silences) {
+    if (!router_.is_reachable(site)) {
+      is_better = is_better || (silence < kMaxRecentSilence &&
+                                (is_trial_due || silence < get_leader_silence(site) - kMaxSkew));
+    } else if (silence > kMaxNormalSilence) {
+      return false;
+    }
+  }
+  return is_better;
+}
+
+bool LinkChecker::is_isolated() const {
+  return std::ranges::all_of(
+      get_neighbors(), [&](SiteId site) { return router_.get_outage(site) >= kMinIsolationTime; });
+}
+
+std::optional<ReplicaIndex> LinkChecker::find_successor() {
+  const MonotonicTime now = node_.now.monotonic;
+  if (now < next_check_at_) [[likely]] {
+    return std::nullopt;
+  }
+  next_check_at_ = now + kCheckInterval;
+  if (std::ranges::all_of(get_neighbors(),
+                          [&](SiteId site) { return router_.is_reachable(site); })) {
+    return std::nullopt;
+  }
+  const std::vector<SiteId>& locations = node_.topology[node_.id.site].replica_locations;
+  for (ReplicaIndex offset = 1; offset < std::ssize(locations); ++offset) {
+    const auto replica = static_cast<ReplicaIndex>((node_.id.replica + offset) % locations.size());
+    if (locations[replica] != locations[node_.id.replica]) {
+      continue;
+    }
+    if (const std::optional<Evidence>& evidence = evidence_[replica];
+        evidence && evidence->last_at - evidence->first_at >= kMinEvidenceTime &&
+        now - evidence->last_at <= kMinEvidenceTime) {
+      next_check_at_ = now + kHandoverInterval;
+      next_trial_at_ = is_isolated() ? now + kTrialInterval : next_trial_at_;
+      return replica;
+    }
+    send_message(replica, {});
+  }
+  return std::nullopt;
+}
+
+}  // namespace firmdb::shard

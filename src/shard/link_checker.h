@@ -1,0 +1,70 @@
+// Finds a follower whose links to the neighboring sites work while the leader's do not. Only a
+// follower at the leader's location counts: a relay bridges a cut between two locations.
+#pragma once
+
+#include "site/site_router.h"
+
+namespace firmdb::shard {
+
+/// How long a replica has not heard the leader of a neighbor.
+struct NeighborSilence {
+  SiteId site = 0;
+  Duration silence{};
+};
+
+struct LinkCheck {
+  Channel channel = Channel::kLinkCheck;
+  /// nullopt in the leader's request.
+  std::optional<std::vector<NeighborSilence>> silences;
+};
+
+class LinkChecker {
+ public:
+  /// Both must outlive the checker.
+  LinkChecker(const site::NodeContext& node, const site::SiteRouter& router)
+      : node_(node), router_(router) {}
+
+  /// Call it in each poll.
+  void record_poll() { started_at_ = started_at_.value_or(node_.now.monotonic); }
+  /// Call it for each new session with, and each message from, a replica of `site`.
+  void record_contact(SiteId site, bool is_from_leader, MonotonicTime now);
+  /// Handles a message of Channel::kLinkCheck. Returns false if it is malformed.
+  bool handle_message(NodeId sender, ByteView message, bool is_leading);
+  /// For a leader. Returns the follower to hand over to, if there is one.
+  std::optional<ReplicaIndex> find_successor();
+  /// For a follower: the neighbors that it has not heard for several of their probe intervals.
+  [[nodiscard]] std::vector<SiteId> list_silent_neighbors() const;
+
+ private:
+  struct Contact {
+    MonotonicTime heard_at = MonotonicTime::min();
+    MonotonicTime leader_heard_at = MonotonicTime::min();
+  };
+
+  /// Consecutive replies of a follower that show better links than this replica's.
+  struct Evidence {
+    MonotonicTime first_at;
+    MonotonicTime last_at;
+  };
+
+  [[nodiscard]] const std::vector<SiteId>& get_neighbors() const {
+    return node_.topology[node_.id.site].neighbors;
+  }
+  [[nodiscard]] Duration get_leader_silence(SiteId site) const;
+  [[nodiscard]] bool has_better_links(const std::vector<NeighborSilence>& silences) const;
+  /// True if this leader has reached no neighbor for a while, although it may hear them.
+  [[nodiscard]] bool is_isolated() const;
+  void send_message(ReplicaIndex replica, const LinkCheck& message) const;
+
+  const site::NodeContext& node_;
+  const site::SiteRouter& router_;
+  /// Indexed by site.
+  std::vector<Contact> contacts_;
+  std::optional<MonotonicTime> started_at_;
+  std::array<std::optional<Evidence>, kMaxReplicaCount> evidence_;
+  MonotonicTime next_check_at_;
+  /// No follower can show that its messages arrive, so a handover for that is only a trial.
+  MonotonicTime next_trial_at_;
+};
+
+}  // namespace firmdb::shard
