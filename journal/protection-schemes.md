@@ -15,8 +15,8 @@ argument and by `tests/engine/{sample_history,hold_off,shadow}_test.cpp`, unless
 | What interrupts a delay | The previous version has a NaN, or has expired by the site's clock | Only a gap in sensor time. After an outage, a healthy sample can be ignored as expired while its successor is stored, and the gap is then short. |
 | Whether the band of `reset_when` keeps the timer running | No | As in a relay, yes. But the rule fires only at a sample that satisfies its condition, so one such sample an hour later would trip at once. |
 
-The retry of the newest sample needs `OLD` later, and a snapshot has only latest versions. A rule with `OLD` then waits for
-the next sample.
+The retry of the newest sample needs `OLD` later, and a snapshot has only latest versions. So its episode stores
+[the skipped sample](bugs/rules_skipped_sample_loses_old.md).
 
 The backlog replaced any sample that matched no rule by the next such sample. With hysteresis, 899 and 950 both match
 nothing, but only one re-arms. A sample now counts as affecting a rule unless its condition is false and `reset_when` is

@@ -9,6 +9,10 @@
   applies one table ([rules](../../docs/rules.md#episodes-and-repeat)). Its invariant: after the commit's readings have expired, each argument is from
   the present readings, is in a committed row, or is an amount that the present readings exceed. `ProcedureSummary` reads from the code which columns are only
   overwritten, which a child looks up, and which arguments are keys. Children are paired once, by those keys first.
+- **Found next** by the model tester for the core: a blind upsert or a cast hid a changed amount while the commit's reading was still fresh; a changed
+  contingency gave the child the recheck's amount, and a removed one still ran; a committed call took the recheck's default site; the recheck of a contingency
+  failed with the error of its action's argument. Scripts: `rules_retry_overlooks_changed_write`, `rules_retry_mixes_calls_after_ddl`,
+  `rules_retried_child_changes_site`, `rules_retry_fails_around_contingency`.
 - **No right call exists** if the parent has debited in one direction and the present reading gives the other. The committed call would act against the
   reading, and the recheck's without a debit. The child then aborts with `stale_reading`.
 - **Rejected:**

@@ -4,5 +4,5 @@
 - **How it showed:** An action over 2,000 rows retried its child with expired arguments or a dropped key, never retried it, or committed twice.
 - **Cause:** The undo writes replaced the run's writes whenever the transaction was scheduled, also after its background run had finished.
 - **Fix:** They are set only before a run.
-- **Tests:** `engine.*GeneratedRetryTest`; script `rules_background_recheck_loses_writes`.
+- **Tests:** `engine.*GeneratedRetryTest`; scripts `rules_background_recheck_loses_writes`, `rules_background_probe_repeats_action`.
 - **Cost:** None.

@@ -6,7 +6,8 @@
 - **Cause:** The answer waited only for the home's log. An unqualified name meant the user's procedure.
 - **Fix:** The home sends the change to every site, and holds the answer until each has applied it or is unreachable, at most until the
   deadline. The answer names the others in `skipped_sites` and in its message. Every replica remembers which transactions changed rules,
-  so a new leader asks again before it repeats an answer. A client's unqualified call of a hidden built-in is an error.
+  so a new leader asks again before it repeats an answer. An unqualified call of a hidden built-in is an error. In a procedure
+  it fails only when it runs, so that older catalogs and backups still compile.
 - **Not chosen:** Reserving the names would make a backup with such a procedure impossible to restore.
 - **Tests:** `engine.ArmingConfirmationTest`. `ArmingWithLossTest.DispatcherDisarmsAndArmsEverySite` required an answer within 5 ms with
   a site down. It now requires one by the deadline that names that site, and no firing from the answer on.

@@ -65,6 +65,7 @@ struct Execution {
   bool is_in_inline_child = false;
   std::size_t result_bytes = 0;
   std::size_t trigger_bytes = 0;
+  std::size_t shadow_trigger_bytes = 0;
   std::size_t guard_bytes = 0;
   Arena arena;
 

@@ -41,7 +41,8 @@ void charge_earlier_effects(Execution& execution) {
     execution.guard_bytes += estimate_guard_bytes(guarded.guard);
   }
   for (const Trigger& trigger : execution.effects->triggers) {
-    execution.trigger_bytes += encode_bytes(trigger).size();
+    (trigger.is_shadow ? execution.shadow_trigger_bytes : execution.trigger_bytes) +=
+        encode_bytes(trigger).size();
   }
   for (const Invocation& child : execution.effects->deferred) {
     for (const Value& argument : child.arguments) {

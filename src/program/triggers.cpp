@@ -15,6 +15,8 @@ namespace {
 /// Reserved at the second trigger, because a Trigger is costly to move.
 constexpr std::size_t kTriggerCapacity = 16;
 constexpr std::size_t kMaxHoldOffGroupBytes = 256;
+/// Beyond this, the shadow rules of a transaction do not fire.
+constexpr std::size_t kMaxShadowTriggerBytes = std::size_t{128} << 10U;
 
 bool charge_trigger_bytes(Execution& execution, std::size_t byte_count) {
   execution.trigger_bytes += byte_count;
@@ -181,10 +183,18 @@ void fire_separate_rule(Execution& writer, const Rule& rule, const Datum* row) {
     writer.charge_steps(execution.step_count);
     return;
   }
-  if (Trigger* trigger = is_due ? add_trigger(writer, rule.is_shadow) : nullptr) {
+  Trigger* const trigger = is_due ? add_trigger(writer, rule.is_shadow) : nullptr;
+  if (trigger != nullptr) {
     trigger->error = evaluate_action(execution, rule, row, writer.context->site_count, *trigger);
   }
-  charge_trigger_bytes(writer, execution.trigger_bytes);
+  if (!rule.is_shadow) {
+    charge_trigger_bytes(writer, execution.trigger_bytes);
+  } else if (trigger != nullptr &&
+             writer.shadow_trigger_bytes + execution.trigger_bytes > kMaxShadowTriggerBytes) {
+    writer.effects->triggers.pop_back();
+  } else {
+    writer.shadow_trigger_bytes += execution.trigger_bytes;
+  }
   writer.charge_steps(execution.step_count);
 }
 

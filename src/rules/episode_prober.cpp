@@ -8,9 +8,12 @@ void EpisodeProber::start_probe(ProbedSample sample, const state::Firing& firing
 
 void EpisodeProber::start_member(const std::shared_ptr<Run>& run, const state::Firing& firing) {
   ++run->unresolved_count;
-  coordinator_.start_probe(firing, [this, run](txn::ProbeResult result) {
-    if (!result.may_write) {
-      finished_.emplace_back(run, std::move(result.children));
+  coordinator_.start_probe(firing, [this, run, is_linked = firing.episode.has_value()](
+                                       std::optional<txn::ProbeResult> result) {
+    // A child without a link has not written in the episode, so the next episode may fire it.
+    if (result ? !result->has_written : !is_linked) {
+      finished_.emplace_back(run,
+                             result ? std::move(result->children) : std::vector<state::Firing>());
     }
   });
 }

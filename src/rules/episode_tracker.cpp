@@ -1,5 +1,7 @@
 #include "rules/episode_tracker.h"
 
+#include <xxhash.h>
+
 #include "program/key.h"
 #include "program/missing_data.h"
 #include "program/rule_arming.h"
@@ -21,16 +23,28 @@ constexpr Duration kMaxEpisodeSilence = std::chrono::seconds(60);
 /// Applying this many rules that fire nothing takes as long as one firing.
 constexpr std::size_t kMatchesPerWorkUnit = 8;
 
-/// A recheck runs the procedure that has written, which may be the contingency.
-void select_rechecked_action(const state::Episode& episode, program::Trigger& trigger) {
+/// A recheck runs the procedure that has written. Returns true if that is the contingency.
+bool select_rechecked_action(const state::Episode& episode, program::Trigger& trigger) {
   if (!state::has_position(episode.committed_positions, state::kRootPosition)) {
-    return;
+    return false;
   }
   std::optional<program::Invocation> contingency = std::exchange(trigger.contingency, std::nullopt);
   const auto root = txn::decode_retry_plan(episode.retry).committed_root;
-  if (root && root->is_contingency && contingency) {
-    trigger.invocation = std::move(*contingency);
+  if (!root || !root->is_contingency || !contingency) {
+    return false;
   }
+  trigger.invocation = std::move(*contingency);
+  return true;
+}
+
+/// The content of Episode::skipped_sample.
+struct SkippedSample {
+  Timestamp version{};
+  Row row;
+};
+
+std::uint32_t hash_definition(const Rule& rule) {
+  return static_cast<std::uint32_t>(XXH3_64bits(rule.sql.data(), rule.sql.size())) | 1U;
 }
 
 state::EpisodeLink make_root_link(ByteView key, const state::Episode& episode) {
@@ -49,7 +63,9 @@ bool is_renewal_due(const Rule& rule, const state::Episode& episode, const RowEv
   }
   const bool has_root_written =
       state::has_position(episode.committed_positions, state::kRootPosition);
-  if (episode.is_satisfied() && (!has_root_written || episode.retry.unknown_positions.empty())) {
+  // The hold-off covers a sole action whose result is unknown, but not a part of several.
+  if (episode.is_satisfied() &&
+      (episode.retry.unknown_positions.empty() || episode.retry.plan.empty())) {
     return true;
   }
   // A recheck runs between two renewals, because those may never trigger the failed child.
@@ -173,6 +189,9 @@ bool EpisodeTracker::apply_rules(const RowEvent& event, bool may_have_episodes) 
   const bool has_unmatched_episodes = may_have_episodes &&
                                       event.kind != program::RuleEvent::kExpiry &&
                                       end_unmatched_episodes(event);
+  if (event.kind == program::RuleEvent::kExpiry) {
+    end_inactive_episodes(event);
+  }
   for (const Rule* rule : matching_rules_) {
     apply_rule(*rule, view_.find_episode(event.key, rule->id), event);
   }
@@ -225,13 +244,35 @@ bool EpisodeTracker::end_unmatched_episodes(const RowEvent& event) {
   return is_any_open;
 }
 
+void EpisodeTracker::end_inactive_episodes(const RowEvent& event) {
+  const state::RowEpisodes* row = view_.find_episodes(event.key);
+  if (row == nullptr) {
+    return;
+  }
+  absl::InlinedVector<program::RuleId, 4> ended_rules;
+  for (const state::Episode& episode : row->episodes) {
+    const Rule* rule = event.catalog.rules->find_rule(episode.rule);
+    if (rule != nullptr && rule->event == program::RuleEvent::kExpiry &&
+        (!rule->is_enabled || context_.state.arming.get_disarmed_rules().contains(rule->id))) {
+      ended_rules.push_back(episode.rule);
+    }
+  }
+  for (const program::RuleId rule : ended_rules) {
+    end_episode(event.key, rule);
+  }
+}
+
 bool EpisodeTracker::advance_pickup(const Rule& rule, const state::Episode* episode,
                                     const RowEvent& event) {
   if (rule.pickup_delay == Duration()) {
     return true;
   }
-  if (episode == nullptr || event.is_interrupted) {
+  const std::uint32_t definition_hash = hash_definition(rule);
+  if (episode == nullptr || event.is_interrupted ||
+      (episode->definition_hash != 0 && episode->definition_hash != definition_hash)) {
+    const site::LogWriter::AtomicGroup group(context_.log);
     view_.append_record({event.key, rule.id, event.time, state::EpisodeKind::kPending});
+    context_.log.append_record(state::PickupRecord{event.key, rule.id, definition_hash});
     return false;
   }
   return event.time - episode->started_at >= rule.pickup_delay;
@@ -257,28 +298,55 @@ void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
       fire_rule(rule, event, FiringKind::kRenewal);
       return;
     }
-    if (SensorFiring root; !limiter_.try_skip_firing(rule, event.row, event.version, false) &&
-                           !make_root(rule, event, nullptr, RootKind::kProbe, root)) {
-      context_.node.metrics.increment(site::Counter::kEpisodeProbes);
-      if (!episode->is_satisfied() || episode->unsettled_count > 0 ||
-          !episode->retry.unknown_positions.empty()) {
-        // Like a recheck, it must not take the root's own writes for the end of the overload.
-        root.firing.episode = make_root_link(event.key, *episode);
-      }
+    if (const std::optional<state::Firing> probe = make_probe(rule, *episode, event)) {
       prober_.start_probe({program::Key(event.key), rule.id, episode->started_at, event.time},
-                          root.firing);
+                          *probe);
     }
   }
   if (is_repeat_due(rule, *episode, event)) {
     fire_rule(rule, event, FiringKind::kRepeat);
   } else if (rule.repeat == RepeatPolicy::kUntilCommitted &&
              order_.has_family(event.key, rule.id)) {
-    // The sample waits for the open firing, which must not be less critical than its own would be.
-    program::Trigger trigger;
-    if (!evaluate_rule_action(rule, event.row, context_.node.get_site_count(), trigger) &&
-        trigger.criticality) {
-      order_.raise_families(event.key, rule.id, *trigger.criticality);
+    skip_sample(rule, *episode, event);
+  }
+}
+
+std::optional<state::Firing> EpisodeTracker::make_probe(const Rule& rule,
+                                                        const state::Episode& episode,
+                                                        const RowEvent& event) {
+  SensorFiring root;
+  if (limiter_.try_skip_firing(rule, event.row, event.version, false) ||
+      make_root(rule, event, nullptr, RootKind::kProbe, root)) {
+    return std::nullopt;
+  }
+  context_.node.metrics.increment(site::Counter::kEpisodeProbes);
+  state::EpisodeLink& link = root.firing.episode.emplace(make_root_link(event.key, episode));
+  // While a child may need a retry, it is a recheck, and so does not see the root's own writes.
+  std::erase(link.committed_positions, state::kRootPosition);
+  if ((!episode.is_satisfied() || episode.unsettled_count > 0 ||
+       !episode.retry.unknown_positions.empty()) &&
+      txn::decode_retry_plan(episode.retry).committed_root) {
+    link.committed_positions.push_back(state::kRootPosition);
+  }
+  return std::move(root.firing);
+}
+
+// The sample waits for the open firing, which must not be less critical than its own would be.
+void EpisodeTracker::skip_sample(const Rule& rule, const state::Episode& episode,
+                                 const RowEvent& event) {
+  if (rule.uses_previous_sample) {
+    context_.log.append_record(state::SkippedSampleRecord{
+        event.key, rule.id, encode_bytes(SkippedSample{event.version, event.row})});
+  }
+  if (escalator_.needs_probe(event.catalog, event.key, rule)) {
+    if (const std::optional<state::Firing> probe = make_probe(rule, episode, event)) {
+      escalator_.start_probe(event.key, rule.id, *probe);
     }
+  }
+  program::Trigger trigger;
+  if (!evaluate_rule_action(rule, event.row, context_.node.get_site_count(), trigger) &&
+      trigger.criticality) {
+    order_.raise_families(event.key, rule.id, *trigger.criticality);
   }
 }
 
@@ -319,8 +387,9 @@ std::optional<Error> EpisodeTracker::make_root(const Rule& rule, const RowEvent&
       evaluate_rule_action(rule, event.row, context_.node.get_site_count(), trigger);
   txn::FiringOrigin origin = make_origin(rule, event, trigger);
   origin.lineage.set_options({.is_shadow = std::exchange(trigger.is_shadow, false)});
-  if (episode != nullptr) {
-    select_rechecked_action(*episode, trigger);
+  if (episode != nullptr && select_rechecked_action(*episode, trigger)) {
+    // It is the action's.
+    error.reset();
   }
   if (rule.hold_off > Duration() && kind == RootKind::kFiring) [[unlikely]] {
     if (std::optional<Error> hold_off_error = attach_hold_off(rule, event, episode, origin)) {
@@ -358,8 +427,8 @@ std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const Row
 }
 
 void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKind kind) {
-  const bool is_repeat = kind == FiringKind::kRepeat;
-  if (limiter_.try_skip_firing(rule, event.row, event.version, !is_repeat)) {
+  const bool is_repeat = kind != FiringKind::kFirst;
+  if (limiter_.try_skip_firing(rule, event.row, event.version, kind != FiringKind::kRepeat)) {
     return;
   }
   const site::LogWriter::AtomicGroup group(context_.log);
@@ -377,7 +446,8 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
     if (firing.contingency) {
       firing.episode->extension.contingency_id = firing.contingency->id;
     }
-    context_.node.metrics.increment(site::Counter::kEpisodeRetries, is_repeat ? 1 : 0);
+    context_.node.metrics.increment(site::Counter::kEpisodeRetries,
+                                    kind == FiringKind::kRepeat ? 1 : 0);
   } else if (event.kind != program::RuleEvent::kTimer) {
     firing.episode = {program::Key(event.key), 0, event.time};
   }
@@ -427,7 +497,14 @@ void EpisodeTracker::check_newest_sample(const program::Catalog& catalog, ByteVi
       row = std::move(history->row);
     } else if (const Rule* compiled = catalog.rules->find_rule(rule);
                compiled != nullptr && compiled->uses_previous_sample) {
-      return;
+      const state::Episode* episode = view_.find_episode(key, rule);
+      auto skipped =
+          episode != nullptr ? decode_bytes<SkippedSample>(episode->skipped_sample) : std::nullopt;
+      if (!skipped || skipped->version != entry->timestamp ||
+          skipped->row.size() != 2 * table->columns.size()) {
+        return;
+      }
+      row = std::move(skipped->row);
     }
     row.resize(2 * table->columns.size());
   }
@@ -469,6 +546,7 @@ MonotonicTime EpisodeTracker::poll(const program::Catalog& catalog) {
       check_newest_sample(catalog, key, rule, episode->last_fired_at);
     }
   }
+  escalator_.poll();
   for (const ProbedSample& sample : prober_.poll()) {
     const state::Episode* episode = view_.find_episode(sample.key, sample.rule);
     if (episode != nullptr && episode->started_at == sample.episode_started_at) {
@@ -479,7 +557,8 @@ MonotonicTime EpisodeTracker::poll(const program::Catalog& catalog) {
       check_newest_sample(catalog, sample.key, sample.rule, checked_at);
     }
   }
-  return inherited_cursor_ || !settled_episodes_.empty() || prober_.has_work()
+  return inherited_cursor_ || !settled_episodes_.empty() || prober_.has_work() ||
+                 escalator_.has_work()
              ? context_.node.now.monotonic
              : MonotonicTime::max();
 }

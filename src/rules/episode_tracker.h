@@ -1,6 +1,7 @@
 // Fires the rules whose condition holds for a row, as their episodes and repeat policies allow.
 #pragma once
 
+#include "rules/child_escalator.h"
 #include "rules/episode_prober.h"
 #include "rules/episode_view.h"
 #include "rules/firing_limiter.h"
@@ -63,6 +64,13 @@ class EpisodeTracker {
   void end_episode(ByteView key, program::RuleId rule);
   /// `episode` is nullptr if `rule` has none on the event's row.
   void apply_rule(const program::Rule& rule, const state::Episode* episode, const RowEvent& event);
+  /// For a sample that an until_committed rule skips, because a firing has no outcome.
+  void skip_sample(const program::Rule& rule, const state::Episode& episode, const RowEvent& event);
+  /// Returns nullopt if the site sheds the probe, or the rule's action cannot be evaluated.
+  std::optional<state::Firing> make_probe(const program::Rule& rule, const state::Episode& episode,
+                                          const RowEvent& event);
+  /// Ends the episodes of the expiry rules that are disarmed or disabled.
+  void end_inactive_episodes(const RowEvent& event);
   /// Starts the `pickup_delay` of an episode that has not fired, or returns whether it has passed.
   bool advance_pickup(const program::Rule& rule, const state::Episode* episode,
                       const RowEvent& event);
@@ -94,6 +102,7 @@ class EpisodeTracker {
   EpisodeView view_{context_};
   EpisodeProber prober_{coordinator_};
   FiringLimiter limiter_{context_, coordinator_.get_admission()};
+  ChildEscalator escalator_{coordinator_, order_};
   std::vector<const program::Rule*> matching_rules_;
   /// For each row: the rules whose condition failed at its latest event in this term.
   absl::flat_hash_map<program::Key, std::vector<program::RuleId>> failed_conditions_;

@@ -243,6 +243,23 @@ void FiringOrder::raise_families(ByteView key, program::RuleId rule, Criticality
   }
 }
 
+std::vector<TransactionInfo> FiringOrder::list_children(ByteView key, program::RuleId rule) const {
+  std::vector<TransactionInfo> children;
+  const auto sensor = sensors_.find(absl::string_view(key.data(), key.size()));
+  for (const Family& family : sensor != sensors_.end() ? std::span<const Family>(sensor->second)
+                                                       : std::span<const Family>()) {
+    for (const TransactionId& id : family.members) {
+      const state::Firing* firing = family.rule == rule ? context_.state.firings.find(id) : nullptr;
+      if (firing != nullptr && !firing->is_sensor_root()) {
+        children.push_back(firing->decode_info());
+        children.back().criticality =
+            std::max(children.back().criticality, family.demand.criticality);
+      }
+    }
+  }
+  return children;
+}
+
 bool FiringOrder::has_waiter(ByteView key, program::RuleId rule) const {
   const auto sensor = sensors_.find(absl::string_view(key.data(), key.size()));
   return sensor != sensors_.end() && std::ranges::any_of(sensor->second, [&](const Family& family) {
@@ -318,10 +335,11 @@ bool FiringOrder::is_unreachable(const Family& family) const {
 std::optional<state::Demand> FiringOrder::make_supersession(const Family& family,
                                                             const Family& later) {
   state::Demand demand{.is_superseded = true};
-  if (!family.is_episode_open) {
+  const Waiter& waiter = *later.waiter;
+  // A repeat says nothing new about the sensor.
+  if (!family.is_episode_open && !waiter.root.is_repeat) {
     return demand;
   }
-  const Waiter& waiter = *later.waiter;
   demand.max_superseded_criticality = waiter.root.criticality;
   if (waiter.root.is_repeat &&
       (family.rule != later.rule || family.started_at > waiter.queued_at)) {

@@ -36,6 +36,10 @@ class FiringOrder {
   [[nodiscard]] bool has_family(ByteView key, program::RuleId rule) const;
   /// Raises such firings whose root is less critical, and those that they wait for.
   void raise_families(ByteView key, program::RuleId rule, Criticality criticality);
+  /// Returns the descendants of such firings that have no outcome, each at the criticality at which
+  /// it is scheduled.
+  [[nodiscard]] std::vector<TransactionInfo> list_children(ByteView key,
+                                                           program::RuleId rule) const;
   /// Whether a firing of `rule` for the sensor waits for an earlier one.
   [[nodiscard]] bool has_waiter(ByteView key, program::RuleId rule) const;
   void on_episode_ended(ByteView key, program::RuleId rule);

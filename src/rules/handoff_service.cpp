@@ -105,6 +105,9 @@ void HandoffService::send_result(const TransactionId& id) {
   const state::HandedFamily* family = context_.state.handed_families.find(id);
   if (family != nullptr && !family->has_ended()) {
     message = {.id = id, .is_result_unknown = true};
+    if (family->is_root) {
+      message.progress = family->progress;
+    }
   } else if (family != nullptr) {
     message.result = family->get_result();
     message.sequence = family->sequence;
@@ -242,7 +245,10 @@ void HandoffService::handle_logged(SiteId sender, const site::HandoffLogged& mes
     if (!message.result && firing.episode) {
       entry->second.stage = Stage::kConfirmed;
       entry->second.criticality = message.criticality;
-      if (message.is_result_unknown) {
+      if (message.progress && !std::exchange(entry->second.has_logged_plan, true)) {
+        context_.log.append_record(
+            state::HandoffUnknownRecord{firing.id, message.progress->retry.plan});
+      } else if (message.is_result_unknown) {
         mark_unknown(firing);
       }
       return;

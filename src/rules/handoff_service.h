@@ -39,6 +39,8 @@ class HandoffService {
     Stage stage = Stage::kUnanswered;
     /// HandoffLogged::criticality.
     Criticality criticality = 0;
+    /// This term has logged the plan that came with an unknown result.
+    bool has_logged_plan = false;
   };
 
   [[nodiscard]] site::Handoff make_handoff(const state::Firing& firing) const;

@@ -130,7 +130,7 @@ void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::
       reply.error = {Reason::kOverload, "the site's log is backlogged"};
       break;
     }
-    if (may_be_stored && is_latest_sample(valid_rows_[index].reading)) {
+    if (may_be_stored && is_stored_sample(valid_rows_[index].reading)) {
       ++reply.accepted_count;
     } else {
       ingest_row(catalog, table, valid_rows_[index], reply);
@@ -143,9 +143,9 @@ void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::
   metrics.increment(Counter::kReadingsEarly, reply.early_indexes.size());
 }
 
-bool ReadingIngest::is_latest_sample(const program::Reading& reading) const {
+bool ReadingIngest::is_stored_sample(const program::Reading& reading) const {
   const state::RowEntry* entry = context_.state.rows.find_row(reading.key);
-  return entry != nullptr && entry->get_latest_row() == reading.row;
+  return entry != nullptr && context_.state.rows.has_recent_version(*entry, reading.row);
 }
 
 void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::Table& table,

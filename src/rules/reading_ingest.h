@@ -47,7 +47,7 @@ class ReadingIngest {
   /// site time between their publications gives it a later steady time.
   [[nodiscard]] bool is_superseded(const program::Table& table, ByteView row,
                                    ByteView latest_row) const;
-  [[nodiscard]] bool is_latest_sample(const program::Reading& reading) const;
+  [[nodiscard]] bool is_stored_sample(const program::Reading& reading) const;
   void ingest_row(const program::Catalog& catalog, const program::Table& table, ValidRow& row,
                   protocol::PublishReply& reply);
   void match_rules(const program::Catalog& catalog, const program::Table& table,

@@ -45,6 +45,8 @@ void compile_named_argument(Scope& scope, const Node& argument, const RuleDraft*
   }
 }
 
+bool is_arming_name(std::string_view name) { return name == "arm_rule" || name == "disarm_rule"; }
+
 }  // namespace
 
 program::Call compile_call(Scope& scope, const Node& call) {
@@ -73,17 +75,24 @@ program::Call compile_call(Scope& scope, const Node& call) {
   return compiled;
 }
 
-std::optional<program::ArmingCall> try_compile_arming_call(Scope& scope, const Node& call) {
+std::optional<std::string> describe_ambiguous_call(const Scope& scope, const Node& call) {
   const std::string_view name = call["funcname"].get_name();
-  if (name != "arm_rule" && name != "disarm_rule") {
+  const std::string_view schema = call["funcname"].get_items().front().get_text();
+  if (!is_arming_name(name) || schema == "pg_catalog" || schema == "public" ||
+      scope.catalog.find_procedure(name) == nullptr) {
     return std::nullopt;
   }
-  if (const std::string_view schema = call["funcname"].get_items().front().get_text();
-      scope.catalog.find_procedure(name) != nullptr && schema != "pg_catalog") {
-    if (schema != "public" && scope.is_client_text) {
-      call.throw_error(
-          "{0} is ambiguous: call pg_catalog.{0} for the built-in procedure, or public.{0}", name);
-    }
+  return fmt::format(
+      "{0} is ambiguous: call pg_catalog.{0} for the built-in procedure, or public.{0}", name);
+}
+
+std::optional<program::ArmingCall> try_compile_arming_call(Scope& scope, const Node& call) {
+  if (const std::optional<std::string> message = describe_ambiguous_call(scope, call)) {
+    call.throw_error("{}", *message);
+  }
+  const std::string_view name = call["funcname"].get_name();
+  if (!is_arming_name(name) || (scope.catalog.find_procedure(name) != nullptr &&
+                                call["funcname"].get_items().front().get_text() != "pg_catalog")) {
     return std::nullopt;
   }
   call.check_fields({"funcname", "args", "funcformat"});

@@ -8,6 +8,10 @@ namespace firmdb::sql {
 /// Compiles a FuncCall node. Leaves Call::outputs empty.
 program::Call compile_call(Scope& scope, const Node& call);
 
+/// Returns an error message if a FuncCall node has no schema, and names both a built-in procedure
+/// and one of the catalog.
+std::optional<std::string> describe_ambiguous_call(const Scope& scope, const Node& call);
+
 /// Compiles a FuncCall node of arm_rule() or disarm_rule(). Returns nullopt for another name, or if
 /// the catalog has a procedure with that name.
 std::optional<program::ArmingCall> try_compile_arming_call(Scope& scope, const Node& call);

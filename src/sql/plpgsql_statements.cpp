@@ -129,6 +129,10 @@ program::Raise PlpgsqlCompiler::compile_raise() {
 program::Statement PlpgsqlCompiler::compile_call_statement() {
   const ParseTree tree(cursor_.take_until({";"}));
   const Node node = tree.get_root()["funccall"];
+  // It fails only when it runs, so that an earlier version's catalog or backup still compiles.
+  if (std::optional<std::string> message = describe_ambiguous_call(scope_, node)) {
+    return {program::Raise{{std::move(*message)}}};
+  }
   if (const auto arming = try_compile_arming_call(scope_, node)) {
     return {*arming};
   }

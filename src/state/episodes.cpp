@@ -82,6 +82,7 @@ void RowEpisodes::apply_record(const EpisodeRecord& record) {
   }
   episode->last_fired_at = *record.fired_at;
   episode->is_interrupted = false;
+  episode->skipped_sample.clear();
   episode->unsettled_count = episode->is_pending() ? 0 : 1;
   if (!episode->may_have_written()) {
     episode->retry = {};
@@ -218,6 +219,12 @@ void MemberCounter::settle_root(const Firing& root, const Episode& progress) {
     episode->written_at = episode->last_fired_at;
   }
   resume_retry(*episode);
+}
+
+void MemberCounter::store_plan(const Firing& root, const Bytes& plan) {
+  if (Episode* episode = plan.empty() ? nullptr : find_progress(root)) {
+    episode->retry.plan = plan;
+  }
 }
 
 void MemberCounter::mark_unknown(const Firing& firing) {

@@ -80,6 +80,11 @@ struct Episode {
   RetryState suspended_retry;
   /// For the policy `once`: a restart of the site has expired the reading of a member that failed.
   bool is_interrupted = false;
+  /// While it is pending: of the rule's statement when the delay started, or 0 if that is unknown.
+  std::uint32_t definition_hash = 0;
+  /// For a rule with OLD: the encoded version, and NEW and OLD, of the latest sample that it has
+  /// skipped since it fired. The row's previous version may be gone when that sample is due.
+  Bytes skipped_sample;
 
   [[nodiscard]] bool is_pending() const { return kind == EpisodeKind::kPending; }
   [[nodiscard]] bool may_have_written() const {

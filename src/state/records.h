@@ -49,6 +49,22 @@ struct EpisodeRecord {
   EpisodeKind kind = EpisodeKind::kLive;
 };
 
+/// Follows an EpisodeRecord that starts a pickup delay.
+struct PickupRecord {
+  ByteView key;
+  std::uint32_t rule = 0;
+  /// Episode::definition_hash.
+  std::uint32_t definition_hash = 0;
+};
+
+/// A rule with OLD has skipped a sample, because its previous firing has no outcome.
+struct SkippedSampleRecord {
+  ByteView key;
+  std::uint32_t rule = 0;
+  /// Episode::skipped_sample.
+  ByteView sample;
+};
+
 /// A participant's yes votes for slots of one block.
 template <typename Text>
 struct BasicVote {
@@ -219,6 +235,8 @@ struct HandoffProgressRecord {
 /// and its episode does not repeat it until the result arrives.
 struct HandoffUnknownRecord {
   TransactionId id;
+  /// For a root whose home has reported that it awaits a descendant: its RetryState::plan.
+  Bytes plan;
 };
 
 /// The source of firing `id` has logged its result, so its HandedFamily is dropped.
@@ -349,15 +367,14 @@ struct ProcedureRecord {
   std::uint32_t id = 0;
 };
 
-using Record =
-    std::variant<ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord,
-                 ApplyRecord, WatermarkRecord, BlockRecord, CommitRecord, BallotRecord,
-                 FinishRecord, ForgetRecord, HandoffRecord, HandoffDoneRecord, HandoffResultRecord,
-                 UnorderedRecord, OwnerRecord, CatalogChunk, StreamOriginRecord, EventPolicy,
-                 RuleChangeBatch, CursorRecord, ArmingRecord, RefusalRecord, UnknownOutcomeRecord,
-                 TimeGapRecord, IncarnationRecord, RunRecord, Format3PeerPointRecord,
-                 RollbackRecord, ScriptRecord, RoleVersionRecord, RestoreRecord,
-                 HandoffProgressRecord, HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord,
-                 ProcedureRecord, PeerPointRecord, StreamRenumberRecord>;
+using Record = std::variant<
+    ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord, ApplyRecord,
+    WatermarkRecord, BlockRecord, CommitRecord, BallotRecord, FinishRecord, ForgetRecord,
+    HandoffRecord, HandoffDoneRecord, HandoffResultRecord, UnorderedRecord, OwnerRecord,
+    CatalogChunk, StreamOriginRecord, EventPolicy, RuleChangeBatch, CursorRecord, ArmingRecord,
+    RefusalRecord, UnknownOutcomeRecord, TimeGapRecord, IncarnationRecord, RunRecord,
+    Format3PeerPointRecord, RollbackRecord, ScriptRecord, RoleVersionRecord, RestoreRecord,
+    HandoffProgressRecord, HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord,
+    ProcedureRecord, PeerPointRecord, StreamRenumberRecord, PickupRecord, SkippedSampleRecord>;
 
 }  // namespace firmdb::state

@@ -45,6 +45,17 @@ std::pair<Version, std::uint32_t> RowStore::find_version(const RowEntry& row,
   return {version, newer_count};
 }
 
+bool RowStore::has_recent_version(const RowEntry& row, ByteView value) const {
+  constexpr int kMaxVersionCount = 256;
+  Version version = row.get_latest();
+  for (int count = 1;
+       count < kMaxVersionCount && version.row != value && version.timestamp > oldest_readable_;
+       ++count) {
+    version = old_versions_.get_version(version.previous);
+  }
+  return version.row == value;
+}
+
 Version RowStore::get_latest_logged(const RowEntry& row) const {
   Version version = row.get_latest();
   for (std::uint32_t count = 0; count < row.unlogged_count; ++count) {

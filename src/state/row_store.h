@@ -97,6 +97,8 @@ class RowStore {
     return row.timestamp > oldest_readable_ ? std::optional(old_versions_.get_version(row.previous))
                                             : std::nullopt;
   }
+  /// Whether one of the newest readable versions of `row` is `value`.
+  [[nodiscard]] bool has_recent_version(const RowEntry& row, ByteView value) const;
   [[nodiscard]] Version get_latest_logged(const RowEntry& row) const;
   void add_version(RowEntry& row, const StoredVersion& version);
 

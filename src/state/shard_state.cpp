@@ -73,6 +73,18 @@ class RecordApplier {
     }
   }
 
+  void operator()(const PickupRecord& record) {
+    if (Episode* episode = find_episode(record.key, record.rule)) {
+      episode->definition_hash = record.definition_hash;
+    }
+  }
+
+  void operator()(const SkippedSampleRecord& record) {
+    if (Episode* episode = find_episode(record.key, record.rule)) {
+      episode->skipped_sample = record.sample;
+    }
+  }
+
   // The leader that fires a rule admits the firing itself, unless it has another home.
   void operator()(Firing& firing) {
     if (const Firing& stored = store_firing(std::move(firing));
@@ -256,6 +268,9 @@ class RecordApplier {
 
   void operator()(const HandoffUnknownRecord& record) {
     Firing* firing = state_.firings.find_for_update(record.id);
+    if (firing != nullptr) {
+      members_.store_plan(*firing, record.plan);
+    }
     if (firing != nullptr && firing->episode && !firing->is_result_unknown()) {
       members_.mark_unknown(*firing);
       observer_.on_firing_ended(*firing);
@@ -334,6 +349,11 @@ class RecordApplier {
   }
 
  private:
+  Episode* find_episode(ByteView key, std::uint32_t rule) {
+    RowEpisodes* row = state_.episodes.find_for_update(key);
+    return row != nullptr ? row->find_episode(rule) : nullptr;
+  }
+
   void merge_arming_change(const program::ArmingChange& change) {
     using enum program::RuleAction;
     if (state_.arming.merge_change(change)) {

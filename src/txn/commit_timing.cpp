@@ -52,7 +52,8 @@ Duration estimate_child_lead(const site::LeaderPort& port,
                              const program::WriteSet& writes, Duration decide_time) {
   Duration child_time{};
   for (const program::Trigger& trigger : triggers) {
-    const SiteId home = trigger.site.value_or(port.get_site());
+    const SiteId home =
+        trigger.is_shadow ? port.get_site() : trigger.site.value_or(port.get_site());
     // A participant expects the child, and refuses it on time without a handoff.
     const bool needs_handoff =
         home != port.get_site() &&

@@ -220,7 +220,8 @@ void Coordinator::finish_statement(Transaction& transaction) {
 void Coordinator::finish_transaction(Transaction& transaction, Status status, Error error) {
   if (transaction.probe) {
     Probe& probe = *transaction.probe;
-    probe.callback(status == Status::kCommitted ? std::move(probe.result) : ProbeResult());
+    probe.callback(status == Status::kCommitted ? std::optional(std::move(probe.result))
+                                                : std::nullopt);
     discard_transaction(transaction);
     return;
   }

@@ -231,7 +231,7 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
     shards.add_site(context_, part.site);
   }
   for (const program::Trigger& trigger : effects.triggers) {
-    if (trigger.site) {
+    if (trigger.site && !trigger.is_shadow) {
       shards.add_site(context_, *trigger.site);
     }
   }

@@ -81,7 +81,9 @@ state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Tr
   const auto [deadline, deadline_source] = derive_deadline(origin, trigger, context_.node.now.wall);
   const SiteId site = trigger.site.value_or(origin.default_site.value_or(context_.get_site()));
   const Criticality criticality = trigger.criticality.value_or(origin.criticality);
-  const SiteId home = select_home(origin, site, deadline, criticality);
+  // Another site could not tell that it is in shadow mode if its handoff were lost.
+  const SiteId home =
+      trigger.is_shadow ? context_.get_site() : select_home(origin, site, deadline, criticality);
   state::Description description{
       {.id = origin.predicted_id && origin.predicted_id->get_home() == home ? *origin.predicted_id
                                                                             : allocate_id(home),
@@ -173,10 +175,15 @@ std::vector<state::Firing> FiringFactory::make_children(
       std::min(live_budget, kMaxDescendants / static_cast<std::int32_t>(triggers.size()));
   const bool is_episode_root =
       !parent.probe && parent.is_episode_member() && parent.episode->is_root();
-  ChildSelection selection =
-      is_episode_root ? select_children(parent, data_deadline) : ChildSelection();
+  ChildSelection selection = is_episode_root
+                                 ? select_children(parent, data_deadline, *origin.default_site)
+                                 : ChildSelection();
   origin.lineage.data_deadline = std::min(data_deadline, selection.data_deadline);
   origin.parent = selection.parent_id.value_or(parent.info.id);
+  // The probe of a child that has not written gets no link.
+  const std::vector<bool> is_linked = parent.probe && parent.episode && parent.episode->is_root()
+                                          ? find_written_children(parent)
+                                          : std::vector<bool>();
   children.reserve(triggers.size());
   std::vector<TransactionInfo>& infos = parent.attempt.run->child_infos;
   infos.clear();
@@ -191,7 +198,7 @@ std::vector<state::Firing> FiringFactory::make_children(
     origin.predicted_id = find_predicted_id(*parent.attempt.run, index);
     state::Firing& child = children.emplace_back(
         make_firing(origin, std::move(triggers[index]), index, &infos.emplace_back()));
-    if (parent.episode && is_counted) {
+    if (parent.episode && is_counted && (is_linked.empty() || is_linked[index])) {
       child.episode =
           make_child_link(*parent.episode, is_episode_root ? *selection.positions[index]
                                                            : static_cast<std::int32_t>(index));

@@ -21,6 +21,16 @@ bool has_column(const absl::flat_hash_map<program::TableId, ColumnMask>& columns
 
 bool is_integer(Type type) { return type >= Type::kSmallint && type <= Type::kBigint; }
 
+Criticality find_max_criticality(const Expression* expression) {
+  if (expression == nullptr) {
+    return 0;
+  }
+  return expression->operation == Operation::kConstant
+             ? static_cast<Criticality>(
+                   std::clamp<std::int64_t>(expression->constant.integer, 0, kMaxCriticality))
+             : kMaxCriticality;
+}
+
 }  // namespace
 
 ProcedureSummary::ProcedureSummary(const program::Catalog& catalog, std::string_view procedure) {
@@ -130,6 +140,7 @@ void ProcedureSummary::add_statements(const program::StatementList& statements, 
       [&](const program::TriggerCall& call) {
         const ArgumentMask site =
             call.site != nullptr ? frame.find_argument(call.site) : frame.site;
+        max_criticality_ = std::max(max_criticality_, find_max_criticality(call.criticality));
         add_call(call.action, frame, site);
         if (call.contingency) {
           add_call(*call.contingency, frame, site);

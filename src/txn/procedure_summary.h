@@ -25,6 +25,9 @@ class ProcedureSummary {
   /// also in `insert_arguments` count.
   [[nodiscard]] bool writes_other_rows(ArgumentMask arguments, ArgumentMask insert_arguments) const;
 
+  /// No trigger_transaction() in it declares a higher criticality.
+  [[nodiscard]] Criticality get_max_criticality() const { return max_criticality_; }
+
  private:
   struct Frame {
     const program::Code* code = nullptr;
@@ -50,6 +53,7 @@ class ProcedureSummary {
   std::vector<Frame> frames_;
   /// It has too many calls to follow.
   bool is_incomplete_ = false;
+  Criticality max_criticality_ = 0;
   absl::flat_hash_map<program::TableId, program::ColumnMask> read_columns_;
   absl::flat_hash_map<program::TableId, program::ColumnMask> assigned_columns_;
   /// Those of `assigned_columns_` whose value may derive from a durable row.

@@ -7,22 +7,26 @@
 namespace firmdb::txn {
 namespace {
 
-/// Hashes the parameters that `catalog` gives the procedure and the contingency of `call`.
-std::uint64_t hash_parameters(const program::Catalog& catalog, const CommittedCall& call) {
+/// Hashes the name of the procedure of `invocation`, and the parameters that `catalog` gives it.
+std::uint64_t hash_signature(const program::Catalog& catalog,
+                             const std::optional<program::Invocation>& invocation) {
+  const program::Program* procedure =
+      invocation ? catalog.find_procedure(invocation->procedure) : nullptr;
+  if (procedure == nullptr) {
+    return 0;
+  }
   ByteWriter writer;
-  const auto add_parameters = [&](const program::Invocation& invocation) {
-    if (const program::Program* procedure = catalog.find_procedure(invocation.procedure)) {
-      for (const program::Parameter& parameter : procedure->code->parameters) {
-        encode_to(writer, parameter.name);
-        encode_to(writer, parameter.type);
-      }
-    }
-  };
-  add_parameters(call.invocation);
-  if (call.contingency) {
-    add_parameters(*call.contingency);
+  encode_to(writer, procedure->name);
+  for (const program::Parameter& parameter : procedure->code->parameters) {
+    encode_to(writer, parameter.name);
+    encode_to(writer, parameter.type);
   }
   return XXH3_64bits(writer.get_view().data(), writer.get_view().size());
+}
+
+void reject_call(program::Trigger& trigger, std::string message) {
+  trigger.contingency.reset();
+  trigger.error = {Reason::kStaleReading, std::move(message)};
 }
 
 /// Returns the rows as `recheck` saw them before its writes. The first of a row's entries counts.
@@ -44,9 +48,9 @@ Value to_site_value(std::optional<SiteId> site) {
 
 CommittedCall make_committed_call(const program::Catalog& catalog,
                                   const program::Trigger& trigger) {
-  CommittedCall call{trigger.invocation, trigger.contingency, trigger.site};
-  call.parameter_hash = hash_parameters(catalog, call);
-  return call;
+  return {trigger.invocation, trigger.contingency, trigger.site,
+          hash_signature(catalog, trigger.invocation),
+          hash_signature(catalog, trigger.contingency)};
 }
 
 CallSelector::CallSelector(const Transaction& recheck, const CommittedRoot& root)
@@ -88,21 +92,23 @@ void CallSelector::compare_argument(Value& present, const Value& committed,
 void CallSelector::compare_invocation(program::Invocation& present,
                                       const program::Invocation& committed,
                                       Difference& difference) const {
-  if (present.procedure != committed.procedure ||
-      present.arguments.size() != committed.arguments.size()) {
-    return;
-  }
   const ProcedureSummary child(*recheck_.catalog, present.procedure);
-  for (std::size_t index = 0; index < present.arguments.size(); ++index) {
+  for (std::size_t index = 0;
+       index < std::min(present.arguments.size(), committed.arguments.size()); ++index) {
     compare_argument(present.arguments[index], committed.arguments[index], child, difference);
   }
+}
+
+bool CallSelector::has_same_contingency(const program::Trigger& trigger,
+                                        const CommittedCall& committed) const {
+  return hash_signature(*recheck_.catalog, trigger.contingency) == committed.contingency_hash;
 }
 
 CallSelector::Difference CallSelector::compare_calls(program::Trigger& trigger,
                                                      const CommittedCall& committed) const {
   Difference difference;
   compare_invocation(trigger.invocation, committed.invocation, difference);
-  if (trigger.contingency && committed.contingency) {
+  if (trigger.contingency && has_same_contingency(trigger, committed)) {
     compare_invocation(*trigger.contingency, *committed.contingency, difference);
   }
   if (trigger.site != committed.site) {
@@ -122,7 +128,12 @@ CallSelector::Difference CallSelector::compare_calls(program::Trigger& trigger,
 // give at least that amount.
 bool CallSelector::select_call(program::Trigger& trigger, const CommittedCall& committed) const {
   using Debit = WriteSummary::Debit;
-  if (committed.parameter_hash != hash_parameters(*recheck_.catalog, committed)) {
+  if (committed.procedure_hash != hash_signature(*recheck_.catalog, trigger.invocation)) {
+    if (debit_ == Debit::kLarger) {
+      reject_call(trigger,
+                  "its parameters have changed, and the present readings exceed what its parent "
+                  "has committed");
+    }
     return false;
   }
   const Difference difference = compare_calls(trigger, committed);
@@ -134,17 +145,23 @@ bool CallSelector::select_call(program::Trigger& trigger, const CommittedCall& c
   const bool can_use_committed = !difference.is_reversed && (is_fresh || is_backed);
   const bool can_use_present = !is_from_row && !difference.has_reference &&
                                (debit_ != Debit::kLarger || difference.is_smaller);
-  if (can_use_present && (debit_ == Debit::kEqual || !is_fresh || !can_use_committed)) {
+  const bool has_same_writes =
+      debit_ == Debit::kEqual && dropped_writes_.has_same_amounts(committed_writes_);
+  if (can_use_present && (has_same_writes || !is_fresh || !can_use_committed)) {
     return false;
   }
   if (!can_use_committed) {
-    trigger.contingency.reset();
-    trigger.error = {Reason::kStaleReading,
-                     "the present readings give other arguments than its parent has committed"};
+    reject_call(trigger, "the present readings give other arguments than its parent has committed");
     return false;
   }
+  if (has_same_contingency(trigger, committed)) {
+    trigger.contingency = committed.contingency;
+  } else if (trigger.invocation.arguments != committed.invocation.arguments ||
+             trigger.site != committed.site) {
+    // The arguments of the present contingency are from another evaluation.
+    trigger.contingency.reset();
+  }
   trigger.invocation = committed.invocation;
-  trigger.contingency = committed.contingency;
   trigger.site = committed.site;
   return !is_backed;
 }

@@ -36,6 +36,9 @@ class CallSelector {
                         Difference& difference) const;
   void compare_invocation(program::Invocation& present, const program::Invocation& committed,
                           Difference& difference) const;
+  /// False if DDL has removed or replaced the contingency, or changed its parameters.
+  [[nodiscard]] bool has_same_contingency(const program::Trigger& trigger,
+                                          const CommittedCall& committed) const;
   Difference compare_calls(program::Trigger& trigger, const CommittedCall& committed) const;
 
   const Transaction& recheck_;

@@ -114,6 +114,21 @@ bool has_probe_written(const Transaction& probe) {
                                    : !writes.empty();
 }
 
+std::vector<bool> find_written_children(const Transaction& probe) {
+  const RetryPlan plan = decode_retry_plan(probe.episode->extension.retry);
+  const state::EpisodeLink& link = *probe.episode;
+  const state::Positions& unknown = link.extension.retry.unknown_positions;
+  // A sole child has no plan, and a root with another home may not have reported its children.
+  const bool is_known = plan.children.empty() ? link.is_first_run()
+                                              : !state::has_position(unknown, state::kRootPosition);
+  std::vector<bool> has_written;
+  for (const std::optional<std::int32_t>& position :
+       match_children(probe, make_signatures(probe), plan)) {
+    has_written.push_back(!is_known || (position && may_have_written(link, *position)));
+  }
+  return has_written;
+}
+
 void drop_recheck_writes(Transaction& recheck) {
   program::Effects& effects = recheck.attempt.run->effects;
   recheck.attempt.run->dropped_writes = std::exchange(effects.writes, {});
@@ -121,7 +136,7 @@ void drop_recheck_writes(Transaction& recheck) {
   effects.arming_changes.clear();
 }
 
-ChildSelection select_children(Transaction& root, WallTime data_deadline) {
+ChildSelection select_children(Transaction& root, WallTime data_deadline, SiteId default_site) {
   const state::EpisodeLink& link = *root.episode;
   Run& run = *root.attempt.run;
   std::vector<program::Trigger>& triggers = run.effects.triggers;
@@ -131,6 +146,10 @@ ChildSelection select_children(Transaction& root, WallTime data_deadline) {
     return {{0}};
   }
   std::vector<ChildSignature> signatures = make_signatures(root);
+  // A recheck may have another site than the commit.
+  for (program::Trigger& trigger : triggers) {
+    trigger.site = trigger.site.value_or(default_site);
+  }
   RetryPlan plan = decode_retry_plan(link.extension.retry);
   ChildSelection selection{match_children(root, signatures, plan)};
   if (plan.committed_root) {

@@ -13,7 +13,8 @@ struct CommittedCall {
   std::optional<program::Invocation> contingency;
   std::optional<SiteId> site;
   /// Of the names and types of the parameters that the arguments were bound to.
-  std::uint64_t parameter_hash = 0;
+  std::uint64_t procedure_hash = 0;
+  std::uint64_t contingency_hash = 0;
 };
 
 /// Identifies a child among the triggers of a later run.
@@ -58,6 +59,10 @@ bool is_counted_child(const Transaction& parent, const program::Trigger& trigger
 /// with.
 bool has_probe_written(const Transaction& probe);
 
+/// Requires the probe of an episode's root that has run to its end. Returns, for each trigger,
+/// whether that child may have written in the episode.
+std::vector<bool> find_written_children(const Transaction& probe);
+
 /// Moves the writes of a recheck that has run to its end to Run::dropped_writes.
 void drop_recheck_writes(Transaction& recheck);
 
@@ -76,6 +81,6 @@ struct ChildSelection {
 
 /// Requires an episode's root that has run to its end, and whose effects still have its writes.
 /// A recheck's triggers get the arguments that CallSelector selects.
-ChildSelection select_children(Transaction& root, WallTime data_deadline);
+ChildSelection select_children(Transaction& root, WallTime data_deadline, SiteId default_site);
 
 }  // namespace firmdb::txn

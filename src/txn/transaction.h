@@ -162,13 +162,12 @@ struct ClientRequest {
 
 /// What a probe, a firing whose effects are discarded, would have done.
 struct ProbeResult {
-  /// It wrote, or did not run to its end.
-  bool may_write = true;
+  bool has_written = false;
   std::vector<state::Firing> children;
 };
 
-/// It must not call the Coordinator.
-using ProbeCallback = std::function<void(ProbeResult)>;
+/// It gets nullopt if the probe did not run to its end, and must not call the Coordinator.
+using ProbeCallback = std::function<void(std::optional<ProbeResult>)>;
 
 struct Probe {
   ProbeCallback callback;

@@ -16,6 +16,15 @@ Row decode_row(const program::Table& table, const Write& put) {
   return program::to_row(cells);
 }
 
+/// A number is equal in every type that it may be cast to.
+Bytes encode_value(const Value& value) {
+  constexpr std::int64_t kMaxExactInteger = std::int64_t{1} << 53U;
+  const auto* integer = std::get_if<std::int64_t>(&value);
+  return integer != nullptr && *integer > -kMaxExactInteger && *integer < kMaxExactInteger
+             ? encode_bytes(Value(static_cast<double>(*integer)))
+             : encode_bytes(value);
+}
+
 }  // namespace
 
 std::optional<double> to_amount(const Value& value) {
@@ -56,9 +65,12 @@ void WriteSummary::add_write(const program::Table& table, const ProcedureSummary
     }
   };
   const auto assign_value = [&](std::size_t column, const Value& value) {
-    values_.emplace(encode_bytes(value), TableColumn(table.id, column));
-    if (const std::optional<double> amount = to_amount(value);
-        amount && column < former_row.size() && !procedure.only_overwrites(table.id, column)) {
+    const auto entry = values_.emplace(encode_value(value), TableColumn(table.id, column)).first;
+    const std::optional<double> amount = to_amount(value);
+    if (amount && (column >= former_row.size() || value != former_row[column])) {
+      amounts_.insert(*entry);
+    }
+    if (amount && column < former_row.size() && !procedure.only_overwrites(table.id, column)) {
       add_amount(column, *amount - to_amount(former_row[column]).value_or(0));
     }
   };
@@ -85,8 +97,8 @@ void WriteSummary::add_write(const program::Table& table, const ProcedureSummary
 std::vector<TableColumn> WriteSummary::find_replacements(const Value& value,
                                                          const WriteSummary& other,
                                                          const Value& other_value) const {
-  const Bytes encoded = encode_bytes(value);
-  const Bytes other_encoded = encode_bytes(other_value);
+  const Bytes encoded = encode_value(value);
+  const Bytes other_encoded = encode_value(other_value);
   std::vector<TableColumn> columns;
   for (auto entry = values_.lower_bound({encoded, {}});
        entry != values_.end() && entry->first == encoded; ++entry) {

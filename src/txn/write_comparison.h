@@ -23,6 +23,11 @@ class WriteSummary {
                                                            const WriteSummary& other,
                                                            const Value& other_value) const;
 
+  /// Whether it assigns or inserts the same numbers as `other`.
+  [[nodiscard]] bool has_same_amounts(const WriteSummary& other) const {
+    return amounts_ == other.amounts_;
+  }
+
   enum class Debit : std::uint8_t { kEqual, kSmaller, kLarger };
   /// Compares what this run adds to existing rows with what `committed` has added. A row that it
   /// changes instead of another of the same table counts as kLarger.
@@ -38,6 +43,8 @@ class WriteSummary {
 
   /// Encoded: the keys of all written rows, and the values that are assigned or inserted.
   std::set<std::pair<Bytes, TableColumn>> values_;
+  /// Those of `values_` that are numbers.
+  std::set<std::pair<Bytes, TableColumn>> amounts_;
   /// Without the inserted ones.
   std::set<RowId> changed_rows_;
   /// For each row and column. None is 0.

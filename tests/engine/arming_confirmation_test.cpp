@@ -117,6 +117,14 @@ TEST_F(ArmingConfirmationTest, CallOfAProcedureThatHidesTheBuiltInOneMustNameIts
   EXPECT_THAT(list_firing_sites(), IsEmpty());
 }
 
+TEST_F(ArmingConfirmationTest, AmbiguousCallInAProcedureFails) {
+  define(
+      "CREATE PROCEDURE begin_work() LANGUAGE plpgsql AS $$ BEGIN CALL disarm_rule('overload'); "
+      "END $$;");
+  define("CREATE PROCEDURE disarm_rule(name text) LANGUAGE plpgsql AS $$ BEGIN END $$;");
+  EXPECT_THAT(run_sql(0, "CALL begin_work()").error.message, HasSubstr("is ambiguous"));
+}
+
 TEST_F(ArmingConfirmationTest, DisarmingBeforeARevokeSpreads) {
   expect_commit(isolate_client("dispatcher"), kDisarm);
   revoke();

@@ -45,6 +45,16 @@ TEST_P(EscalationTest, SampleThatFiresNothingRaisesItsRulesFiring) {
   expect_escalation();
 }
 
+TEST_P(EscalationTest, SampleRaisesAChildWhoseCriticalityItsParentComputes) {
+  define(R"(CREATE PROCEDURE check_meter(mw float8) LANGUAGE plpgsql AS $$ BEGIN
+              PERFORM trigger_transaction(reduce_load(),
+                criticality => CASE WHEN mw >= 1500 THEN 15 ELSE 8 END);
+            END $$;
+            CREATE RULE overload AS ON UPDATE TO meter WHERE NEW.mw >= 1000
+            DO ALSO SELECT trigger_transaction(check_meter(NEW.mw), deadline => '2s'))");
+  expect_escalation();
+}
+
 TEST_P(EscalationTest, FiringOfAnotherRuleRaisesTheWaitingOne) {
   define(R"(CREATE RULE warning AS ON UPDATE TO meter WHERE NEW.mw >= 1000
             DO ALSO SELECT trigger_transaction(reduce_load(), criticality => 0);

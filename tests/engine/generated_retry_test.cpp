@@ -112,6 +112,8 @@ class GeneratedRetryTest : public SensorTest, public testing::WithParamInterface
     const auto site = static_cast<SiteId>(random.draw_integer(0, 3));
     if (random.draw_boolean(0.5)) {
       fail_over(site);
+    } else if (site != 0 && random.draw_boolean(0.5)) {
+      faults.pause_nodes(cluster.list_replicas(site), random.draw_duration(100ms, 700ms));
     } else if (site != 0) {
       faults.isolate_sites({site}, Direction::kBoth, random.draw_duration(100ms, 1200ms));
     }
@@ -146,14 +148,18 @@ class GeneratedRetryTest : public SensorTest, public testing::WithParamInterface
                        [&](const auto& sample) { return predicate(sample.second); });
   }
 
-  /// A debit is carried out while its reading is fresh, or the present one gives at least as much.
+  /// A committed amount is used while its reading is fresh. A debit is also carried out if the
+  /// present reading gives at least as much.
   void check_amount(const Outcome& child, std::int64_t amount) {
     const WallTime event_time = child.info.event_time;
+    const WallTime parent_time = fetch_outcome(*child.info.parent).info.event_time;
     if (!has_debit) {
-      EXPECT_TRUE(has_fresh_sample(event_time, std::bind_front(std::equal_to(), amount)));
+      const auto is_equal = std::bind_front(std::equal_to(), amount);
+      EXPECT_TRUE(has_fresh_sample(event_time, is_equal) ||
+                  (child.decision.decided_at < parent_time + kValidity &&
+                   has_fresh_sample(parent_time, is_equal)));
       return;
     }
-    const WallTime parent_time = fetch_outcome(*child.info.parent).info.event_time;
     const auto is_sufficient = std::bind_front(std::less_equal(), amount);
     EXPECT_TRUE(has_fresh_sample(parent_time, is_sufficient));
     EXPECT_LE(amount, kInitialBudget - get_register("budget"));

@@ -125,5 +125,17 @@ TEST_F(LateRequestTest, ReadingsThatThePreviousLeaderStoredCountAsAccepted) {
   EXPECT_EQ(clients[0]->wait_for(result).accepted_count, 1);
 }
 
+TEST_F(LateRequestTest, StoredReadingThatANewerOneHasReplacedCountsAsAccepted) {
+  publish_flow(0, 0, 1);
+  drop_replies(get_leader(0).get_id());
+  const WallTime time = cluster.get_time();
+  const auto result = clients[0]->start_request<PublishResult>(
+      &client::ClientCore::publish_readings, "flow",
+      std::vector<Row>{{0, 1, 1.0, time - 1ms}, {0, 1, 2.0, time}});
+  run_for(20ms);
+  faults.kill_nodes({&get_leader(0)}, 1s);
+  EXPECT_EQ(clients[0]->wait_for(result).accepted_count, 2);
+}
+
 }  // namespace
 }  // namespace firmdb::sim

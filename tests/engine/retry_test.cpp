@@ -491,6 +491,59 @@ TEST_P(RetryTest, ChildrenThatExchangeTheirAmountsAreMatchedByTheRowsThatTheyWri
   EXPECT_EQ(get_load(2, 0), kInitialLoad - 10);
 }
 
+TEST_P(RetryTest, ContingencyThatHasWrittenIsRecheckedAlthoughTheActionsArgumentFails) {
+  define_procedure("fall_back()", fmt::format("CALL shed(0, 0, 1); {}", kShedTwo));
+  define_overload_rule("shed(0, 0, 1 / NEW.line), contingency => fall_back()");
+  run_overload_with_repair();
+  expect_each_child_acted_once();
+}
+
+/// The parent debits 50 kW at the first sample, whose reading stays fresh.
+class SlowRetryTest : public RetryTest {
+ public:
+  SlowRetryTest() { define("ALTER TABLE flow SET (valid_for = '10s')"); }
+
+  void define_parent(std::string_view write, std::string_view options) {
+    define(fmt::format(R"(CREATE OR REPLACE PROCEDURE relieve(kw bigint) LANGUAGE plpgsql AS $$
+      BEGIN {}; PERFORM trigger_transaction(shed(2, 0, 3 * kw){}); END $$)",
+                       write, options));
+    define_overload_rule("relieve(NEW.mw::bigint - 1050), deadline => '200ms'");
+  }
+
+  void define_contingency(std::string_view parameter) {
+    define(fmt::format(R"(CREATE OR REPLACE PROCEDURE trip({} bigint) LANGUAGE plpgsql AS $$
+      BEGIN CALL shed(3, 0, 150); END $$)",
+                       parameter));
+  }
+};
+
+TEST_P(SlowRetryTest, ChildGetsTheAmountThatAnUpsertHasStored) {
+  define_parent(R"(INSERT INTO alarm VALUES (0, 'a', kw * 1000)
+                   ON CONFLICT (site, id) DO UPDATE SET value = excluded.value)",
+                "");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
+TEST_P(SlowRetryTest, ChangedContingencyLeavesTheChildItsCommittedAmount) {
+  define_contingency("p_kw");
+  define_parent("CALL shed(0, 0, kw)", ", contingency => trip(kw)");
+  publish_overload(1);
+  define_contingency("p_amount");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
+TEST_P(SlowRetryTest, RemovedContingencyDoesNotRun) {
+  define_contingency("p_kw");
+  define_parent("CALL shed(0, 0, kw)", ", contingency => trip(kw)");
+  publish_overload(1);
+  define_parent("CALL shed(0, 0, kw)", "");
+  publish_overload(3);
+  EXPECT_THAT(list_outcomes("trip"), SizeIs(1));
+}
+
+INSTANTIATE_TEST_SUITE_P(Homes, SlowRetryTest, testing::Values(""));
 INSTANTIATE_TEST_SUITE_P(Homes, RetryTest, testing::Values("", ", site => 3"));
 
 /// For the cases that choose their own sites.
@@ -528,6 +581,61 @@ TEST_F(RemoteRetryTest, ChildWithAnUnknownResultIsNotRepeatedAndBlocksNoSibling)
   EXPECT_EQ(get_load(2, 0), 850);
   publish_overload(20);
   EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
+}
+
+TEST_F(RemoteRetryTest, ProbeDoesNotSeeTheMarkOfARemoteRootWhoseChildIsUnknown) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 0)");
+  define_procedure("plan()", R"(
+    UPDATE alarm SET value = 1 WHERE site = 0 AND value = 0;
+    IF FOUND THEN PERFORM trigger_transaction(shed(3, 0, 10), site => 3); END IF;)");
+  define_rule("overload", "", "plan(), site => 1");
+  faults.pause_nodes(cluster.list_replicas(3), 2s);
+  publish_overload(30);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
+}
+
+TEST_F(RemoteRetryTest, ChildWithItsCommittedCallKeepsTheSiteOfItsParent) {
+  define_procedure("shed_here()", "CALL shed(current_site(), 0, 150);");
+  define_procedure("plan()",
+                   "CALL shed(current_site(), 1, 1); PERFORM trigger_transaction(shed_here());");
+  query_rows(3, "UPDATE feeder SET load_kw = 1000 WHERE site = 3 AND id = 0");
+  define_rule("overload", kOverloaded, "plan(), site => CASE WHEN NEW.mw = 1100 THEN 2 ELSE 3 END");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 850);
+  EXPECT_EQ(get_load(3, 0), 1000);
+}
+
+TEST_F(RemoteRetryTest, HoldOffDoesNotCancelTheRetryOfAnUnknownChild) {
+  define_procedure("plan()", R"(
+    PERFORM trigger_transaction(shed(1, 0, 10));
+    PERFORM trigger_transaction(shed(3, 0, 10), site => 3);)");
+  define_rule("overload", "", "plan(), hold_off => '1min'");
+  faults.pause_nodes(cluster.list_replicas(3), 2s);
+  publish_overload(30);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 10);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
+}
+
+TEST_F(RemoteRetryTest, LostSiteKeepsAnEpisodeOpenOnlyIfItsChildHasWritten) {
+  define_procedure("check_site(p_site integer, mw float8)", R"(
+    UPDATE feeder SET load_kw = load_kw - 1 WHERE site = p_site AND mw > 10 * load_kw AND id < 1;)");
+  define_procedure("plan(mw float8)", R"(
+    PERFORM trigger_transaction(check_site(1, mw));
+    PERFORM trigger_transaction(check_site(3, mw));)");
+  define_rule("overload", "", "plan(NEW.mw)");
+  const std::vector<double> overload{1100, 1100, 500, 500, 500, 500, 500, 500};
+  faults.isolate_sites({3}, Direction::kBoth, 2100ms);
+  run_for(500ms);
+  publish_series(overload, 100ms);
+  publish_series(overload, 100ms);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 2);
+
+  run_for(1s);
+  publish_series({1100}, 100ms);
+  faults.isolate_sites({3}, Direction::kBoth, 1s);
+  query_rows(1, "DELETE FROM feeder WHERE site = 1");
+  publish_overload(20);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 1);
 }
 
 /// The parameters are the site that fails over, and the time from the sample to that.
