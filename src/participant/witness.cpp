@@ -251,6 +251,17 @@ void Witness::send_ballot(const BlockSlots& slots, Recovery& recovery,
 }
 
 void Witness::resend_to_site(SiteId site) {
+  // The copies of a recovery's result for home's followers are limited, and a new leader without
+  // one would first log a promise and then need a round trip.
+  if (const auto ids = blocks_.get_keys().find(site); ids != blocks_.get_keys().end()) {
+    for (const state::BlockId& id : ids->second) {
+      for (const auto& [slots, decider] : list_states({id, state::kAllSlots})) {
+        if (decider.is_chosen || decider.has_accepted_abort()) {
+          report_to_home({id, slots}, port_.node.now.wall, decider);
+        }
+      }
+    }
+  }
   for (auto& [id, recoveries] : recoveries_) {
     for (auto& [slots, recovery] : recoveries.groups) {
       if (recovery.partner == site && !recovery.is_awaiting_proposal) {

@@ -6,14 +6,14 @@
 
 #include "sched/timer_queue.h"
 #include "site/leader_port.h"
+#include "state/block_map.h"
 #include "state/decided_blocks.h"
-#include "state/stable_map.h"
 
 namespace firmdb::participant {
 
 class Witness {
  public:
-  using Blocks = state::StableMap<state::BlockId, state::WitnessedBlock>;
+  using Blocks = state::BlockMap<state::WitnessedBlock>;
 
   /// `blocks` and `watermarks` are replicated. The references must outlive the witness.
   Witness(site::LeaderPort& port, const Blocks& blocks, const state::WatermarkTable& watermarks)

@@ -5,6 +5,7 @@ namespace {
 
 constexpr double kElectionBackoff = 0.5;
 constexpr double kSilenceBackoff = 0.25;
+constexpr int kWriteSampleCount = 4;
 constexpr int kStallLeakDivisor = 5;
 /// The timeout rises once heartbeats are late for more than this fraction of the time.
 constexpr int kSilenceLeakDivisor = 50;
@@ -104,6 +105,12 @@ MonotonicTime HealthMonitor::schedule_poll(RunningTime deadline) {
 
 void HealthMonitor::record_disk_progress(WriteSequence flushed, WriteSequence durable) {
   if (durable >= watched_write_) {
+    if (std::exchange(is_write_pending_, flushed > durable)) {
+      // The cap keeps one stall from moving the mean far.
+      const Duration sample =
+          std::min(running_time_ - watched_since_, (2 * write_time_) + options_.heartbeat_interval);
+      write_time_ += (sample - write_time_) / kWriteSampleCount;
+    }
     watched_write_ = flushed;
     watched_since_ = running_time_;
   }

@@ -29,6 +29,8 @@ class HealthMonitor {
   void record_election();
 
   [[nodiscard]] RunningTime get_running_time() const { return running_time_; }
+  /// A running mean of the time until a flushed write is durable.
+  [[nodiscard]] Duration get_write_time() const { return write_time_; }
   /// At most ReplicaOptions::get_reserved_election_timeout(), unless elections have recurred.
   [[nodiscard]] Duration get_silence_timeout() const;
   /// The process has recently been stalled, and not busy, twice in succession or for more than
@@ -70,6 +72,8 @@ class HealthMonitor {
   TimeoutBackoff backoff_;
   WriteSequence watched_write_ = 0;
   RunningTime watched_since_;
+  bool is_write_pending_ = false;
+  Duration write_time_{};
   std::optional<Stall> last_stall_;
   RunningTime cpu_starved_until_;
   RunningTime last_contention_at_;

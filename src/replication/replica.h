@@ -54,6 +54,7 @@ class Replica : public ReplicatedLog {
   void propose_entry(ByteView entry) override;
   std::uint64_t request_confirmation() override;
   [[nodiscard]] std::uint64_t get_confirmed_round() const override;
+  [[nodiscard]] Duration get_write_time() const override;
 
   /// Starts a handover if this replica leads. nullopt selects the most up-to-date follower. The
   /// request expires if no such follower is ready to lead within a second.

@@ -136,6 +136,7 @@ void ReplicaCore::poll_election() {
     copy_sender_.cancel_copies();
     role_.emplace<Leader>(context_, rounds_, state_machine_.make_first_entry());
     elected_at_ = context_.get_time();
+    applied_at_election_ = applier_.get_applied_index();
   }
 }
 
@@ -165,7 +166,7 @@ void ReplicaCore::consider_handover(Leader& leader) {
     cause = is_stopping_ ? cause : transfer_request_.cause;
     successor = leader.find_successor(is_stopping_ ? std::nullopt : transfer_request_.target,
                                       Readiness::kImpaired);
-  } else if (is_lagging_) {
+  } else if (is_lagging_ && is_handover_faster(leader)) {
     cause = "lagging";
     successor = leader.find_successor(std::nullopt, Readiness::kImpaired);
   } else if (now >= next_health_handover_ && is_impaired()) {
@@ -195,6 +196,19 @@ void ReplicaCore::consider_handover(Leader& leader) {
     stop_serving(cause);
     leader.start_handover(*successor);
   }
+}
+
+bool ReplicaCore::is_handover_faster(const Leader& leader) const {
+  const LogIndex applied_index = applier_.get_applied_index();
+  if (state_machine_.has_pending_work() || applied_index >= leader.get_first_index()) {
+    return state_machine_.has_pending_work();
+  }
+  // The request, the vote and the successor's first entry.
+  const Duration handover_time =
+      (5 * context_.get_shard_round_trip() / 2) + context_.options.heartbeat_interval;
+  // A backlog is assumed to shrink as fast as it has since the election.
+  return (context_.get_time() - elected_at_) * (leader.get_first_index() - applied_index) >
+         handover_time * (applied_index - applied_at_election_);
 }
 
 std::optional<ReplicaIndex> ReplicaCore::select_cut_link_successor(const Leader& leader,

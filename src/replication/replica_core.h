@@ -41,6 +41,7 @@ class ReplicaCore {
   [[nodiscard]] const SiteClock& get_site_clock() const { return site_clock_; }
   [[nodiscard]] Term get_term() const { return context_.log.get_term(); }
   [[nodiscard]] std::optional<ReplicaIndex> get_leader() const;
+  [[nodiscard]] Duration get_write_time() const { return context_.health.get_write_time(); }
   [[nodiscard]] LogIndex get_applied_index() const { return applier_.get_applied_index(); }
   [[nodiscard]] Term get_applied_term() const {
     return context_.log.get_position(get_applied_index()).term;
@@ -95,6 +96,8 @@ class ReplicaCore {
   void poll_election();
   void poll_leader(Leader& leader);
   void consider_handover(Leader& leader);
+  /// True if a successor would serve before this leader has applied its backlog.
+  [[nodiscard]] bool is_handover_faster(const Leader& leader) const;
   /// Returns `target` if it is healthy, and then advances `next_cut_link_handover_`.
   std::optional<ReplicaIndex> select_cut_link_successor(const Leader& leader, ReplicaIndex target);
   void enter_term(Term term);
@@ -136,6 +139,7 @@ class ReplicaCore {
   RunningTime next_health_handover_;
   RunningTime next_cut_link_handover_;
   RunningTime elected_at_;
+  LogIndex applied_at_election_{};
   Instant now_{};
 };
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "firmdb/types.h"
 
 namespace firmdb::replication {
 
@@ -89,6 +90,8 @@ class ReplicatedLog {
   /// leader after the call. A confirmation waits for no disk.
   virtual std::uint64_t request_confirmation() = 0;
   [[nodiscard]] virtual std::uint64_t get_confirmed_round() const = 0;
+  /// The typical time until a write to this replica's disk is durable, also before it led.
+  [[nodiscard]] virtual Duration get_write_time() const = 0;
 };
 
 }  // namespace firmdb::replication

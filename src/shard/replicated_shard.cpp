@@ -251,7 +251,8 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
   if (const std::optional<ReplicaIndex> successor = link_checker_.find_successor()) [[unlikely]] {
     replica_.transfer_leadership(successor, "cut_from_sites");
   }
-  const MonotonicTime leader_time = leader_->poll();
+  MonotonicTime leader_time = leader_->poll();
+  leader_time = std::min(leader_time, router_.poll_relays());
   // The second poll sends and writes what the leader proposed.
   has_replica_progress_ = false;
   const std::uint64_t confirmed_round = replica_.get_confirmed_round();

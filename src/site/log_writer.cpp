@@ -18,7 +18,8 @@ constexpr std::uint64_t kLogicalCeilingLead = 100'000;
 constexpr Duration kTimestampOffsetUnit = 500ms;
 constexpr std::size_t kMaxRetainedSnapshots = 4096;
 constexpr std::size_t kMaxSpareBuffers = 4;
-/// The time from the election to serving is one log write, but can include a catch-up.
+/// The time from the election to serving is one log write, but can include a catch-up. More than
+/// this counts only if the disk has been as slow.
 constexpr Duration kMaxInitialLatency = 3ms;
 constexpr Duration kLatencyWindow = 100ms;
 constexpr Duration kMaxEntryInterval = 2200us;
@@ -59,7 +60,8 @@ LogWriter::LogWriter(NodeContext& node, replication::ReplicatedLog& log,
       logged_clock_(logged_clock),
       sealed_clock_(logged_clock),
       clock_(logged_clock.ceiling),
-      latency_(std::min(node.now.monotonic - node.elected_at, kMaxInitialLatency)) {
+      latency_(std::min(node.now.monotonic - node.elected_at,
+                        std::max(log.get_write_time(), kMaxInitialLatency))) {
   retained_snapshots_[logged_clock.oldest_readable] = node.now.monotonic + kVersionRetention;
   sealed_clock_.step_offset = node.steps.get_offset();
   sealed_clock_.forward_offset =

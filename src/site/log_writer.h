@@ -140,6 +140,8 @@ class LogWriter {
 
   /// Typical time from appending a record to applying it.
   [[nodiscard]] Duration get_latency() const { return latency_; }
+  /// The part of get_latency() that the disks take.
+  [[nodiscard]] Duration get_disk_time() const { return std::min(latency_, log_.get_write_time()); }
   /// Requests an entry if get_latency() has had no sample lately.
   void refresh_latency();
   [[nodiscard]] std::size_t get_unapplied_bytes() const { return unapplied_bytes_; }

@@ -22,9 +22,6 @@ constexpr Duration kUnmeasuredRoundTrip = 10ms;
 /// A site whose clock is further off than this is ignored, so it cannot advance other sites'
 /// clocks.
 constexpr Duration kMaxClockOffset = 2s;
-/// The redundancy budget divided by this is the number of messages in each heartbeat interval that
-/// are relayed although their link seems to work.
-constexpr std::size_t kSpeculativeRelayDivisor = 32;
 
 bool survives_site_loss(const std::vector<SiteId>& locations) {
   return std::ranges::all_of(locations, [&](SiteId location) {
@@ -46,6 +43,8 @@ void SiteRouter::set_own_term(state::Term term) {
   node_.policy = {};
   next_heartbeat_at_ = {};
   local_messages_.clear();
+  unrelayed_messages_.clear();
+  last_event_at_ = node_.now.monotonic;
   events_.clear();
   for (const SiteId site : contacts_) {
     Peer& peer = peers_[site];
@@ -87,6 +86,7 @@ void SiteRouter::send_envelope(SiteId site, SendOptions options, bool is_for_all
   mark_needed(site, is_completion ? kCompletionActiveTime : kContactLifetime);
   options.deduplication_key = qualify_key(options.deduplication_key);
   const std::size_t budget = node_.policy.redundancy_budget;
+  const bool is_near_deadline = is_for_all_replicas;
   // Delay brings more transactions near their deadlines, and their copies would add to its cause.
   is_for_all_replicas =
       is_for_all_replicas &&
@@ -97,11 +97,8 @@ void SiteRouter::send_envelope(SiteId site, SendOptions options, bool is_for_all
   options.is_urgent = options.is_urgent || is_for_all_replicas;
   options.is_redundant = options.is_redundant && redundant_count_++ < budget;
   transmit_envelope(site, options, is_for_all_replicas);
-  // A cut is detected only after it has lost messages, and near a deadline a retry is too late.
-  const bool is_speculative =
-      is_for_all_replicas && broadcast_count_ <= budget / kSpeculativeRelayDivisor;
-  if (is_completion && (is_speculative || needs_relay(site, is_for_all_replicas))) {
-    relay_envelope(site, options.priority, options.deduplication_key);
+  if (is_completion) {
+    protect_envelope(site, options, is_near_deadline);
   }
 }
 
@@ -258,7 +255,8 @@ bool SiteRouter::observe_heartbeat(SiteId site, const Heartbeat& heartbeat) {
   }
   const Duration silence = std::clamp(heartbeat.silence, Duration(), kContactLifetime);
   peer.last_exchange_at = node_.now.monotonic - silence;
-  peer.reported_silence = silence >= kMaxLiveSilence ? silence : Duration();
+  const Duration link_silence = exclude_own_stall(site, silence);
+  peer.reported_silence = link_silence >= kMaxLiveSilence ? link_silence : Duration();
   peer.silent_sites = heartbeat.silent_sites;
   peer.admission_level = heartbeat.admission_level;
   peer.replica_round_trip = std::clamp(heartbeat.replica_round_trip, Duration(), kProbeInterval);
@@ -288,7 +286,7 @@ MonotonicTime SiteRouter::send_heartbeats(Heartbeat own) {
     return next_heartbeat_at_;
   }
   announced_level_ = own.admission_level = node_.policy.remote_level;
-  broadcast_count_ = redundant_count_ = 0;
+  broadcast_count_ = redundant_count_ = early_relay_count_ = 0;
   for (const SiteId site : node_.topology[node_.id.site].neighbors) {
     mark_needed(site, kContactLifetime);
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <string>
 #include <vector>
 
@@ -73,6 +74,12 @@ class SiteRouter {
   void send_echo(SiteId site, HeartbeatKind kind);
   /// Forwards `relayed`, or returns its envelope if that is a new one for this site.
   std::optional<Envelope> handle_relayed(NodeId sender, const Relayed& relayed);
+
+  /// Relays the recent messages near their deadlines whose link has since fallen silent. A leader
+  /// calls it at the end of each poll. Returns when to call it again.
+  MonotonicTime poll_relays();
+  /// True if a message to `site` is relayed, because its link may be cut.
+  [[nodiscard]] bool needs_relay(SiteId site, bool is_near_deadline) const;
 
   /// The messages that this site sent to itself. The caller consumes them.
   std::vector<Message>& get_local_messages() { return local_messages_; }
@@ -153,6 +160,15 @@ class SiteRouter {
  private:
   static constexpr std::size_t kMaxCongestedBroadcastCount = 8;
 
+  /// A message near its deadline that has been sent only on the direct link.
+  struct UnrelayedMessage {
+    SiteId destination = 0;
+    MonotonicTime sent_at;
+    Priority priority = 0;
+    std::uint64_t deduplication_key = 0;
+    Bytes envelope;
+  };
+
   struct Peer {
     state::Term term{};
     ReplicaIndex leader = 0;
@@ -181,6 +197,7 @@ class SiteRouter {
     /// When messages last passed in both directions.
     MonotonicTime last_exchange_at;
     MonotonicTime next_probe_at;
+    MonotonicTime next_silence_report_at;
     /// For how long it has not heard this site, if that suggests a cut link; otherwise 0.
     Duration reported_silence{};
     /// From its latest heartbeat.
@@ -265,7 +282,12 @@ class SiteRouter {
   void select_witnesses();
 
   // site_router_relay.cpp
-  [[nodiscard]] bool needs_relay(SiteId site, bool is_near_deadline) const;
+  /// Relays `envelope_` now, or keeps it for poll_relays().
+  void protect_envelope(SiteId site, const SendOptions& options, bool is_near_deadline);
+  bool consume_relay_budget();
+  /// Returns the `silence` that `site` reports, or 0 if a stall of this node explains it.
+  Duration exclude_own_stall(SiteId site, Duration silence);
+  void detect_own_stall();
   [[nodiscard]] state::SiteList list_silent_sites() const;
   [[nodiscard]] std::vector<PartnerRoundTrip> list_round_trips() const;
   void update_relayed_round_trips(const Heartbeat& own);
@@ -290,11 +312,19 @@ class SiteRouter {
   /// Since the last heartbeat.
   std::size_t broadcast_count_ = 0;
   std::size_t redundant_count_ = 0;
+  std::size_t early_relay_count_ = 0;
   sched::AdmissionLevel announced_level_ = 0;
   ByteWriter envelope_;
   std::size_t body_offset_ = 0;
   std::vector<Message> local_messages_;
   std::uint64_t relayed_count_ = 0;
+  /// Oldest first.
+  std::deque<UnrelayedMessage> unrelayed_messages_;
+  MonotonicTime next_relay_check_at_ = MonotonicTime::max();
+  MonotonicTime last_event_at_;
+  /// The latest period in which this leader handled no event.
+  MonotonicTime stall_end_;
+  Duration stall_duration_{};
   /// A direct-mapped cache of the relayed messages that have arrived.
   std::array<RelayedId, 256> relayed_ids_{};
 };

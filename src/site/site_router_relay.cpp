@@ -12,6 +12,15 @@ constexpr Duration kMaxBusySilence = std::chrono::milliseconds(5);
 constexpr std::size_t kMaxRelayCount = 3;
 constexpr std::size_t kMaxSilentSiteCount = 32;
 constexpr std::size_t kMaxRelayedBytes = std::size_t{256} << 10U;
+/// The redundancy budget divided by this is the number of messages in each heartbeat interval that
+/// are relayed although their link seems to work.
+constexpr std::size_t kSpeculativeRelayDivisor = 32;
+/// The redundancy budget times this is the number that are relayed after only kMaxBusySilence.
+constexpr std::size_t kEarlyRelayFactor = 4;
+constexpr std::size_t kMaxUnrelayedCount = 2048;
+constexpr std::size_t kMaxUnrelayedBytes = 2048;
+/// The report of a cut takes up to this long, in addition to the round trip.
+constexpr Duration kMaxReportDelay = SiteRouter::kMaxLiveSilence;
 constexpr std::size_t kMaxRoundTripCount = 16;
 constexpr Duration kMaxReportedRoundTrip = std::chrono::seconds(1);
 
@@ -65,6 +74,78 @@ SendOptions make_relay_options(const Relayed& relayed) {
 bool SiteRouter::needs_relay(SiteId site, bool is_near_deadline) const {
   return std::max(get_silence(site), peers_[site].reported_silence) >=
          (is_near_deadline ? kMaxBusySilence : kMaxLiveSilence);
+}
+
+void SiteRouter::protect_envelope(SiteId site, const SendOptions& options, bool is_near_deadline) {
+  // A cut is detected only after it has lost messages, and near a deadline a retry is too late.
+  const bool is_speculative =
+      is_near_deadline &&
+      broadcast_count_ <= node_.policy.redundancy_budget / kSpeculativeRelayDivisor;
+  if (is_speculative || needs_relay(site, false) ||
+      (is_near_deadline && needs_relay(site, true) && consume_relay_budget())) {
+    relay_envelope(site, options.priority, options.deduplication_key);
+  } else if (is_near_deadline && envelope_.size() <= kMaxUnrelayedBytes) {
+    if (unrelayed_messages_.size() == kMaxUnrelayedCount) {
+      unrelayed_messages_.pop_front();
+    }
+    unrelayed_messages_.push_back({site, node_.now.monotonic, options.priority,
+                                   options.deduplication_key, Bytes(envelope_.get_view())});
+    next_relay_check_at_ =
+        std::min(next_relay_check_at_, std::max(peers_[site].last_heard_at + kMaxBusySilence,
+                                                node_.now.monotonic + kMaxBusySilence / 5));
+  }
+}
+
+// A stalled site is as silent as a cut link, and the copies only add to its backlog.
+bool SiteRouter::consume_relay_budget() {
+  return early_relay_count_++ < kEarlyRelayFactor * node_.policy.redundancy_budget;
+}
+
+MonotonicTime SiteRouter::poll_relays() {
+  detect_own_stall();
+  const MonotonicTime now = node_.now.monotonic;
+  if (now < next_relay_check_at_) {
+    return next_relay_check_at_;
+  }
+  next_relay_check_at_ = MonotonicTime::max();
+  std::erase_if(unrelayed_messages_, [&](const UnrelayedMessage& message) {
+    const Peer& peer = peers_[message.destination];
+    const Duration silence = std::max(get_silence(message.destination), peer.reported_silence);
+    // The link worked a round trip before the silence began.
+    const Duration min_silence = now - message.sent_at - peer.round_trip;
+    if (silence >= std::max(kMaxBusySilence, min_silence) && consume_relay_budget()) {
+      envelope_.clear();
+      envelope_.write_raw(message.envelope);
+      relay_envelope(message.destination, message.priority, message.deduplication_key);
+      return true;
+    }
+    if (min_silence > kMaxReportDelay) {
+      return true;
+    }
+    next_relay_check_at_ =
+        std::min(next_relay_check_at_,
+                 std::max(peer.last_heard_at + kMaxBusySilence, now + (kMaxBusySilence / 5)));
+    return false;
+  });
+  return next_relay_check_at_;
+}
+
+// A leader polls at least once in one and a half of its replicas' heartbeat intervals.
+void SiteRouter::detect_own_stall() {
+  const MonotonicTime now = node_.now.monotonic;
+  if (const Duration gap = now - std::exchange(last_event_at_, now);
+      gap > std::max(kMaxBusySilence, node_.local_failover_time / 3)) {
+    stall_end_ = now;
+    stall_duration_ = gap;
+  }
+}
+
+Duration SiteRouter::exclude_own_stall(SiteId site, Duration silence) {
+  detect_own_stall();
+  const bool is_explained =
+      node_.now.monotonic - stall_end_ < peers_[site].round_trip + kMaxReportDelay &&
+      silence < stall_duration_ + kMaxReportDelay;
+  return is_explained ? Duration() : silence;
 }
 
 state::SiteList SiteRouter::list_silent_sites() const {
@@ -167,6 +248,13 @@ void SiteRouter::relay_envelope(SiteId destination, Priority priority,
     encode_envelope(relay, relayed);
     transmit_envelope(relay, make_relay_options(relayed), false);
   }
+  // If only the other direction is cut, a direct copy tells the destination so soonest.
+  if (Peer& peer = peers_[destination];
+      relayed.silence >= kMaxBusySilence && node_.now.monotonic >= peer.next_silence_report_at) {
+    peer.next_silence_report_at = node_.now.monotonic + kMaxBusySilence;
+    encode_envelope(destination, relayed);
+    transmit_envelope(destination, make_relay_options(relayed), false);
+  }
 }
 
 // The followers get no copy, which would only delay a failover.
@@ -203,7 +291,7 @@ std::optional<Envelope> SiteRouter::handle_relayed(NodeId sender, const Relayed&
       !observe_term(relayed.source, envelope->term)) {
     return std::nullopt;
   }
-  peers_[source].reported_silence = relayed.silence;
+  peers_[source].reported_silence = exclude_own_stall(source, relayed.silence);
   return envelope;
 }
 

@@ -26,24 +26,27 @@ CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
   const Duration recovery_lead =
       std::max(nearer + ballot_round_trip + (3 * log_time) + release_lead, inquiry_lead);
   const Duration revocation_lead = farther + (2 * log_time) + release_lead;
-  // While home is cut from both witnesses, they tell the participants.
-  const Duration relayed_revocation_lead =
+  const Duration relayed_revocation_time =
       std::max(port.router.get_relayed_round_trip(witnesses.front()),
                port.router.get_relayed_round_trip(witnesses.back())) +
-      (2 * log_time) + protocol::kAnswerMargin - kAnswerGrace;
-  // The second witness accepts a proposal until the first one has logged its ballot. The nearer
-  // acceptance must reach home before it has to revoke the proposal.
-  const Duration control_lead = std::max({decide_time + clock_error, recovery_lead - log_time,
-                                          revocation_lead + nearer + log_time,
-                                          relayed_revocation_lead + log_time + decide_time});
+      (2 * log_time);
   const bool can_recover = port.router.has_heard_recently(witnesses.front()) &&
                            port.router.has_heard_recently(witnesses.back());
+  // Witnesses that can recover tell the participants, so only home's answer waits for the relay.
+  const Duration answer_lead = protocol::kAnswerMargin - kAnswerGrace;
+  const Duration relay_lead =
+      relayed_revocation_time + (can_recover ? answer_lead : std::max(answer_lead, release_lead));
+  // The second witness accepts a proposal until the first one has logged its ballot. The nearer
+  // acceptance must reach home before it has to revoke the proposal.
+  const Duration control_lead =
+      std::max({decide_time + clock_error, recovery_lead - log_time,
+                revocation_lead + nearer + log_time, relay_lead + log_time + decide_time});
   return {round_trip,
           recovery_lead,
           control_lead,
           decide_time,
           revocation_lead,
-          relayed_revocation_lead,
+          relayed_revocation_time + std::max(answer_lead, release_lead),
           can_recover ? Duration() : farther + log_time};
 }
 

@@ -18,7 +18,7 @@ struct CommitTiming {
   Duration decide_time{};
   /// With witnesses, home must revoke a proposal this long before the deadline.
   Duration revocation_lead{};
-  /// The same if its links to both witnesses are cut.
+  /// The same if the revocation needs a relay.
   Duration relayed_revocation_lead{};
   /// The revocation by home's next leader, if a witness is silent. Otherwise the witnesses'
   /// recovery decides during the failover, and this is 0.

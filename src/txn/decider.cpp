@@ -11,6 +11,8 @@ constexpr std::size_t kMaxBlockBytes = std::size_t{24} << 10U;
 constexpr int kBatchTimeDivisor = 16;
 /// A slot that has its votes waits this many batch intervals for those of the other slots.
 constexpr int kVoteIntervalFactor = 4;
+/// Between two checks of the links to the witnesses of an overdue proposal.
+constexpr Duration kLinkCheckInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -282,7 +284,9 @@ void Decider::handle_timer(OpenBlock& block) {
   block.timer_at = MonotonicTime::max();
   const auto is_overdue = [&](Slot slot) { return block.slots[slot].control_point <= get_time(); };
   abort_slots(block, state::select_slots(block.get_unproposed_slots(), is_overdue));
-  revoke_slots(block, state::select_slots(block.get_slots(SlotStage::kProposed), is_overdue));
+  revoke_slots(block, state::select_slots(block.get_slots(SlotStage::kProposed), [&](Slot slot) {
+                 return is_revocation_due(block, slot);
+               }));
   const SlotMask unanswered_slots =
       state::select_slots(block.get_slots(SlotStage::kProposed), [&](Slot slot) {
         MonotonicTime& resend_at = block.slots[slot].resend_at;
@@ -317,6 +321,7 @@ void Decider::handle_timer(OpenBlock& block) {
   for (const Slot slot :
        state::SlotRange(block.get_slots(SlotStage::kVoting, SlotStage::kProposed))) {
     due = std::min({due, block.slots[slot].resend_at,
+                    std::max(block.slots[slot].relayed_revocation_at, now + kLinkCheckInterval),
                     port_.node.to_monotonic(block.slots[slot].control_point)});
   }
   if (!block.is_forgetting) {

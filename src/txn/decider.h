@@ -103,7 +103,9 @@ class Decider {
 
   // decider_commit.cpp: ballot 0.
   void propose_ready_slots(OpenBlock& block);
-  [[nodiscard]] WallTime find_revocation_time(const OpenBlock& block, Slot slot) const;
+  /// Sets SlotState::control_point and SlotState::relayed_revocation_at of a proposed slot.
+  void plan_revocation(OpenBlock& block, Slot slot) const;
+  [[nodiscard]] bool is_revocation_due(const OpenBlock& block, Slot slot) const;
   void send_proposals(const OpenBlock& block, SlotMask slots, SiteId witness);
   void accept_commit(OpenBlock& block, SlotMask slots);
 

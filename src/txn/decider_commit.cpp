@@ -9,24 +9,35 @@ Duration Decider::estimate_reply_time(const OpenBlock& block) const {
   return port_.router.get_round_trip(block.header.witnesses.back()) + (2 * port_.log.get_latency());
 }
 
-WallTime Decider::find_revocation_time(const OpenBlock& block, Slot slot) const {
-  const OpenBlock::SlotState& attempt = block.slots[slot];
+void Decider::plan_revocation(OpenBlock& block, Slot slot) const {
+  OpenBlock::SlotState& attempt = block.slots[slot];
   const Duration reply_time = estimate_reply_time(block);
   const WallTime overdue_at = get_time() + (3 * reply_time / 2);
   Duration round_trip{};
-  if (overdue_at > attempt.deadline - attempt.recovery_lead) {
-    for (const SiteId participant : list_participants({block.header.id, slot})) {
-      round_trip = std::max(round_trip, port_.router.get_round_trip(participant));
+  for (const Participant& participant : block.participants) {
+    if ((participant.prepare.slots & state::to_mask(slot)) != 0) {
+      round_trip = std::max(round_trip, port_.router.get_round_trip(participant.site));
     }
   }
   const CommitTiming timing = estimate_timing(port_, round_trip, block.header.witnesses);
   // The promise is logged first, but not while a reply can still be on time.
-  const WallTime promise_at =
-      std::max(attempt.deadline - std::max(timing.revocation_lead, timing.relayed_revocation_lead) -
-                   port_.log.get_latency(),
-               get_time() + reply_time);
-  return std::min({std::max(overdue_at, attempt.deadline - attempt.recovery_lead), promise_at,
-                   attempt.deadline - std::max(timing.revocation_lead, Duration())});
+  const auto find_promise_time = [&](Duration lead) {
+    return std::max(attempt.deadline - lead - port_.log.get_latency(), get_time() + reply_time);
+  };
+  attempt.control_point =
+      std::min({std::max(overdue_at, attempt.deadline - attempt.recovery_lead),
+                find_promise_time(timing.revocation_lead),
+                attempt.deadline - std::max(timing.revocation_lead, Duration())});
+  attempt.relayed_revocation_at =
+      port_.node.to_monotonic(find_promise_time(timing.relayed_revocation_lead));
+}
+
+bool Decider::is_revocation_due(const OpenBlock& block, Slot slot) const {
+  const OpenBlock::SlotState& attempt = block.slots[slot];
+  return attempt.control_point <= get_time() ||
+         (attempt.relayed_revocation_at <= port_.node.now.monotonic &&
+          std::ranges::all_of(block.header.witnesses,
+                              [&](SiteId site) { return port_.router.needs_relay(site, true); }));
 }
 
 void Decider::propose_ready_slots(OpenBlock& block) {
@@ -59,7 +70,8 @@ void Decider::propose_ready_slots(OpenBlock& block) {
   }
   WallTime revocation_time = WallTime::max();
   for (const Slot slot : state::SlotRange(slots)) {
-    block.slots[slot].control_point = find_revocation_time(block, slot);
+    plan_revocation(block, slot);
+    arm_timer(block, block.slots[slot].relayed_revocation_at);
     revocation_time = std::min(revocation_time, block.slots[slot].control_point);
   }
   // One acceptance is enough, so with time to spare the second witness is asked only if the first

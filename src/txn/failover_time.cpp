@@ -4,6 +4,8 @@ namespace firmdb::txn {
 namespace {
 
 constexpr Duration kSyncTime = std::chrono::milliseconds(2);
+/// SiteRouter::get_failover_time() covers disk writes of up to this time.
+constexpr Duration kElectionWriteTime = std::chrono::milliseconds(4);
 
 }  // namespace
 
@@ -13,7 +15,13 @@ void ShardDelays::add_site(const site::LeaderPort& port, SiteId site) {
   }
   const Duration round_trip = port.router.get_replica_round_trip(site);
   replica_round_trip = std::max(replica_round_trip, round_trip);
-  failover_time = std::max(failover_time, port.router.get_failover_time(site));
+  if (const Duration election_time = port.router.get_failover_time(site);
+      election_time > Duration()) {
+    // An election writes the term and then the first entry.
+    const Duration extra_time =
+        2 * std::max(port.log.get_disk_time() - kElectionWriteTime, Duration());
+    failover_time = std::max(failover_time, election_time + extra_time);
+  }
   reserved_time = failover_time * port.node.options.reserved_failover_count;
   write_time =
       std::max(port.log.get_latency(), spans_sites() ? replica_round_trip + kSyncTime : Duration());

@@ -70,6 +70,8 @@ struct OpenBlock {
     WallTime proposed_at;
     /// Of a proposal.
     MonotonicTime resend_at = MonotonicTime::max();
+    /// From then on, the proposal is revoked if the links to both witnesses may be cut.
+    MonotonicTime relayed_revocation_at = MonotonicTime::max();
   };
 
   struct Participant {

@@ -18,13 +18,22 @@ void use_row_of_sites(ClusterOptions& options) {
   options.sync_delay = 1500us;
 }
 
+/// Without relays, so that only the failover sets the control point.
+template <int kSyncMilliseconds>
+void use_near_sites(ClusterOptions& options) {
+  use_row_of_sites(options);
+  options.links = {.column_count = 6, .base_round_trip = 2ms, .step_round_trip = 200us};
+  options.sync_delay = kSyncMilliseconds * 1ms;
+}
+
 struct FaultScript {
   const char* name;
   SiteId written_site;
   void (*inject_faults)(EngineTest&);
-  /// Home has a path to no witness, so its answers may be outcome_unknown.
+  /// Home has a path to no witness, so its answers may be outcome_unknown and its locks remain.
   bool is_home_lost = false;
   EngineTest::OptionsEditor edit_options = use_row_of_sites;
+  Duration min_timeout = 1ms;
 };
 
 constexpr SiteId kHome = 5;
@@ -41,6 +50,13 @@ void cut_home_from_witnesses(EngineTest& test) {
 template <Direction kDirection>
 void cut_participant_from_deciders(EngineTest& test) {
   test.faults.cut_links(2, {kHome, kFirstWitness, kSecondWitness}, kDirection, kFaultDuration);
+}
+
+template <bool kCutsParticipant>
+void cut_witnesses_and_lose_home(EngineTest& test) {
+  test.faults.cut_links(kFirstWitness, {kSecondWitness, kCutsParticipant ? SiteId{2} : kHome},
+                        Direction::kBoth, kFaultDuration);
+  test.faults.isolate_sites({kHome}, Direction::kBoth, kFaultDuration);
 }
 
 template <SiteId kLostWitness, SiteId kCutWitness, Direction kDirection>
@@ -65,18 +81,63 @@ void kill_leader(EngineTest& test) {
 }
 
 constexpr FaultScript kScripts[] = {
+    {"HomeIsCutFromWitnesses", 2, cut_home_from_witnesses<Direction::kBoth>},
     {"HomeCannotSendToWitnesses", 2, cut_home_from_witnesses<Direction::kOutgoing>},
+    {"HomeCannotHearWitnesses", 2, cut_home_from_witnesses<Direction::kIncoming>},
     {"ParticipantIsCutFromDeciders", 2, cut_participant_from_deciders<Direction::kBoth>},
     {"ParticipantCannotSendToDeciders", 2, cut_participant_from_deciders<Direction::kOutgoing>},
+    {"ParticipantCannotHearDeciders", 2, cut_participant_from_deciders<Direction::kIncoming>},
+    {"WitnessesAreCutAndHomeIsLost", 2, cut_witnesses_and_lose_home<false>, true},
     {"FirstWitnessIsLostAndSecondIsCut", 2,
      lose_one_witness_and_cut_the_other<kFirstWitness, kSecondWitness, Direction::kBoth>},
     {"FirstWitnessIsLostAndSecondIsUnheard", 2,
      lose_one_witness_and_cut_the_other<kFirstWitness, kSecondWitness, Direction::kIncoming>},
+    {"SecondWitnessIsLostAndFirstIsCut", kFirstWitness,
+     lose_one_witness_and_cut_the_other<kSecondWitness, kFirstWitness, Direction::kOutgoing>},
     {"FirstWitnessFailsOverAndSecondStalls", kFirstWitness, fail_first_witness_and_stall_second},
     {"HomeHandsOver", 2, hand_over<kHome>},
     {"ParticipantHandsOver", 2, hand_over<2>},
     {"HomeFailsOver", 2, kill_leader<kHome>},
     {"ParticipantFailsOver", 2, kill_leader<2>},
+    {"HomeFailsOverWith2MsSyncs", 2, kill_leader<kHome>, false, use_near_sites<2>},
+    {"ParticipantFailsOverWith2MsSyncs", 2, kill_leader<2>, false, use_near_sites<2>},
+    {"HomeHandsOverWith2MsSyncs", 2, hand_over<kHome>, false, use_near_sites<2>},
+    {"HomeFailsOverDuringLocalWritesWith2MsSyncs", kHome, kill_leader<kHome>, false,
+     use_near_sites<2>},
+    {"HomeFailsOverWith4MsSyncs", 2, kill_leader<kHome>, false, use_near_sites<4>},
+    {"ParticipantFailsOverWith4MsSyncs", 2, kill_leader<2>, false, use_near_sites<4>},
+    {"HomeHandsOverWith4MsSyncs", 2, hand_over<kHome>, false, use_near_sites<4>},
+    {"HomeFailsOverDuringLocalWritesWith4MsSyncs", kHome, kill_leader<kHome>, false,
+     use_near_sites<4>},
+    {"HomeFailsOverWith8MsSyncs", 2, kill_leader<kHome>, false, use_near_sites<8>, 16ms},
+    {"ParticipantFailsOverWith8MsSyncs", 2, kill_leader<2>, false, use_near_sites<8>, 16ms},
+    {"HomeHandsOverWith8MsSyncs", 2, hand_over<kHome>, false, use_near_sites<8>, 16ms},
+    {"HomeFailsOverDuringLocalWritesWith8MsSyncs", kHome, kill_leader<kHome>, false,
+     use_near_sites<8>, 16ms},
+};
+
+void kill_leaders_in_turn(EngineTest& test) {
+  kill_leader<kHome>(test);
+  test.faults.slow_disks(test.cluster.list_replicas(kFirstWitness), 100ms, kFaultDuration);
+  test.cluster.get_scheduler().schedule_after(12ms, [&test] { kill_leader<kSecondWitness>(test); });
+}
+
+/// The second witness waits for the echo of its neighbor, home, before it serves.
+void restart_second_witness_and_lose_home(EngineTest& test) {
+  test.faults.cut_power(test.cluster.list_replicas(kSecondWitness), 1ms);
+  test.faults.isolate_sites({kHome}, Direction::kBoth, kFaultDuration);
+}
+
+/// These miss the time limit. tests/repro/faults_outlast_reserved_time.py runs them.
+constexpr FaultScript kKnownMisses[] = {
+    {"FirstWitnessIsCutFromSecondAndParticipantAndHomeIsLost", 2, cut_witnesses_and_lose_home<true>,
+     true},
+    {"SecondWitnessIsLostAndFirstIsCutBothWays", 2,
+     lose_one_witness_and_cut_the_other<kSecondWitness, kFirstWitness, Direction::kBoth>},
+    {"EachDeciderHasAFault", 2, kill_leaders_in_turn, false, use_near_sites<1>},
+    {"SecondWitnessRestartsAndHomeIsLost", 2, restart_second_witness_and_lose_home, true},
+    {"HomeFailsOverWith8MsSyncsAndTimeoutsFrom1Ms", kHome, kill_leader<kHome>, false,
+     use_near_sites<8>},
 };
 
 class FaultSweepTest : public testing::WithParamInterface<FaultScript>, public EngineTest {
@@ -104,7 +165,7 @@ TEST_P(FaultSweepTest, AnswersAndReleasesWithinTheGrace) {
     if (elapsed == kFaultTime) {
       script.inject_faults(*this);
     }
-    for (Duration timeout = 16ms + (elapsed % 3ms); timeout < 90ms && elapsed < 110ms;
+    for (Duration timeout = script.min_timeout + (elapsed % 3ms); timeout < 90ms && elapsed < 110ms;
          timeout += 3ms) {
       calls.push_back(
           submit_call(kHome, "shed", {script.written_site, 0, -1}, {timeout, kMaxCriticality}));
@@ -128,6 +189,7 @@ TEST_P(FaultSweepTest, AnswersAndReleasesWithinTheGrace) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Scripts, FaultSweepTest, testing::ValuesIn(kScripts));
+INSTANTIATE_TEST_SUITE_P(DISABLED_KnownMisses, FaultSweepTest, testing::ValuesIn(kKnownMisses));
 
 }  // namespace
 }  // namespace firmdb::sim

@@ -9,9 +9,10 @@ namespace {
 /// A replay of the log takes 200 ms, and so does a restore of a checkpoint.
 class LaggingReplicaTest : public testing::Test {
  protected:
-  explicit LaggingReplicaTest(const ReplicaOptions& options = {})
+  explicit LaggingReplicaTest(const ReplicaOptions& options = {}, Duration round_trip = 200us)
       : shard_(
-            {.replica = options,
+            {.round_trip = round_trip,
+             .replica = options,
              .load = {.entry_bytes = 8'000, .snapshot_chunk_count = 2'000, .apply_time = 100us}}) {
     shard_.scheduler.run_for(2s);
   }
@@ -25,7 +26,7 @@ class LaggingReplicaTest : public testing::Test {
   /// Crashes the leader when `ready_` lacks its last entries.
   Duration measure_failover_to_shorter_log() {
     shard_.cut_links = {{leader_.index, ready_.index}};
-    shard_.scheduler.run_for(2ms);
+    shard_.scheduler.run_for(2ms + shard_.options.round_trip / 2);
     EXPECT_GT(lagging_.node->get_status().last_index, ready_.node->get_status().last_index);
     leader_.crash_node();
     return shard_.wait_for_failover(leader_);
@@ -149,6 +150,25 @@ TEST(DistantLaggingReplicasTest, DelayedCandidaciesAddLittleToAWholeShardRestart
   }
   EXPECT_LE(shard.measure_commit_gap(1s).count(), 180'000);
 }
+
+/// The parameter is the time from the lagging replica's restart to the leader's failure, in
+/// milliseconds.
+class DistantLaggingReplicaTest : public LaggingReplicaTest,
+                                  public testing::WithParamInterface<int> {
+ protected:
+  DistantLaggingReplicaTest() : LaggingReplicaTest({}, 10ms) {}
+};
+
+TEST_P(DistantLaggingReplicaTest, ReplicaThatHasNearlyCaughtUpKeepsTheLeadership) {
+  restart_lagging_replica();
+  shard_.scheduler.run_for(GetParam() * 1ms);
+  // A handover would end after 78 ms.
+  EXPECT_LE(measure_failover_to_shorter_log().count(), 70'000);
+  shard_.scheduler.run_for(100ms);
+  EXPECT_EQ(shard_.find_leader(), &lagging_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Times, DistantLaggingReplicaTest, testing::Values(152, 160, 168));
 
 class RestoringReplicaTest : public LaggingReplicaTest {
  protected:

@@ -34,6 +34,7 @@ struct FakeLog final : replication::ReplicatedLog {
   }
   std::uint64_t request_confirmation() override { return confirmed_round + 1; }
   [[nodiscard]] std::uint64_t get_confirmed_round() const override { return confirmed_round; }
+  [[nodiscard]] Duration get_write_time() const override { return {}; }
 
   /// The records of the entries that are proposed but not applied.
   std::deque<Bytes> entries;

@@ -66,7 +66,29 @@ TEST_F(RelayTest, ShortSilenceRelaysOnlyMessagesNearTheirDeadline) {
   EXPECT_THAT(list_relays(kCompletionPriority, true), IsEmpty());
   node.now.monotonic += 10ms;
   EXPECT_THAT(list_relays(kCompletionPriority), IsEmpty());
+  // The copy for the destination itself reports the silence.
+  EXPECT_THAT(list_relays(kCompletionPriority, true), ElementsAre(1, 2, 3, 5));
   EXPECT_THAT(list_relays(kCompletionPriority, true), ElementsAre(1, 2, 3));
+}
+
+TEST_F(RelayTest, SilenceThatAStallOfThisNodeExplainsRelaysNothing) {
+  node.now.monotonic += 40ms;
+  for (const SiteId site : {1, 2, 3, 4}) {
+    receive_heartbeat(site);
+  }
+  receive_heartbeat(5, {.silence = 40ms});
+  EXPECT_THAT(list_relays(kCompletionPriority), IsEmpty());
+  receive_heartbeat(5, {.silence = 80ms});
+  EXPECT_THAT(list_relays(kCompletionPriority), ElementsAre(1, 2, 3));
+}
+
+TEST_F(RelayTest, ShortSilenceRelaysABoundedNumberOfMessages) {
+  node.now.monotonic += 10ms;
+  std::size_t relayed_count = 0;
+  for (int count = 0; count < 5000; ++count) {
+    relayed_count += list_relays(kCompletionPriority, true).empty() ? 0 : 1;
+  }
+  EXPECT_EQ(relayed_count, 8 + (4 * node.policy.redundancy_budget));
 }
 
 TEST_F(RelayTest, ReportedSilenceRelaysNoNewWork) {
