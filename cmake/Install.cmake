@@ -9,8 +9,9 @@ set_target_properties(
   firmdb_shared
   PROPERTIES OUTPUT_NAME firmdb
              EXPORT_NAME client
-             VERSION ${PROJECT_VERSION}
-             SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
+             # The ABI version: raise both when a type in include/ changes its layout or vtable.
+             VERSION 0.2.0
+             SOVERSION 0.2
              LINK_DEPENDS ${exported_symbols})
 target_compile_features(firmdb_shared INTERFACE cxx_std_20)
 target_include_directories(firmdb_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

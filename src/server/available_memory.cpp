@@ -62,9 +62,10 @@ std::size_t derive_row_memory_limit(const config::ClusterConfig& config, NodeId 
       std::ranges::count(config.list_nodes(), config.get_replica(node).address.host,
                          [&](NodeId other) { return config.get_replica(other).address.host; });
   const std::size_t share_bytes = memory.host_bytes / node_count;
-  const std::size_t reserved_bytes = kBaseBytes + config.engine.outcome_retention_bytes +
-                                     config.engine.change_retention_bytes +
-                                     config.replication.max_cached_log_bytes;
+  const std::size_t reserved_bytes =
+      kBaseBytes + config.engine.outcome_retention_bytes + config.engine.change_retention_bytes +
+      config.replication.max_cached_log_bytes +
+      (config.engine.event_log_criticality ? config.engine.event_retention_bytes : 0);
   const auto subtract_bytes = [](std::size_t total, std::size_t part) {
     return total - std::min(total, part);
   };

@@ -213,7 +213,7 @@ Future<TransactionResult> CopyLoader::start_batch(const Batch& batch,
   return future;
 }
 
-std::uint64_t CopyLoader::insert_in_batches(const TransactionOptions& options, Frontend& frontend) {
+std::uint64_t CopyLoader::insert_in_batches(const TransactionOptions& options, Frontend* frontend) {
   Progress progress{*this, options};
   const bool fits_transaction = row_count_ <= program::kMaxWrittenRows &&
                                 parsed_rows_.get_view().size() <= program::kMaxWrittenBytes;
@@ -228,8 +228,9 @@ std::uint64_t CopyLoader::insert_in_batches(const TransactionOptions& options, F
   while (!progress.running.empty()) {
     progress.finish_oldest_batch();
   }
-  if (const std::set<SiteId>& sites = progress.skipped_sites; !sites.empty()) {
-    frontend.send_warning(format_skipped_sites({.skipped_sites = {sites.begin(), sites.end()}}));
+  if (const std::set<SiteId>& sites = progress.skipped_sites;
+      frontend != nullptr && !sites.empty()) {
+    frontend->send_warning(format_skipped_sites({.skipped_sites = {sites.begin(), sites.end()}}));
   }
   if (progress.first_failure) {
     throw SqlError(progress.first_failure->id, progress.first_failure->decision)

@@ -27,8 +27,8 @@ class CopyLoader {
   std::uint64_t insert_in_transaction(Transaction& transaction);
   /// Input within the limits of a transaction is one batch. Each batch is its own transaction, and
   /// one that is shed for overload is repeated for `options.timeout`. An error's detail says which
-  /// lines were committed.
-  std::uint64_t insert_in_batches(const TransactionOptions& options, Frontend& frontend);
+  /// lines were committed. `frontend`, if any, is warned of skipped sites.
+  std::uint64_t insert_in_batches(const TransactionOptions& options, Frontend* frontend = nullptr);
   void publish_rows(const program::Catalog& catalog, ReadingPublisher& publisher);
 
  private:

@@ -80,7 +80,7 @@ std::uint64_t Session::execute_copy(sql::CopyOptions options, Frontend& frontend
   if (table->kind != program::TableKind::kReading) {
     return block_ ? loader.insert_in_transaction(get_transaction())
                   : loader.insert_in_batches(settings_.make_options(kDefaultStatementDeadline),
-                                             frontend);
+                                             &frontend);
   }
   ReadingPublisher publisher(client_, *table);
   loader.publish_rows(*catalog, publisher);

@@ -6,6 +6,7 @@
 namespace firmdb::sql {
 
 inline constexpr std::size_t kMaxScriptBytes = std::size_t{32} << 20U;
+inline constexpr std::size_t kMaxScriptStatements = std::size_t{1} << 20U;
 inline constexpr std::size_t kMaxStatementBytes = std::size_t{1} << 20U;
 /// Also within a procedure. A parse tree takes up to 600 bytes for each token.
 inline constexpr std::size_t kMaxStatementTokens = std::size_t{1} << 18U;

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "sql/binder.h"
+#include "sql/compile_limits.h"
 #include "sql/copy_options.h"
 #include "sql/statement_class.h"
 
@@ -33,7 +34,6 @@ void describe_setting(const Node& node, Statement& statement) {
 }
 
 Statement classify_statement(Tokens tokens) {
-  check_token_count(tokens);
   const ParseTree tree(tokens);
   const Node node = tree.get_root();
   Statement statement{kOther, std::string(get_source_text(tokens)), tokens.front().position - 1};
@@ -63,10 +63,12 @@ Statement classify_statement(Tokens tokens) {
 
 std::variant<std::vector<Statement>, Error> split_script(std::string_view script) {
   return catch_compile_error([&] {
-    const std::vector<Token> tokens = scan_script(script);
     std::vector<Statement> statements;
-    std::ranges::transform(split_statements(tokens), std::back_inserter(statements),
-                           classify_statement);
+    visit_statements(script, [&](Tokens tokens) {
+      check_limit(statements.size() + 1, kMaxScriptStatements, "number of statements",
+                  tokens.front().position);
+      statements.push_back(classify_statement(tokens));
+    });
     return statements;
   });
 }

@@ -24,6 +24,19 @@ TokenKind get_token_kind(const PgQuery__ScanToken& token) {
   return token.token == PG_QUERY__TOKEN__SCONST ? TokenKind::kString : TokenKind::kOther;
 }
 
+/// `text` may end within a string or comment, so this returns the tokens before any error.
+std::vector<Token> scan_prefix(std::string_view text, Position position) {
+  auto result = catch_compile_error([&] { return scan_tokens(text, position); });
+  const auto* error = std::get_if<Error>(&result);
+  if (error == nullptr) {
+    return std::get<0>(std::move(result));
+  }
+  // The error may be inside a string, which is then unterminated.
+  const std::size_t length = error->position - position;
+  return length < text.size() ? scan_prefix(text.substr(0, length), position)
+                              : std::vector<Token>();
+}
+
 }  // namespace
 
 bool Token::is_keyword(std::string_view expected) const {
@@ -101,6 +114,34 @@ std::vector<Tokens> split_statements(Tokens tokens) {
     }
   }
   return statements;
+}
+
+void visit_statements(std::string_view script, const std::function<void(Tokens)>& visit) {
+  check_limit(script.size(), kMaxScriptBytes, "script size in bytes", 1);
+  std::size_t begin = script.size() - program::skip_byte_order_mark(script).size();
+  for (std::size_t end = begin; end < script.size();) {
+    end = std::min(end + kMaxStatementBytes, script.size());
+    const bool is_last_part = end == script.size();
+    const std::vector<Token> tokens =
+        (is_last_part ? scan_tokens : scan_prefix)(script.substr(begin, end - begin), begin + 1);
+    for (const Tokens statement : split_statements(tokens)) {
+      check_token_count(statement);
+      const Token* const semicolon = std::to_address(statement.end());
+      if (semicolon != std::to_address(tokens.end())) {
+        begin = semicolon->position;
+        visit(statement);
+      } else if (is_last_part) {
+        visit(statement);
+      }
+    }
+    // Empty statements are not scanned again either.
+    if (!tokens.empty() && tokens.back().position > begin &&
+        std::ranges::all_of(tokens, [&](const Token& token) {
+          return token.position <= begin || token.is_keyword(";");
+        })) {
+      begin = tokens.back().position;
+    }
+  }
 }
 
 Tokens take_list_element(Tokens tokens) {

@@ -3,6 +3,7 @@
 
 #include <pg_query.h>
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -42,6 +43,10 @@ void check_token_count(std::string_view text, Position position);
 
 /// Returns the nonempty statements, without their semicolons.
 std::vector<Tokens> split_statements(Tokens tokens);
+
+/// Calls `visit` for each of split_statements(scan_script(script)), but scans only about
+/// kMaxStatementBytes at a time. Applies check_token_count().
+void visit_statements(std::string_view script, const std::function<void(Tokens)>& visit);
 
 /// Returns the leading `tokens` up to the comma or closing parenthesis that ends their list
 /// element.

@@ -74,7 +74,7 @@ class SessionTest(LoginTestCase):
         self.assertIn("earlier logins", "".join(self.list_login_errors(2, 2)))
 
     def test_waiting_for_site_0_does_not_count_against_the_home(self) -> None:
-        self.assertNotIn("site 1 has not answered", "".join(self.list_login_errors(0, 1)))
+        self.assertEqual(self.list_login_errors(0, 1), [])
 
 
 class InitialPasswordTest(LoginTestCase):

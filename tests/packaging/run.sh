@@ -34,6 +34,9 @@ test_installation() {
   cmake -S consumer -B "$prefix-consumer" -G Ninja -DCMAKE_PREFIX_PATH="$prefix" >/dev/null
   cmake --build "$prefix-consumer"
 
+  # A program that was linked to the library of ABI 0.1 must not load this one.
+  [[ -z $(find "$prefix" -name 'libfirmdb.so.0.1*') ]]
+
   start_cluster "$prefix" "$cluster_file"
   "$prefix-consumer/consumer" "$cluster_file"
   PYTHONPATH=$prefix/lib/python3/dist-packages /usr/bin/python3 consumer/read_row.py "$cluster_file"

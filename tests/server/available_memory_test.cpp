@@ -46,6 +46,8 @@ TEST(AvailableMemoryTest, NodesOfAHostShareItsMemoryButNotTheirAddressSpace) {
   EXPECT_EQ(derive_row_memory_limit(config, {1, 0}, {4096 * kMiB, kUnlimited}), 1904 * kMiB / 3);
   EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, 1024 * kMiB}), 208 * kMiB);
   EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {512 * kMiB, kUnlimited}), 8 * kMiB);
+  config.engine.event_log_criticality = 12;
+  EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, kUnlimited}), 272 * kMiB);
 }
 
 }  // namespace

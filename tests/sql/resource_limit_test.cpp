@@ -71,6 +71,37 @@ TEST_F(ResourceLimitTest, TokensAreCountedBeforeParsing) {
             "600000");
 }
 
+TEST_F(ResourceLimitTest, LargeScriptIsScannedInParts) {
+  // A scan of the whole text would report the unterminated string first.
+  const auto rejected = split_script("SELECT " + repeat_text("1,", 2'000'000) + "'");
+  EXPECT_EQ(std::get<Error>(rejected).reason, Reason::kLimitExceeded);
+  EXPECT_EQ(std::get<Error>(split_script(repeat_text("END;", 1'100'000))).message,
+            "number of statements exceeds the limit of 1048576");
+}
+
+TEST_F(ResourceLimitTest, PartsOfAScriptEndOnlyBetweenStatements) {
+  const std::string filler = repeat_text("é;", 30'000);
+  const std::array<std::string, 5> texts{
+      fmt::format("SELECT '{}'", filler), fmt::format("SELECT $a${}$a$", filler),
+      fmt::format("SELECT /*{}*/ 1", filler), fmt::format("SELECT --{}\n1", filler),
+      fmt::format("CREATE RULE r AS ON UPDATE TO t DO ({} SELECT 1)",
+                  repeat_text(fmt::format("SELECT '{}';", std::string(1000, 'x')), 90))};
+  std::string script = fmt::format("/*{}*/", repeat_text(filler, 30));
+  std::vector<std::size_t> offsets;
+  for (std::size_t index = 0; index < 100; ++index) {
+    offsets.push_back(script.size());
+    script += texts.at(index % texts.size()) + ";\n";
+  }
+  const auto statements = std::get<0>(split_script(script));
+  ASSERT_EQ(statements.size(), offsets.size());
+  for (std::size_t index = 0; index < statements.size(); ++index) {
+    EXPECT_EQ(statements[index].offset, offsets[index]);
+    EXPECT_TRUE(statements[index].text == texts.at(index % texts.size())) << index;
+  }
+  EXPECT_EQ(std::get<Error>(split_script(script + "SELECT '")).position, script.size() + 8);
+  EXPECT_EQ(std::get<Error>(split_script("SELECT \"\";" + script)).position, 8U);
+}
+
 TEST_F(ResourceLimitTest, JoinCopiesASharedExpressionOnce) {
   const auto compiled = compile_statement(
       *database.catalog, fmt::format("SELECT FROM device d, forecast f WHERE {}d.id{} > 0",
