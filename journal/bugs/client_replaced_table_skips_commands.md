@@ -13,3 +13,6 @@
 - **Tests:** `ClientCatalogTest.CursorsKeepTheRecordsOfObjectsThatAScriptReplaces`; script
   `client_replaced_table_skips_commands`.
 - **Cost:** A setting in role definitions, and a list in a snapshot item, each bounded at 256 earlier objects.
+- **After an independent test:** the first version crashed site 0 after a restore. A restore assigns new ids, so a stored
+  one came to name an existing table, and an iterator then passed the end of a list. A restore now removes the setting
+  (`DroppedObjectsTest`; script `operator_restored_role_crashes_catalog_site`).

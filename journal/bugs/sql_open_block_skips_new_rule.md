@@ -12,3 +12,6 @@
   (script `sql_open_block_disarms_dropped_rule`).
 - **Cost:** Such blocks must be repeated. Calls between procedures are not tracked, so replacing one aborts blocks
   that use only others.
+- **After an independent test:** a block's separate child, and a single statement that waited for a lock, still bypassed
+  the rule. Both now abort (the same tests; scripts `sql_open_block_child_skips_new_rule` and
+  `sql_waiting_statement_skips_new_rule`). A call that is reading while a rule of its written table changes must be repeated.

@@ -50,7 +50,10 @@ class CatalogEditor {
     } else if (definitions_.find_definition(definition.kind, definition.name) != nullptr) {
       throw_error(0, "{} \"{}\" already exists", get_kind_name(definition.kind), definition.name);
     }
-    definitions_.put_definition(definition.kind, definition.name, definition.sql).is_enabled =
+    std::string sql = definition.kind == DefinitionKind::kRole
+                          ? remove_dropped_objects(definition.sql)
+                          : definition.sql;
+    definitions_.put_definition(definition.kind, definition.name, std::move(sql)).is_enabled =
         definition.is_enabled;
   }
 

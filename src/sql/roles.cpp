@@ -109,6 +109,16 @@ void apply_role_setting(const Node& setting, Role& role) {
 
 }  // namespace
 
+std::string remove_dropped_objects(std::string_view sql) {
+  std::vector<std::string_view> statements;
+  visit_statements(sql, [&](Tokens statement) {
+    if (!sets_dropped_objects(ParseTree(statement).get_root())) {
+      statements.push_back(get_source_text(statement));
+    }
+  });
+  return fmt::to_string(fmt::join(statements, ";\n"));
+}
+
 RoleSet::RoleSet(DefinitionSet& definitions) : definitions_(definitions) {
   roles_.emplace(kAdministratorRole, Role{std::string(kAdministratorRole), true, kMaxCriticality});
   for (const program::Definition* definition :
@@ -189,21 +199,20 @@ void RoleSet::load_dropped_objects(const Node& statement) {
 }
 
 std::vector<std::uint32_t> RoleSet::list_dropped_objects(const Role& role) const {
-  std::vector<std::uint32_t> ids;
-  for (const auto* objects :
-       {&role.dropped_objects, &role.readable_tables, &role.executable_procedures}) {
-    std::ranges::copy_if(*objects, std::back_inserter(ids), [&](std::uint32_t id) {
+  std::set<std::uint32_t> ids;
+  for (const auto* objects : {&role.readable_tables, &role.executable_procedures}) {
+    std::ranges::copy_if(*objects, std::inserter(ids, ids.end()), [&](std::uint32_t id) {
       return definitions_.find_definition(id) == nullptr;
     });
   }
-  // The objects of this script come last, so only those of earlier ones are left out.
-  const auto earlier_end = ids.begin() + std::ssize(role.dropped_objects);
-  std::sort(ids.begin(), earlier_end);
-  std::sort(earlier_end, ids.end());
-  const std::size_t excess_count = ids.size() - std::min(ids.size(), kMaxDroppedObjectCount);
-  ids.erase(ids.begin(), ids.begin() + std::min(excess_count, role.dropped_objects.size()));
-  std::ranges::sort(ids);
-  return ids;
+  // Only the objects of earlier scripts are left out, the oldest first.
+  for (const std::uint32_t id : std::set<std::uint32_t, std::greater<>>(
+           role.dropped_objects.begin(), role.dropped_objects.end())) {
+    if (ids.size() < kMaxDroppedObjectCount) {
+      ids.insert(id);
+    }
+  }
+  return {ids.begin(), ids.end()};
 }
 
 void RoleSet::apply_grant(const Node& statement) {

@@ -9,6 +9,9 @@
 
 namespace firmdb::sql {
 
+/// Returns a role's stored definition without its Role::dropped_objects, for another cluster.
+std::string remove_dropped_objects(std::string_view sql);
+
 class RoleSet {
  public:
   /// Loads the roles of `definitions`, which must outlive this object, and the administrator.

@@ -5,6 +5,7 @@
 #include "txn/coordinator.h"
 #include "txn/event_samples.h"
 #include "txn/outcome_limits.h"
+#include "txn/outdated_block.h"
 #include "txn/recheck_guards.h"
 #include "txn/retry_plan.h"
 #include "txn/row_existence.h"
@@ -86,6 +87,14 @@ void Execution::commit_effects(Transaction& transaction) {
   Attempt& attempt = transaction.attempt;
   program::Effects& effects = attempt.run->effects;
   if (transaction.catalog != catalogs_.get_latest()) [[unlikely]] {
+    // A transaction without reads is equivalent to one that ran before the change.
+    if (transaction.client && !attempt.run->reads.empty()) {
+      if (auto error =
+              check_written_rules(effects, *transaction.catalog, *catalogs_.get_latest())) {
+        coordinator_.abort_transaction(transaction, std::move(*error));
+        return;
+      }
+    }
     program::shorten_expiries(*transaction.catalog, *catalogs_.get_latest(), effects.readings);
   }
   if (!transaction.lineage.is_shadow()) [[likely]] {

@@ -18,6 +18,10 @@ Error make_error(std::string_view object) {
           fmt::format("{} changed while the transaction was open; run it again", object)};
 }
 
+Error make_rule_error(const program::Table& table) {
+  return make_error("a rule of table " + table.name);
+}
+
 /// Returns a procedure of `earlier` that `latest` has replaced or dropped, or nullptr.
 const program::Definition* find_changed_procedure(const Catalog& earlier, const Catalog& latest) {
   absl::flat_hash_map<std::uint32_t, std::string_view> texts;
@@ -40,6 +44,17 @@ bool calls_procedure(const program::Program* statement) {
 
 }  // namespace
 
+std::optional<Error> check_written_rules(const program::Effects& effects, const Catalog& earlier,
+                                         const Catalog& latest) {
+  for (const program::Write& write : effects.writes) {
+    const program::TableId table = program::get_table_id(write.key);
+    if (earlier.rules->find_index(table) != latest.rules->find_index(table)) {
+      return make_rule_error(*earlier.find_table(table));
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<Error> check_block_catalog(const Transaction& block,
                                          const program::Program* next_statement,
                                          const Catalog& latest) {
@@ -54,10 +69,9 @@ std::optional<Error> check_block_catalog(const Transaction& block,
       return make_error("rule " + change.rule_name);
     }
   }
-  // A deferred child has not run yet, and can write any table.
-  const bool can_write_any_table = !effects.deferred.empty();
-  bool uses_procedure =
-      can_write_any_table || !effects.triggers.empty() || calls_procedure(next_statement);
+  // A child that has not run yet uses its parent's catalog, and can write any table.
+  const bool can_write_any_table = !effects.deferred.empty() || !effects.triggers.empty();
+  bool uses_procedure = can_write_any_table || calls_procedure(next_statement);
   absl::flat_hash_set<program::TableId> written_tables;
   for (const program::Write& write : effects.writes) {
     written_tables.insert(program::get_table_id(write.key));
@@ -69,7 +83,7 @@ std::optional<Error> check_block_catalog(const Transaction& block,
     }
     const program::RuleIndex* rules = earlier.rules->find_index(table->id);
     if (rules != latest.rules->find_index(table->id)) {
-      return make_error("a rule of table " + table->name);
+      return make_rule_error(*table);
     }
     uses_procedure = uses_procedure || rules != nullptr;
   }

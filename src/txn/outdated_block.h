@@ -1,10 +1,16 @@
-// An interactive transaction keeps the catalog of its first statement. These checks end one that
+// A client's transaction keeps the catalog that it started with. These checks end one that
 // would otherwise bypass a later change of a rule or procedure.
 #pragma once
 
 #include "txn/transaction.h"
 
 namespace firmdb::txn {
+
+/// Returns an error if `effects`, of a run with the catalog `earlier`, write a table that has other
+/// rules in `latest`.
+std::optional<Error> check_written_rules(const program::Effects& effects,
+                                         const program::Catalog& earlier,
+                                         const program::Catalog& latest);
 
 /// Returns the error of an idle `block` if its effects so far, or `next_statement`, can depend on a
 /// rule or procedure that `latest` has changed. `next_statement` is null for a commit.
