@@ -2,9 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "base/codec.h"
 #include "firmdb/blocking.h"
-#include "program/code.h"
 #include "session/sql_error.h"
 
 namespace firmdb::session {
@@ -29,32 +27,11 @@ std::string format_ranges(std::span<const std::size_t> numbers) {
   return fmt::to_string(fmt::join(ranges, ", "));
 }
 
-/// Removes the trailing added columns in which all of `rows` have the default.
-void trim_added_columns(const program::Table& table, std::vector<Row>& rows) {
-  for (std::size_t count = table.columns.size(); count > table.get_initial_column_count();
-       --count) {
-    Row default_row;
-    program::append_value(default_row, table.code->defaults[count - 1]->constant);
-    // Unlike operator==, the encoding tells 0 from -0.
-    const Bytes default_value = encode_bytes(default_row.front());
-    if (!std::ranges::all_of(rows, [&](const Row& row) {
-          return row.size() == count && encode_bytes(row.back()) == default_value;
-        })) {
-      return;
-    }
-    for (Row& row : rows) {
-      row.pop_back();
-    }
-  }
-}
-
 }  // namespace
 
 void ReadingPublisher::publish_rows(std::vector<Row> rows, std::span<const std::size_t> numbers) {
   std::vector<std::string> column_names;
   std::ranges::transform(table_.columns, std::back_inserter(column_names), &program::Column::name);
-  // A site that has not heard of an added column cannot store a row that has it.
-  trim_added_columns(table_, rows);
   Future<PublishResult> future;
   client_.publish_columns(table_.name, std::move(column_names), std::move(rows),
                           future.get_callback());

@@ -86,7 +86,7 @@ std::string quote_identifier(std::string_view name);
 struct InsertRows {
   /// Owned by the catalog.
   const program::Table* table = nullptr;
-  /// Complete rows, with defaults applied.
+  /// With defaults applied, but without the trailing added columns that have no given value.
   std::vector<Row> rows;
 };
 

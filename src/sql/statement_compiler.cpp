@@ -107,6 +107,20 @@ const Query& get_plain_insert(const Program& compiled) {
   return *statement->query;
 }
 
+/// A site that has not heard of an added column cannot store a row that has it.
+std::size_t count_published_columns(const Query& insert) {
+  const program::Table& table = *insert.scan.table;
+  std::size_t count = table.columns.size();
+  const auto has_default = [&](const ExpressionList& values) {
+    return values[count - 1] == table.code->defaults[count - 1];
+  };
+  while (count > table.get_initial_column_count() &&
+         std::ranges::all_of(insert.rows, has_default)) {
+    --count;
+  }
+  return count;
+}
+
 }  // namespace
 
 Compiled<Program> compile_statement(const program::Catalog& catalog, std::string_view statement) {
@@ -124,9 +138,10 @@ std::variant<InsertRows, Error> evaluate_insert_rows(const program::Catalog& cat
     execution.context = &context;
     execution.variables = bind_arguments(execution, *compiled, arguments);
     InsertRows insert{query.scan.table};
+    const std::size_t column_count = count_published_columns(query);
     for (const ExpressionList& values : query.rows) {
       insert.rows.push_back(
-          program::to_row({evaluate_list(execution, values, nullptr), values.size()}));
+          program::to_row({evaluate_list(execution, values, nullptr), column_count}));
       if (execution.error) {
         throw CompileError{*execution.error};
       }
