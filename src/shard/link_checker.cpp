@@ -20,19 +20,24 @@ constexpr Duration kMaxSilence = 1h;
 
 }  // namespace
 
-void LinkChecker::record_contact(SiteId site, bool is_from_leader, MonotonicTime now) {
+void LinkChecker::record_contact(SiteId site, MonotonicTime now) {
   contacts_.resize(std::max<std::size_t>(contacts_.size(), site + 1));
   contacts_[site].heard_at = now;
-  if (is_from_leader) {
-    contacts_[site].leader_heard_at = now;
+}
+
+void LinkChecker::record_envelope(SiteId site, const site::Envelope& envelope) {
+  if (envelope.term == state::Term{}) {
+    return;
+  }
+  contacts_[site].leader_heard_at = node_.now.monotonic;
+  if (const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope.message)) {
+    contacts_[site].reported_silence = heartbeat->silence;
   }
 }
 
 Duration LinkChecker::get_leader_silence(SiteId site) const {
   const MonotonicTime now = node_.now.monotonic;
-  return site < contacts_.size()
-             ? now - std::max(contacts_[site].leader_heard_at, now - kMaxSilence)
-             : kMaxSilence;
+  return now - std::max(get_contact(site).leader_heard_at, now - kMaxSilence);
 }
 
 std::vector<SiteId> LinkChecker::list_silent_neighbors() const {
@@ -40,7 +45,7 @@ std::vector<SiteId> LinkChecker::list_silent_neighbors() const {
   std::vector<SiteId> sites;
   if (started_at_ && *started_at_ < threshold) {
     std::ranges::copy_if(get_neighbors(), std::back_inserter(sites), [&](SiteId site) {
-      return site >= contacts_.size() || contacts_[site].heard_at < threshold;
+      return get_contact(site).heard_at < threshold;
     });
   }
   return sites;
@@ -78,8 +83,11 @@ bool LinkChecker::has_better_links(const std::vector<NeighborSilence>& silences)
   bool is_better = false;
   for (const auto& [site, silence] : silences) {
     if (!router_.is_reachable(site)) {
-      is_better = is_better || (silence < kMaxRecentSilence &&
-                                (is_trial_due || silence < get_leader_silence(site) - kMaxSkew));
+      // A former leader has heard a site that has failed later than its followers did.
+      const Duration own_silence = std::min(get_leader_silence(site), router_.get_outage(site));
+      // A site is also unreachable while the clocks differ, which no handover changes.
+      const bool is_worth_trial = is_trial_due && get_contact(site).reported_silence >= kMaxRecentSilence;
+      is_better = is_better || (silence < kMaxRecentSilence && (is_worth_trial || silence < own_silence - kMaxSkew));
     } else if (silence > kMaxNormalSilence) {
       return false;
     }
@@ -103,7 +111,7 @@ std::optional<ReplicaIndex> LinkChecker::find_successor() {
     return std::nullopt;
   }
   const std::vector<SiteId>& locations = node_.topology[node_.id.site].replica_locations;
-  for (ReplicaIndex offset = 1; offset < std::ssize(locations); ++offset) {
+  for (std::size_t offset = 1; offset < locations.size(); ++offset) {
     const auto replica = static_cast<ReplicaIndex>((node_.id.replica + offset) % locations.size());
     if (locations[replica] != locations[node_.id.replica]) {
       continue;

@@ -27,7 +27,9 @@ class LinkChecker {
   /// Call it in each poll.
   void record_poll() { started_at_ = started_at_.value_or(node_.now.monotonic); }
   /// Call it for each new session with, and each message from, a replica of `site`.
-  void record_contact(SiteId site, bool is_from_leader, MonotonicTime now);
+  void record_contact(SiteId site, MonotonicTime now);
+  /// Call it after record_contact() for an envelope that the router has accepted.
+  void record_envelope(SiteId site, const site::Envelope& envelope);
   /// Handles a message of Channel::kLinkCheck. Returns false if it is malformed.
   bool handle_message(NodeId sender, ByteView message, bool is_leading);
   /// For a leader. Returns the follower to hand over to, if there is one.
@@ -39,6 +41,8 @@ class LinkChecker {
   struct Contact {
     MonotonicTime heard_at = MonotonicTime::min();
     MonotonicTime leader_heard_at = MonotonicTime::min();
+    /// Heartbeat::silence of its leader.
+    Duration reported_silence{};
   };
 
   /// Consecutive replies of a follower that show better links than this replica's.
@@ -49,6 +53,9 @@ class LinkChecker {
 
   [[nodiscard]] const std::vector<SiteId>& get_neighbors() const {
     return node_.topology[node_.id.site].neighbors;
+  }
+  [[nodiscard]] Contact get_contact(SiteId site) const {
+    return site < contacts_.size() ? contacts_[site] : Contact();
   }
   [[nodiscard]] Duration get_leader_silence(SiteId site) const;
   [[nodiscard]] bool has_better_links(const std::vector<NeighborSilence>& silences) const;

@@ -144,7 +144,7 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
   if (!envelope || sender.site >= node_.get_site_count()) {
     return false;
   }
-  link_checker_.record_contact(sender.site, envelope->term != state::Term{}, node_.now.monotonic);
+  link_checker_.record_contact(sender.site, node_.now.monotonic);
   if (state_->history.rollback) {
     return true;
   }
@@ -152,6 +152,7 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
     answer_rejected_envelope(sender.site, *envelope);
     return true;
   }
+  link_checker_.record_envelope(sender.site, *envelope);
   complete_topology();
   if (const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope->message);
       heartbeat != nullptr && heartbeat->kind != site::HeartbeatKind::kRegular) {

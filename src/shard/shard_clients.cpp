@@ -15,7 +15,7 @@ void ReplicatedShard::on_connect(PeerId peer, std::string_view identity, Instant
   if (!is_node(peer)) {
     connections_[peer] = {std::string(identity)};
   } else {
-    link_checker_.record_contact(to_node_id(peer).site, false, now.monotonic);
+    link_checker_.record_contact(to_node_id(peer).site, now.monotonic);
   }
 }
 

@@ -130,6 +130,28 @@ TEST_F(CutLeaderTest, LeaderStaysWhileItsFollowersHaveNoBetterLinks) {
   }
 }
 
+TEST_F(CutLeaderTest, NewLeaderStaysAfterANeighborHasFailed) {
+  for (const Duration offset : {0ms, 250ms, 250ms, 250ms}) {
+    run_for(2s + offset);
+    const auto cut = cut_links([](const Host& host) { return host.location == 1; },
+                               [](const Host& host) { return host.location != 1; });
+    const NodeId successor = get_follower();
+    get_leader(0).get_shard().transfer_leadership(successor.replica);
+    run_for(2s);
+    EXPECT_EQ(get_leader(0).get_id(), successor);
+    cluster.get_world().links.remove_fault(cut);
+  }
+}
+
+TEST_F(CutLeaderTest, LeaderStaysWhileItsSitesClocksAreWrong) {
+  const NodeId leader = get_leader(0).get_id();
+  for (ReplicaIndex replica = 0; replica < 3; ++replica) {
+    cluster.get_node({0, replica}).get_process().step_wall_clock(10s);
+  }
+  run_for(4s);
+  EXPECT_EQ(get_leader(0).get_id(), leader);
+}
+
 TEST_F(CutLeaderTest, FollowerReportsSitesThatItDoesNotHear) {
   const NodeId follower = get_follower();
   run_for(5s);

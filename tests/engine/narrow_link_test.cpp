@@ -225,6 +225,27 @@ TEST_F(NarrowClientLinkTest, BulkLoadDoesNotStarveAFollowersAnswers) {
   EXPECT_THAT(follower.tables, SizeIs(2000));
 }
 
+TEST_F(NarrowClientLinkTest, StreamKeepsUpWithBurstsOverALossyLink) {
+  const ChangeFollower& follower = follow_changes(*client);
+  cluster.get_world().links.add_fault({.matches = is_client_link, .loss_ratio = 0.02});
+  // 60% of the link.
+  for (int burst = 0; burst < 20; ++burst) {
+    const WallTime start_time = cluster.get_time();
+    add_items(0, 130, 950);
+    run_until(start_time + 500ms);
+  }
+  run_for(200ms);
+  EXPECT_EQ(follower.tables.size(), 20U * 130);
+}
+
+TEST_F(NarrowClientLinkTest, StreamCatchesUpOverALossyLink) {
+  add_items(0, 2000, 950);
+  cluster.get_world().links.add_fault({.matches = is_client_link, .loss_ratio = 0.02});
+  const ChangeFollower& follower = follow_changes(*client, {.start_sequence = 0});
+  run_for(7s);
+  EXPECT_EQ(follower.tables.size(), 2004U);
+}
+
 TEST_F(NarrowClientLinkTest, TwoStreamsShareTheLink) {
   add_items(0, 2000, 950);
   const ChangeFollower& first = follow_changes(*client, {.start_sequence = 0});
@@ -261,9 +282,9 @@ TEST_F(NarrowClientLinkTest, FeedRecoversAfterACut) {
   const auto run_feed = [&](Duration duration) {
     std::vector<std::pair<WallTime, Future<PublishResult>>> calls;
     for (std::int64_t index = 0; index < duration / 20ms; ++index) {
-      std::vector<Row> rows;
-      for (std::int64_t row = 0; row < (index % 2 == 0 ? 15 : 1); ++row) {
-        rows.push_back({0, (index * 15) + row, std::string(480, 'x'), cluster.get_time()});
+      std::vector<Row> rows(index % 2 == 0 ? 15 : 1);
+      for (std::int64_t row = 0; row < std::ssize(rows); ++row) {
+        rows[row] = {0, (index * 15) + row, std::string(480, 'x'), cluster.get_time()};
       }
       calls.emplace_back(cluster.get_time(),
                          client->start_request<PublishResult>(&client::ClientCore::publish_readings,
