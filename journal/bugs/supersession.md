@@ -7,6 +7,6 @@
   The record that marks a firing as unordered stayed at the sensor's site.
 - **Fix:** A family keeps its root's criticality, and other homes report theirs. A demand also names the highest criticality that it may abort, which
   covers children that appear after it. The handoff carries the mark.
-- **Not fixed:** A firing at a site that is cut off from the sensor's can still commit after a later one, until its own deadline. The later one's outcome says so.
+- **Remainder:** [A firing at a site that is cut off](rules_old_reset_overwrites_trip.md).
 - **Tests:** `engine.SupersessionTest`; scripts `rules_minor_firing_supersedes_trip`, `rules_remote_child_superseded`, `rules_old_reset_overwrites_trip`.
 - **Cost:** A few bytes in two messages.

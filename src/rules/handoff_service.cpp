@@ -65,6 +65,7 @@ void HandoffService::impose_demand(const TransactionId& id, state::Demand demand
   } else if (const auto entry = outgoing_.find(id);
              entry != outgoing_.end() && entry->second.demand.merge(demand)) {
     entry->second.stage = Stage::kAwaitingResult;
+    entry->second.is_deposited = false;
     send_firing(*context_.state.firings.find(id));
   }
 }
@@ -148,6 +149,17 @@ void HandoffService::send_firing(const state::Firing& firing) {
                           compute_deduplication_key(message, context_.scratch),
                           !is_overdue && has_spare_capacity(message) &&
                               context_.router.is_deadline_near(home, deadline));
+    deposit_supersession(message,
+                         deadline + firing.lineage.step_offset - context_.node.get_steady_time());
+  }
+}
+
+void HandoffService::deposit_supersession(const site::Handoff& message, Duration time_left) {
+  const SiteId home = message.firing.id.get_home();
+  if (message.demand.is_superseded && time_left > Duration() &&
+      !context_.router.has_heard_recently(home) &&
+      !std::exchange(outgoing_.at(message.firing.id).is_deposited, true)) {
+    context_.router.deposit_message(home, message, time_left);
   }
 }
 

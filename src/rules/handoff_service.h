@@ -39,6 +39,8 @@ class HandoffService {
     Stage stage = Stage::kUnanswered;
     /// HandoffLogged::criticality.
     Criticality criticality = 0;
+    /// The other sites hold the handoff with the present `demand`.
+    bool is_deposited = false;
     /// This term has logged the plan that came with an unknown result.
     bool has_logged_plan = false;
   };
@@ -48,6 +50,8 @@ class HandoffService {
   /// relays would then only fill it further.
   [[nodiscard]] bool has_spare_capacity(const site::Handoff& message) const;
   void send_firing(const state::Firing& firing);
+  /// A later firing does not wait for a silent home, which must not commit before it learns that.
+  void deposit_supersession(const site::Handoff& message, Duration time_left);
   void start_handoff(const state::Firing& firing);
   void handle_timer(const TransactionId& id);
   void impose_on_family(HandedFamilies::Family& family, state::Demand demand);

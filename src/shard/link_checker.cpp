@@ -44,9 +44,8 @@ std::vector<SiteId> LinkChecker::list_silent_neighbors() const {
   const MonotonicTime threshold = node_.now.monotonic - kMaxNormalSilence;
   std::vector<SiteId> sites;
   if (started_at_ && *started_at_ < threshold) {
-    std::ranges::copy_if(get_neighbors(), std::back_inserter(sites), [&](SiteId site) {
-      return get_contact(site).heard_at < threshold;
-    });
+    std::ranges::copy_if(get_neighbors(), std::back_inserter(sites),
+                         [&](SiteId site) { return get_contact(site).heard_at < threshold; });
   }
   return sites;
 }
@@ -86,8 +85,10 @@ bool LinkChecker::has_better_links(const std::vector<NeighborSilence>& silences)
       // A former leader has heard a site that has failed later than its followers did.
       const Duration own_silence = std::min(get_leader_silence(site), router_.get_outage(site));
       // A site is also unreachable while the clocks differ, which no handover changes.
-      const bool is_worth_trial = is_trial_due && get_contact(site).reported_silence >= kMaxRecentSilence;
-      is_better = is_better || (silence < kMaxRecentSilence && (is_worth_trial || silence < own_silence - kMaxSkew));
+      const bool is_worth_trial =
+          is_trial_due && get_contact(site).reported_silence >= kMaxRecentSilence;
+      is_better = is_better || (silence < kMaxRecentSilence &&
+                                (is_worth_trial || silence < own_silence - kMaxSkew));
     } else if (silence > kMaxNormalSilence) {
       return false;
     }

@@ -291,6 +291,8 @@ struct Relayed {
   /// The SendOptions of both hops.
   Priority priority = kCompletionPriority;
   std::uint64_t deduplication_key = 0;
+  /// 0: the usual one.
+  Duration lifetime{};
 };
 
 /// Answered by a state::ArmingPage, unless that would be empty.

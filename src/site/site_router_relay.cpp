@@ -11,6 +11,7 @@ constexpr Duration kMaxBusySilence = std::chrono::milliseconds(5);
 /// Heartbeats report a cut link only later, so the first relay may lie behind one too.
 constexpr std::size_t kMaxRelayCount = 3;
 constexpr std::size_t kMaxSilentSiteCount = 32;
+constexpr std::size_t kMaxUrgentDepositBytes = 4096;
 constexpr std::size_t kMaxRelayedBytes = std::size_t{256} << 10U;
 /// The redundancy budget divided by this is the number of messages in each heartbeat interval that
 /// are relayed although their link seems to work.
@@ -61,9 +62,13 @@ Duration compute_relayed_round_trip(const LinkReport& first, const LinkReport& s
                   working != paths.end() ? working->first : Duration());
 }
 
+/// True for a deposit.
+bool must_outlast_failover(const Relayed& relayed) { return relayed.lifetime > Duration(); }
+
 SendOptions make_relay_options(const Relayed& relayed) {
   return {.priority = std::min(relayed.priority, kCompletionPriority),
-          .lifetime = std::chrono::milliseconds(100),
+          .lifetime = std::clamp<Duration>(relayed.lifetime, std::chrono::milliseconds(100),
+                                           2 * kMaxTimeout),
           .is_urgent = true,
           .extension = LifetimeExtension::kOnceStarted,
           .deduplication_key = relayed.deduplication_key};
@@ -228,25 +233,38 @@ bool SiteRouter::has_cut_link() const {
 
 void SiteRouter::relay_envelope(SiteId destination, Priority priority,
                                 std::uint64_t deduplication_key) {
-  const state::SiteList relays = select_relays(destination);
+  const std::uint64_t key = extend_key(extend_key(deduplication_key, node_.id.site), destination);
+  send_to_relays(select_relays(destination), destination,
+                 {.priority = priority, .deduplication_key = deduplication_key == 0 ? 0 : key});
+}
+
+void SiteRouter::deposit_envelope(SiteId destination, Duration lifetime) {
+  state::SiteList relays;
+  std::ranges::copy_if(contacts_, std::back_inserter(relays), [&](SiteId site) {
+    return site != destination && peers_[site].term != state::Term{};
+  });
+  // A small message precedes the contact's first vote after a repair.
+  const Priority priority = envelope_.size() <= kMaxUrgentDepositBytes ? kCompletionPriority : 0;
+  send_to_relays(relays, destination, {.priority = priority, .lifetime = lifetime});
+}
+
+void SiteRouter::send_to_relays(const state::SiteList& relays, SiteId destination,
+                                Relayed relayed) {
   if (relays.empty() || envelope_.size() > kMaxRelayedBytes) {
     return;
   }
   node_.metrics.increment(Counter::kRelayedMessages);
   const Bytes envelope(envelope_.get_view());
-  const Relayed relayed{
-      node_.id,
-      {destination, peers_[destination].leader},
-      ++relayed_count_,
-      get_silence(destination),
-      envelope,
-      priority,
-      deduplication_key == 0
-          ? 0
-          : extend_key(extend_key(deduplication_key, node_.id.site), destination)};
+  relayed.source = node_.id;
+  relayed.destination = {destination, peers_[destination].leader};
+  relayed.sequence = ++relayed_count_;
+  relayed.silence = get_silence(destination);
+  relayed.envelope = envelope;
+  const bool is_for_all_replicas =
+      must_outlast_failover(relayed) && broadcast_count_++ < node_.policy.redundancy_budget;
   for (const SiteId relay : relays) {
     encode_envelope(relay, relayed);
-    transmit_envelope(relay, make_relay_options(relayed), false);
+    transmit_envelope(relay, make_relay_options(relayed), is_for_all_replicas);
   }
   // If only the other direction is cut, a direct copy tells the destination so soonest.
   if (Peer& peer = peers_[destination];
@@ -257,14 +275,19 @@ void SiteRouter::relay_envelope(SiteId destination, Priority priority,
   }
 }
 
-// The followers get no copy, which would only delay a failover.
+// The followers get a copy only of a deposit. Others would delay a failover.
 void SiteRouter::forward_relayed(const Relayed& relayed) {
   NodeId leader = relayed.destination;
   if (const Peer& peer = peers_[leader.site]; peer.is_contact && peer.term != state::Term{}) {
     leader.replica = peer.leader;
   }
   encode_envelope(leader.site, relayed);
-  node_.network.send_message(to_peer_id(leader), envelope_.get_view(), make_relay_options(relayed));
+  if (must_outlast_failover(relayed)) {
+    transmit_envelope(leader.site, make_relay_options(relayed), true);
+  } else {
+    node_.network.send_message(to_peer_id(leader), envelope_.get_view(),
+                               make_relay_options(relayed));
+  }
 }
 
 std::optional<Envelope> SiteRouter::handle_relayed(NodeId sender, const Relayed& relayed) {
