@@ -5,4 +5,6 @@
 - **Cause:** It read `firmdb_rule_warnings` in a transaction.
 - **Fix:** A leader's status has up to 10 rule warnings, and the dashboard runs no transaction.
 - **Tests:** `dashboard.reports`; script `dashboard_own_query_counts_as_miss`.
-- **Cost:** Any role can read those warnings, which name a rule and a duration.
+- **Cost:** None.
+- **After an independent test:** the first version gave the warnings to every role. They now need `SELECT` on the
+  table (`SystemTableTest`; script `operator_status_reveals_rule_warnings`).

@@ -15,3 +15,5 @@
 - **After an independent test:** a block's separate child, and a single statement that waited for a lock, still bypassed
   the rule. Both now abort (the same tests; scripts `sql_open_block_child_skips_new_rule` and
   `sql_waiting_statement_skips_new_rule`). A call that is reading while a rule of its written table changes must be repeated.
+  It also found that `ADD COLUMN` aborted blocks, because it compiles rules again. The check now compares a digest of
+  their text (script `sql_added_column_aborts_open_block`).

@@ -28,10 +28,22 @@ RuleIndex& RuleSet::edit_index(TableId table) {
   return *index;
 }
 
+void RuleSet::toggle_digest(const Rule& rule) {
+  if (rule.is_enabled && (digests_[rule.table] ^= absl::HashOf(rule.id, rule.sql)) == 0) {
+    digests_.erase(rule.table);
+  }
+}
+
+std::uint64_t RuleSet::get_digest(TableId table) const {
+  const auto digest = digests_.find(table);
+  return digest != digests_.end() ? digest->second : 0;
+}
+
 std::size_t RuleSet::add_rule(const std::shared_ptr<const Rule>& rule) {
   by_id_.edit_partition(rule->id / kIdsPerPartition).emplace(rule->id, rule);
   by_name_.edit_partition(get_name_partition(rule->name)).emplace(rule->name, rule.get());
   byte_count_ += rule->name.size() + rule->sql.size();
+  toggle_digest(*rule);
   return rule->is_enabled ? edit_index(rule->table).add_rule(*rule) : 0;
 }
 
@@ -47,6 +59,7 @@ void RuleSet::remove_rule(RuleId id) {
       indexes_.erase(rule->table);
     }
   }
+  toggle_digest(*rule);
   byte_count_ -= rule->name.size() + rule->sql.size();
   by_name_.edit_partition(get_name_partition(rule->name)).erase(rule->name);
   by_id_.edit_partition(id / kIdsPerPartition).erase(id);

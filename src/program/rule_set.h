@@ -15,6 +15,7 @@ class RuleSet {
       : by_id_(other.by_id_),
         by_name_(other.by_name_),
         indexes_(other.indexes_),
+        digests_(other.digests_),
         byte_count_(other.byte_count_) {}
   RuleSet& operator=(const RuleSet&) = delete;
 
@@ -29,6 +30,9 @@ class RuleSet {
   [[nodiscard]] const Rule* find_rule(std::string_view name) const;
   [[nodiscard]] const RuleIndex* find_index(TableId table) const;
 
+  /// Identifies the definitions of the enabled rules on `table` within this process; 0 for none.
+  [[nodiscard]] std::uint64_t get_digest(TableId table) const;
+
   /// Returns at most `max_count` rules from `first_id` on, in id order.
   [[nodiscard]] std::vector<const Rule*> list_rules(RuleId first_id = 0,
                                                     std::size_t max_count = SIZE_MAX) const;
@@ -39,10 +43,12 @@ class RuleSet {
 
  private:
   RuleIndex& edit_index(TableId table);
+  void toggle_digest(const Rule& rule);
 
   SharedPartitions<absl::btree_map<RuleId, std::shared_ptr<const Rule>>> by_id_;
   SharedPartitions<absl::flat_hash_map<std::string, const Rule*>> by_name_;
   std::map<TableId, std::shared_ptr<RuleIndex>> indexes_;
+  std::map<TableId, std::uint64_t> digests_;
   /// The tables whose index this version has created or copied.
   absl::flat_hash_set<TableId> edited_tables_;
   std::size_t byte_count_ = 0;

@@ -77,6 +77,13 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message, bool 
   } else if (const auto* status_request = std::get_if<protocol::GetStatus>(&request)) {
     protocol::StatusReply status = get_status();
     status.request_id = status_request->request_id;
+    if (!status.rule_warnings.empty()) {
+      const program::Role* role =
+          connection->second.find_role(*programs_.get_catalogs().get_latest());
+      if (role == nullptr || !can_read_table(*role, program::kRuleWarningsTable)) {
+        status.rule_warnings.clear();
+      }
+    }
     if (extend_status_) {
       extend_status_(status);
     }

@@ -48,7 +48,7 @@ std::optional<Error> check_written_rules(const program::Effects& effects, const 
                                          const Catalog& latest) {
   for (const program::Write& write : effects.writes) {
     const program::TableId table = program::get_table_id(write.key);
-    if (earlier.rules->find_index(table) != latest.rules->find_index(table)) {
+    if (earlier.rules->get_digest(table) != latest.rules->get_digest(table)) {
       return make_rule_error(*earlier.find_table(table));
     }
   }
@@ -81,11 +81,11 @@ std::optional<Error> check_block_catalog(const Transaction& block,
         (!can_write_any_table && !written_tables.contains(table->id))) {
       continue;
     }
-    const program::RuleIndex* rules = earlier.rules->find_index(table->id);
-    if (rules != latest.rules->find_index(table->id)) {
+    const std::uint64_t digest = earlier.rules->get_digest(table->id);
+    if (digest != latest.rules->get_digest(table->id)) {
       return make_rule_error(*table);
     }
-    uses_procedure = uses_procedure || rules != nullptr;
+    uses_procedure = uses_procedure || digest != 0;
   }
   const program::Definition* procedure =
       uses_procedure ? find_changed_procedure(earlier, latest) : nullptr;

@@ -100,6 +100,12 @@ TEST_F(OutdatedBlockTest, DisarmingOfARecreatedRuleDoesNotCommit) {
                "CALL disarm_rule('interlock')");
 }
 
+TEST_F(OutdatedBlockTest, AddedColumnChangesNoRule) {
+  define(make_rule("breaker"));
+  EXPECT_EQ(run_block(kUpdate, "ALTER TABLE breaker ADD COLUMN note text", "SELECT 1"),
+            Reason::kNone);
+}
+
 TEST_F(OutdatedBlockTest, UnrelatedDefinitionsAbortNothing) {
   EXPECT_EQ(run_block("SELECT 1", make_rule("feeder") + rejecting_check, kUpdate), Reason::kNone);
   define("DROP RULE interlock ON feeder;" + make_procedure("check_bay", "") + make_rule("breaker"));

@@ -129,6 +129,14 @@ TEST_F(SystemTableTest, RuleWarningsListsOnlyTheRulesWithAWarning) {
       query_rows(0, "SELECT site, name, warning FROM firmdb_rules WHERE warning IS NOT NULL");
   ASSERT_EQ(expected.size(), 1);
   EXPECT_EQ(query_rows(0, "SELECT * FROM firmdb_rule_warnings"), expected);
+
+  define("CREATE ROLE guest; CREATE ROLE monitor; GRANT SELECT ON firmdb_rule_warnings TO monitor");
+  for (const std::string role : {"guest", "monitor"}) {
+    const auto status = connect_client(0, role).run_request<Result<NodeStatus>>(
+        &client::ClientCore::get_node_status, get_leader(0).get_id());
+    EXPECT_EQ(std::get<NodeStatus>(status).rule_warnings.size(),
+              role == "guest" ? 0 : expected.size());
+  }
 }
 
 }  // namespace
