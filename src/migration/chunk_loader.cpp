@@ -77,7 +77,7 @@ struct ItemLoader {
   }
 
   bool operator()(const format2::EpisodesItem& item) const {
-    state::RowEpisodes& row = shard.episodes.find_or_insert(item.key);
+    state::RowEpisodes row;
     for (const format2::Episode& episode : item.episodes) {
       row.episodes.push_back({.rule = episode.rule,
                               .started_at = episode.started_at,
@@ -86,6 +86,7 @@ struct ItemLoader {
                               .needs_retry = episode.needs_retry,
                               .committed_positions = episode.committed_positions});
     }
+    shard.load_episodes(item.key, std::move(row));
     return true;
   }
 

@@ -82,7 +82,9 @@ MemoryLimit::MemoryLimit(const EngineOptions& options, SiteId site, const state:
 
 bool MemoryLimit::has_capacity(std::size_t byte_count, Criticality criticality) const {
   const std::size_t percent = kBasePercent + std::min(criticality, kMaxCriticality);
-  return get_used_bytes() + byte_count <= limit_bytes_ / 100 * percent;
+  // The episodes that a storm opens must not refuse its most critical writes.
+  const std::size_t exempt_bytes = criticality >= kMaxCriticality ? rows_.get_episode_bytes() : 0;
+  return get_used_bytes() - exempt_bytes + byte_count <= limit_bytes_ / 100 * percent;
 }
 
 bool MemoryLimit::admits_any_work(std::size_t byte_count, Criticality criticality) const {

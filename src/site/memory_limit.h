@@ -47,7 +47,7 @@ class MemoryLimit {
     return state::estimate_row_bytes(operation.key.size(), operation.payload.size());
   }
   [[nodiscard]] std::size_t get_used_bytes() const {
-    return rows_.get_row_bytes() + pending_bytes_;
+    return rows_.get_row_bytes() + rows_.get_episode_bytes() + pending_bytes_;
   }
   [[nodiscard]] bool has_capacity(std::size_t byte_count, Criticality criticality) const;
 

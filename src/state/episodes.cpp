@@ -36,22 +36,22 @@ void renew_episode(Episode& episode, WallTime fired_at) {
                          [&](std::int32_t position) { return episode.needs_firing(position); });
     suspended.plan = std::move(episode.retry.plan);
   }
-  episode = {.rule = episode.rule,
-             .started_at = fired_at,
-             .kind = episode.kind,
-             .written_at = episode.written_at,
-             .suspended_retry = std::move(suspended)};
+  episode = {
+      .rule = episode.rule,
+      .started_at = fired_at,
+      .kind = episode.kind,
+      .written_at = episode.written_at,
+      .suspended_retry = suspended.failed_positions.empty() ? Bytes() : encode_bytes(suspended)};
 }
 
 /// The root of a renewal sees what the earlier root has written, and may therefore omit its child.
 void resume_retry(Episode& episode) {
-  if (episode.unsettled_count > 0) {
+  if (episode.unsettled_count > 0 || episode.suspended_retry.empty()) {
     return;
   }
-  RetryState suspended = std::exchange(episode.suspended_retry, {});
+  RetryState suspended = *decode_bytes<RetryState>(std::exchange(episode.suspended_retry, {}));
   const auto is_root = [](std::int32_t position) { return position == kRootPosition; };
-  if (!suspended.failed_positions.empty() && episode.retry.failed_positions.empty() &&
-      episode.retry.unknown_positions.empty() &&
+  if (episode.retry.failed_positions.empty() && episode.retry.unknown_positions.empty() &&
       std::ranges::all_of(episode.committed_positions, is_root)) {
     episode.committed_positions = {kRootPosition};
     episode.retry = std::move(suspended);

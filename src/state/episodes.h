@@ -1,6 +1,7 @@
 // The open episodes of each row, and what the transactions of their firings have done.
 #pragma once
 
+#include <bit>
 #include <vector>
 
 #include "state/records.h"
@@ -13,6 +14,10 @@ struct RowEpisodes {
 
   Episode* find_episode(std::uint32_t rule);
   void apply_record(const EpisodeRecord& record);
+  /// It depends only on their number.
+  [[nodiscard]] std::size_t estimate_bytes() const {
+    return episodes.empty() ? 0 : std::bit_ceil(episodes.size()) * sizeof(Episode);
+  }
 };
 
 /// A firing with an EpisodeLink that another site has handed to this one, from its outcome until

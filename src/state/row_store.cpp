@@ -135,7 +135,15 @@ void RowStore::collect_row(RowEntry& row) {
 void RowStore::set_catalog(const CatalogHead& head) {
   next_table_id_ = head.next_id;
   table_ids_ = {head.table_ids.begin(), head.table_ids.end()};
-  memory_.remove_tables([this](program::TableId id) { return is_table_dropped(id); });
+  for (RowMemory* memory : {&memory_, &episode_memory_}) {
+    memory->remove_tables([this](program::TableId id) { return is_table_dropped(id); });
+  }
+}
+
+void RowStore::resize_episodes(ByteView key, std::size_t old_size, std::size_t new_size) {
+  if (old_size != new_size && !is_table_dropped(key)) {
+    episode_memory_.resize_row(key, old_size, new_size);
+  }
 }
 
 bool RowStore::is_table_dropped(ByteView key) const {

@@ -124,6 +124,12 @@ class RowStore {
 
   /// The estimated memory of the present rows of the tables that are not dropped.
   [[nodiscard]] std::size_t get_row_bytes() const { return memory_.get_total().byte_count; }
+  /// The same for the open episodes of those rows.
+  [[nodiscard]] std::size_t get_episode_bytes() const {
+    return episode_memory_.get_total().byte_count;
+  }
+  /// The sizes are RowEpisodes::estimate_bytes().
+  void resize_episodes(ByteView key, std::size_t old_size, std::size_t new_size);
   [[nodiscard]] std::size_t get_old_version_bytes() const { return old_versions_.get_byte_count(); }
 
   Map& get_map() { return rows_; }
@@ -137,6 +143,7 @@ class RowStore {
   absl::btree_map<program::Key, RowEntry*, std::less<>> ordered_rows_;
   VersionLog old_versions_;
   RowMemory memory_;
+  RowMemory episode_memory_;
   std::deque<RowEntry*> unlogged_readings_;
   Timestamp oldest_readable_{};
   Timestamp newest_expired_version_{};

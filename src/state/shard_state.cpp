@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kPrefetchedRecordCount = 24;
 constexpr std::size_t kTypicalSlotCount = 16;
+constexpr std::size_t kCollectedEpisodeSlots = 2;
 constexpr std::string_view kUnorderedMessage =
     "started while an earlier firing of its sensor was unreachable or undecided";
 constexpr std::string_view kNoHandoffMessage =
@@ -47,6 +48,7 @@ class RecordApplier {
     state_.outcomes.client_tombstones.drop_expired(clock.horizon);
     state_.outcomes.client_roles.drop_expired(clock.horizon);
     state_.rows.collect_garbage(clock.oldest_readable);
+    state_.collect_episodes(kCollectedEpisodeSlots);
     state_.events.run_maintenance(std::min(clock.eviction_time, clock.horizon - clock.step_offset));
   }
 
@@ -67,9 +69,14 @@ class RecordApplier {
 
   void operator()(const EpisodeRecord& record) {
     RowEpisodes& row = state_.episodes.find_or_insert(record.key);
+    const std::size_t old_size = row.estimate_bytes();
     row.apply_record(record);
+    state_.rows.resize_episodes(record.key, old_size, row.estimate_bytes());
     if (row.episodes.empty()) {
       state_.episodes.erase(row);
+    } else if (old_size == 0) {
+      // The collection keeps pace with new rows.
+      state_.collect_episodes(kCollectedEpisodeSlots);
     }
   }
 
@@ -588,6 +595,20 @@ void ShardState::apply_records(ByteView encoded, StateObserver& observer) {
       visit_alternative(applier, record);
     }
   }
+}
+
+void ShardState::load_episodes(ByteView key, RowEpisodes row) {
+  RowEpisodes& stored = episodes.find_or_insert(key);
+  rows.resize_episodes(key, stored.estimate_bytes(), row.estimate_bytes());
+  stored = std::move(row);
+}
+
+void ShardState::collect_episodes(std::size_t slot_count) {
+  episode_cursor = episodes.visit_slots(episode_cursor, slot_count, [&](RowEpisodes& row) {
+    if (rows.is_table_dropped(EpisodeMap::get_key(row))) {
+      episodes.erase(row);
+    }
+  });
 }
 
 void ShardState::set_stream_origins(const StreamOriginRecord& origins) {

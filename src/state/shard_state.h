@@ -75,6 +75,10 @@ struct ShardState {
 
   void apply_records(ByteView encoded, StateObserver& observer);
   void apply_catalog_chunk(CatalogChunk chunk);
+  /// Adds the episodes of a row from a snapshot.
+  void load_episodes(ByteView key, RowEpisodes row);
+  /// Frees the episodes of dropped tables in the next `slot_count` slots.
+  void collect_episodes(std::size_t slot_count);
   void set_stream_origins(const StreamOriginRecord& origins);
   void renumber_streams(const StreamOriginRecord& origins);
 
@@ -102,6 +106,8 @@ struct ShardState {
   /// The firings that have an UnorderedRecord.
   absl::btree_set<TransactionId> unordered_firings;
   EpisodeMap episodes;
+  /// Not replicated: the next slot for collect_episodes().
+  std::size_t episode_cursor = 0;
   HandedFamilyMap handed_families;
   absl::btree_map<SiteId, HandoffChannel> handoff_channels;
   OutcomeStore outcomes;

@@ -52,15 +52,16 @@ struct ItemLoader {
     state.expected_firings.find_or_insert(item.key) = std::move(item.value);
   }
   void operator()(MapItem<program::Key, RowEpisodes>& item) const {
-    state.episodes.find_or_insert(item.key) = std::move(item.value);
+    state.load_episodes(item.key, std::move(item.value));
   }
   void operator()(Format3EpisodesItem& item) const {
-    RowEpisodes& row = state.episodes.find_or_insert(item.key);
+    RowEpisodes row;
     for (Format3Episode& episode : item.value) {
       row.episodes.push_back({episode.rule, episode.started_at, episode.last_fired_at,
                               episode.unsettled_count, episode.needs_retry,
                               std::move(episode.committed_positions), episode.kind});
     }
+    state.load_episodes(item.key, std::move(row));
   }
   void operator()(MapItem<TransactionId, HandedFamily>& item) const {
     state.handed_families.find_or_insert(item.key) = std::move(item.value);

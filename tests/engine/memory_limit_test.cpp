@@ -64,6 +64,25 @@ class MemoryLimitTest : public EngineTest {
   int next_id_ = 0;
 };
 
+TEST_F(MemoryLimitTest, OpenEpisodesCountUntilTheirTableIsDropped) {
+  define(R"(CREATE PROCEDURE report() LANGUAGE plpgsql AS $$ BEGIN END $$;
+            CREATE RULE long_alarm AS ON UPDATE TO alarm WHERE length(NEW.body) > 1
+            DO ALSO SELECT trigger_transaction(report(), repeat => 'once');)");
+  const double initial_bytes = read_metric("firmdb_row_memory_bytes");
+  const auto publish_alarms = [&](std::size_t body_bytes) {
+    for (int id = 0; id < 100; ++id) {
+      publish_alarm(id, body_bytes);
+    }
+    return read_metric("firmdb_row_memory_bytes");
+  };
+  const double row_bytes = publish_alarms(1);
+  EXPECT_GT(publish_alarms(2), row_bytes + 20'000);
+  EXPECT_EQ(publish_alarms(1), row_bytes);
+  publish_alarms(2);
+  define("DROP TABLE alarm");
+  EXPECT_EQ(read_metric("firmdb_row_memory_bytes"), initial_bytes);
+}
+
 TEST_F(MemoryLimitTest, RefusesInsertsLowestCriticalityFirst) {
   EXPECT_THAT(get_status().warnings, testing::IsEmpty());
   EXPECT_GT(fill_site(0), 250);

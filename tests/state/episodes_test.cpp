@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "program/key.h"
 #include "state/entry_compression.h"
 #include "state/snapshot.h"
 #include "state/snapshot_items.h"
@@ -37,6 +38,20 @@ TEST(EpisodeSnapshot, LoadsAnEpisodeOfFormat3ThatNeedsARetry) {
   const Episode& episode = *restored.state.episodes.find("k")->find_episode(kRule);
   EXPECT_EQ(episode.committed_positions, Positions{1});
   EXPECT_FALSE(episode.is_satisfied());
+}
+
+TEST(EpisodeCollection, FreesOnlyTheEpisodesOfDroppedTables) {
+  constexpr program::TableId kTable = program::kFirstDefinitionId;
+  StateFixture fixture;
+  ShardState& state = fixture.state;
+  for (const program::TableId table : {kTable, kTable + 1}) {
+    state.episodes.insert(program::make_table_prefix(table)).episodes.push_back({.rule = kRule});
+  }
+  state.rows.set_catalog({.next_id = kTable + 2, .table_ids = {kTable + 1}});
+  StateObserver observer;
+  state.apply_records(encode_bytes(Record(ClockRecord())), observer);
+  EXPECT_EQ(state.episodes.size(), 1);
+  EXPECT_NE(state.episodes.find(program::make_table_prefix(kTable + 1)), nullptr);
 }
 
 TEST(EpisodeSnapshot, KeepsRetriesAndTheResultsOfHandoffs) {
