@@ -13,6 +13,10 @@
   contingency gave the child the recheck's amount, and a removed one still ran; a committed call took the recheck's default site; the recheck of a contingency
   failed with the error of its action's argument. Scripts: `rules_retry_overlooks_changed_write`, `rules_retry_mixes_calls_after_ddl`,
   `rules_retried_child_changes_site`, `rules_retry_fails_around_contingency`.
+- **Failed attempt,** found by the model tester of this fix: the first version chose one whole call, and took every number for an amount. A falling frequency
+  beside a growing debit vetoed both calls, line 5 "confirmed" line 3, and a lower setpoint counted as less. Now each argument is chosen alone, and is an amount only if the code computes it from
+  the same value as the debit, or it moves with the debit. That version also paired children by a generated integer key, so one acted twice. Scripts:
+  `rules_retry_rejects_both_calls`, `rules_retry_takes_identifier_for_amount`, `rules_retry_repeats_child_with_command_id`.
 - **No right call exists** if the parent has debited in one direction and the present reading gives the other. The committed call would act against the
   reading, and the recheck's without a debit. The child then aborts with `stale_reading`.
 - **Rejected:**

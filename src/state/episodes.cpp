@@ -75,7 +75,10 @@ void RowEpisodes::apply_record(const EpisodeRecord& record) {
   Episode* episode = find_episode(record.rule);
   if (episode == nullptr || episode->is_pending()) {
     episode = episode != nullptr ? episode : &episodes.emplace_back();
-    *episode = {.rule = record.rule, .started_at = *record.fired_at, .kind = record.kind};
+    *episode = {.rule = record.rule,
+                .started_at = *record.fired_at,
+                .kind = record.kind,
+                .has_all_writes = true};
   }
   if (record.kind == EpisodeKind::kRenewal) {
     renew_episode(*episode, *record.fired_at);
@@ -92,6 +95,9 @@ void RowEpisodes::apply_record(const EpisodeRecord& record) {
 FiringResult HandedFamily::get_result() const {
   if (!progress.committed_positions.empty()) {
     return FiringResult::kWritten;
+  }
+  if (progress.is_interrupted) {
+    return FiringResult::kInterrupted;
   }
   return progress.retry.failed_positions.empty() ? FiringResult::kNoWrite : FiringResult::kFailed;
 }
@@ -163,10 +169,16 @@ void MemberCounter::record_uncounted_write(const Firing& firing) {
   }
 }
 
+void MemberCounter::record_interruption(const Firing& firing) {
+  const bool is_handed_over = firing.episode && firing.episode->is_handed_over();
+  if (Episode* episode = is_handed_over ? find_progress(firing) : find_uncounted_episode(firing)) {
+    episode->is_interrupted = is_handed_over || episode->has_all_writes;
+  }
+}
+
 void MemberCounter::record_failure(const Firing& firing) {
-  if (Episode* episode =
-          firing.lineage.is_interrupted() ? find_uncounted_episode(firing) : nullptr) {
-    episode->is_interrupted = true;
+  if (firing.lineage.is_interrupted()) {
+    record_interruption(firing);
   }
   if (Episode* episode = find_progress(firing); episode != nullptr && !firing.episode->is_root()) {
     insert_position(episode->retry.failed_positions, firing.episode->position);
@@ -176,6 +188,9 @@ void MemberCounter::record_failure(const Firing& firing) {
 void MemberCounter::settle_member(const Firing& firing, FiringResult result) {
   if (result == FiringResult::kWritten) {
     record_uncounted_write(firing);
+  } else if (result == FiringResult::kInterrupted) {
+    record_interruption(firing);
+    result = FiringResult::kFailed;
   }
   Episode* episode = find_progress(firing);
   if (episode == nullptr) {

@@ -63,6 +63,7 @@ class MemberCounter {
   Episode* find_progress(const Firing& firing);
   /// Returns the episode of a firing whose policy is not until_committed, or nullptr.
   Episode* find_uncounted_episode(const Firing& firing);
+  void record_interruption(const Firing& firing);
   /// Remembers that a firing of another policy may have written, in case its rule is replaced.
   void record_uncounted_write(const Firing& firing);
 

@@ -35,7 +35,14 @@ inline bool has_position(const Positions& positions, std::int32_t position) {
 }
 
 /// How a firing ended. For one with another home, this covers its descendants.
-enum class FiringResult : std::uint8_t { kNoWrite, kFailed, kWritten, kMaxValue = kWritten };
+enum class FiringResult : std::uint8_t {
+  kNoWrite,
+  kFailed,
+  kWritten,
+  /// kFailed at another home, with Episode::is_interrupted.
+  kInterrupted,
+  kMaxValue = kInterrupted,
+};
 
 enum class EpisodeKind : std::uint8_t {
   kLive,
@@ -81,6 +88,8 @@ struct Episode {
   Bytes suspended_retry;
   /// For the policy `once`: a restart of the site has expired the reading of a member that failed.
   bool is_interrupted = false;
+  /// False if it is from a snapshot of format 2 or 3, which lacks the writes of a `once` rule.
+  bool has_all_writes = false;
   /// While it is pending: of the rule's statement when the delay started, or 0 if that is unknown.
   std::uint32_t definition_hash = 0;
   /// For a rule with OLD: the encoded version, and NEW and OLD, of the latest sample that it has

@@ -56,7 +56,7 @@ ArgumentMask find_different_arguments(const ChildSignature& left, const ChildSig
 /// The earlier children of one procedure.
 struct Siblings {
   std::vector<std::size_t> positions;
-  /// Those in which they differ. Any other may be an id that their run has generated.
+  /// Those in which they differ.
   ArgumentMask arguments = 0;
   std::optional<ProcedureSummary> procedure;
 

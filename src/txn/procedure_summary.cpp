@@ -1,6 +1,7 @@
 #include "txn/procedure_summary.h"
 
 #include <boost/hana/functional/overload.hpp>
+#include <numeric>
 
 namespace firmdb::txn {
 namespace {
@@ -39,7 +40,9 @@ ProcedureSummary::ProcedureSummary(const program::Catalog& catalog, std::string_
     return;
   }
   Frame& first = frames_.emplace_back(Frame{.code = program->code.get(), .site = 1});
-  first.stored_slots.resize(first.code->slot_count);
+  first.slot_inputs.resize(first.code->slot_count);
+  std::generate_n(first.slot_inputs.begin() + program::kFirstParameterSlot,
+                  first.code->parameters.size(), [&] { return allocate_input(); });
   for (std::size_t index = 0; index < std::min(first.code->parameters.size(), kMaskedArgumentCount);
        ++index) {
     first.parameters.push_back(ArgumentMask{2} << index);
@@ -58,25 +61,54 @@ bool ProcedureSummary::only_overwrites(program::TableId table, std::size_t colum
          (!may_read(table, column) || !has_column(derived_columns_, table, column));
 }
 
+bool ProcedureSummary::is_debited(std::string_view procedure, std::size_t index) const {
+  const auto inputs = child_inputs_.find(absl::string_view(procedure.data(), procedure.size()));
+  return is_incomplete_ || (inputs != child_inputs_.end() && index < inputs->second.size() &&
+                            (inputs->second[index] & debit_inputs_ & ~kStoredInput) != 0);
+}
+
+ArgumentMask ProcedureSummary::get_key_arguments() const {
+  const ArgumentMask inserted =
+      std::reduce(inserted_keys_.begin(), inserted_keys_.end(), 0U, std::bit_or());
+  return std::reduce(updated_keys_.begin(), updated_keys_.end(), inserted, std::bit_or());
+}
+
 bool ProcedureSummary::writes_other_rows(ArgumentMask arguments,
-                                         ArgumentMask insert_arguments) const {
+                                         ArgumentMask sibling_arguments) const {
   const auto has_all = [](const std::vector<ArgumentMask>& keys, ArgumentMask mask) {
     return std::ranges::all_of(keys, [&](ArgumentMask key) { return (key & mask) != 0; });
   };
-  return !is_incomplete_ && (!inserted_keys_.empty() || !updated_keys_.empty()) &&
-         has_all(inserted_keys_, arguments & insert_arguments) && has_all(updated_keys_, arguments);
+  const ArgumentMask keys = get_key_arguments();
+  return !is_incomplete_ && keys != 0 && (sibling_arguments & ~(keys | amount_arguments_)) == 0 &&
+         has_all(inserted_keys_, arguments & sibling_arguments) &&
+         has_all(updated_keys_, arguments);
 }
 
-bool ProcedureSummary::Frame::is_stored(const Expression& expression) const {
-  if (expression.operation == Operation::kVariable) {
-    return stored_slots[expression.index];
+ArgumentMask ProcedureSummary::Frame::collect_arguments(const Expression* expression) const {
+  ArgumentMask arguments = find_argument(expression);
+  if (expression != nullptr && arguments == 0) {
+    for (const Expression* operand : expression->operands) {
+      arguments |= collect_arguments(operand);
+    }
   }
-  return expression.columns != 0 ||
-         (expression.operation == Operation::kSubquery &&
-          is_stored(*static_cast<const program::Subquery&>(expression).query)) ||
-         std::ranges::any_of(expression.operands, [&](const Expression* operand) {
-           return operand != nullptr && is_stored(*operand);
-         });
+  return arguments;
+}
+
+ProcedureSummary::Inputs ProcedureSummary::Frame::find_inputs(const Expression* expression) const {
+  if (expression == nullptr) {
+    return 0;
+  }
+  if (expression->operation == Operation::kVariable) {
+    return slot_inputs[expression->index];
+  }
+  const bool has_row = expression->columns != 0 ||
+                       (expression->operation == Operation::kSubquery &&
+                        is_stored(*static_cast<const program::Subquery*>(expression)->query));
+  Inputs inputs = has_row ? kStoredInput : 0;
+  for (const Expression* operand : expression->operands) {
+    inputs |= find_inputs(operand);
+  }
+  return inputs;
 }
 
 bool ProcedureSummary::Frame::is_stored(const Query& query) const {
@@ -85,8 +117,9 @@ bool ProcedureSummary::Frame::is_stored(const Query& query) const {
                              [](const program::Table* table) {
                                return table->kind != program::TableKind::kReading;
                              }) ||
-         std::ranges::any_of(query.variable_slots,
-                             [&](program::Slot slot) { return stored_slots[slot]; });
+         std::ranges::any_of(query.variable_slots, [&](program::Slot slot) {
+           return (slot_inputs[slot] & kStoredInput) != 0;
+         });
 }
 
 ArgumentMask ProcedureSummary::Frame::find_argument(const Expression* expression) const {
@@ -118,9 +151,8 @@ void ProcedureSummary::add_frame(Frame frame) {
 void ProcedureSummary::add_statements(const program::StatementList& statements, Frame& frame) {
   const auto visitor = boost::hana::overload(
       [&](const program::Assign& assign) {
-        frame.stored_slots[assign.slot] =
-            frame.stored_slots[assign.slot] ||
-            (assign.value != nullptr && frame.is_stored(*assign.value));
+        // The value may have an input of its own, such as a subquery.
+        frame.slot_inputs[assign.slot] |= frame.find_inputs(assign.value) | allocate_input();
       },
       [&](const program::Conditional& conditional) {
         for (const program::Branch& branch : conditional.branches) {
@@ -136,36 +168,46 @@ void ProcedureSummary::add_statements(const program::StatementList& statements, 
         add_statements(loop.block.body, frame);
       },
       [&](const program::RunQuery& run) { add_query(*run.query, run.targets, frame); },
-      [&](const program::Call& call) { add_call(call, frame, frame.site); },
-      [&](const program::TriggerCall& call) {
-        const ArgumentMask site =
-            call.site != nullptr ? frame.find_argument(call.site) : frame.site;
-        max_criticality_ = std::max(max_criticality_, find_max_criticality(call.criticality));
-        add_call(call.action, frame, site);
-        if (call.contingency) {
-          add_call(*call.contingency, frame, site);
-        }
-      },
-      [](const auto&) {});
+      [&](const program::Call& call) { add_call(call, frame, frame.site, frame.is_child); },
+      [&](const program::TriggerCall& call) { add_trigger(call, frame); }, [](const auto&) {});
   for (const program::Statement& statement : statements) {
     std::visit(visitor, statement.node);
   }
 }
 
-void ProcedureSummary::add_call(const program::Call& call, Frame& caller, ArgumentMask site) {
+void ProcedureSummary::add_trigger(const program::TriggerCall& call, Frame& frame) {
+  const ArgumentMask site = call.site != nullptr ? frame.find_argument(call.site) : frame.site;
+  max_criticality_ = std::max(max_criticality_, find_max_criticality(call.criticality));
+  const bool is_child = frame.is_child || !call.is_inline();
+  add_call(call.action, frame, site, is_child);
+  if (call.contingency) {
+    add_call(*call.contingency, frame, site, is_child);
+  }
+}
+
+void ProcedureSummary::add_call(const program::Call& call, Frame& caller, ArgumentMask site,
+                                bool is_child) {
   if (call.procedure == nullptr) {
     is_incomplete_ = true;
     return;
   }
-  Frame frame{.code = call.procedure->code.get(), .site = site};
-  frame.stored_slots.resize(frame.code->slot_count);
-  for (const Expression* argument : call.arguments) {
-    frame.stored_slots[program::kFirstParameterSlot + frame.parameters.size()] =
-        argument != nullptr && caller.is_stored(*argument);
-    frame.parameters.push_back(caller.find_argument(argument));
+  Frame frame{.code = call.procedure->code.get(), .site = site, .is_child = is_child};
+  frame.slot_inputs.resize(frame.code->slot_count);
+  for (std::size_t index = 0; index < call.arguments.size(); ++index) {
+    const Inputs inputs = caller.find_inputs(call.arguments[index]);
+    if (is_child && !caller.is_child) {
+      std::vector<Inputs>& child_inputs = child_inputs_[call.procedure_name];
+      child_inputs.resize(call.arguments.size());
+      child_inputs[index] |= inputs;
+    }
+    frame.slot_inputs[program::kFirstParameterSlot + index] =
+        is_child ? inputs & kStoredInput : inputs;
+    frame.parameters.push_back(caller.find_argument(call.arguments[index]));
   }
   for (const program::Assign& output : call.outputs) {
-    caller.stored_slots[output.slot] = true;
+    caller.slot_inputs[output.slot] |=
+        std::reduce(frame.slot_inputs.begin(), frame.slot_inputs.end(),
+                    kStoredInput | allocate_input(), std::bit_or());
   }
   if (std::ranges::count(frames_, frame) > 0) {
     return;
@@ -181,14 +223,22 @@ void ProcedureSummary::add_query(const Query& query, std::span<const program::Sl
   add_columns(query);
   add_keys(query, frame);
   for (const program::ColumnUpdate& update : query.updates) {
-    derived_columns_[query.scan.table->id] |=
-        frame.is_stored(*update.value) ? program::get_column_bit(update.column) : 0;
+    if (const Inputs inputs = frame.find_inputs(update.value); (inputs & kStoredInput) != 0) {
+      derived_columns_[query.scan.table->id] |= program::get_column_bit(update.column);
+      debit_inputs_ |= frame.is_child ? 0 : inputs;
+    }
+    if ((update.value->columns & program::get_column_bit(update.column)) != 0) {
+      amount_arguments_ |= frame.collect_arguments(update.value);
+    }
   }
   if (query.conflict_action == program::ConflictAction::kReplace) {
     derived_columns_[query.scan.table->id] = program::kAllColumns;
   }
-  for (const program::Slot slot : targets) {
-    frame.stored_slots[slot] = frame.stored_slots[slot] || frame.is_stored(query);
+  for (std::size_t index = 0; index < targets.size(); ++index) {
+    const Inputs output_inputs =
+        index < query.outputs.size() ? frame.find_inputs(query.outputs[index]) : 0;
+    frame.slot_inputs[targets[index]] |= (output_inputs & ~kStoredInput) | allocate_input() |
+                                         (frame.is_stored(query) ? kStoredInput : 0);
   }
 }
 

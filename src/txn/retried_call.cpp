@@ -7,6 +7,8 @@
 namespace firmdb::txn {
 namespace {
 
+using Debit = WriteSummary::Debit;
+
 /// Hashes the name of the procedure of `invocation`, and the parameters that `catalog` gives it.
 std::uint64_t hash_signature(const program::Catalog& catalog,
                              const std::optional<program::Invocation>& invocation) {
@@ -40,6 +42,14 @@ std::vector<program::Write> list_former_rows(const Transaction& recheck,
   return rows;
 }
 
+bool is_timestamp(const Value& value) { return std::holds_alternative<WallTime>(value); }
+
+/// Whether two different values are numbers with opposite signs, or booleans.
+bool is_reversed(const Value& left, const Value& right) {
+  return to_amount(left).value_or(0) * to_amount(right).value_or(0) < 0 ||
+         (std::holds_alternative<bool>(left) && std::holds_alternative<bool>(right));
+}
+
 Value to_site_value(std::optional<SiteId> site) {
   return site ? Value(std::int64_t{*site}) : Value();
 }
@@ -62,108 +72,118 @@ CallSelector::CallSelector(const Transaction& recheck, const CommittedRoot& root
                       recheck.attempt.run->dropped_writes),
       debit_(dropped_writes_.compare_debit(committed_writes_)) {}
 
-void CallSelector::compare_argument(Value& present, const Value& committed,
-                                    const ProcedureSummary& child, Difference& difference) const {
-  if (present == committed) {
-    return;
-  }
-  const std::vector<TableColumn> columns =
-      committed_writes_.find_replacements(committed, dropped_writes_, present);
-  if (std::holds_alternative<WallTime>(present) && std::holds_alternative<WallTime>(committed)) {
-    present = columns.empty() ? present : committed;
-    return;
-  }
-  difference.has_reference |= std::ranges::any_of(columns, [&](const TableColumn& column) {
+void CallSelector::add_arguments(program::Invocation& present, const program::Invocation& committed,
+                                 std::vector<Argument>& arguments) const {
+  const ProcedureSummary child(*recheck_.catalog, present.procedure);
+  const auto is_looked_up = [&](const TableColumn& column) {
     const auto& key = recheck_.catalog->find_table(column.first)->primary_key;
     return std::ranges::count(key, column.second) > 0 ||
            child.may_read(column.first, column.second);
-  });
-  const std::optional<double> amount = to_amount(present);
-  const std::optional<double> committed_amount = to_amount(committed);
-  const bool are_amounts = amount && committed_amount;
-  difference.is_reversed |= are_amounts ? *amount * *committed_amount < 0
-                                        : std::holds_alternative<bool>(present) &&
-                                              std::holds_alternative<bool>(committed);
-  difference.is_smaller &= are_amounts && is_within(*amount, *committed_amount);
-  difference.is_confirmed &=
-      !columns.empty() || (are_amounts && is_within(*committed_amount, *amount));
-}
-
-void CallSelector::compare_invocation(program::Invocation& present,
-                                      const program::Invocation& committed,
-                                      Difference& difference) const {
-  const ProcedureSummary child(*recheck_.catalog, present.procedure);
+  };
   for (std::size_t index = 0;
        index < std::min(present.arguments.size(), committed.arguments.size()); ++index) {
-    compare_argument(present.arguments[index], committed.arguments[index], child, difference);
+    Value& value = present.arguments[index];
+    const Value& earlier = committed.arguments[index];
+    if (value == earlier) {
+      continue;
+    }
+    const std::vector<TableColumn> columns =
+        committed_writes_.find_replacements(earlier, dropped_writes_, value);
+    const std::optional<double> amount = to_amount(value);
+    const std::optional<double> earlier_amount = to_amount(earlier);
+    arguments.push_back(
+        {.present = &value,
+         .committed = &earlier,
+         .is_stored = !columns.empty(),
+         .is_reference = !is_timestamp(value) && std::ranges::any_of(columns, is_looked_up),
+         .is_key = index < kMaskedArgumentCount && (child.get_key_arguments() & (2U << index)) != 0,
+         .is_debited =
+             amount && earlier_amount &&
+             (parent_.is_debited(present.procedure, index) ||
+              dropped_writes_.follows_addition(committed_writes_, *amount, *earlier_amount))});
   }
 }
 
-bool CallSelector::has_same_contingency(const program::Trigger& trigger,
-                                        const CommittedCall& committed) const {
-  return hash_signature(*recheck_.catalog, trigger.contingency) == committed.contingency_hash;
+CallSelector::Choice CallSelector::choose_for_order(const Argument& argument) {
+  if (argument.is_stored || argument.is_key) {
+    return is_reversed(*argument.present, *argument.committed) ? Choice::kNeither
+                                                               : Choice::kCommitted;
+  }
+  const std::optional<double> amount = to_amount(*argument.present);
+  const std::optional<double> committed_amount = to_amount(*argument.committed);
+  return amount && committed_amount && is_within(*committed_amount, *amount) ? Choice::kCommitted
+                                                                             : Choice::kPresent;
 }
 
-CallSelector::Difference CallSelector::compare_calls(program::Trigger& trigger,
-                                                     const CommittedCall& committed) const {
-  Difference difference;
-  compare_invocation(trigger.invocation, committed.invocation, difference);
-  if (trigger.contingency && has_same_contingency(trigger, committed)) {
-    compare_invocation(*trigger.contingency, *committed.contingency, difference);
+CallSelector::Choice CallSelector::choose_for_debit(const Argument& argument) const {
+  if (argument.is_stored && is_timestamp(*argument.present)) {
+    return Choice::kCommitted;
   }
-  if (trigger.site != committed.site) {
-    const bool is_stored = !committed_writes_
-                                .find_replacements(to_site_value(committed.site), dropped_writes_,
-                                                   to_site_value(trigger.site))
-                                .empty();
-    difference.has_reference |= is_stored;
-    difference.is_smaller = false;
-    difference.is_confirmed &= is_stored;
+  if (!argument.is_debited || argument.is_key || debit_ < Debit::kLarger) {
+    return Choice::kPresent;
   }
-  return difference;
+  if (debit_ == Debit::kReversed) {
+    return Choice::kNeither;
+  }
+  // An amount would have kept its sign, like the debit.
+  return is_reversed(*argument.present, *argument.committed) ? Choice::kPresent
+                                                             : Choice::kCommitted;
 }
 
-// Invariant: a call is that of one evaluation, except for stored timestamps. After the readings of
-// the commit have expired, each of its arguments is in a committed row, or the present readings
-// give at least that amount.
+// Invariant: after the readings of the commit have expired, a committed argument is in a committed
+// row or selects the target of one, or is an amount that the present readings exceed.
 bool CallSelector::select_call(program::Trigger& trigger, const CommittedCall& committed) const {
-  using Debit = WriteSummary::Debit;
-  if (committed.procedure_hash != hash_signature(*recheck_.catalog, trigger.invocation)) {
-    if (debit_ == Debit::kLarger) {
+  const program::Catalog& catalog = *recheck_.catalog;
+  if (committed.procedure_hash != hash_signature(catalog, trigger.invocation)) {
+    if (debit_ >= Debit::kLarger) {
       reject_call(trigger,
                   "its parameters have changed, and the present readings exceed what its parent "
                   "has committed");
     }
     return false;
   }
-  const Difference difference = compare_calls(trigger, committed);
+  std::vector<Argument> arguments;
+  add_arguments(trigger.invocation, committed.invocation, arguments);
+  const bool has_same_contingency =
+      hash_signature(catalog, trigger.contingency) == committed.contingency_hash;
+  if (trigger.contingency && has_same_contingency) {
+    add_arguments(*trigger.contingency, *committed.contingency, arguments);
+  }
   // A rule on a durable table has no other input than the committed row.
   const bool is_from_row = !trigger.rule.empty();
-  const bool is_fresh = root_.step_offset == recheck_.lineage.step_offset &&
-                        root_.data_deadline >= recheck_.info.deadline + trigger.extension;
-  const bool is_backed = is_from_row || difference.is_confirmed;
-  const bool can_use_committed = !difference.is_reversed && (is_fresh || is_backed);
-  const bool can_use_present = !is_from_row && !difference.has_reference &&
-                               (debit_ != Debit::kLarger || difference.is_smaller);
-  const bool has_same_writes =
-      debit_ == Debit::kEqual && dropped_writes_.has_same_amounts(committed_writes_);
-  if (can_use_present && (has_same_writes || !is_fresh || !can_use_committed)) {
-    return false;
+  const bool is_order = is_from_row || std::ranges::any_of(arguments, &Argument::is_reference) ||
+                        !committed_writes_
+                             .find_replacements(to_site_value(committed.site), dropped_writes_,
+                                                to_site_value(trigger.site))
+                             .empty();
+  const bool uses_committed_readings =
+      root_.step_offset == recheck_.lineage.step_offset &&
+      root_.data_deadline >= recheck_.info.deadline + trigger.extension &&
+      (is_order || debit_ != Debit::kEqual ||
+       !dropped_writes_.has_same_amounts(committed_writes_)) &&
+      debit_ != Debit::kReversed && std::ranges::none_of(arguments, [](const Argument& argument) {
+        return is_reversed(*argument.present, *argument.committed);
+      });
+  bool has_committed_argument = false;
+  for (Argument& argument : arguments) {
+    argument.is_stored = argument.is_stored || is_from_row;
+    const Choice usual_choice = is_order ? choose_for_order(argument) : choose_for_debit(argument);
+    const Choice choice = uses_committed_readings ? Choice::kCommitted : usual_choice;
+    if (choice == Choice::kNeither) {
+      reject_call(trigger, "the present readings reverse what its parent has committed");
+      return false;
+    }
+    if (choice == Choice::kCommitted) {
+      *argument.present = *argument.committed;
+      has_committed_argument = true;
+    }
   }
-  if (!can_use_committed) {
-    reject_call(trigger, "the present readings give other arguments than its parent has committed");
-    return false;
-  }
-  if (has_same_contingency(trigger, committed)) {
-    trigger.contingency = committed.contingency;
-  } else if (trigger.invocation.arguments != committed.invocation.arguments ||
-             trigger.site != committed.site) {
-    // The arguments of the present contingency are from another evaluation.
+  if (has_committed_argument && !has_same_contingency) {
+    // Its arguments would be from another evaluation.
     trigger.contingency.reset();
   }
-  trigger.invocation = committed.invocation;
-  trigger.site = committed.site;
-  return !is_backed;
+  trigger.site = is_order || uses_committed_readings ? committed.site : trigger.site;
+  return uses_committed_readings;
 }
 
 }  // namespace firmdb::txn

@@ -14,32 +14,31 @@ class CallSelector {
   /// Requires a `recheck` after drop_recheck_writes(), and `root.undo_writes`.
   CallSelector(const Transaction& recheck, const CommittedRoot& root);
 
-  /// Leaves `trigger` the recheck's call, gives it the `committed` one, or sets its error. Returns
-  /// whether the child depends on the readings of the commit.
+  /// Replaces arguments of `trigger` by `committed` ones, or sets its error. Returns whether the
+  /// child depends on the readings of the commit.
   bool select_call(program::Trigger& trigger, const CommittedCall& committed) const;
 
  private:
-  /// How the recheck's arguments differ from the committed ones.
-  struct Difference {
-    /// One of them identifies a committed write, and the recheck's value a dropped one.
-    bool has_reference = false;
-    /// A number has the other sign, or a boolean the other value.
-    bool is_reversed = false;
-    /// Each is an amount between 0 and the committed one.
-    bool is_smaller = true;
-    /// Each committed one is an amount between 0 and the recheck's, or is in a committed row.
-    bool is_confirmed = true;
+  /// One whose value in the recheck is not the committed one.
+  struct Argument {
+    Value* present = nullptr;
+    const Value* committed = nullptr;
+    /// The commit has stored its value, and the recheck would store its own instead.
+    bool is_stored = false;
+    /// It is stored in a key or in a column that the child reads, so it identifies that write.
+    bool is_reference = false;
+    /// The child has it in the key of a row that it writes.
+    bool is_key = false;
+    /// It is a number that derives from the same value as an addition of the parent.
+    bool is_debited = false;
   };
+  enum class Choice : std::uint8_t { kPresent, kCommitted, kNeither };
 
-  /// Adds one argument. If it is a stored timestamp, `present` becomes the `committed` one.
-  void compare_argument(Value& present, const Value& committed, const ProcedureSummary& child,
-                        Difference& difference) const;
-  void compare_invocation(program::Invocation& present, const program::Invocation& committed,
-                          Difference& difference) const;
-  /// False if DDL has removed or replaced the contingency, or changed its parameters.
-  [[nodiscard]] bool has_same_contingency(const program::Trigger& trigger,
-                                          const CommittedCall& committed) const;
-  Difference compare_calls(program::Trigger& trigger, const CommittedCall& committed) const;
+  void add_arguments(program::Invocation& present, const program::Invocation& committed,
+                     std::vector<Argument>& arguments) const;
+  /// These two are for a child that carries out a committed write, and for any other.
+  static Choice choose_for_order(const Argument& argument);
+  [[nodiscard]] Choice choose_for_debit(const Argument& argument) const;
 
   const Transaction& recheck_;
   const CommittedRoot& root_;

@@ -1,5 +1,7 @@
 #include "txn/write_comparison.h"
 
+#include <cmath>
+
 #include "base/codec.h"
 #include "program/added_columns.h"
 #include "program/key.h"
@@ -78,9 +80,6 @@ void WriteSummary::add_write(const program::Table& table, const ProcedureSummary
   for (std::size_t index = 0; index < key.size(); ++index) {
     assign_value(table.primary_key[index], key[index]);
   }
-  if (write.kind != WriteKind::kPut || !former_row.empty()) {
-    changed_rows_.insert(id);
-  }
   const Row row = write.kind == WriteKind::kPut ? decode_row(table, write) : Row();
   for (std::size_t column = 0; column < row.size(); ++column) {
     assign_value(column, row[column]);
@@ -109,29 +108,31 @@ std::vector<TableColumn> WriteSummary::find_replacements(const Value& value,
   return columns;
 }
 
-std::set<program::TableId> WriteSummary::list_tables_with_other_rows(
-    const WriteSummary& other) const {
-  std::set<program::TableId> tables;
-  for (const RowId& row : changed_rows_) {
-    if (!other.changed_rows_.contains(row)) {
-      tables.insert(program::get_table_id(row.second));
+WriteSummary::Debit WriteSummary::compare_debit(const WriteSummary& committed) const {
+  Debit debit = additions_ == committed.additions_ ? Debit::kEqual : Debit::kSmaller;
+  for (const auto& [cell, amount] : additions_) {
+    const auto found = committed.additions_.find(cell);
+    const double limit = found != committed.additions_.end() ? found->second : 0;
+    if (!is_within(amount, limit)) {
+      debit = std::max(debit, amount * limit < 0 ? Debit::kReversed : Debit::kLarger);
     }
   }
-  return tables;
+  return debit;
 }
 
-WriteSummary::Debit WriteSummary::compare_debit(const WriteSummary& committed) const {
-  const bool is_covered = std::ranges::all_of(additions_, [&](const auto& addition) {
-    const auto limit = committed.additions_.find(addition.first);
-    return limit != committed.additions_.end() && is_within(addition.second, limit->second);
+bool WriteSummary::follows_addition(const WriteSummary& committed, double amount,
+                                    double committed_amount) const {
+  const auto is_close = [](double left, double right) {
+    constexpr double kTolerance = 1e-9;
+    return std::abs(left - right) <= kTolerance * std::abs(left);
+  };
+  return std::ranges::any_of(additions_, [&](const auto& addition) {
+    const auto earlier = committed.additions_.find(addition.first);
+    return earlier != committed.additions_.end() &&
+           (is_close(std::abs(amount - committed_amount),
+                     std::abs(addition.second - earlier->second)) ||
+            is_close(amount * earlier->second, committed_amount * addition.second));
   });
-  const std::set<program::TableId> omitted_tables = committed.list_tables_with_other_rows(*this);
-  if (!is_covered ||
-      std::ranges::any_of(list_tables_with_other_rows(committed),
-                          [&](program::TableId table) { return omitted_tables.contains(table); })) {
-    return Debit::kLarger;
-  }
-  return additions_ == committed.additions_ ? Debit::kEqual : Debit::kSmaller;
 }
 
 }  // namespace firmdb::txn

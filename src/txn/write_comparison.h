@@ -28,25 +28,24 @@ class WriteSummary {
     return amounts_ == other.amounts_;
   }
 
-  enum class Debit : std::uint8_t { kEqual, kSmaller, kLarger };
-  /// Compares what this run adds to existing rows with what `committed` has added. A row that it
-  /// changes instead of another of the same table counts as kLarger.
+  enum class Debit : std::uint8_t { kEqual, kSmaller, kLarger, kReversed };
+  /// Compares what this run adds to existing rows with what `committed` has added.
   [[nodiscard]] Debit compare_debit(const WriteSummary& committed) const;
+  /// Whether `amount` differs from `committed_amount` by as much as, or in proportion to, an
+  /// addition.
+  [[nodiscard]] bool follows_addition(const WriteSummary& committed, double amount,
+                                      double committed_amount) const;
 
  private:
   using RowId = std::pair<SiteId, program::Key>;
 
   void add_write(const program::Table& table, const ProcedureSummary& procedure,
                  const program::Write* former, const program::Write& write);
-  [[nodiscard]] std::set<program::TableId> list_tables_with_other_rows(
-      const WriteSummary& other) const;
 
   /// Encoded: the keys of all written rows, and the values that are assigned or inserted.
   std::set<std::pair<Bytes, TableColumn>> values_;
   /// Those of `values_` that are numbers.
   std::set<std::pair<Bytes, TableColumn>> amounts_;
-  /// Without the inserted ones.
-  std::set<RowId> changed_rows_;
   /// For each row and column. None is 0.
   std::map<std::pair<RowId, std::size_t>, double> additions_;
 };

@@ -7,9 +7,10 @@ namespace {
 class InterruptedFiringTest : public SensorTest {
  public:
   /// The update of feeder 0 waits for a lock until the site restarts.
-  void run_overload_with_restart(std::string_view body) {
+  void run_overload_with_restart(std::string_view body, std::string_view options = "") {
     define_procedure("relieve()", body);
-    define_rule("overload", "WHERE NEW.mw >= 1000", "relieve(), repeat => 'once'");
+    define_rule("overload", "WHERE NEW.mw >= 1000",
+                fmt::format("relieve(), repeat => 'once'{}", options));
     const Submission holder = begin_transaction(0, {1s, 15});
     run_statement(holder, "SELECT load_kw FROM feeder WHERE site = 0 AND id = 0 FOR UPDATE");
     publish_series({1100});
@@ -27,6 +28,12 @@ TEST_F(InterruptedFiringTest, ActionFiresOnceMore) {
 
 TEST_F(InterruptedFiringTest, CheckFiresOnceMoreForItsChild) {
   run_overload_with_restart("PERFORM trigger_transaction(shed(0, 0, 1));");
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+}
+
+TEST_F(InterruptedFiringTest, ChildOfAnActionWithAnotherHomeFiresOnceMore) {
+  run_overload_with_restart("PERFORM trigger_transaction(shed(0, 0, 1), site => 0);",
+                            ", site => 1");
   EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
 }
 

@@ -498,6 +498,40 @@ TEST_P(RetryTest, ContingencyThatHasWrittenIsRecheckedAlthoughTheActionsArgument
   expect_each_child_acted_once();
 }
 
+TEST_P(RetryTest, OnlyTheDebitedArgumentKeepsItsCommittedValue) {
+  query_rows(2, "INSERT INTO alarm VALUES (2, 'a', 0)");
+  define_procedure("shed_line(p_id integer, p_kw bigint, p_detail bigint)", R"(
+    CALL shed(2, 0, 150);
+    CALL shed(2, p_id, 100 - p_kw);
+    UPDATE alarm SET value = p_detail WHERE site = 2 AND id = 'a';)");
+  define_procedure("relieve(kw bigint, p_id integer, p_detail bigint)", R"(
+    CALL shed(0, 0, kw);
+    PERFORM trigger_transaction(shed_line(p_id, 100 - least(kw * kw, 90), p_detail));)");
+  define_overload_rule(
+      "relieve(NEW.mw::bigint - 1097, CASE WHEN NEW.mw = 1100 THEN 1 ELSE 2 END, (1102 - "
+      "NEW.mw::bigint) * 7)");
+  run_overload_with_repair();
+  EXPECT_THAT((std::array{get_load(2, 1), get_load(2, 2)}),
+              ElementsAre(kInitialLoad, kInitialLoad - 9));
+  EXPECT_EQ(query_rows(2, "SELECT value FROM alarm"), std::vector<Row>{{-7}});
+}
+
+TEST_P(RetryTest, GeneratedKeyDoesNotIdentifyAChild) {
+  define(
+      "CREATE TABLE command (site integer, id bigint, target integer, PRIMARY KEY (site, id)) WITH "
+      "(site_column = site)");
+  define_procedure("send(p_id bigint, p_target integer)", R"(
+    IF p_target = 2 THEN CALL shed(2, 0, 150); END IF;
+    INSERT INTO command VALUES (0, p_id, p_target);)");
+  define_procedure("plan()", R"(
+    SELECT coalesce(max(id), 0) INTO load FROM command WHERE site = 0;
+    PERFORM trigger_transaction(send(load + 1, 1));
+    PERFORM trigger_transaction(send(load + 2, 2));)");
+  define_overload_rule("plan()");
+  run_overload_with_repair();
+  EXPECT_EQ(query_rows(0, "SELECT target FROM command"), (std::vector<Row>{{1}, {2}}));
+}
+
 /// The parent debits 50 kW at the first sample, whose reading stays fresh.
 class SlowRetryTest : public RetryTest {
  public:

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "program/key.h"
 #include "state/entry_compression.h"
 #include "state/snapshot.h"
 #include "state/snapshot_items.h"
@@ -40,18 +39,32 @@ TEST(EpisodeSnapshot, LoadsAnEpisodeOfFormat3ThatNeedsARetry) {
   EXPECT_FALSE(episode.is_satisfied());
 }
 
+TEST(EpisodeSnapshot, OnceRuleOfFormat3IsNotRepeatedBecauseItMayHaveWritten) {
+  StateFixture fixture;
+  ShardState& state = fixture.state;
+  state.load_episodes("old", {{Episode{.rule = kRule}}});
+  state.episodes.insert("new").apply_record({"new", kRule, WallTime()});
+  for (const char* key : {"old", "new"}) {
+    MemberCounter(state.episodes, state.handed_families)
+        .record_failure({.lineage = {.data_deadline = program::kUnknownExpiry, .root_rule = kRule},
+                         .episode = EpisodeLink{key}});
+  }
+  EXPECT_FALSE(state.episodes.find("old")->find_episode(kRule)->is_interrupted);
+  EXPECT_TRUE(state.episodes.find("new")->find_episode(kRule)->is_interrupted);
+}
+
 TEST(EpisodeCollection, FreesOnlyTheEpisodesOfDroppedTables) {
   constexpr program::TableId kTable = program::kFirstDefinitionId;
   StateFixture fixture;
   ShardState& state = fixture.state;
   for (const program::TableId table : {kTable, kTable + 1}) {
-    state.episodes.insert(program::make_table_prefix(table)).episodes.push_back({.rule = kRule});
+    state.episodes.insert(encode_bytes(table)).episodes.push_back({.rule = kRule});
   }
   state.rows.set_catalog({.next_id = kTable + 2, .table_ids = {kTable + 1}});
   StateObserver observer;
   state.apply_records(encode_bytes(Record(ClockRecord())), observer);
   EXPECT_EQ(state.episodes.size(), 1);
-  EXPECT_NE(state.episodes.find(program::make_table_prefix(kTable + 1)), nullptr);
+  EXPECT_NE(state.episodes.find(encode_bytes(kTable + 1)), nullptr);
 }
 
 TEST(EpisodeSnapshot, KeepsRetriesAndTheResultsOfHandoffs) {
