@@ -15,3 +15,6 @@
   nodes accepted. Nodes now report their site count and a digest of the replica counts, and the client judges a file
   by those (the same test; scripts `operator_client_keeps_withdrawn_site_file` and
   `operator_client_adopts_resaved_replica_count`). That costs 12 bytes in each `LeaderInfo`.
+- **After a fourth one:** a client that had heard of an added site never followed a restore onto its initial sites at new
+  addresses. After 3 s without any node, it also accepts its initial layout (the same test; script
+  `operator_client_ignores_file_after_added_site`).

@@ -3,30 +3,44 @@
 #include "config/endpoint_config.h"
 
 namespace firmdb::client {
+namespace {
+
+constexpr Duration kMaxSilentTime = std::chrono::seconds(3);
+
+}  // namespace
 
 AddressWatcher::AddressWatcher(const std::filesystem::path& cluster_file)
     : cluster_file_(std::filesystem::absolute(cluster_file)),
-      modification_time_(read_modification_time()),
-      cluster_name_(config::load_cluster_config(cluster_file).name) {}
+      modification_time_(read_modification_time()) {
+  const config::ClusterConfig initial = config::load_cluster_config(cluster_file);
+  cluster_name_ = initial.name;
+  initial_layout_ = compute_layout(config::derive_topology(initial));
+}
 
 std::filesystem::file_time_type AddressWatcher::read_modification_time() const {
   std::error_code ignored;
   return std::filesystem::last_write_time(cluster_file_, ignored);
 }
 
-void AddressWatcher::poll(net::Endpoint& endpoint, const ClusterLayout& layout, MonotonicTime now) {
+void AddressWatcher::poll(net::Endpoint& endpoint, const LayoutReport& report, MonotonicTime now) {
   if (now < next_check_time_) {
     return;
   }
   next_check_time_ = now + std::chrono::seconds(1);
   const auto previous_time = std::exchange(modification_time_, read_modification_time());
-  if (previous_time == modification_time_) {
+  const bool was_silent =
+      std::exchange(is_cluster_silent_, now > report.received_at + kMaxSilentTime);
+  if (previous_time == modification_time_ && (was_silent || !is_cluster_silent_)) {
     return;
   }
-  const auto reload_addresses = [&endpoint, file = cluster_file_, name = cluster_name_, layout] {
+  const std::array layouts{report.layout, is_cluster_silent_ ? initial_layout_ : report.layout};
+  const auto reload_addresses = [&endpoint, file = cluster_file_, name = cluster_name_, layouts] {
     try {
       const config::ClusterConfig next = config::load_cluster_config(file);
-      if (next.name == name && extends_layout(config::derive_topology(next), layout)) {
+      const Topology topology = config::derive_topology(next);
+      if (next.name == name && std::ranges::any_of(layouts, [&](const ClusterLayout& layout) {
+            return extends_layout(topology, layout);
+          })) {
         endpoint.set_directory(config::make_directory(next));
       }
     } catch (const config::ConfigError&) {

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "base/cluster_layout.h"
+#include "client/client_core.h"
 #include "config/cluster_config.h"
 #include "net/endpoint.h"
 
@@ -17,8 +17,9 @@ class AddressWatcher {
 
   /// Call it on the endpoint's thread. Checks the modification time at most once a second, and
   /// parses a changed file in the background. Like the nodes, it ignores a file that has another
-  /// cluster name or does not extend their `layout`.
-  void poll(net::Endpoint& endpoint, const ClusterLayout& layout, MonotonicTime now);
+  /// cluster name or does not extend their layout. Once they are silent, the cluster may have been
+  /// replaced, so a file may also extend the layout that this client started with.
+  void poll(net::Endpoint& endpoint, const LayoutReport& report, MonotonicTime now);
 
  private:
   [[nodiscard]] std::filesystem::file_time_type read_modification_time() const;
@@ -26,6 +27,8 @@ class AddressWatcher {
   std::filesystem::path cluster_file_;
   std::filesystem::file_time_type modification_time_;
   std::string cluster_name_;
+  ClusterLayout initial_layout_;
+  bool is_cluster_silent_ = false;
   MonotonicTime next_check_time_;
 };
 

@@ -268,7 +268,7 @@ class Core final : public ClientCore {
     return history_loss_count_;
   }
 
-  [[nodiscard]] ClusterLayout get_reported_layout() const override { return reported_layout_; }
+  [[nodiscard]] LayoutReport get_layout_report() const override { return layout_report_; }
 
   void on_connect(PeerId peer, std::string_view /*identity*/, Instant now) override {
     if (SiteSession* session = context_.find_session(peer)) {
@@ -418,7 +418,7 @@ class Core final : public ClientCore {
     if (info.is_history_lost) {
       return;
     }
-    reported_layout_ = info.layout;
+    layout_report_ = {info.layout, context_.get_time()};
     const bool can_send = session.handle_leader_info(route, term, info);
     if (node.site == home_ && info.is_leader && !info.error && term == session.get_leader_term()) {
       context_.observe_catalog_version(info.catalog_version);
@@ -468,7 +468,7 @@ class Core final : public ClientCore {
   /// The first nonce after the home site last lost its history.
   std::uint64_t history_nonce_ = first_nonce_;
   std::atomic<std::uint64_t> history_loss_count_ = 0;
-  ClusterLayout reported_layout_;
+  LayoutReport layout_report_;
   Context context_;
   SiteClock clock_;
   TransactionTable transactions_{context_};

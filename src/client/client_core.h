@@ -40,6 +40,12 @@ struct TransactionTicket {
   std::uint64_t schema_digest = 0;
 };
 
+/// The latest layout that a node reported; empty before the first.
+struct LayoutReport {
+  ClusterLayout layout;
+  MonotonicTime received_at;
+};
+
 class ClientCore : public Actor {
  public:
   /// Thread-safe. Each ticket may start one transaction.
@@ -103,8 +109,7 @@ class ClientCore : public Actor {
   [[nodiscard]] virtual std::uint64_t get_catalog_version() const = 0;
   /// Thread-safe.
   [[nodiscard]] virtual std::uint64_t get_history_loss_count() const = 0;
-  /// The latest one that a node reported; empty before the first.
-  [[nodiscard]] virtual ClusterLayout get_reported_layout() const = 0;
+  [[nodiscard]] virtual LayoutReport get_layout_report() const = 0;
 };
 
 /// `network` must outlive the core. The first poll() contacts the home site.

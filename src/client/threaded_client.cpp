@@ -264,7 +264,7 @@ class ThreadedClient final : public Client, private IoSource {
 
   MonotonicTime run_iteration() override {
     run_commands();
-    address_watcher_.poll(endpoint_, core_->get_reported_layout(), read_monotonic_clock());
+    address_watcher_.poll(endpoint_, core_->get_layout_report(), read_monotonic_clock());
     return endpoint_.run_iteration(*core_);
   }
 

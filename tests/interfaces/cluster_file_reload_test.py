@@ -1,10 +1,13 @@
 """A running client, after its cluster file has changed."""
 
+import contextlib
+import os
 import re
+import signal
 import time
 from datetime import UTC, datetime
 
-from cluster_test_case import TIMEOUT_SECONDS, ClusterTestCase
+from cluster_test_case import TIMEOUT_SECONDS, ClusterTestCase, run_program
 
 import firmdb
 
@@ -53,3 +56,21 @@ class ClusterFileReloadTest(ClusterTestCase):
                     break
                 except firmdb.Error:
                     self.assertLess(time.monotonic(), end_time, "site 1 stays unreachable")
+
+    def test_file_with_the_initial_sites_is_adopted_once_no_node_answers(self) -> None:
+        with firmdb.Client(self.cluster_file, site=1) as writer:
+            result = writer.execute_sql("INSERT INTO feeder VALUES (1, 1)", timeout=20)
+        text = self.cluster_file.read_text()
+        text = text[: text.rindex("[[sites]]")] + text[text.index("[process]") :]
+        client_file = self.write_file("two_sites.toml", text.replace(":7401", ":7411"))
+        process_id = int(run_program("pgrep", "-f", f"{self.cluster_file} --node 0.0").stdout)
+        with firmdb.Client(client_file) as client:
+            client_file.write_text(text)
+            self.addCleanup(os.kill, process_id, signal.SIGCONT)
+            os.kill(process_id, signal.SIGSTOP)
+            end_time = time.monotonic() + TIMEOUT_SECONDS
+            while True:
+                with contextlib.suppress(firmdb.Error):
+                    self.assertEqual(client.get_outcome(result.transaction_id).status, "committed")
+                    break
+                self.assertLess(time.monotonic(), end_time, "site 1 stays unreachable")
