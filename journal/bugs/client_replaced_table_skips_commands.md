@@ -16,3 +16,5 @@
 - **After an independent test:** the first version crashed site 0 after a restore. A restore assigns new ids, so a stored
   one came to name an existing table, and an iterator then passed the end of a list. A restore now removes the setting
   (`DroppedObjectsTest`; script `operator_restored_role_crashes_catalog_site`).
+  The list also evicted by id, and so lost a long-lived table first. It now keeps the order of the drops (script
+  `client_dropped_table_evicted_by_id`).

@@ -193,7 +193,9 @@ void RoleSet::load_dropped_objects(const Node& statement) {
   for (const Node& value : statement["setstmt"]["args"].get_items()) {
     if (const auto id = static_cast<std::uint32_t>(value.get_integer());
         id != 0 && definitions_.find_definition(id) == nullptr) {
-      get_role(statement["role"]).dropped_objects.insert(id);
+      Role& role = get_role(statement["role"]);
+      role.dropped_objects.insert(id);
+      drop_orders_[role.name].push_back(id);
     }
   }
 }
@@ -205,14 +207,16 @@ std::vector<std::uint32_t> RoleSet::list_dropped_objects(const Role& role) const
       return definitions_.find_definition(id) == nullptr;
     });
   }
-  // Only the objects of earlier scripts are left out, the oldest first.
-  for (const std::uint32_t id : std::set<std::uint32_t, std::greater<>>(
-           role.dropped_objects.begin(), role.dropped_objects.end())) {
-    if (ids.size() < kMaxDroppedObjectCount) {
-      ids.insert(id);
+  std::vector<std::uint32_t> newest_first(ids.begin(), ids.end());
+  // Only the objects of earlier scripts are left out.
+  if (!role.dropped_objects.empty()) {
+    for (const std::uint32_t id : drop_orders_.at(role.name)) {
+      if (newest_first.size() < kMaxDroppedObjectCount) {
+        newest_first.push_back(id);
+      }
     }
   }
-  return {ids.begin(), ids.end()};
+  return newest_first;
 }
 
 void RoleSet::apply_grant(const Node& statement) {

@@ -41,6 +41,8 @@ class RoleSet {
 
   DefinitionSet& definitions_;
   std::map<std::string, program::Role, std::less<>> roles_;
+  /// The stored Role::dropped_objects by role name, the last dropped one first.
+  std::map<std::string, std::vector<std::uint32_t>> drop_orders_;
 };
 
 }  // namespace firmdb::sql

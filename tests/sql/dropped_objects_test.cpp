@@ -28,5 +28,25 @@ TEST(DroppedObjectsTest, NeitherARestoreNorAScriptCopiesThem) {
   EXPECT_THAT(TestDatabase(role.sql).catalog->find_role("actuator")->dropped_objects, IsEmpty());
 }
 
+TEST(DroppedObjectsTest, ObjectThatWasDroppedFirstIsForgottenFirst) {
+  TestDatabase database(std::string(kTable) +
+                        "CREATE ROLE actuator; GRANT SELECT ON t TO actuator");
+  const program::TableId oldest_id = database.catalog->find_table("t")->id;
+  const auto drop_new_table = [&] {
+    database.apply_script(
+        "CREATE TABLE u (site int PRIMARY KEY) WITH (site_column = site);"
+        "GRANT SELECT ON u TO actuator");
+    database.apply_script("DROP TABLE u");
+  };
+  for (int count = 0; count < 256; ++count) {
+    drop_new_table();
+  }
+  database.apply_script("DROP TABLE t");
+  drop_new_table();
+  const auto& ids = database.catalog->find_role("actuator")->dropped_objects;
+  EXPECT_EQ(ids.size(), 256U);
+  EXPECT_TRUE(ids.contains(oldest_id));
+}
+
 }  // namespace
 }  // namespace firmdb::sql
