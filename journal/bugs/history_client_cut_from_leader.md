@@ -8,7 +8,8 @@
   takes this route when the leader is silent, or answers no Hello. A short deadline passes before that, so an overdue request is also sent
   through a follower as a lookup, which the leader ignores while the transaction is open: it would redirect the answer.
 - **Failed attempts:** A handover was rejected, because one client's bad link could move the leader for all.
-- **Tests:** `engine.CutLeaderTest`, `engine.CutSpreadLeaderTest.SiteCommitsWithout*`; script `history_client_cut_from_leader`.
-- **Cost:** One more message for each overdue resend while the leader is silent. A forwarded stream is limited by the link to the follower,
-  not by the client's. Where the detour takes over 10 ms, a deadline that passes before the cut is detected still gives `outcome_unknown`:
+  At first only the link to the follower limited a forwarded stream. Over a client link of 4 Mbit/s it flooded the follower's queue, and critical calls
+  failed. Each forwarded request now reports the room on that link.
+- **Tests:** `engine.NarrowClientLinkTest.Forwarded*`, `engine.CutLeaderTest`, `engine.CutSpreadLeaderTest.SiteCommitsWithout*`; script `history_client_cut_from_leader`.
+- **Cost:** One more message for each overdue resend while the leader is silent. A forwarded stream has at most 576 KiB for each request or Hello. Where the detour takes over 10 ms, a deadline that passes before the cut is detected still gives `outcome_unknown`:
   no answer could arrive within the 20 ms.

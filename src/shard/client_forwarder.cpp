@@ -10,15 +10,23 @@ constexpr Duration kIdleTimeout = std::chrono::seconds(2);
 /// The client resends a request that takes longer.
 constexpr Duration kRequestLifetime = std::chrono::milliseconds(400);
 
+/// A Hello interval, and as much again until the credit is used.
+constexpr Duration kCreditTime = std::chrono::milliseconds(100);
+constexpr std::size_t kMaxLiveCreditBytes = std::size_t{64} << 10U;
+constexpr std::size_t kMaxCatchUpCreditBytes = std::size_t{512} << 10U;
+
 struct RequestHop {
   Login login;
   bool is_lookup = false;
+  StreamCredit credit;
 };
 
+/// The SendOptions for the follower's link to the client.
 struct ReplyHop {
   Priority priority = 0;
   Duration lifetime{};
-  bool is_extended = false;
+  LifetimeExtension extension = LifetimeExtension::kNever;
+  std::uint64_t deduplication_key = 0;
 };
 
 /// Between two replicas.
@@ -28,14 +36,6 @@ struct Message {
   std::variant<RequestHop, ReplyHop> hop;
   ByteView envelope;
 };
-
-SendOptions make_hop_options(Priority priority, Duration lifetime, bool is_extended) {
-  return {.priority = std::min(priority, kCompletionPriority),
-          .lifetime = lifetime,
-          .is_urgent = true,
-          .extension = is_extended ? LifetimeExtension::kOnceStarted : LifetimeExtension::kNever,
-          .deduplication_key = kContentKey};
-}
 
 }  // namespace
 
@@ -52,11 +52,18 @@ bool ClientForwarder::forward_request(PeerId client, const Login& login, ByteVie
                                       std::optional<NodeId> leader) {
   const auto request = decode_bytes<protocol::ForwardedRequest>(message);
   if (request && leader && !login.role.empty()) {
+    const StreamCredit credit{
+        network_.get_spare_bytes(client, kCompletionPriority, kCreditTime, kMaxLiveCreditBytes),
+        network_.get_spare_bytes(client, 0, kCreditTime, kMaxCatchUpCreditBytes)};
     send_wrapped(to_peer_id(*leader),
                  Message{.client = {process_id_, client},
-                         .hop = RequestHop{login, request->is_lookup},
+                         .hop = RequestHop{login, request->is_lookup, credit},
                          .envelope = request->envelope},
-                 make_hop_options(request->priority, kRequestLifetime, true));
+                 {.priority = std::min(request->priority, kCompletionPriority),
+                  .lifetime = kRequestLifetime,
+                  .is_urgent = true,
+                  .extension = LifetimeExtension::kOnceStarted,
+                  .deduplication_key = absl::HashOf(client, message)});
   }
   return request.has_value();
 }
@@ -71,13 +78,15 @@ bool ClientForwarder::handle_message(NodeId sender, ByteView message, MonotonicT
     const auto [entry, is_new] =
         peers_by_address_.try_emplace({sender, decoded->client}, PeerId{next_peer_});
     next_peer_ += is_new ? 1 : 0;
-    connections_[entry->second] = {sender, decoded->client, now};
+    connections_[entry->second] = {sender, decoded->client, now, hop->credit};
     request = {entry->second, std::move(hop->login), hop->is_lookup, decoded->envelope};
   } else if (decoded->client.process_id == process_id_) {
     const auto& reply = std::get<ReplyHop>(decoded->hop);
-    SendOptions options = make_hop_options(
-        reply.priority, std::clamp(reply.lifetime, Duration(), 2 * kMaxTimeout), reply.is_extended);
-    options.priority = std::min(reply.priority, kControlPriority);
+    const SendOptions options{.priority = std::min(reply.priority, kControlPriority),
+                              .lifetime = std::clamp(reply.lifetime, Duration(), 2 * kMaxTimeout),
+                              .is_urgent = true,
+                              .extension = reply.extension,
+                              .deduplication_key = reply.deduplication_key};
     send_wrapped(decoded->client.peer, protocol::ForwardedReply{.envelope = decoded->envelope},
                  options);
   }
@@ -106,8 +115,11 @@ void ClientForwarder::send_message(PeerId peer, ByteView message, const SendOpti
   if (peer < PeerId{kFirstForwardedPeer}) [[likely]] {
     network_.send_message(peer, message, options);
   } else if (const auto found = connections_.find(peer); found != connections_.end()) {
-    const ReplyHop hop{options.priority, options.lifetime,
-                       options.extension != LifetimeExtension::kNever};
+    const ReplyHop hop{options.priority, options.lifetime, options.extension,
+                       options.deduplication_key};
+    if (options.extension == LifetimeExtension::kAlways) {
+      found->second.credit.spend_bytes(options.priority, message.size());
+    }
     SendOptions hop_options = options;
     if (options.deduplication_key > kContentKey) {
       hop_options.deduplication_key = absl::HashOf(peer, options.deduplication_key);
@@ -116,6 +128,16 @@ void ClientForwarder::send_message(PeerId peer, ByteView message, const SendOpti
                  Message{.client = found->second.client, .hop = hop, .envelope = message},
                  hop_options);
   }
+}
+
+std::size_t ClientForwarder::get_spare_bytes(PeerId peer, Priority priority, Duration max_delay,
+                                             std::size_t max_bytes) const {
+  const std::size_t spare_bytes =
+      network_.get_spare_bytes(get_next_hop(peer), priority, max_delay, max_bytes);
+  const auto found = connections_.find(peer);
+  return found != connections_.end()
+             ? std::min(spare_bytes, found->second.credit.get_bytes(priority))
+             : spare_bytes;
 }
 
 PeerId ClientForwarder::get_next_hop(PeerId peer) const {

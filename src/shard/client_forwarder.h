@@ -17,6 +17,20 @@ struct ClientAddress {
   auto operator<=>(const ClientAddress&) const = default;
 };
 
+/// The bytes of stream batches that the link from a follower to its client has room for.
+struct StreamCredit {
+  std::uint64_t live_bytes = 0;
+  std::uint64_t catch_up_bytes = 0;
+
+  [[nodiscard]] std::uint64_t get_bytes(Priority priority) const {
+    return priority == kCompletionPriority ? live_bytes : catch_up_bytes;
+  }
+  void spend_bytes(Priority priority, std::uint64_t byte_count) {
+    std::uint64_t& bytes = priority == kCompletionPriority ? live_bytes : catch_up_bytes;
+    bytes -= std::min(bytes, byte_count);
+  }
+};
+
 /// The shard's Network. It passes everything on to `network`, except what concerns a forwarded
 /// connection.
 class ClientForwarder final : public Network {
@@ -54,9 +68,7 @@ class ClientForwarder final : public Network {
     return network_.get_min_prompt_priority(get_next_hop(peer), max_delay);
   }
   [[nodiscard]] std::size_t get_spare_bytes(PeerId peer, Priority priority, Duration max_delay,
-                                            std::size_t max_bytes) const override {
-    return network_.get_spare_bytes(get_next_hop(peer), priority, max_delay, max_bytes);
-  }
+                                            std::size_t max_bytes) const override;
   [[nodiscard]] double get_cpu_shortage() const override { return network_.get_cpu_shortage(); }
 
  private:
@@ -64,6 +76,8 @@ class ClientForwarder final : public Network {
     NodeId follower;
     ClientAddress client;
     MonotonicTime last_request_at;
+    /// That of the last request, less what has been sent since.
+    StreamCredit credit;
   };
 
   /// Above the numbers that a runtime assigns.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "protocol/client_messages.h"
+#include "site/deduplication_key.h"
 #include "site/node_context.h"
 #include "txn/catalog_cache.h"
 
@@ -31,7 +32,7 @@ class ClientLink {
     const bool is_large = reply.size() > kMaxSmallResultBytes;
     SendOptions options = make_options(is_large ? criticality : priority);
     // A read-only transaction runs again for each copy of its request.
-    options.deduplication_key = absl::HashOf(term_, id, step);
+    options.deduplication_key = make_result_key(id, step);
     if (is_large) {
       options.extension = LifetimeExtension::kNever;
       options.lifetime =
@@ -55,6 +56,14 @@ class ClientLink {
  private:
   static constexpr Duration kLifetime = std::chrono::seconds(2);
   static constexpr std::size_t kMaxSmallResultBytes = 4096;
+
+  [[nodiscard]] std::uint64_t make_result_key(const TransactionId& id,
+                                              std::optional<std::uint32_t> step) const {
+    const std::array<std::uint64_t, 4> values{id.origin, id.sequence,
+                                              static_cast<std::uint64_t>(term_),
+                                              step ? *step + std::uint64_t{1} : 0};
+    return site::hash_bytes({reinterpret_cast<const char*>(values.data()), sizeof values});
+  }
 
   [[nodiscard]] SendOptions make_options(Priority priority) const {
     return {.priority = priority,

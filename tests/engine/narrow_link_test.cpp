@@ -99,6 +99,23 @@ TEST_F(NarrowSiteLinkTest, LargeReadArrivesBehindCriticalWork) {
   EXPECT_LT(query.get_latency(), 3s);
 }
 
+TEST_F(NarrowSiteLinkTest, LargeHandoffCrossesARelayBehindCriticalWork) {
+  submit_call(2, "shed", {0, 2, 0}, kCritical);
+  cluster.get_world().links.add_fault({[](const Host& sender, const Host& receiver) {
+    return sender.location == 2 && receiver.location == 0;
+  }});
+  submit_call(2, "send_report", {std::string(200'000, 'x')}, {.timeout = 3s});
+  EXPECT_THAT(shed_at_site_0(2s), Each(is_committed()));
+  EXPECT_THAT(get_only_outcome("store_report").decision, is_committed());
+}
+
+TEST_F(NarrowSiteLinkTest, LargeWriteArrivesBehindCriticalWork) {
+  const Submission write = submit_call(1, "add_items", {0, 0, 500, 950}, kMinor);
+  EXPECT_THAT(shed_at_site_0(3s), Each(is_committed()));
+  EXPECT_THAT(wait_for_answer(write), is_committed());
+  EXPECT_LT(write.get_latency(), 2s);
+}
+
 TEST_F(NarrowSiteLinkTest, MinorHandoffsYieldToCriticalWorkAndStayBounded) {
   std::vector<Submission> critical_calls;
   std::vector<Submission> parents;
@@ -203,6 +220,14 @@ class NarrowClientLinkTest : public NarrowLinkTest {
     return !sender.node || !receiver.node;
   }
 
+  void cut_from_leader() {
+    cluster.get_world().links.add_fault({[leader = get_leader(0).get_id()](const Host& sender,
+                                                                           const Host& receiver) {
+      return is_client_link(sender, receiver) && (sender.node == leader || receiver.node == leader);
+    }});
+    run_for(500ms);
+  }
+
   /// The clients that connect before it is set have no limit.
   static inline bool is_limiting = false;
   ClientProcess* client = nullptr;
@@ -244,6 +269,32 @@ TEST_F(NarrowClientLinkTest, StreamCatchesUpOverALossyLink) {
   const ChangeFollower& follower = follow_changes(*client, {.start_sequence = 0});
   run_for(7s);
   EXPECT_EQ(follower.tables.size(), 2004U);
+}
+
+TEST_F(NarrowClientLinkTest, ForwardedStreamCatchesUpBehindAnswers) {
+  add_items(0, 5000, 950);
+  cut_from_leader();
+  const ChangeFollower& follower = follow_changes(*client, {.start_sequence = 0});
+  EXPECT_THAT(run_critical_statements(*client, "SELECT 1", 15s), Each(is_committed()));
+  EXPECT_EQ(follower.tables.size(), 5004U);
+}
+
+TEST_F(NarrowClientLinkTest, ForwardedLargeResultsArriveAtTheRateOfTheLink) {
+  add_items(0, 75, 20'000);
+  cut_from_leader();
+  for (int index = 0; index < 3; ++index) {
+    const Submission query = submit_sql(*client, "SELECT * FROM item WHERE site = 0", kMinor);
+    EXPECT_EQ(wait_for_answer(query).result.rows.size(), 75U);
+    EXPECT_LT(query.get_latency(), 4s);
+  }
+}
+
+TEST_F(NarrowClientLinkTest, LargeResultSurvivesAFailover) {
+  add_items(0, 75, 20'000);
+  const Submission query = submit_sql(*client, "SELECT * FROM item WHERE site = 0", kMinor);
+  run_for(1s);
+  get_leader(0).get_shard().transfer_leadership(std::nullopt);
+  EXPECT_EQ(wait_for_answer(query).result.rows.size(), 75U);
 }
 
 TEST_F(NarrowClientLinkTest, TwoStreamsShareTheLink) {
