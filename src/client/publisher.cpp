@@ -4,6 +4,7 @@
 
 #include "program/column_hash.h"
 #include "program/datum.h"
+#include "program/operators.h"
 #include "program/value_text.h"
 
 namespace firmdb::client {
@@ -26,6 +27,26 @@ WallTime to_sample_time(const Value& value) {
   }
   const auto* time = std::get_if<WallTime>(&value);
   return time != nullptr ? *time : WallTime();
+}
+
+std::uint64_t hash_datum(std::uint64_t seed, const program::Datum& value) {
+  if (value.kind == program::DatumKind::kText) {
+    return absl::HashOf(seed, value.get_text());
+  }
+  // The hashes of 0 and -0 are equal.
+  return value.kind == program::DatumKind::kDouble ? absl::HashOf(seed, value.real)
+                                                   : absl::HashOf(seed, value.integer);
+}
+
+/// Values that the site converts to the same key, such as 7 and 7.0, have the same hash.
+std::uint64_t hash_key_value(std::uint64_t seed, const Value& value,
+                             const program::Column& column) {
+  if (const program::Datum datum = program::to_datum(value);
+      datum.kind == program::get_datum_kind(column.type)) [[likely]] {
+    return hash_datum(seed, datum);
+  }
+  program::Execution execution;
+  return hash_datum(seed, program::coerce_value(execution, value, column.type, column.name));
 }
 
 /// `row_count` excludes the early rows.
@@ -171,10 +192,7 @@ std::optional<Error> Publisher::encode_row(Publication& publication, const Row& 
   encode_to(publication.encoded_rows, row);
   sample.row_bytes = publication.encoded_rows.size() - sample.row_offset;
   for (const program::ColumnIndex column : table.primary_key) {
-    const program::Datum value = program::to_datum(row[column]);
-    sample.sensor = value.kind == program::DatumKind::kText
-                        ? absl::HashOf(sample.sensor, value.get_text())
-                        : absl::HashOf(sample.sensor, value.integer);
+    sample.sensor = hash_key_value(sample.sensor, row[column], table.columns[column]);
   }
   order_.prefetch_sensor(sample);
   return std::nullopt;

@@ -174,6 +174,19 @@ TEST_F(RequestTest, LaterSampleDoublesTheWindowOfItsPredecessor) {
   EXPECT_THAT(decode_rows(requests.back().message), SizeIs(1));
 }
 
+TEST_F(RequestTest, KeysOfDifferentTypesNameOneSensor) {
+  next_line_ = 7;
+  publish_to_sites({kHome});
+  take_requests<Publish>();
+  for (const Value& line : {Value(7.0), Value("7")}) {
+    core_->publish_readings("flow", {{line, std::int64_t{kHome}, WallTime{}}}, append_to(results_),
+                            now_);
+    const auto requests = take_requests<Publish>();
+    ASSERT_THAT(requests, SizeIs(1));
+    EXPECT_TRUE(decode_bytes<protocol::PublishedRow>(requests[0].message.rows)->predecessor_time);
+  }
+}
+
 TEST_F(RequestTest, NewLeaderReceivesUnexpiredReadingsOldestFirst) {
   publish_to_sites({kHome});
   advance_with_replies(490ms, {kHome, 1}, false);
