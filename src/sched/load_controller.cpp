@@ -121,11 +121,17 @@ LoadPolicy LoadController::update_policy(MonotonicTime now, const Observation& o
                kMaxBatchInterval);
   const auto redundancy_budget = static_cast<double>(
       is_shedding ? kSheddingRedundancyBudget : LoadPolicy::kMaxRedundancyBudget);
+  const AdmissionLevel admission_level = std::max(
+      {observation.queue.level, open.level, refused_level, observation.held_level, contact_level});
+  // One more critical call must not take the treatment from a class for long. An overloaded class
+  // needs its batches, and its cost would delay the next such call.
+  const bool is_recent_refused =
+      peak_admission_level_.update_level(admission_level, now) > observation.recent_criticality;
   return {
-      .admission_level = std::max({observation.queue.level, open.level, refused_level,
-                                   observation.held_level, contact_level}),
+      .admission_level = admission_level,
       .remote_level = remote_level,
-      .top_criticality = observation.top_criticality,
+      .top_criticality =
+          is_recent_refused ? observation.top_criticality : observation.recent_criticality,
       .batch_interval = batch_interval,
       .entry_interval = std::min(kEntryIntervalFactor * batch_interval,
                                  std::chrono::floor<Duration>(kBusyEntryInterval * (1 + shortage))),

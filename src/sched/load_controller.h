@@ -28,6 +28,8 @@ class LoadController {
     AdmissionLevel contact_level = 0;
     /// See Network::get_cpu_shortage().
     double cpu_shortage = 0;
+    /// See RunQueue::get_recent_criticality().
+    Criticality recent_criticality = top_criticality;
   };
 
   void add_transaction(Ticket ticket) { ++get_count(ticket); }
@@ -73,6 +75,7 @@ class LoadController {
   std::size_t limit_ = kMaxLimit;
   PeakLevel refused_level_{kHoldTime};
   PeakLevel shedding_level_{kHoldTime};
+  PeakLevel peak_admission_level_{std::chrono::seconds(1)};
 
   MonotonicTime window_end_;
   Duration window_delay_{};

@@ -24,6 +24,7 @@ void RunQueue::push_task(Criticality criticality, WallTime deadline, MonotonicTi
   tasks_[slot] = std::move(task);
   criticality = std::min(criticality, kMaxCriticality);
   top_criticality_.update_level(criticality, now);
+  recent_criticality_.update_level(criticality, now);
 
   const unsigned index = policy_ == SchedulingPolicy::kCriticality
                              ? (2U * criticality) + static_cast<unsigned>(progress)

@@ -51,14 +51,18 @@ class RunQueue {
 
   /// The highest criticality of the last minute's tasks.
   [[nodiscard]] Criticality get_top_criticality() const { return top_criticality_.get_level(); }
-  /// True if the next task has that criticality, or if the policy ignores criticalities.
+  /// The same for the last second.
+  [[nodiscard]] Criticality get_recent_criticality() const {
+    return recent_criticality_.get_level();
+  }
+  /// True if the next task has the top criticality, or if the policy ignores criticalities.
   [[nodiscard]] bool is_next_task_top() const {
     return policy_ != SchedulingPolicy::kCriticality ||
            (occupied_levels_ >> (2U * get_top_criticality())) != 0;
   }
-  /// Counts the started work of that criticality.
+  /// Counts the started work of the recent criticality.
   [[nodiscard]] std::size_t count_top_tasks() const {
-    return levels_[(2 * get_top_criticality()) + 1].entries.size();
+    return levels_[(2 * get_recent_criticality()) + 1].entries.size();
   }
 
   /// One above the highest criticality whose tasks wait too long. It depends only on the present
@@ -84,6 +88,7 @@ class RunQueue {
 
   SchedulingPolicy policy_;
   PeakLevel top_criticality_{std::chrono::minutes(1)};
+  PeakLevel recent_criticality_{std::chrono::seconds(1)};
   /// Indexed by 2 x criticality + progress.
   std::array<Level, std::size_t{2} * (kMaxCriticality + 1)> levels_;
   /// Bit `i` is set if `levels_[i]` is not empty.

@@ -41,5 +41,29 @@ TEST(TopCriticalityTest, TwelveIsServedLikeFifteenIfNothingIsHigher) {
             OverloadedCluster().measure_latencies(kMaxCriticality));
 }
 
+using TopClassHoldTest = EngineTest;
+
+TEST_F(TopClassHoldTest, OneMoreCriticalCallDoesNotSlowAClassForLong) {
+  // Open blocks raise the batch interval.
+  for (int count = 0; count < 400; ++count) {
+    run_statement(begin_transaction(0, {50s, 0}), "SELECT 1");
+  }
+  const auto measure_latency = [&] {
+    Duration latency{};
+    for (int count = 0; count < 3; ++count) {
+      const Submission call = submit_call(0, "shed_pair", {0, 1}, {300ms, kMaxCriticality - 1});
+      EXPECT_THAT(wait_for_answer(call), is_committed());
+      latency = call.get_latency();
+      run_for(50ms);
+    }
+    return latency;
+  };
+  const Duration top_latency = measure_latency();
+  ASSERT_THAT(run_sql(0, "CALL shed_pair(1, 1)", {300ms, kMaxCriticality}), is_committed());
+  EXPECT_GT(measure_latency(), top_latency + 3ms);
+  run_for(1s);
+  EXPECT_LT(measure_latency(), top_latency + 2ms);
+}
+
 }  // namespace
 }  // namespace firmdb::sim
