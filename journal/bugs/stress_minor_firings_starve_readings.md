@@ -18,7 +18,8 @@
   - Letting critical samples overtake the backlog. The minor tables' readings, which critical checks read, would still starve.
 - **Wrong guess:** A fixed limit of 128 firings a poll is enough. Simulated CPUs that were 20 times slower still changed leaders, so the
   limit follows the measured poll time. Those changes were probably handovers, because a simulated node cannot tell its own work from a stall.
-- **Tests:** `engine.FiringStormTest.*`; script `stress_minor_firings_starve_readings`. `PublishStopsWhenItsFiringsFillTheLog` needs larger
+- **Tests:** `engine.FiringStormTest.*`; scripts `stress_minor_firings_starve_readings` and `rules_short_expiry_repeat_causes_elections`,
+  by the model tester for the clients, in which recurring expiry events caused elections. `PublishStopsWhenItsFiringsFillTheLog` needs larger
   firings now, because one poll no longer makes enough of them to fill the log.
 - **Cost:** A skipped firing has no outcome; `firmdb_skipped_firings_total` counts it. If its condition ends with that sample, only the
   sample's other firing shows the event. No design records firings that arrive faster than a thread can log them. A burst of firings is

@@ -134,7 +134,15 @@ class BackgroundExecutor {
 
   /// Runs `work` on another thread, then `completion` on the Actor's thread, followed by poll().
   virtual void submit_work(std::function<void()> work, std::function<void()> completion) = 0;
-  /// The same for work without a deadline. It yields its CPU to other threads.
+  /// The same for the work of a request, which does not wait for less critical work.
+  virtual void submit_request_work(Criticality /*criticality*/, std::function<void()> work,
+                                   std::function<void()> completion) {
+    submit_work(std::move(work), std::move(completion));
+  }
+  /// Only for a `work` function: runs a short `function` between two calls of the Actor, so that it
+  /// may use the Actor's state. Does not run it if the Actor has stopped.
+  virtual void run_exclusively(const std::function<void()>& function) { function(); }
+  /// Like submit_work(), for work without a deadline. It yields its CPU to other threads.
   virtual void submit_low_priority_work(std::function<void()> work,
                                         std::function<void()> completion) {
     submit_work(std::move(work), std::move(completion));

@@ -10,6 +10,7 @@
 #include "net/cpu_saturation.h"
 #include "net/iteration_pacer.h"
 #include "net/load_monitor.h"
+#include "net/loop_lease.h"
 #include "net/transport.h"
 #include "net/worker_pool.h"
 
@@ -95,6 +96,7 @@ class Endpoint::Loop {
 
   LoopContext context;
   Transport transport;
+  LoopLease lease{context.poller};
   WorkerPool workers{context.poller, 0};
   WorkerPool low_priority_workers{context.poller, kLowPriorityNiceIncrement};
   IterationPacer pacer;
@@ -152,7 +154,7 @@ class Endpoint::Loop {
 Endpoint::Endpoint(EndpointOptions options)
     : loop_(std::make_unique<Loop>(validate_options(std::move(options)))) {}
 
-Endpoint::~Endpoint() = default;
+Endpoint::~Endpoint() { loop_->lease.stop_grants(); }
 
 void Endpoint::run(Actor& actor) {
   LoopContext& context = loop_->context;
@@ -189,6 +191,7 @@ void Endpoint::run(Actor& actor) {
   }
   loop_->transport.set_busy(false);
   loop_->transport.flush_peers(kNever);
+  loop_->lease.stop_grants();
   loop_->workers.stop_threads();
   loop_->low_priority_workers.stop_threads();
 }
@@ -284,12 +287,21 @@ std::size_t Endpoint::get_spare_bytes(PeerId peer, Priority priority, Duration m
 }
 
 void Endpoint::submit_work(std::function<void()> work, std::function<void()> completion) {
-  loop_->workers.submit_work(std::move(work), std::move(completion));
+  submit_request_work(kMaxCriticality, std::move(work), std::move(completion));
+}
+
+void Endpoint::submit_request_work(Criticality criticality, std::function<void()> work,
+                                   std::function<void()> completion) {
+  loop_->workers.submit_work(criticality, std::move(work), std::move(completion));
+}
+
+void Endpoint::run_exclusively(const std::function<void()>& function) {
+  loop_->lease.run_exclusively(function);
 }
 
 void Endpoint::submit_low_priority_work(std::function<void()> work,
                                         std::function<void()> completion) {
-  loop_->low_priority_workers.submit_work(std::move(work), std::move(completion));
+  loop_->low_priority_workers.submit_work(0, std::move(work), std::move(completion));
 }
 
 }  // namespace firmdb::net

@@ -68,6 +68,9 @@ class Endpoint final : public Network, public BackgroundExecutor {
                                             std::size_t max_bytes) const override;
   [[nodiscard]] double get_cpu_shortage() const override;
   void submit_work(std::function<void()> work, std::function<void()> completion) override;
+  void submit_request_work(Criticality criticality, std::function<void()> work,
+                           std::function<void()> completion) override;
+  void run_exclusively(const std::function<void()>& function) override;
   void submit_low_priority_work(std::function<void()> work,
                                 std::function<void()> completion) override;
 

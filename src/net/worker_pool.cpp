@@ -1,30 +1,36 @@
 #include "net/worker_pool.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace firmdb::net {
 
-WorkerPool::Worker& WorkerPool::choose_worker() {
-  constexpr std::size_t kMaxThreadCount = 8;
-  const auto least_busy = std::ranges::min_element(workers_, {}, &Worker::task_count);
-  if (!workers_.empty() && (least_busy->task_count == 0 || workers_.size() == kMaxThreadCount)) {
-    return *least_busy;
-  }
-  return workers_.emplace_back(nice_increment_);
+void WorkerPool::submit_work(Criticality criticality, std::function<void()> work,
+                             std::function<void()> completion) {
+  waiting_tasks_.emplace(criticality, Task{std::move(work), std::move(completion)});
+  start_tasks();
 }
 
-void WorkerPool::submit_work(std::function<void()> work, std::function<void()> completion) {
-  Worker& worker = choose_worker();
-  ++worker.task_count;
-  worker.thread.post_task(
-      [this, &worker, work = std::move(work), completion = std::move(completion)]() mutable {
-        std::exchange(work, {})();
-        poller_.post_function([&worker, completion = std::move(completion)] {
-          --worker.task_count;
-          completion();
-        });
+void WorkerPool::start_tasks() {
+  while (!waiting_tasks_.empty() &&
+         (running_criticalities_.size() < kSharedThreadCount ||
+          waiting_tasks_.begin()->first > *running_criticalities_.rbegin())) {
+    auto node = waiting_tasks_.extract(waiting_tasks_.begin());
+    if (idle_threads_.empty()) {
+      idle_threads_.push_back(&threads_.emplace_back("firmdb-worker", nice_increment_));
+    }
+    TaskThread* const thread = idle_threads_.back();
+    idle_threads_.pop_back();
+    thread->post_task([this, thread, running = running_criticalities_.insert(node.key()),
+                       task = std::move(node.mapped())]() mutable {
+      std::exchange(task.work, {})();
+      poller_.post_function([this, thread, running, completion = std::move(task.completion)] {
+        running_criticalities_.erase(running);
+        idle_threads_.push_back(thread);
+        start_tasks();
+        completion();
       });
+    });
+  }
 }
 
 }  // namespace firmdb::net

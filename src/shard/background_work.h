@@ -7,15 +7,19 @@
 
 namespace firmdb::shard {
 
-using SubmitMethod = decltype(&BackgroundExecutor::submit_work);
-
 /// Runs `work()` in the background and passes its result to `complete` on the shard's thread.
+/// Without a `criticality`, it has a low priority.
 template <typename Work, typename Completion>
 void compute_in_background(BackgroundExecutor& background, Work work, Completion complete,
-                           SubmitMethod submit = &BackgroundExecutor::submit_work) {
+                           std::optional<Criticality> criticality) {
   auto result = std::make_shared<decltype(work())>();
-  (background.*submit)([result, work = std::move(work)] { *result = work(); },
-                       [result, complete = std::move(complete)] { complete(std::move(*result)); });
+  auto run = [result, work = std::move(work)] { *result = work(); };
+  auto finish = [result, complete = std::move(complete)] { complete(std::move(*result)); };
+  if (criticality) {
+    background.submit_request_work(*criticality, std::move(run), std::move(finish));
+  } else {
+    background.submit_low_priority_work(std::move(run), std::move(finish));
+  }
 }
 
 template <typename Container>

@@ -191,7 +191,7 @@ void CatalogService::compile_change(const Caller& caller, const protocol::Define
            request.is_restore ? sql::compile_restore : programs_.get_compiler().compile_change,
        stored_bytes = appended_end_.offset] { return compile(catalog, script, stored_bytes); },
       [result](sql::Compiled<sql::EncodedChange> compiled) { *result = std::move(compiled); },
-      &BackgroundExecutor::submit_low_priority_work);
+      std::nullopt);
 }
 
 void CatalogService::handle_get_catalog(const Caller& caller, const protocol::GetCatalog& request) {

@@ -80,7 +80,7 @@ void ProgramCache::compile_catalog(const state::CatalogLog& log) {
           destroy_in_background(background_, catalogs_.add_catalog(std::move(catalog)));
         }
       },
-      &BackgroundExecutor::submit_low_priority_work);
+      std::nullopt);
 }
 
 }  // namespace firmdb::shard

@@ -77,7 +77,8 @@ void StatementCache::start_compilations() {
         [this, statement](sql::Compiled<program::Program>&& result) {
           statement->result = std::move(result);
           finish_compilation(statement);
-        });
+        },
+        static_cast<Criticality>(-std::get<int>(rank)));
   }
 }
 

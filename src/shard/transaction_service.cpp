@@ -9,12 +9,6 @@ namespace {
 
 using protocol::ExecuteMode;
 
-/// Beyond this many remembered answers, requests that could write are dropped unanswered.
-constexpr std::size_t kMaxUnloggedAnswers = 500'000;
-/// Only the newest large answers can be repeated. The others still keep their ids from running
-/// again.
-constexpr std::size_t kMaxSmallAnswerBytes = 512;
-constexpr std::size_t kMaxLargeAnswerTotalBytes = std::size_t{16} << 20U;
 /// A reply with more values is encoded and destroyed in the background.
 constexpr std::size_t kMaxInlineValueCount = 2048;
 constexpr std::size_t kValuesPerReading = 4;
@@ -50,7 +44,8 @@ void send_large_reply(site::LeaderContext& context, const txn::Transaction& tran
         if (encoded_reply) {
           *encoded_reply = std::move(encoded);
         }
-      });
+      },
+      transaction.info.criticality);
 }
 
 }  // namespace
@@ -81,10 +76,6 @@ Handling TransactionService::handle_execute(const Caller& caller, protocol::Exec
   if (transaction == nullptr && repeat_answer(caller, id, request.criticality)) {
     return Handling::kDone;
   }
-  if (unlogged_answers_.size() >= kMaxUnloggedAnswers && !request.is_read_only) {
-    context_.log.request_entry();
-    return Handling::kDone;
-  }
   return start_transaction(caller, request, transaction);
 }
 
@@ -97,27 +88,12 @@ bool TransactionService::has_other_owner(const Caller& caller, const Transaction
                                                                            id) != nullptr;
 }
 
-void TransactionService::remember_answer(const txn::Transaction& transaction, ByteView answer) {
-  const TransactionId& id = transaction.info.id;
-  unlogged_answers_.insert(id.get_client_deadline(), id,
-                           {transaction.client->role->name, Bytes(answer)});
-  if (answer.size() > kMaxSmallAnswerBytes) {
-    large_answers_.emplace_back(id, answer.size());
-    large_answer_bytes_ += answer.size();
-  }
-  for (; large_answer_bytes_ > kMaxLargeAnswerTotalBytes; large_answers_.pop_front()) {
-    const auto& [oldest_id, byte_count] = large_answers_.front();
-    unlogged_answers_.clear_value(oldest_id.get_client_deadline(), oldest_id);
-    large_answer_bytes_ -= byte_count;
-  }
-}
-
 bool TransactionService::repeat_answer(const Caller& caller, const TransactionId& id,
                                        Criticality criticality) {
   const WallTime deadline = id.get_client_deadline();
   const state::OutcomeStore& outcomes = context_.state.outcomes;
-  if (const UnloggedAnswer* unlogged = unlogged_answers_.find(deadline, id)) {
-    if (!unlogged->answer.empty() && unlogged->role == caller.role.name) {
+  if (const AnswerCache::Entry* unlogged = unlogged_answers_.find_answer(id)) {
+    if (unlogged->role == caller.role.name) {
       link_.send_result(caller.peer, unlogged->answer, id, std::nullopt, criticality,
                         kCompletionPriority);
     }
@@ -202,6 +178,11 @@ Handling TransactionService::start_transaction(const Caller& caller, protocol::E
     step = {.error = Error{Reason::kCatalogChanged,
                            "DDL has changed a procedure since an earlier copy of the request ran"}};
   }
+  if (unlogged_answers_.is_evicted(request.id, caller.role.name)) {
+    step = {.error = Error{Reason::kOverload,
+                           "an earlier copy of the request had no effect, and the site no longer "
+                           "has its answer"}};
+  }
   context_.log.observe_client_timestamp(request.min_timestamp);
   txn::Transaction& transaction =
       inherited != nullptr ? *inherited
@@ -269,7 +250,8 @@ void TransactionService::run_step(txn::Transaction& transaction, protocol::Execu
     // An earlier term's attempt may still commit; the request takes effect only if it aborts.
     transaction.client->error = std::move(step.error);
   } else if (step.error && (step.error->reason == Reason::kDeadlineMissed ||
-                            step.error->reason == Reason::kCatalogChanged)) {
+                            step.error->reason == Reason::kCatalogChanged ||
+                            step.error->reason == Reason::kOverload)) {
     // A logged abort could contradict the commit of an earlier copy of a read-only statement.
     coordinator_.refuse_transaction(transaction, std::move(*step.error));
   } else if (step.error) {
@@ -319,7 +301,7 @@ void TransactionService::on_decision(const txn::Transaction& transaction, Decisi
   }
   const ByteView answer = link_.encode_reply(reply);
   if (must_remember) {
-    remember_answer(transaction, answer);
+    unlogged_answers_.add_answer(info.id, client.role->name, answer);
   }
   link_.send_result(client.peer, answer, info.id, std::nullopt, info.criticality,
                     client.is_read_only ? info.criticality : kCompletionPriority);

@@ -2,8 +2,7 @@
 // same answer as the first.
 #pragma once
 
-#include <deque>
-
+#include "shard/answer_cache.h"
 #include "shard/arming_confirmer.h"
 #include "shard/client_link.h"
 #include "shard/program_cache.h"
@@ -35,13 +34,6 @@ class TransactionService final : public txn::ClientListener {
     std::optional<Error> error;
   };
 
-  struct UnloggedAnswer {
-    std::string role;
-    /// Encoded; empty once evicted.
-    Bytes answer;
-  };
-
-  void remember_answer(const txn::Transaction& transaction, ByteView answer);
   /// True if the log has a record of `id`, unless it binds `id` to the caller's role.
   [[nodiscard]] bool has_other_owner(const Caller& caller, const TransactionId& id,
                                      bool is_inherited) const;
@@ -61,13 +53,9 @@ class TransactionService final : public txn::ClientListener {
   ProgramCache& programs_;
   txn::Coordinator& coordinator_;
   ArmingConfirmer& confirmer_;
-  /// The answers that this term gave without a log record.
-  state::ExpiringMap<TransactionId, UnloggedAnswer> unlogged_answers_;
+  AnswerCache unlogged_answers_;
   /// The answered requests that only read, but are not declared read-only. A copy runs again.
   state::ExpiringMap<TransactionId> answered_reads_;
-  /// The ids and sizes of the large `unlogged_answers_`, oldest first.
-  std::deque<std::pair<TransactionId, std::size_t>> large_answers_;
-  std::size_t large_answer_bytes_ = 0;
   std::optional<program::CatalogVersion> digested_version_;
   std::uint64_t schema_digest_ = 0;
 };

@@ -16,9 +16,6 @@ namespace {
 
 /// About a millisecond.
 constexpr std::size_t kMaxInlineSteps = 65'536;
-/// A background run cannot read the home site's rows, so a chain of dependent local reads would
-/// repeat it once for each. After this many repeats the program runs inline instead.
-constexpr std::uint8_t kMaxLocalMisses = 4;
 constexpr std::size_t kMaxPredictingBacklog = 64;
 
 /// With `awaits_rows`, the wait for them hides a slower confirmation.
@@ -194,13 +191,9 @@ std::optional<program::ExecutionResult> Execution::execute_step(Transaction& tra
   }
   run.reads.prefetch_rows();
   program::ExecutionContext execution = make_execution_context(transaction);
-  const bool can_use_background = run.local_miss_count < kMaxLocalMisses;
-  if (can_use_background) {
-    execution.max_steps = kMaxInlineSteps;
-  }
+  execution.max_steps = kMaxInlineSteps;
   AttemptReadSource source(context_, run.reads, transaction.info.id, run.snapshot,
-                           transaction.is_interactive() || transaction.locks_all_reads,
-                           can_use_background);
+                           transaction.is_interactive() || transaction.locks_all_reads);
   source.track_snapshot_age(execution);
   // Only a finished run may change the effects of the earlier statements.
   program::Effects effects = run.effects;
@@ -213,8 +206,7 @@ std::optional<program::ExecutionResult> Execution::execute_step(Transaction& tra
   if (source.has_unlogged_reading() && transaction.client) {
     run.barrier.entry_count = context_.log.get_appended_entry_count();
   }
-  if (result.needs_paging ||
-      (can_use_background && (result.step_count > kMaxInlineSteps || source.has_withheld_rows()))) {
+  if (result.needs_paging || result.step_count > kMaxInlineSteps || source.has_withheld_rows()) {
     return std::nullopt;
   }
   if (result.status != ExecutionStatus::kNeedsRows) {
@@ -384,7 +376,7 @@ void Execution::predict_children(Transaction& check) {
   Run& run = *check.attempt.run;
   // The guessed branches must add nothing to the check's own reads.
   ReadSet reads;
-  AttemptReadSource source(context_, reads, check.info.id, run.snapshot, false, true);
+  AttemptReadSource source(context_, reads, check.info.id, run.snapshot, false);
   program::ExecutionContext execution = make_execution_context(check);
   execution.max_steps = kMaxInlineSteps;
   std::size_t step_count = 0;

@@ -79,6 +79,8 @@ class Execution {
   struct BackgroundRun;
   void queue_background_run(Transaction& transaction);
   void start_next_background_run();
+  /// Runs on a worker thread, while the shard's thread waits.
+  void read_for_background_run(BackgroundRun& run, ReadSet::Entry& entry);
   void finish_background_run(BackgroundRun& run, int criticality);
 
   // execution_prepare.cpp. These use `writes_`.

@@ -10,6 +10,9 @@ constexpr std::size_t kBaseQueueCapacity = 64;
 constexpr std::size_t kQueueCapacityPerCriticality = 8;
 /// The top criticality may add one more.
 constexpr int kMaxConcurrentRuns = 2;
+/// A run fetches the home site's rows in rounds, and is repeated after each. A chain of dependent
+/// reads would need a round for each, so after this many it pauses the shard's thread for them.
+constexpr std::uint8_t kMaxLocalMisses = 4;
 
 std::uint32_t get_criticality_bit(int criticality) {
   return 1U << static_cast<unsigned>(std::min<int>(criticality, kMaxCriticality));
@@ -48,6 +51,10 @@ struct Execution::BackgroundRun final : program::ReadSource {
   const std::vector<program::StoredRow>* read_rows(const program::ReadRequest& request) override {
     const auto [entry, is_new] = reads.find_or_add(request, locks_all_reads);
     paged_scans->request_count += is_new ? 1 : 0;
+    if (is_new && read_local_rows && request.site == info.id.get_home() &&
+        paged_scans->scan_count == 0) {
+      read_local_rows(*entry);
+    }
     entry->raise_snapshot_age(execution, created_at);
     if (entry->encoded_rows.empty()) {
       return entry->read_at ? &entry->rows : nullptr;
@@ -104,6 +111,8 @@ struct Execution::BackgroundRun final : program::ReadSource {
   program::Effects effects;
   std::shared_ptr<program::PagedScans> paged_scans;
   std::unique_ptr<program::ExecutionResult> result;
+  /// Empty unless the run reads the home site's rows itself.
+  std::function<void(ReadSet::Entry&)> read_local_rows;
 };
 
 void Execution::queue_background_run(Transaction& transaction) {
@@ -135,12 +144,37 @@ void Execution::start_next_background_run() {
     running_criticalities_ |= get_criticality_bit(criticality);
     const auto run = std::make_shared<BackgroundRun>(
         *transaction, make_execution_context(*transaction), context_.node.now.monotonic);
+    if (transaction->attempt.run->local_miss_count == kMaxLocalMisses) {
+      run->read_local_rows = [&background = context_.background, &run = *run,
+                              handle = std::weak_ptr(handle_)](ReadSet::Entry& entry) {
+        background.run_exclusively([&] {
+          if (const auto execution = handle.lock()) {
+            (*execution)->read_for_background_run(run, entry);
+          }
+        });
+      };
+    }
     auto complete = [run, criticality, handle = std::weak_ptr(handle_)] {
       if (const auto execution = handle.lock()) {
         (*execution)->finish_background_run(*run, criticality);
       }
     };
-    context_.background.submit_work([run] { run->run_program(); }, std::move(complete));
+    context_.background.submit_request_work(
+        static_cast<Criticality>(criticality), [run] { run->run_program(); }, std::move(complete));
+  }
+}
+
+void Execution::read_for_background_run(BackgroundRun& run, ReadSet::Entry& entry) {
+  Transaction* transaction = find_attempt(run.attempt);
+  if (transaction == nullptr) {
+    return;
+  }
+  Run& attempt = *transaction->attempt.run;
+  AttemptReadSource source(context_, run.reads, transaction->info.id, attempt.snapshot,
+                           run.locks_all_reads);
+  source.read_local_rows(entry);
+  if (source.has_unlogged_reading() && transaction->client) {
+    attempt.barrier.entry_count = context_.log.get_appended_entry_count();
   }
 }
 
@@ -153,7 +187,8 @@ void Execution::finish_background_run(BackgroundRun& run, int criticality) {
     if (run.result->status != program::ExecutionStatus::kNeedsRows) {
       attempt.effects = std::move(run.effects);
       attempt.local_miss_count = 0;
-    } else if (std::ranges::count(attempt.reads.list_pending_sites(), context_.get_site()) > 0) {
+    } else if (attempt.local_miss_count < kMaxLocalMisses &&
+               std::ranges::count(attempt.reads.list_pending_sites(), context_.get_site()) > 0) {
       ++attempt.local_miss_count;
     }
     attempt.background_result = std::move(run.result);

@@ -191,14 +191,20 @@ std::optional<std::uint32_t> ReadSet::fill_validation(SiteId site, site::Validat
   return std::nullopt;
 }
 
-void AttemptReadSource::read_local_rows(ReadSet::Entry& entry, bool is_bounded) {
+void AttemptReadSource::read_local_rows(ReadSet::Entry& entry) {
+  const program::ReadRequest& request = entry.request;
+  if (entry.lock != site::LockMode::kNone || request.site != context_.get_site() ||
+      reads_.is_full() || participant::is_system_key(request.range.begin)) {
+    return;
+  }
+  const bool is_bounded = !request.range.is_point();
   participant::RangeRead read{
       context_.state.rows, participant::Reader::make_snapshot(transaction_, snapshot_),
       is_bounded ? kMaxStepCost - std::min(range_cost_, kMaxStepCost) : SIZE_MAX};
   read.step_offset = context_.node.steps.get_offset();
   read.forward_offset = context_.log.get_forward_offset();
   read.stable_since = context_.node.steps.get_stable_since();
-  read.read_range(entry.request.range, entry.request.row_limit, &entry.rows);
+  read.read_range(request.range, request.row_limit, &entry.rows);
   context_.node.charge_rows(read.cost, 0);
   range_cost_ += is_bounded ? read.cost : 0;
   if (read.is_complete()) {
@@ -216,11 +222,9 @@ const std::vector<program::StoredRow>* AttemptReadSource::read_rows(
   if (execution_ != nullptr) {
     entry->raise_snapshot_age(*execution_, context_.node.now.monotonic);
   }
-  const bool is_bounded = is_bounded_ && !request.range.is_point();
-  if (is_new && entry->lock == site::LockMode::kNone && request.site == context_.get_site() &&
-      !reads_.is_full() && !participant::is_system_key(request.range.begin)) {
-    read_local_rows(*entry, is_bounded);
-  } else if (is_bounded && entry->read_at) {
+  if (is_new) {
+    read_local_rows(*entry);
+  } else if (!request.range.is_point() && entry->read_at) {
     range_cost_ += entry->rows.size();
     has_withheld_rows_ |= range_cost_ > kMaxStepCost || !entry->encoded_rows.empty();
   } else if (!entry->encoded_rows.empty()) {

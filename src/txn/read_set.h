@@ -86,17 +86,18 @@ class ReadSet {
 /// Serves one run of the executor. A small snapshot read of the home site completes at once.
 class AttemptReadSource final : public program::ReadSource {
  public:
-  /// With `is_bounded`, all range reads of the run together cost at most one step.
+  /// All range reads of the run together cost at most one step.
   AttemptReadSource(site::LeaderContext& context, ReadSet& reads, const TransactionId& transaction,
-                    Timestamp snapshot, bool locks_all_reads, bool is_bounded)
+                    Timestamp snapshot, bool locks_all_reads)
       : context_(context),
         reads_(reads),
         transaction_(transaction),
         snapshot_(snapshot),
-        locks_all_reads_(locks_all_reads),
-        is_bounded_(is_bounded) {}
+        locks_all_reads_(locks_all_reads) {}
 
   const std::vector<program::StoredRow>* read_rows(const program::ReadRequest& request) override;
+  /// Completes a new `entry` if it is such a read, and no writer makes it wait.
+  void read_local_rows(ReadSet::Entry& entry);
   /// read_rows() then calls Entry::raise_snapshot_age() for `execution`.
   void track_snapshot_age(program::ExecutionContext& execution) { execution_ = &execution; }
   [[nodiscard]] bool has_unlogged_reading() const { return has_unlogged_reading_; }
@@ -104,14 +105,11 @@ class AttemptReadSource final : public program::ReadSource {
   [[nodiscard]] bool has_withheld_rows() const { return has_withheld_rows_; }
 
  private:
-  void read_local_rows(ReadSet::Entry& entry, bool is_bounded);
-
   site::LeaderContext& context_;
   ReadSet& reads_;
   TransactionId transaction_;
   Timestamp snapshot_;
   bool locks_all_reads_;
-  bool is_bounded_;
   program::ExecutionContext* execution_ = nullptr;
   std::size_t range_cost_ = 0;
   bool has_withheld_rows_ = false;

@@ -91,7 +91,7 @@ GuardState evaluate_recheck_guards(site::LeaderContext& context, Transaction& re
   const auto is_written = [&](const program::GuardTerm& term) {
     return written_rows.contains(std::pair(term.site, ByteView(term.key)));
   };
-  AttemptReadSource source(context, run.reads, recheck.info.id, run.snapshot, false, false);
+  AttemptReadSource source(context, run.reads, recheck.info.id, run.snapshot, false);
   GuardState state = GuardState::kHold;
   for (const program::GuardedError& guarded : run.effects.guards) {
     if (!std::ranges::all_of(guarded.guard.terms, is_written)) {

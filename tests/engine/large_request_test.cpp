@@ -37,6 +37,32 @@ TEST_F(LargeRequestTest, LongRunFinishesAChainOfDependentReads) {
   EXPECT_EQ(get_load(3, 0), kInitialLoad * 3 / 4);
 }
 
+TEST_F(LargeRequestTest, LongRunWithDependentReadsDelaysNoCriticalCall) {
+  const std::uint64_t leadership_count = get_counter("leaderships");
+  faults.slow_cpus(cluster.list_replicas(0), 10us, 2s);
+  const Submission minor = submit_sql(0, R"(DO $$ DECLARE kw bigint; BEGIN
+                CALL consume_cpu();
+                FOR step IN REVERSE 20..3 LOOP
+                  SELECT load_kw INTO kw FROM feeder WHERE site = 0 AND id = step;
+                  EXIT WHEN FOUND;
+                END LOOP;
+                CALL shed(3, 0, kw / 4);
+              END $$)",
+                                      {1s, 0});
+  std::vector<Submission> calls;
+  for (int count = 0; count < 50; ++count) {
+    calls.push_back(submit_sql(0, "SELECT 1", {100ms, kMaxCriticality}));
+    run_for(2ms);
+  }
+  EXPECT_THAT(wait_for_answer(minor), is_committed());
+  EXPECT_EQ(get_load(3, 0), kInitialLoad * 3 / 4);
+  for (const Submission& call : calls) {
+    EXPECT_THAT(wait_for_answer(call), is_committed());
+    EXPECT_LT(call.get_latency(), 8ms);
+  }
+  EXPECT_EQ(get_counter("leaderships"), leadership_count);
+}
+
 TEST_F(LargeRequestTest, LongStatementKeepsTheEffectsOfEarlierOnes) {
   const Submission transaction = begin_transaction(0);
   run_statement(transaction, "CALL shed(3, 0, 1)");
