@@ -9,11 +9,13 @@ namespace {
 
 constexpr TransactionOptions kTopClass{300ms, kMaxCriticality};
 constexpr std::size_t kTopClassConcurrency = 2;
-constexpr int kStepCount = 1500;
+constexpr int kStepCount = 2250;
+/// The last steps, in which the top class uses blocks instead of calls.
+constexpr int kBlockStepCount = 750;
 constexpr Duration kStepInterval = 2ms;
 
 /// Each procedure takes two sites and a unique number, and writes.
-constexpr std::array<std::pair<const char*, const char*>, 10> kProcedures{{
+constexpr std::array<std::pair<const char*, const char*>, 12> kProcedures{{
     {"add_one", "UPDATE area SET kwh = kwh + 1 WHERE site = a AND id = 0;"},
     {"add_both",
      "UPDATE area SET kwh = kwh + 1 WHERE site = a AND id = 0;"
@@ -22,6 +24,12 @@ constexpr std::array<std::pair<const char*, const char*>, 10> kProcedures{{
      "SELECT closed INTO value FROM area WHERE site = a AND id = 0;"
      "IF value < 1 THEN RAISE EXCEPTION 'the breaker is open'; END IF;"
      "UPDATE area SET kwh = kwh + 1 WHERE site = b AND id = 1;"},
+    {"transfer",
+     "UPDATE area SET kwh = kwh - 1 WHERE site = a AND id = 0;"
+     "UPDATE area SET kwh = kwh + 1 WHERE site = b AND id = 1;"},
+    {"delete_and_add",
+     "DELETE FROM area WHERE site = a AND id BETWEEN 50 + number AND 100 + number;"
+     "UPDATE area SET kwh = kwh + 1 WHERE site = b AND id = 0;"},
     {"switch_both",
      "UPDATE area SET closed = number % 3 WHERE site = a AND id = 0;"
      "UPDATE area SET closed = 1 WHERE site = b AND id = 1;"},
@@ -88,7 +96,36 @@ class MixedAccessTest : public EngineTest, public testing::WithParamInterface<in
         Row{});
   }
 
-  /// Returns the calls of the top class.
+  /// Reads, writes and commits, each step after the previous one's answer.
+  void advance_writing_blocks() {
+    for (WritingBlock& block : writing_blocks_) {
+      if (block.submission.answer->value || (block.step > 0 && !block.reply->value)) {
+        continue;
+      }
+      ClientProcess& client = *clients[block.submission.id.get_home()];
+      if (block.step < block.statements.size()) {
+        block.reply = client.start_request<Result<ResultSet>>(
+            &client::ClientCore::execute_statement, block.submission.id,
+            block.statements[block.step], Row{});
+      } else if (block.step == block.statements.size()) {
+        client.invoke(&client::ClientCore::commit_transaction, block.submission.id);
+      }
+      ++block.step;
+    }
+  }
+
+  Submission begin_writing_block(const TransactionOptions& options) {
+    const int read_site = draw_row_site();
+    const char* lock_clause = draw_below(2) == 0 ? "" : " FOR UPDATE";
+    const int write_site = draw_row_site();
+    writing_blocks_.push_back(
+        {begin_transaction(draw_home(), options),
+         {fmt::format("SELECT kwh FROM area WHERE site = {} AND id = 0{}", read_site, lock_clause),
+          fmt::format("UPDATE area SET kwh = kwh + 1 WHERE site = {} AND id = 1", write_site)}});
+    return writing_blocks_.back().submission;
+  }
+
+  /// Returns the calls and blocks of the top class.
   std::vector<Submission> run_workload() {
     std::vector<Submission> calls;
     for (int step = 0; step < kStepCount; ++step) {
@@ -96,10 +133,19 @@ class MixedAccessTest : public EngineTest, public testing::WithParamInterface<in
       if (draw_below(25) == 0) {
         open_random_block();
       }
+      if (draw_below(25) == 0) {
+        begin_writing_block(draw_minor_options());
+      }
+      advance_writing_blocks();
       const auto open_count = static_cast<std::size_t>(
           std::ranges::count_if(calls, [](const Submission& call) { return !call.answer->value; }));
-      if (open_count < kTopClassConcurrency && draw_below(30) == 0) {
+      // A block cannot restart, so it is feasible only without other work of its class.
+      const bool is_block_phase = step >= kStepCount - kBlockStepCount;
+      if (!is_block_phase && open_count < kTopClassConcurrency && draw_below(30) == 0) {
         calls.push_back(submit_random_call(kTopClass));
+      } else if (is_block_phase && open_count == 0 && step % 150 == 0 &&
+                 step > kStepCount - kBlockStepCount) {
+        calls.push_back(begin_writing_block(kTopClass));
       }
       run_for(kStepInterval);
     }
@@ -121,6 +167,14 @@ class MixedAccessTest : public EngineTest, public testing::WithParamInterface<in
   }
 
  private:
+  struct WritingBlock {
+    Submission submission;
+    std::vector<std::string> statements;
+    std::size_t step = 0;
+    Future<Result<ResultSet>> reply;
+  };
+
+  std::vector<WritingBlock> writing_blocks_;
   std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
   std::int64_t call_count_ = 0;
 };
@@ -130,7 +184,8 @@ TEST_P(MixedAccessTest, TopClassCommitsAndIsStreamedInTime) {
   ASSERT_GT(calls.size(), 10);
   for (const Submission& call : calls) {
     const Decision decision = wait_for_answer(call);
-    if (decision.error.reason != Reason::kRaisedException) {
+    if (decision.error.reason != Reason::kRaisedException &&
+        decision.error.reason != Reason::kConstraintViolation) {
       ASSERT_THAT(decision, is_committed()) << format_value(fetch_outcome(call.id).info);
       expect_changes_in_time(call.id, call.deadline);
     }
