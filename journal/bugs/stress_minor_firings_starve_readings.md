@@ -18,9 +18,14 @@
   - Letting critical samples overtake the backlog. The minor tables' readings, which critical checks read, would still starve.
 - **Wrong guess:** A fixed limit of 128 firings a poll is enough. Simulated CPUs that were 20 times slower still changed leaders, so the
   limit follows the measured poll time. Those changes were probably handovers, because a simulated node cannot tell its own work from a stall.
+- **Regression:** The first version also skipped rules that had no part in the storm, and firings for an idle site. The model tester of
+  the fix lost 24 of 25 transient trips that way (`stress_storm_drops_once_firing`). Each rule now has an allowance of 8 firings in 100 ms.
+- **Second regression:** Only a refusal started the skipping. Firings that run at another site, fail or are overdue meet no admission, so under
+  the new budget they starved the readings (`stress_unrefused_firings_starve_readings`, by the same tester). The readings' own delay now starts it too, lowest
+  criticality first. A first limit of 100 ms for the top class made a site's first trip miss its deadline in the simulator, because the storm is the top class until then.
 - **Tests:** `engine.FiringStormTest.*`; scripts `stress_minor_firings_starve_readings` and `rules_short_expiry_repeat_causes_elections`,
   by the model tester for the clients, in which recurring expiry events caused elections. `PublishStopsWhenItsFiringsFillTheLog` needs larger
   firings now, because one poll no longer makes enough of them to fill the log.
 - **Cost:** A skipped firing has no outcome; `firmdb_skipped_firings_total` counts it. If its condition ends with that sample, only the
-  sample's other firing shows the event. No design records firings that arrive faster than a thread can log them. A burst of firings is
+  sample's other firing shows the event (`stress_storm_skips_transient_firings`). One record for all skipped rules of a sample was not built. A burst of firings is
   stored over more polls, with tasks between them.

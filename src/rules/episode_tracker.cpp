@@ -428,7 +428,7 @@ std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const Row
 
 void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKind kind) {
   const bool is_repeat = kind != FiringKind::kFirst;
-  if (limiter_.try_skip_firing(rule, event.row, event.version, kind != FiringKind::kRepeat)) {
+  if (limiter_.try_skip_firing(rule, event.row, event.version, kind == FiringKind::kFirst)) {
     return;
   }
   const site::LogWriter::AtomicGroup group(context_.log);

@@ -210,7 +210,7 @@ void ReadingIngest::store_backlog(const program::Catalog& catalog) {
                       backlog_.front().catalog_version != catalog.source.version);
   }
   stored_bytes_in_poll_ = 0;
-  episodes_.get_limiter().update_backlog(!backlog_.empty());
+  episodes_.get_limiter().update_backlog(backlog_);
 }
 
 std::optional<WallTime> ReadingIngest::find_last_data_time(const program::Table& table,

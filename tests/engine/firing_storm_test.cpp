@@ -18,7 +18,8 @@ class FiringStormTest : public SensorTest {
                                   repeat => '1us');)");
   }
 
-  void define_minor_rules(std::string_view event, std::string_view row, std::string_view options) {
+  void define_minor_rules(std::string_view event, std::string_view row, std::string_view options,
+                          Duration extra_work_time = 10us) {
     std::string script;
     for (int index = 0; index < kRuleCount; ++index) {
       script += fmt::format(
@@ -27,7 +28,7 @@ class FiringStormTest : public SensorTest {
           index, event, row, options);
     }
     define(script);
-    faults.slow_cpus(cluster.list_replicas(0), 10us, 10s);
+    faults.slow_cpus(cluster.list_replicas(0), extra_work_time, 10s);
   }
 
   Future<PublishResult> publish_rows(const char* table, std::vector<Row> rows) {
@@ -82,6 +83,30 @@ TEST_F(FiringStormTest, SkippedRuleFiresOnceAtALaterSample) {
   expect_readings_and_trips(kRuleCount, [](int) { return 900; });
   EXPECT_GT(get_counter("skipped_firings"), 0);
   EXPECT_EQ(list_outcomes("check_line").size(), kSensorCount * kRuleCount);
+}
+
+TEST_F(FiringStormTest, RareRulesOfTheRefusedCriticalityAreNotSkipped) {
+  define_procedure("report_event()", "");
+  for (const char* name : {"first_report", "second_report"}) {
+    define(fmt::format(R"(CREATE RULE {} AS ON UPDATE TO far_flow WHERE NEW.mw > 100 DO ALSO SELECT
+        trigger_transaction(report_event(), criticality => 0, repeat => '1us');)",
+                       name));
+  }
+  define_minor_rules("UPDATE", "NEW", "");
+  expect_readings_and_trips(12, [](int) { return 900; });
+  EXPECT_EQ(list_outcomes("report_event").size(), 2 * 12);
+}
+
+// None of these passes the admission of site 0, so it refuses none.
+TEST_F(FiringStormTest, FiringsForAnotherSiteStarveNoReadingAndNoTrip) {
+  // A handoff costs several times as much as a local firing.
+  define_minor_rules("UPDATE", "NEW", ", site => 1", 3us);
+  expect_readings_and_trips(12, [](int) { return 900; });
+}
+
+TEST_F(FiringStormTest, OverdueFiringsStarveNoReadingAndNoTrip) {
+  define_minor_rules("UPDATE", "NEW", ", deadline => '1us'");
+  expect_readings_and_trips(12, [](int) { return 900; });
 }
 
 TEST_F(FiringStormTest, BurstThatTheSiteCanServeSkipsNothing) {
