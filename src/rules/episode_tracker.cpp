@@ -22,6 +22,8 @@ using program::Rule;
 constexpr Duration kMaxEpisodeSilence = std::chrono::seconds(60);
 /// Applying this many rules that fire nothing takes as long as one firing.
 constexpr std::size_t kMatchesPerWorkUnit = 8;
+/// The messages and records of a firing at another site, which no run queue limits.
+constexpr std::uint64_t kWorkPerHandoff = 3;
 
 /// A recheck runs the procedure that has written. Returns true if that is the contingency.
 bool select_rechecked_action(const state::Episode& episode, program::Trigger& trigger) {
@@ -460,6 +462,7 @@ void EpisodeTracker::submit_root(const Rule& rule, SensorFiring root, std::optio
   context_.node.metrics.increment(site::Counter::kRuleFirings);
   ++context_.node.rule_statistics[rule.id].firing_count;
   context_.log.append_record(firing);
+  context_.node.work_count += firing.id.get_home() != context_.get_site() ? kWorkPerHandoff : 0;
   if (firing.episode) {
     order_.submit_firing(std::move(root), std::move(error));
   } else if (error) {

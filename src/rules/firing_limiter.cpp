@@ -7,7 +7,7 @@
 namespace firmdb::rules {
 namespace {
 
-/// Nothing is skipped before a reading has waited this long.
+/// A refusal causes no skipping before a reading has waited this long.
 constexpr Duration kMinBacklogDelay = std::chrono::milliseconds(5);
 /// Beyond these delays, a criticality is skipped although none of its firings is refused. They may
 /// run at other sites, or fail before admission. The less critical ones are skipped first.
@@ -74,7 +74,7 @@ bool FiringLimiter::try_use_allowance(program::RuleId rule) {
 
 bool FiringLimiter::try_skip_firing(const program::Rule& rule, const Row& row, Timestamp version,
                                     bool starts_episode) {
-  if (!is_delayed_ || rule.event != program::RuleEvent::kReading) {
+  if (arrivals_.empty() || rule.event != program::RuleEvent::kReading) {
     return false;
   }
   program::Trigger trigger;
@@ -82,7 +82,8 @@ bool FiringLimiter::try_skip_firing(const program::Rule& rule, const Row& row, T
   std::ignore = evaluate_rule_action(rule, row, context_.node.get_site_count(), trigger);
   const Criticality criticality = trigger.criticality.value_or(kDefaultRuleCriticality);
   // A local firing that is skipped while others are refused would only have displaced one.
-  const bool is_refused = trigger.site.value_or(context_.get_site()) == context_.get_site() &&
+  const bool is_refused = is_delayed_ &&
+                          trigger.site.value_or(context_.get_site()) == context_.get_site() &&
                           admission_.is_refusing_rules(criticality);
   if ((!is_refused && context_.node.now.monotonic >= excess_until_[criticality]) ||
       try_use_allowance(rule.id)) {

@@ -209,8 +209,15 @@ void ReadingIngest::store_backlog(const program::Catalog& catalog) {
                   !reading.matching_rules.empty() ||
                       backlog_.front().catalog_version != catalog.source.version);
   }
-  stored_bytes_in_poll_ = 0;
+  displaced_bytes_ = backlog_.empty() ? 0 : std::min(rule_bytes_in_poll_, kStoredBytesPerPoll);
+  stored_bytes_in_poll_ = rule_bytes_in_poll_ = 0;
   episodes_.get_limiter().update_backlog(backlog_);
+}
+
+std::uint64_t ReadingIngest::scale_task_limit(std::uint64_t task_limit) const {
+  constexpr std::uint64_t kMinTaskCount = 4;
+  return std::max(task_limit * (kStoredBytesPerPoll - displaced_bytes_) / kStoredBytesPerPoll,
+                  std::min(task_limit, kMinTaskCount));
 }
 
 std::optional<WallTime> ReadingIngest::find_last_data_time(const program::Table& table,
@@ -261,8 +268,11 @@ void ReadingIngest::store_reading(const program::Catalog& catalog, const program
         episodes_.handle_event({catalog, table, program::RuleEvent::kReading, key, event_row_,
                                 reading.sampled_at, version, false, last_data_time},
                                may_have_episodes);
-    stored_bytes_in_poll_ += kStoredBytesPerPoll * (context_.node.work_count - first_work_count) /
-                             episodes_.get_limiter().get_work_limit();
+    const std::size_t rule_bytes = kStoredBytesPerPoll *
+                                   (context_.node.work_count - first_work_count) /
+                                   episodes_.get_limiter().get_work_limit();
+    stored_bytes_in_poll_ += rule_bytes;
+    rule_bytes_in_poll_ += rule_bytes;
     entry.episode_free_term = has_episodes ? state::Term{} : context_.term;
   }
   time_rules_.watch_reading(table, key, expires_at);

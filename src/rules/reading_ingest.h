@@ -21,6 +21,9 @@ class ReadingIngest {
   /// Spends the rest of this poll's share on the backlog, and starts the next poll's share.
   void store_backlog(const program::Catalog& catalog);
   [[nodiscard]] const ReadingBacklog& get_backlog() const { return backlog_; }
+  /// Reduces a poll's limit of tasks as far as firings have reduced its share of readings, because
+  /// a waiting sample may fire a more critical rule than any task.
+  [[nodiscard]] std::uint64_t scale_task_limit(std::uint64_t task_limit) const;
   /// While this holds, nothing is stored and new rows are refused.
   [[nodiscard]] bool is_log_full() const;
 
@@ -71,6 +74,9 @@ class ReadingIngest {
   ReadingBacklog backlog_;
   /// The bytes stored in this poll, plus an equivalent for the rules that they matched.
   std::size_t stored_bytes_in_poll_ = 0;
+  std::size_t rule_bytes_in_poll_ = 0;
+  /// Of the last poll, if it left readings waiting.
+  std::size_t displaced_bytes_ = 0;
   using Waiter = std::pair<program::Key, state::AttemptId>;
   absl::btree_set<Waiter> waiters_;
   sched::TimerQueue<Waiter> waiter_expiries_;

@@ -242,8 +242,9 @@ void Leader::run_tasks() {
   }
   std::uint64_t& work_count = context_.node.work_count;
   const std::uint64_t first_work_count = work_count;
-  const std::uint64_t work_limit = poll_budget_.begin_poll(now, work_count);
-  episodes_.get_limiter().set_task_limit(work_limit);
+  const std::uint64_t task_limit = poll_budget_.begin_poll(now, work_count);
+  episodes_.get_limiter().set_task_limit(task_limit);
+  const std::uint64_t work_limit = ingest_.scale_task_limit(task_limit);
   while (work_count - first_work_count < work_limit && get_next_task_time() <= now) {
     context_.queue.pop_task()();
     deliver_local_messages();

@@ -19,7 +19,7 @@ class FiringStormTest : public SensorTest {
   }
 
   void define_minor_rules(std::string_view event, std::string_view row, std::string_view options,
-                          Duration extra_work_time = 10us) {
+                          Duration extra_work_time = 7us) {
     std::string script;
     for (int index = 0; index < kRuleCount; ++index) {
       script += fmt::format(

@@ -34,7 +34,8 @@ CREATE RULE alarm AS ON UPDATE TO relay WHERE NEW.amperes > {threshold} DO ALSO 
 CREATE RULE overcurrent AS ON UPDATE TO relay WHERE NEW.amperes > 100 DO ALSO SELECT
     trigger_transaction(open_breaker(NEW.id), site => 1, repeat => 'once');
 """
-STORM_RULE = "CREATE RULE level{0} AS ON UPDATE TO flow WHERE NEW.mw > {0} DO ALSO SELECT trigger_transaction(check_line(NEW.id));"
+STORM_RULE = """CREATE RULE level{0} AS ON UPDATE TO flow WHERE NEW.mw > {0} DO ALSO SELECT
+    trigger_transaction(check_line(NEW.id));"""
 
 
 def check_firings(case: Case) -> str:

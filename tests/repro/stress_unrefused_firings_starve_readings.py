@@ -1,8 +1,8 @@
 """A storm of criticality-0 firings that admission does not refuse starves no reading and no trip.
 
-Trigger: as in stress_minor_firings_starve_readings.py, 3,300 sensors at 5 Hz exceed 30 rules of criticality 0, but the rules have
-`site => 1` (`remote`, the default), an argument that fails (`error`), a short deadline (`deadline`), or are expiry
-rules of sensors that all fall silent after their first sample (`expiry`).
+Trigger: as in stress_minor_firings_starve_readings.py, 3,300 sensors at 5 Hz exceed 30 rules of criticality 0, but the
+rules have `site => 1` (`remote`, the default), an argument that fails (`error`), a short deadline (`deadline`), or are
+expiry rules of sensors that all fall silent after their first sample (`expiry`).
 Expected: the site stores the readings and commits the criticality-15 trips of another sensor.
 Got: only a refusal with `overload` at this site starts the skipping, so the readings wait behind the firings.
 Control: the rules have the default deadline and site.
