@@ -10,4 +10,5 @@
   does not see. Canceling a checkpoint with too many copies: under steady updates the log would fill the disk.
 - **Tests:** The test of `derive_row_memory_limit`; script `memory_checkpoint_and_versions_exhaust_memory`, which also
   passed once without the fix on a busy host.
-- **Cost:** A third less room for rows by default.
+- **Cost:** A third less room for rows by default. An independent test showed that a site at 70% of the old
+  default refuses inserts after the upgrade, so the changelog has a check to make before it.
