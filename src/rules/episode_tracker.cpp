@@ -50,8 +50,14 @@ std::uint32_t hash_definition(const Rule& rule) {
 }
 
 state::EpisodeLink make_root_link(ByteView key, const state::Episode& episode) {
-  return {program::Key(key),           episode.rule,   episode.started_at, state::kRootPosition,
-          episode.committed_positions, {episode.retry}};
+  state::EpisodeLink link{program::Key(key),           episode.rule,
+                          episode.started_at,          state::kRootPosition,
+                          episode.committed_positions, {episode.retry}};
+  if (!episode.suspended_retry.empty() && episode.retry.plan.empty()) {
+    // Even a sole child then brings a plan, which shows whether it replaces a suspended one.
+    link.extension.retry.plan = encode_bytes(txn::RetryPlan());
+  }
+  return link;
 }
 
 state::EpisodeKind get_episode_kind(const Rule& rule) {

@@ -28,20 +28,39 @@ void remove_member(Episode& episode, const EpisodeLink& link) {
   }
 }
 
-void renew_episode(Episode& episode, WallTime fired_at) {
-  RetryState suspended;
+/// Returns the failed children of the root of `episode`, if that has written. They are otherwise
+/// triggered again anyway.
+RetryState extract_failed_children(const Episode& episode) {
+  RetryState retry;
   if (has_position(episode.committed_positions, kRootPosition)) {
-    std::ranges::copy_if(episode.retry.failed_positions,
-                         std::back_inserter(suspended.failed_positions),
+    std::ranges::copy_if(episode.retry.failed_positions, std::back_inserter(retry.failed_positions),
                          [&](std::int32_t position) { return episode.needs_firing(position); });
-    suspended.plan = std::move(episode.retry.plan);
+    retry.plan = episode.retry.plan;
   }
-  episode = {
-      .rule = episode.rule,
-      .started_at = fired_at,
-      .kind = episode.kind,
-      .written_at = episode.written_at,
-      .suspended_retry = suspended.failed_positions.empty() ? Bytes() : encode_bytes(suspended)};
+  return retry;
+}
+
+Bytes encode_suspended_retry(const RetryState& retry) {
+  return retry.failed_positions.empty() ? Bytes() : encode_bytes(retry);
+}
+
+/// Returns txn::RetryPlan::actions.
+std::vector<std::uint64_t> decode_actions(ByteView plan) {
+  std::vector<std::uint64_t> actions;
+  if (ByteReader reader(plan); !reader.is_at_end()) {
+    firmdb::decode_from(reader, actions);
+  }
+  return actions;
+}
+
+void renew_episode(Episode& episode, WallTime fired_at) {
+  episode = {.rule = episode.rule,
+             .started_at = fired_at,
+             .kind = episode.kind,
+             .written_at = episode.written_at,
+             .suspended_retry = episode.suspended_retry.empty()
+                                    ? encode_suspended_retry(extract_failed_children(episode))
+                                    : episode.suspended_retry};
 }
 
 /// The root of a renewal sees what the earlier root has written, and may therefore omit its child.
@@ -50,12 +69,19 @@ void resume_retry(Episode& episode) {
     return;
   }
   RetryState suspended = *decode_bytes<RetryState>(std::exchange(episode.suspended_retry, {}));
-  const auto is_root = [](std::int32_t position) { return position == kRootPosition; };
-  if (episode.retry.failed_positions.empty() && episode.retry.unknown_positions.empty() &&
-      std::ranges::all_of(episode.committed_positions, is_root)) {
-    episode.committed_positions = {kRootPosition};
-    episode.retry = std::move(suspended);
+  const std::vector<std::uint64_t> suspended_actions = decode_actions(suspended.plan);
+  const std::vector<std::uint64_t> actions = decode_actions(episode.retry.plan);
+  std::erase_if(suspended.failed_positions, [&](std::int32_t position) {
+    return position >= std::ssize(suspended_actions) ||
+           std::ranges::count(actions, suspended_actions[position]) > 0;
+  });
+  if (suspended.failed_positions.empty() || !episode.retry.unknown_positions.empty() ||
+      !extract_failed_children(episode).failed_positions.empty()) {
+    episode.suspended_retry = encode_suspended_retry(suspended);
+    return;
   }
+  episode.committed_positions = {kRootPosition};
+  episode.retry = std::move(suspended);
 }
 
 }  // namespace

@@ -82,9 +82,8 @@ struct Episode {
   RetryState retry;
   /// The event time of the latest firing that may have written, if the data has it.
   std::optional<WallTime> written_at;
-  /// Until the first firing after a renewal has ended: an encoded RetryState with the failed
-  /// children of a root that has written. They need their retry unless a child of that firing
-  /// writes or fails.
+  /// After a renewal: an encoded RetryState with the failed children of an earlier root that has
+  /// written. They need their retry unless a later root triggers the same procedure.
   Bytes suspended_retry;
   /// For the policy `once`: a restart of the site has expired the reading of a member that failed.
   bool is_interrupted = false;

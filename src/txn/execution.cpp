@@ -4,6 +4,7 @@
 
 #include "program/write_template.h"
 #include "txn/coordinator.h"
+#include "txn/former_rows.h"
 #include "txn/retry_plan.h"
 
 namespace firmdb::txn {
@@ -276,12 +277,11 @@ void Execution::run_interpreter(Transaction& transaction) {
     readers_.emplace(reader_count_, &transaction);
   }
   run.started_at = run.started_at.value_or(context_.node.now.monotonic);
-  if (auto root = find_committed_root(transaction);
-      root && root->undo_writes &&
-      (!run.background_result || run.background_result->status == ExecutionStatus::kNeedsRows))
-      [[unlikely]] {
-    // A recheck starts on the rows as they were before its root's writes.
-    run.effects.writes = std::move(*root->undo_writes);
+  if (transaction.is_recheck() &&
+      (!run.background_result || run.background_result->status == ExecutionStatus::kNeedsRows) &&
+      !restore_former_rows(context_, transaction)) [[unlikely]] {
+    request_rows(transaction, false);
+    return;
   }
   std::optional<program::ExecutionResult> step = execute_step(transaction);
   // A triggered transaction needs no barrier: its result leaves only through the log.

@@ -1,7 +1,8 @@
 #include "txn/recheck_guards.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/numeric/int128.h>
+
+#include <functional>
 
 #include "program/added_columns.h"
 #include "txn/retry_plan.h"
@@ -10,14 +11,16 @@
 namespace firmdb::txn {
 namespace {
 
-using WriteMap = absl::flat_hash_map<std::pair<SiteId, ByteView>, const program::Write*>;
+bool has_assignment(const program::Write& write, program::ColumnIndex column) {
+  return std::ranges::count(write.assignments, column, &program::Assignment::column) > 0;
+}
 
-WriteMap index_writes(const std::vector<program::Write>& writes) {
-  WriteMap rows;
-  for (const program::Write& write : writes) {
-    rows.emplace(std::pair(write.site, ByteView(write.key)), &write);
-  }
-  return rows;
+/// Whether `writes` change the value of `term`, or need only its row.
+bool is_written(const WriteMap& writes, const program::GuardTerm& term) {
+  const auto row = writes.find(std::pair(term.site, ByteView(term.key)));
+  return row != writes.end() &&
+         (term.coefficient == 0 || row->second->kind != program::WriteKind::kUpdate ||
+          has_assignment(*row->second, term.column));
 }
 
 /// Returns what an intent among `writes` adds to the column of `term`.
@@ -65,9 +68,7 @@ bool overwrites_guarded_value(const program::Effects& effects) {
     return false;
   }
   const WriteMap rows = index_writes(effects.writes);
-  const auto is_unwritten = [&](const program::GuardTerm& term) {
-    return !rows.contains(std::pair(term.site, ByteView(term.key)));
-  };
+  const auto is_unwritten = [&](const program::GuardTerm& term) { return !is_written(rows, term); };
   const auto is_overwritten = [&](const program::GuardTerm& term) {
     const auto row = rows.find(std::pair(term.site, ByteView(term.key)));
     return row != rows.end() &&
@@ -88,13 +89,11 @@ GuardState evaluate_recheck_guards(site::LeaderContext& context, Transaction& re
   const WriteMap written_rows = index_writes(run.effects.writes);
   // If the plan is too large to have the committed writes, the recheck's are the best estimate.
   const WriteMap committed_rows = root.undo_writes ? index_writes(root.writes) : written_rows;
-  const auto is_written = [&](const program::GuardTerm& term) {
-    return written_rows.contains(std::pair(term.site, ByteView(term.key)));
-  };
   AttemptReadSource source(context, run.reads, recheck.info.id, run.snapshot, false);
   GuardState state = GuardState::kHold;
   for (const program::GuardedError& guarded : run.effects.guards) {
-    if (!std::ranges::all_of(guarded.guard.terms, is_written)) {
+    if (!std::ranges::all_of(guarded.guard.terms,
+                             std::bind_front(is_written, std::cref(written_rows)))) {
       state =
           std::max(state, evaluate_guard(*recheck.catalog, guarded.guard, committed_rows, source));
     }

@@ -7,12 +7,12 @@ namespace firmdb::txn {
 
 enum class GuardState : std::uint8_t { kHold, kNeedRows, kMayFail };
 
-/// Whether a recheck could not evaluate a guard of `effects`, because it has an unwritten row and
+/// Whether a recheck could not evaluate a guard of `effects`, because it has an unwritten value and
 /// a value that is overwritten without being read.
 bool overwrites_guarded_value(const program::Effects& effects);
 
-/// Adds the guarded rows to the reads of `recheck`, which has run to its end. A guard on only rows
-/// that it writes is skipped: it held at its root's commit, which has changed them since.
+/// Adds the guarded rows to the reads of `recheck`, which has run to its end. A guard on only
+/// values that it writes is skipped: it held at its root's commit, which has changed them since.
 GuardState evaluate_recheck_guards(site::LeaderContext& context, Transaction& recheck);
 
 }  // namespace firmdb::txn

@@ -32,10 +32,9 @@ void reject_call(program::Trigger& trigger, std::string message) {
 }
 
 /// Returns the rows as `recheck` saw them before its writes. The first of a row's entries counts.
-std::vector<program::Write> list_former_rows(const Transaction& recheck,
-                                             const CommittedRoot& root) {
+std::vector<program::Write> list_former_rows(const Transaction& recheck) {
   const Run& run = *recheck.attempt.run;
-  std::vector<program::Write> rows = *root.undo_writes;
+  std::vector<program::Write> rows = run.former_rows;
   if (auto read_rows = make_undo_writes(*recheck.catalog, run.reads, run.dropped_writes)) {
     std::ranges::move(*read_rows, std::back_inserter(rows));
   }
@@ -68,7 +67,7 @@ CallSelector::CallSelector(const Transaction& recheck, const CommittedRoot& root
       root_(root),
       parent_(*recheck.catalog, recheck.info.procedure),
       committed_writes_(*recheck.catalog, parent_, *root.undo_writes, root.writes),
-      dropped_writes_(*recheck.catalog, parent_, list_former_rows(recheck, root),
+      dropped_writes_(*recheck.catalog, parent_, list_former_rows(recheck),
                       recheck.attempt.run->dropped_writes),
       debit_(dropped_writes_.compare_debit(committed_writes_)) {}
 
@@ -87,20 +86,27 @@ void CallSelector::add_arguments(program::Invocation& present, const program::In
     if (value == earlier) {
       continue;
     }
-    const std::vector<TableColumn> columns =
+    std::vector<TableColumn> columns =
         committed_writes_.find_replacements(earlier, dropped_writes_, value);
+    // A time that the child cannot look up is a measurement like any other.
+    std::erase_if(columns, [&](const TableColumn& column) {
+      return is_timestamp(value) && (!is_looked_up(column) || !child.may_access(column.first));
+    });
+    Argument& argument = arguments.emplace_back(Argument{
+        .present = &value,
+        .committed = &earlier,
+        .is_stored = !columns.empty(),
+        .is_reference = !is_timestamp(value) && std::ranges::any_of(columns, is_looked_up),
+        .is_key =
+            index < kMaskedArgumentCount && (child.get_key_arguments() & (2U << index)) != 0});
     const std::optional<double> amount = to_amount(value);
-    const std::optional<double> earlier_amount = to_amount(earlier);
-    arguments.push_back(
-        {.present = &value,
-         .committed = &earlier,
-         .is_stored = !columns.empty(),
-         .is_reference = !is_timestamp(value) && std::ranges::any_of(columns, is_looked_up),
-         .is_key = index < kMaskedArgumentCount && (child.get_key_arguments() & (2U << index)) != 0,
-         .is_debited =
-             amount && earlier_amount &&
-             (parent_.is_debited(present.procedure, index) ||
-              dropped_writes_.follows_addition(committed_writes_, *amount, *earlier_amount))});
+    if (const std::optional<double> earlier_amount = to_amount(earlier); amount && earlier_amount) {
+      argument.debit =
+          dropped_writes_.compare_matching_debit(committed_writes_, *amount, *earlier_amount);
+      if (argument.debit == Debit::kEqual && parent_.is_debited(present.procedure, index)) {
+        argument.debit = debit_;
+      }
+    }
   }
 }
 
@@ -109,20 +115,23 @@ CallSelector::Choice CallSelector::choose_for_order(const Argument& argument) {
     return is_reversed(*argument.present, *argument.committed) ? Choice::kNeither
                                                                : Choice::kCommitted;
   }
+  if (argument.debit >= Debit::kLarger) {
+    return choose_for_debit(argument);
+  }
   const std::optional<double> amount = to_amount(*argument.present);
   const std::optional<double> committed_amount = to_amount(*argument.committed);
   return amount && committed_amount && is_within(*committed_amount, *amount) ? Choice::kCommitted
                                                                              : Choice::kPresent;
 }
 
-CallSelector::Choice CallSelector::choose_for_debit(const Argument& argument) const {
+CallSelector::Choice CallSelector::choose_for_debit(const Argument& argument) {
   if (argument.is_stored && is_timestamp(*argument.present)) {
     return Choice::kCommitted;
   }
-  if (!argument.is_debited || argument.is_key || debit_ < Debit::kLarger) {
+  if (argument.is_key || argument.debit < Debit::kLarger) {
     return Choice::kPresent;
   }
-  if (debit_ == Debit::kReversed) {
+  if (argument.debit == Debit::kReversed) {
     return Choice::kNeither;
   }
   // An amount would have kept its sign, like the debit.

@@ -29,8 +29,8 @@ class CallSelector {
     bool is_reference = false;
     /// The child has it in the key of a row that it writes.
     bool is_key = false;
-    /// It is a number that derives from the same value as an addition of the parent.
-    bool is_debited = false;
+    /// Of the parent's additions that derive from the same value as this number.
+    WriteSummary::Debit debit = WriteSummary::Debit::kEqual;
   };
   enum class Choice : std::uint8_t { kPresent, kCommitted, kNeither };
 
@@ -38,7 +38,7 @@ class CallSelector {
                      std::vector<Argument>& arguments) const;
   /// These two are for a child that carries out a committed write, and for any other.
   static Choice choose_for_order(const Argument& argument);
-  [[nodiscard]] Choice choose_for_debit(const Argument& argument) const;
+  static Choice choose_for_debit(const Argument& argument);
 
   const Transaction& recheck_;
   const CommittedRoot& root_;

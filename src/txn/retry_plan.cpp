@@ -69,6 +69,9 @@ void select_unwritten_children(const state::EpisodeLink& link,
 }
 
 Bytes encode_plan(RetryPlan& plan) {
+  plan.actions.clear();
+  std::ranges::transform(plan.children, std::back_inserter(plan.actions),
+                         &ChildSignature::action_hash);
   Bytes encoded = encode_bytes(plan);
   if (encoded.size() <= kMaxPlanBytes || !plan.committed_root) {
     return encoded;
@@ -108,10 +111,8 @@ bool is_counted_child(const Transaction& parent, const program::Trigger& trigger
 }
 
 bool has_probe_written(const Transaction& probe) {
-  const std::vector<program::Write>& writes = probe.attempt.run->effects.writes;
-  const std::optional<CommittedRoot> root = find_committed_root(probe);
-  return root && root->undo_writes ? encode_bytes(writes) != encode_bytes(*root->undo_writes)
-                                   : !writes.empty();
+  const Run& run = *probe.attempt.run;
+  return encode_bytes(run.effects.writes) != encode_bytes(run.former_rows);
 }
 
 std::vector<bool> find_written_children(const Transaction& probe) {
@@ -142,7 +143,8 @@ ChildSelection select_children(Transaction& root, WallTime data_deadline, SiteId
   std::vector<program::Trigger>& triggers = run.effects.triggers;
   const bool has_writes = !run.effects.writes.empty() || !run.completion.shadow_writes.empty();
   // Once the only action has written, nothing is left to retry.
-  if (link.is_first_run() && !has_writes && triggers.size() == 1) {
+  if (link.is_first_run() && link.extension.retry.plan.empty() && !has_writes &&
+      triggers.size() == 1) {
     return {{0}};
   }
   std::vector<ChildSignature> signatures = make_signatures(root);

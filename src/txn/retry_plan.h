@@ -41,6 +41,8 @@ struct CommittedRoot {
 };
 
 struct RetryPlan {
+  /// The ChildSignature::action_hash of each of `children`. The replicated state decodes only this.
+  std::vector<std::uint64_t> actions;
   /// By position.
   std::vector<ChildSignature> children;
   /// Data of format 2 or 3 lacks it.

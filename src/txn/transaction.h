@@ -93,7 +93,8 @@ struct Run {
   /// Covers the reads of the home site that bypassed its ReadService.
   site::Barrier barrier;
   program::Effects effects;
-  /// What a recheck would have written.
+  /// For a recheck: the writes that undo those of its root, and what it would have written.
+  std::vector<program::Write> former_rows;
   std::vector<program::Write> dropped_writes;
   ResultSet result;
   /// The result of a background run, until the transaction's next task takes it.

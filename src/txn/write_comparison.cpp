@@ -12,10 +12,13 @@ namespace {
 using program::Write;
 using program::WriteKind;
 
-Row decode_row(const program::Table& table, const Write& put) {
-  std::vector<program::Datum> cells(table.columns.size());
-  program::decode_table_cells(table, put.row, cells);
-  return program::to_row(cells);
+using Debit = WriteSummary::Debit;
+
+Debit compare_addition(double amount, double limit) {
+  if (is_within(amount, limit)) {
+    return Debit::kSmaller;
+  }
+  return amount * limit < 0 ? Debit::kReversed : Debit::kLarger;
 }
 
 /// A number is equal in every type that it may be cast to.
@@ -28,6 +31,20 @@ Bytes encode_value(const Value& value) {
 }
 
 }  // namespace
+
+WriteMap index_writes(std::span<const Write> writes) {
+  WriteMap rows;
+  for (const Write& write : writes) {
+    rows.emplace(std::pair(write.site, ByteView(write.key)), &write);
+  }
+  return rows;
+}
+
+Row decode_row(const program::Table& table, ByteView row) {
+  std::vector<program::Datum> cells(table.columns.size());
+  program::decode_table_cells(table, row, cells);
+  return program::to_row(cells);
+}
 
 std::optional<double> to_amount(const Value& value) {
   if (const auto* integer = std::get_if<std::int64_t>(&value)) {
@@ -42,13 +59,10 @@ std::optional<double> to_amount(const Value& value) {
 
 WriteSummary::WriteSummary(const program::Catalog& catalog, const ProcedureSummary& procedure,
                            std::span<const Write> former_rows, std::span<const Write> writes) {
-  std::map<std::pair<SiteId, ByteView>, const Write*> former_by_row;
-  for (const Write& former : former_rows) {
-    former_by_row.try_emplace({former.site, former.key}, &former);
-  }
+  WriteMap former_by_row = index_writes(former_rows);
   for (const Write& write : writes) {
     const program::Table* table = catalog.find_table(program::get_table_id(write.key));
-    const Write* former = former_by_row[{write.site, write.key}];
+    const Write* former = former_by_row[std::pair(write.site, ByteView(write.key))];
     if (table != nullptr && table->id != program::kHoldOffsTable &&
         (former == nullptr || former->kind != write.kind || former->row != write.row)) {
       add_write(*table, procedure, former, write);
@@ -60,7 +74,7 @@ void WriteSummary::add_write(const program::Table& table, const ProcedureSummary
                              const Write* former, const Write& write) {
   const RowId id{write.site, write.key};
   const Row former_row =
-      former != nullptr && former->kind == WriteKind::kPut ? decode_row(table, *former) : Row();
+      former != nullptr && former->kind == WriteKind::kPut ? decode_row(table, former->row) : Row();
   const auto add_amount = [&](std::size_t column, double amount) {
     if (amount != 0) {
       additions_[{id, column}] = amount;
@@ -80,9 +94,13 @@ void WriteSummary::add_write(const program::Table& table, const ProcedureSummary
   for (std::size_t index = 0; index < key.size(); ++index) {
     assign_value(table.primary_key[index], key[index]);
   }
-  const Row row = write.kind == WriteKind::kPut ? decode_row(table, write) : Row();
+  const Row row = write.kind == WriteKind::kPut ? decode_row(table, write.row) : Row();
   for (std::size_t column = 0; column < row.size(); ++column) {
     assign_value(column, row[column]);
+    if (former_row.empty() && std::ranges::count(table.primary_key, column) == 0 &&
+        !procedure.only_overwrites(table.id, column)) {
+      inserted_sums_[{table.id, column}] += to_amount(row[column]).value_or(0);
+    }
   }
   for (const program::Assignment& assignment : write.assignments) {
     if (is_addition(assignment)) {
@@ -113,26 +131,32 @@ WriteSummary::Debit WriteSummary::compare_debit(const WriteSummary& committed) c
   for (const auto& [cell, amount] : additions_) {
     const auto found = committed.additions_.find(cell);
     const double limit = found != committed.additions_.end() ? found->second : 0;
-    if (!is_within(amount, limit)) {
-      debit = std::max(debit, amount * limit < 0 ? Debit::kReversed : Debit::kLarger);
-    }
+    debit = amount != limit ? std::max(debit, compare_addition(amount, limit)) : debit;
   }
   return debit;
 }
 
-bool WriteSummary::follows_addition(const WriteSummary& committed, double amount,
-                                    double committed_amount) const {
+Debit WriteSummary::compare_matching_debit(const WriteSummary& committed, double amount,
+                                           double committed_amount) const {
   const auto is_close = [](double left, double right) {
     constexpr double kTolerance = 1e-9;
     return std::abs(left - right) <= kTolerance * std::abs(left);
   };
-  return std::ranges::any_of(additions_, [&](const auto& addition) {
-    const auto earlier = committed.additions_.find(addition.first);
-    return earlier != committed.additions_.end() &&
-           (is_close(std::abs(amount - committed_amount),
-                     std::abs(addition.second - earlier->second)) ||
-            is_close(amount * earlier->second, committed_amount * addition.second));
-  });
+  const auto compare = [&](const auto& additions, const auto& committed_additions) {
+    Debit debit = Debit::kEqual;
+    for (const auto& [cell, addition] : additions) {
+      const auto earlier = committed_additions.find(cell);
+      if (earlier != committed_additions.end() && addition != earlier->second &&
+          (is_close(std::abs(amount - committed_amount), std::abs(addition - earlier->second)) ||
+           is_close(amount * earlier->second, committed_amount * addition))) {
+        debit = std::max(debit, compare_addition(addition, earlier->second));
+      }
+    }
+    return debit;
+  };
+  // An inserted number may be only a log, so its sign forbids nothing.
+  return std::max(compare(additions_, committed.additions_),
+                  std::min(compare(inserted_sums_, committed.inserted_sums_), Debit::kLarger));
 }
 
 }  // namespace firmdb::txn

@@ -10,6 +10,12 @@ namespace firmdb::txn {
 
 using TableColumn = std::pair<program::TableId, std::size_t>;
 
+using WriteMap = absl::flat_hash_map<std::pair<SiteId, ByteView>, const program::Write*>;
+
+/// It points into `writes`. Of several for one row, the first counts.
+WriteMap index_writes(std::span<const program::Write> writes);
+Row decode_row(const program::Table& table, ByteView row);
+
 /// What one run writes, independent of whether it used intents and of the tables' added columns.
 class WriteSummary {
  public:
@@ -31,10 +37,10 @@ class WriteSummary {
   enum class Debit : std::uint8_t { kEqual, kSmaller, kLarger, kReversed };
   /// Compares what this run adds to existing rows with what `committed` has added.
   [[nodiscard]] Debit compare_debit(const WriteSummary& committed) const;
-  /// Whether `amount` differs from `committed_amount` by as much as, or in proportion to, an
-  /// addition.
-  [[nodiscard]] bool follows_addition(const WriteSummary& committed, double amount,
-                                      double committed_amount) const;
+  /// The same for only those additions that differ by as much as, or in proportion to, `amount` and
+  /// `committed_amount`. They include the sums of inserted numbers, as in a ledger.
+  [[nodiscard]] Debit compare_matching_debit(const WriteSummary& committed, double amount,
+                                             double committed_amount) const;
 
  private:
   using RowId = std::pair<SiteId, program::Key>;
@@ -48,6 +54,8 @@ class WriteSummary {
   std::set<std::pair<Bytes, TableColumn>> amounts_;
   /// For each row and column. None is 0.
   std::map<std::pair<RowId, std::size_t>, double> additions_;
+  /// For each column outside the key.
+  std::map<TableColumn, double> inserted_sums_;
 };
 
 inline bool is_addition(const program::Assignment& assignment) {

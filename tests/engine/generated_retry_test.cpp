@@ -154,7 +154,11 @@ class GeneratedRetryTest : public SensorTest, public testing::WithParamInterface
     const WallTime event_time = child.info.event_time;
     const WallTime parent_time = fetch_outcome(*child.info.parent).info.event_time;
     if (!has_debit) {
-      const auto is_equal = std::bind_front(std::equal_to(), amount);
+      // An order's amount is a limit, like a debit.
+      const auto is_equal = [&](std::int64_t excess) {
+        return excess == amount ||
+               (has_order && amount * excess >= 0 && std::abs(amount) < std::abs(excess));
+      };
       EXPECT_TRUE(has_fresh_sample(event_time, is_equal) ||
                   (child.decision.decided_at < parent_time + kValidity &&
                    has_fresh_sample(parent_time, is_equal)));

@@ -532,6 +532,94 @@ TEST_P(RetryTest, GeneratedKeyDoesNotIdentifyAChild) {
   EXPECT_EQ(query_rows(0, "SELECT target FROM command"), (std::vector<Row>{{1}, {2}}));
 }
 
+TEST_P(RetryTest, RecheckSeesLaterWritesToARowThatItsParentWrote) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 0)");
+  define("ALTER TABLE alarm ADD COLUMN is_blocked boolean DEFAULT false");
+  define_procedure("relieve()", fmt::format(R"(
+    UPDATE alarm SET value = 1 WHERE site = 0 AND id = 'a' AND value = 0 AND NOT is_blocked;
+    IF FOUND THEN {} END IF;)",
+                                            kShedTwo));
+  define_overload_rule("relieve()");
+  publish_overload(2);
+  for (const char* block : {"is_blocked = true", "is_blocked = false, value = 9"}) {
+    query_rows(0, fmt::format("UPDATE alarm SET {} WHERE site = 0", block));
+    raise_load();
+    publish_overload(2);
+    EXPECT_EQ(get_load(2, 0), 1000) << block;
+  }
+  query_rows(0, "UPDATE alarm SET value = 1 WHERE site = 0");
+  publish_overload(2);
+  expect_each_child_acted_once();
+}
+
+TEST_P(RetryTest, RecheckEvaluatesAGuardOnAnotherColumnOfAWrittenRow) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 0)");
+  define("ALTER TABLE alarm ADD COLUMN block_count bigint DEFAULT 0");
+  define_procedure("relieve()", fmt::format(R"(
+    SELECT block_count INTO load FROM alarm WHERE site = 0 AND id = 'a';
+    IF load > 0 THEN RAISE EXCEPTION 'blocked'; END IF;
+    UPDATE alarm SET value = value + 1 WHERE site = 0 AND id = 'a'; {})",
+                                            kShedTwo));
+  define_overload_rule("relieve()");
+  publish_overload(2);
+  query_rows(0, "UPDATE alarm SET block_count = 1 WHERE site = 0");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 1000);
+}
+
+TEST_P(RetryTest, SiblingThatOverwritesTheParentsMarkDoesNotCancelARetry) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 0)");
+  define_procedure("acknowledge()", "UPDATE alarm SET value = 2 WHERE site = 0 AND id = 'a';");
+  define_procedure("relieve()", fmt::format(R"(
+    UPDATE alarm SET value = 1 WHERE site = 0 AND value = 0;
+    IF FOUND THEN PERFORM trigger_transaction(acknowledge()); {} END IF;)",
+                                            kShedTwo));
+  define_overload_rule("relieve()");
+  run_overload_with_repair();
+  expect_each_child_acted_once();
+}
+
+TEST_P(RetryTest, ChildGetsTheAmountOfALedgerRowAndOfACheckedDouble) {
+  define(
+      "CREATE TABLE reserve (site integer PRIMARY KEY, kw float8 CHECK (kw >= 0)) WITH "
+      "(site_column = site)");
+  query_rows(0, "INSERT INTO reserve VALUES (0, 10)");
+  define_procedure("relieve(p_kw bigint, local_kw bigint)", R"(
+    INSERT INTO alarm VALUES (0, transaction_id(), p_kw);
+    UPDATE reserve SET kw = kw - local_kw WHERE site = 0;
+    PERFORM trigger_transaction(shed(2, 0, p_kw));)");
+  define_overload_rule("relieve(NEW.mw::bigint - 950, 10 * (NEW.mw::bigint - 1099))");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
+TEST_P(RetryTest, TimestampThatTheChildCannotLookUpIsThePresentOne) {
+  define("CREATE TABLE note (site integer PRIMARY KEY, at timestamptz) WITH (site_column = site)");
+  query_rows(0, "INSERT INTO note VALUES (0, NULL)");
+  define_procedure("shed_until(p_at timestamptz)",
+                   "IF p_at + interval '200ms' > now() THEN CALL shed(2, 0, 150); END IF;");
+  define_procedure("relieve()", R"(
+    UPDATE note SET at = event_time() WHERE site = 0;
+    PERFORM trigger_transaction(shed_until(event_time()));)");
+  define_overload_rule("relieve()");
+  run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
+TEST_P(RetryTest, OtherChildAfterAHoldOffDoesNotCancelARetry) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 0)");
+  define_procedure("relieve()", R"(
+    UPDATE alarm SET value = 1 WHERE site = 0 AND value = 0;
+    IF FOUND THEN PERFORM trigger_transaction(shed(2, 0, 150)); END IF;
+    PERFORM trigger_transaction(shed_pair(1, 1));)");
+  define_rule("overload", "", fmt::format("relieve(), hold_off => '450ms'{}", GetParam()));
+  publish_overload(12);
+  EXPECT_EQ(get_load(0, 1), kInitialLoad - 3);
+  raise_load();
+  publish_overload(12);
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
 /// The parent debits 50 kW at the first sample, whose reading stays fresh.
 class SlowRetryTest : public RetryTest {
  public:

@@ -44,9 +44,9 @@ client.execute_sql("INSERT INTO alarm VALUES (0, false)")
 with client.begin_transaction(criticality=15, timeout=30) as block:
     block.execute_sql("SELECT is_raised FROM alarm WHERE site = 0 FOR UPDATE")
     client.publish_readings("flow", [(0, 1200.0, datetime.now(UTC))])
-    for _ in range(100):
+    for _ in range(600):
         client.execute_sql("UPDATE filler SET payload = repeat('x', 30000) WHERE site = 0")
-        time.sleep(0.01)
+        time.sleep(0.005)
     print(client.execute_sql("SELECT shed_mw FROM relief").rows, flush=True)
     time.sleep(30)
 """

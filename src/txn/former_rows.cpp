@@ -1,0 +1,101 @@
+#include "txn/former_rows.h"
+
+#include "program/row_store.h"
+#include "txn/retry_plan.h"
+#include "txn/write_comparison.h"
+
+namespace firmdb::txn {
+namespace {
+
+using program::Write;
+using program::WriteKind;
+
+/// Returns what `write` has made of the row `former`.
+Row apply_write(const program::Table& table, const Row& former, const Write& write) {
+  if (write.kind == WriteKind::kPut) {
+    return decode_row(table, write.row);
+  }
+  Row row = former;
+  program::Execution execution;
+  for (const program::Assignment& assignment : write.assignments) {
+    Value& value = row[assignment.column];
+    value = program::to_value(apply_assignment(
+        execution, assignment, table.columns[assignment.column].type, program::to_datum(value)));
+  }
+  return row;
+}
+
+/// Returns `present` without the addition that led from `former` to `committed`, or `present`
+/// itself if those are not numbers.
+Value undo_addition(const Value& former, const Value& committed, const Value& present) {
+  if (former.index() != present.index() || committed.index() != present.index()) {
+    return present;
+  }
+  if (const auto* number = std::get_if<double>(&present)) {
+    return *number + (std::get<double>(former) - std::get<double>(committed));
+  }
+  std::int64_t result = 0;
+  const auto* integer = std::get_if<std::int64_t>(&present);
+  if (integer == nullptr ||
+      __builtin_sub_overflow(std::get<std::int64_t>(former), std::get<std::int64_t>(committed),
+                             &result) ||
+      __builtin_add_overflow(result, *integer, &result)) {
+    return present;
+  }
+  return result;
+}
+
+/// Undoes the columns that `write` has changed. One that has been overwritten since keeps that
+/// value, unless a child of the root may have done so.
+Bytes undo_columns(const program::Table& table, const ProcedureSummary& procedure,
+                   const Write& undo, const Write& write, ByteView present_row) {
+  const Row former = decode_row(table, undo.row);
+  const Row committed = apply_write(table, former, write);
+  Row row = decode_row(table, present_row);
+  for (std::size_t column = 0; column < row.size(); ++column) {
+    if (committed[column] == former[column]) {
+      continue;
+    }
+    if (row[column] == committed[column] || procedure.has_child_assignment(table.id, column)) {
+      row[column] = former[column];
+    } else if (!procedure.only_overwrites(table.id, column)) {
+      row[column] = undo_addition(former[column], committed[column], row[column]);
+    }
+  }
+  return encode_bytes(row);
+}
+
+}  // namespace
+
+bool restore_former_rows(site::LeaderContext& context, Transaction& recheck) {
+  std::optional<CommittedRoot> root = find_committed_root(recheck);
+  if (!root || !root->undo_writes) {
+    return true;
+  }
+  Run& run = *recheck.attempt.run;
+  AttemptReadSource source(context, run.reads, recheck.info.id, run.snapshot, false);
+  const ProcedureSummary procedure(*recheck.catalog, recheck.info.procedure);
+  const WriteMap writes = index_writes(root->writes);
+  bool has_all_rows = true;
+  run.former_rows.clear();
+  for (Write& undo : *root->undo_writes) {
+    if (undo.kind == WriteKind::kPut) {
+      const std::vector<program::StoredRow>* rows = source.read_rows({undo.site, {undo.key, {}}});
+      has_all_rows = has_all_rows && rows != nullptr;
+      const Write& write = *writes.at(std::pair(undo.site, ByteView(undo.key)));
+      // A later transaction may have deleted the row, or inserted it again.
+      if (rows == nullptr || rows->empty() != (write.kind == WriteKind::kDelete)) {
+        continue;
+      }
+      if (!rows->empty()) {
+        undo.row = undo_columns(*recheck.catalog->find_table(program::get_table_id(undo.key)),
+                                procedure, undo, write, rows->front().row);
+      }
+    }
+    run.former_rows.push_back(std::move(undo));
+  }
+  run.effects.writes = run.former_rows;
+  return has_all_rows;
+}
+
+}  // namespace firmdb::txn

@@ -1,0 +1,12 @@
+// Lets a recheck see the rows without its root's writes, but with every later one.
+#pragma once
+
+#include "txn/transaction.h"
+
+namespace firmdb::txn {
+
+/// Sets Run::former_rows and the initial writes of `recheck`. Returns false if it must fetch rows
+/// first.
+bool restore_former_rows(site::LeaderContext& context, Transaction& recheck);
+
+}  // namespace firmdb::txn
