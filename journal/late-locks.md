@@ -136,4 +136,4 @@ Three seeds remain. Each has two faults within 24 ms, near the deadline:
 
 Seed 45000342 of these changes found an older defect. A session reset lost the abort of an unproposed attempt just after all
 clocks had stepped back by 8 hours, so the participant's recovery time was 8 hours away. It now asks if the deadline is
-implausible. After a step of under a minute, such a lock still lasts as long as the step.
+implausible. [A later fix](bugs/clock_step_prolongs_lock.md) covers steps of under a minute.

@@ -7,5 +7,4 @@
 - **Fix:** A replica that sees a majority recovering from restarts at once also starts one.
 - **Rejected or failed:** A new run in every term costs each peer a log write at each failover.
 - **Tests:** `engine.SiteIdentityTest.LossOfAMajorityIsDetectedAfterTheLogHasRegainedItsLength`.
-- **Cost:** Such a restart waits for the neighbors, like that of the whole site. A whole site that is restored with its
-  memory sees no restart, and is still not covered.
+- **Cost:** Such a restart waits for the neighbors, like that of the whole site.

@@ -20,6 +20,22 @@ DefinitionLoader::DefinitionLoader(Client& client, const BackupHeader& header)
       catalog_(
           session::get_or_throw(sql::compile_catalog(client::to_catalog_source(header.catalog)))) {}
 
+void DefinitionLoader::mark_sites_restored(int max_attempt_count) {
+  for (SiteId site = 0; site < client_.get_site_count(); ++site) {
+    for (int attempt = 1;; ++attempt) {
+      Future<std::optional<Error>> result;
+      client_.mark_restored(site, header_.timestamp, result.get_callback());
+      const std::optional<Error> error = result.wait_for_result();
+      if (!error) {
+        break;
+      }
+      if (attempt == max_attempt_count) {
+        throw session::SqlError(*error);
+      }
+    }
+  }
+}
+
 void DefinitionLoader::load_other_definitions() {
   load_schema(Kind::kProcedure);
   const absl::flat_hash_set<program::RuleId> disarmed_ids(header_.disarmed_rules.begin(),
@@ -39,6 +55,12 @@ void DefinitionLoader::load_other_definitions() {
   load_rules(rules);
   disarm_rules();
   load_schema(Kind::kRole);
+  if (!delayed_rules.empty()) {
+    // Each site counts the backup's period as one in which its disabled timer rules have fired. It
+    // must compile the rules first, which can outlast a request.
+    constexpr int kMaxAttemptCount = 10;
+    mark_sites_restored(kMaxAttemptCount);
+  }
   load_rules(delayed_rules);
 }
 

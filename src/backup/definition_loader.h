@@ -14,6 +14,8 @@ class DefinitionLoader {
   DefinitionLoader(Client& client, const BackupHeader& header);
 
   [[nodiscard]] const program::Catalog& get_catalog() const { return *catalog_; }
+  /// Returns when every site has logged the restore, and knows the definitions so far.
+  void mark_sites_restored(int max_attempt_count = 1);
   void load_tables() { load_schema(CatalogDefinition::Kind::kTable); }
   /// Call it after the rows are loaded. Timer rules run from its last step on.
   void load_other_definitions();

@@ -37,16 +37,6 @@ void check_target_cluster(Client& client, const BackupHeader& header) {
   }
 }
 
-void mark_sites_restored(Client& client, Timestamp backup_timestamp) {
-  for (SiteId site = 0; site < client.get_site_count(); ++site) {
-    Future<std::optional<Error>> result;
-    client.mark_restored(site, backup_timestamp, result.get_callback());
-    if (const std::optional<Error> error = result.wait_for_result()) {
-      throw session::SqlError(*error);
-    }
-  }
-}
-
 /// Reports the rows that an INSERT would reject.
 class ViolationReport {
  public:
@@ -120,7 +110,7 @@ BackupSummary restore_backup(Client& client, const std::filesystem::path& path) 
 
   BackupSummary summary{header.timestamp, header.catalog.definitions.size(), 0,
                         list_warnings(header)};
-  mark_sites_restored(client, header.timestamp);
+  definitions.mark_sites_restored();
   definitions.load_tables();
   try {
     load_rows(client, definitions.get_catalog(), reader, summary);

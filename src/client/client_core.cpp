@@ -201,7 +201,9 @@ class Core final : public ClientCore {
   void mark_restored(SiteId site, Timestamp backup_timestamp,
                      Callback<std::optional<Error>> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    submit_command({.site = site}, protocol::MarkRestored{.backup_timestamp = backup_timestamp},
+    submit_command({.site = site},
+                   protocol::MarkRestored{.backup_timestamp = backup_timestamp,
+                                          .min_catalog_version = context_.get_catalog_version()},
                    std::move(callback));
   }
 

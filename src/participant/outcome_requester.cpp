@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 constexpr Duration kEarlyRecoveryLead = 40ms;
 constexpr Duration kMinRequestInterval = 10ms;
 constexpr Duration kMaxRequestInterval = 250ms;
+/// For this long after a step, a prepare can arrive from a home that had not made it.
+constexpr Duration kMaxStepSkew = 200ms;
 constexpr Duration kMaxLiveSilence = site::SiteRouter::kMaxLiveSilence;
 
 /// Calls `visit(PreparedVote&)` for the votes with undecided slots, the most critical first.
@@ -71,13 +73,34 @@ Duration OutcomeRequester::get_home_silence(const PreparedVote& vote) const {
 }
 
 void OutcomeRequester::watch_vote(const PreparedVote& vote) {
+  const site::StepTracker& steps = port_.node.steps;
+  Duration step_offset = steps.get_offset();
+  if (port_.node.get_steady_time() < steps.get_last_step_time() + kMaxStepSkew) [[unlikely]] {
+    const WallTime now = port_.node.now.wall;
+    step_offset -= steps.to_sender_time(now, WallTime::max()) - now;
+  }
+  schedule_timer(vote, step_offset);
+}
+
+void OutcomeRequester::schedule_timer(const PreparedVote& vote, Duration step_offset) {
   const Instant now = port_.node.now;
-  const Duration time_left =
-      vote.find_recovery_time() - get_request_delay(vote.logged.header) - now.wall;
+  const WallTime request_time = vote.find_recovery_time() - get_request_delay(vote.logged.header);
+  const Duration time_left = request_time - now.wall;
+  const Duration rebased_time_left =
+      port_.node.steps.rebase_time(request_time, step_offset) - now.wall;
   const Duration live_time = kMaxLiveSilence - std::min(get_home_silence(vote), kMaxLiveSilence);
-  const Duration delay = std::min(
+  Duration delay = std::min(
       {std::max(time_left - kEarlyRecoveryLead, live_time), time_left, sched::kTypicalLifetime});
-  timers_.add_timer(now.monotonic + delay, vote.logged.get_id());
+  if (rebased_time_left > Duration()) {
+    delay = std::min(delay, rebased_time_left);
+  } else if (time_left > Duration()) {
+    // Home kept the time that the attempt had left at a backward step, and resends no abort. The
+    // deadline may also be from after the step, so this starts no recovery.
+    const BlockId& block = vote.logged.header.id;
+    port_.send_recovery(block.home, site::Inquire{{{block, vote.undecided_slots}}});
+    delay = std::min(delay, kMinRequestInterval);
+  }
+  timers_.add_timer(now.monotonic + delay, {vote.logged.get_id(), step_offset});
 }
 
 SlotMask OutcomeRequester::select_due_slots(PreparedVote& vote) const {
@@ -113,10 +136,10 @@ void OutcomeRequester::request_recovery(PreparedVote& vote, SlotMask slots) {
   }
 }
 
-void OutcomeRequester::handle_timer(PreparedVote& vote) {
+void OutcomeRequester::handle_timer(PreparedVote& vote, Duration step_offset) {
   const SlotMask due_slots = select_due_slots(vote);
   if (due_slots == 0) {
-    watch_vote(vote);
+    schedule_timer(vote, step_offset);
     return;
   }
   request_recovery(vote, due_slots);
@@ -130,7 +153,7 @@ void OutcomeRequester::handle_timer(PreparedVote& vote) {
                    ? std::max(abs(now.wall - attempt.header.deadline) / 2, kMinRequestInterval)
                    : attempt.recovery_time - arrival_time);
   }
-  timers_.add_timer(now.monotonic + delay, vote.logged.get_id());
+  timers_.add_timer(now.monotonic + delay, {vote.logged.get_id(), step_offset});
 }
 
 void OutcomeRequester::handle_site_event(const site::SiteEvent& event) {
@@ -151,11 +174,12 @@ void OutcomeRequester::handle_site_event(const site::SiteEvent& event) {
 }
 
 MonotonicTime OutcomeRequester::poll() {
-  timers_.run_due_timers(port_.node.now.monotonic, [&](const AttemptId& id) {
+  timers_.run_due_timers(port_.node.now.monotonic, [&](const Timer& timer) {
+    const AttemptId& id = timer.vote;
     if (const IntentIndex::Block* block = intents_.get_blocks().find(id.block)) {
       for (const std::unique_ptr<PreparedVote>& vote : block->votes) {
         if (vote->undecided_slots != 0 && vote->logged.get_id() == id) {
-          handle_timer(*vote);
+          handle_timer(*vote, timer.step_offset);
         }
       }
     }

@@ -23,17 +23,23 @@ class OutcomeRequester {
   MonotonicTime poll();
 
  private:
+  struct Timer {
+    AttemptId vote;
+    /// This site's step offset at the time to which the vote's deadlines may refer.
+    Duration step_offset{};
+  };
+
+  void schedule_timer(const PreparedVote& vote, Duration step_offset);
   /// The time that a request takes to reach the decider that starts a recovery.
   [[nodiscard]] Duration get_request_delay(const state::BlockHeader& header) const;
   [[nodiscard]] Duration get_home_silence(const PreparedVote& vote) const;
   [[nodiscard]] SlotMask select_due_slots(PreparedVote& vote) const;
   void request_recovery(PreparedVote& vote, SlotMask slots);
-  void handle_timer(PreparedVote& vote);
+  void handle_timer(PreparedVote& vote, Duration step_offset);
 
   site::LeaderPort& port_;
   IntentIndex& intents_;
-  /// By the vote's id.
-  sched::TimerQueue<AttemptId> timers_;
+  sched::TimerQueue<Timer> timers_;
 };
 
 }  // namespace firmdb::participant

@@ -356,6 +356,7 @@ struct TransferLeadership {
 struct MarkRestored {
   RequestId request_id = 0;
   Timestamp backup_timestamp{};
+  program::CatalogVersion min_catalog_version = 0;
 };
 
 /// Answers TransferLeadership, UpdateCursor, MarkRestored, and a Subscribe that is rejected.

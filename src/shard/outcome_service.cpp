@@ -1,5 +1,7 @@
 #include "shard/outcome_service.h"
 
+#include "program/key.h"
+#include "program/rule_set.h"
 #include "shard/id_fence.h"
 #include "shard/stream_access.h"
 
@@ -10,6 +12,18 @@ namespace {
 bool is_fenced(const site::LeaderContext& context, const TransactionId& id) {
   const std::string* role = context.state.outcomes.client_roles.find(id.get_client_deadline(), id);
   return role != nullptr && role->empty();
+}
+
+/// The restored rows have the effects of the timers' firings in the period of the backup. A restore
+/// creates the timer rules disabled.
+void skip_timer_periods(site::LeaderContext& context, const program::Catalog& catalog,
+                        WallTime backup_time) {
+  const program::Key key = program::make_table_prefix(program::kTimerTable);
+  for (const program::Rule* rule : catalog.rules->list_rules()) {
+    if (rule->event == program::RuleEvent::kTimer && !rule->is_enabled) {
+      context.log.append_record(state::EpisodeRecord{key, rule->id, backup_time});
+    }
+  }
 }
 
 }  // namespace
@@ -99,6 +113,8 @@ void OutcomeService::handle_mark_restored(const Caller& caller,
         context_.node.steps.to_steady_time(context_.log.to_site_time(request.backup_timestamp));
     context_.log.append_record(
         state::RestoreRecord{std::max(now, std::min(backup_time, now) + kMaxTimeout)});
+    skip_timer_periods(context_, *caller.catalog,
+                       context_.node.steps.to_site_time(std::min(backup_time, now)));
   } else {
     reply.error = caller.make_denial("restore a backup");
   }

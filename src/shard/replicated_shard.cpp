@@ -89,6 +89,7 @@ void ReplicatedShard::complete_topology() {
 }
 
 void ReplicatedShard::set_time(Instant now) {
+  check_suspension(now);
   machine_time_ = now;
   node_.now = {now.monotonic, replica_.get_site_time(now)};
   // A starting replica has only its own clock.
@@ -273,6 +274,7 @@ void ReplicatedShard::apply_entry(ByteView entry) {
   FIRMDB_ASSERT(byte_count.has_value());
   const bool is_new_run = state_->history.end.run != previous_run;
   needs_new_run_ = needs_new_run_ && !is_new_run;
+  was_suspended_ = was_suspended_ && !is_new_run;
   if (takeover_) {
     takeover_->has_unapplied_entry = false;
   }

@@ -100,6 +100,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   /// Requires `leader_`.
   void check_echo(SiteId site);
   void check_majority_restart();
+  /// Call it before `machine_time_` becomes `now`.
+  void check_suspension(Instant now);
   [[nodiscard]] state::RunRecord draw_run() const;
 
   // shard_clients.cpp
@@ -149,6 +151,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   bool has_joined_run_ = false;
   /// A majority of the replicas has restarted during the applied run.
   bool needs_new_run_ = false;
+  /// This process may have been suspended, and restored with its memory, during the applied run.
+  bool was_suspended_ = false;
   /// These three are as in ShardOptions.
   bool should_clear_rollback_;
   bool accepts_unverified_files_;

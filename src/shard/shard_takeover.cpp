@@ -12,19 +12,35 @@ namespace {
 /// isolation.
 constexpr Duration kEchoTimeout = std::chrono::milliseconds(500);
 constexpr Duration kEchoRequestInterval = std::chrono::milliseconds(20);
+/// No machine is saved, run on and restored with its memory in less time.
+constexpr Duration kMinSuspension = std::chrono::seconds(1);
 
 }  // namespace
 
 // Takes four bytes in a message. Two runs collide with a probability of 2^-28.
 state::RunRecord ReplicatedShard::draw_run() const {
   constexpr std::uint64_t kMaxRunId = (1U << 28U) - 1;
-  const std::uint64_t seed = random_seed_ + static_cast<std::uint64_t>(replica_.get_term()) +
-                             (state_->history.end.entry_count << 32U);
+  const std::uint64_t seed =
+      random_seed_ + static_cast<std::uint64_t>(replica_.get_term()) +
+      (state_->history.end.entry_count << 32U) +
+      static_cast<std::uint64_t>(machine_time_.wall.time_since_epoch().count());
   return {static_cast<state::RunId>(1 + (std::mt19937_64(seed)() % kMaxRunId))};
 }
 
 void ReplicatedShard::check_majority_restart() {
   needs_new_run_ = replica_.take_majority_restart() || needs_new_run_;
+}
+
+// A site that is restored with its memory sees nothing but a jump of its clocks. In the same run,
+// its new entries would take the indexes and the term of the lost ones.
+void ReplicatedShard::check_suspension(Instant now) {
+  if (has_joined_run_ && now.wall - machine_time_.wall > kMinSuspension) [[unlikely]] {
+    machine_time_ = now;
+    was_suspended_ = true;
+    if (leader_) {
+      leader_->record_run(draw_run());
+    }
+  }
 }
 
 Bytes ReplicatedShard::make_first_entry() {
@@ -137,6 +153,9 @@ void ReplicatedShard::create_leader() {
   router_.set_own_term(term);
   leader_ = std::make_unique<Leader>(
       LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
+  if (was_suspended_) {
+    leader_->record_run(draw_run());
+  }
   for (const state::PeerPointRecord& record : router_.get_histories().begin_term()) {
     leader_->record_peer_point(record);
   }

@@ -141,6 +141,37 @@ TEST_F(BackupTest, RestoredDefaultsOfAddedColumnsTakeNoMemory) {
             (std::vector<Row>{{5, 1000}, {5, Value()}, {6, 1000}}));
 }
 
+TEST_F(BackupTest, TimerDoesNotFireAgainInThePeriodOfTheBackup) {
+  const auto deadline = std::chrono::steady_clock::now() + kTestTimeout;
+  const auto wait_for_firings = [&](const std::string& name) {
+    const std::string query = fmt::format("SELECT count(*) FROM tick WHERE name = '{}'", name);
+    while (query_integer(query) < 2) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    }
+  };
+  const auto create_timer = [&](const std::string& name) {
+    apply_definitions(fmt::format(
+        "CREATE RULE {0} AS ON UPDATE TO firmdb_timer DO ALSO SELECT trigger_transaction("
+        "count_tick(NEW.site, '{0}'), repeat => '366 days', deadline => '50s')",
+        name));
+    wait_for_firings(name);
+  };
+  start_cluster(make_test_config(2, 1));
+  apply_definitions(R"(
+      CREATE TABLE tick (site int, name text, total int, PRIMARY KEY (site, name))
+          WITH (site_column = site);
+      CREATE PROCEDURE count_tick(p_site int, p_name text) LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO tick VALUES (p_site, p_name, 1)
+          ON CONFLICT (site, name) DO UPDATE SET total = tick.total + 1; END $$)");
+  create_timer("saved");
+  run_successfully("backup");
+
+  start_cluster(make_test_config(2, 1));
+  run_successfully("restore");
+  create_timer("added");
+  EXPECT_EQ(query_integer("SELECT sum(total) FROM tick"), 4);
+}
+
 TEST_F(BackupTest, RestoredDefinitionsKeepTheValueOfAShortYear) {
   using Kind = CatalogDefinition::Kind;
   CatalogSnapshot catalog{.next_id = 18};
