@@ -11,6 +11,8 @@
   would stop an isolated site after an ordinary restart.
 - **Tests:** `engine.UnverifiedFilesTest`, `storage.StatusFileTest`; scripts
   `storage_isolated_site_serves_older_copy`, `storage_leftover_replica_refills_site`.
+- **Not fixed:** A model tester moved a site to other disks one replica at a time, and then started it on the old ones in isolation.
+  Those are originals that nothing has touched since, so the argument for snapshots below applies.
 - **Cost:** One byte in each replication message, and two syncs at each start. Such a site needs all its neighbors or
   an operator. No fix exists for a restored disk snapshot at an isolated site: every bit that it can read, metadata
   included, equals that after a power loss at the time of the snapshot, when it must serve. The same holds for a file

@@ -57,9 +57,7 @@ void Stream::handle_batch(const protocol::StreamBatch& batch) {
   if (!subscription_.cursor.empty()) {
     subscription_ = {subscription_.request_id, subscription_.kind, batch.first_sequence};
     send_subscription();
-    if (batch.missed_count > 0) {
-      invoke_if_set(sink_.on_gap, batch.first_sequence - batch.missed_count, batch.missed_count);
-    }
+    initial_missed_count_ = batch.missed_count;
     return;
   }
   const MonotonicTime now = context_.get_time();
@@ -71,6 +69,10 @@ void Stream::handle_batch(const protocol::StreamBatch& batch) {
   silence_time_ = now + kStreamSilenceTimeout;
   if (!std::exchange(is_live_, true)) {
     invoke_if_set(sink_.on_live, expected);
+  }
+  if (const std::uint64_t count = std::exchange(initial_missed_count_, 0);
+      count > 0 && !has_ended_) {
+    invoke_if_set(sink_.on_gap, expected - count, count);
   }
 
   // Another copy of a deferred record would not help, and could delay what the sink waits for.

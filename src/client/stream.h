@@ -62,6 +62,8 @@ class Stream {
   /// sequence number that each accounts for.
   std::map<std::uint64_t, Bytes> buffered_batches_;
   std::size_t buffered_bytes_ = 0;
+  /// The gap before a cursor's position, which is reported once the stream is live.
+  std::uint64_t initial_missed_count_ = 0;
   Epoch subscribed_epoch_ = 0;
   MonotonicTime resubscribe_time_;
   /// When to offer a deferred record again; MonotonicTime::max() if there is none.

@@ -15,6 +15,9 @@ EntryLog::EntryLog(LogStore& store, std::size_t max_cached_bytes)
   site_incarnation_ = recovered.site_incarnation;
   has_discarded_data_ = recovered.has_discarded_data;
   file_state_ = recovered.file_state;
+  if (file_state_.status == FileStatus::kMajorityUnverified) {
+    file_state_.status = FileStatus::kUnverified;
+  }
   if (get_last_position().term > term_) {
     set_term(get_last_position().term);
   }

@@ -5,8 +5,9 @@ namespace firmdb::replication {
 // The floor has every committed entry unless a majority has lost files. An empty floor is that of a
 // new site.
 void FileStatusTracker::on_caught_up() {
-  if (get_status() == FileStatus::kUnverified && (!has_unverified_majority() || has_empty_log())) {
-    set_status(FileStatus::kVerified);
+  if (get_status() == FileStatus::kUnverified) {
+    set_status(has_unverified_majority() && !has_empty_log() ? FileStatus::kMajorityUnverified
+                                                             : FileStatus::kVerified);
   }
 }
 
@@ -24,24 +25,27 @@ bool FileStatusTracker::check_other_branch(ReplicaIndex peer, const MessageHeade
 }
 
 void FileStatusTracker::observe_applied_state(FileState state, bool is_current) {
-  if (state.status == FileStatus::kRolledBack) {
-    set_status(state.status);
-  } else if (state.status == FileStatus::kVerified && is_current) {
-    context_.log.set_file_state(state);
+  if (!is_current) {
+    return;
+  }
+  const bool is_verified = state.status == FileStatus::kVerified;
+  context_.log.set_file_state({is_verified ? state.status : get_status(), state.branch});
+  if (is_verified) {
+    // A peer that has stopped meanwhile never retracts its report.
+    std::ranges::replace(peer_statuses_, FileStatus::kMajorityUnverified, FileStatus::kUnverified);
   }
 }
 
 bool FileStatusTracker::has_unverified_majority() const {
-  std::size_t count = get_status() == FileStatus::kUnverified ? 1 : 0;
-  for (const ReplicaIndex peer : context_.peers) {
-    count += peer_statuses_[peer] == FileStatus::kUnverified ? 1 : 0;
+  std::size_t count = 0;
+  for (ReplicaIndex replica = 0; replica <= context_.peers.size(); ++replica) {
+    const FileStatus status = replica == context_.self ? get_status() : peer_statuses_[replica];
+    if (status == FileStatus::kMajorityUnverified) {
+      return true;
+    }
+    count += status == FileStatus::kUnverified ? 1 : 0;
   }
   return count >= context_.quorum_size;
-}
-
-bool FileStatusTracker::is_ignored(ReplicaIndex peer) const {
-  return peer_statuses_[peer] == FileStatus::kRolledBack && !accepts_rolled_back_peers_ &&
-         get_status() != FileStatus::kRolledBack && !has_empty_log();
 }
 
 }  // namespace firmdb::replication

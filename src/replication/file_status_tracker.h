@@ -16,12 +16,9 @@ class FileStatusTracker {
   bool check_other_branch(ReplicaIndex peer, const MessageHeader& header);
   /// `state` is the state machine's. `is_current`: it has applied an entry of a running leader.
   void observe_applied_state(FileState state, bool is_current);
-  void accept_rolled_back_peers() { accepts_rolled_back_peers_ = true; }
 
-  /// A peer that has not been heard counts as unverified.
+  /// By this replica's count or a peer's, which may hear more. An unheard peer is unverified.
   [[nodiscard]] bool has_unverified_majority() const;
-  /// True if the log of `peer` is rolled back, and could replace one that has the lost commits.
-  [[nodiscard]] bool is_ignored(ReplicaIndex peer) const;
 
  private:
   [[nodiscard]] FileStatus get_status() const { return context_.log.get_file_state().status; }
@@ -34,7 +31,6 @@ class FileStatusTracker {
   PerReplica<FileStatus> peer_statuses_{};
   /// The restart epoch of each peer's last message with the branch that this replica then had.
   PerReplica<std::optional<std::uint64_t>> same_branch_epochs_{};
-  bool accepts_rolled_back_peers_ = false;
 };
 
 }  // namespace firmdb::replication

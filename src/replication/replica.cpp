@@ -62,8 +62,6 @@ bool Replica::take_majority_restart() { return core_->take_majority_restart(); }
 
 bool Replica::has_unverified_majority() const { return core_->has_unverified_majority(); }
 
-void Replica::accept_rolled_back_peers() { core_->accept_rolled_back_peers(); }
-
 Term Replica::get_applied_term() const { return core_->get_applied_term(); }
 
 bool Replica::has_empty_log() const { return core_->has_empty_log(); }

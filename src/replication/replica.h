@@ -71,8 +71,6 @@ class Replica : public ReplicatedLog {
   bool take_majority_restart();
   /// True if a majority has FileStatus::kUnverified, so that the log may lack committed entries.
   [[nodiscard]] bool has_unverified_majority() const;
-  /// Lets this replica take the log of a peer with FileStatus::kRolledBack.
-  void accept_rolled_back_peers();
 
   /// The median of the replicas' wall clocks. It is not monotonic: it may move within the range of
   /// the correct clocks.

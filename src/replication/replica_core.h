@@ -32,7 +32,6 @@ class ReplicaCore {
     home_link_.set_home_replica(replica);
   }
   bool take_majority_restart() { return recovery_.take_majority_restart(); }
-  void accept_rolled_back_peers() { file_statuses_.accept_rolled_back_peers(); }
   void begin_shutdown() { is_stopping_ = true; }
 
   [[nodiscard]] ConfirmationRounds& get_rounds() { return rounds_; }

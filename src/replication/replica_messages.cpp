@@ -28,9 +28,6 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
     return;
   }
   file_statuses_.observe_peer(from, message->header.file_state.status);
-  if (file_statuses_.is_ignored(from) && !is_probe(message->body)) {
-    return;
-  }
   now_ = now;
   context_.health.advance_time(now.monotonic);
   const MessageBody& body = message->body;
@@ -174,7 +171,7 @@ void ReplicaCore::handle_message(ReplicaIndex from, const ProbeReply& reply) {
   if (!had_floor && recovery_.has_floor()) {
     election_.on_floor_learned();
   }
-  if (reply.offers_log && reply.is_caught_up && !file_statuses_.is_ignored(from)) {
+  if (reply.offers_log && reply.is_caught_up) {
     consider_copy(from, reply.last_position);
   }
 }
@@ -219,8 +216,6 @@ void ReplicaCore::handle_message(ReplicaIndex from, const Append& append) {
       election_.on_quorum_lost();
     }
   }
-  // This log now continues that leader's, and so shares its verdict.
-  file_statuses_.accept_rolled_back_peers();
   follower.on_append(append);
   applier_.observe_leader_commit_index(append.commit_index);
 }

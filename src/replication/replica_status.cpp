@@ -43,8 +43,8 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
   if (has_foreign_disk()) {
     warnings.emplace_back(
         "the data directory belongs to another incarnation of this site than the other replicas', "
-        "or is from before their return to copies: stop the node, and start it with its current or "
-        "an empty directory");
+        "or a start from copies has separated their histories: start this node or the others from "
+        "the current directories, or this node from an empty one");
   } else if (!recovery_.has_floor() && recovery_.has_damaged_majority()) {
     warnings.emplace_back(
         "a majority of the replicas has discarded corrupt or foreign data, so commits may be "
@@ -53,12 +53,6 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
     warnings.emplace_back("waiting for more replicas to report their logs after a restart");
   }
   for (const ReplicaIndex peer : context_.peers) {
-    if (file_statuses_.is_ignored(peer)) {
-      warnings.push_back(fmt::format(
-          "replica {} is ignored, because its files are rolled back: start it from its current "
-          "directory",
-          peer));
-    }
     if (const auto& heard_at = replaced_heard_at_[peer];
         heard_at && now_.monotonic - *heard_at < std::chrono::seconds(1)) {
       warnings.push_back(fmt::format(

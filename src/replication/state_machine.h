@@ -19,13 +19,13 @@ enum class FileStatus : std::uint8_t {
   /// They are new, copied or damaged, and nothing has shown yet that they lack no commit.
   kUnverified,
   kVerified,
-  /// They lack a commit that another site has seen.
-  kRolledBack,
-  kMaxValue = kRolledBack,
+  /// As kUnverified, and this process has caught up while a majority was unverified.
+  kMajorityUnverified,
+  kMaxValue = kMajorityUnverified,
 };
 
-/// Changes when a shard continues from unverified files, which abandons the rest of its earlier
-/// history. The two branches reuse the same terms and indexes. 0 is unknown.
+/// Changes when a shard writes to files that may lack the rest of its earlier history. The two
+/// branches reuse the same terms and indexes. 0 is unknown.
 using BranchId = std::uint32_t;
 
 struct FileState {

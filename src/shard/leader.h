@@ -45,7 +45,8 @@ class Leader final : public state::StateObserver {
   void record_incarnation(const state::IncarnationRecord& record);
   /// Invariant: an entry never commits before the points of the messages that caused it.
   void record_peer_point(const state::PeerPointRecord& record);
-  void record_run(const state::RunRecord& record) { context_.log.append_record(record); }
+  void record_run(const state::RunRecord& record) { context_.log.start_run(record); }
+  void record_branch(const state::BranchRecord& record) { context_.log.append_record(record); }
   void record_rollback(const state::RollbackRecord& record) { context_.log.append_record(record); }
   /// `step` is as returned by site::StepTracker::observe_time().
   void handle_clock_step(Duration step);

@@ -56,9 +56,6 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
       accepts_unverified_files_(options.accepts_unverified_files),
       is_added_at_upgrade_(options.is_added_at_upgrade) {
   attach_state();
-  if (should_clear_rollback_) {
-    replica_.accept_rolled_back_peers();
-  }
 }
 
 void ReplicatedShard::attach_state() {

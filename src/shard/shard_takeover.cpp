@@ -68,7 +68,8 @@ void ReplicatedShard::on_leadership_gained(state::Term /*term*/) {
   if (state_->history.is_run_unverified) {
     takeover_->awaited_sites = node_.topology[node_.id.site].neighbors;
     takeover_->has_unverified_files =
-        get_site_incarnation() != 0 && replica_.has_unverified_majority();
+        !state_->history.branch.is_confirmed ||
+        (state_->clock.horizon != WallTime() && replica_.has_unverified_majority());
   }
   if (takeover_->has_unverified_files && !accepts_unverified_files_) {
     takeover_->echo_deadline = MonotonicTime::max();
@@ -130,10 +131,15 @@ std::vector<state::Record> ReplicatedShard::take_takeover_records() {
   if (is_added_at_upgrade_ && get_site_incarnation() == 0) {
     records.emplace_back(state::IncarnationRecord{node_.id.site, state::kUpgradedIncarnation});
   }
+  // The elections of a waiting site raise its terms above those of the files that it may lack.
+  if (takeover_->has_unverified_files && state_->history.branch.is_confirmed) {
+    records.emplace_back(state::BranchRecord{draw_run().run, false});
+  }
   // No neighbor can rule out that the whole cluster has returned to older copies.
   if (!takeover_->is_waiting(node_.now.monotonic) &&
       std::exchange(takeover_->has_unverified_files, false)) {
     records.emplace_back(state::StreamRenumberRecord{draw_origins(node_.id.site, node_.now.wall)});
+    records.emplace_back(state::BranchRecord{draw_run().run});
   }
   // The correction of that step may be unlogged, and the stored expiries then too late.
   if (node_.steps.check_missed_forward_step(state_->clock.forward_offset, get_step_tolerance())) {
@@ -153,6 +159,10 @@ void ReplicatedShard::create_leader() {
   router_.set_own_term(term);
   leader_ = std::make_unique<Leader>(
       LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
+  // Two upgrades of copies of one directory thus get different branches.
+  if (state_->history.branch.id == 0) {
+    leader_->record_branch({draw_run().run});
+  }
   if (was_suspended_) {
     leader_->record_run(draw_run());
   }
@@ -170,16 +180,11 @@ void ReplicatedShard::create_leader() {
 
 replication::FileState ReplicatedShard::get_file_state() const {
   using enum replication::FileStatus;
-  if (state_->history.rollback) {
-    return {kRolledBack};
-  }
-  // The origin is random, and changes exactly when the site continues from unverified files. The
-  // branch takes four bytes in a message.
-  constexpr std::uint64_t kMaxBranchId = (1U << 28U) - 1;
-  const state::RecordRing& stream = state_->changes;
-  const std::uint64_t branch = stream.is_numbered() ? 1 + (stream.get_origin() % kMaxBranchId) : 0;
-  return {state_->history.is_run_unverified ? kUnverified : kVerified,
-          static_cast<replication::BranchId>(branch)};
+  const state::SiteHistory& history = state_->history;
+  // Above every BranchRecord::id. Rolled-back files must not replace the current ones either.
+  constexpr replication::BranchId kRollbackBit = 1U << 28U;
+  return {history.rollback || history.is_run_unverified ? kUnverified : kVerified,
+          history.branch.id | (history.rollback ? kRollbackBit : 0)};
 }
 
 // The sender has had more runs since the last contact than a message names. The echo lets it name

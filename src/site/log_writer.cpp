@@ -129,6 +129,13 @@ MonotonicTime LogWriter::poll() {
   return MonotonicTime::max();
 }
 
+void LogWriter::start_run(const state::RunRecord& record) {
+  const ByteWriter appended = std::exchange(entry_, {});
+  encode_alternative<state::Record>(entry_, record);
+  entry_.write_raw(appended.get_view());
+  is_entry_needed_ = true;
+}
+
 void LogWriter::set_peer_point(const state::PeerPointRecord& record) {
   const auto found =
       std::ranges::lower_bound(peer_points_, record.site, {}, &state::PeerPointRecord::site);

@@ -69,6 +69,10 @@ class LogWriter {
     return barrier;
   }
 
+  /// Puts `record` first in the next entry, because a message that any record of that entry causes
+  /// has the entry's index, and must name the new run with it.
+  void start_run(const state::RunRecord& record);
+
   /// Adds `record` to the next entry in place of an earlier one of its site. It causes no entry.
   void set_peer_point(const state::PeerPointRecord& record);
 

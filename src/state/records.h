@@ -367,14 +367,16 @@ struct ProcedureRecord {
   std::uint32_t id = 0;
 };
 
-using Record = std::variant<
-    ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord, ApplyRecord,
-    WatermarkRecord, BlockRecord, CommitRecord, BallotRecord, FinishRecord, ForgetRecord,
-    HandoffRecord, HandoffDoneRecord, HandoffResultRecord, UnorderedRecord, OwnerRecord,
-    CatalogChunk, StreamOriginRecord, EventPolicy, RuleChangeBatch, CursorRecord, ArmingRecord,
-    RefusalRecord, UnknownOutcomeRecord, TimeGapRecord, IncarnationRecord, RunRecord,
-    Format3PeerPointRecord, RollbackRecord, ScriptRecord, RoleVersionRecord, RestoreRecord,
-    HandoffProgressRecord, HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord,
-    ProcedureRecord, PeerPointRecord, StreamRenumberRecord, PickupRecord, SkippedSampleRecord>;
+using Record =
+    std::variant<ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord,
+                 ApplyRecord, WatermarkRecord, BlockRecord, CommitRecord, BallotRecord,
+                 FinishRecord, ForgetRecord, HandoffRecord, HandoffDoneRecord, HandoffResultRecord,
+                 UnorderedRecord, OwnerRecord, CatalogChunk, StreamOriginRecord, EventPolicy,
+                 RuleChangeBatch, CursorRecord, ArmingRecord, RefusalRecord, UnknownOutcomeRecord,
+                 TimeGapRecord, IncarnationRecord, RunRecord, Format3PeerPointRecord,
+                 RollbackRecord, ScriptRecord, RoleVersionRecord, RestoreRecord,
+                 HandoffProgressRecord, HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord,
+                 ProcedureRecord, PeerPointRecord, StreamRenumberRecord, PickupRecord,
+                 SkippedSampleRecord, BranchRecord>;
 
 }  // namespace firmdb::state

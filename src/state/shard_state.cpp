@@ -347,6 +347,7 @@ class RecordApplier {
   void operator()(const Format3PeerPointRecord& record) {
     (*this)(PeerPointRecord{record.site, record.point.convert_point()});
   }
+  void operator()(const BranchRecord& record) { state_.history.branch = record; }
   void operator()(const RollbackRecord& record) { state_.history.rollback = record; }
 
   void operator()(const ArmingRecord& record) {

@@ -61,6 +61,14 @@ struct RollbackRecord {
   SiteId reporter = 0;
 };
 
+/// Names the history from here on, which other copies of the earlier log may not share.
+struct BranchRecord {
+  /// Random; 0 before the first record.
+  std::uint32_t id = 0;
+  /// False while the site waits for its neighbors on unverified files.
+  bool is_confirmed = true;
+};
+
 /// No new run has the id 0. This resumes the current one, and so reverts a RollbackRecord.
 inline constexpr RunRecord kResumeRunRecord{0};
 
@@ -80,6 +88,7 @@ struct SiteHistory {
   Term previous_term{};
   /// The run has no entry of a leader that served.
   bool is_run_unverified = false;
+  BranchRecord branch;
 
   /// Call it before an entry is applied.
   void advance_end(std::uint64_t index, Term term) {

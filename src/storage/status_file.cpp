@@ -4,10 +4,10 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include <array>
 #include <fstream>
 
 #include "storage/data_directory.h"
+#include "storage/segment_set.h"
 
 namespace firmdb::storage {
 namespace {
@@ -17,35 +17,49 @@ using replication::FileStatus;
 using std::filesystem::path;
 
 constexpr const char* kFileName = "STATUS";
-/// By FileStatus.
-constexpr std::array<std::string_view, 3> kStatusNames{"unverified", "verified", "rolled_back"};
+constexpr std::string_view kVerified = "verified";
 
-std::string_view get_name(FileStatus status) {
-  return kStatusNames.at(static_cast<std::size_t>(status));
+/// Returns nullopt on a file system without birth times.
+std::optional<struct statx> read_times(const path& file) {
+  struct statx times{};
+  return ::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME | STATX_MTIME, &times) == 0 &&
+                 (times.stx_mask & STATX_BTIME) != 0
+             ? std::optional(times)
+             : std::nullopt;
 }
 
-/// Returns "unknown" on a file system without birth times.
+auto to_pair(const statx_timestamp& time) { return std::pair(time.tv_sec, time.tv_nsec); }
+
 std::string format_birth_time(const path& file) {
-  struct statx attributes{};
-  if (::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME, &attributes) != 0 ||
-      (attributes.stx_mask & STATX_BTIME) == 0) {
-    return "unknown";
-  }
-  return fmt::format("{}.{:09}", attributes.stx_btime.tv_sec, attributes.stx_btime.tv_nsec);
+  const auto times = read_times(file);
+  return times ? fmt::format("{}.{:09}", times->stx_btime.tv_sec, times->stx_btime.tv_nsec)
+               : "unknown";
 }
 
-/// Earlier data formats have no such file.
+/// Earlier data formats have no STATUS. A copy shows there only if it has kept the modification
+/// times: the file that was modified last is then younger than its contents.
+bool is_copy_of_earlier_format(const path& directory) {
+  struct statx newest{};
+  for (const auto& item : std::filesystem::directory_iterator(directory)) {
+    const auto times =
+        item.path().extension() == kSegmentExtension ? read_times(item) : std::nullopt;
+    if (times && to_pair(times->stx_mtime) > to_pair(newest.stx_mtime)) {
+      newest = *times;
+    }
+  }
+  return to_pair(newest.stx_mtime) < to_pair(newest.stx_btime);
+}
+
 FileState read_status_file(const path& file) {
   if (!std::filesystem::exists(file)) {
-    return {FileStatus::kVerified};
+    return {is_copy_of_earlier_format(file.parent_path()) ? FileStatus::kUnverified
+                                                          : FileStatus::kVerified};
   }
   std::string name;
   std::string birth_time;
   FileState state;
   std::ifstream(file) >> name >> birth_time >> state.branch;
-  if (name == get_name(FileStatus::kRolledBack)) {
-    state.status = FileStatus::kRolledBack;
-  } else if (name == get_name(FileStatus::kVerified) && birth_time == format_birth_time(file)) {
+  if (name == kVerified && birth_time == format_birth_time(file)) {
     state.status = FileStatus::kVerified;
   }
   return state;
@@ -56,7 +70,7 @@ FileState read_status_file(const path& file) {
 FileState renew_status_file(const path& directory, bool is_empty, bool is_damaged) {
   const FileState stored = read_status_file(directory / kFileName);
   FileState state = is_empty ? FileState{} : stored;
-  if (is_damaged && state.status == FileStatus::kVerified) {
+  if (is_damaged) {
     state.status = FileStatus::kUnverified;
   }
   try {
@@ -72,7 +86,9 @@ FileState renew_status_file(const path& directory, bool is_empty, bool is_damage
 
 void write_status_file(const path& directory, FileState state) {
   replace_file(directory / kFileName, [&](const path& file) {
-    return fmt::format("{} {} {}\n", get_name(state.status), format_birth_time(file), state.branch);
+    return fmt::format("{} {} {}\n",
+                       state.status == FileStatus::kVerified ? kVerified : "unverified",
+                       format_birth_time(file), state.branch);
   });
 }
 

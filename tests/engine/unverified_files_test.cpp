@@ -157,7 +157,7 @@ TEST_F(UnverifiedFilesTest, RolledBackReplicasKeepOffTheCurrentFilesThatReturnOn
   Images images = get_images(3);
   images[0] = current_images[0];
   start_site(3, images);
-  EXPECT_THAT(list_warnings(3), Contains(HasSubstr("its files are rolled back")));
+  EXPECT_THAT(list_warnings(3), Contains(HasSubstr("separated their histories")));
   for (const std::size_t replica : {1, 2}) {
     faults.replace_disk(*cluster.list_replicas(3)[replica], current_images[replica], 10ms);
     run_for(2s);
@@ -190,10 +190,65 @@ TEST_F(UnverifiedFilesTest, DiskOfTheAbandonedHistoryDoesNotOverwriteTheCopies) 
   images[1] = abandoned_image;
   start_site(0, images);
   EXPECT_EQ(get_load(0, 0), 90);
-  EXPECT_THAT(list_warnings(0), Contains(HasSubstr("before their return to copies")));
+  EXPECT_THAT(list_warnings(0), Contains(HasSubstr("separated their histories")));
   faults.replace_disk(*cluster.list_replicas(0)[1], {}, 10ms);
   run_for(2s);
   EXPECT_THAT(list_roles(0), Each(Not("recovering")));
+}
+
+TEST_F(UnverifiedFilesTest, WaitingSiteKeepsOffTheCurrentFilesThatReturnOneByOne) {
+  const Images copies = copy_files(3);
+  ASSERT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());
+  faults.cut_power(cluster.list_replicas(3), 10ms);
+  const Images current_images = get_images(3);
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 10s);
+  start_site(3, copies);
+  start_site(3, get_images(3));
+  for (Node* node : cluster.list_replicas(3)) {
+    faults.replace_disk(*node, current_images[node->get_id().replica], 10ms);
+    run_for(2s);
+  }
+  run_for(2s);
+  EXPECT_EQ(get_load(3, 0), 90);
+}
+
+TEST_F(UnverifiedFilesTest, DiskOfAFailedStartDoesNotOverwriteTheCurrentFiles) {
+  const Images snapshots = get_images(3);
+  ASSERT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());
+  faults.cut_power(cluster.list_replicas(3), 10ms);
+  const Images current_images = get_images(3);
+  start_site(3, snapshots);
+  for (int count = 0; count < 5; ++count) {
+    start_site(3, get_images(3));
+  }
+  const DiskImage failed_image = get_images(3)[1];
+  start_site(3, current_images);
+  ASSERT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());
+  Images images = get_images(3);
+  images[1] = failed_image;
+  start_site(3, images);
+  EXPECT_EQ(get_load(3, 0), 80);
+}
+
+TEST_F(UnverifiedFilesTest, SurvivorThatHearsOnlyOneEmptyPeerWaitsForTheNeighbors) {
+  const std::vector<Node*> replicas = cluster.list_replicas(3);
+  Node* const survivor = replicas[replicas[0] == &get_leader(3) ? 1 : 0];
+  faults.isolate_node(*survivor, Direction::kBoth, true, 300ms);
+  ASSERT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 4s);
+  const std::set<std::optional<NodeId>> cut_nodes{survivor->get_id(), replicas[2]->get_id()};
+  cluster.get_world().links.add_fault({[cut_nodes](const Host& sender, const Host& receiver) {
+    return cut_nodes.contains(sender.node) && cut_nodes.contains(receiver.node);
+  }});
+  for (Node* node : replicas) {
+    if (node != survivor) {
+      faults.replace_disk(*node, {}, 400ms);
+    }
+  }
+  run_for(3s);
+  EXPECT_EQ(cluster.find_leader(3), nullptr);
+  run_for(3s);
+  EXPECT_EQ(survivor->get_shard().get_status().role, "rolled_back");
 }
 
 /// A leader without a quorum appends entries for three election timeouts.

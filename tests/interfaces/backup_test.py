@@ -230,6 +230,16 @@ class BackupTest(unittest.TestCase):
         self.execute_sql("INSERT INTO alarm VALUES (0, 2)")
         self.assertEqual(self.execute_sql("SELECT id FROM action"), [(2,)])
 
+    def test_actuator_acknowledges_the_gap_of_a_restore(self) -> None:
+        self.replace_cluster()
+        with self.client.follow_changes(cursor="bay", raise_on_silence=False) as changes:
+            with self.assertRaises(firmdb.StreamGapError) as gap:
+                changes.read_record(TIMEOUT_SECONDS)
+            changes.acknowledge(gap.exception)
+        self.execute_sql("INSERT INTO account VALUES (0, 7) ON CONFLICT DO NOTHING")
+        with self.client.follow_changes(cursor="bay", raise_on_silence=False) as changes:
+            self.assertEqual(next(changes).row, (0, 7, None))
+
     def test_restores_a_hold_off(self) -> None:
         self.client.apply_definitions("""
             CREATE TABLE flow (site int PRIMARY KEY, id int, at timestamptz)

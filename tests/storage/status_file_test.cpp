@@ -12,13 +12,10 @@ class StatusFileTest : public StoreFixture {
     reopen_store();
     EXPECT_EQ(recovered_.file_state.status, FileStatus::kUnverified);
     write_entries(1, 1, 3);
-    store_status(FileStatus::kVerified, "verified ");
-  }
-
-  void store_status(FileStatus status, std::string_view name) {
-    store_->write_file_state({status, 4711});
-    wait_until(
-        [&](const auto&) { return test_support::read_file(status_path_).starts_with(name); });
+    store_->write_file_state({FileStatus::kVerified, 4711});
+    wait_until([&](const auto&) {
+      return test_support::read_file(status_path_).starts_with("verified ");
+    });
     store_.reset();
   }
 
@@ -70,11 +67,23 @@ TEST_F(StatusFileTest, OlderContentsInTheSameFileAreUnverified) {
   EXPECT_EQ(get_status_at_start(), FileStatus::kUnverified);
 }
 
-TEST_F(StatusFileTest, CopyOfRolledBackFilesStaysRolledBack) {
+TEST_F(StatusFileTest, EarlierFormatIsUnverifiedIfItsFilesAreYoungerThanTheirContents) {
+  if (test_support::read_file(status_path_).ends_with("unknown 4711\n")) {
+    GTEST_SKIP() << "the file system has no birth times";
+  }
+  std::filesystem::remove(status_path_);
   reopen_store();
-  store_status(FileStatus::kRolledBack, "rolled_back ");
+  EXPECT_EQ(recovered_.file_state.status, FileStatus::kVerified);
+  store_.reset();
+
+  std::filesystem::remove(status_path_);
+  const std::filesystem::path original = options_.directory;
   copy_directory();
-  EXPECT_EQ(get_status_at_start(), FileStatus::kRolledBack);
+  for (const auto& item : std::filesystem::directory_iterator(original)) {
+    last_write_time(options_.directory / item.path().filename(), item.last_write_time());
+  }
+  reopen_store();
+  EXPECT_EQ(recovered_.file_state.status, FileStatus::kUnverified);
 }
 
 }  // namespace

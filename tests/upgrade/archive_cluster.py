@@ -2,6 +2,7 @@
 
 import ipaddress
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -41,6 +42,13 @@ def write_cluster_file(
         {extra}
     """)
     return path
+
+
+def unpack_data(archive: str, directory: Path) -> None:
+    """Leaves the files like those of a cluster that has just stopped, and not like a copy."""
+    shutil.unpack_archive(archive, directory)
+    for segment in directory.rglob("*.segment"):
+        segment.touch()
 
 
 def start_cluster(executable: str, cluster_file: Path) -> subprocess.Popen[str]:

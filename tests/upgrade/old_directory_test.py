@@ -15,7 +15,7 @@ import time
 import unittest
 from pathlib import Path
 
-from archive_cluster import start_cluster, write_cluster_file
+from archive_cluster import start_cluster, unpack_data, write_cluster_file
 from cluster_test_case import EXECUTABLE, TIMEOUT_SECONDS, run_program
 
 import firmdb
@@ -31,7 +31,7 @@ class OldDirectoryTest(unittest.TestCase):
             self.directory, 32 << 20, site_count=site_count, replica_count=replica_count
         )
         self.cluster_file.write_text(f'name = "{cluster_name}"\n{self.cluster_file.read_text()}')
-        shutil.unpack_archive(f"archives/{name}.tar.xz", self.directory)
+        unpack_data(f"archives/{name}.tar.xz", self.directory)
 
     def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         return run_program(EXECUTABLE, *arguments, "-C", self.cluster_file)

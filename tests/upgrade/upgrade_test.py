@@ -18,6 +18,7 @@ from archive_cluster import (
     SITES,
     start_cluster,
     summarize_record,
+    unpack_data,
     write_cluster_file,
 )
 from cluster_test_case import EXECUTABLE, TIMEOUT_SECONDS, ClusterTestCase, run_program
@@ -39,7 +40,7 @@ class ArchiveTestCase(ClusterTestCase):
     def setUpClass(cls) -> None:
         cls.directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         cls.cluster_file = write_cluster_file(cls.directory, checkpoint_log_bytes=4096)
-        shutil.unpack_archive(os.environ["FIRMDB_DATA_ARCHIVE"], cls.directory)
+        unpack_data(os.environ["FIRMDB_DATA_ARCHIVE"], cls.directory)
         cls.unpacked_at = datetime.now(UTC)
 
     def start_nodes(self) -> None:
