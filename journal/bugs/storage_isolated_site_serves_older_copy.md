@@ -15,5 +15,6 @@
   Those are originals that nothing has touched since, so the argument for snapshots below applies.
 - **Cost:** One byte in each replication message, and two syncs at each start. Such a site needs all its neighbors or
   an operator. No fix exists for a restored disk snapshot at an isolated site: every bit that it can read, metadata
-  included, equals that after a power loss at the time of the snapshot, when it must serve. The same holds for a file
-  system without birth times.
+  included, equals that after a power loss at the time of the snapshot, when it must serve. That argument
+  covers only what the site itself stores. A running client that has seen the lost commits notices the loss, but continues, as
+  after a return of the whole cluster. A file system without birth times is not covered, by the choice above.

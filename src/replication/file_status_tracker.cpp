@@ -1,5 +1,7 @@
 #include "replication/file_status_tracker.h"
 
+#include "replication/branch_id.h"
+
 namespace firmdb::replication {
 
 // The floor has every committed entry unless a majority has lost files. An empty floor is that of a
@@ -12,16 +14,20 @@ void FileStatusTracker::on_caught_up() {
 }
 
 // The replicas apply the entry that starts a branch at different times.
-bool FileStatusTracker::check_other_branch(ReplicaIndex peer, const MessageHeader& header) {
+bool FileStatusTracker::check_other_branch(ReplicaIndex peer, std::uint64_t restart_epoch,
+                                           BranchId other) {
   const BranchId own = context_.log.get_file_state().branch;
-  const BranchId other = header.file_state.branch;
-  if (own == 0 || other == 0) {
-    return false;
+  if (own != 0 && own == other) {
+    same_branch_epochs_[peer] = restart_epoch;
   }
-  if (own == other) {
-    same_branch_epochs_[peer] = header.restart_epoch;
-  }
-  return same_branch_epochs_[peer] != header.restart_epoch;
+  const bool is_other = own != 0 && other != 0 && same_branch_epochs_[peer] != restart_epoch;
+  other_generations_[peer] = is_other ? std::optional(get_generation(other)) : std::nullopt;
+  return is_other;
+}
+
+std::strong_ordering FileStatusTracker::compare_generation() const {
+  const std::uint32_t own = get_generation(context_.log.get_file_state().branch);
+  return own <=> std::ranges::max(other_generations_).value_or(own);
 }
 
 void FileStatusTracker::observe_applied_state(FileState state, bool is_current) {

@@ -12,8 +12,11 @@ class FileStatusTracker {
   void observe_peer(ReplicaIndex peer, FileStatus status) { peer_statuses_[peer] = status; }
   /// Call it in every poll of a replica that is caught up, before that votes.
   void on_caught_up();
-  /// True if the sender of `header` has another branch, and that process has never had this one.
-  bool check_other_branch(ReplicaIndex peer, const MessageHeader& header);
+  /// True if `other` is not this replica's branch, which that process of `peer` has never had.
+  bool check_other_branch(ReplicaIndex peer, std::uint64_t restart_epoch, BranchId other);
+  /// Compares the generation of this replica's branch with the highest among the peers for which
+  /// check_other_branch() was last true. Equivalent if there is none.
+  [[nodiscard]] std::strong_ordering compare_generation() const;
   /// `state` is the state machine's. `is_current`: it has applied an entry of a running leader.
   void observe_applied_state(FileState state, bool is_current);
 
@@ -31,6 +34,8 @@ class FileStatusTracker {
   PerReplica<FileStatus> peer_statuses_{};
   /// The restart epoch of each peer's last message with the branch that this replica then had.
   PerReplica<std::optional<std::uint64_t>> same_branch_epochs_{};
+  /// Of the peers for which check_other_branch() was last true.
+  PerReplica<std::optional<std::uint32_t>> other_generations_{};
 };
 
 }  // namespace firmdb::replication

@@ -71,7 +71,9 @@ class ReplicaCore {
   /// never catches up. Returns false if `message` must have no effect.
   bool mask_foreign_disk(ReplicaIndex from, Message& message);
   [[nodiscard]] bool has_foreign_disk() const {
-    return foreign_peers_.count() >= context_.quorum_size;
+    // A majority of an earlier branch must not outvote the only replica that has the later commits.
+    return foreign_peers_.count() >= context_.quorum_size ||
+           (!recovery_.is_caught_up() && std::is_lt(file_statuses_.compare_generation()));
   }
   void handle_message(ReplicaIndex from, const Probe& probe);
   void handle_message(ReplicaIndex from, const ProbeReply& reply);

@@ -61,9 +61,12 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
 bool ReplicaCore::mask_foreign_disk(ReplicaIndex from, Message& message) {
   const SiteIncarnation own = context_.log.get_site_incarnation();
   const SiteIncarnation other = message.header.site_incarnation;
-  // A follower is on its leader's branch, which it adopts once it has applied that log.
-  const bool is_other_branch =
-      file_statuses_.check_other_branch(from, message.header) && get_leader() != from;
+  // A follower is on its leader's branch, which it adopts once it has applied that log. Generations
+  // of two incarnations are unrelated.
+  const BranchId branch = get_leader() == from ? context_.log.get_file_state().branch
+                                               : message.header.file_state.branch;
+  const bool is_other_branch = file_statuses_.check_other_branch(from, message.header.restart_epoch,
+                                                                 own == other ? branch : 0);
   foreign_peers_[from] = (own != 0 && other != 0 && own != other) || is_other_branch;
   if (!foreign_peers_[from]) {
     return true;

@@ -40,7 +40,11 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
     return {"the replica has stopped: " + failed->cause};
   }
   std::vector<std::string> warnings;
-  if (has_foreign_disk()) {
+  if (has_foreign_disk() && std::is_gt(file_statuses_.compare_generation())) {
+    warnings.emplace_back(
+        "the other replicas' directories are from before the site's start from copies, and this "
+        "one has later commits: keep it, and replace or erase theirs");
+  } else if (has_foreign_disk()) {
     warnings.emplace_back(
         "the data directory belongs to another incarnation of this site than the other replicas', "
         "or a start from copies has separated their histories: start this node or the others from "

@@ -103,6 +103,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   /// Call it before `machine_time_` becomes `now`.
   void check_suspension(Instant now);
   [[nodiscard]] state::RunRecord draw_run() const;
+  [[nodiscard]] replication::BranchId draw_branch(std::uint32_t generation_increment) const;
 
   // shard_clients.cpp
   /// `is_lookup` is as in protocol::ForwardedRequest.

@@ -2,6 +2,7 @@
 // docs/commit-protocol.md#rollback-detection.
 #include <random>
 
+#include "replication/branch_id.h"
 #include "shard/replicated_shard.h"
 #include "shard/stream_access.h"
 
@@ -25,6 +26,12 @@ state::RunRecord ReplicatedShard::draw_run() const {
       (state_->history.end.entry_count << 32U) +
       static_cast<std::uint64_t>(machine_time_.wall.time_since_epoch().count());
   return {static_cast<state::RunId>(1 + (std::mt19937_64(seed)() % kMaxRunId))};
+}
+
+replication::BranchId ReplicatedShard::draw_branch(std::uint32_t generation_increment) const {
+  return replication::make_branch_id(
+      replication::get_generation(state_->history.branch.id) + generation_increment,
+      draw_run().run);
 }
 
 void ReplicatedShard::check_majority_restart() {
@@ -133,13 +140,13 @@ std::vector<state::Record> ReplicatedShard::take_takeover_records() {
   }
   // The elections of a waiting site raise its terms above those of the files that it may lack.
   if (takeover_->has_unverified_files && state_->history.branch.is_confirmed) {
-    records.emplace_back(state::BranchRecord{draw_run().run, false});
+    records.emplace_back(state::BranchRecord{draw_branch(0), false});
   }
   // No neighbor can rule out that the whole cluster has returned to older copies.
   if (!takeover_->is_waiting(node_.now.monotonic) &&
       std::exchange(takeover_->has_unverified_files, false)) {
     records.emplace_back(state::StreamRenumberRecord{draw_origins(node_.id.site, node_.now.wall)});
-    records.emplace_back(state::BranchRecord{draw_run().run});
+    records.emplace_back(state::BranchRecord{draw_branch(1)});
   }
   // The correction of that step may be unlogged, and the stored expiries then too late.
   if (node_.steps.check_missed_forward_step(state_->clock.forward_offset, get_step_tolerance())) {
@@ -161,7 +168,7 @@ void ReplicatedShard::create_leader() {
       LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
   // Two upgrades of copies of one directory thus get different branches.
   if (state_->history.branch.id == 0) {
-    leader_->record_branch({draw_run().run});
+    leader_->record_branch({draw_branch(1)});
   }
   if (was_suspended_) {
     leader_->record_run(draw_run());
@@ -181,10 +188,9 @@ void ReplicatedShard::create_leader() {
 replication::FileState ReplicatedShard::get_file_state() const {
   using enum replication::FileStatus;
   const state::SiteHistory& history = state_->history;
-  // Above every BranchRecord::id. Rolled-back files must not replace the current ones either.
-  constexpr replication::BranchId kRollbackBit = 1U << 28U;
+  // Rolled-back files must not replace the current ones either.
   return {history.rollback || history.is_run_unverified ? kUnverified : kVerified,
-          history.branch.id | (history.rollback ? kRollbackBit : 0)};
+          history.branch.id | (history.rollback ? replication::kRolledBackBranchBit : 0)};
 }
 
 // The sender has had more runs since the last contact than a message names. The echo lets it name

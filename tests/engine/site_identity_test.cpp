@@ -18,14 +18,6 @@ class SiteIdentityTest : public SiteCopyTest {
     run_for(2s);
   }
 
-  /// Otherwise a site that has lost most of its disks waits for its neighbors.
-  void accept_unverified_files(SiteId site) {
-    for (Node* node : cluster.list_replicas(site)) {
-      node->get_options().accepts_unverified_files = true;
-    }
-    restart_site(site);
-  }
-
   void expect_role(SiteId site, const testing::Matcher<std::string>& matcher) {
     for (Node* node : cluster.list_replicas(site)) {
       EXPECT_THAT(node->get_shard().get_status().role, matcher);
@@ -154,7 +146,8 @@ TEST_F(SiteIdentityTest, OperatorClearsTheRollbackThatAMisledSiteReported) {
 }
 
 TEST_F(SiteIdentityTest, LossOfAMajorityIsDetectedAfterTheLogHasRegainedItsLength) {
-  accept_unverified_files(3);
+  // With empty disks instead, the site would wait for its neighbors.
+  const SiteCopy copy = copy_site(3);
   const std::vector<Node*> replicas = cluster.list_replicas(3);
   Node* const survivor = replicas[replicas[0] == &get_leader(3) ? 1 : 0];
   faults.isolate_node(*survivor, Direction::kBoth, true, 500ms);
@@ -163,7 +156,7 @@ TEST_F(SiteIdentityTest, LossOfAMajorityIsDetectedAfterTheLogHasRegainedItsLengt
   faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 6s);
   for (Node* node : replicas) {
     if (node != survivor) {
-      faults.replace_disk(*node, {}, 10ms);
+      faults.replace_disk(*node, copy[node->get_id().replica].second, 10ms);
     }
   }
   run_for(3s);
@@ -183,7 +176,8 @@ class ResumedLeaderTest : public SiteIdentityTest {
 };
 
 TEST_F(ResumedLeaderTest, LossOfAMajorityIsDetectedIfTheSurvivorIsAPausedLeader) {
-  accept_unverified_files(3);
+  // With empty disks instead, the site would wait for its neighbors.
+  const SiteCopy copy = copy_site(3);
   Node& survivor = get_leader(3);
   faults.pause_nodes({&survivor}, 2s);
   faults.isolate_node(survivor, Direction::kBoth, true, 1900ms);
@@ -193,7 +187,7 @@ TEST_F(ResumedLeaderTest, LossOfAMajorityIsDetectedIfTheSurvivorIsAPausedLeader)
   faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 6s);
   for (Node* node : cluster.list_replicas(3)) {
     if (node != &survivor) {
-      faults.replace_disk(*node, {}, 10ms);
+      faults.replace_disk(*node, copy[node->get_id().replica].second, 10ms);
     }
   }
   run_for(3s);

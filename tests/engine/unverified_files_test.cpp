@@ -196,6 +196,22 @@ TEST_F(UnverifiedFilesTest, DiskOfTheAbandonedHistoryDoesNotOverwriteTheCopies) 
   EXPECT_THAT(list_roles(0), Each(Not("recovering")));
 }
 
+TEST_F(UnverifiedFilesTest, DisksFromBeforeAMoveDoNotOutvoteTheCurrentOne) {
+  Images images = get_images(3);
+  start_site(3, copy_files(3));
+  ASSERT_THAT(run_sql(3, "CALL shed(3, 0, 10)"), is_committed());
+  run_for(100ms);
+  images[0] = get_images(3)[0];
+  start_site(3, images);
+  EXPECT_THAT(list_roles(3), Each("recovering"));
+  EXPECT_THAT(list_warnings(3), Contains(HasSubstr("this one has later commits")));
+  for (const std::size_t replica : {1, 2}) {
+    faults.replace_disk(*cluster.list_replicas(3)[replica], {}, 10ms);
+  }
+  run_for(2s);
+  EXPECT_EQ(get_load(3, 0), 90);
+}
+
 TEST_F(UnverifiedFilesTest, WaitingSiteKeepsOffTheCurrentFilesThatReturnOneByOne) {
   const Images copies = copy_files(3);
   ASSERT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());
