@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from firmdb_audit.history import VALID_FOR_SECONDS, History, Violation
+from firmdb_audit.history import VALID_FOR_SECONDS, History, StreamedOutcome, Violation
 
 _CHILD_ROLES = ["contingency", "failing", "fallback", "primary", "remote"]
 _RECEIPTS_PER_COMMIT = 2
@@ -59,9 +59,13 @@ def check_rule_outcomes(history: History) -> Iterator[Violation]:
             yield Violation("P4.wrong_outcome", str(outcome))
     if any(stream.missed_count for stream in history.streams if stream.kind == "outcomes"):
         return
-    # A later firing of the episode replaces one that a restart has interrupted.
-    firing_counts = Counter(outcome.token for outcome in outcomes if not outcome.is_interrupted)
-    firing_counts |= Counter({outcome.token for outcome in outcomes})
+    firing_counts = Counter[str]()
+    latest_outcomes: dict[str, StreamedOutcome] = {}
+    for outcome in outcomes:
+        # Only the next firing replaces one that a restart has interrupted.
+        previous = latest_outcomes.get(outcome.token)
+        firing_counts[outcome.token] += previous is None or not previous.is_interrupted
+        latest_outcomes[outcome.token] = outcome
     once_tokens = {f"{episode}:parent" for episode in history.acknowledged_episodes}
     expired_tokens = _list_expired_tokens(history)
     for token in once_tokens:

@@ -22,6 +22,7 @@ from firmdb_audit.history import (
 
 _HIGH_LEVEL = 2
 _ROUNDING_SECONDS = 2e-6
+_RECOVERY_SECONDS = 5
 _EXPIRY_TOLERANCE_SECONDS = 0.02
 # docs/clocks.md: a larger step of one site can shorten a hold-off that it shares with another.
 _MAX_HOLD_OFF_STEP_SECONDS = 2
@@ -34,6 +35,8 @@ class _State(NamedTuple):
     pickup_started_at: float | None = None
     # A restart has interrupted the episode's latest firing, so a later sample may fire again.
     is_interrupted: bool = False
+    # It had no child, whose result could have stayed unknown, so one must.
+    must_resume: bool = False
 
 
 # The next state, and the `old_sample` argument of each expected firing.
@@ -41,10 +44,15 @@ _Transitions: TypeAlias = Iterator[tuple[_State, list[int | None]]]
 _Model: TypeAlias = Callable[[History, _State, Sample], _Transitions]
 
 
-def _step_once(_: History, state: _State, sample: Sample) -> _Transitions:
+def _step_once(history: History, state: _State, sample: Sample) -> _Transitions:
     is_high = sample.level == _HIGH_LEVEL
+    # A sample fires nothing until the interrupted firing has its outcome.
     if is_high and state.is_interrupted:
-        yield _State(sample, is_in_episode=True, is_interrupted=True), []
+        start = sample.sampled_at - _RECOVERY_SECONDS
+        if not state.must_resume or any(
+            fault.measure_overlap(start, sample.answered_at) for fault in history.faults
+        ):
+            yield state._replace(previous=sample), []
     is_due = is_high and (state.is_interrupted or not state.is_in_episode)
     yield _State(sample, is_high), [None] * is_due
 
@@ -114,10 +122,20 @@ def _group_firings(history: History) -> defaultdict[tuple[int, str, int], list[i
     return firings
 
 
-def _list_interrupted_firings(history: History) -> set[tuple[int, str, int]]:
-    """Return the keys of `_group_firings` whose action has failed because of a restart."""
-    outcomes = history.list_outcomes()
-    return {outcome.firing[:3] for outcome in outcomes if outcome.firing and outcome.is_interrupted}
+def _list_interrupted_firings(history: History) -> dict[tuple[int, str, int], bool]:
+    """Map each firing that a restart interrupted before any write to whether its root failed."""
+    interrupted: dict[tuple[int, str, int], bool] = {}
+    written = set[tuple[int, str, int]]()
+    for outcome in history.list_outcomes():
+        if outcome.firing and outcome.is_interrupted:
+            interrupted[outcome.firing[:3]] = outcome.parent_id is None
+        elif (
+            outcome.firing
+            and outcome.procedure == "audit_act"
+            and (outcome.status == "committed" or outcome.reason == "shadow")
+        ):
+            written.add(outcome.firing[:3])
+    return {key: is_root for key, is_root in interrupted.items() if key not in written}
 
 
 def check_firings(history: History) -> Iterator[Violation]:
@@ -134,8 +152,10 @@ def check_firings(history: History) -> Iterator[Violation]:
                 if not sample.is_accepted:
                     allowed += [(state, []) for state in states]
                 states = {state for state, expected in allowed if expected == observed}
-                if (site, scheme, sample.number) in interrupted_firings:
-                    states = {state._replace(is_interrupted=True) for state in states}
+                if (is_root := interrupted_firings.get((site, scheme, sample.number))) is not None:
+                    states = {
+                        state._replace(is_interrupted=True, must_resume=is_root) for state in states
+                    }
                 if not states:
                     description = f"{sample} fired with {observed}; the model allows {allowed[:4]}"
                     yield Violation(f"rule.wrong_{scheme}_firing", description)

@@ -123,7 +123,7 @@ class StreamedOutcome:
     @property
     def is_interrupted(self) -> bool:
         """A restart of its site has made it fail, so its `once` rule may fire again."""
-        return self.message.endswith("has expired with a restart of a site")
+        return self.status != "committed" and self.message.endswith("with a restart of a site")
 
 
 @dataclass

@@ -7,7 +7,8 @@
   nothing of the failed child.
 - **Fix:** The episode has the event time of its latest write, and the hold-off counts from that. The episode is then renewed instead of
   ended: it suspends the failed children of a root that has written, and resumes their retry unless the new firing triggers the same procedure.
-  At first any other child cancelled it (`rules_renewal_drops_failed_child`).
+  At first any other child cancelled it (`rules_renewal_drops_failed_child`), and so did a second renewal
+  (`rules_second_renewal_drops_failed_child`).
 - **Failed attempt:** 02b207d restarted the episode at each sample until something had written or failed. That missed conditions on key
   columns, and children that were only held off.
 - **Rejected:** Deciding by a probe whether to end the episode. A check that also updates a status row would always end it.

@@ -7,7 +7,7 @@
   That outcome always has a message that names the restart, whatever its reason.
 - **Failed attempt:** The same fix failed `P4.repeat_once` or `P4.hysteresis` in 7 of 351 seeds, and was undone. Those checks counted outcomes, as the promise
   did, so the promise had to change: it now excludes such a firing. The simulator and the audit allow a repeat only after that message and without a write, and
-  the new `P4.once_resumes` requires it.
+  the new `P4.once_resumes` requires it. `P4.interruption_needs_restart` checks that message against the injected faults.
 - **Found in the fix** by its model tester: another home did not report the interruption, and an episode from an older snapshot, which lacks its writes, acted twice.
   Scripts: `rules_once_remote_firing_lost_in_restart`, `rules_once_firing_repeats_after_upgrade`.
 - **Rejected:** Letting the firing wait for the next sample. A restart outlasts most deadlines, and the arguments are from the expired one.

@@ -2,6 +2,7 @@
 
 #include "sim/checks/checks.h"
 #include "sim/model/schema.h"
+#include "state/firing.h"
 
 namespace firmdb::sim {
 namespace {
@@ -26,6 +27,25 @@ void check_family(const Audit& audit, const TransactionRecord& parent) {
     findings.expect(std::ranges::count_if(parent.children, is_committed) <= 1,
                     "P4.contingency_is_exclusive", "both children of {} committed", parent.id);
   }
+}
+
+/// Only the restart of a site's majority, or a clock step, may expire a firing's reading early.
+void check_interruption(const Audit& audit, const TransactionRecord& record) {
+  if (record.streamed == nullptr ||
+      !record.streamed->record.decision.error.message.ends_with(state::kInterruptionMessage)) {
+    return;
+  }
+  const TimeWindow window{record.streamed->record.info.event_time, record.streamed->received_at};
+  const auto is_restart = [&](const FaultRecord* fault) {
+    return (fault->name == "kill" || fault->name == "power_loss" ||
+            fault->name.ends_with("disk")) &&
+           std::ranges::any_of(fault->nodes, [&](NodeId node) {
+             return !audit.faults.is_site_available(node.site, window);
+           });
+  };
+  audit.findings.expect(!audit.are_clocks_correct(window.end) ||
+                            std::ranges::any_of(audit.faults.list_faults(window), is_restart),
+                        "P4.interruption_needs_restart", "{} reports a restart", record.id);
 }
 
 /// True if the site cannot have seen the condition end between the two firings.
@@ -132,6 +152,7 @@ void check_order(const Audit& audit, const SensorFirings& firings) {
 void check_triggers(const Audit& audit) {
   for (const auto& [id, record] : audit.transactions) {
     check_family(audit, record);
+    check_interruption(audit, record);
   }
   for (const auto& [sensor, samples] : audit.history.sensors) {
     if (sensor.id >= kSensorsPerSite) {

@@ -48,6 +48,7 @@ void replay_episode_record(state::ShardState& shard, const format2::EpisodeRecor
                           .key = record.key, .rule = record.rule, .fired_at = record.fired_at});
   if (state::Episode* episode = find_episode(shard, record.key, record.rule)) {
     episode->needs_retry = false;
+    episode->has_all_writes = false;
   }
 }
 

@@ -194,6 +194,15 @@ class SafetyTest(unittest.TestCase):
         )
         self.assert_violation("P4.wrong_firing_count")
 
+    def test_only_a_later_firing_replaces_an_interrupted_one(self):
+        outcome = StreamedOutcome("x", "aborted", None, f"{EPISODE}:parent")
+        outcome.message = "a reading that caused it has expired with a restart of a site"
+        self.append_record(self.outcomes, outcome)
+        self.assert_violation("P4.wrong_firing_count")
+        self.outcomes.records.insert(0, self.outcomes.records.pop())
+        kinds = [violation.kind for violation in find_violations(self.history)]
+        self.assertNotIn("P4.wrong_firing_count", kinds)
+
     def test_child_without_outcome(self):
         del self.outcomes.records[-1], self.outcomes.sequences[-1]
         self.assert_violation("P4.missing_outcome")

@@ -118,6 +118,15 @@ class SchemeTest(FeatureTestCase):
         self.add_firing("hysteresis", 5, "conflict")
         self.assert_violations("rule.wrong_hysteresis_firing")
 
+    def test_only_an_interrupted_firing_is_repeated_and_it_must_be(self):
+        outcome = self.replace_firing("hysteresis", 1, "stale_reading")
+        outcome.message = "a reading that caused it has expired with a restart of a site"
+        self.assert_violations("rule.wrong_hysteresis_firing")
+        self.add_firing("hysteresis", 2, "conflict")
+        self.assert_violations()
+        outcome.message = ""
+        self.assert_violations("rule.wrong_hysteresis_firing")
+
     def test_shadow_rule_does_not_fire(self):
         self.remove_firing("shadow", 5)
         self.assert_violations("rule.wrong_shadow_firing")

@@ -727,6 +727,20 @@ TEST_F(RemoteRetryTest, ChildWithItsCommittedCallKeepsTheSiteOfItsParent) {
   EXPECT_EQ(get_load(3, 0), 1000);
 }
 
+TEST_F(RemoteRetryTest, RenewalWithAnUnknownResultKeepsTheFailedChild) {
+  query_rows(0, "INSERT INTO alarm VALUES (0, 'a', 0)");
+  define_procedure("plan()", R"(
+    UPDATE alarm SET value = 1 WHERE site = 0 AND value = 0;
+    IF FOUND THEN PERFORM trigger_transaction(shed(2, 0, 150)); END IF;)");
+  define_rule("overload", "", "plan(), hold_off => '450ms', site => 3");
+  publish_overload(5);
+  faults.pause_nodes(cluster.list_replicas(3), 2s);
+  publish_overload(25);
+  raise_load();
+  publish_overload(10);
+  EXPECT_EQ(get_load(2, 0), 850);
+}
+
 TEST_F(RemoteRetryTest, HoldOffDoesNotCancelTheRetryOfAnUnknownChild) {
   define_procedure("plan()", R"(
     PERFORM trigger_transaction(shed(1, 0, 10));
