@@ -29,7 +29,9 @@ RuleIndex& RuleSet::edit_index(TableId table) {
 }
 
 void RuleSet::toggle_digest(const Rule& rule) {
-  if (rule.is_enabled && (digests_[rule.table] ^= absl::HashOf(rule.id, rule.sql)) == 0) {
+  std::uint64_t& digest = digests_[rule.table];
+  digest ^= rule.is_enabled ? absl::HashOf(rule.id, rule.sql) : 0;
+  if (digest == 0) {
     digests_.erase(rule.table);
   }
 }
