@@ -11,6 +11,8 @@
   would stop an isolated site after an ordinary restart.
 - **Tests:** `engine.UnverifiedFilesTest`, `storage.StatusFileTest`; scripts
   `storage_isolated_site_serves_older_copy`, `storage_leftover_replica_refills_site`.
+- **Second cause:** The second script then still failed in 2 of 60 runs. A new neighbor that had two elections sent an echo request
+  before it had an incarnation, and that counted as its answer. An echo now needs the known incarnation.
 - **Not fixed:** A model tester moved a site to other disks one replica at a time, and then started it on the old ones in isolation.
   Those are originals that nothing has touched since, so the argument for snapshots below applies.
 - **Cost:** One byte in each replication message, and two syncs at each start. Such a site needs all its neighbors or

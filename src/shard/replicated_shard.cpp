@@ -154,7 +154,11 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
   complete_topology();
   if (const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope->message);
       heartbeat != nullptr && heartbeat->kind != site::HeartbeatKind::kRegular) {
-    handle_echo(sender.site, *heartbeat);
+    // A new site on empty disks has no incarnation at first, and its empty echo confirms nothing.
+    const state::Incarnation expected = state_->incarnations.get_incarnation(sender.site);
+    if (expected == 0 || envelope->sender_incarnation == expected) {
+      handle_echo(sender.site, *heartbeat);
+    }
     return true;
   }
   if (leader_) {

@@ -13,7 +13,8 @@ TEST_F(TimeJumpTest, EntriesAfterASuspensionDoNotHideLostOnes) {
   cluster.get_world().send_observer = [&](const Host& host, ByteView message) {
     auto envelope = decode_bytes<site::Envelope>(message);
     if (envelope && host.node == get_leader(3).get_id() &&
-        std::holds_alternative<site::Heartbeat>(envelope->message)) {
+        std::holds_alternative<site::Heartbeat>(envelope->message) &&
+        !envelope->other_incarnations.empty()) {
       last_envelope = *envelope;
     }
   };
@@ -31,6 +32,7 @@ TEST_F(TimeJumpTest, EntriesAfterASuspensionDoNotHideLostOnes) {
   }
   Node& leader = get_leader(3);
   const site::Envelope echo{
+      .sender_incarnation = last_envelope.other_incarnations.at(0).incarnation,
       .message = site::Heartbeat{.echo = lost_point, .kind = site::HeartbeatKind::kEchoReply}};
   leader.get_shard().on_message(to_peer_id({0, 0}), encode_bytes(echo),
                                 leader.get_process().read_clocks());

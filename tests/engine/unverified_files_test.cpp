@@ -81,6 +81,21 @@ TEST_F(UnverifiedFilesTest, CurrentCopiesServeOnceTheNeighborsAnswerAndThenInIso
   EXPECT_THAT(run_sql(3, "CALL shed(3, 2, 1)"), is_committed());
 }
 
+TEST_F(UnverifiedFilesTest, NeighborsWithoutAnIncarnationConfirmNothing) {
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 1h);
+  start_site(3, copy_files(3));
+  const site::Envelope request{.message =
+                                   site::Heartbeat{.kind = site::HeartbeatKind::kEchoRequest}};
+  for (Node* node : cluster.list_replicas(3)) {
+    for (SiteId site = 0; site < 3; ++site) {
+      node->get_shard().on_message(to_peer_id({site, 0}), encode_bytes(request),
+                                   node->get_process().read_clocks());
+    }
+  }
+  run_for(1s);
+  EXPECT_EQ(cluster.find_leader(3), nullptr);
+}
+
 TEST_F(UnverifiedFilesTest, OperatorAcceptsCopiesWithoutALostNeighbor) {
   faults.cut_power(cluster.list_replicas(2), 1h);
   for (Node* node : cluster.list_replicas(3)) {
