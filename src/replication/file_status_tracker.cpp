@@ -44,7 +44,7 @@ void FileStatusTracker::observe_applied_state(FileState state, bool is_current) 
 
 bool FileStatusTracker::has_unverified_majority() const {
   std::size_t count = 0;
-  for (ReplicaIndex replica = 0; replica <= context_.peers.size(); ++replica) {
+  for (std::size_t replica = 0; replica <= context_.peers.size(); ++replica) {
     const FileStatus status = replica == context_.self ? get_status() : peer_statuses_[replica];
     if (status == FileStatus::kMajorityUnverified) {
       return true;
