@@ -4,6 +4,7 @@
 
 #include "sim/faults/fault_injector.h"
 #include "state/firing.h"
+#include "txn/firing_factory.h"
 
 namespace firmdb::sim {
 
@@ -30,6 +31,13 @@ Audit::Audit(const History& recorded_history, const FaultLog& fault_log,
     for (const auto& entry : subscription.outcomes.entries) {
       const TransactionInfo& info = entry.record.info;
       TransactionRecord& record = get_record(info.id);
+      if (entry.record.decision.status == Status::kOutcomeUnknown &&
+          info.id.get_home() != subscription.site) {
+        findings.expect(txn::get_firing_source(info.id) == subscription.site, "P4.one_outcome",
+                        "{} is reported as unknown by a site that did not fire it", info.id);
+        record.handoff_notice = record.handoff_notice != nullptr ? record.handoff_notice : &entry;
+        continue;
+      }
       findings.expect(record.streamed == nullptr && info.id.get_home() == subscription.site,
                       "P4.one_outcome", "{} has a second outcome record", info.id);
       if (entry.record.decision.status == Status::kOutcomeUnknown) {

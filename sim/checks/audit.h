@@ -45,6 +45,8 @@ struct TransactionRecord {
   const StreamHistory<Outcome>::Entry* streamed = nullptr;
   /// The record with Status::kOutcomeUnknown that precedes it, if any.
   const StreamHistory<Outcome>::Entry* unknown_notice = nullptr;
+  /// The first record of an unconfirmed handoff, on the stream of the site that fired it.
+  const StreamHistory<Outcome>::Entry* handoff_notice = nullptr;
   /// The first report of a commit: the stream, the answer or get_outcome. nullptr if there is none.
   const Decision* commit = nullptr;
   std::vector<const Change*> changes;

@@ -94,7 +94,8 @@ void check_timeliness(const Audit& audit) {
     } else if (record.streamed != nullptr) {
       check_outcome_time(audit, record);
     }
-    if (record.unknown_notice != nullptr && audit.is_history_complete()) {
+    if ((record.unknown_notice != nullptr || record.handoff_notice != nullptr) &&
+        audit.is_history_complete()) {
       audit.findings.expect(record.streamed != nullptr, "P2.resolved_after_repair",
                             "no outcome follows the unknown outcome of {}", id);
     }

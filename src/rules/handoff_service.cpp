@@ -48,6 +48,7 @@ Criticality HandoffService::get_criticality(const state::Firing& firing) const {
 void HandoffService::dispatch_firing(const state::Firing& firing, state::Demand demand) {
   if (firing.id.get_home() != context_.get_site()) {
     outgoing_[firing.id] = {demand};
+    overdue_handoffs_.watch_handoff(firing);
     start_handoff(firing);
   } else if (demand == state::Demand()) {
     coordinator_.on_firing_logged(firing);
@@ -252,6 +253,7 @@ void HandoffService::handle_logged(SiteId sender, const site::HandoffLogged& mes
   if (message.id.get_home() != sender) {
     return;
   }
+  overdue_handoffs_.confirm_handoff(message.id);
   if (const auto entry = outgoing_.find(message.id); entry != outgoing_.end()) {
     const state::Firing& firing = *context_.state.firings.find(message.id);
     if (!message.result && firing.episode) {
@@ -340,7 +342,8 @@ MonotonicTime HandoffService::poll() {
       publish_result(id);
     }
   });
-  return std::min(resends_.get_next_time(), result_resends_.get_next_time());
+  return std::min(
+      {resends_.get_next_time(), result_resends_.get_next_time(), overdue_handoffs_.poll()});
 }
 
 }  // namespace firmdb::rules

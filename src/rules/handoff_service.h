@@ -3,6 +3,7 @@
 #pragma once
 
 #include "rules/handed_families.h"
+#include "rules/overdue_handoff_monitor.h"
 #include "txn/coordinator.h"
 
 namespace firmdb::rules {
@@ -68,6 +69,7 @@ class HandoffService {
   txn::Coordinator& coordinator_;
   absl::flat_hash_map<TransactionId, Outgoing> outgoing_;
   HandedFamilies incoming_;
+  OverdueHandoffMonitor overdue_handoffs_{context_};
   /// The roots from other sites whose child of this criticality needs a retry, which waits for the
   /// other members.
   std::vector<std::pair<TransactionId, Criticality>> blocked_retries_;

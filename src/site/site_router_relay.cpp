@@ -23,6 +23,9 @@ constexpr std::size_t kMaxUnrelayedBytes = 2048;
 /// The report of a cut takes up to this long, in addition to the round trip.
 constexpr Duration kMaxReportDelay = SiteRouter::kMaxLiveSilence;
 constexpr std::size_t kMaxRoundTripCount = 16;
+/// No time is reserved for a slower relay, which would make a distant site refuse the short
+/// deadlines of sites that do not use it.
+constexpr Duration kMaxReservedRoundTrip = std::chrono::milliseconds(32);
 constexpr Duration kMaxReportedRoundTrip = std::chrono::seconds(1);
 
 std::optional<Duration> find_round_trip(const std::vector<PartnerRoundTrip>& round_trips,
@@ -41,7 +44,8 @@ struct LinkReport {
 };
 
 /// The round trip between two sites through the slowest of their kMaxRelayCount best relays, or
-/// through the best that works if that is slower. Returns 0 if they have no common contact.
+/// through the best that works if that is slower. Returns 0 without a relay within
+/// kMaxReservedRoundTrip.
 Duration compute_relayed_round_trip(const LinkReport& first, const LinkReport& second) {
   absl::InlinedVector<std::pair<Duration, SiteId>, kMaxRoundTripCount> paths;
   for (const auto& [relay, first_leg] : first.round_trips) {
@@ -50,6 +54,10 @@ Duration compute_relayed_round_trip(const LinkReport& first, const LinkReport& s
                          relay);
     }
   }
+  paths.erase(std::ranges::remove_if(
+                  paths, [](const auto& path) { return path.first > kMaxReservedRoundTrip; })
+                  .begin(),
+              paths.end());
   if (paths.empty()) {
     return {};
   }

@@ -239,6 +239,13 @@ struct HandoffUnknownRecord {
   Bytes plan;
 };
 
+/// Reports on this site's outcome stream that the home of firing `id` has not confirmed its handoff
+/// by its deadline.
+struct HandoffOverdueRecord {
+  TransactionId id;
+  WallTime reported_at;
+};
+
 /// The source of firing `id` has logged its result, so its HandedFamily is dropped.
 struct HandoffReleaseRecord {
   TransactionId id;
@@ -377,6 +384,6 @@ using Record =
                  RollbackRecord, ScriptRecord, RoleVersionRecord, RestoreRecord,
                  HandoffProgressRecord, HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord,
                  ProcedureRecord, PeerPointRecord, StreamRenumberRecord, PickupRecord,
-                 SkippedSampleRecord, BranchRecord>;
+                 SkippedSampleRecord, BranchRecord, HandoffOverdueRecord>;
 
 }  // namespace firmdb::state

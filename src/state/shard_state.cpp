@@ -15,6 +15,8 @@ constexpr std::string_view kUnorderedMessage =
     "started while an earlier firing of its sensor was unreachable or undecided";
 constexpr std::string_view kNoHandoffMessage =
     "no handoff arrived in time; the parent may not have committed";
+constexpr std::string_view kOverdueHandoffMessage =
+    "its site has not confirmed the handoff; that site's stream will have the outcome";
 constexpr std::string_view kUnknownOutcomeMessage =
     "no witness has answered; another record will have the outcome";
 
@@ -282,6 +284,14 @@ class RecordApplier {
       members_.mark_unknown(*firing);
       observer_.on_firing_ended(*firing);
       firing->episode->extension.is_result_unknown = true;
+    }
+  }
+
+  void operator()(const HandoffOverdueRecord& record) {
+    if (const Firing* firing = state_.firings.find(record.id)) {
+      const Error error{Reason::kSiteUnreachable, std::string(kOverdueHandoffMessage)};
+      state_.outcomes.add_outcome(firing->id, firing->description,
+                                  {Status::kOutcomeUnknown, error, {}, record.reported_at}, {});
     }
   }
 

@@ -108,7 +108,11 @@ state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Tr
   if (trigger.is_shadow) [[unlikely]] {
     firing.lineage.set_options({.is_shadow = true});
   }
-  if (home != site || trigger.error) [[unlikely]] {
+  // A firing that its home does not expect names that site too, for rules::OverdueHandoffMonitor.
+  const bool is_unexpected =
+      home != context_.get_site() &&
+      std::ranges::count(origin.participants, home, &program::WriteSet::Part::site) == 0;
+  if (home != site || is_unexpected || trigger.error) [[unlikely]] {
     program::FiringOptions options = firing.lineage.decode_options();
     options.requested_site = site;
     options.error = std::move(trigger.error);

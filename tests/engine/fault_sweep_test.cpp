@@ -188,6 +188,23 @@ TEST_P(FaultSweepTest, AnswersAndReleasesWithinTheGrace) {
   EXPECT_THAT(statuses, testing::IsSupersetOf({Status::kCommitted, Status::kRefused}));
 }
 
+using DistantRelayTest = EngineTest;
+
+TEST_F(DistantRelayTest, DistantOrLostRelayRefusesNoShortDeadline) {
+  cluster.get_world().links.add_fault({.matches =
+                                           [](const Host& sender, const Host& receiver) {
+                                             return (sender.location == 3) !=
+                                                    (receiver.location == 3);
+                                           },
+                                       .loss_ratio = 0,
+                                       .queue_delay = 75ms});
+  run_for(3s);
+  EXPECT_THAT(run_sql(0, "CALL shed(1, 0, 1)", {50ms, kMaxCriticality}), is_committed());
+  faults.kill_nodes(cluster.list_nodes_at(3), 10s);
+  run_for(1s);
+  EXPECT_THAT(run_sql(0, "CALL shed(1, 0, 1)", {50ms, kMaxCriticality}), is_committed());
+}
+
 INSTANTIATE_TEST_SUITE_P(Scripts, FaultSweepTest, testing::ValuesIn(kScripts));
 INSTANTIATE_TEST_SUITE_P(DISABLED_KnownMisses, FaultSweepTest, testing::ValuesIn(kKnownMisses));
 

@@ -87,7 +87,13 @@ TEST_F(NarrowSiteLinkTest, LargeHandoffArrivesBehindCriticalWork) {
 TEST_F(NarrowSiteLinkTest, LargeHandoffEndsAfterItsDeadline) {
   submit_call(1, "send_report", {std::string(400'000, 'x')}, {.timeout = 300ms});
   EXPECT_THAT(shed_at_site_0(3s), Each(is_committed()));
-  EXPECT_NE(get_only_outcome("store_report").decision.status, Status::kCommitted);
+  std::vector<Outcome> outcomes = list_outcomes("store_report");
+  // The sender may first report the handoff as overdue.
+  std::erase_if(outcomes, [](const Outcome& outcome) {
+    return outcome.decision.status == Status::kOutcomeUnknown;
+  });
+  ASSERT_EQ(outcomes.size(), 1);
+  EXPECT_NE(outcomes.front().decision.status, Status::kCommitted);
 }
 
 TEST_F(NarrowSiteLinkTest, LargeReadArrivesBehindCriticalWork) {

@@ -235,6 +235,56 @@ TEST_F(SplitTest, ChildIsRefusedOnTimeAndIsNotRunAfterTheRepair) {
   EXPECT_EQ(get_only_outcome("shed").info.parent, parent.id);
 }
 
+/// Site 3 does not expect the child, because the parent does not write there.
+class UnexpectedChildTest : public SplitTest {
+ public:
+  void submit_local_parent() {
+    child_deadline = submit_sql(0, R"(DO $$ BEGIN CALL shed(0, 0, 10);
+        PERFORM trigger_transaction(shed(3, 1, 10), site => 3); END $$)",
+                                {200ms})
+                         .deadline;
+  }
+
+  void expect_unknown_and_then(Status status) {
+    run_until(child_deadline + kAnswerGrace);
+    ASSERT_THAT(list_outcomes("shed"), testing::Not(testing::IsEmpty()));
+    EXPECT_THAT(list_outcomes("shed").front().decision,
+                ends_with(Status::kOutcomeUnknown, Reason::kSiteUnreachable));
+    run_until(faults.get_repair_time() + 500ms);
+    EXPECT_THAT(list_statuses("shed"), testing::ElementsAre(Status::kOutcomeUnknown, status));
+    EXPECT_EQ(get_load(3, 1), status == Status::kCommitted ? 90 : kInitialLoad);
+  }
+};
+
+TEST_F(UnexpectedChildTest, LostHandoffIsReportedOnTimeAndRefusedAfterTheRepair) {
+  submit_local_parent();
+  faults.isolate_sites({3}, Direction::kBoth, kFaultDuration);
+  expect_unknown_and_then(Status::kRefused);
+}
+
+TEST_F(UnexpectedChildTest, NewLeaderReportsALostHandoffOnTime) {
+  submit_local_parent();
+  faults.isolate_sites({3}, Direction::kBoth, kFaultDuration);
+  run_until(child_deadline - 10ms);
+  faults.kill_nodes({&get_leader(0)}, 100ms);
+  run_until(child_deadline + kAnswerGrace);
+  EXPECT_THAT(list_statuses("shed"), testing::ElementsAre(Status::kOutcomeUnknown));
+}
+
+TEST_F(UnexpectedChildTest, ChildWhoseConfirmationIsLostStillCommits) {
+  submit_local_parent();
+  faults.isolate_sites({3}, Direction::kOutgoing, kFaultDuration);
+  expect_unknown_and_then(Status::kCommitted);
+}
+
+TEST_F(UnexpectedChildTest, ConfirmedHandoffIsNotReported) {
+  submit_local_parent();
+  run_for(50ms);
+  faults.isolate_sites({3}, Direction::kBoth, kFaultDuration);
+  run_until(faults.get_repair_time() + 500ms);
+  EXPECT_THAT(list_statuses("shed"), testing::ElementsAre(Status::kCommitted));
+}
+
 TEST_F(SplitTest, NewLeaderRefusesTheChildThatItsPredecessorVotedOn) {
   submit_parent();
   faults.isolate_sites({3}, Direction::kBoth, kFaultDuration);
