@@ -25,12 +25,15 @@ class ClientLink {
   }
 
   /// Sends a reply that can contain rows of transaction `id`. A small one has `priority`. A large
-  /// one has the transaction's `criticality`, and is useless after its deadline.
+  /// one ranks by the transaction's `criticality`, and is useless after its deadline.
   void send_result(PeerId peer, ByteView reply, const TransactionId& id,
                    std::optional<std::uint32_t> step, Criticality criticality,
                    Priority priority) const {
-    const bool is_large = reply.size() > kMaxSmallResultBytes;
-    SendOptions options = make_options(is_large ? criticality : priority);
+    // Without the answer of a write, its outcome is unknown, so that precedes the reads of its
+    // class.
+    const bool is_write = priority == kCompletionPriority;
+    const bool is_large = reply.size() > (is_write ? kMaxSmallAnswerBytes : kMaxSmallResultBytes);
+    SendOptions options = make_options(is_large ? criticality + (is_write ? 1 : 0) : priority);
     // A read-only transaction runs again for each copy of its request.
     options.deduplication_key = make_result_key(id, step);
     if (is_large) {
@@ -56,6 +59,7 @@ class ClientLink {
  private:
   static constexpr Duration kLifetime = std::chrono::seconds(2);
   static constexpr std::size_t kMaxSmallResultBytes = 4096;
+  static constexpr std::size_t kMaxSmallAnswerBytes = std::size_t{64} << 10U;
 
   [[nodiscard]] std::uint64_t make_result_key(const TransactionId& id,
                                               std::optional<std::uint32_t> step) const {

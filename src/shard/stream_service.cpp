@@ -27,6 +27,8 @@ constexpr FlowLimit kLiveLimit{kCompletionPriority, std::chrono::milliseconds(50
 /// A subscription that has exceeded kLiveLimit or starts with a backlog yields to its client's
 /// answers, until the rest of the stream fits in one batch.
 constexpr FlowLimit kCatchUpLimit{0, std::chrono::milliseconds(20), std::size_t{512} << 10U};
+/// With half of kLiveLimit each time, a stream keeps about a third of a narrow link.
+constexpr Duration kRepairInterval = std::chrono::milliseconds(80);
 /// The records that one poll examines, for the live subscriptions and again for the lagging ones.
 constexpr std::size_t kMaxBytesPerPoll = std::size_t{100} << 10U;
 constexpr std::size_t kBatchCostBytes = 256;
@@ -70,14 +72,30 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
     // The caller's catalog can be older than the latest.
     checked_version_ = std::min(checked_version_, caller.catalog->source.version);
     contact_times_[caller.peer] = context_.node.now.monotonic;
-    Subscription& subscription = subscriptions_[key];
+    const auto [entry, is_new] = subscriptions_.try_emplace(key);
+    Subscription& subscription = entry->second;
     subscription = {.kind = request.kind,
                     .role = caller.role.name,
                     .next_sequence = std::get<std::uint64_t>(start),
                     .served_at = subscription.served_at,
-                    .is_catching_up = subscription.is_catching_up};
+                    .is_catching_up = subscription.is_catching_up,
+                    .next_repair_at = subscription.next_repair_at};
+    if (!is_new) {
+      grant_repair(caller.peer, subscription);
+    }
   }
   return Handling::kDone;
+}
+
+void StreamService::grant_repair(PeerId peer, Subscription& subscription) const {
+  const MonotonicTime now = context_.node.now.monotonic;
+  if (now >= subscription.next_repair_at) {
+    subscription.next_repair_at = now + kRepairInterval;
+    subscription.repair_bytes =
+        context_.node.network.get_spare_bytes(peer, kLiveLimit.priority, kLiveLimit.max_delay,
+                                              kLiveLimit.max_bytes) /
+        2;
+  }
 }
 
 void StreamService::adopt_catalog(const program::Catalog& catalog) {
@@ -214,16 +232,20 @@ MonotonicTime StreamService::serve_subscription(const SubscriptionKey& key,
   while (byte_count < kMaxBytesPerPoll) {
     subscription.is_catching_up = (subscription.is_catching_up && !is_near_end(subscription)) ||
                                   get_spare_bytes(kLiveLimit) == 0;
-    const FlowLimit& limit = subscription.is_catching_up ? kCatchUpLimit : kLiveLimit;
-    const std::size_t spare_bytes = get_spare_bytes(limit);
+    const bool is_repair = subscription.repair_bytes > 0;
+    const FlowLimit& limit = subscription.is_catching_up && !is_repair ? kCatchUpLimit : kLiveLimit;
+    const std::size_t spare_bytes = is_repair ? subscription.repair_bytes : get_spare_bytes(limit);
     if (spare_bytes == 0) {
       // Each acknowledgement causes a poll too.
       return now + std::clamp(now - subscription.served_at, kMinRetryInterval, kMaxRetryInterval);
     }
-    byte_count += kBatchCostBytes + send_batch(key, subscription, limit.priority,
-                                               std::min(spare_bytes, kMaxBatchBytes));
+    const std::size_t batch_bytes =
+        send_batch(key, subscription, limit.priority, std::min(spare_bytes, kMaxBatchBytes));
+    byte_count += kBatchCostBytes + batch_bytes;
+    subscription.repair_bytes -= std::min(subscription.repair_bytes, batch_bytes);
     subscription.served_at = now;
     if (subscription.awaits_catalog || !has_unsent_records(subscription)) {
+      subscription.repair_bytes = 0;
       return subscription.heartbeat_at;
     }
   }

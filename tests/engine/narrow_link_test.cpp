@@ -303,6 +303,32 @@ TEST_F(NarrowClientLinkTest, LargeResultSurvivesAFailover) {
   EXPECT_EQ(wait_for_answer(query).result.rows.size(), 75U);
 }
 
+TEST_F(NarrowClientLinkTest, AnswerOfACommitOvertakesALargeResult) {
+  add_items(0, 75, 20'000);
+  submit_sql(*client, "SELECT * FROM item WHERE site = 0", kMinor);
+  run_for(500ms);
+  for (const int byte_count : {10'000, 100'000}) {
+    const std::string statement = fmt::format(
+        "UPDATE feeder SET load_kw = 1 WHERE site = 0 AND id = 0 RETURNING repeat('x', {})",
+        byte_count);
+    EXPECT_THAT(wait_for_answer(submit_sql(*client, statement, {.timeout = 500ms})),
+                is_committed());
+  }
+}
+
+TEST_F(NarrowClientLinkTest, StreamKeepsAShareBesideMoreCriticalResults) {
+  add_items(0, 100, 20'000);
+  const ChangeFollower& follower = follow_changes(*client);
+  for (int index = 0; index < 2; ++index) {
+    submit_sql(*client, "SELECT * FROM item WHERE site = 0", {.timeout = 20s, .criticality = 1});
+  }
+  run_for(500ms);
+  add_items(0, 200, 950);
+  query_rows(0, "CALL shed(0, 0, 1)");
+  run_for(2500ms);
+  EXPECT_EQ(follower.tables.size(), 201U);
+}
+
 TEST_F(NarrowClientLinkTest, TwoStreamsShareTheLink) {
   add_items(0, 2000, 950);
   const ChangeFollower& first = follow_changes(*client, {.start_sequence = 0});
