@@ -31,8 +31,9 @@ bool RequestTable::has_ended_term(const Entry& entry) {
 void RequestTable::send_request(protocol::RequestId id, Entry& entry) {
   const MonotonicTime now = context_.get_time();
   SiteSession& session = context_.use_session(entry.options.site);
-  const SendOptions options{
-      .priority = entry.options.priority, .lifetime = entry.expiry - now, .is_urgent = true};
+  const SendOptions options{.priority = entry.options.priority,
+                            .lifetime = std::min<Duration>(entry.expiry - now, kMaxTimeout),
+                            .is_urgent = true};
   if (has_ended_term(entry)) {
     timers_.set_timer(id, entry, now);
     return;

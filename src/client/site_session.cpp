@@ -24,10 +24,11 @@ constexpr Duration kMinLookupSilence = 5ms;
 }  // namespace
 
 SiteSession::SiteSession(SiteId site, std::size_t replica_count, std::string acting_role,
-                         std::uint32_t acting_role_id, Network& network)
+                         std::uint32_t acting_role_id, std::uint64_t client_id, Network& network)
     : site_(site),
       acting_role_(std::move(acting_role)),
       acting_role_id_(acting_role_id),
+      client_id_(client_id),
       network_(network),
       replicas_(replica_count),
       search_interval_(kFirstSearchInterval) {}
@@ -168,7 +169,8 @@ void SiteSession::restart_search() {
 
 void SiteSession::send_hello(Route route, MonotonicTime now) {
   protocol::encode_envelope<protocol::Request>(
-      writer_, leader_term_, protocol::Hello{acting_role_, now, acting_role_id_, history_});
+      writer_, leader_term_,
+      protocol::Hello{acting_role_, now, acting_role_id_, history_, client_id_});
   send_envelope(route,
                 {.priority = kControlPriority, .lifetime = kHelloInterval, .is_urgent = true});
 }

@@ -26,7 +26,7 @@ struct Route {
 class SiteSession {
  public:
   SiteSession(SiteId site, std::size_t replica_count, std::string acting_role,
-              std::uint32_t acting_role_id, Network& network);
+              std::uint32_t acting_role_id, std::uint64_t client_id, Network& network);
 
   /// Records any reply. Call it before handle_leader_info().
   void record_reply(Route route, protocol::Term term, MonotonicTime now);
@@ -96,6 +96,7 @@ class SiteSession {
   SiteId site_;
   std::string acting_role_;
   std::uint32_t acting_role_id_;
+  std::uint64_t client_id_;
   Network& network_;
   ByteWriter writer_;
   std::vector<Replica> replicas_;

@@ -50,6 +50,8 @@ struct Hello {
   std::uint32_t role_id = 0;
   /// The latest LeaderInfo::history.
   std::optional<HistoryMark> history;
+  /// Random, and the same on all connections of one client, which share their request ids.
+  std::uint64_t client_id = 0;
 };
 
 /// Also pushed to every connected client by a replica that becomes the leader, and by a leader

@@ -160,7 +160,7 @@ void HandoffService::deposit_supersession(const site::Handoff& message, Duration
   if (message.demand.is_superseded && time_left > Duration() &&
       !context_.router.has_heard_recently(home) &&
       !std::exchange(outgoing_.at(message.firing.id).is_deposited, true)) {
-    context_.router.deposit_message(home, message, time_left);
+    context_.router.deposit_message(home, message, get_priority(message), time_left);
   }
 }
 

@@ -87,6 +87,8 @@ struct Caller {
   const txn::CatalogPointer& catalog;
   /// Owned by `catalog`. A role that it does not define has no privileges and an empty name.
   const program::Role& role;
+  /// protocol::Hello::client_id.
+  std::uint64_t client_id = 0;
 
   [[nodiscard]] Error make_denial(std::string_view action) const {
     return {Reason::kPermissionDenied,

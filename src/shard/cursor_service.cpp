@@ -7,8 +7,10 @@ namespace {
 
 constexpr std::size_t kMaxCursorCount = 256;
 constexpr std::size_t kMaxNameBytes = 63;
-/// Of each kind and connection. The one with the lowest request id is forgotten first.
+/// Of each kind and client. The one with the lowest request id is forgotten first.
 constexpr std::size_t kMaxServedRequests = 8192;
+/// A client's transport keeps a copy of a request for at most kMaxTimeout.
+constexpr Duration kServedRetention = 2 * kMaxTimeout;
 
 std::optional<Error> check_name(const std::string& name) {
   const auto is_allowed = [](char character) {
@@ -35,6 +37,19 @@ bool has_restore_gap(const state::ShardState& state, const state::Cursor& cursor
 }
 
 }  // namespace
+
+CursorService::ServedRequests& CursorService::use_served_requests(const Caller& caller) {
+  const MonotonicTime now = context_.node.now.monotonic;
+  if (now >= next_purge_at_) {
+    next_purge_at_ = now + (kServedRetention / 8);
+    absl::erase_if(served_requests_, [&](const auto& entry) {
+      return now - entry.second.used_at > kServedRetention;
+    });
+  }
+  ServedRequests& served = served_requests_[{caller.role.name, caller.client_id}];
+  served.used_at = now;
+  return served;
+}
 
 Handling CursorService::handle_open(const Caller& caller, const protocol::Subscribe& request) {
   const state::RecordRing& stream = get_stream(context_.state, request.kind);
@@ -66,7 +81,7 @@ Result<std::uint64_t> CursorService::open_cursor(const Caller& caller,
   if (auto error = check_name(name)) {
     return std::move(*error);
   }
-  auto& served = served_requests_[caller.peer].subscriptions;
+  auto& served = use_served_requests(caller).subscriptions;
   const bool is_copy = !served.insert(request.request_id).second;
   if (served.size() > kMaxServedRequests) {
     served.erase(served.begin());
@@ -109,7 +124,7 @@ std::optional<Error> CursorService::update_cursor(const Caller& caller,
   if (auto error = check_name(request.name)) {
     return error;
   }
-  auto& served = served_requests_[caller.peer].updates;
+  auto& served = use_served_requests(caller).updates;
   if (const auto found = served.find(request.request_id); found != served.end()) {
     return found->second ? std::optional(*found->second) : std::nullopt;
   }

@@ -19,17 +19,19 @@ class CursorService {
   void handle_update(const Caller& caller, const protocol::UpdateCursor& request);
   /// Moves cursors past the records that their roles may not read. Returns when to call it again.
   MonotonicTime poll() { return cursors_.empty() ? MonotonicTime::max() : skipper_.poll(); }
-  void remove_peer(PeerId peer) { served_requests_.erase(peer); }
 
  private:
-  /// The latest requests of one connection. A copy of one can arrive after its reply, and so after
-  /// later requests, which it must not undo.
+  /// The latest requests of one client. A copy of one can arrive after its reply, on any of the
+  /// client's connections, and so after later requests, which it must not undo.
   struct ServedRequests {
     absl::btree_set<protocol::RequestId> subscriptions;
     /// The error of each UpdateCursor; null if it succeeded.
     absl::btree_map<protocol::RequestId, std::unique_ptr<Error>> updates;
+    MonotonicTime used_at;
   };
 
+  /// Also forgets the clients of whose requests no copy can remain.
+  ServedRequests& use_served_requests(const Caller& caller);
   Result<std::uint64_t> open_cursor(const Caller& caller, const protocol::Subscribe& request);
   std::optional<Error> update_cursor(const Caller& caller, const protocol::UpdateCursor& request);
   std::optional<Error> acknowledge_sequence(const Caller& caller, const std::string& name,
@@ -41,7 +43,9 @@ class CursorService {
   /// The state's cursors once the appended records are applied.
   state::CursorMap cursors_;
   CursorSkipper skipper_;
-  absl::flat_hash_map<PeerId, ServedRequests> served_requests_;
+  /// By role and client id.
+  absl::flat_hash_map<std::pair<std::string, std::uint64_t>, ServedRequests> served_requests_;
+  MonotonicTime next_purge_at_;
 };
 
 }  // namespace firmdb::shard

@@ -55,7 +55,6 @@ class Leader final : public state::StateObserver {
                              std::size_t byte_count);
   void remove_client(PeerId peer) {
     streams_.remove_peer(peer);
-    cursors_.remove_peer(peer);
     acting_subscribers_.erase(peer);
   }
   bool has_transaction(const TransactionId& id) {

@@ -83,7 +83,8 @@ Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Req
   }
   static const program::Role kUnknownRole;
   const program::Role* defined_role = login.find_role(*catalog_);
-  const Caller caller{peer, catalog_, defined_role != nullptr ? *defined_role : kUnknownRole};
+  const Caller caller{peer, catalog_, defined_role != nullptr ? *defined_role : kUnknownRole,
+                      login.client_id};
   Handling handling = Handling::kDone;
   std::visit(
       boost::hana::overload(

@@ -17,6 +17,8 @@ struct Login {
   std::uint32_t role_id = 0;
   /// protocol::Hello::history.
   std::optional<protocol::HistoryMark> history;
+  /// protocol::Hello::client_id.
+  std::uint64_t client_id = 0;
 
   /// Returns nullptr if `role` does not exist, has been created again since the login, or may not
   /// be assumed by `identity`.

@@ -168,6 +168,7 @@ void ReplicatedShard::handle_hello(PeerId peer, Connection& connection,
   connection.role = hello.role.empty() ? connection.identity : hello.role;
   connection.role_id = hello.role_id;
   connection.history = hello.history;
+  connection.client_id = hello.client_id;
   if (leader_ && !is_rollback_suspected_) {
     if (lacks_history(*state_, hello.history)) {
       reply.is_leader = false;

@@ -73,10 +73,10 @@ class SiteRouter {
   /// Leaves `body` with every contact, which retransmits it to `site` for `lifetime`. It then
   /// arrives as soon as any of them reaches `site`, even if this site has failed.
   template <typename Body>
-  void deposit_message(SiteId site, const Body& body, Duration lifetime) {
+  void deposit_message(SiteId site, const Body& body, Priority priority, Duration lifetime) {
     if (site < peers_.size()) {
       encode_envelope(site, body);
-      deposit_envelope(site, lifetime);
+      deposit_envelope(site, priority, lifetime);
     }
   }
   /// Sends a heartbeat with only an echo to every replica of `site`.
@@ -303,7 +303,7 @@ class SiteRouter {
   [[nodiscard]] state::SiteList select_relays(SiteId destination) const;
   /// Overwrites `envelope_`.
   void relay_envelope(SiteId destination, Priority priority, std::uint64_t deduplication_key);
-  void deposit_envelope(SiteId destination, Duration lifetime);
+  void deposit_envelope(SiteId destination, Priority priority, Duration lifetime);
   /// Fills in the other fields of `relayed`, and sends `envelope_` in it.
   void send_to_relays(const state::SiteList& relays, SiteId destination, Relayed relayed);
   void forward_relayed(const Relayed& relayed);

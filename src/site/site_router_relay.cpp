@@ -11,7 +11,6 @@ constexpr Duration kMaxBusySilence = std::chrono::milliseconds(5);
 /// Heartbeats report a cut link only later, so the first relay may lie behind one too.
 constexpr std::size_t kMaxRelayCount = 3;
 constexpr std::size_t kMaxSilentSiteCount = 32;
-constexpr std::size_t kMaxUrgentDepositBytes = 4096;
 constexpr std::size_t kMaxRelayedBytes = std::size_t{256} << 10U;
 /// The redundancy budget divided by this is the number of messages in each heartbeat interval that
 /// are relayed although their link seems to work.
@@ -246,13 +245,11 @@ void SiteRouter::relay_envelope(SiteId destination, Priority priority,
                  {.priority = priority, .deduplication_key = deduplication_key == 0 ? 0 : key});
 }
 
-void SiteRouter::deposit_envelope(SiteId destination, Duration lifetime) {
+void SiteRouter::deposit_envelope(SiteId destination, Priority priority, Duration lifetime) {
   state::SiteList relays;
   std::ranges::copy_if(contacts_, std::back_inserter(relays), [&](SiteId site) {
     return site != destination && peers_[site].term != state::Term{};
   });
-  // A small message precedes the contact's first vote after a repair.
-  const Priority priority = envelope_.size() <= kMaxUrgentDepositBytes ? kCompletionPriority : 0;
   send_to_relays(relays, destination, {.priority = priority, .lifetime = lifetime});
 }
 

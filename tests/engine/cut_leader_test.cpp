@@ -87,6 +87,19 @@ TEST_P(CutLeaderTest, CallsThatEndBeforeTheCutIsDetectedHaveDefiniteAnswers) {
   EXPECT_EQ(get_load(0, 0), kInitialLoad - commit_count);
 }
 
+TEST_F(CutLeaderTest, DirectCopyOfADropDoesNotDeleteALaterCursor) {
+  for (const Duration cut_time : {0s, 4s}) {
+    follow_changes(*clients[0], {.cursor = "bay"});
+    const auto cut = cut_links(match_leader(), is_client);
+    EXPECT_EQ(update_cursor(*clients[0], "bay", std::nullopt), Reason::kNone);
+    follow_changes(*clients[0], {.cursor = "bay"});
+    run_for(cut_time);
+    cluster.get_world().links.remove_fault(cut);
+    run_for(3s);
+    EXPECT_THAT(query_rows(0, "SELECT name FROM firmdb_cursors WHERE site = 0"), SizeIs(1));
+  }
+}
+
 TEST_F(CutLeaderTest, ForwardedClientKeepsItsRole) {
   define("CREATE ROLE viewer; GRANT SELECT ON feeder TO viewer");
   ClientProcess& viewer = connect_client(0, "viewer");
