@@ -49,6 +49,13 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
     return Handling::kDeferred;
   }
   const SubscriptionKey key(caller.peer, request.request_id);
+  if (!subscriptions_.contains(key)) {
+    // The client has changed its route, and may still send Hellos on the previous one.
+    absl::erase_if(subscriptions_, [&](const auto& entry) {
+      return entry.first.second == request.request_id &&
+             entry.second.client_id == caller.client_id && entry.second.role == caller.role.name;
+    });
+  }
   const auto is_full = [&] {
     return subscriptions_.size() >= kMaxSubscriptions && !subscriptions_.contains(key);
   };
@@ -76,6 +83,7 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
     Subscription& subscription = entry->second;
     subscription = {.kind = request.kind,
                     .role = caller.role.name,
+                    .client_id = caller.client_id,
                     .next_sequence = std::get<std::uint64_t>(start),
                     .served_at = subscription.served_at,
                     .is_catching_up = subscription.is_catching_up,

@@ -30,6 +30,7 @@ class StreamService {
   struct Subscription {
     protocol::StreamKind kind = protocol::StreamKind::kOutcomes;
     std::string role;
+    std::uint64_t client_id = 0;
     std::uint64_t next_sequence = 0;
     MonotonicTime heartbeat_at;
     /// When send_batch() last ran, which need not have sent anything.

@@ -100,6 +100,18 @@ TEST_F(CutLeaderTest, DirectCopyOfADropDoesNotDeleteALaterCursor) {
   }
 }
 
+TEST_F(CutLeaderTest, ForwardedStreamsReplaceTheirDirectSubscriptions) {
+  std::vector<const ChangeFollower*> followers(150);
+  std::ranges::generate(followers, [&] { return &follow_changes(*clients[0]); });
+  cut_links(match_leader(), is_client, Direction::kOutgoing);
+  run_for(1s);
+  query_rows(0, "CALL shed(0, 0, 1)");
+  run_for(100ms);
+  for (const ChangeFollower* follower : followers) {
+    ASSERT_THAT(follower->tables, SizeIs(1));
+  }
+}
+
 TEST_F(CutLeaderTest, ForwardedClientKeepsItsRole) {
   define("CREATE ROLE viewer; GRANT SELECT ON feeder TO viewer");
   ClientProcess& viewer = connect_client(0, "viewer");

@@ -55,7 +55,7 @@ TEST_F(CutSupersessionTest, OlderFiringAbortsAfterFailoversAtTheOtherSites) {
 
 TEST_F(CutSupersessionTest, DepositHasTheCriticalityOfTheLaterFiring) {
   define_rule("high", "WHERE NEW.mw > 1000",
-              "trip_feeder(), site => 1, deadline => '60ms', criticality => 3");
+              "trip_feeder(), site => 1, deadline => '60ms', criticality => 11");
   std::vector<Priority> priorities;
   cluster.get_world().send_observer = [&](const Host&, ByteView message) {
     const auto envelope = static_cast<Channel>(message.front()) == Channel::kSite
@@ -69,7 +69,7 @@ TEST_F(CutSupersessionTest, DepositHasTheCriticalityOfTheLaterFiring) {
   faults.isolate_sites({2}, Direction::kBoth, 200ms);
   publish_series({1100}, 100ms);
   cluster.get_world().send_observer = nullptr;
-  EXPECT_THAT(priorities, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(3)));
+  EXPECT_THAT(priorities, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(11)));
 }
 
 TEST_F(CutSupersessionTest, FiringWithoutASuccessorCommitsAlthoughItsSensorsSiteIsGone) {
