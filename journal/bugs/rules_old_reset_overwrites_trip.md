@@ -8,6 +8,7 @@
   replicas of the silent home until the firing's deadline. The older firing needs a vote from the site that it writes, and that site sends
   the deposit as soon as it hears the home. **This is no fence, and the bug remains open** if that site has restarted all its nodes or never
   got the deposit, if the deposit is lost once more and the vote is not, or if a descendant runs at a third site or has a later deadline.
+  Below the top class, only leaders get a deposit, so a failover loses it too.
 - **Failed attempts:** None was built. Aborting at a home that is cut off would lose trips when the sensor's site fails. A fence by row and
   event time would abort another sensor's older trip. A fence by sensor needs the sensor in every descendant and prepare, a replicated entry
   at each participant, and a wait for older intents, since blind writes are ordered by timestamps that other sites propose.

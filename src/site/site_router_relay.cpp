@@ -265,8 +265,11 @@ void SiteRouter::send_to_relays(const state::SiteList& relays, SiteId destinatio
   relayed.sequence = ++relayed_count_;
   relayed.silence = get_silence(destination);
   relayed.envelope = envelope;
-  const bool is_for_all_replicas =
-      must_outlast_failover(relayed) && broadcast_count_++ < node_.policy.redundancy_budget;
+  // Priorities have no effect between the sessions that share a link, so only the top class may
+  // use several.
+  const bool is_for_all_replicas = must_outlast_failover(relayed) &&
+                                   node_.policy.is_top(relayed.priority) &&
+                                   broadcast_count_++ < node_.policy.redundancy_budget;
   for (const SiteId relay : relays) {
     encode_envelope(relay, relayed);
     transmit_envelope(relay, make_relay_options(relayed), is_for_all_replicas);
@@ -280,14 +283,14 @@ void SiteRouter::send_to_relays(const state::SiteList& relays, SiteId destinatio
   }
 }
 
-// The followers get a copy only of a deposit. Others would delay a failover.
+// The followers get a copy only of a deposit of the top class. Others would delay a failover.
 void SiteRouter::forward_relayed(const Relayed& relayed) {
   NodeId leader = relayed.destination;
   if (const Peer& peer = peers_[leader.site]; peer.is_contact && peer.term != state::Term{}) {
     leader.replica = peer.leader;
   }
   encode_envelope(leader.site, relayed);
-  if (must_outlast_failover(relayed)) {
+  if (must_outlast_failover(relayed) && node_.policy.is_top(relayed.priority)) {
     transmit_envelope(leader.site, make_relay_options(relayed), true);
   } else {
     node_.network.send_message(to_peer_id(leader), envelope_.get_view(),

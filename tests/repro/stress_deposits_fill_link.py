@@ -3,7 +3,7 @@
 Trigger: the link from site 0 to site 1 carries 4 Mbit/s. 4,000 firings of criticality 0 wait at site 2, which is then
 paused, and each sensor's next sample supersedes its firing.
 Expected: critical calls from site 0 that write at site 1 keep committing.
-Got: every supersession is deposited with site 1 above all requests, and the critical calls miss their deadlines.
+Got: the supersessions that are deposited with site 1 are the link's first burst, and critical calls miss deadlines.
 Control: site 2 is paused too, but no sample supersedes the firings.
 """
 
