@@ -8,4 +8,4 @@
   acknowledgements, and its searches with watermarks still pass.
 - **Tests:** `engine.LostSiteWatermarkTest.InheritedAbortsDoNotStopTheWatermark`; script `history_watermark_stall`.
 - **Cost:** None. A commit still needs the acknowledgement, so the floor still stops if over 1,024 committed blocks of
-  one home lack a lost site's. Those are only the blocks of its last round trips.
+  one home lack a lost site's. `history_commits_stall_watermark.md` has that fix.
