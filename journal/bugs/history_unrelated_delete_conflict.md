@@ -12,4 +12,4 @@
 - **Tests:** `engine.FalseAbortTest.DeleteOfAnotherRowDoesNotAbortABlock` and `DeletedRowsAreFreedDuringTheBlock`;
   scripts `history_unrelated_delete_conflict`, `stress_unrelated_delete_aborts_block`.
 - **Cost:** Memory for those keys at the leader. The false conflict remains beyond that
-  bound, and after a failover of the site.
+  bound, and after a failover of the site; see `history_unrelated_delete_after_failover.md`.

@@ -22,12 +22,12 @@ void DeleteRetention::record_delete(ByteView key, Timestamp timestamp) {
 
 bool DeleteRetention::may_have_freed_delete(const program::KeyRange& range, Timestamp read_at,
                                             std::size_t& cost) const {
-  const Timestamp newest_freed = rows_.get_newest_freed_delete();
+  const Timestamp newest_freed = rows_.get_freed_deletes().get_newest();
   if (newest_freed <= read_at) {
     return false;
   }
   if (newest_unrecorded_ > read_at) {
-    return true;
+    return rows_.get_freed_deletes().may_have_delete(range, read_at, cost);
   }
   for (auto entry = deletes_.lower_bound(range.begin);
        entry != deletes_.end() && range.contains(entry->first); ++entry, ++cost) {

@@ -110,7 +110,7 @@ void RowStore::collect_garbage(Timestamp oldest_readable) {
 
 void RowStore::finish_restore(Timestamp ceiling) {
   oldest_readable_ = ceiling;
-  newest_freed_delete_ = ceiling;
+  freed_deletes_.add_unknown_deletes(ceiling);
 }
 
 void RowStore::collect_row(RowEntry& row) {
@@ -119,7 +119,7 @@ void RowStore::collect_row(RowEntry& row) {
   }
   const ByteView key = Map::get_key(row);
   if (row.row.empty() && row.timestamp <= oldest_readable_) {
-    newest_freed_delete_ = std::max(newest_freed_delete_, row.timestamp);
+    freed_deletes_.add_delete(key, row.timestamp);
   } else if (!is_table_dropped(key)) {
     // A row among deleted ones would keep its page of the heap from rows of other sizes.
     if (std::exchange(has_collected_previous_row_, false) && row.row.size() > kInlineRowBytes) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "program/quiet_range.h"
+#include "state/freed_deletes.h"
 #include "state/records.h"
 #include "state/row_memory.h"
 #include "state/stable_map.h"
@@ -114,8 +115,7 @@ class RowStore {
   /// Makes the readings with a version up to `timestamp` stale, whatever their `expires_at`.
   void expire_readings(Timestamp timestamp) { newest_expired_version_ = timestamp; }
   [[nodiscard]] Timestamp get_newest_expired_version() const { return newest_expired_version_; }
-  /// No delete above this timestamp has had its row freed.
-  [[nodiscard]] Timestamp get_newest_freed_delete() const { return newest_freed_delete_; }
+  [[nodiscard]] const FreedDeletes& get_freed_deletes() const { return freed_deletes_; }
   /// A snapshot holds only each row's last version, so no history below `ceiling` is restored.
   void finish_restore(Timestamp ceiling);
 
@@ -147,7 +147,7 @@ class RowStore {
   std::deque<RowEntry*> unlogged_readings_;
   Timestamp oldest_readable_{};
   Timestamp newest_expired_version_{};
-  Timestamp newest_freed_delete_{};
+  FreedDeletes freed_deletes_;
   std::size_t collection_cursor_ = 0;
   bool has_collected_previous_row_ = false;
   /// Rows added since the last collection, which keeps pace with them.

@@ -54,6 +54,28 @@ TEST_F(FalseAbortTest, DeleteOfAnotherRowDoesNotAbortABlock) {
   EXPECT_THAT(commit_transaction(block), is_committed());
 }
 
+TEST_F(FalseAbortTest, DeleteOfAnotherRowDoesNotAbortABlockAfterAFailover) {
+  const Submission block = begin_transaction(0, kLongBlock);
+  run_statement(block, "SELECT count(*) FROM feeder WHERE site = 3");
+  run_statement(block, "INSERT INTO command VALUES (3, 1000)");
+  insert_and_delete_commands();
+  faults.kill_nodes({&get_leader(3)}, 10s);
+  collect_deleted_rows();
+  EXPECT_THAT(commit_transaction(block), is_committed());
+}
+
+TEST_F(FalseAbortTest, FreedDeleteOfAReadRowAbortsABlockAfterAFailover) {
+  query_rows(3, "INSERT INTO command VALUES (3, 7)");
+  const Submission block = begin_transaction(0, kLongBlock);
+  run_statement(block, "SELECT count(*) FROM command WHERE site = 3");
+  run_statement(block, "CALL shed(0, 0, 1)");
+  faults.kill_nodes({&get_leader(3)}, 20s);
+  run_for(100ms);
+  query_rows(3, "DELETE FROM command WHERE site = 3 AND id = 7");
+  collect_deleted_rows();
+  EXPECT_THAT(commit_transaction(block), is_aborted(Reason::kConflict));
+}
+
 // Every scan of the table would visit the deleted rows that remain.
 TEST_F(FalseAbortTest, DeletedRowsAreFreedDuringTheBlock) {
   const Submission block = begin_with_reads("SELECT count(*) FROM feeder WHERE site = 3");

@@ -1,0 +1,12 @@
+# An unrelated delete aborted an old block after a failover or many deletes
+
+- **Found by:** the model that fixed `history_unrelated_delete_conflict`, by reading.
+- **How it showed:** A block that inserted a row aborted with `conflict` if rows of another table were deleted and the site's leader changed, or
+  if 150,000 were deleted. Each of two runs showed one of the two cases.
+- **Cause:** Only a leader records deleted keys, and at most 131,072. Without that record, a validation knew only the newest freed delete of the site.
+- **Fix:** Every replica summarizes the deletes that it frees as about 4,096 key intervals, each within one table and with its newest timestamp.
+  A validation that the leader's record does not cover looks its ranges up there.
+- **Tests:** `engine.FalseAbortTest.*AfterAFailover`, `state.FreedDeletesTest.*`; script `history_unrelated_delete_after_failover`.
+- **Cost:** One B-tree operation for each freed row on every replica. A false conflict remains in those two cases for a key that lies between
+  deleted keys of its own table, or shares its first 64 bytes with one. It also remains if the new leader loaded a checkpoint from after the
+  block's read, because a checkpoint has no deletes.
