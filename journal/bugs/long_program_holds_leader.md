@@ -11,5 +11,6 @@
   leader. Running only the top class inline, because criticality 0 is the top class of a quiet site.
 - **Tests:** `engine.LargeRequestTest.LongRunWithDependentReadsDelaysNoCriticalCall`, `net.WorkerPoolTest.*Exclusive*`; script
   `stress_dependent_reads_stall_leader`.
-- **Cost:** In the script, the leader's thread spends 21 instead of 80 ms of CPU time on a call, in bounded steps. Such a program takes longer, and each of its range reads of over about 1,000 rows repeats it. If the kernel deschedules
+- **Cost:** In the script, the leader's thread spends 21 instead of 80 ms of CPU time on a call, in bounded steps. Such a program takes longer, and each of its range reads of over about 1,000 rows repeats it. So does each dependent locking read: the model tester of this fix
+  measured 150 ms for 100 of them, against 66 to 100 ms before, on a loaded host. If the kernel deschedules
   the worker in the middle of a read, the leader waits for it.

@@ -80,6 +80,10 @@ void add_node_command(CLI::App& app) {
                 "Send only from the shard's thread, also while it is busy")
       ->needs(node);
   command
+      .add_flag("--shared-cpus", arguments->settings.shares_cpus,
+                "The site's replicas compete with other nodes for the same CPUs")
+      ->needs(node);
+  command
       .add_flag("--clear-rollback", arguments->settings.should_clear_rollback,
                 "Serve again although the files say `rolled_back`: only for the site's current "
                 "files, with the site that reported it stopped")

@@ -32,8 +32,10 @@ std::map<NodeId, NodeCpus> plan_node_cpus(const std::vector<NodeId>& nodes, CpuL
   std::size_t site_index = 0;
   for (const auto& [site, replicas] : nodes_by_site) {
     for (std::size_t index = 0; index < replicas.size(); ++index) {
-      NodeCpus& node_cpus = plan[replicas[index]] = {
-          .process_cpus = shared_cpus, .use_send_thread = follower_count <= 2 * shared_cpus.size()};
+      NodeCpus& node_cpus =
+          plan[replicas[index]] = {.process_cpus = shared_cpus,
+                                   .use_send_thread = follower_count <= 2 * shared_cpus.size(),
+                                   .shares_cpus = !has_leader_cpus};
       if (has_leader_cpus) {
         // A site's replicas get different CPUs, so that one stalled CPU does not stop a majority.
         const std::size_t offset = index * shared_cpus.size() / replicas.size();

@@ -21,6 +21,8 @@ struct NodeCpus {
   CpuList process_cpus;
   /// False if `process_cpus` are so crowded that a send thread, and heartbeats with it, would wait.
   bool use_send_thread = true;
+  /// True if leaders compete with other nodes for their CPUs.
+  bool shares_cpus = false;
 };
 
 /// Gives each site's leader one of `cpus`, and each node one of the rest. Assigns nothing if

@@ -74,6 +74,9 @@ void NodeProcesses::start_node(NodeId node) {
   if (!cpus.use_send_thread) {
     child.arguments.emplace_back("--no-send-thread");
   }
+  if (cpus.shares_cpus) {
+    child.arguments.emplace_back("--shared-cpus");
+  }
   slot.process = std::make_unique<ChildProcess>(child);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 #include <limits>
 #include <numeric>
 #include <string>
@@ -18,6 +19,14 @@ constexpr std::size_t kIdleField = 3;
 constexpr std::size_t kIoWaitField = 4;
 
 }  // namespace
+
+Duration read_cpu_wait_time() {
+  std::int64_t run_time_ns = 0;
+  std::int64_t wait_time_ns = 0;
+  thread_local std::ifstream statistics("/proc/thread-self/schedstat");
+  statistics.seekg(0) >> run_time_ns >> wait_time_ns;
+  return std::chrono::floor<Duration>(std::chrono::nanoseconds(wait_time_ns));
+}
 
 void CpuSaturation::add_sample(std::istream& statistics, const std::vector<int>& cpus,
                                MonotonicTime now) {

@@ -9,6 +9,9 @@
 
 namespace firmdb::net {
 
+/// How long the calling thread has waited for a CPU. 0 if the kernel does not report it.
+Duration read_cpu_wait_time();
+
 class CpuSaturation {
  public:
   [[nodiscard]] bool is_sample_due(MonotonicTime now) const {

@@ -45,15 +45,6 @@ EndpointOptions validate_options(EndpointOptions options) {
   return options;
 }
 
-/// How long the calling thread has waited for a CPU. 0 if the kernel does not report it.
-Duration read_cpu_wait_time() {
-  std::int64_t run_time_ns = 0;
-  std::int64_t wait_time_ns = 0;
-  thread_local std::ifstream statistics("/proc/thread-self/schedstat");
-  statistics.seekg(0) >> run_time_ns >> wait_time_ns;
-  return std::chrono::floor<Duration>(std::chrono::nanoseconds(wait_time_ns));
-}
-
 }  // namespace
 
 class Endpoint::Loop {
@@ -259,6 +250,9 @@ std::optional<Duration> Endpoint::get_round_trip(PeerId peer) const {
 }
 
 double Endpoint::get_cpu_shortage() const {
+  if (loop_->context.options.shares_cpus && loop_->pacer.has_recent_wait()) {
+    return 1;
+  }
   return loop_->pacer.get_cpu_shortage() * loop_->saturation.get_ratio();
 }
 

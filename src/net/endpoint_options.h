@@ -69,6 +69,8 @@ struct EndpointOptions {
   /// If set, delays and drops the datagrams that this endpoint receives.
   std::shared_ptr<LinkEmulation> emulation;
   TransportOptions transport;
+  /// Other nodes compete for the loop's CPUs, so one long wait for a CPU shows a full shortage.
+  bool shares_cpus = false;
 };
 
 }  // namespace firmdb::net

@@ -25,6 +25,10 @@ class IterationPacer {
     return ratio * ratio;
   }
 
+  /// Whether one of the latest samples had a long wait. A burst shows here 100 ms sooner than in
+  /// get_cpu_shortage(), but so does a single stall.
+  [[nodiscard]] bool has_recent_wait() const { return sampled_at_ < long_wait_expires_at_; }
+
   [[nodiscard]] bool is_sample_due(MonotonicTime now) const {
     return now >= sampled_at_ + kSampleInterval;
   }
@@ -33,6 +37,9 @@ class IterationPacer {
   void add_sample(Duration total_wait_time, MonotonicTime now) {
     const Duration wait = (total_wait_time - std::exchange(total_wait_time_, total_wait_time)) *
                           kSampleInterval.count() / (now - std::exchange(sampled_at_, now)).count();
+    if (wait > kSampleInterval / 6) {
+      long_wait_expires_at_ = now + kLongWaitHoldTime;
+    }
     mean_wait_ += (std::max(wait, Duration()) - mean_wait_) / 8;
     wait_share_ += (std::clamp(1.0 * wait / kSampleInterval, 0.0, 1.0) - wait_share_) / 32;
   }
@@ -41,8 +48,11 @@ class IterationPacer {
   static constexpr double kFullShortageWaitShare = 0.125;
   static constexpr Duration kMaxInterval = std::chrono::microseconds(2000);
   static constexpr Duration kSampleInterval = std::chrono::milliseconds(8);
+  /// By then a lasting shortage has raised the mean.
+  static constexpr Duration kLongWaitHoldTime = std::chrono::milliseconds(200);
 
   MonotonicTime sampled_at_;
+  MonotonicTime long_wait_expires_at_;
   Duration total_wait_time_{};
   /// In each kSampleInterval.
   Duration mean_wait_{};

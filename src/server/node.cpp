@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "config/endpoint_config.h"
+#include "net/cpu_saturation.h"
 #include "server/allocation_failure.h"
 #include "server/available_memory.h"
 #include "server/block_cache.h"
@@ -58,6 +59,10 @@ replication::ReplicaOptions make_replica_options(const config::ClusterConfig& co
     options.leader_sync_interval = settings.leader_sync_interval;
   }
   options.read_busy_time = read_thread_cpu_time;
+  if (settings.shares_cpus) {
+    // A successor would wait for the same CPUs.
+    options.read_busy_time = [] { return read_thread_cpu_time() + net::read_cpu_wait_time(); };
+  }
   return options;
 }
 
@@ -169,6 +174,7 @@ int run_node(const std::filesystem::path& cluster_file, NodeId node, const NodeS
     set_time_slice(config.process.time_slice);
     net::EndpointOptions endpoint_options = config::make_node_endpoint_options(config, node);
     endpoint_options.transport.use_send_thread = settings.use_send_thread;
+    endpoint_options.shares_cpus = settings.shares_cpus;
     Node server(watcher, endpoint_options, log, settings);
     prefault_heap(config.process.prefault_heap_bytes);
     enable_block_cache();

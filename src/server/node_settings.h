@@ -16,6 +16,9 @@ struct NodeSettings {
   std::vector<int> follower_cpus;
   /// See net::TransportOptions.
   bool use_send_thread = true;
+  /// The site's replicas compete with other nodes for the same CPUs. A wait for a CPU then shows a
+  /// shortage at once, and is no reason for a handover.
+  bool shares_cpus = false;
   /// See shard::ShardOptions.
   bool should_clear_rollback = false;
   bool accepts_unverified_files = false;

@@ -29,6 +29,11 @@ TEST(CpuPlanTest, DisablesTheSendThreadIfOverTwoFollowersShareEachCpu) {
   EXPECT_FALSE(plan_node_cpus(list_nodes(2), {0, 1, 2}, std::nullopt).at({0, 0}).use_send_thread);
 }
 
+TEST(CpuPlanTest, TellsTheNodesIfLeadersShareTheirCpus) {
+  EXPECT_FALSE(plan_node_cpus(list_nodes(2), {0, 1, 2}, std::nullopt).at({0, 0}).shares_cpus);
+  EXPECT_TRUE(plan_node_cpus(list_nodes(2), {0, 1}, std::nullopt).at({0, 0}).shares_cpus);
+}
+
 TEST(CpuPlanTest, AssignsNothingToASingleSite) {
   EXPECT_THAT(plan_node_cpus(list_nodes(1), {0, 1, 2, 3}, std::nullopt), IsEmpty());
 }

@@ -27,5 +27,17 @@ TEST(IterationPacerTest, IntervalFollowsTheShareOfTimeSpentWaitingForACpu) {
   EXPECT_EQ(measure_interval(0), 400);
 }
 
+TEST(IterationPacerTest, ReportsABurstsFirstLongWait) {
+  IterationPacer pacer;
+  pacer.add_sample(0ms, MonotonicTime(1s));
+  pacer.add_sample(1ms, MonotonicTime(1008ms));
+  EXPECT_FALSE(pacer.has_recent_wait());
+  pacer.add_sample(3ms, MonotonicTime(1016ms));
+  EXPECT_TRUE(pacer.has_recent_wait());
+  EXPECT_LT(pacer.get_cpu_shortage(), 0.01);
+  pacer.add_sample(3ms, MonotonicTime(1216ms));
+  EXPECT_FALSE(pacer.has_recent_wait());
+}
+
 }  // namespace
 }  // namespace firmdb::net

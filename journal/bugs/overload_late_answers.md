@@ -1,0 +1,58 @@
+# `overload.toml` had elections and late answers without a fault
+
+**Reduced, not fixed.** The goal was three consecutive runs without a violation or a leader change.
+
+- **Found by:** the model that ran the reference workloads.
+- **How it showed:** 36 nodes on 12 CPUs had 1 to 6 leader changes and 63 to 306 late or unknown answers in each run of 825fe29.
+- **Trace:** A temporary patch logged each interval of over 8 ms between a leader's sends, with the thread's CPU time and run-queue wait. In 144 of 153 such
+  intervals of one run, the thread mostly waited for a CPU, for up to 18 ms. Two were mostly its own work. With 20 CPUs there was no violation.
+- **Causes:**
+  1. The CPU shortage is a mean over 250 ms, so the first burst was admitted whole. The late answers that I inspected in the runs with few or no leader changes had started in its first 80 ms.
+  2. A starved leader handed over to a follower that waits for the same CPUs.
+  3. A leader that waits over 10 ms for a CPU is replaced. This remains.
+- **Fix:** The launcher passes `--shared-cpus` if leaders get no CPUs of their own. One long wait then shows a full shortage for 200 ms, and a wait
+  for a CPU counts as load that a handover would only move. A node with its own CPUs is unchanged.
+- **Tests:** `launcher.CpuPlanTest.TellsTheNodesIfLeadersShareTheirCpus` and `net.IterationPacerTest.ReportsABurstsFirstLongWait` cover the parts. They
+  use the new interface, so they were not run on the old code. No test covers the handover.
+- **Cost:** On shared CPUs, a stall also stops redundant copies and limits open transactions for 200 ms.
+
+## Runs
+
+`firmdb-bench run overload.toml --runs 1` on an otherwise idle machine with 32 vCPUs, all with the tracing patch. Each violation is a
+timeliness violation. Cells are seeds 16, 17 and 18, as far as they were run. Every run missed the second class's 50%; the final ones had 29 to 35%.
+
+| Build and variant | Violations | Leader changes | Top class on time, % |
+|---|---|---|---|
+| 216ba88 | Output lost, 242 | Output lost, 7 | Under 99.9, 99.14 |
+| 216ba88, 30 ms election timeout | 204 | 3 | 97.43 |
+| 216ba88, 1 ms time slice | 1,319 | 10 | 98.71 |
+| 9a49ab3, which charges firings to the poll | 28 | 2 | 99.91 |
+| The same, leaders at nice -10 | 129 | 4 | 99.43 |
+| The same, leaders under `SCHED_RR` | 159,990 | 196 | 2.63 |
+| The same, leaders pinned | 12 | 0 | 99.96 |
+| The same, all nodes pinned | 12,876 | 56 | 68.28 |
+| The same, 128 open transactions in a shortage | 78 | 4 | 99.69 |
+| The same, 30 ms timeout without its reserve, no handovers | 33 | 0 | 99.93 |
+| The same, 20 CPUs | 0 | 0 | 99.89 |
+| **With the fix** | **1, 0, 4** | **1, 1, 0** | 99.99, 99.99, 99.91 |
+| The same, top class limited to twice the others' | 2, 1, 2 | 2, 0, 1 | 99.70, 99.84, 99.89 |
+| The same, leaders pinned on 11 CPUs | 0, 1 | 0, 0 | 100, 100 |
+| The same, leaders pinned on 12, one on the disk's interrupt CPU | 337, 2,319, 1,066 | 11, 12, 19 | 97.96, 93.98, 98.05 |
+| That, with the lower limit of the top class | 1,455, 3,258, 13,541 | 15, 16, 68 | 95.90, 94.97, 73.37 |
+
+Pinning the leaders is the next thing to try. I left it out because it had three full runs, and was far worse on a wrong CPU.
+I had expected priorities to help; they did not.
+
+Only the first burst, in 3 s runs of 9a49ab3 with seeds 17 to 19:
+
+| Variant | Violations | Leader changes |
+|---|---|---|
+| None | 77, 42, 24 | 4, 1, 1 |
+| Leaders pinned | 52, 45, 9 | 1, 0, 0 |
+| Pinned, shortage always 1 | 0, 0, 0 | 0, 0, 0 |
+| Pinned, shortage 1 after two long waits | 4, 0, 1 | 1, 0, 1 |
+| Pinned, after one long wait, lower limit of the top class | 0, 0, 1 | 0, 0, 0 |
+| Not pinned, shortage always 1, that limit | 0, 1, 0 | 0, 1, 0 |
+
+`one_site_storm.toml` had no violation, no leader change and a `shedding_order` of 0 in one run of 216ba88 and one with the fix. Both missed its goals for the
+two lowest classes (36% and 5 to 6%) and for the checks.
