@@ -78,6 +78,21 @@ Duration estimate_child_freshness(const site::NodeContext& node, const Transacti
   return node.now.wall + time < check.info.deadline ? time : Duration();
 }
 
+/// Adds a planned commit to its rule's statistics, if `child` is a direct child of a rule's check.
+void record_child_timing(site::LeaderContext& context, const Transaction& child,
+                         Duration needed_time, Duration vote_time, WallTime control_point) {
+  if (child.info.depth != 1 || child.lineage.root_rule == 0) {
+    return;
+  }
+  site::RuleStatistics& statistics = context.node.rule_statistics[child.lineage.root_rule];
+  const MonotonicTime now = context.node.now.monotonic;
+  statistics.child_time.add_sample(needed_time + (2 * context.log.get_latency()), now);
+  // The check's reads and the votes, a retransmission of each, and batching.
+  if (control_point - child.info.event_time < 5 * vote_time) {
+    statistics.predictor.record_short_deadline(child.ticket.criticality, now);
+  }
+}
+
 }  // namespace
 
 void Execution::commit_effects(Transaction& transaction) {
@@ -281,15 +296,7 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
         transaction, {Reason::kDeadlineMissed, site::describe_min_deadline(min_deadline)});
     return false;
   }
-  if (info.depth == 1 && transaction.lineage.root_rule != 0) {
-    site::RuleStatistics& statistics = context_.node.rule_statistics[transaction.lineage.root_rule];
-    const MonotonicTime now = context_.node.now.monotonic;
-    statistics.child_time.add_sample(needed_time + (2 * context_.log.get_latency()), now);
-    // The check's reads and the votes, a retransmission of each, and batching.
-    if (control_point - info.event_time < 5 * vote_time) {
-      statistics.predictor.record_short_deadline(transaction.ticket.criticality, now);
-    }
-  }
+  record_child_timing(context_, transaction, needed_time, vote_time, control_point);
   if (!check_freshness(transaction, effects, needed_time, data_deadline)) {
     return false;
   }
