@@ -79,6 +79,10 @@ bool LinkChecker::handle_message(NodeId sender, ByteView message, bool is_leadin
 
 bool LinkChecker::has_better_links(const std::vector<NeighborSilence>& silences) const {
   const bool is_trial_due = node_.now.monotonic >= next_trial_at_ && is_isolated();
+  Duration longest_outage{};
+  for (const SiteId site : get_neighbors()) {
+    longest_outage = std::max(longest_outage, router_.get_outage(site));
+  }
   bool is_better = false;
   for (const auto& [site, silence] : silences) {
     if (!router_.is_reachable(site)) {
@@ -89,7 +93,8 @@ bool LinkChecker::has_better_links(const std::vector<NeighborSilence>& silences)
           is_trial_due && get_contact(site).reported_silence >= kMaxRecentSilence;
       is_better = is_better || (silence < kMaxRecentSilence &&
                                 (is_worth_trial || silence < own_silence - kMaxSkew));
-    } else if (silence > kMaxNormalSilence) {
+    } else if (silence > std::min(longest_outage - kMaxSkew, kMaxRecentSilence)) {
+      // The same fault may have cut the follower from this site.
       return false;
     }
   }

@@ -177,6 +177,16 @@ TEST_F(CutLeaderTest, LeaderStaysWhileItsSitesClocksAreWrong) {
   EXPECT_EQ(get_leader(0).get_id(), leader);
 }
 
+TEST_F(CutLeaderTest, LeaderStaysIfOneFaultCutsItsFollowersFromAnotherSite) {
+  Node& leader = get_leader(0);
+  cut_links(match_leader(), [](const Host& host) { return host.location == 2; });
+  cut_links(
+      [id = leader.get_id()](const Host& host) { return host.location == 0 && host.node != id; },
+      [](const Host& host) { return host.location == 1; });
+  run_for(5s);
+  EXPECT_EQ(leader.get_shard().get_leadership_loss_cause(), "");
+}
+
 TEST_F(CutLeaderTest, FollowerReportsSitesThatItDoesNotHear) {
   const NodeId follower = get_follower();
   run_for(5s);
