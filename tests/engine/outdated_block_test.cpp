@@ -44,7 +44,7 @@ class OutdatedBlockTest : public EngineTest {
     EXPECT_EQ(query_rows(0, "SELECT is_closed FROM breaker"), std::vector<Row>{{false}});
   }
 
-  const std::string rejecting_check = make_procedure("check_bay", "RAISE EXCEPTION 'earthed';");
+  const std::string rejecting_check_ = make_procedure("check_bay", "RAISE EXCEPTION 'earthed';");
 };
 
 TEST_F(OutdatedBlockTest, LaterWriteDoesNotBypassANewRule) {
@@ -87,7 +87,7 @@ TEST_F(OutdatedBlockTest, DroppedRuleDoesNotFire) {
 
 TEST_F(OutdatedBlockTest, RuleDoesNotRunAReplacedProcedure) {
   define(make_rule("breaker"));
-  expect_abort("SELECT 1", rejecting_check, kUpdate);
+  expect_abort("SELECT 1", rejecting_check_, kUpdate);
 }
 
 TEST_F(OutdatedBlockTest, CallDoesNotRunAReplacedProcedure) {
@@ -107,7 +107,7 @@ TEST_F(OutdatedBlockTest, AddedColumnChangesNoRule) {
 }
 
 TEST_F(OutdatedBlockTest, UnrelatedDefinitionsAbortNothing) {
-  EXPECT_EQ(run_block("SELECT 1", make_rule("feeder") + rejecting_check, kUpdate), Reason::kNone);
+  EXPECT_EQ(run_block("SELECT 1", make_rule("feeder") + rejecting_check_, kUpdate), Reason::kNone);
   define("DROP RULE interlock ON feeder;" + make_procedure("check_bay", "") + make_rule("breaker"));
   EXPECT_EQ(
       run_block(kUpdate, make_procedure("other", "") + "CREATE ROLE guest", "CALL close_breaker()"),
