@@ -13,7 +13,8 @@
 - **Fix:** The launcher passes `--shared-cpus` if leaders get no CPUs of their own. One long wait then shows a full shortage for 200 ms, and a wait
   for a CPU counts as load that a handover would only move. A node with its own CPUs is unchanged.
 - **Tests:** `launcher.CpuPlanTest.TellsTheNodesIfLeadersShareTheirCpus` and `net.IterationPacerTest.ReportsABurstsFirstLongWait` cover the parts. They
-  use the new interface, so they were not run on the old code. No test covers the handover.
+  use the new interface, so they were not run on the old code. No test covers the handover. The script
+  `stress_shared_cpus_answer_late` is for what remains; it has run only on a busy host, where it failed.
 - **Cost:** On shared CPUs, a stall also stops redundant copies and limits open transactions for 200 ms.
 
 ## Runs
