@@ -247,8 +247,7 @@ bool SiteSession::send_request(ByteView request, const SendOptions& options,
 }
 
 void SiteSession::send_lookup(ByteView request, const SendOptions& options, MonotonicTime now) {
-  if (last_route_.is_forwarded ||
-      now - replicas_[last_route_.replica].replied_at < kMinLookupSilence) {
+  if (now - replicas_[last_route_.replica].replied_at < kMinLookupSilence) {
     return;
   }
   std::optional<ReplicaIndex> follower;

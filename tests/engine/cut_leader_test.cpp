@@ -112,6 +112,22 @@ TEST_F(CutLeaderTest, ForwardedStreamsReplaceTheirDirectSubscriptions) {
   }
 }
 
+TEST_F(CutLeaderTest, CallsHaveDefiniteAnswersWhileEitherFollowerIsPaused) {
+  cut_links(match_leader(), is_client);
+  const NodeId leader = get_leader(0).get_id();
+  for (const int offset : {1, 2, 1}) {
+    run_for(1s);
+    Process& process =
+        cluster.get_node({0, static_cast<ReplicaIndex>((leader.replica + offset) % 3)})
+            .get_process();
+    process.pause();
+    for (const Submission& call : submit_calls(15, 10ms, 50ms)) {
+      EXPECT_NE(wait_for_answer(call).status, Status::kOutcomeUnknown);
+    }
+    process.resume();
+  }
+}
+
 TEST_F(CutLeaderTest, ForwardedClientKeepsItsRole) {
   define("CREATE ROLE viewer; GRANT SELECT ON feeder TO viewer");
   ClientProcess& viewer = connect_client(0, "viewer");
