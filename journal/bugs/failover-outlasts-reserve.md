@@ -9,7 +9,7 @@
 | The reserve of 15 ms includes two disk writes | A write time over 4 ms adds twice the excess. |
 | A new leader assumed log writes of at most 3 ms | It starts from the write time that it measured as a follower. |
 | A new leader lacked a recovery's result if its copy was over the budget | Witnesses repeat it. |
-| An elected replica handed over for any backlog of 2.5 ms | It does so only if that is faster than applying it. With 10 ms round trips, such failovers take 51 to 66 ms instead of about 78. |
+| An elected replica handed over for any backlog of 2.5 ms | It does so only if that is faster than applying it. With 10 ms round trips, such failovers take 58 to 66 ms instead of about 78. |
 
 - **Not fixed:** A leader that sends nothing for 10 ms is replaced, whatever stopped it. A longer timeout would miss the limit after a real failure, so
   contended hosts still have elections without a fault. Chains of them with five replicas were not reproduced or traced.

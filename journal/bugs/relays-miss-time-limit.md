@@ -26,7 +26,8 @@
 | `two_faults` | 6 of 6,000 | 6 of 6,000 |
 
 One benchmark of ad37179 on a quiet host ran `storm`, `leader_faults`, `site_pause`, `partial_partition`, `split_cascade`, `tight_guards` and
-`demo-large` three times each. Its output was lost before it was read, so these fixes have no figures from real processes.
+`demo-large` three times each. Its output was lost before it was read. At 4ce7cc8, three runs of `storm` (seeds 20274, 21527, 26561) passed with no
+violation or leader change: 100.000% of the top class on time, p99 27.0 to 28.6 ms, and 342 to 349 us of CPU per action. No baseline ran beside them.
 
 ## What remains
 
