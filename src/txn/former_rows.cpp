@@ -25,28 +25,9 @@ Row apply_write(const program::Table& table, const Row& former, const Write& wri
   return row;
 }
 
-/// Returns `present` without the addition that led from `former` to `committed`, or `present`
-/// itself if those are not numbers.
-Value undo_addition(const Value& former, const Value& committed, const Value& present) {
-  if (former.index() != present.index() || committed.index() != present.index()) {
-    return present;
-  }
-  if (const auto* number = std::get_if<double>(&present)) {
-    return *number + (std::get<double>(former) - std::get<double>(committed));
-  }
-  std::int64_t result = 0;
-  const auto* integer = std::get_if<std::int64_t>(&present);
-  if (integer == nullptr ||
-      __builtin_sub_overflow(std::get<std::int64_t>(former), std::get<std::int64_t>(committed),
-                             &result) ||
-      __builtin_add_overflow(result, *integer, &result)) {
-    return present;
-  }
-  return result;
-}
-
 /// Undoes the columns that `write` has changed. One that has been overwritten since keeps that
-/// value, unless a child of the root may have done so.
+/// value, unless a child of the root may have done so. A number never does, because the root may
+/// have derived its children's arguments from the former one.
 Bytes undo_columns(const program::Table& table, const ProcedureSummary& procedure,
                    const Write& undo, const Write& write, ByteView present_row) {
   const Row former = decode_row(table, undo.row);
@@ -56,10 +37,9 @@ Bytes undo_columns(const program::Table& table, const ProcedureSummary& procedur
     if (committed[column] == former[column]) {
       continue;
     }
-    if (row[column] == committed[column] || procedure.has_child_assignment(table.id, column)) {
+    if (row[column] == committed[column] || to_amount(row[column]) || table.rule_index != nullptr ||
+        procedure.has_child_assignment(table.id, column)) {
       row[column] = former[column];
-    } else if (!procedure.only_overwrites(table.id, column)) {
-      row[column] = undo_addition(former[column], committed[column], row[column]);
     }
   }
   return encode_bytes(row);
@@ -83,11 +63,7 @@ bool restore_former_rows(site::LeaderContext& context, Transaction& recheck) {
       const std::vector<program::StoredRow>* rows = source.read_rows({undo.site, {undo.key, {}}});
       has_all_rows = has_all_rows && rows != nullptr;
       const Write& write = *writes.at(std::pair(undo.site, ByteView(undo.key)));
-      // A later transaction may have deleted the row, or inserted it again.
-      if (rows == nullptr || rows->empty() != (write.kind == WriteKind::kDelete)) {
-        continue;
-      }
-      if (!rows->empty()) {
+      if (rows != nullptr && !rows->empty() && write.kind != WriteKind::kDelete) {
         undo.row = undo_columns(*recheck.catalog->find_table(program::get_table_id(undo.key)),
                                 procedure, undo, write, rows->front().row);
       }

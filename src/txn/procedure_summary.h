@@ -28,6 +28,7 @@ class ProcedureSummary {
   /// Whether argument `index` of a child `procedure` that it triggers is computed from a value from
   /// which it also computes an addition to a row.
   [[nodiscard]] bool is_debited(std::string_view procedure, std::size_t index) const;
+  [[nodiscard]] ArgumentMask get_amount_arguments() const { return amount_arguments_; }
   /// Those that are directly in the key of a written row.
   [[nodiscard]] ArgumentMask get_key_arguments() const;
   /// Whether two of its children that differ in `arguments` write different rows in each statement

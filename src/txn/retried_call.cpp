@@ -101,8 +101,9 @@ void CallSelector::add_arguments(program::Invocation& present, const program::In
             index < kMaskedArgumentCount && (child.get_key_arguments() & (2U << index)) != 0});
     const std::optional<double> amount = to_amount(value);
     if (const std::optional<double> earlier_amount = to_amount(earlier); amount && earlier_amount) {
-      argument.debit =
-          dropped_writes_.compare_matching_debit(committed_writes_, *amount, *earlier_amount);
+      argument.debit = dropped_writes_.compare_matching_debit(
+          committed_writes_, *amount, *earlier_amount,
+          index < kMaskedArgumentCount && (child.get_amount_arguments() & (2U << index)) != 0);
       if (argument.debit == Debit::kEqual && parent_.is_debited(present.procedure, index)) {
         argument.debit = debit_;
       }

@@ -137,7 +137,7 @@ WriteSummary::Debit WriteSummary::compare_debit(const WriteSummary& committed) c
 }
 
 Debit WriteSummary::compare_matching_debit(const WriteSummary& committed, double amount,
-                                           double committed_amount) const {
+                                           double committed_amount, bool includes_inserts) const {
   const auto is_close = [](double left, double right) {
     constexpr double kTolerance = 1e-9;
     return std::abs(left - right) <= kTolerance * std::abs(left);
@@ -156,7 +156,8 @@ Debit WriteSummary::compare_matching_debit(const WriteSummary& committed, double
   };
   // An inserted number may be only a log, so its sign forbids nothing.
   return std::max(compare(additions_, committed.additions_),
-                  std::min(compare(inserted_sums_, committed.inserted_sums_), Debit::kLarger));
+                  std::min(compare(inserted_sums_, committed.inserted_sums_),
+                           includes_inserts ? Debit::kLarger : Debit::kEqual));
 }
 
 }  // namespace firmdb::txn

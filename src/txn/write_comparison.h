@@ -38,9 +38,9 @@ class WriteSummary {
   /// Compares what this run adds to existing rows with what `committed` has added.
   [[nodiscard]] Debit compare_debit(const WriteSummary& committed) const;
   /// The same for only those additions that differ by as much as, or in proportion to, `amount` and
-  /// `committed_amount`. They include the sums of inserted numbers, as in a ledger.
+  /// `committed_amount`. With `includes_inserts`, so do sums of inserted numbers, as in a ledger.
   [[nodiscard]] Debit compare_matching_debit(const WriteSummary& committed, double amount,
-                                             double committed_amount) const;
+                                             double committed_amount, bool includes_inserts) const;
 
  private:
   using RowId = std::pair<SiteId, program::Key>;

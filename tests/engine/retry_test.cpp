@@ -541,13 +541,12 @@ TEST_P(RetryTest, RecheckSeesLaterWritesToARowThatItsParentWrote) {
                                             kShedTwo));
   define_overload_rule("relieve()");
   publish_overload(2);
-  for (const char* block : {"is_blocked = true", "is_blocked = false, value = 9"}) {
-    query_rows(0, fmt::format("UPDATE alarm SET {} WHERE site = 0", block));
-    raise_load();
-    publish_overload(2);
-    EXPECT_EQ(get_load(2, 0), 1000) << block;
-  }
-  query_rows(0, "UPDATE alarm SET value = 1 WHERE site = 0");
+  query_rows(0, "UPDATE alarm SET is_blocked = true WHERE site = 0");
+  raise_load();
+  publish_overload(2);
+  EXPECT_EQ(get_load(2, 0), 1000);
+  // A number that the parent has written is undone, whoever has changed it since.
+  query_rows(0, "UPDATE alarm SET is_blocked = false, value = 9 WHERE site = 0");
   publish_overload(2);
   expect_each_child_acted_once();
 }
@@ -618,6 +617,17 @@ TEST_P(RetryTest, OtherChildAfterAHoldOffDoesNotCancelARetry) {
   raise_load();
   publish_overload(12);
   EXPECT_EQ(get_load(2, 0), 850);
+}
+
+TEST_P(RetryTest, LoggedNumberThatTheChildDoesNotAddIsNoDebit) {
+  define_procedure("trip(p_line bigint)",
+                   "CALL shed(2, 0, 150); IF p_line = 3 THEN CALL shed(2, 1, 1); END IF;");
+  define_procedure("relieve(p_line bigint)", R"(
+    INSERT INTO alarm VALUES (0, transaction_id(), p_line);
+    PERFORM trigger_transaction(trip(p_line));)");
+  define_overload_rule("relieve(CASE WHEN NEW.mw = 1100 THEN 3 ELSE 5 END)");
+  run_overload_with_repair();
+  EXPECT_THAT((std::array{get_load(2, 0), get_load(2, 1)}), ElementsAre(850, kInitialLoad));
 }
 
 /// The parent debits 50 kW at the first sample, whose reading stays fresh.
