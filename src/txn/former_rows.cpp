@@ -25,20 +25,15 @@ Row apply_write(const program::Table& table, const Row& former, const Write& wri
   return row;
 }
 
-/// Undoes the columns that `write` has changed. One that has been overwritten since keeps that
-/// value, unless a child of the root may have done so. A number never does, because the root may
-/// have derived its children's arguments from the former one.
-Bytes undo_columns(const program::Table& table, const ProcedureSummary& procedure,
-                   const Write& undo, const Write& write, ByteView present_row) {
+/// Undoes the columns that `write` has changed, whoever has changed them since, because the root
+/// may have derived its children from their former values.
+Bytes undo_columns(const program::Table& table, const Write& undo, const Write& write,
+                   ByteView present_row) {
   const Row former = decode_row(table, undo.row);
   const Row committed = apply_write(table, former, write);
   Row row = decode_row(table, present_row);
   for (std::size_t column = 0; column < row.size(); ++column) {
-    if (committed[column] == former[column]) {
-      continue;
-    }
-    if (row[column] == committed[column] || to_amount(row[column]) || table.rule_index != nullptr ||
-        procedure.has_child_assignment(table.id, column)) {
+    if (committed[column] != former[column]) {
       row[column] = former[column];
     }
   }
@@ -54,7 +49,6 @@ bool restore_former_rows(site::LeaderContext& context, Transaction& recheck) {
   }
   Run& run = *recheck.attempt.run;
   AttemptReadSource source(context, run.reads, recheck.info.id, run.snapshot, false);
-  const ProcedureSummary procedure(*recheck.catalog, recheck.info.procedure);
   const WriteMap writes = index_writes(root->writes);
   bool has_all_rows = true;
   run.former_rows.clear();
@@ -64,8 +58,8 @@ bool restore_former_rows(site::LeaderContext& context, Transaction& recheck) {
       has_all_rows = has_all_rows && rows != nullptr;
       const Write& write = *writes.at(std::pair(undo.site, ByteView(undo.key)));
       if (rows != nullptr && !rows->empty() && write.kind != WriteKind::kDelete) {
-        undo.row = undo_columns(*recheck.catalog->find_table(program::get_table_id(undo.key)),
-                                procedure, undo, write, rows->front().row);
+        undo.row = undo_columns(*recheck.catalog->find_table(program::get_table_id(undo.key)), undo,
+                                write, rows->front().row);
       }
     }
     run.former_rows.push_back(std::move(undo));

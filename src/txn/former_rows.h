@@ -1,4 +1,4 @@
-// Lets a recheck see the rows without its root's writes, but with every later one.
+// Lets a recheck see the rows without its root's writes, but with later ones to other columns.
 #pragma once
 
 #include "txn/transaction.h"

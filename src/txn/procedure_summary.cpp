@@ -56,10 +56,6 @@ bool ProcedureSummary::may_read(program::TableId table, std::size_t column) cons
   return is_incomplete_ || has_column(read_columns_, table, column);
 }
 
-bool ProcedureSummary::has_child_assignment(program::TableId table, std::size_t column) const {
-  return has_column(child_assigned_columns_, table, column);
-}
-
 bool ProcedureSummary::only_overwrites(program::TableId table, std::size_t column) const {
   return has_column(assigned_columns_, table, column) && !is_incomplete_ &&
          (!may_read(table, column) || !has_column(derived_columns_, table, column));
@@ -227,8 +223,6 @@ void ProcedureSummary::add_query(const Query& query, std::span<const program::Sl
   add_columns(query);
   add_keys(query, frame);
   for (const program::ColumnUpdate& update : query.updates) {
-    child_assigned_columns_[query.scan.table->id] |=
-        frame.is_child ? program::get_column_bit(update.column) : 0;
     if (const Inputs inputs = frame.find_inputs(update.value); (inputs & kStoredInput) != 0) {
       derived_columns_[query.scan.table->id] |= program::get_column_bit(update.column);
       debit_inputs_ |= frame.is_child ? 0 : inputs;

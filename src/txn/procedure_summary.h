@@ -21,8 +21,6 @@ class ProcedureSummary {
   [[nodiscard]] bool may_access(program::TableId table) const {
     return is_incomplete_ || read_columns_.contains(table);
   }
-  /// Whether a separate transaction that it triggers updates the column.
-  [[nodiscard]] bool has_child_assignment(program::TableId table, std::size_t column) const;
   /// Whether it assigns the column, and never a value that may derive from the former one.
   [[nodiscard]] bool only_overwrites(program::TableId table, std::size_t column) const;
   /// Whether argument `index` of a child `procedure` that it triggers is computed from a value from
@@ -87,7 +85,6 @@ class ProcedureSummary {
   ArgumentMask amount_arguments_ = 0;
   absl::flat_hash_map<program::TableId, program::ColumnMask> read_columns_;
   absl::flat_hash_map<program::TableId, program::ColumnMask> assigned_columns_;
-  absl::flat_hash_map<program::TableId, program::ColumnMask> child_assigned_columns_;
   /// Those of `assigned_columns_` whose value may derive from a durable row.
   absl::flat_hash_map<program::TableId, program::ColumnMask> derived_columns_;
   /// For each written key that has arguments: those.
