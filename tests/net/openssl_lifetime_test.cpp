@@ -34,7 +34,7 @@ TEST(OpenSslLifetimeTest, ForkWaitsForTheHoldersOfTheLock) {
   std::atomic<bool> has_started = false;
   std::atomic<bool> has_finished = false;
   const std::jthread holder([&] {
-    const OpenSslLock lock = lock_openssl();
+    [[maybe_unused]] const OpenSslLock lock = lock_openssl();
     has_started = true;
     has_started.notify_one();
     std::this_thread::sleep_for(100ms);
@@ -45,7 +45,7 @@ TEST(OpenSslLifetimeTest, ForkWaitsForTheHoldersOfTheLock) {
   const pid_t child = ::fork();
   if (child == 0) {
     ::alarm(60);
-    const OpenSslLock lock = lock_openssl();
+    [[maybe_unused]] const OpenSslLock lock = lock_openssl();
     ::_exit(has_finished ? 0 : 1);
   }
   const bool has_timed_out = std::chrono::steady_clock::now() - start_time >= 1s;
