@@ -12,3 +12,4 @@
   passed once without the fix on a busy host.
 - **Cost:** A third less room for rows by default. An independent test showed that a site at 70% of the old
   default refuses inserts after the upgrade, so the changelog has a check to make before it.
+- **Still open:** with the lower default, one replica exited in a run of the script beside 17 others. That is not traced.

@@ -6,3 +6,4 @@
 - **Fix:** A chunk also ends after 16,384 slots. It may then be empty.
 - **Tests:** `state.SnapshotChunkSize.EmptyRowSlotsAreScannedInSteps`; script `storage_checkpoint_stall`.
 - **Cost:** Such a checkpoint takes 3 ms longer for each 16,384 free slots.
+- **Still open:** beside 17 other scripts on 32 cores, the script saw stalls of 13 to 17 ms of CPU time. On a quiet host it saw none.

@@ -33,3 +33,5 @@
   firings now, because one poll no longer makes enough of them to fill the log.
 - **Cost:** A skipped firing has no outcome; `firmdb_skipped_firings_total` counts it. If its condition ends with that sample, only the
   sample's other firing shows the event (`stress_storm_skips_transient_firings`). One record for all skipped rules of a sample was not built.
+- **Still open:** beside 17 other scripts on 32 cores, the script accepted 6% of the readings and committed 0 of 15 trips. On a quiet
+  host it committed 82 of 82.
