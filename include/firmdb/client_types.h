@@ -45,10 +45,11 @@ struct PublishResult {
   /// Duplicate, reordered or already expired rows. After a failover, this includes a row that the
   /// previous leader had stored if its sensor has a newer sample by then.
   std::uint64_t ignored_count = 0;
-  /// Invalid or future-stamped rows, and rows that were refused.
+  /// Rows that were not stored: invalid or future-stamped ones, and those that the client never
+  /// sent or that their site rejected for another reason than overload.
   std::uint64_t rejected_count = 0;
-  /// Rows without a reply: they expired or timed out, or their site is unreachable. The site may
-  /// have accepted them, or may still do so.
+  /// Rows that expired or timed out without a reply, or whose site is unreachable or overloaded.
+  /// The site may have accepted them, or may still do so.
   std::uint64_t unacknowledged_count = 0;
   /// The cause for the first rejected or unacknowledged row.
   std::optional<Error> error;

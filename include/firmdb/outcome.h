@@ -16,7 +16,8 @@ namespace firmdb {
 enum class Status : std::uint8_t {
   kCommitted,
   kAborted,
-  /// Rejected by admission control; nothing was written.
+  /// Not admitted, for overload, an unreachable site, a deadline that is too short or a limit.
+  /// Nothing was written.
   kRefused,
   /// It may have committed, or may still do so. Resolve it with get_outcome() before any retry.
   kOutcomeUnknown,
