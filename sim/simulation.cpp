@@ -94,6 +94,7 @@ void Simulation::wait_for_load_timestamps() {
 
 void Simulation::start_workloads(WallTime end_time) {
   cluster_.get_world().trace.print_event("load until {}", format_time(end_time));
+  history_.workload_started_at = cluster_.get_time();
   transactions_.start(end_time);
   const std::int64_t sensor_count = scenario_.has_schemes ? kSchemeSensorEnd : kSensorsPerSite;
   for (ClientProcess* client : clients_) {

@@ -15,6 +15,9 @@ void check_serializability(const Audit& audit);
 /// P3: a client's transaction is serialized after the commits that the client had been answered
 /// with.
 void check_session_order(const Audit& audit);
+/// P3: it is also serialized after other clients' commits that were answered earlier by more than
+/// the bound in docs/transactions.md.
+void check_real_time_order(const Audit& audit);
 
 /// P3: every reading used was published, current in the serial order, and fresh.
 void check_readings(const Audit& audit);
@@ -31,7 +34,7 @@ void check_events(const Audit& audit);
 
 inline void check_history(const Audit& audit) {
   for (const auto check :
-       {check_atomicity, check_serializability, check_session_order, check_readings, check_triggers,
+       {check_atomicity, check_serializability, check_session_order, check_real_time_order, check_readings, check_triggers,
         check_schemes, check_streams, check_events, check_timeliness, check_shedding_order}) {
     check(audit);
   }

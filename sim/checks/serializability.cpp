@@ -189,12 +189,16 @@ void replay_loads(const History& history, Timestamp timestamp,
 }
 
 /// Every transaction starts more than the clock error after the load. It can precede only another
-/// client's part of the load, and only if a majority of some shard's clocks has been wrong.
+/// client's part of the load, and only if a majority of some shard's clocks stepped before that
+/// shard's timestamps had passed the load's.
 void check_load_order(const Audit& audit, const SerialEntry& entry,
                       const std::map<SiteId, Timestamp>& pending_loads) {
   const TransactionRecord& record = *entry.record;
-  const WallTime observed_at =
-      record.client != nullptr ? record.client->answer.completed_at : record.streamed->received_at;
+  // A site that was idle until its clocks stepped has at least the ceiling that it logged last.
+  constexpr Duration kMaxCeilingAge = 100ms;
+  const WallTime observed_at = std::min(
+      record.client != nullptr ? record.client->answer.completed_at : record.streamed->received_at,
+      audit.history.workload_started_at + kMaxCeilingAge);
   audit.findings.expect(pending_loads.empty() || (!pending_loads.contains(record.id.get_home()) &&
                                                   !audit.are_clocks_correct(observed_at)),
                         "P3.follows_load", "{} at {} precedes the initial load of {} sites",

@@ -91,6 +91,7 @@ struct History {
   std::set<TransactionId> load_transactions;
   /// The commit timestamp of each site's part of `initial_database`.
   std::map<SiteId, Timestamp> load_timestamps;
+  WallTime workload_started_at;
   std::deque<ClientTransaction> transactions;
   std::map<RowKey, SensorHistory> sensors;
   /// One for each site, from a subscriber at that site.

@@ -115,15 +115,12 @@ TEST_F(FailoverTest, ResentPrepareLeavesNoIntentOfAnAbortedSlot) {
 }
 
 TEST_F(FailoverTest, InheritedAttemptWithoutAClientIsReportedAsHavingNoEffect) {
-  const std::uint64_t leadership_count = get_counter("leaderships");
   const Submission call = submit_call(0, "shed_pair", {0, 10}, {100ms});
   run_until_sent<site::YesVote>(3);
   faults.kill_nodes(cluster.list_replicas(0), 200ms);
   EXPECT_EQ(wait_for_answer(call).status, Status::kOutcomeUnknown);
   run_for(1s);
-  // The first leader hands over at once if a follower compiles the catalog sooner.
-  EXPECT_EQ(get_counter("inherited_attempts"), get_counter("leaderships") - leadership_count);
-  EXPECT_THAT(get_counter("inherited_attempts"), testing::AnyOf(1, 2));
+  EXPECT_EQ(get_counter("inherited_attempts"), 1);
   const Decision decision = fetch_outcome(call.id).decision;
   EXPECT_THAT(decision, is_aborted(Reason::kNoEffect));
   EXPECT_THAT(decision.error.message, testing::HasSubstr("failover"));

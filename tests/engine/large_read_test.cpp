@@ -8,8 +8,7 @@ constexpr std::int64_t kRowCount = 19'000;
 constexpr std::int64_t kLastId = kRowCount - 1;
 /// At this cost of a task, reading the table takes 30 ms, and one step of it 1.6 ms.
 constexpr Duration kSlowTaskCost = 100us;
-/// A local call needs three polls, each of which can have 48 tasks and one more step.
-constexpr Duration kMaxCriticalLatency = 20ms;
+constexpr Duration kMaxCriticalLatency = 12ms;
 
 class LargeReadTest : public EngineTest {
  public:
@@ -48,10 +47,10 @@ class LargeReadTest : public EngineTest {
     return call.get_latency();
   }
 
-  Decision wait_with_critical_calls(const Submission& query) {
+  Decision wait_with_critical_calls(const Submission& query, Duration max_latency = kMaxCriticalLatency) {
     const std::uint64_t leadership_count = get_counter("leaderships");
     while (!query.answer->value) {
-      EXPECT_LT(call_critical("shed", {0, 0, 0}), kMaxCriticalLatency);
+      EXPECT_LT(call_critical("shed", {0, 0, 0}), max_latency);
     }
     EXPECT_EQ(get_counter("leaderships"), leadership_count);
     return wait_for_answer(query);
@@ -176,13 +175,15 @@ class PagedReadTest : public LargeReadTest {
 };
 
 TEST_F(PagedReadTest, DoesNotDelayCriticalWork) {
+  // The limit of a single page, plus the time of one step.
+  constexpr Duration kMaxLatency = kMaxCriticalLatency + 1600us;
   slow_site();
   for (const SiteId home : {0, 1}) {
     const Decision decision =
-        wait_with_critical_calls(submit_sql(home, "SELECT count(*), max(id) FROM meter", {4s, 0}));
+        wait_with_critical_calls(submit_sql(home, "SELECT count(*), max(id) FROM meter", {4s, 0}), kMaxLatency);
     EXPECT_EQ(decision.result.rows, (std::vector<Row>{{kPagedRowCount, kLastPagedId}}));
   }
-  EXPECT_THAT(wait_with_critical_calls(submit_call(1, "store_total", {}, {4s, 0})), is_committed());
+  EXPECT_THAT(wait_with_critical_calls(submit_call(1, "store_total", {}, {4s, 0}), kMaxLatency), is_committed());
   EXPECT_EQ(get_load(1, 0), kPagedRowCount);
 }
 

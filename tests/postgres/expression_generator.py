@@ -56,6 +56,28 @@ class ExpressionGenerator:
         """Cannot fail, so it suits an operand that only one of the servers may evaluate."""
         return f"({self.generate_integer()} * {self.generate_literal()})"
 
+    def generate_skipping(self) -> str:
+        """Returns an expression that skips some operands, which fail for some values of a name."""
+        choose = self._random.choice
+        first, second, third = (
+            choose(("(1.5 / ({} % 3))", "sqrt({}::numeric)", "({}::smallint + 0.5)")).format(
+                choose(self._integer_names)
+            )
+            for _ in range(3)
+        )
+        name = choose(self._integer_names)
+        condition = f"{name} % 3 {choose(COMPARISONS)} 0"
+        return choose(
+            (
+                f"coalesce(nullif({name} % 2, 0), {first}, {second})",
+                f"CASE WHEN {condition} THEN {first} ELSE {name} END",
+                f"CASE WHEN {condition} THEN {name} WHEN {first} > 0 THEN {second} ELSE 0 END",
+                f"CASE {name} % 3 WHEN 0 THEN {first} WHEN 1 THEN {third} ELSE {name} END",
+                f"({name} % 3 BETWEEN 1 AND {first})",
+                f"({name} % 2 IN (0, {first}))",
+            )
+        )
+
     def generate_operand(self, depth: int) -> str:
         is_integer = self._random.random() < 0.6
         return self.generate_integer() if is_integer else self.generate_numeric(depth)

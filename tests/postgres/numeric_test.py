@@ -42,6 +42,15 @@ class NumericTest(ComparisonTestCase):
             for index, expression in enumerate(self.generate_expressions(2000, "sib"))
         )
 
+    def test_skippable_operands_that_fail(self) -> None:
+        # PostgreSQL's planner evaluates a skipped operand only if it is constant.
+        generator = ExpressionGenerator(SEED, "sib")
+        self.assert_same_results(
+            f"SELECT ({generator.generate_skipping()})::text FROM operand"
+            f" WHERE site = 0 AND id = {index % ROW_COUNT}"
+            for index in range(1000)
+        )
+
     def test_filters(self) -> None:
         generator = ExpressionGenerator(SEED, ["site", "id", "s", "i"])
         self.assert_same_results(

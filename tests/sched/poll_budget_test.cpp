@@ -33,7 +33,12 @@ TEST_F(PollBudgetTest, FollowsTheCpuSpeed) {
 }
 
 TEST_F(PollBudgetTest, IgnoresIdleTime) {
-  EXPECT_EQ(run_polls(20, 2500us / PollBudget::kMaxWorkCount, false), PollBudget::kMaxWorkCount);
+  EXPECT_EQ(run_polls(20, 3000us / PollBudget::kMaxWorkCount, false), PollBudget::kMaxWorkCount);
+}
+
+TEST_F(PollBudgetTest, LongIdleTimeLimitsOnlyOnePoll) {
+  run_polls(20, 1ms, false);
+  EXPECT_EQ(run_polls(2, 1us), PollBudget::kMaxWorkCount);
 }
 
 TEST_F(PollBudgetTest, FallsAfterOneLatePollAndRecoversAfterOneFastPoll) {

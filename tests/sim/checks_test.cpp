@@ -83,6 +83,24 @@ TEST_F(ChecksTest, DetectsACommitThatDoesNotFollowItsClientsPreviousOne) {
   EXPECT_THAT(list_failed_checks(), Contains("P3.session_order"));
 }
 
+TEST_F(ChecksTest, OnlyAFaultExcusesATimestampAheadOfRealTime) {
+  const auto lead_real_time = [&](Duration lead) {
+    ClientTransaction& transaction = find_commit("set_tags");
+    const std::chrono::nanoseconds time = (transaction.answer.completed_at + lead).time_since_epoch();
+    transaction.answer.value->timestamp = Timestamp(time.count());
+    edit_outcomes([&](Outcome& outcome) {
+      if (outcome.info.id == transaction.id) {
+        outcome.decision.timestamp = transaction.answer.value->timestamp;
+      }
+    });
+    return list_failed_checks().contains("P3.real_time_order");
+  };
+  EXPECT_TRUE(lead_real_time(90ms));
+  faults.add_record({"kill", kStartTime, WallTime::max(), {{0, 0}}});
+  EXPECT_FALSE(lead_real_time(90ms));
+  EXPECT_TRUE(lead_real_time(200ms));
+}
+
 TEST_F(ChecksTest, DetectsALateAnswer) {
   ClientTransaction& transaction = find_commit("set_tags");
   transaction.answer.completed_at = transaction.deadline + kAnswerGrace + 1us;
@@ -138,6 +156,16 @@ TEST_F(ChecksTest, OnlyWrongClocksLetAReadPrecedeAnotherClientsLoad) {
   EXPECT_THAT(list_failed_checks(), Contains("P3.follows_load"));
 }
 
+TEST_F(ChecksTest, ALaterClockStepExcusesNoReadBeforeTheLoad) {
+  ClientTransaction& transaction = find_commit("read_accounts");
+  const SiteId home = transaction.id.get_home();
+  history.load_timestamps[home] = transaction.answer.value->timestamp = Timestamp{1};
+  const WallTime stepped_at = history.workload_started_at + 101ms;
+  transaction.answer.completed_at = stepped_at + 1ms;
+  faults.add_record({std::string(kClockStepFault), stepped_at, WallTime::max(), {{home, 0}, {home, 1}}});
+  EXPECT_THAT(list_failed_checks(), Contains("P3.follows_load"));
+}
+
 TEST_F(ChecksTest, DetectsAStaleReading) {
   Decision& decision = *find_commit("read_sensors").answer.value;
   decision.decided_at = decision.readings.front().expires_at + 1us;
@@ -172,6 +200,20 @@ TEST_F(ChecksTest, DetectsInvertedShedding) {
         transaction.criticality == 1 ? Reason::kOverload : Reason::kNone;
   }
   EXPECT_THAT(list_failed_checks(), Contains("P5.shedding_order"));
+}
+
+TEST_F(ChecksTest, DetectsInvertedSheddingAmongFewKnownAnswers) {
+  history.transactions.resize(40);
+  for (int index = 0; ClientTransaction& transaction : history.transactions) {
+    transaction.burst = 0;
+    transaction.criticality = index % 2;
+    transaction.answer.value->error.reason = index % 2 == 1 ? Reason::kOverload : Reason::kNone;
+    ++index;
+  }
+  history.transactions.front().answer.value = Decision{};
+  Findings findings;
+  check_shedding_order(Audit(history, faults, scenario.cluster, findings));
+  EXPECT_THAT(findings.violations, Contains(testing::Field(&Violation::check, "P5.shedding_order")));
 }
 
 TEST_F(ChecksTest, DetectsSubscribersThatDisagree) {

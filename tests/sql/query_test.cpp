@@ -171,11 +171,11 @@ TEST_F(QueryTest, InfersAndCoercesParameters) {
 
 TEST_F(QueryTest, InsertsManyRowsInOneRound) {
   std::string statement = "INSERT INTO t VALUES (2, 0)";
-  for (int id = 1; id < 1000; ++id) {
+  for (int id = 1; id < 1024; ++id) {
     statement += fmt::format(", (2, {})", -id);
   }
   EXPECT_EQ(database.run_transaction(statement).round_count, 1);
-  EXPECT_EQ(database.run_query("SELECT count(*), min(id) FROM t WHERE site = 2"), "1000|-999");
+  EXPECT_EQ(database.run_query("SELECT count(*), min(id) FROM t WHERE site = 2"), "1024|-1023");
 }
 
 }  // namespace

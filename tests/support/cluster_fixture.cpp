@@ -18,10 +18,10 @@ void require_condition(std::string_view description, const std::function<bool()>
   }
 }
 
+/// True for the failures that a stalled host or an injected fault causes.
 bool is_transient(Reason reason) {
   return reason == Reason::kDeadlineMissed || reason == Reason::kOverload ||
-         reason == Reason::kSiteUnreachable || reason == Reason::kConflict ||
-         reason == Reason::kLeaderChanged || reason == Reason::kNoEffect;
+         reason == Reason::kSiteUnreachable || reason == Reason::kNoEffect;
 }
 
 }  // namespace
