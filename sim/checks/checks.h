@@ -33,9 +33,9 @@ void check_streams(const Audit& audit);
 void check_events(const Audit& audit);
 
 inline void check_history(const Audit& audit) {
-  for (const auto check :
-       {check_atomicity, check_serializability, check_session_order, check_real_time_order, check_readings, check_triggers,
-        check_schemes, check_streams, check_events, check_timeliness, check_shedding_order}) {
+  for (const auto check : {check_atomicity, check_serializability, check_session_order,
+                           check_real_time_order, check_readings, check_triggers, check_schemes,
+                           check_streams, check_events, check_timeliness, check_shedding_order}) {
     check(audit);
   }
 }

@@ -5,7 +5,8 @@
 namespace firmdb::sim {
 namespace {
 
-/// The time from which every new transaction must follow a commit that was answered at `answered_at`.
+/// The time from which every new transaction must follow a commit that was answered at
+/// `answered_at`.
 WallTime find_ordering_time(const Audit& audit, WallTime answered_at) {
   constexpr Duration kMaxFailoverLead = 100ms;
   const bool may_follow_failover =

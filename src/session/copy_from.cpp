@@ -109,6 +109,7 @@ CopyLoader::CopyLoader(Client& client, const program::Table& table, const sql::C
 void CopyLoader::store_rows(const RowReader& read_input_row) {
   Row values;
   while (const std::optional<std::size_t> line_number = read_input_row(values)) {
+    input_column_count_ = std::max(input_column_count_, values.size());
     if (values.size() < columns_.size()) {
       program::pad_row(table_, values);
     }
@@ -255,6 +256,8 @@ void CopyLoader::publish_rows(const program::Catalog& catalog, ReadingPublisher&
   for (Row values; !unread_rows_.is_at_end();) {
     lines.push_back(read_row(values).value());
     rows.push_back(to_table_order(values));
+    // A site that has not heard of an added column cannot store a row that has it.
+    rows.back().resize(input_column_count_);
     if (rows.size() == kPublishRowCount || unread_rows_.is_at_end()) {
       publisher.publish_rows(std::exchange(rows, {}), std::exchange(lines, {}));
     }

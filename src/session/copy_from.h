@@ -59,6 +59,8 @@ class CopyLoader {
   ByteWriter parsed_rows_;
   ByteReader unread_rows_{{}};
   std::size_t row_count_ = 0;
+  /// The most values in one row of the input, which may omit added columns.
+  std::size_t input_column_count_ = 0;
   std::string trailing_data_;
   std::string statement_;
   std::size_t statement_row_count_ = 0;

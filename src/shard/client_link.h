@@ -32,7 +32,7 @@ class ClientLink {
     // Without the answer of a write, its outcome is unknown, so that precedes the reads of its
     // class.
     const bool is_write = priority == kCompletionPriority;
-    const bool is_large = reply.size() > (is_write ? kMaxSmallAnswerBytes : kMaxSmallResultBytes);
+    const bool is_large = reply.size() > kMaxSmallResultBytes;
     SendOptions options = make_options(is_large ? criticality + (is_write ? 1 : 0) : priority);
     // A read-only transaction runs again for each copy of its request.
     options.deduplication_key = make_result_key(id, step);
@@ -59,7 +59,6 @@ class ClientLink {
  private:
   static constexpr Duration kLifetime = std::chrono::seconds(2);
   static constexpr std::size_t kMaxSmallResultBytes = 4096;
-  static constexpr std::size_t kMaxSmallAnswerBytes = std::size_t{64} << 10U;
 
   [[nodiscard]] std::uint64_t make_result_key(const TransactionId& id,
                                               std::optional<std::uint32_t> step) const {

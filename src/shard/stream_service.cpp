@@ -27,8 +27,10 @@ constexpr FlowLimit kLiveLimit{kCompletionPriority, std::chrono::milliseconds(50
 /// A subscription that has exceeded kLiveLimit or starts with a backlog yields to its client's
 /// answers, until the rest of the stream fits in one batch.
 constexpr FlowLimit kCatchUpLimit{0, std::chrono::milliseconds(20), std::size_t{512} << 10U};
-/// With half of kLiveLimit each time, a stream keeps about a third of a narrow link.
+/// With half of kLiveLimit each time, a peer's streams keep about a third of a narrow link.
 constexpr Duration kRepairInterval = std::chrono::milliseconds(80);
+/// A subscriber that receives nothing asks again after two heartbeat intervals.
+constexpr Duration kRepairRequestLifetime = 3 * protocol::kStreamHeartbeatInterval;
 /// The records that one poll examines, for the live subscriptions and again for the lagging ones.
 constexpr std::size_t kMaxBytesPerPoll = std::size_t{100} << 10U;
 constexpr std::size_t kBatchCostBytes = 256;
@@ -87,7 +89,7 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
                     .next_sequence = std::get<std::uint64_t>(start),
                     .served_at = subscription.served_at,
                     .is_catching_up = subscription.is_catching_up,
-                    .next_repair_at = subscription.next_repair_at};
+                    .repaired_at = subscription.repaired_at};
     if (!is_new) {
       grant_repair(caller.peer, subscription);
     }
@@ -97,13 +99,20 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
 
 void StreamService::grant_repair(PeerId peer, Subscription& subscription) const {
   const MonotonicTime now = context_.node.now.monotonic;
-  if (now >= subscription.next_repair_at) {
-    subscription.next_repair_at = now + kRepairInterval;
-    subscription.repair_bytes =
-        context_.node.network.get_spare_bytes(peer, kLiveLimit.priority, kLiveLimit.max_delay,
-                                              kLiveLimit.max_bytes) /
-        2;
+  for (auto entry = subscriptions_.lower_bound({peer, {}});
+       entry != subscriptions_.end() && entry->first.first == peer; ++entry) {
+    const Subscription& other = entry->second;
+    if (now < other.repaired_at + kRepairInterval ||
+        (now < other.waits_until && other.repaired_at < subscription.repaired_at)) {
+      subscription.waits_until = now + kRepairRequestLifetime;
+      return;
+    }
   }
+  subscription.repaired_at = now;
+  subscription.repair_bytes =
+      context_.node.network.get_spare_bytes(peer, kLiveLimit.priority, kLiveLimit.max_delay,
+                                            kLiveLimit.max_bytes) /
+      2;
 }
 
 void StreamService::adopt_catalog(const program::Catalog& catalog) {

@@ -43,14 +43,17 @@ class StreamService {
     bool is_catching_up = true;
     /// The next bytes have the live priority anyway, because the subscriber lacks them.
     std::size_t repair_bytes = 0;
-    MonotonicTime next_repair_at;
+    MonotonicTime repaired_at;
+    /// Until then, it waits for its turn to get `repair_bytes`.
+    MonotonicTime waits_until;
   };
 
   /// Call it at the limit. Removes the subscribers that have stopped, and returns false while it is
   /// open whether another one has.
   bool remove_silent_peers();
   void end_subscriptions_of_dropped_roles();
-  /// Call it when a subscriber asks again. Its batches may be starving behind its answers.
+  /// Call it when a subscriber asks again. Its batches may be starving behind its answers. The
+  /// subscriptions of one peer take turns.
   void grant_repair(PeerId peer, Subscription& subscription) const;
   [[nodiscard]] bool has_unsent_records(const Subscription& subscription) const;
   /// True if its unsent records fit in one batch.

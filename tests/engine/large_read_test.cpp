@@ -47,7 +47,8 @@ class LargeReadTest : public EngineTest {
     return call.get_latency();
   }
 
-  Decision wait_with_critical_calls(const Submission& query, Duration max_latency = kMaxCriticalLatency) {
+  Decision wait_with_critical_calls(const Submission& query,
+                                    Duration max_latency = kMaxCriticalLatency) {
     const std::uint64_t leadership_count = get_counter("leaderships");
     while (!query.answer->value) {
       EXPECT_LT(call_critical("shed", {0, 0, 0}), max_latency);
@@ -179,11 +180,12 @@ TEST_F(PagedReadTest, DoesNotDelayCriticalWork) {
   constexpr Duration kMaxLatency = kMaxCriticalLatency + 1600us;
   slow_site();
   for (const SiteId home : {0, 1}) {
-    const Decision decision =
-        wait_with_critical_calls(submit_sql(home, "SELECT count(*), max(id) FROM meter", {4s, 0}), kMaxLatency);
+    const Decision decision = wait_with_critical_calls(
+        submit_sql(home, "SELECT count(*), max(id) FROM meter", {4s, 0}), kMaxLatency);
     EXPECT_EQ(decision.result.rows, (std::vector<Row>{{kPagedRowCount, kLastPagedId}}));
   }
-  EXPECT_THAT(wait_with_critical_calls(submit_call(1, "store_total", {}, {4s, 0}), kMaxLatency), is_committed());
+  EXPECT_THAT(wait_with_critical_calls(submit_call(1, "store_total", {}, {4s, 0}), kMaxLatency),
+              is_committed());
   EXPECT_EQ(get_load(1, 0), kPagedRowCount);
 }
 

@@ -316,6 +316,27 @@ TEST_F(NarrowClientLinkTest, AnswerOfACommitOvertakesALargeResult) {
   }
 }
 
+TEST_F(NarrowClientLinkTest, AnswersOfMinorWritesDoNotDelayCriticalOnes) {
+  for (int index = 0; index < 30; ++index) {
+    submit_sql(
+        *client,
+        "UPDATE feeder SET load_kw = 1 WHERE site = 0 AND id = 1 RETURNING repeat('x', 50000)",
+        kMinor);
+  }
+  EXPECT_THAT(run_critical_statements(*client, "CALL shed(0, 0, 1)", 1s), Each(is_committed()));
+}
+
+TEST_F(NarrowClientLinkTest, ManyLaggingStreamsAllAdvanceAndDoNotDelayCriticalAnswers) {
+  add_items(0, 2000, 950);
+  std::vector<const ChangeFollower*> followers(16);
+  std::ranges::generate(followers, [&] { return &follow_changes(*client, {.start_sequence = 0}); });
+  EXPECT_THAT(run_critical_statements(*client, "SELECT * FROM feeder WHERE site = 0", 3s),
+              Each(is_committed()));
+  for (const ChangeFollower* follower : followers) {
+    EXPECT_THAT(follower->tables, testing::Not(testing::IsEmpty()));
+  }
+}
+
 TEST_F(NarrowClientLinkTest, StreamKeepsAShareBesideMoreCriticalResults) {
   add_items(0, 100, 20'000);
   const ChangeFollower& follower = follow_changes(*client);
@@ -333,7 +354,7 @@ TEST_F(NarrowClientLinkTest, TwoStreamsShareTheLink) {
   add_items(0, 2000, 950);
   const ChangeFollower& first = follow_changes(*client, {.start_sequence = 0});
   const ChangeFollower& second = follow_changes(*client, {.start_sequence = 0});
-  run_for(4s);
+  run_for(3s);
   EXPECT_GT(std::min(first.tables.size(), second.tables.size()), 400U);
 }
 

@@ -86,7 +86,8 @@ TEST_F(ChecksTest, DetectsACommitThatDoesNotFollowItsClientsPreviousOne) {
 TEST_F(ChecksTest, OnlyAFaultExcusesATimestampAheadOfRealTime) {
   const auto lead_real_time = [&](Duration lead) {
     ClientTransaction& transaction = find_commit("set_tags");
-    const std::chrono::nanoseconds time = (transaction.answer.completed_at + lead).time_since_epoch();
+    const std::chrono::nanoseconds time =
+        (transaction.answer.completed_at + lead).time_since_epoch();
     transaction.answer.value->timestamp = Timestamp(time.count());
     edit_outcomes([&](Outcome& outcome) {
       if (outcome.info.id == transaction.id) {
@@ -162,7 +163,8 @@ TEST_F(ChecksTest, ALaterClockStepExcusesNoReadBeforeTheLoad) {
   history.load_timestamps[home] = transaction.answer.value->timestamp = Timestamp{1};
   const WallTime stepped_at = history.workload_started_at + 101ms;
   transaction.answer.completed_at = stepped_at + 1ms;
-  faults.add_record({std::string(kClockStepFault), stepped_at, WallTime::max(), {{home, 0}, {home, 1}}});
+  faults.add_record(
+      {std::string(kClockStepFault), stepped_at, WallTime::max(), {{home, 0}, {home, 1}}});
   EXPECT_THAT(list_failed_checks(), Contains("P3.follows_load"));
 }
 
@@ -204,7 +206,7 @@ TEST_F(ChecksTest, DetectsInvertedShedding) {
 
 TEST_F(ChecksTest, DetectsInvertedSheddingAmongFewKnownAnswers) {
   history.transactions.resize(40);
-  for (int index = 0; ClientTransaction& transaction : history.transactions) {
+  for (int index = 0; ClientTransaction & transaction : history.transactions) {
     transaction.burst = 0;
     transaction.criticality = index % 2;
     transaction.answer.value->error.reason = index % 2 == 1 ? Reason::kOverload : Reason::kNone;
@@ -213,7 +215,8 @@ TEST_F(ChecksTest, DetectsInvertedSheddingAmongFewKnownAnswers) {
   history.transactions.front().answer.value = Decision{};
   Findings findings;
   check_shedding_order(Audit(history, faults, scenario.cluster, findings));
-  EXPECT_THAT(findings.violations, Contains(testing::Field(&Violation::check, "P5.shedding_order")));
+  EXPECT_THAT(findings.violations,
+              Contains(testing::Field(&Violation::check, "P5.shedding_order")));
 }
 
 TEST_F(ChecksTest, DetectsSubscribersThatDisagree) {

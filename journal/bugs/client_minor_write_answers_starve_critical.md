@@ -1,0 +1,9 @@
+# Answers of minor writes delayed critical answers
+
+- **Found by:** The model tester for the core.
+- **How it showed:** On a 20 Mbit/s link, 16 threads of criticality-0 writes with 50 KB answers made 30 of 30 critical
+  trips end as `outcome_unknown`.
+- **Cause:** An earlier fix sent a write's answer of up to 64 KiB above every criticality, with no bound on the total.
+- **Fix:** Every answer over 4 KiB travels at its criticality. That of a write still precedes the reads of its class.
+- **Tests:** `NarrowClientLinkTest.AnswersOfMinorWritesDoNotDelayCriticalOnes`; the script of this name.
+- **Cost:** A minor write's large answer can wait behind more critical results, and then end as `outcome_unknown`.
