@@ -1,8 +1,8 @@
 """The answers of minor writes do not keep a critical call from its answer.
 
 Trigger: no fault. Over a 20 Mbit/s link, 16 threads of a client repeat a call of criticality 0 that checks 1,500
-readings and writes one row; its answer lists the readings, about 50 KB. The client also calls a trip, and reads one row,
-at criticality 15 with a 150 ms timeout.
+readings and writes one row; its answer lists the readings, about 50 KB. The client also calls a trip, and reads one
+row, at criticality 15 with a 150 ms timeout.
 Expected: the critical calls commit, in about 15 ms.
 Got: outcome_unknown for the trips, which have committed, and deadline_missed for the reads: a write's answer of up to
 64 KiB has the completion priority, whatever its criticality.

@@ -12,6 +12,7 @@ Control: one stream.
 import subprocess
 import time
 from collections import Counter
+from functools import partial
 
 from harness import Case, PromiseBroken, run_case
 
@@ -66,7 +67,7 @@ def check_critical_calls(case: Case) -> str:
         count_result("trip", client.call_procedure, "trip_feeder")
         count_result("read", client.execute_sql, query)
         time.sleep(0.02)
-    record_counts = [sum(1 for _ in iter(lambda: stream.read_record(0), None)) for stream in streams]
+    record_counts = [sum(1 for _ in iter(partial(stream.read_record, 0), None)) for stream in streams]
     summary = (
         f"{dict(sorted(results.items()))}; median latency {sorted(latencies)[CALL_COUNT] * 1000:.0f} ms; "
         f"trips in the table: {writer.execute_sql(query).rows[0][0]}; "
