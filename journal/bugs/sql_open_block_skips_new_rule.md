@@ -15,5 +15,8 @@
 - **After an independent test:** a block's separate child, and a single statement that waited for a lock, still bypassed
   the rule. Both now abort (the same tests; scripts `sql_open_block_child_skips_new_rule` and
   `sql_waiting_statement_skips_new_rule`). A call that is reading while a rule of its written table changes must be repeated.
+- **After a second test:** the check ran only before the votes, which can wait for a lock until the deadline. A leader that adopts a
+  catalog now repeats it for the attempts that it has not proposed (`OutdatedBlockTest.WaitingVoteDoesNotBypassANewRule`; script
+  `sql_waiting_write_skips_new_rule`).
   It also found that `ADD COLUMN` aborted blocks, because it compiles rules again. The check now compares a digest of
   their text (script `sql_added_column_aborts_open_block`).

@@ -64,7 +64,7 @@ void Leader::adopt_compiled_catalog() {
     catalog_ = catalogs.get_latest();
     streams_.adopt_catalog(*catalog_);
     time_rules_.adopt_catalog(catalog_);
-    coordinator_.on_catalog_compiled();
+    coordinator_.on_catalog_compiled(*catalog_);
     // A subscription looks its role up by name, which does not show that the login is void.
     absl::erase_if(acting_subscribers_, [&](const auto& subscriber) {
       const bool is_void = subscriber.second.find_role(*catalog_) == nullptr;

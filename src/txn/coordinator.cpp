@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "base/assert.h"
 #include "txn/event_samples.h"
 #include "txn/outcome_limits.h"
+#include "txn/outdated_block.h"
 #include "txn/retry_plan.h"
 
 namespace firmdb::txn {
@@ -361,12 +364,22 @@ void Coordinator::impose_demand(const TransactionId& id, state::Demand demand) {
   }
 }
 
-void Coordinator::on_catalog_compiled() {
+void Coordinator::on_catalog_compiled(const program::Catalog& latest) {
+  std::map<TransactionId, Error> outdated_errors;
   transactions_.visit_all([&](Transaction& transaction) {
     if (transaction.stage == Stage::kAwaitingCatalog) {
       admission_.enqueue_transaction(transaction);
+    } else if (transaction.attempt.run) {
+      if (auto error = check_written_rules(transaction, latest)) {
+        outdated_errors.emplace(transaction.info.id, std::move(*error));
+      }
     }
   });
+  for (auto& [id, error] : outdated_errors) {
+    if (Transaction* outdated = find_transaction(id); outdated != nullptr && can_abort(*outdated)) {
+      abort_transaction(*outdated, std::move(error));
+    }
+  }
 }
 
 void Coordinator::resend_to_site(SiteId site) {

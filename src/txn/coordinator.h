@@ -77,7 +77,7 @@ class Coordinator final : private DeciderListener {
     transactions_.prefetch(id, PrefetchStage::kBucket);
   }
   void on_outcome_logged(const TransactionId& id, const state::Verdict& verdict, ByteView outcome);
-  void on_catalog_compiled();
+  void on_catalog_compiled(const program::Catalog& latest);
   /// Site time has stepped back by `shift`.
   void handle_backward_step(Duration shift);
 

@@ -101,14 +101,11 @@ void Execution::commit_effects(Transaction& transaction) {
   }
   Attempt& attempt = transaction.attempt;
   program::Effects& effects = attempt.run->effects;
+  record_written_tables(transaction);
   if (transaction.catalog != catalogs_.get_latest()) [[unlikely]] {
-    // A transaction without reads is equivalent to one that ran before the change.
-    if (transaction.client && !attempt.run->reads.empty()) {
-      if (auto error =
-              check_written_rules(effects, *transaction.catalog, *catalogs_.get_latest())) {
-        coordinator_.abort_transaction(transaction, std::move(*error));
-        return;
-      }
+    if (auto error = check_written_rules(transaction, *catalogs_.get_latest())) {
+      coordinator_.abort_transaction(transaction, std::move(*error));
+      return;
     }
     program::shorten_expiries(*transaction.catalog, *catalogs_.get_latest(), effects.readings);
   }

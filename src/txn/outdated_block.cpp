@@ -44,10 +44,23 @@ bool calls_procedure(const program::Program* statement) {
 
 }  // namespace
 
-std::optional<Error> check_written_rules(const program::Effects& effects, const Catalog& earlier,
-                                         const Catalog& latest) {
-  for (const program::Write& write : effects.writes) {
+void record_written_tables(Transaction& transaction) {
+  Run& run = *transaction.attempt.run;
+  // A single statement without reads is equivalent to one that ran before a change.
+  if (!transaction.client || (run.reads.empty() && !transaction.is_interactive())) {
+    return;
+  }
+  for (const program::Write& write : run.effects.writes) {
     const program::TableId table = program::get_table_id(write.key);
+    if (std::ranges::count(run.rule_checked_tables, table) == 0) {
+      run.rule_checked_tables.push_back(table);
+    }
+  }
+}
+
+std::optional<Error> check_written_rules(const Transaction& transaction, const Catalog& latest) {
+  for (const program::TableId table : transaction.attempt.run->rule_checked_tables) {
+    const Catalog& earlier = *transaction.catalog;
     if (earlier.rules->get_digest(table) != latest.rules->get_digest(table)) {
       return make_rule_error(*earlier.find_table(table));
     }

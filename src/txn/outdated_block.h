@@ -6,10 +6,10 @@
 
 namespace firmdb::txn {
 
-/// Returns an error if `effects`, of a run with the catalog `earlier`, write a table that has other
-/// rules in `latest`.
-std::optional<Error> check_written_rules(const program::Effects& effects,
-                                         const program::Catalog& earlier,
+/// Sets Run::rule_checked_tables from the effects of an attempt that is about to be prepared.
+void record_written_tables(Transaction& transaction);
+/// Returns an error if one of those tables has other rules in `latest`.
+std::optional<Error> check_written_rules(const Transaction& transaction,
                                          const program::Catalog& latest);
 
 /// Returns the error of an idle `block` if its effects so far, or `next_statement`, can depend on a

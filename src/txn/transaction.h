@@ -93,6 +93,8 @@ struct Run {
   /// Covers the reads of the home site that bypassed its ReadService.
   site::Barrier barrier;
   program::Effects effects;
+  /// From its prepare on, if a change of these tables' rules must abort the attempt.
+  absl::InlinedVector<program::TableId, 4> rule_checked_tables;
   /// For a recheck: the writes that undo those of its root, and what it would have written.
   std::vector<program::Write> former_rows;
   std::vector<program::Write> dropped_writes;
