@@ -13,6 +13,9 @@
 namespace firmdb::sql {
 namespace {
 
+/// More than visit_statements() scans at once, unless no statement ends between them.
+constexpr std::size_t kMaxCommentCount = std::size_t{1} << 20U;
+
 TokenKind get_token_kind(const PgQuery__ScanToken& token) {
   if (token.token == PG_QUERY__TOKEN__IDENT ||
       token.keyword_kind != PG_QUERY__KEYWORD_KIND__NO_KEYWORD) {
@@ -30,6 +33,9 @@ std::vector<Token> scan_prefix(std::string_view text, Position position) {
   const auto* error = std::get_if<Error>(&result);
   if (error == nullptr) {
     return std::get<0>(std::move(result));
+  }
+  if (error->reason == Reason::kLimitExceeded) {
+    throw CompileError{*error};
   }
   // The error may be inside a string, which is then unterminated.
   const std::size_t length = error->position - position;
@@ -78,6 +84,7 @@ std::vector<Token> scan_tokens(std::string_view text, Position position) {
     tokens.push_back({padded.substr(0, padded.find_last_not_of(" \t\n\r\f") + 1),
                       position + token.start, kind, is_label});
   }
+  check_limit(scan->n_tokens - tokens.size(), kMaxCommentCount, "number of comments", position);
   return tokens;
 }
 

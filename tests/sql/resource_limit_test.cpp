@@ -79,6 +79,11 @@ TEST_F(ResourceLimitTest, LargeScriptIsScannedInParts) {
             "number of statements exceeds the limit of 1048576");
 }
 
+TEST_F(ResourceLimitTest, CommentsWithoutAStatementAreNotScannedWhole) {
+  const auto rejected = split_script(repeat_text("--\n", 2'000'000) + "'");
+  EXPECT_EQ(std::get<Error>(rejected).reason, Reason::kLimitExceeded);
+}
+
 TEST_F(ResourceLimitTest, PartsOfAScriptEndOnlyBetweenStatements) {
   const std::string filler = repeat_text("é;", 30'000);
   const std::array<std::string, 5> texts{
