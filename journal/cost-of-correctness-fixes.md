@@ -1,6 +1,6 @@
 # Cost of the correctness fixes
 
-This compares 825fe29, before the fixes in [bugs/](bugs/), with b6dbe55. Later fixes are not measured.
+This compares 825fe29, before the fixes in [bugs/](bugs/), with b6dbe55. [A later measurement](#at-413d639) follows.
 
 In the median, the fixes add 5% to the CPU time for each action in `storm`, and 6% in `leader_faults`. All twelve runs passed.
 None had a safety violation (atomicity, durability, serializability, freshness, causality) or a timing violation (timeliness,
@@ -48,3 +48,15 @@ direct top-class actions. CPU time is all of the servers', including readings an
 The ranges of CPU time do not overlap. The storm's p99 and the longest commit gap were higher with each seed, but three runs are few.
 Two runs had one election more than their faults explain: `storm` 201 of 825fe29, and `leader_faults` 203 of b6dbe55.
 The added CPU time was not attributed to single fixes, and capacity was not measured.
+
+## At 413d639
+
+The same method, with seed 301 in all three pairs of runs. The figures are medians. All six runs of 413d639 passed, and one `storm` run of
+825fe29 had 138 late answers.
+
+| Figure | 825fe29 | 413d639 |
+|---|---|---|
+| storm, CPU per action, us | 303 | 340 |
+| leader_faults, CPU per action, us | 307 | 338 |
+| storm, p99, ms | 27.0 | 29.1 |
+| leader_faults, longest lock probe, ms | 36 | 61, and 100 in one run |
