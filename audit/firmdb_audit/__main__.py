@@ -37,7 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option(
         "--upgrade-to",
         type=Path,
-        help="kill every node under load, and read the final state with this build directory",
+        help="kill every node under load, and continue the run with this build directory",
     )
     arguments = parser.parse_args()
     if arguments.sites < max(arguments.replicas):

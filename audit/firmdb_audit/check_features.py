@@ -1,5 +1,6 @@
 """Checks queries that skip sites, ALTER TABLE, the event log and cursors."""
 
+import math
 from bisect import bisect_right
 from collections import Counter
 from collections.abc import Iterator
@@ -8,9 +9,11 @@ from firmdb_audit.check_transactions import CLOCK_TOLERANCE_SECONDS
 from firmdb_audit.history import (
     ADDED_COLUMN_DEFAULT,
     ADDED_COLUMN_VALUE,
+    COUNTER_COLUMN_COUNT,
     EVENT_LOG_CRITICALITY,
     VALID_FOR_SECONDS,
     History,
+    Row,
     Violation,
 )
 
@@ -42,6 +45,27 @@ def check_altered_tables(history: History) -> Iterator[Violation]:
         age = operation.commit_sent_at - min(operation.sample_times)
         if operation.status == "committed" and age > VALID_FOR_SECONDS + CLOCK_TOLERANCE_SECONDS:
             yield Violation("alter.old_validity_used", str(operation))
+
+
+def check_changed_columns(history: History) -> Iterator[Violation]:
+    """A change has each column that its transaction knew, and never loses a value that was set."""
+    columns = [column for column in history.added_columns if column.final_values]
+    event_times = {
+        outcome.transaction_id: outcome.event_time
+        for outcome in history.list_outcomes()
+        if outcome.firing
+    }
+    set_indexes: dict[Row, set[int]] = {}
+    for change in history.list_changes():
+        if change.table != "audit_counter":
+            continue
+        values = change.row[COUNTER_COLUMN_COUNT:]
+        event_time = event_times.get(change.transaction_id, -math.inf)
+        indexes = {index for index, value in enumerate(values) if value == ADDED_COLUMN_VALUE}
+        is_column_missing = any(column.adopted_at < event_time for column in columns[len(values) :])
+        if is_column_missing or not indexes >= set_indexes.get(change.row[:2], set()):
+            yield Violation("alter.change_omits_column", str(change))
+        set_indexes[change.row[:2]] = indexes
 
 
 def check_event_log(history: History) -> Iterator[Violation]:

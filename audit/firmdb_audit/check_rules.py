@@ -3,7 +3,15 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from firmdb_audit.history import VALID_FOR_SECONDS, History, StreamedOutcome, Violation
+from firmdb_audit.history import (
+    VALID_FOR_SECONDS,
+    Burst,
+    History,
+    Interval,
+    Silence,
+    StreamedOutcome,
+    Violation,
+)
 
 _CHILD_ROLES = ["contingency", "failing", "fallback", "primary", "remote"]
 _RECEIPTS_PER_COMMIT = 2
@@ -31,17 +39,26 @@ def check_rule_effects(history: History) -> Iterator[Violation]:
             yield Violation("P3.guard_broken", description)
 
 
-def _list_expired_tokens(history: History) -> set[str]:
-    """Return the parents whose sample a forward step of its site's clocks may have expired."""
-    return {
-        f"{burst.description}:parent"
-        for burst in history.ignored_bursts
-        for fault in history.faults
-        if fault.clock_step > VALID_FOR_SECONDS
-        and int(burst.description.partition("/")[0]) in fault.isolated_sites
-        and fault.measure_overlap(burst.started_at, burst.ended_at) > 0
+def _may_expire_event(fault: Interval, burst: Burst) -> bool:
+    """Whether the event was among the ignored rows, and expired by the clocks that `fault` stepped.
+
+    A sample that was sent after the correction and accepted shows that the correction is adopted.
+    The site handles the rows in order, so a step expires one contiguous range of them.
+    """
+    includes_step = burst.started_at < fault.clock_stepped_at + _CLOCK_ADOPTION_SECONDS
+    includes_correction = burst.ended_at > fault.clock_corrected_at
+    return (
+        fault.clock_step > VALID_FOR_SECONDS
+        and burst.site in fault.isolated_sites
+        and burst.ended_at > fault.clock_stepped_at
+        and burst.previous_sample_at < fault.clock_corrected_at
         and burst.started_at < fault.clock_corrected_at + _CLOCK_ADOPTION_SECONDS
-    }
+        and (
+            burst.event_index < burst.ignored_count
+            or burst.event_index >= burst.accepted_count
+            or (includes_step and includes_correction)
+        )
+    )
 
 
 def check_rule_outcomes(history: History) -> Iterator[Violation]:
@@ -67,7 +84,11 @@ def check_rule_outcomes(history: History) -> Iterator[Violation]:
         firing_counts[outcome.token] += previous is None or not previous.is_interrupted
         latest_outcomes[outcome.token] = outcome
     once_tokens = {f"{episode}:parent" for episode in history.acknowledged_episodes}
-    expired_tokens = _list_expired_tokens(history)
+    expired_tokens = {
+        f"{burst.episode}:parent"
+        for burst in history.ignored_bursts
+        if any(_may_expire_event(fault, burst) for fault in history.faults)
+    }
     for token in once_tokens:
         if firing_counts[token] not in ((0, 1) if token in expired_tokens else (1,)):
             yield Violation("P4.wrong_firing_count", f"{token} fired {firing_counts[token]} times")
@@ -75,3 +96,36 @@ def check_rule_outcomes(history: History) -> Iterator[Violation]:
         roles = sorted(child_roles[outcome.transaction_id])
         if outcome.token in once_tokens and outcome.status == "committed" and roles != _CHILD_ROLES:
             yield Violation("P4.missing_outcome", f"{outcome} has outcomes for {roles}")
+
+
+def check_expiry_rules(history: History) -> Iterator[Violation]:
+    """In one silence, a `once` rule fires once, and an `until_committed` rule writes once."""
+    if "audit_silence" not in history.final_rows:
+        return
+    streams = history.streams + history.replayed_streams
+    firings = {
+        record.transaction_id: record.silence
+        for stream in streams
+        for record in stream.records
+        if isinstance(record, StreamedOutcome) and record.silence
+    }
+    writes = [
+        Silence(site, sensor, sampled_at.timestamp())
+        for site, _, sensor, sampled_at in history.get_final_rows("audit_silence")
+    ]
+    complete_sites = history.list_complete_sites("outcomes")
+    for rule, silences, required_silences in (
+        (
+            "audit_expiry_once",
+            list(firings.values()),
+            [silence for silence in history.final_silences if silence.site in complete_sites],
+        ),
+        ("audit_expiry_write", writes, history.final_silences),
+    ):
+        for silence, count in Counter(silences).items():
+            if count > 1:
+                yield Violation("rule.repeated_expiry", f"{rule} acted {count} times in {silence}")
+        for required in required_silences:
+            # The site may have stored a later sample without a confirmation.
+            if not any(silence[:2] == required[:2] and silence >= required for silence in silences):
+                yield Violation("rule.missing_expiry", f"{rule} did not act in {required}")

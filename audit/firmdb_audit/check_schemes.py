@@ -24,8 +24,6 @@ _HIGH_LEVEL = 2
 _ROUNDING_SECONDS = 2e-6
 _RECOVERY_SECONDS = 5
 _EXPIRY_TOLERANCE_SECONDS = 0.02
-# docs/clocks.md: a larger step of one site can shorten a hold-off that it shares with another.
-_MAX_HOLD_OFF_STEP_SECONDS = 2
 _UNORDERED_MESSAGE = "started while an earlier firing"
 
 
@@ -183,9 +181,7 @@ def check_hold_offs(history: History) -> Iterator[Violation]:
             event_times[site - site % 2].append(times[site, number])
     for site, group_times in event_times.items():
         for earlier, later in pairwise(sorted(group_times)):
-            step = history.get_clock_step([site, site + 1], earlier, later)
-            is_early = later - earlier < HOLD_OFF_SECONDS - _ROUNDING_SECONDS
-            if is_early and step <= _MAX_HOLD_OFF_STEP_SECONDS:
+            if later - earlier < HOLD_OFF_SECONDS - _ROUNDING_SECONDS:
                 description = f"events at {earlier} and {later} wrote; hold_off_site is {site}"
                 yield Violation("rule.write_during_hold_off", description)
     for outcome in history.list_outcomes():

@@ -2,9 +2,36 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import pairwise
 
-from firmdb_audit.history import STREAMED_TABLES, History, Row, StreamedChange, Violation
+from firmdb_audit.history import (
+    ADDED_COLUMN_DEFAULT,
+    COUNTER_COLUMN_COUNT,
+    STREAMED_TABLES,
+    History,
+    Row,
+    StreamedChange,
+    StreamedOutcome,
+    Violation,
+)
+
+
+def _pad_row(history: History, change: StreamedChange) -> Row:
+    """Return the row as a subscriber with the final catalog must receive it."""
+    if change.table != "audit_counter":
+        return change.row
+    added_count = sum(bool(column.final_values) for column in history.added_columns)
+    missing_count = COUNTER_COLUMN_COUNT + added_count - len(change.row)
+    return change.row + (ADDED_COLUMN_DEFAULT,) * missing_count
+
+
+def _get_expected_replay(
+    history: History, record: StreamedOutcome | StreamedChange
+) -> StreamedOutcome | StreamedChange:
+    if isinstance(record, StreamedOutcome):
+        return record
+    return replace(record, row=_pad_row(history, record))
 
 
 def check_sequences(history: History) -> Iterator[Violation]:
@@ -18,10 +45,11 @@ def check_sequences(history: History) -> Iterator[Violation]:
     for stream, replay in zip(history.streams, history.replayed_streams, strict=False):
         replayed_records = dict(zip(replay.sequences, replay.records, strict=True))
         for sequence, record in zip(stream.sequences, stream.records, strict=True):
-            if sequence >= replay.missed_count and replayed_records.get(sequence) != record:
-                yield Violation(
-                    "stream.changed_on_replay", f"{record} became {replayed_records.get(sequence)}"
-                )
+            replayed = replayed_records.get(sequence)
+            if sequence >= replay.missed_count and replayed != _get_expected_replay(
+                history, record
+            ):
+                yield Violation("stream.changed_on_replay", f"{record} became {replayed}")
                 break
 
 
@@ -40,16 +68,15 @@ def check_outcome_stream(history: History) -> Iterator[Violation]:
 
 def check_change_stream(history: History) -> Iterator[Violation]:
     """Applying the changes in order gives the final tables."""
-    records = (record for stream in history.streams for record in stream.records)
-    changes = [record for record in records if isinstance(record, StreamedChange)]
+    changes = history.list_changes()
     counts = Counter((change.transaction_id, change.table, change.row[:2]) for change in changes)
     for write, count in counts.items():
         if count > 1:
             yield Violation("stream.repeated_change", str(write))
     complete_sites = history.list_complete_sites("changes")
-    for table in STREAMED_TABLES:
+    for table in (*STREAMED_TABLES, "audit_counter"):
         latest = {change.row[:2]: change for change in changes if change.table == table}
-        rows: set[Row] = {change.row for change in latest.values() if not change.is_delete}
+        rows = {_pad_row(history, change) for change in latest.values() if not change.is_delete}
         for row in rows.symmetric_difference(history.get_final_rows(table)):
             if row[0] in complete_sites:
                 yield Violation("stream.differs_from_table", f"{table} {row}")

@@ -1,21 +1,22 @@
-"""Checks P2's time bounds and P5's order. Unlike safety, these depend on the machine."""
+"""Checks P2's time bounds and P5's order. Unlike safety, these depend on the machine.
+
+Every finding fails the run. The stalls that overlap it only help to find its cause.
+"""
 
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import combinations
 from statistics import mean
 
-from firmdb_audit.history import History, Interval
+from firmdb_audit.check_restarts import list_interruptions_without_restart
+from firmdb_audit.history import History, Interval, StormSecond
 
 _GRACE_SECONDS = 0.02
-# The excess of outcome_unknown cannot be measured. A stall of this length, added to a failover,
-# explains it.
-_UNKNOWN_EXCESS_SECONDS = _GRACE_SECONDS / 2
 # A fault ends when its nodes report ready. Clients and other sites reconnect within this time.
 _RECONNECT_SECONDS = 0.5
-_WINDOW_SECONDS = 0.1
 _MIN_STORM_SHARE = 0.6
+_MIN_STRONG_SECOND_SHARE = 0.75
 _COMMIT_SHARE_TOLERANCE = 0.1
 
 
@@ -25,10 +26,8 @@ class TimingFinding:
     description: str
     excess_seconds: float = 0.0
     # The most that one CPU's probe was stalled in total during the relevant interval.
-    stall_seconds: float = 0.0
-
-    def is_covered_by_stall(self) -> bool:
-        return self.stall_seconds >= self.excess_seconds > 0
+    cpu_stall_seconds: float = 0.0
+    disk_stall_seconds: float = 0.0
 
 
 def _list_relevant_stalls(history: History, kind: str) -> list[Interval]:
@@ -51,10 +50,11 @@ def _compute_stall_seconds(stalls: list[Interval], start: float, end: float) -> 
 def _create_finding(
     history: History, kind: str, subject: str, excess: float, start: float, end: float
 ) -> TimingFinding:
-    stall_seconds = _compute_stall_seconds(_list_relevant_stalls(history, kind), start, end)
+    cpu_stall_seconds = _compute_stall_seconds(_list_relevant_stalls(history, kind), start, end)
+    disk_stall_seconds = _compute_stall_seconds(history.disk_stalls, start, end)
     faults = [fault.description for fault in history.faults if fault.measure_overlap(start, end)]
-    description = f"{subject} during {', '.join(faults) or 'no fault'}"
-    return TimingFinding(kind, description, excess, stall_seconds)
+    description = f"{subject} at {start:.3f} during {', '.join(faults) or 'no fault'}"
+    return TimingFinding(kind, description, excess, cpu_stall_seconds, disk_stall_seconds)
 
 
 def _list_isolated_sites(history: History, start: float, end: float) -> set[int]:
@@ -78,9 +78,7 @@ def check_answer_times(history: History) -> Iterator[TimingFinding]:
             and operation.client
             and operation.home_site not in _list_isolated_sites(history, start, end)
         ):
-            yield _create_finding(
-                history, "P2.unknown_with_quorum", subject, _UNKNOWN_EXCESS_SECONDS, start, end
-            )
+            yield _create_finding(history, "P2.unknown_with_quorum", subject, 0, start, end)
 
 
 def check_lock_times(history: History) -> Iterator[TimingFinding]:
@@ -94,20 +92,6 @@ def check_lock_times(history: History) -> Iterator[TimingFinding]:
             )
 
 
-def compute_stalled_share(history: History) -> float:
-    """Return the share of the faults' 100 ms windows in which stalls excuse outcome_unknown."""
-    if not history.faults:
-        return 0.0
-    first_time = history.faults[0].started_at
-    window_count = 1 + int((history.faults[-1].ended_at - first_time) / _WINDOW_SECONDS)
-    boundaries = (first_time + index * _WINDOW_SECONDS for index in range(window_count + 1))
-    stalls = _list_relevant_stalls(history, "P2.unknown_with_quorum")
-    return mean(
-        _compute_stall_seconds(stalls, start, end) >= _UNKNOWN_EXCESS_SECONDS
-        for start, end in pairwise(boundaries)
-    )
-
-
 def compute_overload_commit_shares(history: History) -> dict[int, float]:
     """Return the committed share of the overload transactions, by ascending criticality."""
     results = defaultdict[int, list[bool]](list)
@@ -119,8 +103,20 @@ def compute_overload_commit_shares(history: History) -> dict[int, float]:
 
 def check_shedding_order(history: History) -> Iterator[TimingFinding]:
     shares = compute_overload_commit_shares(history)
-    if any(lower > higher + _COMMIT_SHARE_TOLERANCE for lower, higher in pairwise(shares.values())):
-        yield TimingFinding("P5.wrong_shedding_order", f"commit shares by criticality: {shares}")
+    description = f"commit shares by criticality: {shares}"
+    pairs = combinations(shares.values(), 2)
+    if any(lower > higher + _COMMIT_SHARE_TOLERANCE for lower, higher in pairs):
+        yield TimingFinding("P5.wrong_shedding_order", description)
+    elif shares and shares[max(shares)] <= shares[min(shares)] + _COMMIT_SHARE_TOLERANCE:
+        # The overload shed nothing or everything, so the run shows no order.
+        yield TimingFinding("audit.unchecked_shedding", description)
+
+
+def check_interruptions(history: History) -> Iterator[TimingFinding]:
+    """A replica that gets a CPU misses no clock step, and a failover then expires no reading."""
+    for outcome in list_interruptions_without_restart(history):
+        start, end = outcome.event_time, outcome.received_at
+        yield _create_finding(history, "P4.interruption_at_failover", str(outcome), 0, start, end)
 
 
 def check_clock_recovery(history: History) -> Iterator[TimingFinding]:
@@ -128,22 +124,34 @@ def check_clock_recovery(history: History) -> Iterator[TimingFinding]:
         if operation.kind == "probe_recovery" and operation.status != "committed":
             start, timeout = operation.started_at, operation.timeout
             subject = f"a cross-site write was {operation.status} ({operation.reason})"
-            yield _create_finding(
-                history, "clock.no_recovery", subject, timeout / 2, start, start + timeout
-            )
+            yield _create_finding(history, "clock.no_recovery", subject, 0, start, start + timeout)
+
+
+def _is_cluster_down(history: History, second: StormSecond) -> bool:
+    start = second.ended_at - 1 - _RECONNECT_SECONDS
+    return any(
+        fault.description.startswith("kill_cluster")
+        and fault.measure_overlap(start, second.ended_at)
+        for fault in history.faults
+    )
 
 
 def check_storm_load(history: History) -> Iterator[TimingFinding]:
     """A run would otherwise pass with a starved generator, or with nodes that shed the storm."""
-    if not history.storm_seconds:
+    seconds = [second for second in history.storm_seconds if not _is_cluster_down(history, second)]
+    if not seconds:
         return
-    rates = sorted(second.reading_count for second in history.storm_seconds)
-    shares = sorted(second.compute_check_commit_share() for second in history.storm_seconds)
-    quartile_index = len(rates) * 3 // 4
-    rate, share = rates[quartile_index], shares[quartile_index]
-    if rate <= _MIN_STORM_SHARE * rates[-1] or share <= _MIN_STORM_SHARE:
+    reading_rate = max(second.reading_count for second in seconds)
+    action_rate = max(second.committed_action_count for second in seconds)
+    strong_count = sum(
+        second.reading_count > _MIN_STORM_SHARE * reading_rate
+        and second.committed_action_count > _MIN_STORM_SHARE * action_rate
+        and second.compute_check_commit_share() > _MIN_STORM_SHARE
+        for second in seconds
+    )
+    if strong_count < _MIN_STRONG_SECOND_SHARE * len(seconds):
         yield TimingFinding(
             "audit.weak_storm",
-            f"upper quartiles of {rate} readings/s (peak {rates[-1]}) "
-            f"and {share:.0%} committed checks",
+            f"{strong_count} of {len(seconds)} seconds had over {_MIN_STORM_SHARE:.0%} of "
+            f"{reading_rate} readings, of {action_rate} committed actions and of their checks",
         )

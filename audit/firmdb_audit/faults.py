@@ -3,12 +3,14 @@
 import random
 import shutil
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from firmdb_audit.history import History, Interval, Operation
 from firmdb_audit.sessions import NativeSession, Target
+from firmdb_audit.workers import retry_connection
 from firmdb_local_cluster import LocalCluster, NodeId
 
 # Methods of FaultInjector. Each takes a site and returns the sites that it may leave without a
@@ -36,6 +38,8 @@ _SITE_CLOCK_STEPS_MS = (*_CLOCK_STEPS_MS, 1000, -1000)
 _CLOCK_RECOVERY_SECONDS = 1
 _LOSS_RATIO = 0.1
 _OVERLOAD_CRITICALITIES = [0] * 24 + [7] * 24 + [14] * 4
+# By whether the replicas are at other sites, where the time reserved for a failover is longer.
+_OVERLOAD_TIMEOUT_SECONDS = {False: 0.1, True: 0.2}
 
 
 class FaultInjector:
@@ -47,8 +51,9 @@ class FaultInjector:
         self._history = history
         self._generator = random.Random(target.seed)
         self._sites = list(range(target.site_count))
-        self._clock_step_ms = 0
-        self._clock_corrected_at = 0.0
+        self._fault = Interval(0, 0)
+        # The site and index of each replica that the present fault has killed.
+        self._killed_replicas = set[tuple[int, int]]()
 
     def draw_faults(self, kinds: list[str], round_count: int) -> Iterator[str]:
         """Yield each of `kinds` once a round, in random order."""
@@ -59,20 +64,9 @@ class FaultInjector:
         """Inject the fault at a random site, and wait until the cluster has recovered."""
         self._sleep_randomly()
         site = self._generator.choice(self._sites)
-        started_at = time.time()
-        self._clock_step_ms = 0
-        isolated_sites = getattr(self, kind)(site)
-        self._cluster.wait_until_ready()
-        self._history.faults.append(
-            Interval(
-                started_at,
-                time.time(),
-                f"{kind}({site})",
-                isolated_sites,
-                self._clock_step_ms / 1e3,
-                self._clock_corrected_at,
-            )
-        )
+        with self._record_fault(f"{kind}({site})"):
+            self._fault.isolated_sites = getattr(self, kind)(site)
+            self._cluster.wait_until_ready()
 
     def pause_minority(self, site: int) -> list[int]:
         with self._pause_nodes(self._select_minority(site)):
@@ -162,7 +156,7 @@ class FaultInjector:
         """Start a node with a wrong clock, then make it a candidate for leadership."""
         leader, follower, *_ = self._list_replicas(site)
         with self._offset_clock(follower):
-            self._processes.kill_nodes([follower])
+            self._kill_and_record([follower])
             self._processes.start_node(follower)
             self._cluster.wait_until_ready()
             with self._pause_nodes([leader]):
@@ -171,15 +165,16 @@ class FaultInjector:
 
     def step_site_clocks(self, site: int) -> list[int]:
         """Step the clocks of all replicas, correct them, and then try a cross-site write."""
-        session = NativeSession(self._target, site)
+        session = retry_connection(lambda: NativeSession(self._target, site))
         nodes = self._list_replicas(site)
-        self._clock_step_ms = self._generator.choice(_SITE_CLOCK_STEPS_MS)
+        step_ms = self._generator.choice(_SITE_CLOCK_STEPS_MS)
+        self._fault.clock_step, self._fault.clock_stepped_at = step_ms / 1e3, time.time()
         for node in nodes:
-            self._emulation.set_clock_offset(node, self._clock_step_ms)
+            self._emulation.set_clock_offset(node, step_ms)
         self._sleep_randomly()
         for node in nodes:
             self._emulation.set_clock_offset(node, 0)
-        self._clock_corrected_at = time.time()
+        self._fault.clock_corrected_at = time.time()
         time.sleep(_CLOCK_RECOVERY_SECONDS)
         now = time.time()
         operation = Operation("", "probe_recovery", "", site, 15, 0.3, now, now, now)
@@ -189,12 +184,15 @@ class FaultInjector:
         return [site]
 
     def overload_site(self, site: int) -> list[int]:
-        session = NativeSession(self._target, site)
+        session = retry_connection(lambda: NativeSession(self._target, site))
         end_time = time.time() + 1
+        timeout = _OVERLOAD_TIMEOUT_SECONDS[self._has_remote_replicas()]
 
         def consume_cpu(criticality: int) -> None:
             while (now := time.time()) < end_time:
-                operation = Operation("", "consume_cpu", "", site, criticality, 0.1, now, now, now)
+                operation = Operation(
+                    "", "consume_cpu", "", site, criticality, timeout, now, now, now
+                )
                 with session.open_transaction(operation, is_interactive=False) as execute:
                     execute("CALL audit_consume_cpu($1)", (20_000 if criticality else 200_000,))
                 self._history.operations.append(operation)
@@ -207,11 +205,29 @@ class FaultInjector:
     def kill_cluster_during_recovery(self) -> None:
         """Pause a random site, and kill every node as its recovery runs. Restarts no node."""
         time.sleep(1)
-        for node in self._list_nodes_at(self._generator.choice(self._sites)):
-            self._processes.pause_node(node)
-        time.sleep(self._generator.uniform(0.05, 0.15))
+        with self._record_fault("kill_cluster_during_recovery"):
+            self._fault.isolated_sites = self._sites
+            for node in self._list_nodes_at(self._generator.choice(self._sites)):
+                self._processes.pause_node(node)
+            time.sleep(self._generator.uniform(0.05, 0.15))
+            self._kill_and_record(self._cluster.list_nodes())
+
+    @contextmanager
+    def _record_fault(self, description: str) -> Iterator[None]:
+        self._fault = Interval(time.time(), 0, description)
+        self._killed_replicas.clear()
+        yield
+        self._fault.ended_at = time.time()
+        replica_count = len(self._cluster.list_nodes()) // len(self._sites)
+        counts = Counter(site for site, _ in self._killed_replicas)
+        self._fault.partly_restarted_sites = sorted(counts)
+        self._fault.restarted_sites = [site for site in counts if 2 * counts[site] > replica_count]
+        self._history.faults.append(self._fault)
+
+    def _kill_and_record(self, nodes: list[NodeId]) -> None:
         self._history.failures += [crash.description for crash in self._processes.collect_exits()]
-        self._processes.kill_nodes(self._cluster.list_nodes())
+        self._processes.kill_nodes(nodes)
+        self._killed_replicas.update((node.site, node.replica) for node in nodes)
 
     def _sleep_randomly(self) -> None:
         time.sleep(self._generator.choice((0.03, 0.2, 0.5, 1.3)))
@@ -256,8 +272,7 @@ class FaultInjector:
 
     @contextmanager
     def _kill_nodes(self, nodes: list[NodeId]) -> Iterator[None]:
-        self._history.failures += [crash.description for crash in self._processes.collect_exits()]
-        self._processes.kill_nodes(nodes)
+        self._kill_and_record(nodes)
         yield
         for node in nodes:
             self._processes.start_node(node)

@@ -1,5 +1,6 @@
 """Workers for the rules of schemes.sql, disarming, ALTER TABLE and cursors. See workers.py."""
 
+import math
 import random
 import time
 import warnings
@@ -99,15 +100,17 @@ def alter_tables(should_stop: ShouldStop, target: Target) -> History:
     while not should_stop() and len(history.added_columns) < _MAX_ADDED_COLUMNS:
         name = f"added_{len(history.added_columns)}"
         action = f"ADD COLUMN {name} integer DEFAULT {ADDED_COLUMN_DEFAULT}"
-        status, _ = apply_script(
-            client,
-            f"ALTER TABLE audit_counter {action};"
-            f"ALTER TABLE audit_signal {action}, SET (valid_for = '{LONG_VALIDITY_SECONDS}s')",
-        )
+        with warnings.catch_warnings(record=True, action="always") as alter_warnings:
+            status, _ = apply_script(
+                client,
+                f"ALTER TABLE audit_counter {action};"
+                f"ALTER TABLE audit_signal {action}, SET (valid_for = '{LONG_VALIDITY_SECONDS}s')",
+            )
+        adopted_at = time.time() if status == "committed" and not alter_warnings else math.inf
         update = Operation("", "update_added_column", criticality=15)
         with session.open_transaction(update, is_interactive=False) as execute:
             execute(f"UPDATE audit_counter SET {name} = $1 WHERE site < 3", (ADDED_COLUMN_VALUE,))
-        history.added_columns.append(AddedColumn(name, status, update.status))
+        history.added_columns.append(AddedColumn(name, status, update.status, [], adopted_at))
         time.sleep(1.5)
         history.shortened_reads += _shorten_validity_during_read(client, session)
     return history

@@ -1,5 +1,6 @@
 """What the audit records. Times are seconds on this machine's wall clock, which no fault moves."""
 
+import math
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias
 
@@ -12,6 +13,8 @@ SCHEMES = ("pickup", "previous", "hysteresis", "shadow", "hold_off", "arming")
 EVENT_LOG_CRITICALITY = 15
 ADDED_COLUMN_DEFAULT = 1
 ADDED_COLUMN_VALUE = 2
+# The columns of audit_counter before the first ALTER TABLE.
+COUNTER_COLUMN_COUNT = 3
 INITIAL_BALANCE = 50
 STREAMED_TABLES = ("audit_list", "audit_account", "audit_receipt")
 
@@ -75,6 +78,28 @@ class Firing(NamedTuple):
     old_sample: int | None
 
 
+class Burst(NamedTuple):
+    """Samples of one sensor, of which the site ignored some. Only `event_index` is in `episode`."""
+
+    site: int
+    episode: str
+    event_index: int
+    accepted_count: int
+    ignored_count: int
+    # When the feed sent its last accepted sample before the burst.
+    previous_sample_at: float
+    started_at: float
+    ended_at: float
+
+
+class Silence(NamedTuple):
+    """The time after one sample of audit_sensor, until that sensor's next."""
+
+    site: int
+    sensor: int
+    sampled_at: float
+
+
 class ArmingWindow(NamedTuple):
     """From when `site` was seen to have a change of audit_arming until the next one was sent."""
 
@@ -92,6 +117,8 @@ class AddedColumn:
     update_status: str
     # The distinct values in that transaction's rows. Empty if the column does not exist.
     final_values: list[Any] = field(default_factory=list)
+    # When ALTER TABLE returned without naming a site that lacks the column.
+    adopted_at: float = math.inf
 
 
 @dataclass
@@ -119,10 +146,16 @@ class StreamedOutcome:
     criticality: int = 0
     reason: str = ""
     message: str = ""
+    # Replaces `token` for a firing of audit_expiry_once.
+    silence: Silence | None = None
+    # The site whose stream has the record.
+    site: int = 0
+    event_time: float = 0.0
+    received_at: float = field(default=0.0, compare=False)
 
     @property
     def is_interrupted(self) -> bool:
-        """A restart of its site has made it fail, so its `once` rule may fire again."""
+        """The server says that a restart has made it fail. check_restarts.py verifies that."""
         return self.status != "committed" and self.message.endswith("with a restart of a site")
 
 
@@ -145,6 +178,9 @@ class StreamLog:
     missed_count: int = 0
     is_filtered: bool = False
 
+    def get_end_sequence(self) -> int:
+        return self.sequences[-1] + 1 if self.sequences else 0
+
 
 @dataclass
 class Interval:
@@ -155,7 +191,11 @@ class Interval:
     isolated_sites: list[int] = field(default_factory=list)
     # The offset of all clocks of `isolated_sites`, in seconds, until the fault corrected them.
     clock_step: float = 0.0
+    clock_stepped_at: float = 0.0
     clock_corrected_at: float = 0.0
+    # The sites of which the fault restarted a majority of the replicas, and any replica.
+    restarted_sites: list[int] = field(default_factory=list)
+    partly_restarted_sites: list[int] = field(default_factory=list)
 
     def measure_overlap(self, start: float, end: float) -> float:
         return max(0.0, min(end, self.ended_at) - max(start, self.started_at))
@@ -178,6 +218,8 @@ class StormSecond:
     committed_check_count: int = 0
     failed_check_count: int = 0
     committed_action_count: int = 0
+    # When the generator printed the row.
+    ended_at: float = 0.0
 
     def compute_check_commit_share(self) -> float:
         check_count = self.committed_check_count + self.failed_check_count
@@ -190,8 +232,9 @@ class History:
     overdue_locks: list[OverdueLock] = field(default_factory=list)
     # "site/sensor/episode" of each episode of the `once` rule with an acknowledged sample.
     acknowledged_episodes: list[str] = field(default_factory=list)
-    # Bursts in which the site reported ignored rows. Each is described by its episode.
-    ignored_bursts: list[Interval] = field(default_factory=list)
+    ignored_bursts: list[Burst] = field(default_factory=list)
+    # For each sensor of audit_sensor, the last sample that was reported as accepted.
+    final_silences: list[Silence] = field(default_factory=list)
     samples: list[Sample] = field(default_factory=list)
     arming_windows: list[ArmingWindow] = field(default_factory=list)
     added_columns: list[AddedColumn] = field(default_factory=list)
@@ -202,8 +245,11 @@ class History:
     faults: list[Interval] = field(default_factory=list)
     client_stalls: list[Interval] = field(default_factory=list)
     server_stalls: list[Interval] = field(default_factory=list)
+    disk_stalls: list[Interval] = field(default_factory=list)
     storm_seconds: list[StormSecond] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
+    # When the build that --upgrade-to names had started. The timing checks judge only that build.
+    upgraded_at: float = -math.inf
     # The remaining fields are read after a last power loss of every node.
     replayed_streams: list[StreamLog] = field(default_factory=list)
     final_rows: dict[str, list[Row]] = field(default_factory=dict)
@@ -212,7 +258,9 @@ class History:
 
     def add_records(self, other: "History") -> None:
         for name, records in vars(other).items():
-            if isinstance(records, list):
+            if name == "streams":
+                self.continue_streams(records)
+            elif isinstance(records, list):
                 getattr(self, name).extend(records)
 
     def get_final_rows(self, table: str) -> list[Row]:
@@ -222,6 +270,17 @@ class History:
         """Return the sites whose stream of `kind` reported no gap."""
         streams = (stream for stream in self.streams if stream.kind == kind)
         return {stream.site for stream in streams if stream.missed_count == 0}
+
+    def continue_streams(self, streams: list[StreamLog]) -> None:
+        """Append each of `streams` to the subscription to the same stream, if there is one."""
+        earlier_streams = {(stream.site, stream.kind): stream for stream in self.streams}
+        for stream in streams:
+            if earlier := earlier_streams.get((stream.site, stream.kind)):
+                earlier.sequences += stream.sequences
+                earlier.records += stream.records
+                earlier.missed_count += stream.missed_count
+            else:
+                self.streams.append(stream)
 
     def get_clock_step(self, sites: list[int], start: float, end: float) -> float:
         """Return the size of the largest step of one of `sites` between `start` and `end`."""
@@ -234,6 +293,10 @@ class History:
 
     def list_committed(self) -> list[Operation]:
         return [operation for operation in self.operations if operation.status == "committed"]
+
+    def list_changes(self) -> list[StreamedChange]:
+        records = (record for stream in self.streams for record in stream.records)
+        return [record for record in records if isinstance(record, StreamedChange)]
 
     def list_outcomes(self) -> list[StreamedOutcome]:
         """Omit the outcome_unknown records, each of which precedes a final one."""

@@ -1,10 +1,12 @@
 """Runs every check on a history and prints the result."""
 
 from collections import Counter
+from dataclasses import replace
 from statistics import median
 
 from firmdb_audit import (
     check_features,
+    check_restarts,
     check_rules,
     check_schemes,
     check_streams,
@@ -21,6 +23,8 @@ _SAFETY_CHECKS = (
     check_transactions.check_commit_times,
     check_rules.check_rule_effects,
     check_rules.check_rule_outcomes,
+    check_rules.check_expiry_rules,
+    check_restarts.check_interruptions,
     check_schemes.check_firings,
     check_schemes.check_actions,
     check_schemes.check_hold_offs,
@@ -28,6 +32,7 @@ _SAFETY_CHECKS = (
     check_schemes.check_arming,
     check_features.check_skipped_sites,
     check_features.check_altered_tables,
+    check_features.check_changed_columns,
     check_features.check_event_log,
     check_features.check_cursors,
     check_streams.check_sequences,
@@ -38,6 +43,7 @@ _TIMING_CHECKS = (
     check_timing.check_answer_times,
     check_timing.check_lock_times,
     check_timing.check_shedding_order,
+    check_timing.check_interruptions,
     check_timing.check_clock_recovery,
     check_timing.check_storm_load,
 )
@@ -54,6 +60,11 @@ def find_violations(history: History) -> list[Violation]:
         Violation("audit.invalid_request", str(operation))
         for operation in history.operations
         if operation.reason == "invalid_request"
+        # The build that --upgrade-to starts from may lack is_reachable().
+        and (
+            operation.started_at > history.upgraded_at
+            or operation.kind != "read_reachable_balances"
+        )
     ]
     if not any(operation.appended_ids for operation in history.list_committed()):
         violations.append(Violation("audit.no_progress", "no list update committed"))
@@ -61,6 +72,13 @@ def find_violations(history: History) -> list[Violation]:
 
 
 def find_timing_findings(history: History) -> list[check_timing.TimingFinding]:
+    start = history.upgraded_at
+    history = replace(
+        history,
+        operations=[operation for operation in history.operations if operation.started_at > start],
+        overdue_locks=[lock for lock in history.overdue_locks if lock.seen_at > start],
+        storm_seconds=[second for second in history.storm_seconds if second.ended_at > start],
+    )
     return [finding for check in _TIMING_CHECKS for finding in check(history)]
 
 
@@ -85,6 +103,12 @@ def _list_feature_results(history: History) -> list[tuple[str, str]]:
     rows += [("skipping queries", read.status) for read in history.operations if read.skipped_sites]
     rows += [("added column updates", column.update_status) for column in history.added_columns]
     rows += [(read.kind, read.reason or read.status) for read in history.shortened_reads]
+    rows += [("ignored bursts", "seen") for _ in history.ignored_bursts]
+    rows += [
+        ("restart reports", each.status) for each in history.list_outcomes() if each.is_interrupted
+    ]
+    rows += [("rule expiry_once", each.status) for each in history.list_outcomes() if each.silence]
+    rows += [("rule expiry_write", "committed") for _ in history.get_final_rows("audit_silence")]
     return rows + [("event log", row[2]) for row in history.get_final_rows("firmdb_events")]
 
 
@@ -111,15 +135,17 @@ def _print_coverage(history: History) -> None:
     if action_rates := [second.committed_action_count for second in history.storm_seconds]:
         print(f"  the storm committed a median of {median(action_rates):.0f} actions/s")
     print(f"  overload commit shares: {check_timing.compute_overload_commit_shares(history)}")
-    for name, stalls in (("client", history.client_stalls), ("server", history.server_stalls)):
+    for name, stalls in (
+        ("client CPUs", history.client_stalls),
+        ("server CPUs", history.server_stalls),
+        ("the disk", history.disk_stalls),
+    ):
         durations_ms = [(stall.ended_at - stall.started_at) * 1e3 for stall in stalls]
         long_count = sum(duration >= _LONG_STALL_MS for duration in durations_ms)
         print(
-            f"  {len(stalls)} stalls of {name} CPUs, {long_count} of {_LONG_STALL_MS} ms or more, "
+            f"  {len(stalls)} stalls of {name}, {long_count} of {_LONG_STALL_MS} ms or more, "
             f"the longest {max(durations_ms, default=0):.0f} ms"
         )
-    stalled_share = check_timing.compute_stalled_share(history)
-    print(f"  stalls would excuse outcome_unknown in {stalled_share:.0%} of the faults' time")
 
 
 def report_history(history: History, is_safety_only: bool) -> bool:
@@ -128,16 +154,16 @@ def report_history(history: History, is_safety_only: bool) -> bool:
     findings = [] if is_safety_only else find_timing_findings(history)
     for finding in findings:
         print(
-            f"  {'stall' if finding.is_covered_by_stall() else 'TIMING'} {finding.kind}: "
+            f"  TIMING {finding.kind}: "
             f"{finding.description}: excess {finding.excess_seconds * 1e3:.1f} ms, "
-            f"machine stall {finding.stall_seconds * 1e3:.1f} ms"
+            f"CPU stall {finding.cpu_stall_seconds * 1e3:.1f} ms, "
+            f"disk stall {finding.disk_stall_seconds * 1e3:.1f} ms"
         )
     for violation in violations:
         print(f"  VIOLATION {violation.kind}: {violation.description}")
     _print_coverage(history)
-    uncovered_count = sum(not finding.is_covered_by_stall() for finding in findings)
-    has_passed = not violations and uncovered_count == 0
-    timing = f"{len(findings)} timing findings, {uncovered_count} not covered by a stall"
+    has_passed = not violations and not findings
+    timing = f"{len(findings)} timing findings"
     print(
         f"{'PASS' if has_passed else 'FAIL'}: {len(history.operations)} operations, "
         f"{len(history.faults)} faults, {len(violations)} safety violations, "

@@ -23,17 +23,15 @@ from firmdb_audit.history import (
     STREAMED_TABLES,
     VALID_FOR_SECONDS,
     History,
-    StormSecond,
+    StreamLog,
 )
 from firmdb_audit.sessions import Gateway, Target
+from firmdb_audit.storm import run_storm
 from firmdb_audit.worker_group import Job, WorkerGroup, call_with_module_path
 from firmdb_local_cluster import LocalCluster
 
 # Longer than any deadline of the workload, plus the longest recovery retry interval.
 _SETTLE_SECONDS = 2
-# firmdb-bench prints the header of its progress table when its load starts.
-_STORM_PROGRESS_HEADER = "time_s"
-_STORM_PROGRESS_ROW = re.compile(r"^ +\d+ +(\d+) +(\d+) +(\d+) +(\d+) ", re.MULTILINE)
 _SCHEMA_INTERVALS = {
     "VALID_FOR": VALID_FOR_SECONDS,
     "LONG_VALIDITY": LONG_VALIDITY_SECONDS,
@@ -43,6 +41,8 @@ _SCHEMA_INTERVALS = {
 # The columns and the condition with which each table is read at the end.
 _FEATURE_QUERIES = {
     "audit_action": ("*", "true"),
+    "audit_counter": ("*", "true"),
+    "audit_silence": ("*", "true"),
     "firmdb_events": ("site, id, status", "procedure_name LIKE 'audit%'"),
     "firmdb_rules": ("site, is_armed", "name = 'audit_arming'"),
 }
@@ -59,7 +59,7 @@ class RunOptions:
     faults: list[str]
     round_count: int
     storm_arguments: list[str]
-    # The build directory of the release that reads the final state, if it is not that of `server`.
+    # The build directory of the release that continues the run on the data of `server`.
     upgraded_build: Path | None
 
     def has_feature_workers(self) -> bool:
@@ -81,14 +81,9 @@ def record_history(options: RunOptions, seed: int, directory: Path) -> History:
             _run_cluster(cluster_file, options, use_free_ports=options.first_port is None)
         )
         _create_schema(cluster_file, options)
-        gateways = [
-            stack.enter_context(_run_gateway(cluster_file, options, site))
-            for site in range(options.site_count)
-        ]
-        target = Target(cluster_file, options.site_count, gateways, seed)
+        target = stack.enter_context(_run_gateways(cluster_file, options, seed))
         if options.upgraded_build is None:
             _record_until_idle(cluster, target, options, history)
-            _read_final_state(target, options, history)
             _read_feature_state(target, history)
         else:
             _record_until_kill(cluster, target, options, history)
@@ -98,7 +93,7 @@ def record_history(options: RunOptions, seed: int, directory: Path) -> History:
     del cluster
     return call_with_module_path(
         options.upgraded_build / "python",
-        _read_upgraded_state,
+        _record_after_upgrade,
         target,
         replace(options, server=options.upgraded_build / "bin" / "firmdb"),
         history,
@@ -129,15 +124,17 @@ def _inject_faults(injector: FaultInjector, options: RunOptions, groups: list[Wo
 def _record_until_idle(
     cluster: LocalCluster, target: Target, options: RunOptions, history: History
 ) -> None:
-    """Ends with a restart of every node, after all transactions have ended."""
+    """After all transactions have ended, restarts every node and reads the final state."""
     injector = FaultInjector(cluster, target, history)
-    probe_jobs: list[Job] = [(workers.probe_client_cpu, cpu) for cpu in options.cpus.client_cpus]
-    probe_jobs += [(workers.probe_server_cpu, cpu) for cpu in options.cpus.server_cpus]
-    with WorkerGroup(_list_stream_jobs(target, options) + probe_jobs) as observers:
+    observer_jobs = _list_stream_jobs(target, options, history.streams, is_drained=True)
+    observer_jobs += [(workers.probe_client_cpu, cpu) for cpu in options.cpus.client_cpus]
+    observer_jobs += [(workers.probe_server_cpu, cpu) for cpu in options.cpus.server_cpus]
+    observer_jobs.append((workers.probe_disk, target.cluster_file.parent))
+    with WorkerGroup(observer_jobs) as observers:
         with WorkerGroup(
             _list_client_jobs(target) + _list_feature_jobs(target, options)
         ) as clients:
-            with _run_storm(target.cluster_file, options, history):
+            with run_storm(options.server, target.cluster_file, options.storm_arguments, history):
                 _inject_faults(injector, options, [clients, observers])
             time.sleep(_SETTLE_SECONDS)
             clients.collect_records(history)
@@ -146,6 +143,7 @@ def _record_until_idle(
         observers.collect_records(history)
     injector.kill_cluster(0)
     cluster.wait_until_ready()
+    _read_final_state(target, options, history)
 
 
 def _record_until_kill(
@@ -153,20 +151,29 @@ def _record_until_kill(
 ) -> None:
     """Ends by killing every node under load, while the witnesses of a paused site recover."""
     injector = FaultInjector(cluster, target, history)
-    with WorkerGroup(_list_client_jobs(target)) as clients:
-        with _run_storm(target.cluster_file, options, history):
-            _inject_faults(injector, options, [clients])
+    with (
+        WorkerGroup(_list_stream_jobs(target, options, [], is_drained=False)) as subscribers,
+        WorkerGroup(_list_client_jobs(target)) as clients,
+    ):
+        with run_storm(options.server, target.cluster_file, options.storm_arguments, history):
+            _inject_faults(injector, options, [clients, subscribers])
             injector.kill_cluster_during_recovery()
         clients.collect_records(history)
+        subscribers.collect_records(history)
 
 
-def _read_upgraded_state(target: Target, options: RunOptions, history: History) -> History:
-    with _run_cluster(target.cluster_file, options, use_free_ports=False) as cluster:
-        time.sleep(_SETTLE_SECONDS)
-        _read_table(target, "firmdb_locks", history)
-        _read_final_state(target, options, history)
-        history.failures += [crash.description for crash in cluster.get_processes().collect_exits()]
-    history.streams = history.replayed_streams
+def _record_after_upgrade(old_target: Target, options: RunOptions, history: History) -> History:
+    """Resume the streams, and repeat the workload and the faults."""
+    cluster_file = old_target.cluster_file
+    with (
+        use_cpus(options.cpus.client_cpus),
+        _run_cluster(cluster_file, options, use_free_ports=False) as cluster,
+        _run_gateways(cluster_file, options, old_target.seed + 1) as target,
+    ):
+        history.faults[-1].ended_at = history.upgraded_at = time.time()
+        # The second storm would evict these outcomes.
+        _resolve_outcomes(target, history)
+        _record_until_idle(cluster, replace(target, is_upgraded=True), options, history)
     return history
 
 
@@ -217,6 +224,16 @@ def _create_schema(cluster_file: Path, options: RunOptions) -> None:
 
 
 @contextmanager
+def _run_gateways(cluster_file: Path, options: RunOptions, seed: int) -> Iterator[Target]:
+    with ExitStack() as stack:
+        gateways = [
+            stack.enter_context(_run_gateway(cluster_file, options, site))
+            for site in range(options.site_count)
+        ]
+        yield Target(cluster_file, options.site_count, gateways, seed)
+
+
+@contextmanager
 def _run_gateway(cluster_file: Path, options: RunOptions, site: int) -> Iterator[Gateway]:
     command = [str(options.server), "gateway", "--cluster", str(cluster_file), "--port", "0"]
     command += ["--site", str(site)]
@@ -242,47 +259,21 @@ def _print_gateway_log(site: int, output_lines: Iterator[str]) -> None:
         print(f"  gateway {site}: {line}", end="", flush=True)
 
 
-def _wait_for_storm_start(output_lines: Iterator[str]) -> None:
-    for line in output_lines:
-        print(line, end="", flush=True)
-        if line.lstrip().startswith(_STORM_PROGRESS_HEADER):
-            return
-    raise RuntimeError("firmdb-bench exited before its load started")
-
-
-@contextmanager
-def _run_storm(cluster_file: Path, options: RunOptions, history: History) -> Iterator[None]:
-    """Run firmdb-bench as load. Its checks do not know of the faults, so they do not run."""
-    if not options.storm_arguments:
-        yield
-        return
-    command = [str(options.server.with_name("firmdb-bench")), "run", *options.storm_arguments]
-    command += ["--cluster", str(cluster_file)]
-    # The clients, whose timing is checked, preempt it at once.
-    command = ["chrt", "--idle", "0", *command]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            output_lines = iter(process.stdout or ())
-            _wait_for_storm_start(output_lines)
-            started_at = time.monotonic()
-            yield
-            second_count = int(time.monotonic() - started_at)
-        finally:
-            process.kill()
-        output = "".join(output_lines)
-        print(output, end="")
-        seconds = [StormSecond(*map(int, row)) for row in _STORM_PROGRESS_ROW.findall(output)]
-        # A generator that has exited prints no row.
-        history.storm_seconds += seconds + [StormSecond()] * (second_count - len(seconds))
-
-
 def _get_subscriber_role(options: RunOptions) -> str:
     return "audit_subscriber" if options.storm_arguments else "admin"
 
 
-def _list_stream_jobs(target: Target, options: RunOptions) -> list[Job]:
+def _list_stream_jobs(
+    target: Target, options: RunOptions, earlier_streams: list[StreamLog], is_drained: bool
+) -> list[Job]:
+    role = _get_subscriber_role(options)
+    ends = {(stream.site, stream.kind): stream.get_end_sequence() for stream in earlier_streams}
     return [
-        (workers.follow_stream, target, site, kind, _get_subscriber_role(options))
+        (
+            workers.follow_stream,
+            target,
+            workers.Subscription(site, kind, role, ends.get((site, kind), 0), is_drained),
+        )
         for site in range(target.site_count)
         for kind in ("outcomes", "changes")
     ]
@@ -293,11 +284,13 @@ def _list_client_jobs(target: Target) -> list[Job]:
     for site in range(target.site_count):
         jobs.append((workers.publish_episodes, target, site))
         for name in (f"cpp{site}a", f"cpp{site}b", f"pg{site}"):
-            jobs.append((workers.run_transactions, target, site, name))
+            jobs.append((workers.run_transactions, target, site, target.qualify_name(name)))
     return jobs
 
 
 def _list_feature_jobs(target: Target, options: RunOptions) -> list[Job]:
+    if not options.has_feature_workers():
+        return []
     return [
         (feature_workers.toggle_arming, target, target.seed % target.site_count),
         (feature_workers.alter_tables, target),
@@ -341,7 +334,7 @@ def _has_table(client: firmdb.Client, table: str) -> bool:
 
 def _read_final_state(target: Target, options: RunOptions, history: History) -> None:
     replay = History()
-    with WorkerGroup(_list_stream_jobs(target, options)) as subscribers:
+    with WorkerGroup(_list_stream_jobs(target, options, [], is_drained=True)) as subscribers:
         subscribers.collect_records(replay)
     history.replayed_streams = replay.streams
     for table in STREAMED_TABLES:
@@ -353,7 +346,11 @@ def _read_final_state(target: Target, options: RunOptions, history: History) -> 
             history.final_definitions[operation.token] = [
                 _has_table(client, table) for client in clients for table in tables
             ]
-        elif (
-            operation.status == "outcome_unknown" and operation.client and not operation.resolution
-        ):
+    _resolve_outcomes(target, history)
+
+
+def _resolve_outcomes(target: Target, history: History) -> None:
+    clients = [firmdb.Client(target.cluster_file, site=site) for site in range(target.site_count)]
+    for operation in history.operations:
+        if operation.status == "outcome_unknown" and operation.client and not operation.resolution:
             workers.resolve_outcome(lambda: False, clients[operation.home_site], operation)

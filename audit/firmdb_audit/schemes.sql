@@ -57,4 +57,30 @@ CREATE RULE audit_arming AS ON UPDATE TO audit_signal WHERE NEW.id = 5 AND NEW.l
 DO ALSO SELECT trigger_transaction(audit_act(NEW.site, 'arming', NEW.sample, NULL),
     criticality => 15, deadline => '300ms', repeat => '1us');
 
-GRANT EXECUTE ON PROCEDURE audit_act, audit_trigger_action TO audit_subscriber;
+-- Unlike audit_expiry, these two rules must stop. A sample's timestamp identifies the silence after it.
+CREATE TABLE audit_silence (
+    site integer, id text, sensor integer, sampled_at timestamptz, PRIMARY KEY (site, id)
+) WITH (site_column = site);
+
+CREATE PROCEDURE audit_report_silence(p_site integer, p_sensor integer, p_sampled_at timestamptz)
+LANGUAGE plpgsql AS $$
+BEGIN
+    NULL;
+END $$;
+
+CREATE PROCEDURE audit_write_silence(p_site integer, p_sensor integer, p_sampled_at timestamptz)
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO audit_silence VALUES (p_site, transaction_id(), p_sensor, p_sampled_at);
+END $$;
+
+CREATE RULE audit_expiry_once AS ON DELETE TO audit_sensor
+DO ALSO SELECT trigger_transaction(audit_report_silence(OLD.site, OLD.id, OLD.sampled_at),
+    repeat => 'once');
+
+CREATE RULE audit_expiry_write AS ON DELETE TO audit_sensor
+DO ALSO SELECT trigger_transaction(audit_write_silence(OLD.site, OLD.id, OLD.sampled_at));
+
+GRANT SELECT ON audit_counter TO audit_subscriber;
+GRANT EXECUTE ON PROCEDURE audit_act, audit_trigger_action, audit_report_silence
+TO audit_subscriber;

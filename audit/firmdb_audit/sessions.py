@@ -35,6 +35,11 @@ class Target:
     site_count: int
     gateways: list[Gateway]
     seed: int
+    # The workers that run after an upgrade need other tokens and episodes than those before it.
+    is_upgraded: bool = False
+
+    def qualify_name(self, name: str) -> str:
+        return f"{name}_upgraded" if self.is_upgraded else name
 
 
 class Session(Protocol):

@@ -37,7 +37,7 @@ def _run_job(job: Job, stop_flag: Any, started: Any, sender: Connection) -> None
 
 def _format_job(job: Job) -> str:
     function, *arguments = job
-    labels = (str(argument) for argument in arguments if isinstance(argument, int | str))
+    labels = (str(argument) for argument in arguments if isinstance(argument, int | str | tuple))
     return f"{function.__name__}({', '.join(labels)})"
 
 

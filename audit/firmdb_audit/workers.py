@@ -8,19 +8,21 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
-from typing import Any, TypeAlias, TypeVar
+from pathlib import Path
+from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import psycopg
 
 import firmdb
 from firmdb_audit.history import (
-    ADDED_COLUMN_DEFAULT,
     VALID_FOR_SECONDS,
+    Burst,
     Firing,
     History,
     Interval,
     Operation,
     Row,
+    Silence,
     StreamedChange,
     StreamedOutcome,
     StreamLog,
@@ -40,7 +42,19 @@ _STREAM_IDLE_SECONDS = 1
 _STREAM_READ_TIMEOUT_SECONDS = VALID_FOR_SECONDS / 4
 # Several requests, and more rows than a leader stores in one poll.
 _BURST_ROW_COUNT = 2000
-_COUNTER_COLUMN_COUNT = 3
+_FIRST_UPGRADED_EPISODE = 1_000_001
+_DISK_PROBE_INTERVAL_SECONDS = 0.01
+_MIN_DISK_STALL_SECONDS = 0.005
+_DISK_BLOCK_BYTES = 4096
+
+
+class Subscription(NamedTuple):
+    site: int
+    kind: str
+    role: str
+    # An earlier subscription has recorded the records before this one.
+    first_sequence: int
+    is_drained: bool
 
 
 def retry_connection(connect: Callable[[], _Connection]) -> _Connection:
@@ -115,16 +129,18 @@ def publish_episodes(should_stop: ShouldStop, target: Target, site: int) -> Hist
     def publish_sample(value: int) -> bool:
         while not should_stop():
             time.sleep(generator.uniform(0.01, 0.08))
-            rows = [(site, sensor, value, datetime.now(UTC)) for sensor in (0, 1)]
+            now = datetime.now(UTC)
+            rows = [(site, sensor, value, now) for sensor in (0, 1)]
             try:
                 # The second copy of each row is a duplicate, which must not fire a rule.
                 if client.publish_readings("audit_sensor", rows * 2).accepted_count >= len(rows):
+                    history.final_silences = [Silence(*row[:2], now.timestamp()) for row in rows]
                     return True
             except firmdb.PublishError:
                 continue
         return False
 
-    episode = 1
+    episode = _FIRST_UPGRADED_EPISODE if target.is_upgraded else 1
     while publish_sample(0) and publish_sample(episode):
         history.acknowledged_episodes.append(f"{site}/0/{episode}")
         if generator.random() < 0.05:
@@ -162,9 +178,18 @@ def _publish_burst(
         result = client.publish_readings("audit_sensor", rows)
     except firmdb.PublishError:
         return
-    burst = Interval(first_time.timestamp(), time.time(), f"{site}/0/{episode}")
+    burst = Burst(
+        site,
+        f"{site}/0/{episode}",
+        event_index,
+        result.accepted_count,
+        result.ignored_count,
+        history.final_silences[0].sampled_at,
+        first_time.timestamp(),
+        time.time(),
+    )
     if burst.ended_at < burst.started_at + 0.8 * VALID_FOR_SECONDS:
-        history.acknowledged_episodes.append(burst.description)
+        history.acknowledged_episodes.append(burst.episode)
         if result.ignored_count > 0:
             history.ignored_bursts.append(burst)
 
@@ -174,7 +199,9 @@ def apply_definitions(should_stop: ShouldStop, target: Target) -> History:
     warnings.simplefilter("ignore", RuntimeWarning)
     client = retry_connection(lambda: firmdb.Client(target.cluster_file, site=1))
     while not should_stop():
-        operation = Operation(f"ddl_{len(history.operations)}", "define_tables")
+        operation = Operation(
+            target.qualify_name(f"ddl_{len(history.operations)}"), "define_tables"
+        )
         history.operations.append(operation)
         script = "".join(
             f"CREATE TABLE {table} (site integer PRIMARY KEY) WITH (site_column = site);"
@@ -200,36 +227,40 @@ def list_defined_tables(operation: Operation) -> list[str]:
     return [f"audit_{operation.token}_{index}" for index in range(2)]
 
 
-def follow_stream(
-    should_stop: ShouldStop, target: Target, site: int, kind: str, role: str
-) -> History:
-    """Read from sequence 0 until `should_stop` holds and the live stream is idle for a second.
+def follow_stream(should_stop: ShouldStop, target: Target, subscription: Subscription) -> History:
+    """Read until `should_stop` holds and, if `is_drained`, the live stream is idle for a second.
 
     Commits of `audit_expiry` are recorded but do not restart that second: the rule writes nothing,
     so it repeats every `VALID_FOR_SECONDS` after the feeds have stopped.
     """
+    site, kind, role, first_sequence, is_drained = subscription
     log = StreamLog(site, kind, is_filtered=role != "admin")
     client = retry_connection(
         lambda: firmdb.Client(target.cluster_file, site=site, role=role, request_timeout=60)
     )
     stream: firmdb.Stream[Any] = getattr(client, f"follow_{kind}")(site, 0, raise_on_silence=False)
+    # The streams of a build that --upgrade-to starts from may have no origin.
+    origin = getattr(stream, "start_sequence", 0)
     idle_since = time.monotonic()
-    while True:
+    while is_drained or not should_stop():
         is_idle = should_stop() and stream.is_live
         try:
             record = stream.read_record(timeout=_STREAM_READ_TIMEOUT_SECONDS)
         except firmdb.StreamGapError as gap:
-            log.missed_count += gap.missed_count
+            end_sequence = gap.first_sequence + gap.missed_count - origin
+            log.missed_count += min(gap.missed_count, max(0, end_sequence - first_sequence))
             idle_since = time.monotonic()
             continue
         if record is not None:
-            log.sequences.append((record.sequence or 0) - stream.start_sequence)
-            log.records.append(_convert_record(record))
+            if (sequence := (record.sequence or 0) - origin) >= first_sequence:
+                log.sequences.append(sequence)
+                log.records.append(_convert_record(record, site))
             is_idle = is_idle and _is_expiry_commit(record)
         if not (is_idle and stream.is_live):
             idle_since = time.monotonic()
         elif record is None and time.monotonic() - idle_since >= _STREAM_IDLE_SECONDS:
-            return History(streams=[log])
+            break
+    return History(streams=[log])
 
 
 def _is_expiry_commit(record: firmdb.Outcome | firmdb.Change) -> bool:
@@ -240,27 +271,22 @@ def _is_expiry_commit(record: firmdb.Outcome | firmdb.Change) -> bool:
     )
 
 
-def _strip_added_defaults(change: firmdb.Change) -> Row:
-    """A change has the columns that were added by the time that the subscriber reads it."""
-    row = change.row
-    if change.table == "audit_counter":
-        while len(row) > _COUNTER_COLUMN_COUNT and row[-1] == ADDED_COLUMN_DEFAULT:
-            row = row[:-1]
-    return row
-
-
-def _convert_record(record: firmdb.Outcome | firmdb.Change) -> StreamedOutcome | StreamedChange:
+def _convert_record(
+    record: firmdb.Outcome | firmdb.Change, site: int
+) -> StreamedOutcome | StreamedChange:
     if isinstance(record, firmdb.Change):
-        return StreamedChange(
-            record.transaction_id, record.table, record.is_delete, _strip_added_defaults(record)
-        )
+        return StreamedChange(record.transaction_id, record.table, record.is_delete, record.row)
     token = ""
-    firing = None
+    firing = silence = None
     if record.procedure in ("audit_act", "audit_trigger_action"):
         firing = Firing._make(record.arguments)
+    elif record.rule == "audit_expiry_once":
+        arguments: Row = record.arguments
+        _, sensor, sampled_at = arguments
+        silence = Silence(site, sensor, sampled_at.timestamp())
     elif record.parent_id:
         token = str(record.arguments[-1])
-    elif record.rule:
+    elif record.rule and record.rule != "audit_expiry_write":
         role = ":expiry" if record.rule == "audit_expiry" else ":parent"
         token = "/".join(map(str, record.arguments)) + role
     lacks_handoff = record.message.startswith("no handoff")
@@ -275,6 +301,10 @@ def _convert_record(record: firmdb.Outcome | firmdb.Change) -> StreamedOutcome |
         record.criticality,
         record.reason,
         record.message,
+        silence,
+        site,
+        record.event_time.timestamp(),
+        time.time(),
     )
 
 
@@ -283,7 +313,7 @@ def probe_client_cpu(should_stop: ShouldStop, cpu: int) -> History:
 
 
 def probe_server_cpu(should_stop: ShouldStop, cpu: int) -> History:
-    """Use real-time priority if permitted, so that the nodes' own load excuses no finding."""
+    """Use real-time priority if permitted, so that the nodes' own load is no stall."""
     with suppress(PermissionError):
         os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     return History(server_stalls=_measure_stalls(should_stop, cpu, f"server cpu {cpu}"))
@@ -301,3 +331,17 @@ def _measure_stalls(should_stop: ShouldStop, cpu: int, probe_name: str) -> list[
         if woke_at - due_at > _MIN_STALL_SECONDS:
             stalls.append(Interval(due_at, woke_at, probe_name))
     return stalls
+
+
+def probe_disk(should_stop: ShouldStop, directory: Path) -> History:
+    """Record each slow sync of one block, on the file system of the nodes' logs."""
+    history = History()
+    with (directory / "disk-probe").open("wb", buffering=0) as file:
+        while not should_stop():
+            started_at = time.time()
+            os.pwrite(file.fileno(), bytes(_DISK_BLOCK_BYTES), 0)
+            os.fdatasync(file.fileno())
+            if (ended_at := time.time()) - started_at > _MIN_DISK_STALL_SECONDS:
+                history.disk_stalls.append(Interval(started_at, ended_at, "disk"))
+            time.sleep(_DISK_PROBE_INTERVAL_SECONDS)
+    return history

@@ -1,10 +1,13 @@
 """Each test adds one defect to a correct history and expects the audit to name it."""
 
 import copy
+import io
 import unittest
+from contextlib import redirect_stdout
+from dataclasses import replace
 
-from firmdb_audit.check_timing import compute_stalled_share
 from firmdb_audit.history import (
+    Burst,
     History,
     Interval,
     Operation,
@@ -14,7 +17,7 @@ from firmdb_audit.history import (
     StreamedOutcome,
     StreamLog,
 )
-from firmdb_audit.report import find_timing_findings, find_violations
+from firmdb_audit.report import find_timing_findings, find_violations, report_history
 
 EPISODE = "0/0/1"
 
@@ -173,19 +176,29 @@ class SafetyTest(unittest.TestCase):
         self.history.acknowledged_episodes.append("0/0/2")
         self.assert_violation("P4.wrong_firing_count")
 
-    def test_only_a_forward_step_of_its_site_excuses_an_ignored_burst(self):
+    def test_only_a_forward_step_that_can_expire_the_event_excuses_an_ignored_burst(self):
         self.history.acknowledged_episodes.append("0/0/2")
-        self.history.ignored_bursts.append(Interval(10, 11, "0/0/2"))
-        self.history.faults = [
-            Interval(9, 12, "", [0], clock_step=-1, clock_corrected_at=11),
-            Interval(9, 12, "", [0], clock_step=0.05, clock_corrected_at=11),
-            Interval(9, 12, "", [1], clock_step=1, clock_corrected_at=11),
-            Interval(9, 12, "", [0], clock_step=1, clock_corrected_at=9.5),
-        ]
-        self.assert_violation("P4.wrong_firing_count")
-        self.history.faults[-1].clock_corrected_at = 11
-        self.assertEqual(find_violations(self.history), [])
-        self.history.ignored_bursts.clear()
+        burst = Burst(0, "0/0/2", 500, 0, 2000, 9.9, started_at=10, ended_at=10.1)
+        step = Interval(9, 12, "", [0], clock_step=1, clock_stepped_at=9.5, clock_corrected_at=11)
+        for is_excused, step_fields, burst_fields in (
+            (True, {}, {}),
+            (False, {"clock_step": -1}, {}),
+            (False, {"clock_step": 0.05}, {}),
+            (False, {"isolated_sites": [1]}, {}),
+            (False, {"clock_stepped_at": 10.1}, {}),
+            (True, {"clock_corrected_at": 9.95}, {}),
+            (False, {"clock_corrected_at": 9.85}, {}),
+            (False, {"clock_corrected_at": 9.7}, {"previous_sample_at": 9}),
+            (True, {}, {"accepted_count": 500, "ignored_count": 1500}),
+            (True, {}, {"accepted_count": 1499, "ignored_count": 501}),
+            (False, {}, {"accepted_count": 1999, "ignored_count": 1}),
+        ):
+            with self.subTest(step=step_fields, burst=burst_fields):
+                self.history.faults = [replace(step, **step_fields)]
+                self.history.ignored_bursts = [burst._replace(**burst_fields)]
+                expected = [] if is_excused else ["P4.wrong_firing_count"]
+                self.assertEqual([each.kind for each in find_violations(self.history)], expected)
+        self.history.faults, self.history.ignored_bursts = [step], []
         self.assert_violation("P4.wrong_firing_count")
 
     def test_episode_fires_twice(self):
@@ -237,58 +250,131 @@ class SafetyTest(unittest.TestCase):
         self.history.failures.append("node 0.1 was killed by signal 6")
         self.assert_violation("node.crash")
 
+    def test_upgrade_continues_each_stream(self):
+        self.history.add_records(History(streams=[StreamLog(0, "outcomes", [7], [None], 1)]))
+        self.assertEqual(len(self.history.streams), 2)
+        self.assertEqual((self.outcomes.get_end_sequence(), self.outcomes.missed_count), (8, 1))
+
     def test_empty_history_does_not_pass(self):
         self.history = History()
         self.assert_violation("audit.no_progress")
 
 
-class TimingTest(unittest.TestCase):
-    def assert_findings(self, history, expected):
-        findings = find_timing_findings(history)
-        self.assertEqual([(each.kind, each.is_covered_by_stall()) for each in findings], expected)
+class InterruptionTest(unittest.TestCase):
+    """A firing of site 0 aborts at 10.2 s with the restart message, and its rule fires again."""
 
-    def test_only_a_client_stall_after_the_deadline_covers_a_late_answer(self):
+    def setUp(self):
+        self.history = create_correct_history()
+        outcome = StreamedOutcome("x", "aborted", None, f"{EPISODE}:parent")
+        outcome.message = "a reading that caused it has expired with a restart of a site"
+        outcome.event_time, outcome.received_at = 10, 10.2
+        stream = self.history.streams[0]
+        stream.records.insert(0, outcome)
+        stream.sequences.append(len(stream.sequences))
+        self.history.replayed_streams = []
+
+    def list_kinds(self, *faults):
+        self.history.faults = list(faults)
+        findings = find_violations(self.history) + find_timing_findings(self.history)
+        return [finding.kind for finding in findings]
+
+    def create_restart(self, start, end, site, description=""):
+        return Interval(
+            start, end, description, restarted_sites=[site], partly_restarted_sites=[site]
+        )
+
+    def test_needs_a_restart_of_its_site_while_it_is_open(self):
+        self.assertEqual(self.list_kinds(self.create_restart(10.1, 11, 0)), [])
+        for faults in (
+            [],
+            [Interval(10.1, 11, "pause_site(0)", [0])],
+            [self.create_restart(10.1, 11, 1)],
+            [self.create_restart(9, 10, 0)],
+            [self.create_restart(10.2, 11, 0)],
+        ):
+            self.assertIn("P4.interruption_without_restart", self.list_kinds(*faults))
+
+    def test_is_a_timing_finding_after_the_restart_of_a_minority(self):
+        fault = Interval(10.1, 11, partly_restarted_sites=[0])
+        self.assertEqual(self.list_kinds(fault), ["P4.interruption_at_failover"])
+
+    def test_is_a_timing_finding_after_a_step_that_a_running_replica_may_have_missed(self):
+        step = Interval(1, 2, "", [0], clock_step=1, clock_stepped_at=1)
+        self.assertEqual(self.list_kinds(step), ["P4.interruption_at_failover"])
+        kinds = self.list_kinds(step, self.create_restart(3, 4, 0, "kill_cluster(0)"))
+        self.assertIn("P4.interruption_without_restart", kinds)
+
+
+class TimingTest(unittest.TestCase):
+    def assert_findings(self, history, *kinds):
+        self.assertEqual(tuple(each.kind for each in find_timing_findings(history)), kinds)
+
+    def test_late_answer(self):
         history = History([Operation("a", "scan", ended_at=1.019)])
-        history.client_stalls.append(Interval(0.5, 1.01))
-        history.server_stalls.append(Interval(0.5, 2))
-        self.assert_findings(history, [])
-        history.operations[0].ended_at = 1.05
-        self.assert_findings(history, [("P2.late_answer", False)])
-        history.client_stalls.append(Interval(1.02, 1.045))
-        self.assert_findings(history, [("P2.late_answer", True)])
+        self.assert_findings(history)
+        history.operations[0].ended_at = 1.021
+        self.assert_findings(history, "P2.late_answer")
 
     def test_outcome_unknown_needs_an_isolated_home_site(self):
         operation = Operation("a", "scan", "client", ended_at=1.017, status="outcome_unknown")
         history = History([operation], faults=[Interval(0.5, 2, "pause_site(1)", [1])])
-        self.assert_findings(history, [("P2.unknown_with_quorum", False)])
+        self.assert_findings(history, "P2.unknown_with_quorum")
         operation.home_site = 1
-        self.assert_findings(history, [])
+        self.assert_findings(history)
 
-    def test_stalled_share_counts_windows_with_10_ms_of_stalls(self):
-        history = History(faults=[Interval(1, 1.35)], server_stalls=[Interval(1.01, 1.03)])
-        history.client_stalls.append(Interval(1.11, 1.115))
-        self.assertEqual(compute_stalled_share(history), 0.25)
+    def test_stalls_are_reported_and_excuse_nothing(self):
+        history = create_correct_history()
+        with redirect_stdout(io.StringIO()) as output:
+            self.assertTrue(report_history(history, is_safety_only=False))
+            history.overdue_locks = [OverdueLock(0, "a", 1, 1.03)]
+            history.client_stalls = [Interval(0, 2)]
+            history.server_stalls = [Interval(1, 1.02)]
+            history.disk_stalls = [Interval(1, 1.01)]
+            self.assertFalse(report_history(history, is_safety_only=False))
+        self.assertIn("CPU stall 20.0 ms, disk stall 10.0 ms", output.getvalue())
 
-    def test_storm_must_last(self):
-        seconds = [StormSecond(rate, 30, 0) for rate in (200, 0, 0, 250, 210)]
-        self.assert_findings(History(storm_seconds=seconds), [])
-        seconds = [StormSecond(rate, 30, 0) for rate in (200, 50, 10, 0, 0)]
-        self.assert_findings(History(storm_seconds=seconds), [("audit.weak_storm", False)])
+    def test_storm_must_be_strong_in_three_quarters_of_its_seconds(self):
+        strong = StormSecond(200, 30, 0, 50)
+        for weak in (
+            replace(strong, reading_count=120),
+            replace(strong, failed_check_count=20),
+            replace(strong, committed_action_count=30),
+        ):
+            self.assert_findings(History(storm_seconds=[strong] * 3 + [weak]))
+            self.assert_findings(History(storm_seconds=[strong] * 2 + [weak]), "audit.weak_storm")
 
-    def test_storm_checks_must_commit(self):
-        seconds = [StormSecond(200, count, 30 - count) for count in (30, 18, 10, 0, 0)]
-        self.assert_findings(History(storm_seconds=seconds), [("audit.weak_storm", False)])
+    def test_storm_may_pause_only_while_the_whole_cluster_is_down(self):
+        seconds = [StormSecond(200, 30, 0, 50), StormSecond(ended_at=5)]
+        history = History(storm_seconds=seconds, faults=[Interval(4, 5, "kill_cluster(0)")])
+        self.assert_findings(history)
+        history.faults[0].description = "kill_site(0)"
+        self.assert_findings(history, "audit.weak_storm")
 
     def test_late_release(self):
-        history = History(
-            overdue_locks=[OverdueLock(0, "a", 1, 1.01), OverdueLock(0, "b", 1, 1.03)]
+        locks = [OverdueLock(0, "a", 1, 1.01), OverdueLock(0, "b", 1, 1.03)]
+        self.assert_findings(History(overdue_locks=locks), "P2.late_release")
+
+    def test_upgrade_is_timed_only_in_the_new_build(self):
+        history = History(overdue_locks=[OverdueLock(0, "a", 1, 1.03)], upgraded_at=2)
+        self.assert_findings(history)
+        history.overdue_locks.append(OverdueLock(0, "b", 3, 3.03))
+        self.assert_findings(history, "P2.late_release")
+
+    def create_overload(self, *commit_counts):
+        """Each criticality has 100 transactions."""
+        return History(
+            [
+                Operation("", "consume_cpu", criticality=level, status=status)
+                for level, count in enumerate(commit_counts)
+                for status in ["committed"] * count + ["refused"] * (100 - count)
+            ]
         )
-        history.client_stalls.append(Interval(0.5, 2))
-        self.assert_findings(history, [("P2.late_release", False)])
-        history.server_stalls.append(Interval(1, 1.02))
-        self.assert_findings(history, [("P2.late_release", True)])
 
     def test_critical_work_is_shed_first(self):
-        history = History([Operation("", "consume_cpu", criticality=level) for level in (0, 7)])
-        history.operations[1].status = "refused"
-        self.assert_findings(history, [("P5.wrong_shedding_order", False)])
+        self.assert_findings(self.create_overload(10, 90, 100))
+        self.assert_findings(self.create_overload(100, 0), "P5.wrong_shedding_order")
+        self.assert_findings(self.create_overload(98, 90, 82), "P5.wrong_shedding_order")
+
+    def test_overload_must_shed_some_work_and_commit_some(self):
+        self.assert_findings(self.create_overload(0, 0, 0), "audit.unchecked_shedding")
+        self.assert_findings(self.create_overload(100, 100, 100), "audit.unchecked_shedding")

@@ -1,6 +1,7 @@
 """Each test corrupts a correct history of the feature workers and expects one kind of violation."""
 
 import unittest
+from datetime import UTC, datetime
 
 from firmdb_audit.history import (
     AddedColumn,
@@ -11,6 +12,8 @@ from firmdb_audit.history import (
     Interval,
     Operation,
     Sample,
+    Silence,
+    StreamedChange,
     StreamedOutcome,
     StreamLog,
 )
@@ -121,6 +124,8 @@ class SchemeTest(FeatureTestCase):
     def test_only_an_interrupted_firing_is_repeated_and_it_must_be(self):
         outcome = self.replace_firing("hysteresis", 1, "stale_reading")
         outcome.message = "a reading that caused it has expired with a restart of a site"
+        outcome.event_time, outcome.received_at = -7, -6
+        self.history.faults = [Interval(-7, -6, restarted_sites=[0])]
         self.assert_violations("rule.wrong_hysteresis_firing")
         self.add_firing("hysteresis", 2, "conflict")
         self.assert_violations()
@@ -139,11 +144,12 @@ class SchemeTest(FeatureTestCase):
         self.actions.pop()
         self.assert_violations("P4.wrong_outcome")
 
-    def test_write_during_hold_off_despite_small_clock_step(self):
+    def test_write_during_hold_off_despite_clock_step(self):
         self.replace_firing("hold_off", 5)
         self.replace_firing("hold_off", 11, "held_off")
-        self.history.faults = [Interval(0, 1, "step_site_clocks(1)", [1], clock_step=1)]
-        self.assert_violations("rule.write_during_hold_off")
+        for step in (1, 8 * 3600):
+            self.history.faults = [Interval(0, 1, "step_site_clocks(1)", [1], clock_step=step)]
+            self.assert_violations("rule.write_during_hold_off")
 
     def test_aborted_action_starts_hold_off(self):
         self.replace_firing("hold_off", 1, "conflict")
@@ -168,6 +174,69 @@ class SchemeTest(FeatureTestCase):
     def test_arming_does_not_converge(self):
         self.history.final_rows["firmdb_rules"][1] = (1, True)
         self.assert_violations("rule.arming_diverged")
+
+
+class ExpiryTest(FeatureTestCase):
+    def setUp(self):
+        super().setUp()
+        silence = Silence(0, 1, 5.0)
+        self.history.final_silences = [silence]
+        self.outcomes.append(StreamedOutcome("once", "committed", silence=silence))
+        self.writes = [(0, "write", 1, datetime.fromtimestamp(5, UTC))]
+        self.history.final_rows["audit_silence"] = self.writes
+        self.assert_violations()
+
+    def test_once_rule_without_writes_fires_again(self):
+        self.outcomes.append(StreamedOutcome("again", "committed", silence=Silence(0, 1, 5.0)))
+        self.assert_violations("rule.repeated_expiry")
+
+    def test_rule_writes_twice(self):
+        self.writes.append((0, "again", *self.writes[0][2:]))
+        self.assert_violations("rule.repeated_expiry")
+
+    def test_once_rule_does_not_fire_after_the_last_sample(self):
+        self.outcomes[-1].silence = Silence(0, 1, 4.0)
+        self.assert_violations("rule.missing_expiry")
+
+    def test_rule_does_not_write(self):
+        self.writes.clear()
+        self.assert_violations("rule.missing_expiry")
+
+
+class AddedColumnTest(FeatureTestCase):
+    """A column is added at 1 s. The changes are of one row, in which it keeps its default of 1."""
+
+    def setUp(self):
+        super().setUp()
+        self.history.added_columns[0].adopted_at = 1
+        self.live = [self.create_change("pickup3", 1), self.create_change("arming1", 2, 1)]
+        self.replayed = [self.create_change("pickup3", 1, 1), self.create_change("arming1", 2, 1)]
+        self.history.streams.insert(0, StreamLog(0, "changes", [0, 1], self.live))
+        self.history.replayed_streams = [StreamLog(0, "changes", [0, 1], self.replayed)]
+        self.history.final_rows["audit_counter"] = [self.live[1].row]
+        self.history.final_rows["audit_list"] = [(2, 1, "a")]
+        self.history.streams[2].missed_count = 1
+        self.history.final_rows["audit_account"][0] = self.read.balances[0] = (2, 0, 50)
+        self.assert_violations()
+
+    def create_change(self, transaction_id, *values):
+        return StreamedChange(transaction_id, "audit_counter", False, (0, "pickup", *values))
+
+    def test_replay_omits_the_column(self):
+        self.replayed[1] = self.create_change("arming1", 2)
+        self.assert_violations("stream.changed_on_replay")
+
+    def test_change_of_a_later_firing_omits_the_column(self):
+        self.outcomes[0].event_time = 1.1
+        self.assert_violations("alter.change_omits_column")
+
+    def test_change_has_the_default_after_the_column_was_set(self):
+        self.live[0] = self.replayed[0] = self.create_change("pickup3", 1, 2)
+        self.assert_violations("alter.change_omits_column")
+
+    def test_last_change_differs_from_the_table(self):
+        self.history.final_rows["audit_counter"] = [(0, "pickup", 2, 2)]
+        self.assert_violations("stream.differs_from_table")
 
 
 class FeatureTest(FeatureTestCase):
