@@ -4,6 +4,14 @@
 namespace firmdb::checker {
 namespace {
 
+/// Whether a stream on which the outcome of `child` can appear has announced a gap.
+bool may_be_in_gap(const Context& context, const Transaction& parent, bench::ActionIndex child) {
+  const bench::RunRecord& sites = context.history.sites;
+  return sites[context.trace.actions[child].origin].missed_record_count > 0 ||
+         (sites[parent.origin].missed_record_count > 0 &&
+          may_run_at_parents_home(context, {.start = parent.start, .subject = child}));
+}
+
 /// Every firing of a committed parent must have an outcome.
 void check_children(const Context& context) {
   const bench::Trace& trace = context.trace;
@@ -25,8 +33,7 @@ void check_children(const Context& context) {
       const bench::Action& child = trace.actions[rule.first_action + position];
       if (child.parent == parent_index &&
           outcomes.actions[event->first_instance + position] == nullptr &&
-          context.history.sites[child.origin].missed_record_count == 0 &&
-          context.history.sites[parent.origin].missed_record_count == 0) {
+          !may_be_in_gap(context, parent, rule.first_action + position)) {
         context.violations.add_violation(
             ViolationKind::kTimeliness, "action {} has no outcome at site {} although {} committed",
             rule.first_action + position, child.origin, parent);

@@ -38,6 +38,8 @@ void check_probes(const Context& context);
 Duration get_deadline(const Context& context, const Transaction& transaction);
 bench::DecisionScope get_decision_scope(const Context& context, const Transaction& transaction,
                                         Duration due_at);
+/// Whether `action` may be answered at its parent's home, because its own site is stopped.
+bool may_run_at_parents_home(const Context& context, const Transaction& action);
 /// The sensor whose reading fired `transaction` or its root. Requires is_fired().
 bench::SensorIndex get_firing_sensor(const bench::Trace& trace, const Transaction& transaction);
 /// The event that `transaction` descends from, or nullptr. Requires is_fired().

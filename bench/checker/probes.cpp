@@ -39,10 +39,16 @@ void check_audits(const Context& context, const bench::SiteRecord& record) {
   }
 }
 
-/// While the workload runs, a probe may be shed before it reaches any lock.
-bool is_unrelated_to_locks(const bench::Workload& workload, const bench::ProbeRecord& probe) {
-  return probe.interval.begin < workload.duration &&
-         (probe.answer.status == Status::kRefused || probe.answer.reason == Reason::kOverload);
+/// While the workload runs, a probe may be shed before it reaches any lock. An audit that the site
+/// answered in the same interval then replaces it.
+bool is_replaced_by_audit(const bench::Workload& workload, const bench::SiteRecord& record,
+                          const bench::ProbeRecord& probe) {
+  return probe.interval.begin < workload.duration && probe.answer.reason == Reason::kOverload &&
+         std::ranges::any_of(
+             record.lock_audits,
+             [&](const bench::LockAudit& audit) {
+               return probe.interval.overlaps({audit.time, audit.time});
+             });
 }
 
 void check_site_probes(const Context& context, const bench::SiteRecord& record) {
@@ -50,7 +56,7 @@ void check_site_probes(const Context& context, const bench::SiteRecord& record) 
   std::vector<bool> is_probed(workload.keys.per_site);
   for (const bench::ProbeRecord& probe : record.probes) {
     const bool is_committed = probe.answer.status == Status::kCommitted;
-    if (probe.is_conclusive && !is_committed && !is_unrelated_to_locks(workload, probe)) {
+    if (probe.is_conclusive && !is_committed && !is_replaced_by_audit(workload, record, probe)) {
       context.violations.add_violation(
           ViolationKind::kLockRelease, "the write to keys {} to {} of site {} at {} us was {} ({})",
           probe.first_key, probe.last_key, record.site, probe.interval.begin.count(),

@@ -27,6 +27,16 @@ std::span<const ReadingRecord> get_readings(const Context& context, const Transa
       .subspan(reader.decision->first_reading, reader.decision->reading_count);
 }
 
+/// No decision precedes the transaction's start, or the delivery of one of its readings.
+Duration find_earliest_decision_time(const Context& context, const Transaction& reader) {
+  Duration time = reader.start;
+  for (const ReadingRecord& reading : get_readings(context, reader)) {
+    time = std::max(
+        time, find_delivery_time(context.trace, reading.sensor, reading.sampled_at).value_or(time));
+  }
+  return time;
+}
+
 /// The answer's arrival bounds the decision by the generator's own clock. Only if that is too late
 /// does the check depend on the server's `decided_at`.
 void check_freshness(const Context& context, const Transaction& reader,
@@ -36,7 +46,8 @@ void check_freshness(const Context& context, const Transaction& reader,
   const Duration skew = context.trace.workload.cluster.clock_skew + context.history.clock_tolerance;
   const Duration decided_at = reader.decision->decided_at;
   if (reader.decision->answered_at > expires_at &&
-      (decided_at > expires_at + skew || decided_at < reader.start - skew)) {
+      (decided_at > expires_at + skew ||
+       decided_at < find_earliest_decision_time(context, reader) - skew)) {
     context.violations.add_violation(ViolationKind::kFreshness,
                                      "{} was decided at {} us and answered at {} us, but its "
                                      "reading of sensor {} expired at {} us",

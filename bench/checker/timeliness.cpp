@@ -11,7 +11,7 @@ class TimelinessChecker {
   /// Thread-safe. Requires transaction.answer.
   void check_answer(const Transaction& transaction) {
     const Duration deadline = get_deadline(context_, transaction);
-    check_answering_site(transaction, deadline);
+    check_answering_site(transaction);
     if (is_decided_by(transaction, deadline + kAnswerGrace)) {
       return;
     }
@@ -25,8 +25,9 @@ class TimelinessChecker {
     const std::optional<Duration> repaired_at =
         context_.connectivity.find_repair_time(scope.origin, scope);
     const std::string_view problem = !repaired_at ? "its origin had a path to a deciding quorum"
-                                     : is_stopped ? check_stopped_origin(transaction, due_at)
-                                                  : check_lost_quorum(transaction, scope);
+                                     : is_stopped
+                                         ? check_stopped_origin(transaction, due_at)
+                                         : check_lost_quorum(transaction, scope, *repaired_at);
     if (!problem.empty()) {
       const bench::AnswerRecord& answer = *transaction.answer;
       context_.violations.add_violation(
@@ -62,12 +63,16 @@ class TimelinessChecker {
   }
 
   [[nodiscard]] std::string_view check_lost_quorum(const Transaction& transaction,
-                                                   const bench::DecisionScope& scope) const {
+                                                   const bench::DecisionScope& scope,
+                                                   Duration repaired_at) const {
     if (!context_.connectivity.were_deciders_reachable(scope)) {
       return "its deciders were already unreachable 100 ms before it began";
     }
     if (transaction.is_unproposed) {
       return "it never proposed commit";
+    }
+    if (repaired_at <= transaction.proposed_at) {
+      return "the outage had ended before it proposed commit";
     }
     return transaction.answer->answered_at <= scope.interval.end
                ? ""
@@ -75,16 +80,15 @@ class TimelinessChecker {
   }
 
   /// An action's answer is timed at its own site, so one from elsewhere needs that site stopped.
-  void check_answering_site(const Transaction& transaction, Duration deadline) const {
+  void check_answering_site(const Transaction& transaction) const {
     if (transaction.role != Role::kAction) {
       return;
     }
     const SiteId site = trace_.actions[transaction.subject].origin;
-    if (site != transaction.origin &&
-        !context_.connectivity.is_stopped(site, {transaction.start, deadline + kAnswerGrace})) {
+    if (site != transaction.origin && (transaction.origin != transaction.parent.get_home() ||
+                                       !may_run_at_parents_home(context_, transaction))) {
       context_.violations.add_violation(ViolationKind::kTimeliness,
-                                        "{} was not answered at its running site {}", transaction,
-                                        site);
+                                        "{} was not answered at its site {}", transaction, site);
     }
   }
 
@@ -166,6 +170,12 @@ Duration get_deadline(const Context& context, const Transaction& transaction) {
 bench::DecisionScope get_decision_scope(const Context& context, const Transaction& transaction,
                                         Duration due_at) {
   return {transaction.origin, {transaction.start, due_at}, writes_remotely(context, transaction)};
+}
+
+bool may_run_at_parents_home(const Context& context, const Transaction& action) {
+  return context.connectivity.is_stopped(
+      context.trace.actions[action.subject].origin,
+      {action.start, get_deadline(context, action) + kAnswerGrace});
 }
 
 void check_timeliness(const Context& context, CheckResult& result) {

@@ -106,20 +106,31 @@ void TransactionTable::add_answers(const bench::SiteRecord& record) {
   };
   sites_[record.site].by_id.reserve(record.firing_checks.size() + record.actions.size() +
                                     record.checks.size());
+  const Duration skew = trace_.workload.cluster.clock_skew + history_.clock_tolerance;
+  const auto add_fired = [&](const bench::FiredRecord& fired, Role role) {
+    Transaction& transaction =
+        add_answer(fired.answer, role, fired.subject, fired.event_time, fired.parent);
+    transaction.is_unproposed |= was_aborted_before_proposal(trace_.workload, fired);
+    if (fired.stages.proposed_us > 0) {
+      transaction.proposed_at =
+          fired.event_time + Duration(fired.stages.started_us + fired.stages.proposed_us) - skew;
+    }
+  };
   for (const bench::FiredRecord& check : record.firing_checks) {
-    add_answer(check.answer, Role::kFiringCheck, check.subject, check.event_time).is_unproposed |=
-        was_aborted_before_proposal(trace_.workload, check);
+    add_fired(check, Role::kFiringCheck);
   }
   for (const bench::FiredRecord& action : record.actions) {
-    add_answer(action.answer, Role::kAction, action.subject, action.event_time, action.parent)
-        .is_unproposed |= was_aborted_before_proposal(trace_.workload, action);
+    add_fired(action, Role::kAction);
   }
   for (const bench::SubmittedRecord& check : record.checks) {
     add_answer(check.answer, Role::kCheck, check.subject, check.start).is_unproposed = true;
   }
   for (const bench::SubmittedRecord& background : record.background) {
-    add_answer(background.answer, Role::kBackground, background.subject, background.start)
-        .is_unproposed |= trace_.background[background.subject].is_abandoned;
+    const bench::BackgroundTransaction& plan = trace_.background[background.subject];
+    Transaction& transaction =
+        add_answer(background.answer, Role::kBackground, background.subject, background.start);
+    transaction.is_unproposed |= plan.is_abandoned;
+    transaction.proposed_at = background.start + plan.think_time;
   }
   for (std::uint32_t index = 0; index < record.probes.size(); ++index) {
     add_answer(record.probes[index].answer, Role::kProbe, index,

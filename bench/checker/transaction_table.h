@@ -20,6 +20,8 @@ struct Transaction {
   Timestamp timestamp{};
   /// The event time of a fired transaction, or the scheduled start of a submitted one.
   Duration start{};
+  /// The earliest time at which it can have proposed commit, if later than `start`.
+  Duration proposed_at = Duration::min();
   /// The first answer; nullptr if the transaction is known only from its changes.
   const bench::AnswerRecord* answer = nullptr;
   /// The first answer other than outcome_unknown, or nullptr.

@@ -9,7 +9,7 @@ namespace {
 using FaultList = std::span<const Fault* const>;
 using SiteMatrix = std::vector<std::vector<bool>>;
 
-/// A transaction must have deciders that were reachable this long before it began.
+/// Sites have this long to notice that a path is lost, or is back.
 constexpr Duration kDetectionTime = std::chrono::milliseconds(100);
 constexpr std::ptrdiff_t kWitnessCount = 2;
 
@@ -67,10 +67,13 @@ bool stops_sites(const Workload& workload, const Fault& fault) {
          (fault.target == FaultTarget::kAll || workload.cluster.replica_count == 1);
 }
 
-bool causes_outage(const Fault& fault) { return stops_processes(fault) || cuts_links(fault); }
-
 Duration get_recovery_time(const Fault& fault) {
   return std::chrono::seconds(fault.kind == FaultKind::kPowerLoss ? 5 : 1);
+}
+
+Duration get_release_time(const Fault& fault) {
+  const bool restarts_processes = stops_processes(fault) && fault.kind != FaultKind::kPause;
+  return restarts_processes ? get_recovery_time(fault) : kDetectionTime;
 }
 
 bool has_remote_key(SiteId origin, const KeyList& keys) {
@@ -106,7 +109,7 @@ Connectivity::Period Connectivity::build_period(Duration begin, FaultList faults
   const SiteId site_count = trace_.workload.cluster.site_count;
   Period period{.begin = begin};
   for (const Fault* fault : faults) {
-    period.recovery_time = std::max(period.recovery_time, get_recovery_time(*fault));
+    period.release_time = std::max(period.release_time, get_release_time(*fault));
   }
   for (SiteId site = 0; site < site_count; ++site) {
     period.is_running.push_back(is_site_running(trace_.workload, faults, site));
@@ -216,8 +219,8 @@ bool Connectivity::is_release_due(SiteId site, const DecisionScope& scope, Durat
     return true;
   }
   const std::span<const Period> periods = find_periods({scope.interval.begin, *repaired_at});
-  return time >= *repaired_at +
-                     std::ranges::max_element(periods, {}, &Period::recovery_time)->recovery_time;
+  return time >=
+         *repaired_at + std::ranges::max_element(periods, {}, &Period::release_time)->release_time;
 }
 
 bool Connectivity::can_receive_request(SiteId site, const DecisionScope& scope) const {

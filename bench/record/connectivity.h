@@ -14,10 +14,10 @@ inline constexpr Duration kResolutionTimeout = std::chrono::seconds(5);
 
 /// Whether `fault` stops every process located at its sites.
 bool stops_sites(const Workload& workload, const Fault& fault);
-/// Whether `fault` stops a process until its end, or drops all traffic on a link.
-bool causes_outage(const Fault& fault);
 /// The workload format's allowance after the end of `fault`.
 Duration get_recovery_time(const Fault& fault);
+/// How long after the end of `fault` a site may still hold the locks that it could not resolve.
+Duration get_release_time(const Fault& fault);
 
 /// What determines a transaction's deciders, and when it needs them.
 struct DecisionScope {
@@ -64,7 +64,7 @@ class Connectivity {
   struct Period {
     Duration begin{};
     /// The longest of its faults.
-    Duration recovery_time{};
+    Duration release_time{};
     std::vector<bool> is_running;
     /// From one location to another, directly or through one running site.
     SiteMatrix can_send;

@@ -3,6 +3,8 @@
 #include <absl/algorithm/container.h>
 #include <absl/container/btree_map.h>
 
+#include <set>
+
 #include "bench/record/connectivity.h"
 #include "bench/score/key_users.h"
 
@@ -14,6 +16,8 @@ constexpr Duration kProbeTimeout = std::chrono::milliseconds(250);
 /// those for the work that is in flight when the fault starts.
 constexpr int kMaxProbesPerPeriod = 32;
 constexpr Duration kProbePeriod = std::chrono::milliseconds(100);
+/// An audit sees every lock that is this late. Under a storm, each takes about 1 ms of its site.
+constexpr Duration kAuditPeriod = std::chrono::milliseconds(50);
 
 using ProbeCandidates = absl::btree_map<KeyId, std::vector<Interval>>;
 
@@ -80,17 +84,23 @@ std::vector<PlannedProbe> plan_probes(const Trace& trace, const Connectivity& co
   return probes;
 }
 
-/// Listing locks occupies the site's thread, so the interval between audits doubles.
 std::vector<PlannedAudit> plan_audits(const Trace& trace, const Connectivity& connectivity) {
-  std::vector<PlannedAudit> audits;
+  std::set<Duration> times;
   for (const Fault& fault : trace.workload.faults) {
-    for (Duration offset = kProbePeriod; causes_outage(fault) && fault.start + offset < fault.end;
-         offset *= 2) {
-      const Interval interval{fault.start + offset, fault.start + offset + kProbeTimeout};
-      for (SiteId site = 0; site < trace.workload.cluster.site_count; ++site) {
-        if (!connectivity.find_repair_time(site, {site, interval})) {
-          audits.push_back({site, interval});
-        }
+    const Duration end = std::min(fault.end + get_release_time(fault) + kProbePeriod,
+                                  std::max(fault.end, trace.workload.duration));
+    // Faults that overlap share their audits.
+    for (Duration time = fault.start / kAuditPeriod * kAuditPeriod; time <= end;
+         time += kAuditPeriod) {
+      times.insert(time);
+    }
+  }
+  std::vector<PlannedAudit> audits;
+  for (const Duration time : times) {
+    for (SiteId site = 0; site < trace.workload.cluster.site_count; ++site) {
+      const Interval interval{time, time + kProbeTimeout};
+      if (!connectivity.find_repair_time(site, {site, interval})) {
+        audits.push_back({site, interval});
       }
     }
   }

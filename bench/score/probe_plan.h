@@ -21,8 +21,9 @@ struct ProbePlan {
   /// a faulty site. The key's site is running, and violation 7 permits no scheduled work to hold
   /// the key during the probe.
   std::vector<PlannedProbe> probes;
-  /// Queries of the lock table at every running site during an outage. A probe does not trust the
-  /// server, but needs a timeout; an audit has none, so it finds a lock that is only a little late.
+  /// Queries of the lock table at every running site during a fault and after its repair. A probe
+  /// does not trust the server, but needs a timeout; an audit has none, so it finds a lock that is
+  /// only a little late.
   std::vector<PlannedAudit> audits;
 };
 

@@ -87,13 +87,32 @@ TEST(EligibilityTest, ExcludesSensorsWithoutAFreshSample) {
   EXPECT_FALSE(is_eligible({"feed.drop_ratio=1"}, 100ms));
 }
 
+/// For a fault from 3 s to 4 s.
+constexpr int kAuditCount = 25;
+
+TEST(ProbePlanTest, AuditsEvery50MsFromTheStartOfAnyFaultUntilAfterItsRepair) {
+  for (const char* const fault : {"kind = 'pause', sites = [1], target = 'all'",
+                                  "kind = 'degrade_link', sites = [1], loss_ratio = 0.1"}) {
+    Duration expected_time = 3s;
+    for (const PlannedAudit& audit :
+         plan_lock_probes(make_test_trace({make_fault_override(fault)})).audits) {
+      if (audit.site == 0) {
+        ASSERT_EQ(audit.interval.begin, expected_time);
+        expected_time += 50ms;
+      }
+    }
+    EXPECT_EQ(expected_time, 3s + (kAuditCount * 50ms));
+  }
+}
+
 TEST(ProbePlanTest, ProbesOnlyUnusedKeysAtRunningSitesDuringTheFault) {
   EXPECT_TRUE(plan_lock_probes(make_test_trace()).probes.empty());
   const Trace trace =
       make_test_trace({make_fault_override("kind = 'pause', sites = [1], target = 'all'")});
   const auto [probes, audits] = plan_lock_probes(trace);
-  EXPECT_EQ(std::ranges::count(audits, 0, &PlannedAudit::site), 4);
-  EXPECT_EQ(std::ranges::count(audits, 1, &PlannedAudit::site), 0);
+  for (const PlannedAudit& audit : audits) {
+    ASSERT_TRUE(audit.site != 1 || audit.interval.begin >= 4s);
+  }
   EXPECT_GT(probes.size(), 50);
   for (const PlannedProbe& probe : probes) {
     ASSERT_NE(probe.key.site, 1);
@@ -110,7 +129,7 @@ TEST(ProbePlanTest, ProbesEverySiteThatHasAPathThroughAThirdSite) {
   const ProbePlan plan = plan_lock_probes(
       make_test_trace({make_fault_override("kind = 'partition', sites = [0], peers = [1, 2]")}));
   for (SiteId site = 0; site < 4; ++site) {
-    EXPECT_EQ(std::ranges::count(plan.audits, site, &PlannedAudit::site), 4);
+    EXPECT_EQ(std::ranges::count(plan.audits, site, &PlannedAudit::site), kAuditCount);
     EXPECT_GT(
         std::ranges::count(plan.probes, site, [](const auto& probe) { return probe.key.site; }),
         10);
@@ -120,7 +139,7 @@ TEST(ProbePlanTest, ProbesEverySiteThatHasAPathThroughAThirdSite) {
 TEST(ProbePlanTest, SkipsOnlyTheKeysThatAnIsolatedSiteMayHoldInDoubt) {
   const Trace trace = make_test_trace({make_fault_override("kind = 'partition', sites = [0]")});
   const ProbePlan plan = plan_lock_probes(trace);
-  EXPECT_EQ(std::ranges::count(plan.audits, 0, &PlannedAudit::site), 4);
+  EXPECT_EQ(std::ranges::count(plan.audits, 0, &PlannedAudit::site), kAuditCount);
   std::set<KeyId> probed_keys;
   for (const PlannedProbe& probe : plan.probes) {
     if (probe.key.site == 0) {

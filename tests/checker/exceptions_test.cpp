@@ -133,6 +133,32 @@ TEST_F(ExceptionTest, DecidesASingleSiteTransactionAmongItsReplicas) {
   expect_no_outage({make_partition({0}, {1, 2})});
 }
 
+TEST_F(ExceptionTest, DoesNotExcuseAnOutageThatEndedBeforeTheThinkTime) {
+  SubmittedRecord& background = find_background(true);
+  report_unknown(background);
+  trace.background[background.subject].think_time = 50ms;
+  get_site().resolutions[0].answered_at = background.start + 1s;
+  outage.end = background.start + 50ms;
+  set_faults({make_isolation()});
+  expect_violation("background .* the outage had ended before it proposed commit");
+  outage.end += 1us;
+  set_faults({make_isolation()});
+  expect_exceptions(0, 1);
+}
+
+TEST_F(ExceptionTest, DoesNotExcuseAnOutageThatEndedBeforeTheProposal) {
+  FiredRecord& action = find_action();
+  report_unknown(action);
+  action.answer.answered_at = action.event_time + 1s;
+  action.stages = {.started_us = 10'000, .proposed_us = 20'000};
+  outage.end = action.event_time + 29ms;
+  set_faults({make_isolation()});
+  expect_violation("action .* the outage had ended before it proposed commit");
+  outage.end = action.event_time + 30ms;
+  set_faults({make_isolation()});
+  expect_exceptions(0, 1);
+}
+
 TEST_F(ExceptionTest, DoesNotExcuseAnAbandonedTransaction) {
   report_unknown(find_background(true, true));
   set_faults({make_isolation()});

@@ -12,12 +12,32 @@ TEST_F(CheckerTest, RejectsBlockedProbe) {
   expect_violation("lock_release: the write to keys 0 to 0 of site 0 .* was aborted");
 }
 
-TEST_F(CheckerTest, AcceptsAShedProbeOnlyWhileTheWorkloadRuns) {
+class ShedProbeTest : public CheckerTest {
+ public:
+  ShedProbeTest() {
+    get_site().lock_audits = {{.time = 250ms}};
+    EXPECT_THAT(list_violations(), IsEmpty());
+  }
+
   bench::ProbeRecord& probe = get_site().probes.emplace_back(bench::ProbeRecord{
       .answer = {.id = {0, 1}, .status = Status::kRefused, .reason = Reason::kOverload},
+      .interval = {0ms, 250ms},
       .is_conclusive = true});
-  EXPECT_THAT(list_violations(), IsEmpty());
+};
+
+TEST_F(ShedProbeTest, IsAcceptedOnlyWhileTheWorkloadRuns) {
   probe.interval = {4s, 5s};
+  get_site().lock_audits = {{.time = 4s}};
+  expect_violation("lock_release: the write to keys 0 to 0 of site 0 .* was refused");
+}
+
+TEST_F(ShedProbeTest, IsAcceptedOnlyWithAnAnsweredAudit) {
+  get_site().lock_audits[0].time += 1us;
+  expect_violation("lock_release: the write to keys 0 to 0 of site 0 .* was refused");
+}
+
+TEST_F(ShedProbeTest, IsAcceptedOnlyForOverload) {
+  probe.answer.reason = Reason::kSiteUnreachable;
   expect_violation("lock_release: the write to keys 0 to 0 of site 0 .* was refused");
 }
 
@@ -75,10 +95,21 @@ TEST_F(LockAuditTest, DoesNotExcuseAnOutageThatBeginsAfterTheRelease) {
   EXPECT_FALSE(is_lock_permitted(0, {make_isolation()}));
 }
 
-TEST_F(LockAuditTest, RequiresReleaseWithinOneSecondOfTheRepair) {
-  EXPECT_TRUE(is_lock_permitted(0, {make_isolation()}, 2s - 1us));
-  EXPECT_FALSE(is_lock_permitted(0, {make_isolation()}, 2s));
-  EXPECT_FALSE(is_lock_permitted(3, {make_pause({3})}, 2s));
+TEST_F(LockAuditTest, RequiresReleaseWithin100MsOfTheRepair) {
+  EXPECT_TRUE(is_lock_permitted(0, {make_isolation()}, 1100ms - 1us));
+  EXPECT_FALSE(is_lock_permitted(0, {make_isolation()}, 1100ms));
+  EXPECT_FALSE(is_lock_permitted(3, {make_pause({3})}, 1100ms));
+}
+
+TEST_F(LockAuditTest, DoesNotExcuseAnOutageThatEndedLongBeforeTheDeadline) {
+  outage.end = action.event_time + 10ms;
+  EXPECT_FALSE(is_lock_permitted(0, {make_isolation()}, 120ms + 1us));
+}
+
+TEST_F(LockAuditTest, RequiresReleaseWithinOneSecondOfARestart) {
+  const Fault kill{.kind = FaultKind::kKill, .sites = {3}};
+  EXPECT_TRUE(is_lock_permitted(3, {kill}, 2s - 1us));
+  EXPECT_FALSE(is_lock_permitted(3, {kill}, 2s));
 }
 
 TEST_F(LockAuditTest, RequiresReleaseWithinFiveSecondsOfAPowerLoss) {

@@ -42,6 +42,17 @@ TEST_F(ReadingsTest, RejectsDecisionTimeBeforeTheStart) {
   expect_violation("freshness: .* expired");
 }
 
+TEST_F(ReadingsTest, RejectsDecisionTimeBeforeTheDeliveryOfAReading) {
+  FiredRecord& firing_check = find_commit(get_site().firing_checks);
+  trace.workload.faults = {{.kind = bench::FaultKind::kFeedStall,
+                            .start = firing_check.event_time,
+                            .end = firing_check.event_time + 600ms,
+                            .sites = {0},
+                            .replay_multiplier = 1e6}};
+  firing_check.answer.answered_at = firing_check.event_time + 601ms;
+  expect_violation("freshness: firing check .* expired");
+}
+
 TEST_F(ReadingsTest, RejectsOmittedReading) {
   --check.answer.reading_count;
   expect_violation("freshness: check .* committed without a reading");

@@ -23,14 +23,42 @@ TEST_F(CheckerTest, RejectsMissingAnswers) {
   expect_violation("timeliness: action [0-9]+ has no outcome");
 }
 
-TEST_F(CheckerTest, AcceptsAnAnswerFromAnotherSiteOnlyIfTheActionsSiteIsStopped) {
-  FiredRecord& action = find_action(Reason::kConstraintViolation);
+class RemoteActionTest : public CheckerTest {
+ public:
+  /// Invalidates `action`.
+  void move_answer(SiteId site) {
+    action.answer.id = history.sites[site].actions.at(0).answer.id;
+    action.answer.id.sequence = ~action.answer.id.sequence;
+    history.sites[site].actions.push_back(action);
+    erase_record(get_site().actions, action);
+  }
+
+  /// An aborted action of site 0 whose parent has another home.
+  FiredRecord& action = find_record(get_site().actions, [](const FiredRecord& record) {
+    return record.answer.status == Status::kAborted && record.parent.get_home() != 0;
+  });
+};
+
+TEST_F(RemoteActionTest, AcceptsAnAnswerFromAnotherSiteOnlyIfTheActionsSiteIsStopped) {
   const Duration start = action.event_time;
-  action.answer.id = history.sites[1].actions.at(0).answer.id;
-  action.answer.id.sequence = ~action.answer.id.sequence;
-  history.sites[1].actions.push_back(action);
+  move_answer(action.parent.get_home());
+  expect_violation("timeliness: action .* was not answered at its site 0");
+  trace.workload.faults = {{.start = start, .end = start + 1s, .sites = {0}}};
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(RemoteActionTest, AcceptsAnAnswerOnlyFromItsParentsHome) {
+  trace.workload.faults = {
+      {.start = action.event_time, .end = action.event_time + 1s, .sites = {0}}};
+  move_answer((action.parent.get_home() % 3) + 1);
+  expect_violation("timeliness: action .* was not answered at its site 0");
+}
+
+TEST_F(RemoteActionTest, AGapAtItsParentsHomeExcusesItOnlyIfItsSiteIsStopped) {
+  history.sites[action.parent.get_home()].missed_record_count = 1;
+  const Duration start = action.event_time;
   erase_record(get_site().actions, action);
-  expect_violation("timeliness: action .* was not answered at its running site 0");
+  expect_violation("timeliness: action [0-9]+ has no outcome");
   trace.workload.faults = {{.start = start, .end = start + 1s, .sites = {0}}};
   EXPECT_THAT(list_violations(), IsEmpty());
 }
