@@ -1,4 +1,5 @@
 #include "sim/checks/checks.h"
+#include "sim/faults/fault_injector.h"
 #include "sim/model/scheme_rules.h"
 
 namespace firmdb::sim {
@@ -95,34 +96,42 @@ void check_previous_samples(const Audit& audit, const StoredRun& run,
   }
 }
 
-/// True if the clocks of site 0, which stores the hold-offs, stepped forward in `window` while all
-/// of its replicas were down or starting. The site cannot distinguish that step from a downtime.
-bool has_unobserved_forward_step(const Audit& audit, TimeWindow window) {
-  const auto is_at_site_0 = [](NodeId node) { return node.site == 0; };
-  return std::ranges::any_of(audit.faults.list_faults(window), [&](const FaultRecord* step) {
+/// True if no replica of `site` can measure a clock step at `time`.
+bool is_site_down(const Audit& audit, SiteId site, WallTime time) {
+  // A restarted replica has no site time until its peers have answered its first probes.
+  constexpr Duration kStartupTime = 20ms;
+  std::set<NodeId> stopped_nodes;
+  for (const FaultRecord* fault : audit.faults.list_faults({time, time})) {
+    if ((fault->name == "power_loss" || fault->name == "kill") &&
+        time <= fault->end - kRecoveryAllowance + kStartupTime) {
+      stopped_nodes.insert(fault->nodes.begin(), fault->nodes.end());
+    }
+  }
+  return std::ranges::count(stopped_nodes, site, &NodeId::site) == audit.options.replica_count;
+}
+
+/// The sum of the forward steps in `window` that a majority of site 0, which stores the hold-offs,
+/// made while the site was down. It cannot distinguish them from a downtime.
+Duration sum_unobserved_steps(const Audit& audit, TimeWindow window) {
+  Duration sum{};
+  for (const FaultRecord* step : audit.faults.list_faults(window)) {
     const WallTime time = step->forward_step_at.value_or(WallTime());
-    if (time < window.begin || time > window.end || audit.are_clocks_correct(time) ||
-        std::ranges::none_of(step->nodes, is_at_site_0)) {
-      return false;
+    if (time >= window.begin && time <= window.end &&
+        2 * std::ranges::count(step->nodes, 0, &NodeId::site) > audit.options.replica_count &&
+        is_site_down(audit, 0, time)) {
+      sum += step->forward_step;
     }
-    std::set<NodeId> stopped_nodes;
-    for (const FaultRecord* fault : audit.faults.list_faults({time, time})) {
-      if (fault->name == "power_loss" || fault->name == "kill") {
-        stopped_nodes.insert(fault->nodes.begin(), fault->nodes.end());
-      }
-    }
-    return std::ranges::count_if(stopped_nodes, is_at_site_0) == audit.options.replica_count;
-  });
+  }
+  return sum;
 }
 
 void check_spacing(const Audit& audit, const std::multiset<WallTime>& event_times) {
   WallTime previous_time;
   for (const WallTime time : event_times) {
     // A firing decides before its sample expires.
-    audit.findings.expect(
-        previous_time + kHoldOffTime <= time ||
-            has_unobserved_forward_step(audit, {previous_time, time + kSensorValidity}),
-        "P4.hold_off", "the firing of {} wrote within a hold-off", time);
+    const Duration step = sum_unobserved_steps(audit, {previous_time, time + kSensorValidity});
+    audit.findings.expect(previous_time + kHoldOffTime <= time + step, "P4.hold_off",
+                          "the firing of {} wrote within a hold-off", time);
     previous_time = time;
   }
 }

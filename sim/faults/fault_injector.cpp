@@ -89,6 +89,7 @@ void FaultInjector::step_clocks(const Nodes& nodes, Duration step, Duration dura
   FaultRecord& record =
       inject_node_fault(kClockStepFault, nodes, duration, make_action(step), make_action(-step));
   record.forward_step_at = cluster_.get_time() + (step > Duration() ? Duration() : duration);
+  record.forward_step = std::chrono::abs(step);
   repair_time_ = std::max(repair_time_, cluster_.get_time() + duration + max_skew);
 }
 

@@ -26,6 +26,7 @@ struct FaultRecord {
   std::string description;
   /// For a clock step: when it or its correction moves the clocks forward.
   std::optional<WallTime> forward_step_at;
+  Duration forward_step{};
 };
 
 struct TimeWindow {

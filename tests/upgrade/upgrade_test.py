@@ -32,6 +32,16 @@ CHILD_PROCEDURES = {
 }
 
 
+def list_written_sites(firing: firmdb.Outcome) -> set[int]:
+    site, second_argument = firing.arguments[:2]
+    return {
+        "charge_fee": {site, second_argument},
+        "act_locally": {site, (site + 1) % len(SITES)},
+        "act_remotely": {site},
+        "check_line": set(),
+    }[firing.procedure]
+
+
 class ArchiveTestCase(ClusterTestCase):
     launcher: subprocess.Popen[str]
     unpacked_at: datetime
@@ -132,14 +142,15 @@ class UpgradeTest(ArchiveTestCase):
             committed_ids, [row[0] for row in self.query_rows("SELECT id FROM ledger")]
         )
 
-    def check_notices(self, records: list[firmdb.Outcome]) -> None:
-        """Only an archived firing may be `outcome_unknown`: once, and before its outcome."""
+    def check_notices(self, home: int, records: list[firmdb.Outcome]) -> None:
+        """Only an archived firing with witnesses is `outcome_unknown`: once, before its outcome."""
         for index, notice in enumerate(records):
             if notice.status != "outcome_unknown":
                 continue
             self.assertEqual(notice.reason, "in_progress", notice)
             self.assertTrue(notice.rule or notice.parent_id, notice)
             self.assertLess(notice.deadline, self.unpacked_at, notice)
+            self.assertTrue(list_written_sites(notice) - {home}, notice)
             are_later_records_notices = [
                 record.status == "outcome_unknown"
                 for record in records[index + 1 :]
@@ -159,7 +170,7 @@ class UpgradeTest(ArchiveTestCase):
         records = [record for site in SITES for record in streams[f"outcomes {site}"]]
         outcomes = [item for item in records if item.status != "outcome_unknown"]
         for site in SITES:
-            self.check_notices(streams[f"outcomes {site}"])
+            self.check_notices(site, streams[f"outcomes {site}"])
         self.check_outcomes(outcomes)
         # The archived firings are years past their deadlines.
         late = [outcome for outcome in outcomes if outcome.decided_at > outcome.deadline]
@@ -179,6 +190,16 @@ class UpgradeTest(ArchiveTestCase):
     def check_same_streams(self, expected: dict[str, list]) -> None:
         self.wait_until(self.check_settled)
         self.assertEqual(self.read_streams(), expected)
+
+    def test_rejects_a_notice_for_a_firing_without_witnesses(self) -> None:
+        deadline = datetime(2020, 1, 1, tzinfo=UTC)
+        fields = ("act_remotely", (1, 0), 8, deadline, deadline, deadline, 0, None, [])
+        records = [
+            firmdb.Outcome(0, "id", status, "in_progress", "", "parent", "", *fields)
+            for status in ("outcome_unknown", "aborted")
+        ]
+        self.check_notices(0, records)
+        self.assertRaises(AssertionError, self.check_notices, 1, records)
 
     def test_settles_the_archived_transactions(self) -> None:
         self.start_nodes()

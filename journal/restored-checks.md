@@ -1,0 +1,58 @@
+# Restored checks
+
+A model's review of the journal listed the fault checks that had been loosened after a failing run, or had always been looser than their
+promise. These are those of the audit, the benchmark's checker, the upgrade test and the simulator's hold-offs. Each row has a test with a history that
+the former check accepted. The C++ tests were seen to fail with the former checks. The Python tests need fields that the former history lacked.
+
+## The audit
+
+The tests are in `tests/audit/checker_test.py` and `feature_checker_test.py`.
+
+| Check | Accepted before | Now | Test |
+|---|---|---|---|
+| `P4.wrong_firing_count` for a burst | No firing if any one of 2,000 rows was ignored, at any time from the start of a forward step's fault until 0.2 s after the correction | The ignored rows must be able to include the event, the burst must end after the step, and the feed must have had no sample accepted since the correction | `test_only_a_forward_step_that_can_expire_the_event_excuses_an_ignored_burst` |
+| A `once` rule that fires again | Any outcome with the restart message | The audit must have restarted a majority of the firing's or its sensor's site while the firing was open | `InterruptionTest` |
+| `rule.write_during_hold_off` | Any write during a step of over 2 s | No exemption | `test_write_during_hold_off_despite_clock_step` |
+| Added columns in changes | Trailing defaults were removed before any comparison | A replayed change has every column. A live one has each that all sites had when its rule fired, never loses a value that was set, and the last one equals the table's row | `AddedColumnTest` |
+| Expiry rules stop | Nothing was required of them | A `once` rule without writes fires once in a silence, and a default rule writes once. Both must act after each sensor's last sample | `ExpiryTest` |
+| Timing findings | Any that CPU stalls covered; for `outcome_unknown`, 10 ms on any one CPU | Each fails the run. CPU stalls, and those of a new disk probe, are only printed | `test_stalls_are_reported_and_excuse_nothing` |
+| `audit.weak_storm` | A quarter of the seconds with enough readings, and another with enough checks | Three quarters of the seconds outside `kill_cluster`, each with enough readings, checks and committed actions | `test_storm_must_be_strong_*` |
+| P5 | An overload in which nothing committed, as with five replicas and `nearest_sites`; an inversion between classes that are not adjacent | That configuration has a deadline that it can meet. A run fails unless the overload separates the classes, and all pairs are compared | `test_overload_must_shed_some_work_and_commit_some`, `test_critical_work_is_shed_first` |
+| `--upgrade-to` | No timing, and only the stream records that were still retained at the end | Subscribers record both builds live. The new build repeats the workload and the faults, with the timing checks | `test_upgrade_*` |
+
+## The benchmark's checker
+
+| Check | Accepted before | Now | Test |
+|---|---|---|---|
+| A child without an outcome | After any gap in its parent's stream | Only if its own site was stopped, so that it can have run there | `RemoteActionTest.AGap*` |
+| An action of a stopped site | An outcome from any site | Only from its parent's home | `RemoteActionTest.AcceptsAnAnswerOnly*` |
+| A lost quorum | An outage that ended before the proposal | The outage must outlast the proposal | `ExceptionTest.DoesNotExcuseAnOutageThatEndedBefore*` |
+| A shed probe | Any refusal | Only `overload`, and only if the site answered an audit in the same interval | `ShedProbeTest` |
+| Locks after a pause or a cut | 1 s, and nothing looked at them after the repair | 100 ms, with audits after the repair | `LockAuditTest.RequiresReleaseWithin100Ms*`, `DoesNotExcuseAnOutageThatEndedLong*` |
+| A lock that is a little late | Audits 100, 200, 400, ... ms into an outage missed one that was 100 ms late | Every 50 ms during a fault of any kind, for all keys | `ProbePlanTest.AuditsEvery50Ms*` |
+| Freshness of a late answer | Any `decided_at` from the transaction's start | It must also follow the delivery of each reading | `ReadingsTest.RejectsDecisionTimeBeforeTheDelivery*` |
+
+Audits every 20 ms were tried first. At 30% of the storm on a busy machine, one took a median of 0.1 ms in `site_pause` and 0.8 ms in `split_cascade`, and 1.5 and
+2.4 ms at p90, at the top criticality. That period would have changed the load that the benchmark measures.
+
+## Others
+
+| Check | Accepted before | Now | Test |
+|---|---|---|---|
+| The simulator's `P4.hold_off` | Any early write, after a step of any size of any clock of the storing site, up to 250 ms after its restart | A write that is early by at most the step, of a majority, at most 20 ms after the restart | `HoldOffCheckTest` |
+| `outcome_unknown` in the upgrade test | For any archived firing | Only for one that writes at another site than its home, and so has witnesses | `test_rejects_a_notice_for_a_firing_without_witnesses` |
+
+## Exemptions that stay
+
+| Exemption | Reason |
+|---|---|
+| An ignored burst during a forward step | By the site's time those samples have expired, and the feed is told that they were ignored. P4 covers accepted readings. |
+| A hold-off that a step shortens while its site is down | The site cannot tell the step from a longer downtime; see [clock limits](bugs/clock_limits.md). Without the exemption, seed 91000499 of `protection_schemes` fails: an 8-hour step, 0.2 ms before the end of a power loss. |
+| The restart message after a minority's restart or an earlier step | A starved replica can miss a step, or be elected before it has followed a leader, and must then expire the readings. That depends on the machine, so it is a timing finding, which `make test` skips. |
+| An `until_committed` expiry rule without writes repeats | That is its documented meaning. |
+| `outcome_unknown` for an archived firing | Its deadline passed while the cluster was down, and only its witnesses know whether it committed. |
+| A site under 10% packet loss | Any bounded number of retransmissions can be lost. |
+| Equally near witnesses | Only the server knows which it chose, and a client that gets no answer cannot ask. |
+| 1 s after a `kill` and 5 s after a `power_loss` | The restart's duration depends on the log and the machine. These are the workload format's allowances. |
+| `firmdb_locks` is trusted | A probe does not trust it, but its own commit has no bound below its deadline. The table omits intents whose outcome is known, which block no request. |
+| `decided_at` is trusted for an answer after the expiry | No client can see when a witness accepted the commit. |
