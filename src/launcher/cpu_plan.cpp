@@ -35,7 +35,7 @@ std::map<NodeId, NodeCpus> plan_node_cpus(const std::vector<NodeId>& nodes, CpuL
       NodeCpus& node_cpus =
           plan[replicas[index]] = {.process_cpus = shared_cpus,
                                    .use_send_thread = follower_count <= 2 * shared_cpus.size(),
-                                   .shares_cpus = !has_leader_cpus};
+                                   .shares_cpus = !has_leader_cpus && replicas.size() > 1};
       if (has_leader_cpus) {
         // A site's replicas get different CPUs, so that one stalled CPU does not stop a majority.
         const std::size_t offset = index * shared_cpus.size() / replicas.size();

@@ -21,7 +21,7 @@ struct NodeCpus {
   CpuList process_cpus;
   /// False if `process_cpus` are so crowded that a send thread, and heartbeats with it, would wait.
   bool use_send_thread = true;
-  /// True if leaders compete with other nodes for their CPUs.
+  /// True if a leader competes with other nodes for its CPUs, and a successor would too.
   bool shares_cpus = false;
 };
 

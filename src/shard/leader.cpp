@@ -133,6 +133,7 @@ void Leader::handle_site_message(SiteId sender, site::Message& message) {
             catalog_service_.handle_announcement(sender, body.catalog_version);
             arming_.handle_announcement(sender, body.arming_sequence);
           },
+          [&](state::Watermark& body) { collector_.handle_watermark(sender, body); },
           [&](site::Read& body) { reads_.handle_read(std::move(body)); },
           [&](site::ReadReply& body) { execution.handle_read_reply(sender, body); },
           [&](site::AwaitReading& body) { ingest_.handle_await(body); },
@@ -265,13 +266,31 @@ void Leader::update_policy() {
        context_.node.network.get_cpu_shortage(), context_.queue.get_recent_criticality()});
 }
 
+void Leader::send_long_watermark() {
+  constexpr std::size_t kMaxExceptionCount = 65'536;
+  constexpr Duration kInterval = std::chrono::seconds(1);
+  if (context_.node.now.monotonic < long_watermark_at_) {
+    return;
+  }
+  long_watermark_at_ = context_.node.now.monotonic + kInterval;
+  const state::Watermark watermark = coordinator_.get_decider().make_watermark(kMaxExceptionCount);
+  collector_.handle_watermark(context_.get_site(), watermark);
+  context_.router.send_to_contacts(
+      watermark, {.lifetime = kInterval, .extension = LifetimeExtension::kOnceStarted});
+}
+
 MonotonicTime Leader::send_heartbeats() {
+  // Heartbeats outrank all transactions on a link, so they must be short.
+  constexpr std::size_t kMaxExceptionCount = 64;
   const Instant now = context_.node.now;
   if (const MonotonicTime due = context_.router.get_heartbeat_time(); due > now.monotonic) {
     return due;
   }
   // A site also votes on its own blocks, but gets no heartbeat from itself.
-  state::Watermark watermark = coordinator_.get_decider().make_watermark();
+  state::Watermark watermark = coordinator_.get_decider().make_watermark(kMaxExceptionCount);
+  if (watermark.exceptions.size() == kMaxExceptionCount) {
+    send_long_watermark();
+  }
   collector_.handle_watermark(context_.get_site(), watermark);
   return context_.router.send_heartbeats(
       {.clock = context_.log.get_clock(),

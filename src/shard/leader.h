@@ -133,6 +133,8 @@ class Leader final : public state::StateObserver {
   void update_policy();
   /// Returns when to call it again.
   MonotonicTime send_heartbeats();
+  /// For more open blocks than a heartbeat lists.
+  void send_long_watermark();
 
   site::LeaderContext context_;
   ProgramCache& programs_;
@@ -180,6 +182,7 @@ class Leader final : public state::StateObserver {
   std::optional<MonotonicTime> long_poll_started_at_;
   sched::PollBudget poll_budget_;
   MonotonicTime retry_deferred_at_;
+  MonotonicTime long_watermark_at_;
   std::uint64_t seen_completion_count_ = 0;
   std::vector<site::Message> delivered_messages_;
   state::IncarnationTable appended_incarnations_;

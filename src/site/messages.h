@@ -311,7 +311,7 @@ using Message =
     std::variant<Heartbeat, Read, ReadReply, AwaitReading, Prepare, YesVote, Rejection, Validate,
                  Validated, Resolve, Resolved, Inquire, Unlock, BallotMessage, Recover, Handoff,
                  HandoffLogged, CatalogRequest, state::CatalogChunk, Relayed, ArmingRequest,
-                 state::ArmingPage, HandoffRelease, ArmingReply>;
+                 state::ArmingPage, HandoffRelease, ArmingReply, state::Watermark>;
 
 struct Envelope {
   Channel channel = Channel::kSite;

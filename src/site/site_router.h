@@ -57,6 +57,15 @@ class SiteRouter {
     route_message(site, std::forward<Body>(body), options, is_for_all_replicas, true);
   }
 
+  /// Unlike send_message(), this keeps no contact alive.
+  template <typename Body>
+  void send_to_contacts(const Body& body, const SendOptions& options) {
+    for (const SiteId site : contacts_) {
+      encode_envelope(site, body);
+      transmit_envelope(site, options, false);
+    }
+  }
+
   /// Half of the redundancy budget is reserved for the top class.
   [[nodiscard]] bool has_spare_redundancy() const {
     return 2 * redundant_count_ < node_.policy.redundancy_budget;

@@ -76,7 +76,8 @@ class Decider {
 
   /// Seals the blocks that are due, and proposes the ready slots. Returns when to call it again.
   MonotonicTime poll();
-  [[nodiscard]] state::Watermark make_watermark() const;
+  /// With `max_exception_count` exceptions, its floor is at the next open block.
+  [[nodiscard]] state::Watermark make_watermark(std::size_t max_exception_count) const;
 
  private:
   using Participant = OpenBlock::Participant;

@@ -10,12 +10,6 @@ using namespace std::chrono_literals;
 constexpr Duration kForgetDelay = 16ms;
 /// An older block becomes an exception of the watermark, so that it does not hold the others open.
 constexpr Duration kMaxFloorAge = 250ms;
-constexpr std::size_t kMaxExceptionCount = 1024;
-/// A lost site can leave more blocks open for good. The heartbeats of a short part of each period
-/// list them all, so that the floor still passes them.
-constexpr std::size_t kMaxRareExceptionCount = 65'536;
-constexpr Duration kLongWatermarkPeriod = 1s;
-constexpr Duration kLongWatermarkTime = 40ms;
 
 }  // namespace
 
@@ -216,15 +210,11 @@ void Decider::handle_inquiry(SiteId participant, const site::Inquire& inquiry) {
 
 // Invariant: `blocks_` has every block that the log has not forgotten. A block of an earlier term
 // that it lacks was never logged, so this also closes those that this leader never saw.
-state::Watermark Decider::make_watermark() const {
+state::Watermark Decider::make_watermark(std::size_t max_exception_count) const {
   state::Watermark watermark{{port_.get_site(), port_.term, block_count_ + 1}};
-  const std::size_t max_count =
-      port_.node.now.monotonic.time_since_epoch() % kLongWatermarkPeriod < kLongWatermarkTime
-          ? kMaxRareExceptionCount
-          : kMaxExceptionCount;
   for (const auto& [id, block] : blocks_) {
     if (port_.node.now.monotonic - block->created_at < kMaxFloorAge ||
-        watermark.exceptions.size() == max_count) {
+        watermark.exceptions.size() == max_exception_count) {
       watermark.floor = id;
       break;
     }

@@ -63,15 +63,17 @@ class NarrowLinkTest : public ClientProtocolTest {
   int next_id_ = 0;
 };
 
-/// The links between site 0 and the others carry 4 Mbit/s.
+/// Limits the links between site 0 and the others.
+template <int BandwidthMbps>
+void limit_site_links(ClusterOptions& options) {
+  options.links.get_bandwidth_mbps = [](const Host& first, const Host& second) {
+    return (first.location == 0) != (second.location == 0) ? double{BandwidthMbps} : 0.0;
+  };
+}
+
 class NarrowSiteLinkTest : public NarrowLinkTest {
  public:
-  NarrowSiteLinkTest()
-      : NarrowLinkTest([](ClusterOptions& options) {
-          options.links.get_bandwidth_mbps = [](const Host& first, const Host& second) {
-            return (first.location == 0) != (second.location == 0) ? 4.0 : 0.0;
-          };
-        }) {}
+  NarrowSiteLinkTest() : NarrowLinkTest(limit_site_links<4>) {}
 
   std::vector<Decision> shed_at_site_0(Duration duration) {
     return run_critical_statements(*clients[1], "CALL shed(0, 0, 0)", duration);
@@ -82,6 +84,27 @@ TEST_F(NarrowSiteLinkTest, LargeHandoffArrivesBehindCriticalWork) {
   submit_call(1, "send_report", {std::string(400'000, 'x')}, {.timeout = 3s});
   EXPECT_THAT(shed_at_site_0(2s), Each(is_committed()));
   EXPECT_THAT(get_only_outcome("store_report").decision, is_committed());
+}
+
+struct OneMegabitLinkTest : NarrowLinkTest {
+  OneMegabitLinkTest() : NarrowLinkTest(limit_site_links<1>) {}
+};
+
+TEST_F(OneMegabitLinkTest, ManyWaitingBlocksDoNotDelayCriticalWork) {
+  const Submission holder = begin_transaction(1, {.timeout = 20s, .criticality = 9});
+  run_statement(holder, "SELECT * FROM feeder WHERE site = 1");
+  for (int count = 0; count < 1500; ++count) {
+    submit_call(1, "shed", {1, 0, 0},
+                {.timeout = 20s, .criticality = static_cast<Criticality>(count % 8)});
+    run_for(200us);
+  }
+  Duration max_latency{};
+  for (const WallTime end = cluster.get_time() + 2s; cluster.get_time() < end;) {
+    const Submission call = submit_call(1, "shed", {0, 0, 0}, kCritical);
+    EXPECT_THAT(wait_for_answer(call), is_committed());
+    max_latency = std::max(max_latency, call.get_latency());
+  }
+  EXPECT_LT(max_latency, 100ms);
 }
 
 TEST_F(NarrowSiteLinkTest, LargeHandoffEndsAfterItsDeadline) {

@@ -34,6 +34,10 @@ TEST(CpuPlanTest, TellsTheNodesIfLeadersShareTheirCpus) {
   EXPECT_TRUE(plan_node_cpus(list_nodes(2), {0, 1}, std::nullopt).at({0, 0}).shares_cpus);
 }
 
+TEST(CpuPlanTest, LeadersWhoseFollowersRunElsewhereCanHandOver) {
+  EXPECT_FALSE(plan_node_cpus({{0, 0}, {1, 0}}, {0, 1}, std::nullopt).at({0, 0}).shares_cpus);
+}
+
 TEST(CpuPlanTest, AssignsNothingToASingleSite) {
   EXPECT_THAT(plan_node_cpus(list_nodes(1), {0, 1, 2, 3}, std::nullopt), IsEmpty());
 }
