@@ -36,8 +36,9 @@ void visit_open_votes(IntentIndex& intents, Visitor visit) {
 
 }  // namespace
 
-OutcomeRequester::OutcomeRequester(site::LeaderPort& port, IntentIndex& intents)
-    : port_(port), intents_(intents) {
+OutcomeRequester::OutcomeRequester(site::LeaderPort& port, IntentIndex& intents,
+                                   const state::WatermarkTable& watermarks)
+    : port_(port), intents_(intents), watermarks_(watermarks) {
   // Home does not resend an abort that the previous leader failed to log.
   absl::btree_map<SiteId, site::Inquire> inquiries;
   visit_open_votes(intents_, [&](const PreparedVote& vote) {
@@ -69,7 +70,11 @@ WallTime OutcomeRequester::get_min_recovery_time(const state::BlockHeader& heade
 
 Duration OutcomeRequester::get_home_silence(const PreparedVote& vote) const {
   const SiteId home = vote.logged.header.id.home;
-  return home == port_.get_site() ? Duration() : port_.router.get_silence(home);
+  if (home == port_.get_site()) {
+    return {};
+  }
+  const Duration silence = port_.router.get_silence(home);
+  return silence < kMaxLiveSilence ? std::max(silence, port_.router.get_outage(home)) : silence;
 }
 
 void OutcomeRequester::watch_vote(const PreparedVote& vote) {
@@ -139,6 +144,10 @@ void OutcomeRequester::request_recovery(PreparedVote& vote, SlotMask slots) {
 void OutcomeRequester::handle_timer(PreparedVote& vote, Duration step_offset) {
   const SlotMask due_slots = select_due_slots(vote);
   if (due_slots == 0) {
+    if (const BlockId& block = vote.logged.header.id; watermarks_.is_closed(block)) {
+      // It voted after its abort was lost.
+      port_.send_recovery(block.home, site::Inquire{{{block, vote.undecided_slots}}});
+    }
     schedule_timer(vote, step_offset);
     return;
   }

@@ -5,13 +5,15 @@
 #include "participant/intent_index.h"
 #include "sched/timer_queue.h"
 #include "site/leader_port.h"
+#include "state/watermark.h"
 
 namespace firmdb::participant {
 
 class OutcomeRequester {
  public:
   /// Asks about the votes of earlier terms.
-  OutcomeRequester(site::LeaderPort& port, IntentIndex& intents);
+  OutcomeRequester(site::LeaderPort& port, IntentIndex& intents,
+                   const state::WatermarkTable& watermarks);
 
   /// The earliest PreparedAttempt::recovery_time that a request for this block can still meet.
   WallTime get_min_recovery_time(const state::BlockHeader& header);
@@ -32,6 +34,7 @@ class OutcomeRequester {
   void schedule_timer(const PreparedVote& vote, Duration step_offset);
   /// The time that a request takes to reach the decider that starts a recovery.
   [[nodiscard]] Duration get_request_delay(const state::BlockHeader& header) const;
+  /// Also the time for which home has not heard this site, once that makes it unreachable.
   [[nodiscard]] Duration get_home_silence(const PreparedVote& vote) const;
   [[nodiscard]] SlotMask select_due_slots(PreparedVote& vote) const;
   void request_recovery(PreparedVote& vote, SlotMask slots);
@@ -39,6 +42,7 @@ class OutcomeRequester {
 
   site::LeaderPort& port_;
   IntentIndex& intents_;
+  const state::WatermarkTable& watermarks_;
   sched::TimerQueue<Timer> timers_;
 };
 

@@ -62,7 +62,7 @@ class Voter {
   IntentIndex& intents_;
   VoteChecker& checker_;
   ConflictManager& conflicts_;
-  OutcomeRequester requester_{port_, intents_};
+  OutcomeRequester requester_{port_, intents_, watermarks_};
   DelayedWriteMonitor delayed_writes_{port_, intents_, conflicts_};
   ActiveRequests<AttemptId, WaitingSlot> waiting_slots_;
   /// Logged outcomes to acknowledge, by home site.

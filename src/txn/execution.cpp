@@ -437,7 +437,12 @@ void Execution::await_sample(Transaction& transaction, Error error,
 }
 
 void Execution::handle_rejection(SiteId sender, const site::Rejection& rejection) {
-  Transaction* transaction = find_attempt(rejection.attempt);
+  const AttemptId& id = rejection.attempt;
+  Transaction* transaction = find_attempt(id);
+  if (transaction == nullptr && id.has_slot() && rejection.cause == site::Cause::kConflict) {
+    // The slot blocks other work there, and its abort may have been lost.
+    decider_.handle_inquiry(sender, {{{id.block, state::to_mask(id.slot)}}});
+  }
   if (transaction == nullptr || !coordinator_.can_abort(*transaction)) {
     return;
   }
