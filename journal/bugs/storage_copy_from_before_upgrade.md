@@ -11,3 +11,7 @@
   `storage_copy_from_before_upgrade`, also with `sequence` and `isolated`.
 - **Cost:** A copy without its modification times gets only the branch. The upgrade tests touch their unpacked
   segments, which would otherwise be copies.
+- **Review:** A second model upgraded real clusters of 825fe29 with one of three sites down. The other two served after an upgrade in
+  place, also after `chown`, `chmod`, `mv`, a `cp -a` that was only kept, or a move with `cp -a` on which the old build had run.
+  Directories fresh from `cp -a` or `tar` are copies: their sites waited, named the missing neighbor, and served once it had started.
+  `rsync` was not installed. So the `touch` stands for an upgrade in place, and hides no hang.

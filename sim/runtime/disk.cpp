@@ -46,7 +46,7 @@ replication::RecoveredLog Disk::take_recovered_log() {
 
 replication::StoreProgress Disk::poll_progress() {
   return {state_.durable_sequence, image_.checkpoint.info, state_.can_write_chunk,
-          state_.has_failed};
+          state_.has_failed, image_.file_state.next_branch};
 }
 
 WriteSequence Disk::write_term(replication::Term term) {

@@ -45,7 +45,7 @@ class Context {
                                      .restart_epoch = restart_epoch_,
                                      .copy_id = copy_id,
                                      .site_incarnation = log.get_site_incarnation(),
-                                     .file_state = log.get_file_state()});
+                                     .file_state = log.get_reported_file_state()});
     encode_alternative<MessageBody>(buffer_, body);
     network_.send_message(to_peer_id({site_, peer}), buffer_.get_view(), send_options);
     ++counters.sent_messages;

@@ -54,6 +54,10 @@ class EntryLog {
 
   [[nodiscard]] SiteIncarnation get_site_incarnation() const { return site_incarnation_; }
   [[nodiscard]] FileState get_file_state() const { return file_state_; }
+  /// For the peers, which take its `next_branch` as an acknowledgement.
+  [[nodiscard]] FileState get_reported_file_state() const {
+    return {file_state_.status, file_state_.branch, progress_.durable_next_branch};
+  }
   [[nodiscard]] bool has_discarded_data() const { return has_discarded_data_; }
   [[nodiscard]] Term get_term() const { return term_; }
   [[nodiscard]] bool is_term_durable() const {

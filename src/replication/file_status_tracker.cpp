@@ -3,6 +3,45 @@
 #include "replication/branch_id.h"
 
 namespace firmdb::replication {
+namespace {
+
+/// A replica that misses an announcement, and stops before it applies the branch, must be emptied.
+constexpr Duration kAnnouncementTimeout = std::chrono::milliseconds(500);
+
+bool has_branch(const FileState& state, BranchId branch) {
+  return branch != 0 && (state.branch == branch || state.next_branch == branch);
+}
+
+}  // namespace
+
+void FileStatusTracker::store_state(FileState state) {
+  if (state.next_branch == state.branch) {
+    state.next_branch = 0;
+  }
+  if (state.next_branch != context_.log.get_file_state().next_branch) {
+    announced_at_ = context_.get_time();
+  }
+  context_.log.set_file_state(state);
+}
+
+void FileStatusTracker::follow_leader(ReplicaIndex leader) {
+  const FileState& other = peer_states_[leader];
+  FileState state = context_.log.get_file_state();
+  state.next_branch = other.next_branch != 0 ? other.next_branch : other.branch;
+  store_state(state);
+}
+
+// Invariant: a majority has stored a branch as the next one before any replica applies its record.
+// So it recognizes that replica after a crash, which the earlier branch's other disks do not.
+bool FileStatusTracker::is_branch_announced(BranchId next_branch) const {
+  const auto count = 1 + std::ranges::count_if(context_.peers, [&](ReplicaIndex peer) {
+                       return has_branch(peer_states_[peer], next_branch);
+                     });
+  const bool is_overdue = context_.get_time() >= announced_at_ + kAnnouncementTimeout;
+  return has_branch(context_.log.get_reported_file_state(), next_branch) &&
+         std::cmp_greater_equal(count,
+                                is_overdue ? context_.quorum_size : context_.peers.size() + 1);
+}
 
 // The floor has every committed entry unless a majority has lost files. An empty floor is that of a
 // new site.
@@ -15,13 +54,14 @@ void FileStatusTracker::on_caught_up() {
 
 // The replicas apply the entry that starts a branch at different times.
 bool FileStatusTracker::check_other_branch(ReplicaIndex peer, std::uint64_t restart_epoch,
-                                           BranchId other) {
-  const BranchId own = context_.log.get_file_state().branch;
-  if (own != 0 && own == other) {
+                                           const FileState& other) {
+  const FileState own = context_.log.get_file_state();
+  const bool is_known = own.branch != 0 && other.branch != 0;
+  if (is_known && (has_branch(own, other.branch) || has_branch(own, other.next_branch))) {
     same_branch_epochs_[peer] = restart_epoch;
   }
-  const bool is_other = own != 0 && other != 0 && same_branch_epochs_[peer] != restart_epoch;
-  other_generations_[peer] = is_other ? std::optional(get_generation(other)) : std::nullopt;
+  const bool is_other = is_known && same_branch_epochs_[peer] != restart_epoch;
+  other_generations_[peer] = is_other ? std::optional(get_generation(other.branch)) : std::nullopt;
   return is_other;
 }
 
@@ -30,22 +70,25 @@ std::strong_ordering FileStatusTracker::compare_generation() const {
   return own <=> std::ranges::max(other_generations_).value_or(own);
 }
 
-void FileStatusTracker::observe_applied_state(FileState state, bool is_current) {
-  if (!is_current) {
-    return;
-  }
+void FileStatusTracker::observe_applied_state(FileState state, bool is_leader) {
   const bool is_verified = state.status == FileStatus::kVerified;
-  context_.log.set_file_state({is_verified ? state.status : get_status(), state.branch});
+  store_state({is_verified ? state.status : get_status(), state.branch,
+               is_leader ? state.next_branch : context_.log.get_file_state().next_branch});
   if (is_verified) {
     // A peer that has stopped meanwhile never retracts its report.
-    std::ranges::replace(peer_statuses_, FileStatus::kMajorityUnverified, FileStatus::kUnverified);
+    for (FileState& peer_state : peer_states_) {
+      if (peer_state.status == FileStatus::kMajorityUnverified) {
+        peer_state.status = FileStatus::kUnverified;
+      }
+    }
   }
 }
 
 bool FileStatusTracker::has_unverified_majority() const {
   std::size_t count = 0;
   for (std::size_t replica = 0; replica <= context_.peers.size(); ++replica) {
-    const FileStatus status = replica == context_.self ? get_status() : peer_statuses_[replica];
+    const FileStatus status =
+        replica == context_.self ? get_status() : peer_states_[replica].status;
     if (status == FileStatus::kMajorityUnverified) {
       return true;
     }

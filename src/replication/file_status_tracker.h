@@ -9,16 +9,20 @@ class FileStatusTracker {
  public:
   explicit FileStatusTracker(Context& context) : context_(context) {}
 
-  void observe_peer(ReplicaIndex peer, FileStatus status) { peer_statuses_[peer] = status; }
+  void observe_peer(ReplicaIndex peer, const FileState& state) { peer_states_[peer] = state; }
+  /// Adopts the branch that `leader` has last reported as the next one.
+  void follow_leader(ReplicaIndex leader);
   /// Call it in every poll of a replica that is caught up, before that votes.
   void on_caught_up();
-  /// True if `other` is not this replica's branch, which that process of `peer` has never had.
-  bool check_other_branch(ReplicaIndex peer, std::uint64_t restart_epoch, BranchId other);
+  /// True if `other` shares no branch with this replica, and that process of `peer` never has.
+  bool check_other_branch(ReplicaIndex peer, std::uint64_t restart_epoch, const FileState& other);
   /// Compares the generation of this replica's branch with the highest among the peers for which
   /// check_other_branch() was last true. Equivalent if there is none.
   [[nodiscard]] std::strong_ordering compare_generation() const;
-  /// `state` is the state machine's. `is_current`: it has applied an entry of a running leader.
-  void observe_applied_state(FileState state, bool is_current);
+  /// `state` is that of a state machine which has applied an entry of a running leader.
+  void observe_applied_state(FileState state, bool is_leader);
+  /// True if a majority has stored `next_branch`, and all others have or are overdue.
+  [[nodiscard]] bool is_branch_announced(BranchId next_branch) const;
 
   /// By this replica's count or a peer's, which may hear more. An unheard peer is unverified.
   [[nodiscard]] bool has_unverified_majority() const;
@@ -26,12 +30,17 @@ class FileStatusTracker {
  private:
   [[nodiscard]] FileStatus get_status() const { return context_.log.get_file_state().status; }
   void set_status(FileStatus status) {
-    context_.log.set_file_state({status, context_.log.get_file_state().branch});
+    FileState state = context_.log.get_file_state();
+    state.status = status;
+    store_state(state);
   }
+  void store_state(FileState state);
   [[nodiscard]] bool has_empty_log() const { return context_.log.get_last_index() == LogIndex{}; }
 
   Context& context_;
-  PerReplica<FileStatus> peer_statuses_{};
+  PerReplica<FileState> peer_states_{};
+  /// When FileState::next_branch last changed.
+  RunningTime announced_at_;
   /// The restart epoch of each peer's last message with the branch that this replica then had.
   PerReplica<std::optional<std::uint64_t>> same_branch_epochs_{};
   /// Of the peers for which check_other_branch() was last true.

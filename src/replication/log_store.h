@@ -83,6 +83,8 @@ struct StoreProgress {
   bool can_write_chunk = true;
   /// An I/O operation failed. This is permanent, and nothing more becomes durable.
   bool has_failed = false;
+  /// FileState::next_branch of the last durable LogStore::write_file_state(), or the recovered one.
+  BranchId durable_next_branch = 0;
 };
 
 class LogStore {

@@ -62,6 +62,10 @@ bool Replica::take_majority_restart() { return core_->take_majority_restart(); }
 
 bool Replica::has_unverified_majority() const { return core_->has_unverified_majority(); }
 
+bool Replica::is_branch_announced(BranchId next_branch) const {
+  return core_->is_branch_announced(next_branch);
+}
+
 Term Replica::get_applied_term() const { return core_->get_applied_term(); }
 
 bool Replica::has_empty_log() const { return core_->has_empty_log(); }

@@ -90,8 +90,9 @@ void ReplicaCore::run_steps() {
     return;
   }
   log.set_site_incarnation(state_machine_.get_site_incarnation());
-  file_statuses_.observe_applied_state(state_machine_.get_file_state(),
-                                       is_serving_ || is_current_follower());
+  if (is_serving_ || is_current_follower()) {
+    file_statuses_.observe_applied_state(state_machine_.get_file_state(), is_serving_);
+  }
   applier_.measure_backlog(recovery_.is_caught_up());
   is_lagging_ = applier_.has_backlog() && (is_lagging_ || !is_serving_);
   checkpointer_.poll(leader != nullptr ? leader->is_serving_catch_up() : copy_sender_.has_copies());

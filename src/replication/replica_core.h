@@ -48,6 +48,9 @@ class ReplicaCore {
   [[nodiscard]] bool has_unverified_majority() const {
     return file_statuses_.has_unverified_majority();
   }
+  [[nodiscard]] bool is_branch_announced(BranchId next_branch) const {
+    return file_statuses_.is_branch_announced(next_branch);
+  }
   [[nodiscard]] bool is_current_follower() const;
   [[nodiscard]] bool has_empty_log() const { return context_.log.get_last_index() == LogIndex{}; }
   [[nodiscard]] std::string_view get_leadership_loss_cause() const {

@@ -27,7 +27,7 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
   if (!mask_foreign_disk(from, *message)) {
     return;
   }
-  file_statuses_.observe_peer(from, message->header.file_state.status);
+  file_statuses_.observe_peer(from, message->header.file_state);
   now_ = now;
   context_.health.advance_time(now.monotonic);
   const MessageBody& body = message->body;
@@ -63,16 +63,16 @@ bool ReplicaCore::mask_foreign_disk(ReplicaIndex from, Message& message) {
   const SiteIncarnation other = message.header.site_incarnation;
   // A follower is on its leader's branch, which it adopts once it has applied that log. Generations
   // of two incarnations are unrelated.
-  const BranchId branch = get_leader() == from ? context_.log.get_file_state().branch
-                                               : message.header.file_state.branch;
-  const bool is_other_branch = file_statuses_.check_other_branch(from, message.header.restart_epoch,
-                                                                 own == other ? branch : 0);
+  const FileState state =
+      get_leader() == from ? context_.log.get_file_state() : message.header.file_state;
+  const bool is_other_branch = file_statuses_.check_other_branch(
+      from, message.header.restart_epoch, own == other ? state : FileState{});
   foreign_peers_[from] = (own != 0 && other != 0 && own != other) || is_other_branch;
   if (!foreign_peers_[from]) {
     return true;
   }
   message.header.term = get_term();
-  message.header.file_state.status = FileStatus::kUnverified;
+  message.header.file_state = {FileStatus::kUnverified};
   if (auto* reply = std::get_if<ProbeReply>(&message.body)) {
     reply->last_position = {};
     reply->is_caught_up = false;
@@ -213,6 +213,7 @@ void ReplicaCore::handle_message(ReplicaIndex from, const Append& append) {
   }
   auto& follower = std::get<Follower>(role_);
   if (follower.record_sequence(append)) {
+    file_statuses_.follow_leader(from);
     if (is_new_leader || append.has_quorum) {
       election_.on_leader_contact(from);
     } else {

@@ -31,6 +31,8 @@ using BranchId = std::uint32_t;
 struct FileState {
   FileStatus status = FileStatus::kUnverified;
   BranchId branch = 0;
+  /// The branch that a leader is about to log, or has applied before this replica; otherwise 0.
+  BranchId next_branch = 0;
 
   bool operator==(const FileState&) const = default;
 };
@@ -49,7 +51,8 @@ class StateMachine {
 
   /// That of the applied state.
   [[nodiscard]] virtual SiteIncarnation get_site_incarnation() const { return 0; }
-  /// What the applied state proves of the log that it results from.
+  /// What the applied state proves of the log that it results from. A leader sets `next_branch` to
+  /// announce it, and logs it once Replica::is_branch_announced().
   [[nodiscard]] virtual FileState get_file_state() const { return {FileStatus::kVerified}; }
 
   /// The entry that starts a term which this replica has just won; it may be empty. Earlier entries

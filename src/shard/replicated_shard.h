@@ -52,6 +52,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
     /// A majority of the replicas has new or copied files, and the streams still have their
     /// numbers.
     bool has_unverified_files = false;
+    /// The branch on which the site will serve, if `has_unverified_files`.
+    replication::BranchId new_branch = 0;
 
     [[nodiscard]] bool is_waiting(MonotonicTime now) const {
       return !awaited_sites.empty() && now < echo_deadline;
@@ -94,6 +96,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   /// The records that must be applied before this replica serves, if there are any.
   std::vector<state::Record> take_takeover_records();
   void create_leader();
+  /// The branch that the takeover is about to log, or 0.
+  [[nodiscard]] replication::BranchId get_next_branch() const;
   [[nodiscard]] replication::FileState get_file_state() const override;
   void answer_rejected_envelope(SiteId sender, const site::Envelope& envelope);
   void handle_echo(SiteId site, const site::Heartbeat& heartbeat);

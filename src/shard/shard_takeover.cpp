@@ -78,8 +78,11 @@ void ReplicatedShard::on_leadership_gained(state::Term /*term*/) {
         !state_->history.branch.is_confirmed ||
         (state_->clock.horizon != WallTime() && replica_.has_unverified_majority());
   }
-  if (takeover_->has_unverified_files && !accepts_unverified_files_) {
-    takeover_->echo_deadline = MonotonicTime::max();
+  if (takeover_->has_unverified_files) {
+    takeover_->new_branch = draw_branch(1);
+    if (!accepts_unverified_files_) {
+      takeover_->echo_deadline = MonotonicTime::max();
+    }
   }
   advance_takeover();
 }
@@ -88,6 +91,10 @@ MonotonicTime ReplicatedShard::advance_takeover() {
   const MonotonicTime now = node_.now.monotonic;
   if (takeover_->has_unapplied_entry) {
     return MonotonicTime::max();
+  }
+  if (const replication::BranchId next_branch = get_next_branch();
+      next_branch != 0 && !replica_.is_branch_announced(next_branch)) {
+    return MonotonicTime::max();  // The replica requests a poll for each heartbeat.
   }
   if (const std::vector<state::Record> records = take_takeover_records(); !records.empty()) {
     ByteWriter encoded;
@@ -118,14 +125,14 @@ MonotonicTime ReplicatedShard::advance_takeover() {
 }
 
 std::vector<state::Record> ReplicatedShard::take_takeover_records() {
-  const bool should_clear_rollback = std::exchange(should_clear_rollback_, false);
   std::vector<state::Record> records;
   if (state_->history.rollback) {
-    if (should_clear_rollback) {
+    if (should_clear_rollback_) {
       records.emplace_back(state::kResumeRunRecord);
     }
     return records;
   }
+  should_clear_rollback_ = false;
   const bool is_upgraded = lacks_incarnation(*state_);
   for (SiteId site = 0; site < node_.get_site_count(); ++site) {
     if (is_upgraded) {
@@ -146,7 +153,7 @@ std::vector<state::Record> ReplicatedShard::take_takeover_records() {
   if (!takeover_->is_waiting(node_.now.monotonic) &&
       std::exchange(takeover_->has_unverified_files, false)) {
     records.emplace_back(state::StreamRenumberRecord{draw_origins(node_.id.site, node_.now.wall)});
-    records.emplace_back(state::BranchRecord{draw_branch(1)});
+    records.emplace_back(state::BranchRecord{takeover_->new_branch});
   }
   // The correction of that step may be unlogged, and the stored expiries then too late.
   if (node_.steps.check_missed_forward_step(state_->clock.forward_offset, get_step_tolerance())) {
@@ -185,12 +192,23 @@ void ReplicatedShard::create_leader() {
   announce_term();
 }
 
+replication::BranchId ReplicatedShard::get_next_branch() const {
+  if (!takeover_) {
+    return 0;
+  }
+  if (state_->history.rollback) {
+    return should_clear_rollback_ ? state_->history.branch.id : 0;
+  }
+  return takeover_->new_branch;
+}
+
 replication::FileState ReplicatedShard::get_file_state() const {
   using enum replication::FileStatus;
   const state::SiteHistory& history = state_->history;
   // Rolled-back files must not replace the current ones either.
   return {history.rollback || history.is_run_unverified ? kUnverified : kVerified,
-          history.branch.id | (history.rollback ? replication::kRolledBackBranchBit : 0)};
+          history.branch.id | (history.rollback ? replication::kRolledBackBranchBit : 0),
+          get_next_branch()};
 }
 
 // The sender has had more runs since the last contact than a message names. The echo lets it name

@@ -135,6 +135,7 @@ class DirectoryStore final : public FileLogStore {
         options.directory,
         log_scan.log.entry_terms.empty() && checkpoint_scan.latest.header.info.chunk_count == 0,
         log_scan.log.has_discarded_data);
+    durable_next_branch_ = log_scan.log.file_state.next_branch;
     recovered_log_ = std::move(log_scan.log);
     checkpoints_.emplace(options.directory, std::move(checkpoint_scan.latest), background_);
     segments_.create_initial_spares(options.initial_spare_bytes);
@@ -157,7 +158,7 @@ class DirectoryStore final : public FileLogStore {
       cursor.release_if_idle();
     }
     return {writer_->get_durable_sequence(), checkpoints_->get_current()->header.info,
-            checkpoints_->can_write_chunk(), signals_.has_failed()};
+            checkpoints_->can_write_chunk(), signals_.has_failed(), durable_next_branch_};
   }
 
   void write_site_incarnation(replication::SiteIncarnation incarnation) override {
@@ -165,7 +166,10 @@ class DirectoryStore final : public FileLogStore {
   }
 
   void write_file_state(replication::FileState state) override {
-    background_.post_task([this, state] { write_status_file(options_.directory, state); });
+    background_.post_task([this, state] {
+      write_status_file(options_.directory, state);
+      durable_next_branch_ = state.next_branch;
+    });
   }
 
   void remove_discarded_data() override {
@@ -251,6 +255,7 @@ class DirectoryStore final : public FileLogStore {
   std::string recovery_warning_;
   std::chrono::steady_clock::time_point next_file_check_;
   std::atomic<bool> is_checking_files_ = false;
+  std::atomic<replication::BranchId> durable_next_branch_ = 0;
 };
 
 }  // namespace

@@ -58,7 +58,7 @@ FileState read_status_file(const path& file) {
   std::string name;
   std::string birth_time;
   FileState state;
-  std::ifstream(file) >> name >> birth_time >> state.branch;
+  std::ifstream(file) >> name >> birth_time >> state.branch >> state.next_branch;
   if (name == kVerified && birth_time == format_birth_time(file)) {
     state.status = FileStatus::kVerified;
   }
@@ -86,9 +86,10 @@ FileState renew_status_file(const path& directory, bool is_empty, bool is_damage
 
 void write_status_file(const path& directory, FileState state) {
   replace_file(directory / kFileName, [&](const path& file) {
-    return fmt::format("{} {} {}\n",
+    return fmt::format("{} {} {}{}\n",
                        state.status == FileStatus::kVerified ? kVerified : "unverified",
-                       format_birth_time(file), state.branch);
+                       format_birth_time(file), state.branch,
+                       state.next_branch != 0 ? fmt::format(" {}", state.next_branch) : "");
   });
 }
 

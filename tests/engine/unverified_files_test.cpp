@@ -227,6 +227,31 @@ TEST_F(UnverifiedFilesTest, DisksFromBeforeAMoveDoNotOutvoteTheCurrentOne) {
   EXPECT_EQ(get_load(3, 0), 90);
 }
 
+/// The parameter is the number of branch changes that the first replica stores before the crash.
+class CrashAtBranchTest : public UnverifiedFilesTest, public testing::WithParamInterface<int> {};
+
+TEST_P(CrashAtBranchTest, EveryReplicaRecovers) {
+  const Images copies = copy_files(3);
+  // The site stores a branch while it waits for its neighbors, and another when it serves.
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 300ms);
+  for (Node* node : cluster.list_replicas(3)) {
+    faults.replace_disk(*node, copies[node->get_id().replica], 10ms);
+  }
+  std::set branches{copies[0].file_state.branch};
+  for (const WallTime end = cluster.get_time() + 2s; std::ssize(branches) <= GetParam();) {
+    ASSERT_LT(cluster.get_time(), end);
+    run_for(20us);
+    for (Node* node : cluster.list_replicas(3)) {
+      branches.insert(node->get_disk().get_image().file_state.branch);
+    }
+  }
+  start_site(3, get_images(3));
+  EXPECT_THAT(list_roles(3), testing::UnorderedElementsAre("leader", "follower", "follower"));
+  EXPECT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());
+}
+
+INSTANTIATE_TEST_SUITE_P(Changes, CrashAtBranchTest, testing::Values(1, 2));
+
 TEST_F(UnverifiedFilesTest, WaitingSiteKeepsOffTheCurrentFilesThatReturnOneByOne) {
   const Images copies = copy_files(3);
   ASSERT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());

@@ -46,6 +46,15 @@ TEST_F(StatusFileTest, RestartedAndRenamedDirectoryStaysVerified) {
   EXPECT_EQ(get_status_at_start(), FileStatus::kVerified);
 }
 
+TEST_F(StatusFileTest, NextBranchIsReportedOnceItIsDurable) {
+  reopen_store();
+  store_->write_file_state({FileStatus::kVerified, 4711, 4712});
+  wait_until([](const auto& progress) { return progress.durable_next_branch == 4712; });
+  reopen_store();
+  EXPECT_EQ(recovered_.file_state.next_branch, 4712);
+  EXPECT_EQ(store_->poll_progress().durable_next_branch, 4712);
+}
+
 TEST_F(StatusFileTest, CopyIsUnverifiedAtEveryStart) {
   if (test_support::read_file(status_path_).ends_with("unknown 4711\n")) {
     GTEST_SKIP() << "the file system has no birth times";
