@@ -1,6 +1,8 @@
 #include "program/key.h"
 
 #include <absl/container/fixed_array.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <cmath>
@@ -147,9 +149,17 @@ Row decode_key(const Table& table, SiteId site, ByteView key) {
 std::string format_key(const Table& table, SiteId site, ByteView key) {
   std::vector<std::string_view> names;
   std::vector<std::string> values;
+  // A hold-off is named after this text. With two text columns, a comma would make it ambiguous.
+  const bool needs_quotes =
+      std::ranges::count(table.primary_key, Type::kText,
+                         [&](ColumnIndex column) { return table.columns[column].type; }) > 1;
   for (const Value& value : decode_key(table, site, key)) {
     names.emplace_back(table.columns[table.primary_key[values.size()]].name);
     values.push_back(format_value(value));
+    if (std::string& text = values.back();
+        needs_quotes && (text.starts_with('"') || absl::StrContains(text, ", "))) {
+      text = fmt::format("\"{}\"", absl::StrReplaceAll(text, {{"\"", "\"\""}}));
+    }
   }
   return fmt::format("({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));
 }

@@ -267,13 +267,12 @@ void Leader::update_policy() {
 }
 
 void Leader::send_long_watermark() {
-  constexpr std::size_t kMaxExceptionCount = 65'536;
   constexpr Duration kInterval = std::chrono::seconds(1);
   if (context_.node.now.monotonic < long_watermark_at_) {
     return;
   }
   long_watermark_at_ = context_.node.now.monotonic + kInterval;
-  const state::Watermark watermark = coordinator_.get_decider().make_watermark(kMaxExceptionCount);
+  const state::Watermark watermark = coordinator_.get_decider().make_watermark();
   collector_.handle_watermark(context_.get_site(), watermark);
   context_.router.send_to_contacts(
       watermark, {.lifetime = kInterval, .extension = LifetimeExtension::kOnceStarted});

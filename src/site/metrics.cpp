@@ -124,15 +124,15 @@ void Metrics::append_samples(std::vector<protocol::Metric>& samples) const {
                        static_cast<double>(counters_[index])});
   }
   for (std::size_t criticality = 0; criticality <= kMaxCriticality; ++criticality) {
-    if (outcomes_[criticality] == Counts<Status>{}) {
-      continue;
-    }
     const protocol::Metric::Label label{"criticality", std::to_string(criticality)};
     for (const Status status : {Status::kCommitted, Status::kAborted, Status::kRefused}) {
       samples.push_back(
           {"firmdb_transactions_total",
            {label, {"status", std::string(to_string(status))}},
            static_cast<double>(outcomes_[criticality][static_cast<std::size_t>(status)])});
+    }
+    if (outcomes_[criticality] == Counts<Status>{}) {
+      continue;
     }
     append_reason_samples("firmdb_transaction_failures_total", label, failure_reasons_[criticality],
                           samples);

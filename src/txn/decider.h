@@ -77,7 +77,7 @@ class Decider {
   /// Seals the blocks that are due, and proposes the ready slots. Returns when to call it again.
   MonotonicTime poll();
   /// With `max_exception_count` exceptions, its floor is at the next open block.
-  [[nodiscard]] state::Watermark make_watermark(std::size_t max_exception_count) const;
+  [[nodiscard]] state::Watermark make_watermark(std::size_t max_exception_count = 65'536) const;
 
  private:
   using Participant = OpenBlock::Participant;

@@ -49,6 +49,15 @@ bool awaits_only_readings(const Transaction& check) {
   });
 }
 
+/// False also if the options only name the site at which the firing runs.
+bool has_effective_options(const state::Lineage& lineage, SiteId site) {
+  if (lineage.options.empty()) {
+    return false;
+  }
+  const program::FiringOptions options = lineage.decode_options();
+  return options.is_shadow || options.hold_off || options.error || options.requested_site != site;
+}
+
 bool is_hold_off_site(const state::Lineage& lineage, SiteId site) {
   if (lineage.options.empty()) {
     return false;
@@ -250,7 +259,7 @@ void Execution::run_transaction(Transaction& transaction) {
 
 bool Execution::try_run_template(Transaction& transaction) {
   if (transaction.program == nullptr || !transaction.program->can_write ||
-      !transaction.lineage.options.empty() || transaction.is_recheck() ||
+      has_effective_options(transaction.lineage, context_.get_site()) || transaction.is_recheck() ||
       (transaction.client && transaction.client->is_read_only) ||
       !program::run_write_template(*transaction.program, transaction.info.arguments,
                                    make_execution_context(transaction),
@@ -359,7 +368,7 @@ void Execution::request_rows(Transaction& transaction, bool is_first_round) {
 bool Execution::should_predict_children(const Transaction& check) {
   const bool is_retry = check.episode && !check.episode->is_first_run();
   if (!check.ticket.is_rule_root || check.probe || is_retry || check.program->can_write ||
-      check.program->is_read_only || !check.lineage.options.empty()) {
+      check.program->is_read_only || has_effective_options(check.lineage, context_.get_site())) {
     return false;
   }
   const site::ChildPredictor& predictor = coordinator_.get_predictor(check);

@@ -48,6 +48,18 @@ TEST_F(PredictionTest, VotesOverlapTheReadsOfTheCheck) {
   EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
 }
 
+TEST_F(PredictionTest, CheckAtAnotherSiteIsPredictedToo) {
+  define_procedure(
+      "check_far_end()",
+      fmt::format("SELECT mw INTO far_mw FROM far_flow WHERE site = 1; {}", kShedIfHigh));
+  define_rule(
+      "overload", "WHERE NEW.mw >= 1000",
+      "check_far_end(), site => 2, criticality => 15, deadline => '200ms', repeat => 'once'");
+  fire_check(1000);
+  EXPECT_THAT(get_only_outcome("shed_pair").decision, is_committed());
+  expect_prediction_counts(1, 1);
+}
+
 TEST_F(PredictionTest, WrongGuessLeavesNoWriteLockOrOutcome) {
   define_check(kShedIfHigh);
   fire_check(500, 3 * kRoundTrip);

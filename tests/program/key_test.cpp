@@ -33,6 +33,18 @@ Table make_table(Type type) {
           .key_columns = {0, 2}};
 }
 
+TEST(KeyTest, DifferentKeysHaveDifferentTexts) {
+  Table table = make_table(Type::kText);
+  const auto format_row = [&](const Row& row) {
+    return format_key(table, 5, make_row_key(table, row));
+  };
+  EXPECT_EQ(format_row({"a, b", 5, 1}), "(first, site, last)=(a, b, 5, 1)");
+  table.columns[2].type = Type::kText;
+  EXPECT_EQ(format_row({"a", 5, "b"}), "(first, site, last)=(a, 5, b)");
+  EXPECT_NE(format_row({"a, 5, b", 5, "c"}), format_row({"a", 5, "b, 5, c"}));
+  EXPECT_NE(format_row({"\"a", 5, "b\", 5, c"}), format_row({"a, 5, b", 5, "c"}));
+}
+
 TEST(KeyTest, PreservesOrderAndRoundTrips) {
   for (const auto& [type, values] : kSamples) {
     const Table table = make_table(type);
