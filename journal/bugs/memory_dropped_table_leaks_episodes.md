@@ -3,9 +3,7 @@
 - **Found by:** the model tester for the operator's tools.
 - **How it showed:** Nodes of 1 GiB exited after eight rounds of `DROP TABLE` with 400,000 open episodes each, with no warning.
 - **Cause:** Only an event of its row ended an episode, and episodes counted toward no limit.
-- **Fix:** Each log entry, and each new row with an episode, sweeps two slots for dropped tables. Episodes count as row memory, so they raise the
-  warning and stop new sensors and rows.
-- **Limit:** An episode of a stored sensor is never refused, because that would be a missed trip. Enough sensors that each satisfy many rules at once can
-  still exceed a node's memory.
+- **Fix:** Each log entry, and each new row with an episode, sweeps two slots for dropped tables. Episodes have a budget
+  (`memory_minor_episodes_refuse_trip.md`).
 - **Tests:** `state.EpisodeCollection`, `engine.MemoryLimitTest.OpenEpisodes*`; script `memory_dropped_table_leaks_episodes`.
-- **Cost:** A site near its limit refuses growth below criticality 15 sooner in a storm.
+- **Cost:** None measured.

@@ -26,12 +26,9 @@
 - **Third regression:** With fewer firings in a poll, minor tasks ran between the polls of a burst, and a trip behind 10,000 firings started after
   39 to 57 ms instead of 12 to 17 (`stress_minor_burst_delays_trip`, by the same tester). While readings wait, the limit of tasks now shrinks as their share does.
   The medians of two runs were 17 and 19 ms, against 12 ms before the first fix. No test in `make test` shows this one.
-- **Remaining limit:** A log entry is applied whole. With CPUs 11 times slower than normal, one of about 75 KB at the storm's start caused a
-  pre-vote in one test after these changes, so the tests use 8 times.
 - **Tests:** `engine.FiringStormTest.*`; scripts `stress_minor_firings_starve_readings` and `rules_short_expiry_repeat_causes_elections`,
   by the model tester for the clients, in which recurring expiry events caused elections. `PublishStopsWhenItsFiringsFillTheLog` needs larger
   firings now, because one poll no longer makes enough of them to fill the log.
-- **Cost:** A skipped firing has no outcome; `firmdb_skipped_firings_total` counts it. If its condition ends with that sample, only the
-  sample's other firing shows the event (`stress_storm_skips_transient_firings`). One record for all skipped rules of a sample was not built.
-- **Still open:** beside 17 other scripts on 32 cores, the script accepted 6% of the readings and committed 0 of 15 trips. On a quiet
-  host it committed 82 of 82.
+- **Cost:** A skipped firing runs no contingency.
+- **Later:** This fix failed on a node that lacks CPU time (`stress_storm_starves_slow_node.md`), and left skipped firings without an
+  outcome (`stress_storm_skips_transient_firings.md`).

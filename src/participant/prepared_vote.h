@@ -30,7 +30,7 @@ struct Intent {
   state::RowEntry* row = nullptr;
   /// The row's overlay, while `row` is set.
   RowIntents* row_intents = nullptr;
-  /// The estimated size of the row when this write applies. Set by VersionBudget.
+  /// The estimated size of the row that this write supersedes. Set by VersionBudget.
   std::size_t row_bytes = 0;
 };
 

@@ -14,11 +14,11 @@ constexpr std::size_t kPercentPerCriticality = 2;
 constexpr std::size_t kReserveDivisor = 128;
 constexpr Duration kReserveInterval = std::chrono::seconds(1);
 
-/// A delete frees its row, and the log has carried as many bytes for every other write.
+/// A delete frees its row.
 std::size_t get_counted_bytes(const Intent& intent) {
-  return intent.operation.kind == program::WriteKind::kUpdate &&
+  return intent.operation.kind != program::WriteKind::kDelete &&
                  intent.row_bytes > kMaxUncountedRowBytes
-             ? intent.row_bytes
+             ? state::VersionLog::estimate_bytes(intent.row_bytes)
              : 0;
 }
 
@@ -26,8 +26,12 @@ std::size_t get_counted_bytes(const Intent& intent) {
 
 void VersionBudget::add_intent(Intent& intent) {
   const auto& earlier = intent.row_intents->entries;
-  intent.row_bytes = std::max({intent.row->row.size(), intent.operation.payload.size(),
-                               earlier.empty() ? 0 : earlier.back().intent->row_bytes});
+  intent.row_bytes = intent.row->row.size();
+  if (!earlier.empty()) {
+    const Intent& previous = *earlier.back().intent;
+    intent.row_bytes =
+        std::max({intent.row_bytes, previous.row_bytes, previous.operation.payload.size()});
+  }
   pending_bytes_ += get_counted_bytes(intent);
 }
 

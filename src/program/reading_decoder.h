@@ -31,6 +31,8 @@ class ReadingDecoder {
   std::optional<Error> decode_reading(const Table& table, ByteView row, Reading& reading);
   /// Fills `reading.matching_rules`.
   void match_rules(const Table& table, Reading& reading);
+  /// The `matching_rules` of the latest match_rules().
+  [[nodiscard]] std::span<const Rule* const> get_matching_rules() const { return rules_; }
   /// Valid until the next decode_reading().
   [[nodiscard]] const Datum* get_cells(const Reading& reading) const {
     return &cells_[reading.first_cell];

@@ -308,9 +308,9 @@ void fire_row_rules(Execution& execution, const Table& table, RuleEvent event, c
 void find_matching_rules(const Table& table, RuleEvent event, const Row& row,
                          std::vector<const Rule*>& rules) {
   Execution execution;
-  const Datum* const cells = to_cells(execution, row);
-  find_rules(table, event, cells, rules,
-             [&](const Rule* rule) { return evaluate_condition(*rule, cells) != Match::kFalse; });
+  std::vector<const Rule*> failed_rules;
+  evaluate_conditions(table, event, to_cells(execution, row), rules, failed_rules);
+  rules.insert(rules.end(), failed_rules.begin(), failed_rules.end());
 }
 
 void find_affected_rules(const Table& table, const Datum* cells, std::vector<const Rule*>& rules) {
@@ -326,9 +326,29 @@ void find_affected_rules(const Table& table, const Datum* cells, std::vector<con
   rules.insert(rules.end(), failed_rules.begin(), failed_rules.end());
 }
 
-bool has_condition_error(const Rule& rule, const Row& row) {
+void evaluate_conditions(const Table& table, RuleEvent event, const Datum* cells,
+                         std::vector<const Rule*>& rules, std::vector<const Rule*>& failed_rules) {
+  find_rules(table, event, cells, rules, [&](const Rule* rule) {
+    const Match match = evaluate_condition(*rule, cells);
+    if (match == Match::kError) {
+      failed_rules.push_back(rule);
+    }
+    return match == Match::kTrue;
+  });
+}
+
+std::optional<Criticality> evaluate_rule_criticality(const Rule& rule, const Datum* cells) {
   Execution execution;
-  return evaluate_condition(rule, to_cells(execution, row)) == Match::kError;
+  return evaluate_criticality(execution, rule.code->action, cells);
+}
+
+bool has_remote_action(const Rule& rule, const Datum* cells, SiteId own_site) {
+  if (rule.code->action.site == nullptr) {
+    return false;
+  }
+  Execution execution;
+  const Datum site = evaluate_optional(execution, rule.code->action.site, cells);
+  return site.kind == DatumKind::kInteger && site.integer != own_site;
 }
 
 bool is_reset_due(const Rule& rule, const Row& row) {

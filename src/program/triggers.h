@@ -16,7 +16,15 @@ void fire_row_rules(Execution& execution, const Table& table, RuleEvent event, c
 /// is appended twice, so that the list differs from that of a sample which satisfies it.
 void find_affected_rules(const Table& table, const Datum* cells, std::vector<const Rule*>& rules);
 
-/// Whether the condition of `rule` cannot be evaluated for `row`.
-bool has_condition_error(const Rule& rule, const Row& row);
+/// Appends the rules whose condition holds for `cells` to `rules`, and those whose condition cannot
+/// be evaluated to `failed_rules`.
+void evaluate_conditions(const Table& table, RuleEvent event, const Datum* cells,
+                         std::vector<const Rule*>& rules, std::vector<const Rule*>& failed_rules);
+
+/// The Trigger::criticality of the action of `rule` for the sample `cells`.
+std::optional<Criticality> evaluate_rule_criticality(const Rule& rule, const Datum* cells);
+
+/// Whether the action of `rule` for the sample `cells` names another site than `own_site`.
+bool has_remote_action(const Rule& rule, const Datum* cells, SiteId own_site);
 
 }  // namespace firmdb::program

@@ -82,6 +82,13 @@ bool is_renewal_due(const Rule& rule, const state::Episode& episode, const RowEv
           episode.last_fired_at > episode.started_at);
 }
 
+void attach_sample(const site::LeaderContext& context, const RowEvent& event,
+                   Criticality criticality, state::Firing& firing) {
+  if (event.kind != program::RuleEvent::kTimer && txn::is_event_criticality(context, criticality)) {
+    firing.sample = txn::encode_firing_sample(event.table, encode_bytes(event.row));
+  }
+}
+
 bool needs_sample_history(const RowEvent& event) {
   return event.kind == program::RuleEvent::kReading && event.table.rule_index != nullptr &&
          event.table.rule_index->needs_sample_history();
@@ -157,17 +164,13 @@ bool EpisodeTracker::handle_event(const RowEvent& event, bool may_have_episodes)
 
 std::vector<const Rule*> EpisodeTracker::match_rules(const RowEvent& event) {
   matching_rules_.clear();
-  find_matching_rules(event.table, event.kind, event.row, matching_rules_);
-  context_.node.work_count += matching_rules_.size() / kMatchesPerWorkUnit;
-  remove_rules(context_.state.arming.get_disarmed_rules(), matching_rules_);
+  cells_.resize(event.row.size());
+  std::ranges::transform(event.row, cells_.begin(), program::to_datum);
   std::vector<const Rule*> failed_rules;
-  std::erase_if(matching_rules_, [&](const Rule* rule) {
-    const bool has_failed = program::has_condition_error(*rule, event.row);
-    if (has_failed) {
-      failed_rules.push_back(rule);
-    }
-    return has_failed;
-  });
+  evaluate_conditions(event.table, event.kind, cells_.data(), matching_rules_, failed_rules);
+  context_.node.work_count += (matching_rules_.size() + failed_rules.size()) / kMatchesPerWorkUnit;
+  remove_rules(context_.state.arming.get_disarmed_rules(), matching_rules_);
+  remove_rules(context_.state.arming.get_disarmed_rules(), failed_rules);
   return failed_rules;
 }
 
@@ -181,11 +184,42 @@ void EpisodeTracker::report_condition_errors(const RowEvent& event,
   std::vector<program::RuleId>& failed = failed_conditions_[key];
   const std::vector<program::RuleId> reported = std::exchange(failed, {});
   for (const Rule* rule : rules) {
+    const bool is_reported = std::ranges::count(reported, rule->id) > 0;
+    if (!is_reported && limiter_.try_skip_firing(*rule, cells_.data(), event.version,
+                                                 FiringLimiter::Work::kFirstFiring)) {
+      continue;
+    }
     failed.push_back(rule->id);
-    if (std::ranges::count(reported, rule->id) == 0) {
+    if (!is_reported) {
       SensorFiring root;
       std::optional<Error> error = make_root(*rule, event, nullptr, RootKind::kFiring, root);
       submit_root(*rule, std::move(root), std::move(error));
+    }
+  }
+}
+
+void EpisodeTracker::report_skipped_firings(const RowEvent& event) {
+  for (SkippedFirings::Group& group :
+       limiter_.get_skipped_firings().take_groups(event.catalog.source.version, event.key)) {
+    const Rule& rule = *group.first_rule;
+    program::Trigger trigger{.invocation = {rule.procedure},
+                             .criticality = group.criticality,
+                             .deadline = rule.constant_deadline,
+                             .is_shadow = rule.is_shadow,
+                             .rule = rule.name};
+    txn::FiringOrigin origin = make_origin(rule, event, trigger);
+    // It cannot run, even if a failover separates it from its outcome.
+    origin.lineage.descendant_budget = -1;
+    state::Firing firing = firings_.make_firing(origin, std::move(trigger), 0);
+    attach_sample(context_, event, group.criticality, firing);
+    const site::LogWriter::AtomicGroup atomic_group(context_.log);
+    context_.log.append_record(firing);
+    coordinator_.get_admission().record_refusal(firing.id, group.criticality,
+                                                std::move(group.error));
+    ++context_.node.work_count;
+    context_.node.metrics.increment(site::Counter::kRuleFirings, group.rules.size());
+    for (const program::RuleId id : group.rules) {
+      ++context_.node.rule_statistics[id].firing_count;
     }
   }
 }
@@ -203,6 +237,7 @@ bool EpisodeTracker::apply_rules(const RowEvent& event, bool may_have_episodes) 
   for (const Rule* rule : matching_rules_) {
     apply_rule(*rule, view_.find_episode(event.key, rule->id), event);
   }
+  report_skipped_firings(event);
   return has_unmatched_episodes || !matching_rules_.empty() || !failed_rules.empty();
 }
 
@@ -294,6 +329,10 @@ void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
     end_episode(event.key, rule.id);
     episode = nullptr;
   }
+  if (episode == nullptr &&
+      limiter_.try_skip_episode(rule, cells_.data(), view_.count_unapplied_records())) {
+    return;
+  }
   if (episode == nullptr || episode->is_pending()) {
     if (advance_pickup(rule, episode, event)) {
       fire_rule(rule, event, FiringKind::kFirst);
@@ -323,7 +362,7 @@ std::optional<state::Firing> EpisodeTracker::make_probe(const Rule& rule,
                                                         const state::Episode& episode,
                                                         const RowEvent& event) {
   SensorFiring root;
-  if (limiter_.try_skip_firing(rule, event.row, event.version, false) ||
+  if (limiter_.try_skip_firing(rule, cells_.data(), event.version, FiringLimiter::Work::kProbe) ||
       make_root(rule, event, nullptr, RootKind::kProbe, root)) {
     return std::nullopt;
   }
@@ -411,9 +450,7 @@ std::optional<Error> EpisodeTracker::make_root(const Rule& rule, const RowEvent&
   root.criticality = trigger.criticality.value_or(origin.criticality);
   root.deadline = txn::derive_deadline(origin, trigger, context_.node.now.wall).first;
   root.firing = firings_.make_firing(origin, std::move(trigger), 0);
-  if (origin.reading && txn::is_event_criticality(context_, root.criticality)) {
-    root.firing.sample = txn::encode_firing_sample(event.table, encode_bytes(event.row));
-  }
+  attach_sample(context_, event, root.criticality, root.firing);
   return error;
 }
 
@@ -436,7 +473,9 @@ std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const Row
 
 void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKind kind) {
   const bool is_repeat = kind != FiringKind::kFirst;
-  if (limiter_.try_skip_firing(rule, event.row, event.version, kind == FiringKind::kFirst)) {
+  if (limiter_.try_skip_firing(
+          rule, cells_.data(), event.version,
+          is_repeat ? FiringLimiter::Work::kRepeat : FiringLimiter::Work::kFirstFiring)) {
     return;
   }
   const site::LogWriter::AtomicGroup group(context_.log);
@@ -521,6 +560,7 @@ void EpisodeTracker::check_newest_sample(const program::Catalog& catalog, ByteVi
   const auto found = std::ranges::find(matching_rules_, rule, &Rule::id);
   if (found != matching_rules_.end() && (*found)->repeat == RepeatPolicy::kUntilCommitted) {
     apply_rule(**found, view_.find_episode(key, rule), event);
+    report_skipped_firings(event);
   }
 }
 

@@ -9,8 +9,6 @@
 
 namespace firmdb::rules {
 
-/// The criticality of a rule's transaction if the rule gives none, or NULL.
-inline constexpr Criticality kDefaultRuleCriticality = 8;
 /// The deadline of an expiry or timer rule that gives none.
 inline constexpr Duration kDefaultRuleDeadline = std::chrono::seconds(1);
 
@@ -52,10 +50,13 @@ class EpisodeTracker {
                                   const RowEvent& event) const;
   [[nodiscard]] bool is_repeat_due(const program::Rule& rule, const state::Episode& episode,
                                    const RowEvent& event) const;
-  /// Fills `matching_rules_`, and returns the rules whose condition cannot be evaluated.
+  /// Fills `cells_` and `matching_rules_`, and returns the rules whose condition cannot be
+  /// evaluated.
   std::vector<const program::Rule*> match_rules(const RowEvent& event);
   /// Records an aborted firing for each of `rules` that did not fail at the row's previous event.
   void report_condition_errors(const RowEvent& event, std::span<const program::Rule* const> rules);
+  /// Records the outcomes of the firings that the limiter has skipped for `event`.
+  void report_skipped_firings(const RowEvent& event);
   bool apply_rules(const RowEvent& event, bool may_have_episodes);
   /// Whether `episode` was opened for an earlier condition than the one that `event` shows.
   [[nodiscard]] bool is_outdated(const state::Episode& episode, const RowEvent& event) const;
@@ -103,6 +104,8 @@ class EpisodeTracker {
   EpisodeProber prober_{coordinator_};
   FiringLimiter limiter_{context_, coordinator_.get_admission()};
   ChildEscalator escalator_{coordinator_, order_};
+  /// The row of the present event.
+  std::vector<program::Datum> cells_;
   std::vector<const program::Rule*> matching_rules_;
   /// For each row: the rules whose condition failed at its latest event in this term.
   absl::flat_hash_map<program::Key, std::vector<program::RuleId>> failed_conditions_;

@@ -18,6 +18,11 @@ class EpisodeView {
   state::RowEpisodes* find_episodes(ByteView key);
   const state::Episode* find_episode(ByteView key, program::RuleId rule);
   void append_record(const state::EpisodeRecord& record);
+  /// At least the number of episodes that are open in this view only.
+  std::size_t count_unapplied_records() {
+    drop_applied();
+    return append_order_.size();
+  }
 
  private:
   /// One rule's episode on a row, until its last record is applied. The row's other episodes are

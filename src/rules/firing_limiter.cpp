@@ -1,7 +1,6 @@
 #include "rules/firing_limiter.h"
 
 #include "program/triggers.h"
-#include "rules/episode_tracker.h"
 #include "sched/poll_budget.h"
 
 namespace firmdb::rules {
@@ -15,6 +14,9 @@ constexpr Duration kMaxBacklogDelay = std::chrono::milliseconds(15);
 constexpr Duration kDelayPerCriticality = std::chrono::milliseconds(2);
 constexpr Duration kTopDelayPerCriticality = std::chrono::milliseconds(6);
 constexpr Duration kExcessHoldTime = std::chrono::seconds(1);
+/// At this multiple of those delays, not even a sample's first new episode fires.
+constexpr int kSaturationFactor = 3;
+constexpr Duration kSaturationHoldTime = std::chrono::milliseconds(100);
 /// A poll makes more firings than it runs tasks, so a storm fills the run queue and is shed there.
 constexpr std::uint64_t kFiringsPerTask = 2;
 constexpr std::uint64_t kMinWorkLimit = 16;
@@ -24,6 +26,10 @@ constexpr int kAllowancePerRule = 8;
 constexpr int kTotalAllowance = 1024;
 
 }  // namespace
+
+Criticality evaluate_criticality(const program::Rule& rule, const program::Datum* cells) {
+  return program::evaluate_rule_criticality(rule, cells).value_or(kDefaultRuleCriticality);
+}
 
 FiringLimiter::FiringLimiter(site::LeaderContext& context, const txn::Admission& admission)
     : context_(context), admission_(admission) {
@@ -35,68 +41,81 @@ void FiringLimiter::set_task_limit(std::uint64_t task_limit) {
 }
 
 void FiringLimiter::update_backlog(const ReadingBacklog& backlog) {
-  if (backlog.empty()) [[likely]] {
-    arrivals_.clear();
-    is_delayed_ = false;
-    return;
-  }
   const MonotonicTime now = context_.node.now.monotonic;
-  if (arrivals_.empty() || arrivals_.back().first < backlog.get_end_sequence()) {
-    arrivals_.emplace_back(backlog.get_end_sequence(), now);
-  }
-  while (arrivals_.front().first <= backlog.get_first_sequence()) {
-    arrivals_.pop_front();
-  }
-  const Duration delay = now - arrivals_.front().second;
-  is_delayed_ = is_delayed_ || delay > kMinBacklogDelay;
-  for (Criticality criticality = 0; criticality <= kMaxCriticality; ++criticality) {
+  has_backlog_ = !backlog.empty();
+  is_delayed_ = has_backlog_ && (is_delayed_ || backlog.get_delay(now) > kMinBacklogDelay);
+  for (Criticality criticality = 0; is_delayed_ && criticality <= kMaxCriticality; ++criticality) {
     const bool is_top = criticality >= context_.queue.get_top_criticality();
-    if (delay > kMaxBacklogDelay +
-                    (criticality * (is_top ? kTopDelayPerCriticality : kDelayPerCriticality))) {
+    const Duration max_delay = kMaxBacklogDelay + (criticality * (is_top ? kTopDelayPerCriticality
+                                                                         : kDelayPerCriticality));
+    const Duration delay = backlog.get_delay(criticality, now);
+    if (delay > max_delay) {
       excess_until_[criticality] = now + kExcessHoldTime;
+    }
+    if (delay > kSaturationFactor * max_delay) {
+      saturated_until_[criticality] = now + kSaturationHoldTime;
     }
   }
 }
 
-bool FiringLimiter::try_use_allowance(program::RuleId rule) {
+bool FiringLimiter::try_use_allowance(program::RuleId rule, bool needs_quiet_rule) {
   if (const MonotonicTime now = context_.node.now.monotonic; now >= window_end_) {
+    if (now >= window_end_ + kAllowanceWindow) {
+      firing_counts_.clear();
+    }
     window_end_ = now + kAllowanceWindow;
-    allowed_counts_.clear();
+    previous_firing_counts_ = std::exchange(firing_counts_, {});
     total_allowed_count_ = 0;
   }
-  if (total_allowed_count_ == kTotalAllowance || allowed_counts_[rule] == kAllowancePerRule) {
+  if (++firing_counts_[rule] > kAllowancePerRule || total_allowed_count_ == kTotalAllowance ||
+      (needs_quiet_rule && previous_firing_counts_[rule] > kAllowancePerRule)) {
     return false;
   }
-  ++allowed_counts_[rule];
   ++total_allowed_count_;
   return true;
 }
 
-bool FiringLimiter::try_skip_firing(const program::Rule& rule, const Row& row, Timestamp version,
-                                    bool starts_episode) {
-  if (arrivals_.empty() || rule.event != program::RuleEvent::kReading) {
+bool FiringLimiter::try_skip_firing(const program::Rule& rule, const program::Datum* cells,
+                                    Timestamp version, Work work) {
+  if (!has_backlog_ || rule.event != program::RuleEvent::kReading) {
     return false;
   }
-  program::Trigger trigger;
-  // An action that fails still has the criticality of its contingency.
-  std::ignore = evaluate_rule_action(rule, row, context_.node.get_site_count(), trigger);
-  const Criticality criticality = trigger.criticality.value_or(kDefaultRuleCriticality);
+  const Criticality criticality = evaluate_criticality(rule, cells);
   // A local firing that is skipped while others are refused would only have displaced one.
-  const bool is_refused = is_delayed_ &&
-                          trigger.site.value_or(context_.get_site()) == context_.get_site() &&
-                          admission_.is_refusing_rules(criticality);
-  if ((!is_refused && context_.node.now.monotonic >= excess_until_[criticality]) ||
-      try_use_allowance(rule.id)) {
+  const bool is_excess = context_.node.now.monotonic < excess_until_[criticality] ||
+                         (is_delayed_ && admission_.is_refusing_rules(criticality) &&
+                          !program::has_remote_action(rule, cells, context_.get_site()));
+  if (!is_excess || try_use_allowance(rule.id, is_saturated(criticality))) {
     return false;
   }
-  // A sample's most critical new episode always has an outcome.
-  if (starts_episode && !rule.is_shadow &&
+  if (work == Work::kFirstFiring && !rule.is_shadow && !is_saturated(criticality) &&
       (version != exempt_version_ || criticality > exempt_criticality_)) {
     exempt_version_ = version;
     exempt_criticality_ = criticality;
     return false;
   }
   context_.node.metrics.increment(site::Counter::kSkippedFirings);
+  if (work != Work::kProbe) {
+    skipped_firings_.add_firing(rule, criticality, Reason::kOverload);
+  }
+  return true;
+}
+
+bool FiringLimiter::try_skip_episode(const program::Rule& rule, const program::Datum* cells,
+                                     std::size_t unapplied_count) {
+  const site::MemoryLimit& limit = context_.memory_limit;
+  // A timer rule has one episode.
+  if (limit.admits_episodes(unapplied_count + 1, 0) || rule.event == program::RuleEvent::kTimer)
+      [[likely]] {
+    return false;
+  }
+  const Criticality criticality = evaluate_criticality(rule, cells);
+  // A rule in shadow mode must not take the memory of one that acts.
+  if (!rule.is_shadow && limit.admits_episodes(unapplied_count + 1, criticality)) {
+    return false;
+  }
+  context_.node.metrics.increment(site::Counter::kSkippedFirings);
+  skipped_firings_.add_firing(rule, criticality, Reason::kLimitExceeded);
   return true;
 }
 

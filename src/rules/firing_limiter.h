@@ -1,11 +1,17 @@
-// Keeps a storm of firings from delaying readings: docs/overload.md. A firing costs several log
-// records even if it is refused, so while readings wait, the least critical ones are skipped.
+// Keeps a storm of firings from delaying readings or exhausting memory: docs/overload.md. A firing
+// costs several log records even if it is refused, so the least critical ones are skipped.
 #pragma once
 
 #include "rules/reading_backlog.h"
+#include "rules/skipped_firings.h"
 #include "txn/admission.h"
 
 namespace firmdb::rules {
+
+/// The criticality of a rule's transaction if the rule gives none, or NULL.
+inline constexpr Criticality kDefaultRuleCriticality = 8;
+
+Criticality evaluate_criticality(const program::Rule& rule, const program::Datum* cells);
 
 class FiringLimiter {
  public:
@@ -18,32 +24,48 @@ class FiringLimiter {
   /// Call it in each poll, with the readings that remain to be stored.
   void update_backlog(const ReadingBacklog& backlog);
 
-  /// Whether the firing or probe of `rule` for `row`, the sample with timestamp `version`, is
-  /// skipped. The caller then changes no episode, so a later sample fires the rule.
-  /// `starts_episode` is false for a repeat or a probe.
-  bool try_skip_firing(const program::Rule& rule, const Row& row, Timestamp version,
-                       bool starts_episode);
+  /// Whether readings have waited long enough for more critical ones to overtake them.
+  [[nodiscard]] bool is_delayed() const { return is_delayed_; }
+  /// Whether the site lacks the CPU time even for one firing of `criticality` in each sample.
+  [[nodiscard]] bool is_saturated(Criticality criticality) const {
+    return has_backlog_ && context_.node.now.monotonic < saturated_until_[criticality];
+  }
+
+  enum class Work : std::uint8_t { kFirstFiring, kRepeat, kProbe };
+  /// Whether `work` of `rule` for `cells`, the sample with timestamp `version`, is skipped. The
+  /// caller then changes no episode, so a later sample fires the rule.
+  bool try_skip_firing(const program::Rule& rule, const program::Datum* cells, Timestamp version,
+                       Work work);
+  /// The same for a new episode that exceeds the memory of episodes. `unapplied_count` episodes
+  /// may have been opened that the state does not have yet.
+  bool try_skip_episode(const program::Rule& rule, const program::Datum* cells,
+                        std::size_t unapplied_count);
+  /// The caller records their outcomes after each event.
+  SkippedFirings& get_skipped_firings() { return skipped_firings_; }
 
  private:
-  /// Counts a firing of `rule`. Returns whether the rule has had few in the present window.
-  bool try_use_allowance(program::RuleId rule);
+  /// Counts a firing of `rule`. Returns whether the rule has had few in the present window, and
+  /// with `needs_quiet_rule` also in the previous one.
+  bool try_use_allowance(program::RuleId rule, bool needs_quiet_rule);
 
   site::LeaderContext& context_;
   const txn::Admission& admission_;
   std::uint64_t work_limit_ = 0;
-  /// For each poll that added readings which still wait: the backlog's end sequence, and the time.
-  std::deque<std::pair<std::uint64_t, MonotonicTime>> arrivals_;
+  bool has_backlog_ = false;
   /// The backlog has not been empty since it was over kMinBacklogDelay old.
   bool is_delayed_ = false;
   /// By criticality: until when its firings count as the cause of a delay.
   std::array<MonotonicTime, kMaxCriticality + 1> excess_until_{};
+  std::array<MonotonicTime, kMaxCriticality + 1> saturated_until_{};
   /// The last firing that was not skipped because it was the first of its sample.
   Timestamp exempt_version_{};
   Criticality exempt_criticality_ = 0;
-  /// By rule, the firings of the present window that its allowance has covered.
-  absl::flat_hash_map<program::RuleId, int> allowed_counts_;
+  /// By rule, the firings that have asked for its allowance in the present and the previous window.
+  absl::flat_hash_map<program::RuleId, int> firing_counts_;
+  absl::flat_hash_map<program::RuleId, int> previous_firing_counts_;
   int total_allowed_count_ = 0;
   MonotonicTime window_end_;
+  SkippedFirings skipped_firings_;
 };
 
 }  // namespace firmdb::rules

@@ -1,5 +1,7 @@
 #include "rules/reading_backlog.h"
 
+#include <ranges>
+
 #include "program/rule_set.h"
 
 namespace firmdb::rules {
@@ -12,16 +14,21 @@ bool needs_every_sample(const program::Reading& reading, const program::Catalog&
   });
 }
 
+bool is_empty(const std::deque<ReadingBacklog::Entry*>& level) { return level.empty(); }
+
 }  // namespace
 
-bool ReadingBacklog::add_reading(const program::Reading& reading, const program::Catalog& catalog) {
+bool ReadingBacklog::add_reading(const program::Reading& reading, const program::Catalog& catalog,
+                                 Rank rank, MonotonicTime now) {
   const program::CatalogVersion catalog_version = catalog.source.version;
   Entry* entry = newest_entries_.find(reading.key);
   const bool has_same_rules = entry != nullptr && entry->catalog_version == catalog_version &&
                               entry->reading.is_missing == reading.is_missing &&
                               entry->reading.matching_rules == reading.matching_rules;
-  const bool is_replacement = has_same_rules && entry->is_replaceable;
+  const bool is_replacement =
+      has_same_rules && entry->is_replaceable && rank.criticality <= entry->rank.criticality;
   if (!is_replacement) {
+    Entry* const previous = entry;
     if (entry != nullptr) {
       newest_entries_.erase(entry);
     }
@@ -31,8 +38,17 @@ bool ReadingBacklog::add_reading(const program::Reading& reading, const program:
         Entry{.reading = reading,
               .catalog_version = catalog_version,
               .is_replaceable = (reading.matching_rules.empty() && !reading.is_missing) ||
-                                (has_same_rules && !needs_every_sample(reading, catalog))});
+                                (has_same_rules && !needs_every_sample(reading, catalog)),
+              .rank = rank,
+              .queued_at = now,
+              .previous = previous});
     newest_entries_.insert(entry);
+    if (previous != nullptr) {
+      previous->next = entry;
+    }
+    if (rank.criticality) {
+      levels_[*rank.criticality].push_back(entry);
+    }
     byte_count_ += sizeof(Entry);
   }
   byte_count_ = byte_count_ - entry->row_storage.size() + reading.row.size();
@@ -42,11 +58,46 @@ bool ReadingBacklog::add_reading(const program::Reading& reading, const program:
   return is_replacement;
 }
 
-void ReadingBacklog::pop_front() {
-  newest_entries_.erase(&entries_.front());
-  byte_count_ -= sizeof(Entry) + entries_.front().row_storage.size();
-  entries_.pop_front();
-  ++first_sequence_;
+ReadingBacklog::Entry* ReadingBacklog::find_most_critical() {
+  const auto level = std::find_if_not(levels_.rbegin(), levels_.rend(), is_empty);
+  if (levels_.rend() - level <= 1) {
+    return nullptr;
+  }
+  Entry* entry = level->front();
+  while (entry->previous != nullptr) {
+    entry = entry->previous;
+  }
+  return entry;
+}
+
+void ReadingBacklog::remove_entry(Entry& entry) {
+  entry.is_removed = true;
+  if (entry.next != nullptr) {
+    entry.next->previous = nullptr;
+  } else {
+    newest_entries_.erase(&entry);
+  }
+  if (entry.rank.criticality) {
+    std::deque<Entry*>& level = levels_[*entry.rank.criticality];
+    while (!level.empty() && level.front()->is_removed) {
+      level.pop_front();
+    }
+  }
+  for (; !entries_.empty() && entries_.front().is_removed; entries_.pop_front()) {
+    byte_count_ -= sizeof(Entry) + entries_.front().row_storage.size();
+    ++first_sequence_;
+  }
+}
+
+Duration ReadingBacklog::get_delay(Criticality criticality, MonotonicTime now) const {
+  if (std::ranges::all_of(levels_ | std::views::take(criticality), is_empty)) {
+    return get_delay(now);
+  }
+  Duration delay{};
+  for (const std::deque<Entry*>& level : levels_ | std::views::drop(criticality)) {
+    delay = level.empty() ? delay : std::max(delay, now - level.front()->queued_at);
+  }
+  return delay;
 }
 
 }  // namespace firmdb::rules

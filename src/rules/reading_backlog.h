@@ -1,9 +1,10 @@
-// Valid readings that wait to be stored, oldest first. A sensor's newer sample replaces one that
-// fires nothing, and so changes no episode: journal/ingest.md.
+// Valid readings that wait to be stored, by age and by criticality. A sensor's newer sample
+// replaces one that fires nothing, and so changes no episode: journal/ingest.md.
 #pragma once
 
 #include <deque>
 
+#include "base/actor.h"
 #include "program/reading_decoder.h"
 #include "state/hash_index.h"
 
@@ -11,6 +12,14 @@ namespace firmdb::rules {
 
 class ReadingBacklog {
  public:
+  /// Of a reading's matching rules.
+  struct Rank {
+    /// The highest, or nullopt if there is no rule.
+    std::optional<Criticality> criticality;
+    /// Rule::needs_every_sample holds for one of them.
+    bool needs_every_sample = false;
+  };
+
   struct Entry : state::HashLink {
     /// Its row points into `row_storage`.
     program::Reading reading;
@@ -19,15 +28,34 @@ class ReadingBacklog {
     program::CatalogVersion catalog_version = 0;
     /// It fires nothing, so a newer sample with the same matching rules has all of its effects.
     bool is_replaceable = false;
+    bool is_removed = false;
+    Rank rank;
+    MonotonicTime queued_at;
+    /// The sensor's neighboring entries that are not removed.
+    Entry* previous = nullptr;
+    Entry* next = nullptr;
   };
 
   [[nodiscard]] const Entry* find_newest(ByteView key) const { return newest_entries_.find(key); }
   /// `reading` is newer than find_newest(). Returns true if it replaced that entry.
-  bool add_reading(const program::Reading& reading, const program::Catalog& catalog);
+  bool add_reading(const program::Reading& reading, const program::Catalog& catalog, Rank rank,
+                   MonotonicTime now);
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
-  [[nodiscard]] const Entry& front() const { return entries_.front(); }
-  void pop_front();
+  Entry& front() { return entries_.front(); }
+  /// Returns the oldest entry of the sensor that has waited longest with the highest criticality,
+  /// or nullptr if that is 0.
+  Entry* find_most_critical();
+  /// `entry` is its sensor's oldest.
+  void remove_entry(Entry& entry);
+
+  /// How long the oldest entry has waited.
+  [[nodiscard]] Duration get_delay(MonotonicTime now) const {
+    return empty() ? Duration() : now - entries_.front().queued_at;
+  }
+  /// The delay for which firings of `criticality` are responsible. While less critical entries
+  /// wait, that is only the delay of the entries at or above it.
+  [[nodiscard]] Duration get_delay(Criticality criticality, MonotonicTime now) const;
 
   [[nodiscard]] bool is_full() const { return byte_count_ >= kMaxBytes; }
   /// Entries are numbered from 0.
@@ -41,7 +69,10 @@ class ReadingBacklog {
     ByteView operator()(const Entry& entry) const { return entry.reading.key; }
   };
 
+  /// Neither this nor one of `levels_` starts with a removed entry.
   std::deque<Entry> entries_;
+  /// By Rank::criticality, oldest first.
+  std::array<std::deque<Entry*>, kMaxCriticality + 1> levels_;
   state::HashIndex<Entry, KeyOf> newest_entries_;
   std::uint64_t first_sequence_ = 0;
   std::size_t byte_count_ = 0;

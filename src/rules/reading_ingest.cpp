@@ -1,6 +1,7 @@
 #include "rules/reading_ingest.h"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include "program/added_columns.h"
 #include "program/missing_data.h"
@@ -28,6 +29,16 @@ WallTime decode_sample_time(const program::Table& table, ByteView row) {
   absl::InlinedVector<program::Datum, 16> cells(table.time_column + 1);
   program::decode_cells(row, cells);
   return WallTime(Duration(cells.back().integer));
+}
+
+/// Not 0. It changes with the rules that `queued` matches, their criticality and their arming.
+std::uint64_t hash_matches(const ReadingBacklog::Entry& queued, std::uint64_t arming_sequence) {
+  const std::span rules(queued.reading.matching_rules);
+  const std::array<std::uint64_t, 3> context{queued.catalog_version, arming_sequence,
+                                             queued.rank.criticality.value_or(0)};
+  return XXH3_64bits_withSeed(rules.data(), rules.size_bytes(),
+                              XXH3_64bits(context.data(), sizeof context)) |
+         1U;
 }
 
 }  // namespace
@@ -175,7 +186,8 @@ void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::T
   match_rules(catalog, table, reading, entry);
   if (backlog_.empty() && stored_bytes_in_poll_ < kStoredBytesPerPoll) {
     store_reading(catalog, table, reading, entry, !reading.matching_rules.empty());
-  } else if (backlog_.add_reading(reading, catalog)) {
+  } else if (backlog_.add_reading(reading, catalog, rank_reading(reading),
+                                  context_.node.now.monotonic)) {
     context_.node.metrics.increment(Counter::kReadingsCollapsed);
   }
 }
@@ -196,18 +208,50 @@ void ReadingIngest::match_rules(const program::Catalog& catalog, const program::
   }
 }
 
+ReadingBacklog::Rank ReadingIngest::rank_reading(const program::Reading& reading) const {
+  ReadingBacklog::Rank rank;
+  if (reading.matching_rules.empty()) {
+    return rank;
+  }
+  for (const program::Rule* rule : decoder_.get_matching_rules()) {
+    rank.criticality = std::max(rank.criticality.value_or(0),
+                                evaluate_criticality(*rule, decoder_.get_cells(reading)));
+    rank.needs_every_sample = rank.needs_every_sample || rule->needs_every_sample;
+  }
+  return rank;
+}
+
+void ReadingIngest::store_entry(const program::Catalog& catalog, ReadingBacklog::Entry& queued) {
+  const program::Reading& reading = queued.reading;
+  const program::Table* table = catalog.find_table(program::get_table_id(reading.key));
+  if (table == nullptr) {
+    stored_bytes_in_poll_ += reading.row.size();
+    backlog_.remove_entry(queued);
+    return;
+  }
+  const bool is_outdated = queued.catalog_version != catalog.source.version;
+  const bool may_continue =
+      !is_outdated && queued.rank.criticality && !queued.rank.needs_every_sample;
+  const std::uint64_t match_hash =
+      may_continue ? hash_matches(queued, context_.state.arming.get_last_sequence()) : 0;
+  FiringLimiter& limiter = episodes_.get_limiter();
+  store_reading(catalog, *table, reading, context_.state.rows.find_or_insert_row(reading.key),
+                !reading.matching_rules.empty() || is_outdated,
+                may_continue && limiter.is_saturated(*queued.rank.criticality) &&
+                    limiter.get_skipped_firings().has_skipped(reading.key, match_hash));
+  if (may_continue) {
+    limiter.get_skipped_firings().set_match_hash(reading.key, match_hash);
+  }
+  backlog_.remove_entry(queued);
+}
+
 void ReadingIngest::store_backlog(const program::Catalog& catalog) {
-  for (; !backlog_.empty() && stored_bytes_in_poll_ < kStoredBytesPerPoll && !is_log_full();
-       backlog_.pop_front()) {
-    const program::Reading& reading = backlog_.front().reading;
-    const program::Table* table = catalog.find_table(program::get_table_id(reading.key));
-    if (table == nullptr) {
-      stored_bytes_in_poll_ += reading.row.size();
-      continue;
-    }
-    store_reading(catalog, *table, reading, context_.state.rows.find_or_insert_row(reading.key),
-                  !reading.matching_rules.empty() ||
-                      backlog_.front().catalog_version != catalog.source.version);
+  while (!backlog_.empty() && stored_bytes_in_poll_ < kStoredBytesPerPoll && !is_log_full()) {
+    // The other half goes by age, because a critical check may read any of the waiting samples.
+    const bool may_overtake =
+        episodes_.get_limiter().is_delayed() && stored_bytes_in_poll_ < kStoredBytesPerPoll / 2;
+    ReadingBacklog::Entry* const critical = may_overtake ? backlog_.find_most_critical() : nullptr;
+    store_entry(catalog, critical != nullptr ? *critical : backlog_.front());
   }
   displaced_bytes_ = backlog_.empty() ? 0 : std::min(rule_bytes_in_poll_, kStoredBytesPerPoll);
   stored_bytes_in_poll_ = rule_bytes_in_poll_ = 0;
@@ -238,7 +282,7 @@ std::optional<WallTime> ReadingIngest::find_last_data_time(const program::Table&
 
 void ReadingIngest::store_reading(const program::Catalog& catalog, const program::Table& table,
                                   const program::Reading& reading, state::RowEntry& entry,
-                                  bool may_match) {
+                                  bool may_match, bool is_continuation) {
   const program::Key& key = reading.key;
   const WallTime expires_at = table.to_stored_expiry(reading.sampled_at);
   stored_bytes_in_poll_ += reading.row.size();
@@ -259,7 +303,9 @@ void ReadingIngest::store_reading(const program::Catalog& catalog, const program
   const std::optional<WallTime> last_data_time =
       may_have_episodes ? find_last_data_time(table, entry) : std::nullopt;
   store_row(reading.row);
-  if (may_match || may_have_episodes) {
+  // A silence of the sensor can end an episode.
+  if ((may_match || may_have_episodes) &&
+      !(is_continuation && last_data_time > reading.sampled_at - table.valid_for)) {
     ByteReader reader(reading.row);
     decode_from(reader, event_row_);
     program::pad_row(table, event_row_);

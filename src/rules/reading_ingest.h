@@ -57,9 +57,14 @@ class ReadingIngest {
                    program::Reading& reading, state::RowEntry& entry);
   [[nodiscard]] std::optional<WallTime> find_last_data_time(const program::Table& table,
                                                             const state::RowEntry& entry) const;
-  /// `may_match` is false if `reading` is known to match no rule of `catalog`.
+  /// `may_match` is false if `reading` is known to match no rule of `catalog`. `is_continuation` is
+  /// true if the same rules were skipped for the sensor's previous sample, and would be again.
   void store_reading(const program::Catalog& catalog, const program::Table& table,
-                     const program::Reading& reading, state::RowEntry& entry, bool may_match);
+                     const program::Reading& reading, state::RowEntry& entry, bool may_match,
+                     bool is_continuation = false);
+  /// For the reading of the latest match_rules().
+  [[nodiscard]] ReadingBacklog::Rank rank_reading(const program::Reading& reading) const;
+  void store_entry(const program::Catalog& catalog, ReadingBacklog::Entry& queued);
   void notify_waiter(const state::AttemptId& attempt);
 
   site::LeaderContext& context_;

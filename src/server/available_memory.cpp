@@ -72,10 +72,10 @@ std::size_t derive_row_memory_limit(const config::ClusterConfig& config, NodeId 
   const std::size_t free_bytes = subtract_bytes(
       std::min(share_bytes, subtract_bytes(memory.address_space_bytes, kUnusedAddressBytes)),
       reserved_bytes);
-  // The rest holds a copy of each row that changes during a checkpoint, and old versions and read
-  // sets, whose budgets together are about as large as the limit.
+  // The rest holds a copy of each row that changes during a checkpoint, and old versions, read
+  // sets and episodes, whose budgets together are 1.4 times the limit.
   // The reserve is an upper bound, so a node that has less than that still gets a small limit.
-  return std::max(free_bytes / 3, std::min(share_bytes, memory.address_space_bytes) / 16);
+  return std::max(free_bytes * 3 / 10, std::min(share_bytes, memory.address_space_bytes) / 16);
 }
 
 }  // namespace firmdb::server

@@ -102,8 +102,10 @@ bool TransactionService::repeat_answer(const Caller& caller, const TransactionId
   if (outcomes.client_tombstones.find(deadline, id) == nullptr) {
     return deadline <= context_.log.get_horizon();
   }
-  if (std::optional<Outcome> outcome = outcomes.find_outcome(id)) {
-    protocol::Answer answer{id, std::move(outcome->decision)};
+  std::optional<Outcome> outcome = outcomes.find_outcome(id);
+  if (std::optional<Decision> decision =
+          outcome ? std::move(outcome->decision) : outcomes.find_evicted_answer(id)) {
+    protocol::Answer answer{id, std::move(*decision)};
     if (!confirmer_.try_hold_answer(caller.peer, answer)) {
       link_.send_result(caller.peer, link_.encode_reply(answer), id, std::nullopt, criticality,
                         kCompletionPriority);

@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "state/firing.h"
 #include "state/row_edit.h"
 
 namespace firmdb::site {
@@ -19,6 +20,9 @@ constexpr std::size_t kBasePercent = 100 - kMaxCriticality;
 constexpr Criticality kNewSensorCriticality = kMaxCriticality - 1;
 /// No byte of encoded work grows the estimate by more than this.
 constexpr std::size_t kMaxGrowthPerByte = state::estimate_row_bytes(1, 1);
+constexpr std::size_t kMinEpisodeLimitBytes = std::size_t{64} << 20U;
+/// A row's array of episodes doubles when it is full.
+constexpr std::size_t kMeanEpisodeBytes = 2 * sizeof(state::Episode);
 
 /// Unlike the encoded size, it does not depend on the magnitude of a number.
 std::size_t compute_content_size(ByteView row) {
@@ -82,9 +86,17 @@ MemoryLimit::MemoryLimit(const EngineOptions& options, SiteId site, const state:
 
 bool MemoryLimit::has_capacity(std::size_t byte_count, Criticality criticality) const {
   const std::size_t percent = kBasePercent + std::min(criticality, kMaxCriticality);
-  // The episodes that a storm opens must not refuse its most critical writes.
-  const std::size_t exempt_bytes = criticality >= kMaxCriticality ? rows_.get_episode_bytes() : 0;
-  return get_used_bytes() - exempt_bytes + byte_count <= limit_bytes_ / 100 * percent;
+  return get_used_bytes() + byte_count <= limit_bytes_ / 100 * percent;
+}
+
+std::size_t MemoryLimit::get_episode_limit(Criticality criticality) const {
+  const std::size_t max_bytes = std::max(limit_bytes_ / 4, kMinEpisodeLimitBytes);
+  return max_bytes / (std::size_t{2} * kMaxCriticality) * (kMaxCriticality + criticality);
+}
+
+bool MemoryLimit::admits_episodes(std::size_t episode_count, Criticality criticality) const {
+  return rows_.get_episode_bytes() + (episode_count * kMeanEpisodeBytes) <=
+         get_episode_limit(criticality);
 }
 
 bool MemoryLimit::admits_any_work(std::size_t byte_count, Criticality criticality) const {
@@ -135,8 +147,15 @@ void MemoryLimit::describe_usage(protocol::StatusReply& status) const {
   };
   add_gauge("firmdb_row_memory_bytes", get_used_bytes());
   add_gauge("firmdb_old_version_bytes", rows_.get_old_version_bytes());
+  add_gauge("firmdb_episode_memory_bytes", rows_.get_episode_bytes());
   if (limit_bytes_ == kUnlimited) {
     return;
+  }
+  if (rows_.get_episode_bytes() >= get_episode_limit(0) / 100 * kWarningPercent) {
+    status.warnings.push_back(fmt::format(
+        "open episodes use {} bytes; new ones are refused from {}, lowest criticality first: "
+        "raise row_memory_limit_bytes",
+        rows_.get_episode_bytes(), get_episode_limit(0)));
   }
   add_gauge("firmdb_row_memory_limit_bytes", limit_bytes_);
   if (const std::size_t percent = get_used_bytes() * 100 / limit_bytes_;

@@ -34,6 +34,9 @@ class MemoryLimit {
                                            const state::RowOperation& operation);
   /// Returns an error if the reading `row` of sensor `key` must be rejected.
   [[nodiscard]] std::optional<Error> check_reading(ByteView key, ByteView row) const;
+  /// Whether `episode_count` further episodes fit. Their budget is separate from that of the rows,
+  /// so that neither can get more critical work of the other kind refused.
+  [[nodiscard]] bool admits_episodes(std::size_t episode_count, Criticality criticality) const;
   /// While this holds, the leader must not retain old snapshots.
   [[nodiscard]] bool has_excess_versions() const;
   /// Appends the gauges, and a warning from shortly before the first refusal.
@@ -47,8 +50,9 @@ class MemoryLimit {
     return state::estimate_row_bytes(operation.key.size(), operation.payload.size());
   }
   [[nodiscard]] std::size_t get_used_bytes() const {
-    return rows_.get_row_bytes() + rows_.get_episode_bytes() + pending_bytes_;
+    return rows_.get_row_bytes() + pending_bytes_;
   }
+  [[nodiscard]] std::size_t get_episode_limit(Criticality criticality) const;
   [[nodiscard]] bool has_capacity(std::size_t byte_count, Criticality criticality) const;
 
   std::size_t limit_bytes_;

@@ -7,6 +7,7 @@ namespace {
 
 /// No readings, columns, rows or affected rows. As in data format 2, the skipped sites are omitted.
 constexpr ByteView kEmptyOutput("\0\0\0\0", 4);
+constexpr std::size_t kCommitOverheadBytes = 96;
 
 char make_tag(const TransactionId& id) {
   return static_cast<char>((id.origin >> kSiteBits) + id.sequence);
@@ -67,6 +68,41 @@ std::optional<Decision> OutcomeStore::find_evicted_status(const TransactionId& i
   return std::nullopt;
 }
 
+std::optional<Decision> OutcomeStore::find_evicted_answer(const TransactionId& id) const {
+  if (const auto commit = evicted_commits_.find({id.get_client_deadline(), id});
+      commit != evicted_commits_.end()) {
+    return decode_bytes<Decision>(commit->second);
+  }
+  std::optional<Decision> decision = find_evicted_status(id);
+  return decision && decision->status != Status::kCommitted ? decision : std::nullopt;
+}
+
+void OutcomeStore::drop_expired(WallTime horizon) {
+  horizon_ = horizon;
+  client_tombstones.drop_expired(horizon);
+  client_roles.drop_expired(horizon);
+  while (!evicted_commits_.empty() && evicted_commits_.begin()->first.first <= horizon) {
+    commit_bytes_ -= kCommitOverheadBytes + evicted_commits_.begin()->second.size();
+    evicted_commits_.erase(evicted_commits_.begin());
+  }
+}
+
+void OutcomeStore::keep_commit(const Outcome& outcome) {
+  const TransactionId& id = outcome.info.id;
+  // Criticality 0 may fill half of the budget, and the highest all of it.
+  const std::size_t max_bytes = max_commit_bytes_ * (kMaxCriticality + outcome.info.criticality) /
+                                (std::size_t{2} * kMaxCriticality);
+  if (id.get_client_deadline() <= horizon_ || commit_bytes_ + kCommitOverheadBytes > max_bytes) {
+    return;
+  }
+  Bytes decision = encode_bytes(outcome.decision);
+  const std::size_t byte_count = kCommitOverheadBytes + decision.size();
+  if (commit_bytes_ + byte_count <= max_bytes &&
+      evicted_commits_.try_emplace({id.get_client_deadline(), id}, std::move(decision)).second) {
+    commit_bytes_ += byte_count;
+  }
+}
+
 void OutcomeStore::add_status_block(StatusBlock block) {
   if (!block.entries.empty()) {
     block.entries.shrink_to_fit();
@@ -91,6 +127,9 @@ void OutcomeStore::keep_statuses(const RecordBlock& evicted) {
     }
     const Decision& decision = outcome->decision;
     block.entries.push_back({id, decision.status, decision.error.reason, decision.timestamp});
+    if (decision.status == Status::kCommitted) {
+      keep_commit(*outcome);
+    }
     // The time of the decision, in the steady time of the id.
     cutoff = id.get_client_deadline() -
              std::clamp(outcome->info.deadline - decision.decided_at, Duration(), 2 * kMaxTimeout);

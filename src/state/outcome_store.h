@@ -46,7 +46,9 @@ struct OutcomeStore {
   using StatusBlocks = std::deque<std::shared_ptr<const StatusBlock>>;
 
   explicit OutcomeStore(std::size_t capacity_bytes)
-      : records(capacity_bytes), max_status_bytes_(capacity_bytes / kStatusDivisor) {}
+      : records(capacity_bytes),
+        max_status_bytes_(capacity_bytes / kStatusDivisor),
+        max_commit_bytes_(capacity_bytes / kCommitDivisor) {}
 
   /// `description` and `output` are as in Completion. Returns the encoded Outcome.
   ByteView add_outcome(const TransactionId& id, ByteView description, const Verdict& verdict,
@@ -55,6 +57,11 @@ struct OutcomeStore {
   [[nodiscard]] std::optional<std::uint64_t> find_sequence(const TransactionId& id) const;
   /// Returns the status, reason and timestamp of a client's transaction whose record is evicted.
   [[nodiscard]] std::optional<Decision> find_evicted_status(const TransactionId& id) const;
+  /// Returns the answer to a client's resent request whose record is evicted. That of a commit must
+  /// have its result, so it is nullopt if only the status is left.
+  [[nodiscard]] std::optional<Decision> find_evicted_answer(const TransactionId& id) const;
+  /// No request whose deadline is at most `horizon` is answered any more.
+  void drop_expired(WallTime horizon);
 
   void add_status_block(StatusBlock block);
   /// Oldest first.
@@ -85,7 +92,9 @@ struct OutcomeStore {
 
  private:
   static constexpr std::size_t kStatusDivisor = 16;
+  static constexpr std::size_t kCommitDivisor = 8;
 
+  void keep_commit(const Outcome& outcome);
   void keep_statuses(const RecordBlock& evicted);
   /// Keeps the entries whose deadline is after `cutoff`, in a new block.
   void evict_status_block(WallTime cutoff);
@@ -93,6 +102,12 @@ struct OutcomeStore {
   StatusBlocks status_blocks_;
   std::size_t status_bytes_ = 0;
   std::size_t max_status_bytes_;
+  /// The encoded Decision of each evicted commit that its client may still wait for, by deadline.
+  /// Snapshots omit them.
+  absl::btree_map<std::pair<WallTime, TransactionId>, Bytes> evicted_commits_;
+  std::size_t commit_bytes_ = 0;
+  std::size_t max_commit_bytes_;
+  WallTime horizon_;
   ByteWriter scratch_;
 };
 

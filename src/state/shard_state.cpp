@@ -47,8 +47,7 @@ class RecordApplier {
 
     // The horizon trails the entry's steady time by less than this.
     state_.votes.stamp_hold_offs(clock.horizon + (2 * kAnswerGrace) - clock.forward_offset);
-    state_.outcomes.client_tombstones.drop_expired(clock.horizon);
-    state_.outcomes.client_roles.drop_expired(clock.horizon);
+    state_.outcomes.drop_expired(clock.horizon);
     state_.rows.collect_garbage(clock.oldest_readable);
     state_.collect_episodes(kCollectedEpisodeSlots);
     state_.events.run_maintenance(std::min(clock.eviction_time, clock.horizon - clock.step_offset));

@@ -27,10 +27,18 @@ struct Version {
 
 class VersionLog {
  public:
+  /// The share of a block that each version takes, if all rows have `row_bytes` bytes.
+  static constexpr std::size_t estimate_bytes(std::size_t row_bytes) {
+    const std::size_t byte_count = row_bytes + kMaxHeaderBytes;
+    return byte_count > kBlockBytes ? byte_count : kBlockBytes / (kBlockBytes / byte_count);
+  }
+
   VersionAddress add_version(const Version& version, Timestamp superseded_at) {
     const ByteView encoded = encode_temporary(version, scratch_);
     if (blocks_.empty() || blocks_.back().data.size() + encoded.size() > kBlockBytes) {
-      blocks_.emplace_back().data.reserve(kBlockBytes);
+      const std::size_t capacity = std::max(kBlockBytes, encoded.size());
+      blocks_.emplace_back().data.reserve(capacity);
+      byte_count_ += capacity;
     }
     Block& block = blocks_.back();
     const VersionAddress address{first_block_ + blocks_.size() - 1,
@@ -54,15 +62,18 @@ class VersionLog {
 
   void drop_versions(Timestamp oldest_readable) {
     while (!blocks_.empty() && blocks_.front().superseded_at <= oldest_readable) {
+      byte_count_ -= std::max(kBlockBytes, blocks_.front().data.size());
       blocks_.pop_front();
       ++first_block_;
     }
   }
 
-  [[nodiscard]] std::size_t get_byte_count() const { return blocks_.size() * kBlockBytes; }
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
  private:
   static constexpr std::size_t kBlockBytes = std::size_t{56} << 10U;
+  /// The encoding of a Version without its row.
+  static constexpr std::size_t kMaxHeaderBytes = 40;
 
   struct Block {
     Bytes data;
@@ -72,6 +83,7 @@ class VersionLog {
 
   std::deque<Block> blocks_;
   std::uint64_t first_block_ = 1;
+  std::size_t byte_count_ = 0;
   ByteWriter scratch_;
 };
 

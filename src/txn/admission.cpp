@@ -45,12 +45,16 @@ void Admission::impose_demand(const TransactionId& id, state::Demand demand) {
   }
 }
 
+void Admission::record_refusal(const TransactionId& id, Criticality criticality, Error error) {
+  state::Verdict verdict = state::make_overload_verdict(context_.node.now.wall);
+  verdict.error = std::move(error);
+  context_.node.metrics.count_outcome({.id = id, .criticality = criticality}, verdict);
+  context_.node.metrics.count_rule_outcome(criticality, verdict.error.reason, 0);
+  context_.log.append_record(state::FinishRecord{id, std::move(verdict)});
+}
+
 void Admission::refuse_firing(const FiringBacklog::Entry& entry) {
-  const state::Verdict verdict = state::make_overload_verdict(context_.node.now.wall);
-  context_.log.append_record(state::FinishRecord{entry.work.id, verdict});
-  context_.node.metrics.count_outcome({.id = entry.work.id, .criticality = entry.criticality},
-                                      verdict);
-  context_.node.metrics.count_rule_outcome(entry.criticality, Reason::kOverload, 0);
+  record_refusal(entry.work.id, entry.criticality, {Reason::kOverload});
   context_.load.record_refused_firing(entry.criticality, context_.node.now.monotonic);
   record_rule_refusal(entry.criticality);
 }

@@ -31,6 +31,9 @@ class Admission {
   bool check_site(Transaction& transaction, SiteId site, bool is_sheddable);
   bool try_refuse_overdue_root(Transaction& transaction);
 
+  /// Logs and counts the refusal of the rule's firing `id`, which has not started.
+  void record_refusal(const TransactionId& id, Criticality criticality, Error error);
+
   /// Whether a rule's firing or probe of `criticality` or above was refused for overload just now.
   [[nodiscard]] bool is_refusing_rules(Criticality criticality) const {
     return context_.node.now.monotonic < refusing_until_[criticality];

@@ -1,4 +1,8 @@
 // Each sample of many sensors fires many rules, which is far more than the site's CPU can serve.
+#include <absl/strings/str_split.h>
+
+#include <set>
+
 #include "tests/engine/sensor_fixture.h"
 
 namespace firmdb::sim {
@@ -8,9 +12,19 @@ constexpr int kSensorCount = 300;
 constexpr int kRuleCount = 30;
 constexpr Duration kSamplePeriod = 100ms;
 
+constexpr std::string_view kSkipPrefix = "skipped rules: ";
+
+bool is_skip_outcome(const Outcome& outcome) {
+  return outcome.decision.error.message.starts_with(kSkipPrefix);
+}
+
 class FiringStormTest : public SensorTest {
  public:
-  FiringStormTest() {
+  /// The key of each sensor, and the rule.
+  using Firings = std::vector<std::pair<std::int64_t, std::string>>;
+
+  explicit FiringStormTest(OptionsEditor edit_options = [](ClusterOptions&) {})
+      : SensorTest(edit_options) {
     define_procedure("check_line(p_line integer)",
                      "SELECT load_kw INTO load FROM feeder WHERE site = 0 AND id = 3;");
     define(R"(CREATE RULE trip AS ON UPDATE TO far_flow WHERE NEW.mw > 100 DO ALSO SELECT
@@ -19,7 +33,7 @@ class FiringStormTest : public SensorTest {
   }
 
   void define_minor_rules(std::string_view event, std::string_view row, std::string_view options,
-                          Duration extra_work_time = 7us) {
+                          Duration extra_work_time = 10us) {
     std::string script;
     for (int index = 0; index < kRuleCount; ++index) {
       script += fmt::format(
@@ -42,6 +56,25 @@ class FiringStormTest : public SensorTest {
       rows.push_back({0, line, mw, cluster.get_time()});
     }
     return publish_rows("flow", std::move(rows));
+  }
+
+  Firings list_firings() {
+    Firings firings;
+    for (const Outcome& outcome : list_outcomes("check_line")) {
+      const auto line = std::get<std::int64_t>(outcome.firing_reading->key.back());
+      if (!is_skip_outcome(outcome)) {
+        firings.emplace_back(line, outcome.info.rule);
+        continue;
+      }
+      EXPECT_EQ(outcome.decision.status, Status::kRefused);
+      EXPECT_EQ(outcome.decision.error.reason, Reason::kOverload);
+      const std::vector<std::string> rules =
+          absl::StrSplit(outcome.decision.error.message.substr(kSkipPrefix.size()), ", ");
+      for (const std::string& rule : rules) {
+        firings.emplace_back(line, rule);
+      }
+    }
+    return firings;
   }
 
   /// Publishes `get_value(index)` for each sensor in each period, and one trip.
@@ -82,7 +115,56 @@ TEST_F(FiringStormTest, SkippedRuleFiresOnceAtALaterSample) {
   define_minor_rules("UPDATE", "NEW", ", repeat => 'once'");
   expect_readings_and_trips(kRuleCount, [](int) { return 900; });
   EXPECT_GT(get_counter("skipped_firings"), 0);
-  EXPECT_EQ(list_outcomes("check_line").size(), kSensorCount * kRuleCount);
+  EXPECT_EQ(std::ranges::count_if(list_outcomes("check_line"), std::not_fn(is_skip_outcome)),
+            kSensorCount * kRuleCount);
+}
+
+TEST_F(FiringStormTest, EachFiringOfATransientStormIsInOneOutcome) {
+  define_minor_rules("UPDATE", "NEW", ", repeat => 'once'");
+  publish_sensors(0, kSensorCount, 900);
+  run_for(1ms);
+  publish_sensors(0, kSensorCount, -1);
+  run_for(1s);
+  EXPECT_GT(get_counter("skipped_firings"), 0);
+  const Firings firings = list_firings();
+  EXPECT_EQ(firings.size(), kSensorCount * kRuleCount);
+  EXPECT_EQ(std::set(firings.begin(), firings.end()).size(), kSensorCount * kRuleCount);
+}
+
+TEST_F(FiringStormTest, EachFiringHasAnOutcomeAfterAFailoverInTheStorm) {
+  define_minor_rules("UPDATE", "NEW", ", repeat => 'once'");
+  const Future<PublishResult> result = publish_sensors(0, kSensorCount, 900);
+  run_for(40ms);
+  ASSERT_FALSE(result->value.has_value());
+  fail_over(0);
+  run_for(2s);
+  ASSERT_EQ(result->value->accepted_count, kSensorCount);
+  const Firings firings = list_firings();
+  EXPECT_EQ(std::set(firings.begin(), firings.end()).size(), kSensorCount * kRuleCount);
+}
+
+TEST_F(FiringStormTest, CriticalSampleOvertakesWaitingOnesAfterItsPredecessor) {
+  define_minor_rules("UPDATE", "NEW", ", repeat => 'once'");
+  const Future<PublishResult> storm = publish_sensors(0, 10 * kSensorCount, 900);
+  run_for(20ms);
+  publish_rows("far_flow", {{0, 1.0, cluster.get_time() - 1ms}, {0, 900.0, cluster.get_time()}});
+  run_for(110ms);
+  EXPECT_FALSE(storm->value.has_value());
+  run_for(1s);
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+}
+
+class StarvedStormTest : public FiringStormTest {
+ public:
+  /// One log entry takes longer than the default election timeout.
+  StarvedStormTest()
+      : FiringStormTest(
+            [](ClusterOptions& options) { options.replication.min_election_timeout = 40ms; }) {}
+};
+
+TEST_F(StarvedStormTest, RepeatsStarveNoReadingAndNoTrip) {
+  define_minor_rules("UPDATE", "NEW", "", 50us);
+  expect_readings_and_trips(12, [](int) { return 900; });
 }
 
 TEST_F(FiringStormTest, RareRulesOfTheRefusedCriticalityAreNotSkipped) {

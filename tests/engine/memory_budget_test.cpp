@@ -79,9 +79,37 @@ TEST_F(MemoryBudgetTest, MinorUpdatesDoNotGetACriticalOneRefused) {
     wait_for_answer(update);
   }
   run_for(50ms);
-  ASSERT_GT(read_metric("firmdb_old_version_bytes"), 0.9 * kBudgetBytes);
+  EXPECT_NEAR(read_metric("firmdb_old_version_bytes") / kBudgetBytes, 0.55, 0.06);
+  // Readings are never refused, so they can exceed every share.
+  define(R"(CREATE TABLE waveform (site integer PRIMARY KEY, body text, sampled_at timestamptz)
+            WITH (site_column = site, time_column = sampled_at, valid_for = '1s'))");
+  for (int count = 0; read_metric("firmdb_old_version_bytes") <= 0.9 * kBudgetBytes; ++count) {
+    ASSERT_LT(count, 5000);
+    clients[0]->start_request<PublishResult>(
+        &client::ClientCore::publish_readings, "waveform",
+        std::vector<Row>{{0, std::string(29'000, 'x'), cluster.get_time()}});
+    run_for(300us);
+  }
   EXPECT_THAT(wait_for_answer(submit_call(0, "increment_notes", {1}, {.criticality = 15})),
               is_committed());
+}
+
+TEST_F(MemoryBudgetTest, ShedsUpsertsOfLargeRows) {
+  constexpr int kRowCount = 70;
+  insert_notes(kRowCount, 29'000);
+  define(R"(CREATE PROCEDURE replace_note(note_id integer) LANGUAGE plpgsql AS $$ BEGIN
+      INSERT INTO note VALUES (0, note_id, repeat('y', 29000), 0) ON CONFLICT (site, id)
+      DO UPDATE SET body = excluded.body, revision = excluded.revision; END $$)");
+  double max_bytes = 0;
+  for (int count = 0; count < 1500; ++count) {
+    submit_call(0, "replace_note", {1 + (count % kRowCount)}, {.criticality = 0});
+    run_for(400us);
+    // The simulated cost of applying this many bytes can cause an election.
+    if (cluster.find_leader(0) != nullptr) {
+      max_bytes = std::max(max_bytes, read_metric("firmdb_old_version_bytes"));
+    }
+  }
+  EXPECT_NEAR(max_bytes / kBudgetBytes, 0.55, 0.06);
 }
 
 TEST_F(MemoryBudgetTest, ShedsWritesOfOpenBlocks) {

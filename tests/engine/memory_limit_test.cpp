@@ -68,19 +68,63 @@ TEST_F(MemoryLimitTest, OpenEpisodesCountUntilTheirTableIsDropped) {
   define(R"(CREATE PROCEDURE report() LANGUAGE plpgsql AS $$ BEGIN END $$;
             CREATE RULE long_alarm AS ON UPDATE TO alarm WHERE length(NEW.body) > 1
             DO ALSO SELECT trigger_transaction(report(), repeat => 'once');)");
-  const double initial_bytes = read_metric("firmdb_row_memory_bytes");
+  const auto read_total_bytes = [&] {
+    return read_metric("firmdb_row_memory_bytes") + read_metric("firmdb_episode_memory_bytes");
+  };
+  const double initial_bytes = read_total_bytes();
   const auto publish_alarms = [&](std::size_t body_bytes) {
     for (int id = 0; id < 100; ++id) {
       publish_alarm(id, body_bytes);
     }
-    return read_metric("firmdb_row_memory_bytes");
+    return read_total_bytes();
   };
   const double row_bytes = publish_alarms(1);
   EXPECT_GT(publish_alarms(2), row_bytes + 20'000);
   EXPECT_EQ(publish_alarms(1), row_bytes);
   publish_alarms(2);
   define("DROP TABLE alarm");
-  EXPECT_EQ(read_metric("firmdb_row_memory_bytes"), initial_bytes);
+  EXPECT_EQ(read_total_bytes(), initial_bytes);
+}
+
+TEST_F(MemoryLimitTest, MinorEpisodesAreBoundedAndRefuseNoMoreCriticalWork) {
+  constexpr int kSensorCount = 700;
+  constexpr double kMinorBudgetBytes = 32 << 20;
+  // Each sensor needs 72 KB of episodes, which are cheap to open because nothing fires yet.
+  std::string script = R"(CREATE PROCEDURE report() LANGUAGE plpgsql AS $$ BEGIN END $$;
+      CREATE PROCEDURE trip() LANGUAGE plpgsql AS $$ BEGIN INSERT INTO note VALUES (0, -1, '', 0); END $$;
+      CREATE RULE trip AS ON UPDATE TO alarm WHERE length(NEW.body) = 1
+      DO ALSO SELECT trigger_transaction(trip(), criticality => 1);)";
+  for (int index = 0; index < 129; ++index) {
+    script +=
+        fmt::format(R"(CREATE RULE level{} AS ON UPDATE TO alarm WHERE length(NEW.body) = 2 DO ALSO
+        SELECT trigger_transaction(report(), criticality => 0, pickup_delay => '1min');)",
+                    index);
+  }
+  define(script);
+  for (int id = 0; id < kSensorCount; ++id) {
+    ASSERT_EQ(publish_alarm(id, 2).accepted_count, 1);
+  }
+  publish_alarm(kSensorCount, 1);
+  run_for(100ms);
+  EXPECT_THAT(list_outcomes("trip"),
+              testing::ElementsAre(testing::Field(&Outcome::decision, is_committed())));
+  EXPECT_NEAR(read_metric("firmdb_episode_memory_bytes"), kMinorBudgetBytes, 100'000);
+  EXPECT_THAT(get_status().warnings, Contains(HasSubstr("open episodes")));
+
+  const std::vector<Outcome> refusals = list_outcomes("report");
+  ASSERT_FALSE(refusals.empty());
+  EXPECT_EQ(refusals.back().decision.status, Status::kRefused);
+  EXPECT_EQ(refusals.back().decision.error.reason, Reason::kLimitExceeded);
+  EXPECT_THAT(refusals.back().decision.error.message, HasSubstr("level128"));
+  // A refusal is reported once, and the rules open their episodes when there is memory again.
+  publish_alarm(kSensorCount - 1, 2);
+  publish_alarm(0, 0);
+  publish_alarm(1, 0);
+  const double freed_bytes = read_metric("firmdb_episode_memory_bytes");
+  publish_alarm(kSensorCount - 1, 2);
+  run_for(100ms);
+  EXPECT_GT(read_metric("firmdb_episode_memory_bytes"), freed_bytes + 50'000);
+  EXPECT_EQ(list_outcomes("report").size(), refusals.size());
 }
 
 TEST_F(MemoryLimitTest, RefusesInsertsLowestCriticalityFirst) {

@@ -67,6 +67,33 @@ TEST_F(OutcomeLookupTest, EvictedLongTimeoutDoesNotHideLaterIds) {
   expect_lookups(forgotten.id, Status::kOutcomeUnknown, Reason::kNotRetained);
 }
 
+TEST_F(OutcomeLookupTest, ResentRequestGetsItsEvictedAnswerFromTheNextLeader) {
+  define(R"(CREATE PROCEDURE start_padding() LANGUAGE plpgsql AS $$ BEGIN
+              PERFORM trigger_transaction(pad(repeat('x', 9000)), site => 0); END $$)");
+  const auto fault =
+      cluster.get_world().links.add_fault({.matches = [](const Host& sender, const Host& receiver) {
+        return sender.node && sender.node->site == 0 && !receiver.node;
+      }});
+  const Submission update =
+      submit_sql(0, "UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 0 AND id < 2", {10s});
+  const Submission failure =
+      submit_sql(0, "DO $$ BEGIN CALL shed(0, 2, 1); RAISE EXCEPTION 'failed'; END $$", {10s});
+  run_for(20ms);
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_THAT(wait_for_answer(submit_call(1, "start_padding", {})), is_committed());
+  }
+  run_for(100ms);
+  faults.kill_nodes({&get_leader(0)}, 5s);
+  run_for(100ms);
+  cluster.get_world().links.remove_fault(fault);
+  const Decision decision = wait_for_answer(update);
+  EXPECT_THAT(decision, is_committed());
+  EXPECT_EQ(decision.result.affected_row_count, 2);
+  EXPECT_THAT(wait_for_answer(failure), is_aborted(Reason::kRaisedException));
+  EXPECT_THAT(fetch_outcome(update.id).decision.error.message,
+              testing::HasSubstr("only the status"));
+}
+
 TEST_F(OutcomeLookupTest, StatusOutlastsTheRecord) {
   const Submission submission = submit_sql(0, "CALL shed(0, 0, 1)", {100ms});
   const Decision decision = wait_for_answer(submission);

@@ -42,7 +42,10 @@ def check_trip(case):
     time.sleep(2)
     outcomes = client.follow_outcomes(0)
     with ThreadPoolExecutor() as pool:
-        list(pool.map(lambda _: client.call_procedure("raise_revisions", timeout=10, criticality=0), range(2)))
+        calls = [pool.submit(client.call_procedure, "raise_revisions", timeout=10, criticality=0) for _ in range(2)]
+    # The share of criticality 0 may hold only one of them.
+    errors = [error for call in calls if (error := call.exception())]
+    assert [error.reason for error in errors] in ([], ["overload"]), errors
     # A read waits until the updates are applied.
     client.execute_sql("SELECT revision FROM model WHERE site = 0 AND id = $1", [ROW_COUNT])
     for _ in range(20):

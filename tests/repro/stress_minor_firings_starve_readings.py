@@ -7,15 +7,18 @@ sensor.
 Got: a firing is built and logged before it can be shed, and a poll's budget counts only the readings' bytes.
 Leaders stall and are replaced one after the other, hardly a reading is acknowledged, and the trips are lost.
 Control: the sensors stay below the thresholds.
+A second argument makes each node share one CPU with that many busy processes.
 """
 
 import contextlib
+import os
+import subprocess
 import threading
 import time
 from collections import Counter
 from datetime import UTC, datetime
 
-from harness import PromiseBroken, run_case
+from harness import PromiseBroken, run_case, set_parent_death_signal
 
 SENSOR_COUNT = 3300
 SENSORS_PER_FEED = 110
@@ -40,12 +43,24 @@ MINOR_RULE = """CREATE RULE level{0} AS ON UPDATE TO flow WHERE NEW.mw > {0} DO 
     trigger_transaction(check_line(NEW.id), criticality => 0);"""
 
 
+def limit_cpu_time(cluster, competitor_count):
+    cpus = sorted(os.sched_getaffinity(0))
+    for index, process in enumerate(cluster.processes.values()):
+        cpu = str(cpus[(os.getpid() + index) % len(cpus)])
+        subprocess.run(["taskset", "-apc", cpu, str(process.pid)], stdout=subprocess.DEVNULL, check=True)
+        for _ in range(competitor_count):
+            command = ["taskset", "-c", cpu, "sh", "-c", "while :; do :; done"]
+            cluster.children.append(subprocess.Popen(command, preexec_fn=set_parent_death_signal))
+
+
 def run(case):
     rule_count = int(case.arguments[0]) if case.arguments else 30
     cluster = case.start_cluster(site_count=1)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA + "".join(MINOR_RULE.format(900 + index) for index in range(rule_count)))
     feeds = {first_id: cluster.connect_client() for first_id in range(0, SENSOR_COUNT, SENSORS_PER_FEED)}
+    if len(case.arguments) > 1:
+        limit_cpu_time(cluster, int(case.arguments[1]))
     counts, start_time = Counter(), time.monotonic() + 1
 
     def run_feed(first_id):
@@ -84,4 +99,5 @@ def run(case):
     return summary
 
 
-run_case(run)
+if __name__ == "__main__":
+    run_case(run)

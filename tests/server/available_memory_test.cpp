@@ -42,12 +42,15 @@ TEST(AvailableMemoryTest, NodesOfAHostShareItsMemoryButNotTheirAddressSpace) {
   config::ClusterConfig config = config::make_local_config({2, 3});
   config.sites[1].replicas[0].address.host = "other";
   config.sites[1].replicas[1].address.host = "other";
-  EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, kUnlimited}), 880 * kMiB / 3);
-  EXPECT_EQ(derive_row_memory_limit(config, {1, 0}, {4096 * kMiB, kUnlimited}), 1904 * kMiB / 3);
-  EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, 1024 * kMiB}), 208 * kMiB);
+  EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, kUnlimited}), 264 * kMiB);
+  EXPECT_EQ(derive_row_memory_limit(config, {1, 0}, {4096 * kMiB, kUnlimited}),
+            1904 * kMiB * 3 / 10);
+  EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, 1024 * kMiB}),
+            624 * kMiB * 3 / 10);
   EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {512 * kMiB, kUnlimited}), 8 * kMiB);
   config.engine.event_log_criticality = 12;
-  EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, kUnlimited}), 272 * kMiB);
+  EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, kUnlimited}),
+            816 * kMiB * 3 / 10);
 }
 
 }  // namespace

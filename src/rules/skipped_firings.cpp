@@ -1,0 +1,74 @@
+#include "rules/skipped_firings.h"
+
+#include <xxhash.h>
+
+namespace firmdb::rules {
+namespace {
+
+/// Further rules start another group.
+constexpr std::size_t kMaxMessageBytes = 4096;
+
+absl::string_view to_lookup_key(ByteView key) { return {key.data(), key.size()}; }
+
+}  // namespace
+
+std::vector<SkippedFirings::Group> SkippedFirings::take_groups(
+    program::CatalogVersion catalog_version, ByteView key) {
+  if (std::exchange(catalog_version_, catalog_version) != catalog_version) {
+    rows_.clear();
+  }
+  if (firings_.empty()) [[likely]] {
+    if (!rows_.empty()) {
+      rows_.erase(to_lookup_key(key));
+    }
+    return {};
+  }
+  std::uint64_t hash = 0;
+  for (const Firing& firing : firings_) {
+    const std::array<std::uint32_t, 3> fields{firing.rule->id, firing.criticality,
+                                              static_cast<std::uint32_t>(firing.reason)};
+    hash = XXH3_64bits_withSeed(fields.data(), sizeof fields, hash);
+  }
+  const bool is_reported = std::exchange(rows_[to_lookup_key(key)], {hash}).firing_hash == hash;
+  std::vector<Group> groups = is_reported ? std::vector<Group>() : make_groups();
+  firings_.clear();
+  return groups;
+}
+
+std::vector<SkippedFirings::Group> SkippedFirings::make_groups() const {
+  std::vector<Group> groups;
+  for (const Firing& firing : firings_) {
+    const program::Rule& rule = *firing.rule;
+    const auto group = std::ranges::find_if(groups, [&](const Group& other) {
+      return other.criticality == firing.criticality && other.error.reason == firing.reason &&
+             other.first_rule->is_shadow == rule.is_shadow &&
+             other.first_rule->procedure == rule.procedure &&
+             other.error.message.size() < kMaxMessageBytes;
+    });
+    if (group != groups.end()) {
+      group->error.message.append(", ").append(rule.name);
+      group->rules.push_back(rule.id);
+      continue;
+    }
+    const std::string cause =
+        firing.reason == Reason::kOverload ? "" : "the site has no memory for their episodes; ";
+    groups.push_back({&rule,
+                      firing.criticality,
+                      {firing.reason, cause + "skipped rules: " + rule.name},
+                      {rule.id}});
+  }
+  return groups;
+}
+
+void SkippedFirings::set_match_hash(ByteView key, std::uint64_t match_hash) {
+  if (const auto row = rows_.find(to_lookup_key(key)); row != rows_.end()) {
+    row->second.match_hash = match_hash;
+  }
+}
+
+bool SkippedFirings::has_skipped(ByteView key, std::uint64_t match_hash) const {
+  const auto row = rows_.find(to_lookup_key(key));
+  return row != rows_.end() && row->second.match_hash == match_hash;
+}
+
+}  // namespace firmdb::rules

@@ -1,0 +1,56 @@
+// Collects the firings that a site refuses without building them, so that those of one event share
+// an outcome: docs/overload.md. It is not replicated, so a new leader may report a rule again.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "firmdb/outcome.h"
+#include "program/catalog.h"
+#include "program/key.h"
+
+namespace firmdb::rules {
+
+class SkippedFirings {
+ public:
+  /// The firings of one outcome. They agree in procedure, criticality, reason and shadow mode.
+  struct Group {
+    const program::Rule* first_rule = nullptr;
+    Criticality criticality = 0;
+    /// Its message names every rule.
+    Error error;
+    std::vector<program::RuleId> rules;
+  };
+
+  /// `reason` is kOverload, or kLimitExceeded for the memory of episodes.
+  void add_firing(const program::Rule& rule, Criticality criticality, Reason reason) {
+    firings_.push_back({&rule, criticality, reason});
+  }
+  /// Ends an event of the row `key`. Returns nothing if its previous event skipped the same
+  /// firings.
+  std::vector<Group> take_groups(program::CatalogVersion catalog_version, ByteView key);
+
+  /// `match_hash` is not 0, and identifies the rules that matched the latest event of `key`.
+  void set_match_hash(ByteView key, std::uint64_t match_hash);
+  /// Whether the latest event of `key` had `match_hash`, and a firing of it was skipped.
+  [[nodiscard]] bool has_skipped(ByteView key, std::uint64_t match_hash) const;
+
+ private:
+  struct Firing {
+    const program::Rule* rule = nullptr;
+    Criticality criticality = 0;
+    Reason reason = Reason::kNone;
+  };
+  struct RowHashes {
+    std::uint64_t firing_hash = 0;
+    std::uint64_t match_hash = 0;
+  };
+
+  [[nodiscard]] std::vector<Group> make_groups() const;
+
+  std::vector<Firing> firings_;
+  /// The rows whose latest event under `catalog_version_` skipped a firing.
+  absl::flat_hash_map<program::Key, RowHashes> rows_;
+  program::CatalogVersion catalog_version_ = 0;
+};
+
+}  // namespace firmdb::rules
