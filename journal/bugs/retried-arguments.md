@@ -5,7 +5,7 @@
   shed for an excess of 50. A child or its contingency got the timestamp or key of a dropped write, and found no order. A substitute for a failed child never fired.
 - **Cause:** One hash of the parent's updates decided between the committed call and the recheck's. It could not tell a debit from a status, or
   a changed row from a wider one. Children were paired only by how many arguments differed.
-- **Fix:** The plan keeps the committed writes and their data deadline. `CallSelector` compares them with the dropped writes by column, and
+- **First fix,** which [rules_retry_misjudges_debited_argument.md](rules_retry_misjudges_debited_argument.md) has replaced: The plan keeps the committed writes and their data deadline. `CallSelector` compares them with the dropped writes by column, and
   applies one table ([rules](../../docs/rules.md#episodes-and-repeat)). Its invariant: after the commit's readings have expired, each argument is from
   the present readings, is in a committed row, or is an amount that the present readings exceed. `ProcedureSummary` reads from the code which columns are only
   overwritten, which a child looks up, and which arguments are keys. Children are paired once, by those keys first.

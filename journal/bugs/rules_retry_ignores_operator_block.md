@@ -6,6 +6,9 @@
 - **Fix:** It reads the present row, and undoes only the columns that the root changed. Guards are skipped by column.
 - **Failed attempt:** Keeping every later value, less the root's addition. Two firings that drew numbers from one counter then drew the same, and a sibling's
   write cancelled the retry. Scripts: `rules_retry_takes_later_firings_feeder`, `rules_retry_collides_with_later_order`, `rules_retry_sheds_refilled_reserve`, `rules_sibling_write_cancels_retry`.
-- **Still open:** A block is not seen in a row that the root inserted, in a column that it changed, or as a delete (`rules_retry_ignores_block_of_inserted_row`).
-- **Tests:** `engine.*RetryTest.RecheckSeesLaterWrites*`, `RecheckEvaluatesAGuard*`, `SiblingThatOverwrites*`; script `rules_retry_ignores_operator_block`.
-- **Cost:** One more round trip for a recheck whose root updated a row of another site.
+- **Second fix,** after the model tester of that one showed a block in an inserted row and in a column that the root had assigned: the data flow of the root tells a column that
+  it only tests from a number that it has taken. The first shows a later value, unless that is a constant which the code of a sibling that may have written assigns. A root that overwrites a
+  guarded value now reads it, so that its recheck can evaluate the guard.
+- **Limit:** Rows do not record their writer. An operator's block is missed if it has exactly the value that such a sibling can assign, and another transaction's harmless change of a tested column stops the retry like a block.
+- **Tests:** `engine.*RetryTest.RecheckSeesLaterWrites*`, `RecheckEvaluatesAGuard*`, `SiblingThatOverwrites*`; `engine.Blocks/RetriedCallTest.*`; scripts `rules_retry_ignores_operator_block`, `rules_retry_ignores_block_of_inserted_row`.
+- **Cost:** One more round trip for a recheck whose root updated a row of another site, and for a root that triggers and overwrites a value that it guards.

@@ -100,6 +100,27 @@ void RuleIndex::visit_candidates(RuleEvent event, const Datum* cells, Visitor vi
   }
 }
 
+std::vector<const Rule*> RuleIndex::list_rules(RuleEvent event) const {
+  std::vector<const Rule*> rules;
+  const auto add_rules = [&](const CandidateList& list) {
+    std::ranges::transform(list, std::back_inserter(rules), &Candidate::rule);
+  };
+  for (const Group& group : groups_) {
+    if (group.event != event) {
+      continue;
+    }
+    add_rules(group.unkeyed_candidates);
+    for (std::size_t index = 0; index < group.partitions.size(); ++index) {
+      if (const Partition* partition = group.partitions.find_partition(index)) {
+        std::ranges::for_each(*partition, add_rules, &Partition::value_type::second);
+      }
+    }
+  }
+  std::ranges::sort(rules, {}, &Rule::id);
+  rules.erase(std::ranges::unique(rules).begin(), rules.end());
+  return rules;
+}
+
 QuietRange RuleIndex::find_quiet_range(RuleEvent event, const Datum* cells) const {
   QuietRange range{.column = QuietRange::kAnyColumn};
   visit_candidates(event, cells, [&](const Candidate& candidate) {

@@ -22,6 +22,8 @@ class RuleIndex {
   /// Appends each candidate for `event` once, in id order. Takes one hash lookup for each distinct
   /// set of fixed columns.
   void find_candidates(RuleEvent event, const Datum* cells, std::vector<const Rule*>& rules) const;
+  /// In id order.
+  [[nodiscard]] std::vector<const Rule*> list_rules(RuleEvent event) const;
   /// Returns a range in which no rule matches any row with the primary key of `cells`.
   [[nodiscard]] QuietRange find_quiet_range(RuleEvent event, const Datum* cells) const;
 

@@ -40,48 +40,79 @@ RetryState extract_failed_children(const Episode& episode) {
   return retry;
 }
 
-Bytes encode_suspended_retry(const RetryState& retry) {
-  return retry.failed_positions.empty() ? Bytes() : encode_bytes(retry);
+/// The content of Episode::suspended_retry, in the order in which they are resumed.
+using RetryQueue = std::vector<RetryState>;
+
+RetryQueue decode_retry_queue(const Episode& episode) {
+  return decode_bytes<RetryQueue>(episode.suspended_retry).value_or(RetryQueue());
 }
 
-/// Returns txn::RetryPlan::actions.
-std::vector<std::uint64_t> decode_actions(ByteView plan) {
-  std::vector<std::uint64_t> actions;
-  if (ByteReader reader(plan); !reader.is_at_end()) {
-    firmdb::decode_from(reader, actions);
+/// Beyond kMaxQueueBytes, it drops the first entries.
+Bytes encode_retry_queue(RetryQueue queue) {
+  constexpr std::size_t kMaxQueueBytes = std::size_t{256} << 10U;
+  std::erase_if(queue, [](const RetryState& retry) { return retry.failed_positions.empty(); });
+  Bytes encoded = queue.empty() ? Bytes() : encode_bytes(queue);
+  while (encoded.size() > kMaxQueueBytes && queue.size() > 1) {
+    queue.erase(queue.begin());
+    encoded = encode_bytes(queue);
   }
-  return actions;
+  return encoded;
+}
+
+/// Returns txn::RetryPlan::targets.
+std::vector<std::uint64_t> decode_targets(ByteView plan) {
+  std::vector<std::uint64_t> targets;
+  if (ByteReader reader(plan); !reader.is_at_end()) {
+    firmdb::decode_from(reader, targets);
+  }
+  return targets;
+}
+
+/// Appends the failed children of `episode` to `queue`. The others lose their targets, so that they
+/// replace no child of a later root when they are resumed.
+void suspend_retry(const Episode& episode, RetryQueue& queue) {
+  RetryState& retry = queue.emplace_back(extract_failed_children(episode));
+  std::vector<std::uint64_t> targets = decode_targets(retry.plan);
+  const std::size_t prefix_size = encode_bytes(targets).size();
+  for (std::int32_t position = 0; position < std::ssize(targets); ++position) {
+    targets[position] = has_position(retry.failed_positions, position) ? targets[position] : 0;
+  }
+  retry.plan.replace(0, prefix_size, encode_bytes(targets));
 }
 
 void renew_episode(Episode& episode, WallTime fired_at) {
+  RetryQueue queue = decode_retry_queue(episode);
+  suspend_retry(episode, queue);
   episode = {.rule = episode.rule,
              .started_at = fired_at,
              .kind = episode.kind,
              .written_at = episode.written_at,
-             .suspended_retry = episode.suspended_retry.empty()
-                                    ? encode_suspended_retry(extract_failed_children(episode))
-                                    : episode.suspended_retry};
+             .suspended_retry = encode_retry_queue(std::move(queue))};
 }
 
-/// The root of a renewal sees what the earlier root has written, and may therefore omit its child.
+/// The root of a renewal sees what the earlier roots have written, and may therefore omit their
+/// children. The roots with failed children take turns, so that none starves another.
 void resume_retry(Episode& episode) {
   if (episode.unsettled_count > 0 || episode.suspended_retry.empty()) {
     return;
   }
-  RetryState suspended = *decode_bytes<RetryState>(std::exchange(episode.suspended_retry, {}));
-  const std::vector<std::uint64_t> suspended_actions = decode_actions(suspended.plan);
-  const std::vector<std::uint64_t> actions = decode_actions(episode.retry.plan);
-  std::erase_if(suspended.failed_positions, [&](std::int32_t position) {
-    return position >= std::ssize(suspended_actions) ||
-           std::ranges::count(actions, suspended_actions[position]) > 0;
+  RetryQueue queue = decode_retry_queue(episode);
+  const std::vector<std::uint64_t> targets = decode_targets(episode.retry.plan);
+  std::erase_if(queue, [&](RetryState& retry) {
+    const std::vector<std::uint64_t> suspended_targets = decode_targets(retry.plan);
+    std::erase_if(retry.failed_positions, [&](std::int32_t position) {
+      return position >= std::ssize(suspended_targets) ||
+             std::ranges::count(targets, suspended_targets[position]) > 0;
+    });
+    return retry.failed_positions.empty();
   });
-  if (suspended.failed_positions.empty() || !episode.retry.unknown_positions.empty() ||
-      !extract_failed_children(episode).failed_positions.empty()) {
-    episode.suspended_retry = encode_suspended_retry(suspended);
-    return;
+  if (!queue.empty() && episode.retry.unknown_positions.empty()) {
+    suspend_retry(episode, queue);
+    episode.committed_positions = {kRootPosition};
+    episode.retry = std::move(queue.front());
+    queue.erase(queue.begin());
   }
-  episode.committed_positions = {kRootPosition};
-  episode.retry = std::move(suspended);
+  episode.suspended_retry = encode_retry_queue(std::move(queue));
 }
 
 }  // namespace

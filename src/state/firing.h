@@ -82,8 +82,8 @@ struct Episode {
   RetryState retry;
   /// The event time of the latest firing that may have written, if the data has it.
   std::optional<WallTime> written_at;
-  /// After a renewal: an encoded RetryState with the failed children of an earlier root that has
-  /// written. They need their retry unless a later root triggers the same procedure.
+  /// After a renewal: an encoded list of RetryStates with the failed children of earlier roots that
+  /// have written. Each needs its retry unless a later root triggers a child with the same target.
   Bytes suspended_retry;
   /// For the policy `once`: a restart of the site has expired the reading of a member that failed.
   bool is_interrupted = false;

@@ -1,4 +1,4 @@
-// Lets a recheck see the rows without its root's writes, but with later ones to other columns.
+// Lets a recheck see the present rows without the writes of its own family: docs/rules.md.
 #pragma once
 
 #include "txn/transaction.h"

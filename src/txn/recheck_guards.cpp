@@ -68,18 +68,16 @@ bool overwrites_guarded_value(const program::Effects& effects) {
     return false;
   }
   const WriteMap rows = index_writes(effects.writes);
-  const auto is_unwritten = [&](const program::GuardTerm& term) { return !is_written(rows, term); };
   const auto is_overwritten = [&](const program::GuardTerm& term) {
     const auto row = rows.find(std::pair(term.site, ByteView(term.key)));
-    return row != rows.end() &&
+    return row != rows.end() && term.coefficient != 0 &&
            (row->second->kind != program::WriteKind::kUpdate ||
             std::ranges::any_of(row->second->assignments, [&](const auto& assignment) {
               return assignment.column == term.column && !is_addition(assignment);
             }));
   };
   return std::ranges::any_of(effects.guards, [&](const program::GuardedError& guarded) {
-    return std::ranges::any_of(guarded.guard.terms, is_unwritten) &&
-           std::ranges::any_of(guarded.guard.terms, is_overwritten);
+    return std::ranges::any_of(guarded.guard.terms, is_overwritten);
   });
 }
 

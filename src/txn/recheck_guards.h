@@ -7,8 +7,8 @@ namespace firmdb::txn {
 
 enum class GuardState : std::uint8_t { kHold, kNeedRows, kMayFail };
 
-/// Whether a recheck could not evaluate a guard of `effects`, because it has an unwritten value and
-/// a value that is overwritten without being read.
+/// Whether a recheck could not evaluate a guard of `effects`, because it has a value that is
+/// overwritten without being read.
 bool overwrites_guarded_value(const program::Effects& effects);
 
 /// Adds the guarded rows to the reads of `recheck`, which has run to its end. A guard on only

@@ -2,12 +2,11 @@
 
 #include <xxhash.h>
 
+#include "program/rule_set.h"
 #include "txn/undo_writes.h"
 
 namespace firmdb::txn {
 namespace {
-
-using Debit = WriteSummary::Debit;
 
 /// Hashes the name of the procedure of `invocation`, and the parameters that `catalog` gives it.
 std::uint64_t hash_signature(const program::Catalog& catalog,
@@ -26,11 +25,6 @@ std::uint64_t hash_signature(const program::Catalog& catalog,
   return XXH3_64bits(writer.get_view().data(), writer.get_view().size());
 }
 
-void reject_call(program::Trigger& trigger, std::string message) {
-  trigger.contingency.reset();
-  trigger.error = {Reason::kStaleReading, std::move(message)};
-}
-
 /// Returns the rows as `recheck` saw them before its writes. The first of a row's entries counts.
 std::vector<program::Write> list_former_rows(const Transaction& recheck) {
   const Run& run = *recheck.attempt.run;
@@ -41,16 +35,13 @@ std::vector<program::Write> list_former_rows(const Transaction& recheck) {
   return rows;
 }
 
-bool is_timestamp(const Value& value) { return std::holds_alternative<WallTime>(value); }
-
-/// Whether two different values are numbers with opposite signs, or booleans.
-bool is_reversed(const Value& left, const Value& right) {
-  return to_amount(left).value_or(0) * to_amount(right).value_or(0) < 0 ||
-         (std::holds_alternative<bool>(left) && std::holds_alternative<bool>(right));
+bool has_other_sign(const Value& present, const Value& committed) {
+  return compare_amounts(present, committed) == AmountOrder::kIncomparable &&
+         compare_amounts(present, Value(0.0)) != AmountOrder::kIncomparable;
 }
 
-Value to_site_value(std::optional<SiteId> site) {
-  return site ? Value(std::int64_t{*site}) : Value();
+bool is_in_tables(const Cell& cell, const std::vector<program::TableId>& tables) {
+  return std::ranges::count(tables, cell.table) > 0;
 }
 
 }  // namespace
@@ -62,138 +53,261 @@ CommittedCall make_committed_call(const program::Catalog& catalog,
           hash_signature(catalog, trigger.contingency)};
 }
 
-CallSelector::CallSelector(const Transaction& recheck, const CommittedRoot& root)
-    : recheck_(recheck),
-      root_(root),
-      parent_(*recheck.catalog, recheck.info.procedure),
-      committed_writes_(*recheck.catalog, parent_, *root.undo_writes, root.writes),
-      dropped_writes_(*recheck.catalog, parent_, list_former_rows(recheck),
-                      recheck.attempt.run->dropped_writes),
-      debit_(dropped_writes_.compare_debit(committed_writes_)) {}
+Row list_arguments(std::optional<SiteId> site, const program::Invocation& invocation) {
+  Row arguments{site ? Value(std::int64_t{*site}) : Value()};
+  arguments.insert(arguments.end(), invocation.arguments.begin(), invocation.arguments.end());
+  return arguments;
+}
 
-void CallSelector::add_arguments(program::Invocation& present, const program::Invocation& committed,
-                                 std::vector<Argument>& arguments) const {
-  const ProcedureSummary child(*recheck_.catalog, present.procedure);
-  const auto is_looked_up = [&](const TableColumn& column) {
-    const auto& key = recheck_.catalog->find_table(column.first)->primary_key;
-    return std::ranges::count(key, column.second) > 0 ||
-           child.may_read(column.first, column.second);
-  };
-  for (std::size_t index = 0;
-       index < std::min(present.arguments.size(), committed.arguments.size()); ++index) {
-    Value& value = present.arguments[index];
-    const Value& earlier = committed.arguments[index];
-    if (value == earlier) {
-      continue;
+DataFlow trace_episode_root(const Transaction& root, bool is_contingency,
+                            std::span<const program::Trigger> triggers) {
+  const program::Rule* rule = root.catalog->rules->find_rule(root.lineage.root_rule);
+  if (rule == nullptr) {
+    return {.is_incomplete = true};
+  }
+  std::vector<std::string> child_rules;
+  for (const program::Trigger& trigger : triggers) {
+    if (std::ranges::count(child_rules, trigger.rule) == 0) {
+      child_rules.push_back(trigger.rule);
     }
-    std::vector<TableColumn> columns =
-        committed_writes_.find_replacements(earlier, dropped_writes_, value);
-    // A time that the child cannot look up is a measurement like any other.
-    std::erase_if(columns, [&](const TableColumn& column) {
-      return is_timestamp(value) && (!is_looked_up(column) || !child.may_access(column.first));
-    });
-    Argument& argument = arguments.emplace_back(Argument{
-        .present = &value,
-        .committed = &earlier,
-        .is_stored = !columns.empty(),
-        .is_reference = !is_timestamp(value) && std::ranges::any_of(columns, is_looked_up),
-        .is_key =
-            index < kMaskedArgumentCount && (child.get_key_arguments() & (2U << index)) != 0});
-    const std::optional<double> amount = to_amount(value);
-    if (const std::optional<double> earlier_amount = to_amount(earlier); amount && earlier_amount) {
-      argument.debit = dropped_writes_.compare_matching_debit(
-          committed_writes_, *amount, *earlier_amount,
-          index < kMaskedArgumentCount && (child.get_amount_arguments() & (2U << index)) != 0);
-      if (argument.debit == Debit::kEqual && parent_.is_debited(present.procedure, index)) {
-        argument.debit = debit_;
+  }
+  return trace_root(*root.catalog, *rule, is_contingency, child_rules);
+}
+
+std::uint64_t hash_target(const DataFlow& root, const program::Trigger& trigger) {
+  ByteWriter writer;
+  const DataFlow::ChildName name(trigger.rule, trigger.invocation.procedure);
+  encode_to(writer, name.first);
+  encode_to(writer, name.second);
+  const Row arguments = list_arguments(trigger.site, trigger.invocation);
+  if (const auto calls = root.children.find(name);
+      calls != root.children.end() && !root.is_incomplete &&
+      calls->second.arguments.size() == arguments.size()) {
+    const Sources written_sources = root.find_written_sources();
+    for (std::size_t index = 0; index < arguments.size(); ++index) {
+      const Flow flow = root.resolve_branches(calls->second.arguments[index], calls->second);
+      if (!intersects(flow.get_sources(), root.readings | root.clocks) &&
+          !intersects(flow.data, written_sources)) {
+        encode_to(writer, arguments[index]);
       }
     }
   }
+  return XXH3_64bits(writer.get_view().data(), writer.get_view().size()) | 1U;
 }
 
-CallSelector::Choice CallSelector::choose_for_order(const Argument& argument) {
-  if (argument.is_stored || argument.is_key) {
-    return is_reversed(*argument.present, *argument.committed) ? Choice::kNeither
-                                                               : Choice::kCommitted;
-  }
-  if (argument.debit >= Debit::kLarger) {
-    return choose_for_debit(argument);
-  }
-  const std::optional<double> amount = to_amount(*argument.present);
-  const std::optional<double> committed_amount = to_amount(*argument.committed);
-  return amount && committed_amount && is_within(*committed_amount, *amount) ? Choice::kCommitted
-                                                                             : Choice::kPresent;
+CallSelector::CallSelector(const Transaction& recheck, const CommittedRoot& root,
+                           const DataFlow& parent)
+    : recheck_(recheck),
+      parent_(parent),
+      committed_writes_(*recheck.catalog, recheck.attempt.run->former_rows, root.writes),
+      dropped_writes_(*recheck.catalog, list_former_rows(recheck),
+                      recheck.attempt.run->dropped_writes),
+      written_sources_(parent.find_written_sources()),
+      has_fresh_readings_(root.step_offset == recheck.lineage.step_offset &&
+                          root.data_deadline >=
+                              recheck.info.event_time +
+                                  ((recheck.info.deadline - recheck.info.event_time) / 2)) {}
+
+// A time, or a serial number that the parent draws from the rows that it writes.
+bool CallSelector::is_generated(const Flow& flow) const {
+  return !intersects(flow.data, parent_.readings) &&
+         (intersects(flow.data, parent_.clocks) || intersects(flow.addends, written_sources_));
 }
 
-CallSelector::Choice CallSelector::choose_for_debit(const Argument& argument) {
-  if (argument.is_stored && is_timestamp(*argument.present)) {
-    return Choice::kCommitted;
+const CallSelector::Child& CallSelector::get_child(const DataFlow::ChildName& name) {
+  const auto [entry, is_new] = children_.try_emplace(name);
+  Child& child = entry->second;
+  if (!is_new) {
+    return child;
   }
-  if (argument.is_key || argument.debit < Debit::kLarger) {
-    return Choice::kPresent;
+  child.flow = trace_child(*recheck_.catalog, name.second);
+  std::vector<Cell> read_cells;
+  std::ranges::transform(child.flow.reads, std::back_inserter(read_cells), &DataFlow::Read::cell);
+  for (const DataFlow::Write& write : parent_.writes) {
+    const Sources read_sources = child.flow.find_sources(write.cell);
+    const auto is_searched = [&](const DataFlow::Read& read) {
+      return read.search_keys.any() && read.cell.overlaps(write.cell);
+    };
+    if (write.is_addition || read_sources.none() ||
+        (is_generated(write.flow) && std::ranges::none_of(child.flow.reads, is_searched))) {
+      continue;
+    }
+    const Row present = dropped_writes_.list_values(write.cell, read_cells);
+    const Row committed = committed_writes_.list_values(write.cell, read_cells);
+    if (present == committed) {
+      continue;
+    }
+    child.order_tables.push_back(write.cell.table);
+    const bool is_amount = write.flow.is_measured || child.flow.has_addition(read_sources);
+    child.is_order_replaced =
+        child.is_order_replaced || present.size() != committed.size() ||
+        !(is_amount ? std::ranges::equal(present, committed, std::not_fn(has_other_sign))
+                    : is_generated(write.flow));
   }
-  if (argument.debit == Debit::kReversed) {
+  return child;
+}
+
+CallSelector::Debit CallSelector::find_debit(const Sources& sources,
+                                             const DataFlow::Child& calls) const {
+  Debit debit;
+  std::vector<Cell> cells;
+  for (const DataFlow::Write& write : parent_.writes) {
+    if (!write.is_addition) {
+      continue;
+    }
+    if (const Flow flow = parent_.resolve_branches(write.flow, calls);
+        intersects(flow.get_sources(), sources)) {
+      debit.flow.merge(flow);
+      cells.push_back(write.cell);
+    }
+  }
+  auto found = std::ranges::find(debit_orders_, cells, &DebitOrder::first);
+  if (found == debit_orders_.end()) {
+    found = debit_orders_.emplace(found, cells,
+                                  dropped_writes_.compare_additions(committed_writes_, cells));
+  }
+  debit.order = found->second;
+  return debit;
+}
+
+std::vector<CallSelector::Argument> CallSelector::list_changed_arguments(
+    const Child& child, const DataFlow::Child& calls, const Row& present,
+    const Row& committed) const {
+  std::vector<Argument> arguments;
+  Sources target_sources;
+  for (std::size_t index = 0; index < present.size(); ++index) {
+    if (present[index] == committed[index]) {
+      continue;
+    }
+    const Sources& parameter = child.flow.parameters[index];
+    const auto is_searched = [&](const DataFlow::Read& read) {
+      return intersects(read.search_keys, parameter) &&
+             !is_in_tables(read.cell, child.order_tables);
+    };
+    Argument& argument = arguments.emplace_back(Argument{
+        index, parent_.resolve_branches(calls.arguments[index], calls),
+        compare_amounts(present[index], committed[index]),
+        has_other_sign(present[index], committed[index]), child.flow.has_addition(parameter)});
+    const Flow& flow = argument.flow;
+    argument.is_amount = index != 0 && std::ranges::none_of(child.flow.reads, is_searched) &&
+                         (flow.is_measured || argument.is_added ||
+                          intersects(flow.data, find_debit(flow.data, calls).flow.data));
+    target_sources |= argument.is_amount || is_generated(flow) ? Sources() : flow.get_sources();
+  }
+  // The committed amount of one target says nothing about another.
+  for (Argument& argument : arguments) {
+    const Flow& flow = argument.flow;
+    argument.is_amount =
+        argument.is_amount &&
+        (argument.is_added || !intersects(flow.control & ~flow.data, target_sources));
+  }
+  return arguments;
+}
+
+// Invariant: after the readings of the commit have expired, a committed value is either part of a
+// stored order that the recheck confirms, or an amount that the present readings exceed.
+CallSelector::Choice CallSelector::choose_value(const Argument& argument, const Child& child,
+                                                const DataFlow::Child& calls,
+                                                bool is_from_row) const {
+  const Flow& flow = argument.flow;
+  bool is_stored = false;
+  bool is_in_order = is_from_row;
+  bool is_read = is_from_row;
+  for (const DataFlow::Write& write : parent_.writes) {
+    if (intersects(write.flow.data, flow.data)) {
+      is_stored = true;
+      const bool is_order = is_in_tables(write.cell, child.order_tables);
+      is_in_order = is_in_order || is_order;
+      is_read = is_read || (is_order && child.flow.find_sources(write.cell).any());
+    }
+  }
+  const Debit debit = find_debit(flow.get_sources(), calls);
+  const bool has_direction =
+      argument.is_amount && (argument.is_added || debit.order != AmountOrder::kEqual);
+  if (is_in_order && (is_read || !has_direction || argument.is_reversed)) {
+    return (argument.is_amount || is_generated(flow)) && !argument.is_reversed ? Choice::kCommitted
+                                                                               : Choice::kNeither;
+  }
+  // An addition to a row has the direction that a setpoint lacks.
+  AmountOrder order = debit.order;
+  if (order == AmountOrder::kEqual) {
+    if (!argument.is_amount || !is_stored || argument.is_reversed) {
+      return Choice::kPresent;
+    }
+    order = argument.is_added ? argument.order : AmountOrder::kSmaller;
+  }
+  if (!argument.is_amount) {
+    const bool selects_debit =
+        intersects(flow.data, debit.flow.data) ||
+        intersects(flow.get_sources(), debit.flow.control & ~debit.flow.data);
+    return selects_debit && order != AmountOrder::kSmaller ? Choice::kNeither : Choice::kPresent;
+  }
+  if (order == AmountOrder::kSmaller) {
+    return has_fresh_readings_ && intersects(flow.get_sources(), parent_.readings)
+               ? Choice::kCommittedWhileFresh
+               : Choice::kPresent;
+  }
+  return order == AmountOrder::kLarger ? Choice::kCommitted : Choice::kNeither;
+}
+
+CallSelector::Choice CallSelector::select_arguments(const std::string& rule,
+                                                    program::Invocation& present,
+                                                    std::optional<SiteId> site,
+                                                    const Row* committed) {
+  const Row present_values = list_arguments(site, present);
+  const DataFlow::ChildName name(rule, present.procedure);
+  const Child& child = get_child(name);
+  const auto calls = parent_.children.find(name);
+  if (parent_.is_incomplete || child.flow.is_incomplete || calls == parent_.children.end() ||
+      child.flow.parameters.size() != present_values.size()) {
+    return committed != nullptr && present_values == *committed ? Choice::kPresent
+                                                                : Choice::kNeither;
+  }
+  if (child.is_order_replaced) {
     return Choice::kNeither;
   }
-  // An amount would have kept its sign, like the debit.
-  return is_reversed(*argument.present, *argument.committed) ? Choice::kPresent
-                                                             : Choice::kCommitted;
+  if (committed == nullptr) {
+    return child.order_tables.empty() &&
+                   find_debit(~Sources(), calls->second).order <= AmountOrder::kSmaller
+               ? Choice::kPresent
+               : Choice::kNeither;
+  }
+  Choice result = Choice::kPresent;
+  for (const Argument& argument :
+       list_changed_arguments(child, calls->second, present_values, *committed)) {
+    const Choice choice = choose_value(argument, child, calls->second, !rule.empty());
+    result = std::max(
+        result, argument.index == 0 && choice != Choice::kPresent ? Choice::kNeither : choice);
+    if (result != Choice::kNeither && choice != Choice::kPresent) {
+      present.arguments[argument.index - 1] = (*committed)[argument.index];
+    }
+  }
+  return result;
 }
 
-// Invariant: after the readings of the commit have expired, a committed argument is in a committed
-// row or selects the target of one, or is an amount that the present readings exceed.
-bool CallSelector::select_call(program::Trigger& trigger, const CommittedCall& committed) const {
-  const program::Catalog& catalog = *recheck_.catalog;
-  if (committed.procedure_hash != hash_signature(catalog, trigger.invocation)) {
-    if (debit_ >= Debit::kLarger) {
-      reject_call(trigger,
-                  "its parameters have changed, and the present readings exceed what its parent "
-                  "has committed");
-    }
-    return false;
-  }
-  std::vector<Argument> arguments;
-  add_arguments(trigger.invocation, committed.invocation, arguments);
-  const bool has_same_contingency =
-      hash_signature(catalog, trigger.contingency) == committed.contingency_hash;
-  if (trigger.contingency && has_same_contingency) {
-    add_arguments(*trigger.contingency, *committed.contingency, arguments);
-  }
-  // A rule on a durable table has no other input than the committed row.
-  const bool is_from_row = !trigger.rule.empty();
-  const bool is_order = is_from_row || std::ranges::any_of(arguments, &Argument::is_reference) ||
-                        !committed_writes_
-                             .find_replacements(to_site_value(committed.site), dropped_writes_,
-                                                to_site_value(trigger.site))
-                             .empty();
-  const bool uses_committed_readings =
-      root_.step_offset == recheck_.lineage.step_offset &&
-      root_.data_deadline >= recheck_.info.deadline + trigger.extension &&
-      (is_order || debit_ != Debit::kEqual ||
-       !dropped_writes_.has_same_amounts(committed_writes_)) &&
-      debit_ != Debit::kReversed && std::ranges::none_of(arguments, [](const Argument& argument) {
-        return is_reversed(*argument.present, *argument.committed);
-      });
-  bool has_committed_argument = false;
-  for (Argument& argument : arguments) {
-    argument.is_stored = argument.is_stored || is_from_row;
-    const Choice usual_choice = is_order ? choose_for_order(argument) : choose_for_debit(argument);
-    const Choice choice = uses_committed_readings ? Choice::kCommitted : usual_choice;
-    if (choice == Choice::kNeither) {
-      reject_call(trigger, "the present readings reverse what its parent has committed");
-      return false;
-    }
-    if (choice == Choice::kCommitted) {
-      *argument.present = *argument.committed;
-      has_committed_argument = true;
-    }
-  }
-  if (has_committed_argument && !has_same_contingency) {
-    // Its arguments would be from another evaluation.
+bool CallSelector::select_call(program::Trigger& trigger, const CommittedCall& committed) {
+  const auto select = [&](program::Invocation& present,
+                          const std::optional<program::Invocation>& earlier, std::uint64_t hash) {
+    const Row values = earlier ? list_arguments(committed.site, *earlier) : Row();
+    return select_arguments(trigger.rule, present, trigger.site,
+                            hash == hash_signature(*recheck_.catalog, present) ? &values : nullptr);
+  };
+  const Choice choice =
+      trigger.error ? Choice::kPresent
+                    : select(trigger.invocation, committed.invocation, committed.procedure_hash);
+  const Choice contingency_choice =
+      trigger.contingency
+          ? select(*trigger.contingency, committed.contingency, committed.contingency_hash)
+          : Choice::kNeither;
+  if (contingency_choice == Choice::kNeither) {
     trigger.contingency.reset();
   }
-  trigger.site = is_order || uses_committed_readings ? committed.site : trigger.site;
-  return uses_committed_readings;
+  if (choice == Choice::kNeither) {
+    trigger.error = {Reason::kStaleReading,
+                     "no call agrees with both the present readings and its parent's commit"};
+  }
+  return choice == Choice::kCommittedWhileFresh ||
+         contingency_choice == Choice::kCommittedWhileFresh;
 }
 
 }  // namespace firmdb::txn

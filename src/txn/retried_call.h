@@ -9,43 +9,89 @@ namespace firmdb::txn {
 
 CommittedCall make_committed_call(const program::Catalog& catalog, const program::Trigger& trigger);
 
+/// Returns the site, then the arguments of `invocation`.
+Row list_arguments(std::optional<SiteId> site, const program::Invocation& invocation);
+
+/// Covers the rules that have fired `triggers`. It is incomplete if `root` lacks its rule.
+DataFlow trace_episode_root(const Transaction& root, bool is_contingency,
+                            std::span<const program::Trigger> triggers);
+
+/// Hashes the rule and the procedure of `trigger`, and those of its arguments that depend on no
+/// reading, no clock and no value that `root` changes.
+std::uint64_t hash_target(const DataFlow& root, const program::Trigger& trigger);
+
 class CallSelector {
  public:
   /// Requires a `recheck` after drop_recheck_writes(), and `root.undo_writes`.
-  CallSelector(const Transaction& recheck, const CommittedRoot& root);
+  CallSelector(const Transaction& recheck, const CommittedRoot& root, const DataFlow& parent);
 
   /// Replaces arguments of `trigger` by `committed` ones, or sets its error. Returns whether the
   /// child depends on the readings of the commit.
-  bool select_call(program::Trigger& trigger, const CommittedCall& committed) const;
+  bool select_call(program::Trigger& trigger, const CommittedCall& committed);
 
  private:
+  enum class Choice : std::uint8_t {
+    kPresent,
+    kCommitted,
+    /// kCommitted, which is right only while the readings of the commit are fresh.
+    kCommittedWhileFresh,
+    kNeither,
+  };
+
   /// One whose value in the recheck is not the committed one.
   struct Argument {
-    Value* present = nullptr;
-    const Value* committed = nullptr;
-    /// The commit has stored its value, and the recheck would store its own instead.
-    bool is_stored = false;
-    /// It is stored in a key or in a column that the child reads, so it identifies that write.
-    bool is_reference = false;
-    /// The child has it in the key of a row that it writes.
-    bool is_key = false;
-    /// Of the parent's additions that derive from the same value as this number.
-    WriteSummary::Debit debit = WriteSummary::Debit::kEqual;
+    /// 0 is the site.
+    std::size_t index = 0;
+    Flow flow;
+    AmountOrder order = AmountOrder::kIncomparable;
+    /// Its sign has changed.
+    bool is_reversed = false;
+    /// The child adds it to a column.
+    bool is_added = false;
+    bool is_amount = false;
   };
-  enum class Choice : std::uint8_t { kPresent, kCommitted, kNeither };
 
-  void add_arguments(program::Invocation& present, const program::Invocation& committed,
-                     std::vector<Argument>& arguments) const;
-  /// These two are for a child that carries out a committed write, and for any other.
-  static Choice choose_for_order(const Argument& argument);
-  static Choice choose_for_debit(const Argument& argument);
+  /// A procedure that is retried, and what it reads of the parent's writes.
+  struct Child {
+    DataFlow flow;
+    /// The tables in which the recheck would write something else for it to read.
+    std::vector<program::TableId> order_tables;
+    /// The recheck changes more of that than amounts and generated values.
+    bool is_order_replaced = false;
+  };
+
+  /// The parent's additions that depend on the same sources as a value.
+  struct Debit {
+    Flow flow;
+    AmountOrder order = AmountOrder::kEqual;
+  };
+
+  using DebitOrder = std::pair<std::vector<Cell>, AmountOrder>;
+
+  const Child& get_child(const DataFlow::ChildName& name);
+  [[nodiscard]] bool is_generated(const Flow& flow) const;
+  [[nodiscard]] Debit find_debit(const Sources& sources, const DataFlow::Child& calls) const;
+  [[nodiscard]] std::vector<Argument> list_changed_arguments(const Child& child,
+                                                             const DataFlow::Child& calls,
+                                                             const Row& present,
+                                                             const Row& committed) const;
+  [[nodiscard]] Choice choose_value(const Argument& argument, const Child& child,
+                                    const DataFlow::Child& calls, bool is_from_row) const;
+  /// Returns the greatest Choice of the arguments. Unless it is kNeither, `present` then has the
+  /// chosen values. `committed` is nullptr if DDL has changed the parameters.
+  Choice select_arguments(const std::string& rule, program::Invocation& present,
+                          std::optional<SiteId> site, const Row* committed);
 
   const Transaction& recheck_;
-  const CommittedRoot& root_;
-  ProcedureSummary parent_;
+  const DataFlow& parent_;
   WriteSummary committed_writes_;
   WriteSummary dropped_writes_;
-  WriteSummary::Debit debit_;
+  Sources written_sources_;
+  /// The readings of the commit last for at least half of the recheck's time.
+  bool has_fresh_readings_;
+  std::map<DataFlow::ChildName, Child> children_;
+  /// A cache, because many children share their debits.
+  mutable std::vector<DebitOrder> debit_orders_;
 };
 
 }  // namespace firmdb::txn

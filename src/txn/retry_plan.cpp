@@ -1,5 +1,6 @@
 #include "txn/retry_plan.h"
 
+#include "program/rule_set.h"
 #include "txn/child_matching.h"
 #include "txn/retried_call.h"
 #include "txn/undo_writes.h"
@@ -13,29 +14,49 @@ constexpr std::size_t kMaxPlanBytes = std::size_t{256} << 10U;
 /// Fires only the children that have failed.
 void select_failed_children(const state::EpisodeLink& link, Matches& positions) {
   for (std::optional<std::int32_t>& position : positions) {
-    if (!position || may_have_written(link, *position) ||
-        !state::has_position(link.extension.retry.failed_positions, *position)) {
+    if (position && !needs_retry(link, *position)) {
       position.reset();
     }
   }
 }
 
 /// Returns the data deadline of the children at `positions`.
-WallTime select_calls(Transaction& recheck, const RetryPlan& plan, const Matches& positions) {
+WallTime select_calls(Transaction& recheck, const RetryPlan& plan, Matches& positions) {
   const CommittedRoot& root = *plan.committed_root;
+  std::vector<program::Trigger>& triggers = recheck.attempt.run->effects.triggers;
   WallTime data_deadline = WallTime::max();
   if (!root.undo_writes) {
     return data_deadline;
   }
-  const CallSelector selector(recheck, root);
+  const DataFlow flow = trace_episode_root(recheck, root.is_contingency, triggers);
+  CallSelector selector(recheck, root, flow);
   for (std::size_t index = 0; index < positions.size(); ++index) {
-    if (positions[index] && plan.children[*positions[index]].call &&
-        selector.select_call(recheck.attempt.run->effects.triggers[index],
-                             *plan.children[*positions[index]].call)) {
+    const ChildSignature* child = positions[index] ? &plan.children[*positions[index]] : nullptr;
+    if (child == nullptr || !child->call) {
+      continue;
+    }
+    if (is_resumed(recheck, root) && hash_target(flow, triggers[index]) != child->target_hash) {
+      // A later root may have acted on that target.
+      positions[index].reset();
+    } else if (selector.select_call(triggers[index], *child->call)) {
       data_deadline = root.data_deadline;
     }
   }
   return data_deadline;
+}
+
+/// Only the episode of a rule with a hold-off is renewed.
+void hash_targets(const Transaction& root, std::vector<ChildSignature>& signatures) {
+  const program::Rule* rule = root.catalog->rules->find_rule(root.lineage.root_rule);
+  if (rule == nullptr || rule->hold_off == Duration() || rule->depends_on_sample) {
+    return;
+  }
+  const std::vector<program::Trigger>& triggers = root.attempt.run->effects.triggers;
+  const DataFlow flow =
+      trace_episode_root(root, root.episode->extension.contingency_id == root.info.id, triggers);
+  for (std::size_t index = 0; index < triggers.size(); ++index) {
+    signatures[index].target_hash = hash_target(flow, triggers[index]);
+  }
 }
 
 /// Fires every child that has not written, and enters it in `plan`.
@@ -69,9 +90,9 @@ void select_unwritten_children(const state::EpisodeLink& link,
 }
 
 Bytes encode_plan(RetryPlan& plan) {
-  plan.actions.clear();
-  std::ranges::transform(plan.children, std::back_inserter(plan.actions),
-                         &ChildSignature::action_hash);
+  plan.targets.clear();
+  std::ranges::transform(plan.children, std::back_inserter(plan.targets),
+                         &ChildSignature::target_hash);
   Bytes encoded = encode_bytes(plan);
   if (encoded.size() <= kMaxPlanBytes || !plan.committed_root) {
     return encoded;
@@ -103,6 +124,11 @@ std::optional<CommittedRoot> find_committed_root(const Transaction& transaction)
     });
   }
   return root;
+}
+
+bool needs_retry(const state::EpisodeLink& link, std::int32_t position) {
+  return state::has_position(link.extension.retry.failed_positions, position) &&
+         !may_have_written(link, position);
 }
 
 bool is_counted_child(const Transaction& parent, const program::Trigger& trigger) {
@@ -168,6 +194,7 @@ ChildSelection select_children(Transaction& root, WallTime data_deadline, SiteId
   for (std::size_t index = 0; has_writes && index < triggers.size(); ++index) {
     signatures[index].call = make_committed_call(*root.catalog, triggers[index]);
   }
+  hash_targets(root, signatures);
   select_unwritten_children(link, std::move(signatures), plan, selection.positions);
   if (has_writes) {
     plan.committed_root = {root.info.id,
@@ -175,7 +202,8 @@ ChildSelection select_children(Transaction& root, WallTime data_deadline, SiteId
                            make_undo_writes(*root.catalog, run.reads, run.effects.writes),
                            run.effects.writes,
                            data_deadline,
-                           root.lineage.step_offset};
+                           root.lineage.step_offset,
+                           link.started_at};
   }
   selection.plan = encode_plan(plan);
   return selection;

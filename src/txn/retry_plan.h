@@ -23,6 +23,8 @@ struct ChildSignature {
   std::uint64_t action_hash = 0;
   /// Of its site and of its arguments.
   std::vector<std::uint32_t> argument_hashes;
+  /// That of hash_target() if its root has a hold-off, and otherwise 0.
+  std::uint64_t target_hash = 0;
   /// Set if its parent has written.
   std::optional<CommittedCall> call;
 };
@@ -38,11 +40,13 @@ struct CommittedRoot {
   /// Those of its children's Lineage.
   WallTime data_deadline;
   Duration step_offset{};
+  /// A renewal starts its episode again.
+  WallTime episode_started_at;
 };
 
 struct RetryPlan {
-  /// The ChildSignature::action_hash of each of `children`. The replicated state decodes only this.
-  std::vector<std::uint64_t> actions;
+  /// The ChildSignature::target_hash of each of `children`. The replicated state decodes only this.
+  std::vector<std::uint64_t> targets;
   /// By position.
   std::vector<ChildSignature> children;
   /// Data of format 2 or 3 lacks it.
@@ -52,6 +56,13 @@ struct RetryPlan {
 RetryPlan decode_retry_plan(const state::RetryState& retry);
 /// Returns nullopt unless `transaction` is a recheck.
 std::optional<CommittedRoot> find_committed_root(const Transaction& transaction);
+
+/// Whether the episode of `recheck` has been renewed since `root` committed.
+inline bool is_resumed(const Transaction& recheck, const CommittedRoot& root) {
+  return root.episode_started_at != recheck.episode->started_at;
+}
+/// Whether the child at `position` has failed, and nothing at that position may have written.
+bool needs_retry(const state::EpisodeLink& link, std::int32_t position);
 
 /// A live episode neither waits for a shadow rule's firing nor counts its writes, and it does not
 /// retry a child that has nothing but an error.

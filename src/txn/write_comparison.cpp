@@ -2,9 +2,9 @@
 
 #include <cmath>
 
-#include "base/codec.h"
 #include "program/added_columns.h"
 #include "program/key.h"
+#include "program/row_store.h"
 
 namespace firmdb::txn {
 namespace {
@@ -12,22 +12,19 @@ namespace {
 using program::Write;
 using program::WriteKind;
 
-using Debit = WriteSummary::Debit;
-
-Debit compare_addition(double amount, double limit) {
-  if (is_within(amount, limit)) {
-    return Debit::kSmaller;
+std::optional<double> to_amount(const Value& value) {
+  if (const auto* integer = std::get_if<std::int64_t>(&value)) {
+    return static_cast<double>(*integer);
   }
-  return amount * limit < 0 ? Debit::kReversed : Debit::kLarger;
+  if (const auto* duration = std::get_if<Duration>(&value)) {
+    return static_cast<double>(duration->count());
+  }
+  const auto* number = std::get_if<double>(&value);
+  return number != nullptr ? std::optional(*number) : std::nullopt;
 }
 
-/// A number is equal in every type that it may be cast to.
-Bytes encode_value(const Value& value) {
-  constexpr std::int64_t kMaxExactInteger = std::int64_t{1} << 53U;
-  const auto* integer = std::get_if<std::int64_t>(&value);
-  return integer != nullptr && *integer > -kMaxExactInteger && *integer < kMaxExactInteger
-             ? encode_bytes(Value(static_cast<double>(*integer)))
-             : encode_bytes(value);
+bool overlaps_any(const Cell& cell, std::span<const Cell> cells) {
+  return std::ranges::any_of(cells, [&](const Cell& other) { return cell.overlaps(other); });
 }
 
 }  // namespace
@@ -46,118 +43,96 @@ Row decode_row(const program::Table& table, ByteView row) {
   return program::to_row(cells);
 }
 
-std::optional<double> to_amount(const Value& value) {
-  if (const auto* integer = std::get_if<std::int64_t>(&value)) {
-    return static_cast<double>(*integer);
+Row apply_write(const program::Table& table, const Row& former, const Write& write) {
+  if (write.kind == WriteKind::kPut) {
+    return decode_row(table, write.row);
   }
-  if (const auto* duration = std::get_if<Duration>(&value)) {
-    return static_cast<double>(duration->count());
+  Row row = former;
+  program::Execution execution;
+  for (const program::Assignment& assignment : write.assignments) {
+    Value& value = row[assignment.column];
+    value = program::to_value(apply_assignment(
+        execution, assignment, table.columns[assignment.column].type, program::to_datum(value)));
   }
-  const auto* number = std::get_if<double>(&value);
-  return number != nullptr ? std::optional(*number) : std::nullopt;
+  return row;
 }
 
-WriteSummary::WriteSummary(const program::Catalog& catalog, const ProcedureSummary& procedure,
-                           std::span<const Write> former_rows, std::span<const Write> writes) {
+AmountOrder compare_amounts(const Value& present, const Value& committed) {
+  if (present == committed) {
+    return AmountOrder::kEqual;
+  }
+  const std::optional<double> amount = to_amount(present);
+  const std::optional<double> limit = to_amount(committed);
+  if (!amount || !limit || *amount * *limit < 0 || std::isnan(*amount + *limit)) {
+    return AmountOrder::kIncomparable;
+  }
+  return std::abs(*amount) < std::abs(*limit) ? AmountOrder::kSmaller : AmountOrder::kLarger;
+}
+
+WriteSummary::WriteSummary(const program::Catalog& catalog, std::span<const Write> former_rows,
+                           std::span<const Write> writes) {
   WriteMap former_by_row = index_writes(former_rows);
   for (const Write& write : writes) {
     const program::Table* table = catalog.find_table(program::get_table_id(write.key));
     const Write* former = former_by_row[std::pair(write.site, ByteView(write.key))];
+    const bool has_former_row = former != nullptr && former->kind == WriteKind::kPut;
     if (table != nullptr && table->id != program::kHoldOffsTable &&
-        (former == nullptr || former->kind != write.kind || former->row != write.row)) {
-      add_write(*table, procedure, former, write);
+        (former == nullptr || has_former_row || write.kind != WriteKind::kDelete)) {
+      add_write(*table, has_former_row ? decode_row(*table, former->row) : Row(), write);
     }
   }
 }
 
-void WriteSummary::add_write(const program::Table& table, const ProcedureSummary& procedure,
-                             const Write* former, const Write& write) {
-  const RowId id{write.site, write.key};
-  const Row former_row =
-      former != nullptr && former->kind == WriteKind::kPut ? decode_row(table, former->row) : Row();
-  const auto add_amount = [&](std::size_t column, double amount) {
-    if (amount != 0) {
-      additions_[{id, column}] = amount;
-    }
-  };
-  const auto assign_value = [&](std::size_t column, const Value& value) {
-    const auto entry = values_.emplace(encode_value(value), TableColumn(table.id, column)).first;
-    const std::optional<double> amount = to_amount(value);
-    if (amount && (column >= former_row.size() || value != former_row[column])) {
-      amounts_.insert(*entry);
-    }
-    if (amount && column < former_row.size() && !procedure.only_overwrites(table.id, column)) {
-      add_amount(column, *amount - to_amount(former_row[column]).value_or(0));
-    }
-  };
+void WriteSummary::add_write(const program::Table& table, const Row& former, const Write& write) {
   const Row key = program::decode_key(table, write.site, write.key);
-  for (std::size_t index = 0; index < key.size(); ++index) {
-    assign_value(table.primary_key[index], key[index]);
-  }
-  const Row row = write.kind == WriteKind::kPut ? decode_row(table, write.row) : Row();
-  for (std::size_t column = 0; column < row.size(); ++column) {
-    assign_value(column, row[column]);
-    if (former_row.empty() && std::ranges::count(table.primary_key, column) == 0 &&
-        !procedure.only_overwrites(table.id, column)) {
-      inserted_sums_[{table.id, column}] += to_amount(row[column]).value_or(0);
-    }
-  }
-  for (const program::Assignment& assignment : write.assignments) {
-    if (is_addition(assignment)) {
-      add_amount(assignment.column, *to_amount(assignment.operand));
-    } else {
-      assign_value(assignment.column, assignment.operand);
-    }
-  }
-}
-
-std::vector<TableColumn> WriteSummary::find_replacements(const Value& value,
-                                                         const WriteSummary& other,
-                                                         const Value& other_value) const {
-  const Bytes encoded = encode_value(value);
-  const Bytes other_encoded = encode_value(other_value);
-  std::vector<TableColumn> columns;
-  for (auto entry = values_.lower_bound({encoded, {}});
-       entry != values_.end() && entry->first == encoded; ++entry) {
-    if (other.values_.contains({other_encoded, entry->second}) && !other.values_.contains(*entry)) {
-      columns.push_back(entry->second);
-    }
-  }
-  return columns;
-}
-
-WriteSummary::Debit WriteSummary::compare_debit(const WriteSummary& committed) const {
-  Debit debit = additions_ == committed.additions_ ? Debit::kEqual : Debit::kSmaller;
-  for (const auto& [cell, amount] : additions_) {
-    const auto found = committed.additions_.find(cell);
-    const double limit = found != committed.additions_.end() ? found->second : 0;
-    debit = amount != limit ? std::max(debit, compare_addition(amount, limit)) : debit;
-  }
-  return debit;
-}
-
-Debit WriteSummary::compare_matching_debit(const WriteSummary& committed, double amount,
-                                           double committed_amount, bool includes_inserts) const {
-  const auto is_close = [](double left, double right) {
-    constexpr double kTolerance = 1e-9;
-    return std::abs(left - right) <= kTolerance * std::abs(left);
+  const auto add_change = [&](std::size_t column, const Value& value) {
+    changes_[{write.site, write.key, column}] = {
+        {table.id, column, key},
+        value,
+        to_amount(value).value_or(0) -
+            (former.empty() ? 0 : to_amount(former[column]).value_or(0))};
   };
-  const auto compare = [&](const auto& additions, const auto& committed_additions) {
-    Debit debit = Debit::kEqual;
-    for (const auto& [cell, addition] : additions) {
-      const auto earlier = committed_additions.find(cell);
-      if (earlier != committed_additions.end() && addition != earlier->second &&
-          (is_close(std::abs(amount - committed_amount), std::abs(addition - earlier->second)) ||
-           is_close(amount * earlier->second, committed_amount * addition))) {
-        debit = std::max(debit, compare_addition(addition, earlier->second));
+  for (std::size_t index = 0; index < key.size(); ++index) {
+    add_change(table.primary_key[index], key[index]);
+  }
+  if (write.kind == WriteKind::kUpdate && former.empty()) {
+    for (const program::Assignment& assignment : write.assignments) {
+      add_change(assignment.column, assignment.operand);
+    }
+  } else if (write.kind != WriteKind::kDelete) {
+    const Row row = apply_write(table, former, write);
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      add_change(column, row[column]);
+    }
+  }
+}
+
+AmountOrder WriteSummary::compare_additions(const WriteSummary& committed,
+                                            std::span<const Cell> cells) const {
+  const auto find_addition = [](const WriteSummary& summary, const auto& id) {
+    const auto found = summary.changes_.find(id);
+    return found != summary.changes_.end() ? found->second.addition : 0.0;
+  };
+  unsigned order = 0;
+  for (const WriteSummary* summary : {this, &committed}) {
+    for (const auto& [id, change] : summary->changes_) {
+      if (overlaps_any(change.cell, cells)) {
+        order |= static_cast<unsigned>(
+            compare_amounts(find_addition(*this, id), find_addition(committed, id)));
       }
     }
-    return debit;
-  };
-  // An inserted number may be only a log, so its sign forbids nothing.
-  return std::max(compare(additions_, committed.additions_),
-                  std::min(compare(inserted_sums_, committed.inserted_sums_),
-                           includes_inserts ? Debit::kLarger : Debit::kEqual));
+  }
+  return static_cast<AmountOrder>(order);
+}
+
+Row WriteSummary::list_values(const Cell& written, std::span<const Cell> read) const {
+  Row values;
+  for (const auto& [id, change] : changes_) {
+    if (change.cell.overlaps(written) && overlaps_any(change.cell, read)) {
+      values.push_back(change.value);
+    }
+  }
+  return values;
 }
 
 }  // namespace firmdb::txn

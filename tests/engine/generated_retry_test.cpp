@@ -1,6 +1,6 @@
 // Generates a parent, its children, samples and failures from a seed, and checks the requirements
 // of a retry: a commit has all of its writes, no child acts twice or on an expired reading, and a
-// failed child acts while the overload lasts.
+// failed child acts while the overload lasts, with exactly the amount that docs/rules.md gives it.
 #include "sim/runtime/random.h"
 #include "tests/engine/sensor_fixture.h"
 
@@ -8,6 +8,7 @@ namespace firmdb::sim {
 namespace {
 
 constexpr Duration kHoldOff = 900ms;
+constexpr Duration kDeadline = 200ms;
 constexpr std::int64_t kInitialBudget = 10'000;
 
 constexpr const char* kSchema = R"(
@@ -20,6 +21,7 @@ CREATE TABLE shed_order (site integer, issued_at timestamptz, amount bigint,
 CREATE TABLE register (site integer, name text, value bigint CHECK (value >= -100), at timestamptz,
                        PRIMARY KEY (site, name)) WITH (site_column = site);
 CREATE PROCEDURE report() LANGUAGE plpgsql AS $$ BEGIN END $$;
+CREATE TABLE relief (site integer PRIMARY KEY, amount bigint) WITH (site_column = site);
 CREATE PROCEDURE act(p_child integer, p_amount bigint, p_issued_at timestamptz)
 LANGUAGE plpgsql AS $$ BEGIN
   IF EXISTS (SELECT 1 FROM interlock WHERE site = 0 AND child = p_child) THEN
@@ -27,14 +29,18 @@ LANGUAGE plpgsql AS $$ BEGIN
   END IF;
   IF p_issued_at IS NULL OR
      EXISTS (SELECT 1 FROM shed_order WHERE site = 0 AND issued_at = p_issued_at) THEN
-    INSERT INTO action VALUES (p_child, transaction_id(), p_amount, event_time());
+    INSERT INTO action VALUES (p_child, transaction_id(), p_amount, event_time()); {}
   END IF;
 END $$;)";
 
 class GeneratedRetryTest : public SensorTest, public testing::WithParamInterface<int> {
  public:
   GeneratedRetryTest() {
-    define(kSchema);
+    define(fmt::format(kSchema,
+                       has_added_amount
+                           ? "UPDATE relief SET amount = amount + p_amount WHERE site = p_child;"
+                           : ""));
+    query_rows(0, "INSERT INTO relief VALUES (1, 0), (2, 0), (3, 0)");
     query_rows(0, fmt::format(R"(INSERT INTO register (site, name, value) VALUES (0, 'mark', 0),
       (0, 'count', 0), (0, 'status', 0), (0, 'state', 0), (0, 'other', 0), (0, 'budget', {}))",
                               kInitialBudget));
@@ -59,7 +65,9 @@ class GeneratedRetryTest : public SensorTest, public testing::WithParamInterface
     }
     body += has_counter ? fmt::format(kUpdate, "value = value + 1", "count", "") : "";
     body += has_debit ? fmt::format(kUpdate, "value = value - excess", "budget", "") : "";
-    body += draw_text(0.4, fmt::format(kUpdate, "value = excess, at = event_time()", "status", ""));
+    has_status = random.draw_boolean(0.4);
+    body +=
+        has_status ? fmt::format(kUpdate, "value = excess, at = event_time()", "status", "") : "";
     body += has_order ? "INSERT INTO shed_order VALUES (0, event_time(), excess);" : "";
     // It runs in the background.
     return body + draw_text(0.15, "FOR step IN 1..30000 LOOP other := step + step; END LOOP;");
@@ -90,7 +98,8 @@ class GeneratedRetryTest : public SensorTest, public testing::WithParamInterface
       END;)",
                                          source, writes, children);
     define_procedure("relieve(p_mw float8)", body);
-    std::string action = "relieve(NEW.mw), deadline => '200ms'" + draw_text(0.3, ", site => 3");
+    std::string action = fmt::format("relieve(NEW.mw), deadline => '{}ms'", kDeadline / 1ms) +
+                         draw_text(0.3, ", site => 3");
     const char* condition = random.draw_choice({"WHERE NEW.mw >= 1000", "WHERE NEW.line = 0", ""});
     action += has_hold_off ? fmt::format(", hold_off => '{}ms'", kHoldOff / 1ms) : "";
     can_repeat =
@@ -143,32 +152,35 @@ class GeneratedRetryTest : public SensorTest, public testing::WithParamInterface
     return std::get<std::int64_t>(query_rows(0, query + std::string(name) + "'").at(0).at(0));
   }
 
-  [[nodiscard]] bool has_fresh_sample(WallTime event_time, auto predicate) const {
-    return std::any_of(samples.lower_bound(event_time), samples.lower_bound(event_time + kValidity),
-                       [&](const auto& sample) { return predicate(sample.second); });
+  /// Returns the excess that a run of the parent for the sample at `event_time` has used.
+  [[nodiscard]] std::int64_t get_excess(WallTime event_time) const {
+    for (const Outcome& run : list_outcomes("relieve")) {
+      if (run.info.event_time == event_time && !run.decision.readings.empty()) {
+        return samples.at(run.decision.readings.front().sampled_at);
+      }
+    }
+    return samples.at(event_time);
   }
 
-  /// A committed amount is used while its reading is fresh. A debit is also carried out if the
-  /// present reading gives at least as much.
   void check_amount(const Outcome& child, std::int64_t amount) {
-    const WallTime event_time = child.info.event_time;
     const WallTime parent_time = fetch_outcome(*child.info.parent).info.event_time;
-    if (!has_debit) {
-      // An order's amount is a limit, like a debit.
-      const auto is_equal = [&](std::int64_t excess) {
-        return excess == amount ||
-               (has_order && amount * excess >= 0 && std::abs(amount) < std::abs(excess));
-      };
-      EXPECT_TRUE(has_fresh_sample(event_time, is_equal) ||
-                  (child.decision.decided_at < parent_time + kValidity &&
-                   has_fresh_sample(parent_time, is_equal)));
-      return;
+    const std::int64_t committed = get_excess(parent_time);
+    const std::int64_t present = get_excess(child.info.event_time);
+    SCOPED_TRACE(fmt::format("committed {}, present {}", committed, present));
+    const bool has_same_sign = committed * present >= 0;
+    const bool is_fresh =
+        child.info.event_time + (kDeadline / 2) <= parent_time + kValidity - kMaxClockError;
+    const bool is_exceeded =
+        (has_debit || has_added_amount) && std::abs(present) >= std::abs(committed);
+    const bool is_kept =
+        (has_order && !has_debit && !has_added_amount) ||
+        ((has_debit || has_status || has_order) && has_same_sign && (is_fresh || is_exceeded));
+    EXPECT_EQ(amount, is_kept ? committed : present);
+    EXPECT_TRUE(has_same_sign || !has_order);
+    if (amount != present && !is_exceeded && (!has_order || has_debit || has_added_amount)) {
+      EXPECT_LT(child.decision.decided_at, parent_time + kValidity);
     }
-    const auto is_sufficient = std::bind_front(std::less_equal(), amount);
-    EXPECT_TRUE(has_fresh_sample(parent_time, is_sufficient));
-    EXPECT_LE(amount, kInitialBudget - get_register("budget"));
-    EXPECT_TRUE(child.decision.decided_at < parent_time + kValidity ||
-                has_fresh_sample(event_time, is_sufficient));
+    EXPECT_TRUE(!has_debit || amount <= kInitialBudget - get_register("budget"));
   }
 
   void check_child(int child) {
@@ -214,6 +226,8 @@ class GeneratedRetryTest : public SensorTest, public testing::WithParamInterface
   bool has_debit = random.draw_boolean(0.35);
   bool has_order = random.draw_boolean(0.35);
   bool has_hold_off = random.draw_boolean(0.5);
+  bool has_status = false;
+  bool has_added_amount = GetParam() % 3 == 0;
   /// The rule acts once in each hold-off.
   bool can_repeat = false;
   std::string description;

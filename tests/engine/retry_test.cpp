@@ -198,7 +198,7 @@ TEST_P(RetryTest, RetriedChildGetsTheCommittedKeyWithItsCommittedAmount) {
     CALL shed(2, 0, p_kw);
     UPDATE alarm SET value = p_kw WHERE site = 0 AND id = p_id;)");
   define_procedure("relieve(mw float8)", R"(
-    INSERT INTO alarm VALUES (0, event_time()::text, 0);
+    INSERT INTO alarm VALUES (0, event_time()::text, mw::bigint);
     PERFORM trigger_transaction(shed_for(event_time()::text, mw::bigint - 950));)");
   define_overload_rule("relieve(NEW.mw)");
   run_overload_with_repair();
@@ -508,8 +508,8 @@ TEST_P(RetryTest, OnlyTheDebitedArgumentKeepsItsCommittedValue) {
     CALL shed(0, 0, kw);
     PERFORM trigger_transaction(shed_line(p_id, 100 - least(kw * kw, 90), p_detail));)");
   define_overload_rule(
-      "relieve(NEW.mw::bigint - 1097, CASE WHEN NEW.mw = 1100 THEN 1 ELSE 2 END, (1102 - "
-      "NEW.mw::bigint) * 7)");
+      "relieve(NEW.mw::bigint - 1097, CASE WHEN NEW.mw = 1100 THEN 1 ELSE 2 END, "
+      "CASE WHEN NEW.mw = 1100 THEN 14 ELSE -7 END)");
   run_overload_with_repair();
   EXPECT_THAT((std::array{get_load(2, 1), get_load(2, 2)}),
               ElementsAre(kInitialLoad, kInitialLoad - 9));
@@ -545,8 +545,10 @@ TEST_P(RetryTest, RecheckSeesLaterWritesToARowThatItsParentWrote) {
   raise_load();
   publish_overload(2);
   EXPECT_EQ(get_load(2, 0), 1000);
-  // A number that the parent has written is undone, whoever has changed it since.
   query_rows(0, "UPDATE alarm SET is_blocked = false, value = 9 WHERE site = 0");
+  publish_overload(2);
+  EXPECT_EQ(get_load(2, 0), 1000);
+  query_rows(0, "UPDATE alarm SET value = 1 WHERE site = 0");
   publish_overload(2);
   expect_each_child_acted_once();
 }
@@ -726,13 +728,15 @@ TEST_F(RemoteRetryTest, ProbeDoesNotSeeTheMarkOfARemoteRootWhoseChildIsUnknown) 
   EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
 }
 
-TEST_F(RemoteRetryTest, ChildWithItsCommittedCallKeepsTheSiteOfItsParent) {
+TEST_F(RemoteRetryTest, ChildActsOnlyAtTheSiteThatItsParentDebitedWhileTheReadingSelectsIt) {
   define_procedure("shed_here()", "CALL shed(current_site(), 0, 150);");
   define_procedure("plan()",
                    "CALL shed(current_site(), 1, 1); PERFORM trigger_transaction(shed_here());");
   query_rows(3, "UPDATE feeder SET load_kw = 1000 WHERE site = 3 AND id = 0");
   define_rule("overload", kOverloaded, "plan(), site => CASE WHEN NEW.mw = 1100 THEN 2 ELSE 3 END");
   run_overload_with_repair();
+  EXPECT_EQ(get_load(2, 0), 1000);
+  publish_series({1100, 1100}, 100ms);
   EXPECT_EQ(get_load(2, 0), 850);
   EXPECT_EQ(get_load(3, 0), 1000);
 }

@@ -1,8 +1,8 @@
-"""A retried child that has its committed call also has its committed site, if that was its parent's by default.
+"""A retried child acts only at the site that its parent has debited, and only while the sample selects that site.
 
 Trigger: the rule's `site` depends on the sample. The action debits the budget of current_site(), and its child sheds at
 current_site(). An interlock rejects the child at site 1 once. The next sample selects site 2.
-Expected: site 1, whose budget was debited, sheds.
+Expected: no site sheds. Site 1, whose budget was debited, sheds once a sample selects it again.
 Got: site 2 sheds, without a debit.
 Control: the action passes `site => current_site()`.
 """
@@ -40,6 +40,10 @@ def check_retry(case: Case) -> None:
     client.execute_sql("UPDATE relief SET is_interlocked = false")
     for _ in range(5):
         client.publish_readings("flow", [(0, 1700.0, datetime.now(UTC))])
+        time.sleep(0.2)
+    expect_equal("shed_mw while site 2 is selected", client.execute_sql("SELECT sum(shed_mw) FROM relief").rows, [(0,)])
+    for _ in range(5):
+        client.publish_readings("flow", [(0, 1200.0, datetime.now(UTC))])
         time.sleep(0.2)
     assert client.execute_sql("SELECT mw FROM budget ORDER BY site").rows == [(50,), (100,)]
     expect_equal(

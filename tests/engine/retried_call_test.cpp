@@ -1,0 +1,214 @@
+// The call of a retried child, for each way in which its parent's writes can depend on a reading.
+#include "tests/engine/sensor_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+constexpr const char* kSchema = R"(
+CREATE TABLE corridor (site integer PRIMARY KEY, mw bigint, line integer, sampled_at timestamptz)
+WITH (site_column = site, time_column = sampled_at, valid_for = '300ms');
+CREATE TABLE interlock (site integer PRIMARY KEY, is_set boolean) WITH (site_column = site);
+CREATE TABLE reserve (site integer, id integer, mw bigint, PRIMARY KEY (site, id))
+WITH (site_column = site);
+CREATE TABLE scheme (site integer, id integer, state text, stage integer, PRIMARY KEY (site, id))
+WITH (site_column = site);
+CREATE TABLE entry (site integer, at timestamptz, line integer, mw bigint, PRIMARY KEY (site, at))
+WITH (site_column = site);
+CREATE TABLE command (site integer, id text, line integer, mw bigint, PRIMARY KEY (site, id))
+WITH (site_column = site);
+CREATE PROCEDURE send(p_line integer, p_mw bigint) LANGUAGE plpgsql AS $$ BEGIN
+  IF (SELECT is_set FROM interlock WHERE site = 0) THEN RAISE EXCEPTION 'interlocked'; END IF;
+  INSERT INTO command VALUES (2, transaction_id(), p_line, p_mw);
+END $$;
+CREATE PROCEDURE add_relief(p_line integer, p_mw bigint) LANGUAGE plpgsql AS $$ BEGIN
+  CALL send(p_line, p_mw);
+  CALL shed(2, 0, -p_mw);
+END $$;
+CREATE PROCEDURE execute_entry(p_at timestamptz) LANGUAGE plpgsql AS $$
+DECLARE stored record; BEGIN
+  SELECT line, mw INTO stored FROM entry WHERE site = 0 AND at = p_at;
+  CALL send(stored.line, stored.mw);
+END $$;
+CREATE PROCEDURE send_after_log(p_line integer, p_mw bigint) LANGUAGE plpgsql AS $$ BEGIN
+  IF (SELECT max(at) FROM entry WHERE site = 0) <= now() THEN CALL send(p_line, p_mw); END IF;
+END $$;
+CREATE PROCEDURE set_state(p_state text) LANGUAGE plpgsql AS $$ BEGIN
+  UPDATE scheme SET state = p_state WHERE site = 0 AND id = 3;
+END $$;)";
+
+struct Sample {
+  std::int64_t excess = 0;
+  std::int64_t line = 0;
+};
+
+/// The parent commits at an excess of 55 on line 3. That reading expires before the retry.
+struct RetryCase {
+  const char* name;
+  std::string body;
+  Sample present;
+  /// The line and the amount of each command.
+  std::vector<Row> expected_commands;
+  /// Commits before the retry.
+  const char* operator_statement = nullptr;
+
+  friend void PrintTo(const RetryCase& value, std::ostream* stream) { *stream << value.name; }
+};
+
+class CommandTest : public SensorTest {
+ public:
+  CommandTest() {
+    define(kSchema);
+    query_rows(0, "INSERT INTO interlock VALUES (0, true)");
+    query_rows(0, "INSERT INTO reserve VALUES (0, 0, 900), (0, 3, 30), (0, 5, 50)");
+    query_rows(0, "INSERT INTO scheme VALUES (0, 3, 'idle', 0), (0, 5, 'idle', 0)");
+  }
+
+  void define_scheme(std::string_view body, std::string_view condition, std::string_view options) {
+    define_procedure("relieve(p_mw bigint, p_blocks bigint, p_line integer)", body);
+    define(fmt::format(R"(CREATE RULE overload AS ON UPDATE TO corridor {} DO ALSO SELECT
+      trigger_transaction(relieve(NEW.mw - 1000, (NEW.mw - 1000) / 25, NEW.line){}))",
+                       condition, options));
+  }
+
+  void publish_samples(Sample sample, int sample_count) {
+    for (int index = 0; index < sample_count; ++index) {
+      clients[0]->run_request<PublishResult>(
+          &client::ClientCore::publish_readings, "corridor",
+          std::vector<Row>{{0, 1000 + sample.excess, sample.line, cluster.get_time()}});
+      run_for(100ms);
+    }
+  }
+
+  void clear_interlock() { query_rows(0, "UPDATE interlock SET is_set = false WHERE site = 0"); }
+
+  std::vector<Row> list_commands() {
+    return query_rows(2, "SELECT line, mw FROM command WHERE site = 2 ORDER BY line, mw");
+  }
+};
+
+class RetriedCallTest : public CommandTest, public testing::WithParamInterface<RetryCase> {};
+
+TEST_P(RetriedCallTest, IsTheDocumentedOne) {
+  define_scheme(GetParam().body, "WHERE NEW.mw > 1000", "");
+  publish_samples({55, 3}, 1);
+  run_for(kValidity);
+  ASSERT_THAT(list_commands(), testing::IsEmpty());
+  if (GetParam().operator_statement != nullptr) {
+    query_rows(0, GetParam().operator_statement);
+  }
+  clear_interlock();
+  publish_samples(GetParam().present, 3);
+  EXPECT_EQ(list_commands(), GetParam().expected_commands);
+}
+
+std::string make_body(std::string_view statements, std::string_view child) {
+  return fmt::format("{} PERFORM trigger_transaction({});", statements, child);
+}
+
+std::vector<RetryCase> list_amount_cases() {
+  constexpr const char* kDebit = "UPDATE reserve SET mw = mw - p_mw WHERE site = 0 AND id = 0;";
+  constexpr const char* kLog = "INSERT INTO entry VALUES (0, event_time(), p_line, p_mw);";
+  constexpr const char* kLineDebit =
+      "UPDATE reserve SET mw = mw - 1 WHERE site = 0 AND id = p_line;";
+  constexpr const char* kTableDebit = R"(
+    SELECT mw INTO load FROM reserve WHERE site = 0 AND id = p_line;
+    UPDATE reserve SET mw = mw - load WHERE site = 0 AND id = 0;)";
+  const std::string stages = R"(IF p_mw > 500 THEN
+      UPDATE reserve SET mw = mw - 200 WHERE site = 0 AND id = 0;
+      PERFORM trigger_transaction(add_relief(1, 200));
+    ELSE
+      UPDATE reserve SET mw = mw - 100 WHERE site = 0 AND id = 0;
+      PERFORM trigger_transaction(add_relief(1, 100));
+    END IF;)";
+  const std::string order = make_body(kLog, "execute_entry(event_time())");
+  return {{"SeparateArgumentOfDebit", make_body(kDebit, "send(1, p_blocks)"), {760, 3}, {{1, 2}}},
+          {"LineThatGrowsLikeDebit", make_body(kDebit, "send(p_line, p_mw)"), {57, 5}, {{5, 55}}},
+          {"SmallerDebit", make_body(kDebit, "send(p_line, p_mw)"), {45, 3}, {{3, 45}}},
+          {"LargerDebitOfSetpoint", make_body(kDebit, "send(1, 900 - p_mw)"), {760, 3}, {{1, 845}}},
+          {"SmallerDebitOfSetpoint", make_body(kDebit, "send(1, 900 - p_mw)"), {5, 3}, {{1, 895}}},
+          {"LineThatTheAmountSelects",
+           make_body(kDebit, "send(CASE WHEN p_mw > 500 THEN 5 ELSE 3 END, p_mw)"),
+           {760, 3},
+           {{5, 55}}},
+          {"DebitInBranch", stages, {760, 3}, {{1, 100}}},
+          {"DebitOfAnotherRow", make_body(kLineDebit, "send(p_line, 1)"), {55, 5}, {}},
+          {"DebitThatTheLineSelects", make_body(kTableDebit, "send(p_line, load)"), {55, 5}, {}},
+          {"Log", make_body(kLog, "send(p_line, p_mw)"), {760, 5}, {{5, 760}}},
+          {"LargerLedgerEntry", make_body(kLog, "add_relief(p_line, p_mw)"), {760, 5}, {{5, 55}}},
+          {"SmallerLedgerEntry", make_body(kLog, "add_relief(p_line, p_mw)"), {45, 3}, {{3, 45}}},
+          {"LogThatTheChildReadsTheTimeOf",
+           make_body(kLog, "send_after_log(p_line, p_mw)"),
+           {45, 5},
+           {{5, 45}}},
+          {"OrderForSameLine", order, {760, 3}, {{3, 55}}},
+          {"OrderForAnotherLine", order, {55, 5}, {}}};
+}
+
+std::vector<RetryCase> list_block_cases() {
+  constexpr const char* kBlock = "UPDATE scheme SET state = 'blocked' WHERE site = 0 AND id <> 5";
+  const std::string upsert = make_body(R"(
+    IF (SELECT state FROM scheme WHERE site = 0 AND id = 0) = 'blocked' THEN RETURN; END IF;
+    INSERT INTO scheme VALUES (0, 0, 'tripping', 1)
+    ON CONFLICT (site, id) DO UPDATE SET state = 'tripping', stage = scheme.stage + 1;)",
+                                       "send(3, 1)");
+  const std::string mark = make_body(R"(
+    UPDATE scheme SET state = 'tripping' WHERE site = 0 AND id = 3 AND state = 'idle';
+    IF NOT FOUND THEN RETURN; END IF;
+    PERFORM trigger_transaction(set_state('notified'));)",
+                                     "send(3, 1)");
+  const std::string guard = make_body(R"(
+    SELECT stage INTO load FROM scheme WHERE site = 0 AND id = 3;
+    IF load > 0 THEN RAISE EXCEPTION 'blocked'; END IF;
+    UPDATE scheme SET stage = 1 WHERE site = 0 AND id = 3;)",
+                                      "send(3, 1)");
+  const std::string taken = make_body(R"(
+    SELECT mw INTO load FROM reserve WHERE site = 0 AND id = 3;
+    UPDATE reserve SET mw = 0 WHERE site = 0 AND id = 3;)",
+                                      "send(3, load)");
+  return {{"InsertedRow", upsert, {55, 3}, {{3, 1}}},
+          {"BlockInInsertedRow", upsert, {55, 3}, {}, kBlock},
+          {"StateOfSibling", mark, {55, 3}, {{3, 1}}},
+          {"BlockAfterSibling", mark, {55, 3}, {}, kBlock},
+          {"OverwrittenGuard", guard, {55, 3}, {{3, 1}}},
+          {"BlockInOverwrittenGuard", guard, {55, 3}, {}, "UPDATE scheme SET stage = 9"},
+          {"DeletedRow", mark, {55, 3}, {}, "DELETE FROM scheme WHERE site = 0"},
+          {"RefilledReserve", taken, {55, 3}, {{3, 30}}, "UPDATE reserve SET mw = 500"}};
+}
+
+INSTANTIATE_TEST_SUITE_P(Amounts, RetriedCallTest, testing::ValuesIn(list_amount_cases()));
+INSTANTIATE_TEST_SUITE_P(Blocks, RetriedCallTest, testing::ValuesIn(list_block_cases()));
+
+TEST_F(CommandTest, FailedChildOfEachHoldOffIsRetried) {
+  define_scheme(R"(
+    SELECT stage INTO load FROM scheme WHERE site = 0 AND id = 3;
+    IF load = 0 THEN
+      UPDATE scheme SET stage = 1 WHERE site = 0 AND id = 3;
+      PERFORM trigger_transaction(send(1, p_mw));
+    ELSIF load = 1 THEN
+      UPDATE scheme SET stage = 2 WHERE site = 0 AND id = 3;
+      PERFORM trigger_transaction(send(2, p_mw));
+    ELSIF load = 2 THEN
+      UPDATE scheme SET stage = 3 WHERE site = 0 AND id = 3;
+      PERFORM trigger_transaction(send(3, p_mw));
+    END IF;)",
+                "", ", hold_off => '450ms'");
+  publish_samples({55, 3}, 25);
+  clear_interlock();
+  publish_samples({55, 3}, 15);
+  EXPECT_EQ(list_commands(), (std::vector<Row>{{1, 55}, {2, 55}, {3, 55}}));
+}
+
+TEST_F(CommandTest, LaterHoldOffReplacesAFailedChildWithTheSameTarget) {
+  define_scheme(make_body("INSERT INTO entry VALUES (0, event_time(), p_line, p_mw);",
+                          "add_relief(p_line, p_mw)"),
+                "", ", hold_off => '950ms'");
+  for (int excess = 1; excess <= 32; ++excess) {
+    publish_samples({excess, excess}, 1);
+  }
+  clear_interlock();
+  publish_samples({55, 3}, 5);
+  EXPECT_THAT(list_commands(), testing::SizeIs(1));
+}
+
+}  // namespace
+}  // namespace firmdb::sim
