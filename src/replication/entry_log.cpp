@@ -8,6 +8,7 @@ EntryLog::EntryLog(LogStore& store, std::size_t max_cached_bytes)
     : store_(store), max_cached_bytes_(max_cached_bytes) {
   const RecoveredLog recovered = store_.take_recovered_log();
   progress_ = store_.poll_progress();
+  are_writes_deferred_ = recovered.has_discarded_data;
   restart_at(progress_.checkpoint.position);
   load_entries(recovered);
   durable_index_ = last_index_;
@@ -37,7 +38,24 @@ void EntryLog::load_entries(const RecoveredLog& recovered) {
     index = index + 1;
   }
   if (!continues_base && !recovered.entry_terms.empty()) {
+    clear_store();
+  }
+}
+
+void EntryLog::clear_store() {
+  if (are_writes_deferred_) {
+    has_deferred_clear_ = true;
+  } else {
     last_sequence_ = store_.clear_log();
+  }
+}
+
+void EntryLog::release_writes() {
+  if (std::exchange(are_writes_deferred_, false)) {
+    if (has_deferred_clear_) {
+      clear_store();
+    }
+    term_sequence_ = last_sequence_ = store_.write_term(term_);
   }
 }
 
@@ -61,7 +79,7 @@ void EntryLog::adopt_checkpoint() {
   const LogPosition position = progress_.checkpoint.position;
   if (!contains_position(position)) {
     restart_at(position);
-    last_sequence_ = store_.clear_log();
+    clear_store();
   }
   raise_commit_index(position.index);
   durable_index_ = std::max(durable_index_, position.index);
@@ -99,7 +117,7 @@ void EntryLog::set_term(Term term) {
   FIRMDB_ASSERT(term > term_);
   if (next_term_sequence_ && term == get_next_term(term_)) {
     term_sequence_ = *next_term_sequence_;
-  } else {
+  } else if (!are_writes_deferred_) {
     term_sequence_ = last_sequence_ = store_.write_term(term);
   }
   term_ = term;

@@ -22,6 +22,9 @@ class EntryLog {
   /// Adopts the store's progress and evicts entries. Invalidates the results of read_entry().
   void poll_store();
   void flush_writes();
+  /// A replica that has discarded data writes neither its term nor its log before this call, so
+  /// that an operator can put the files back. Call it once the replica has a floor.
+  void release_writes();
 
   /// `incarnation` must be committed, because a replica that stores another one is ignored. 0 has
   /// no effect.
@@ -81,6 +84,7 @@ class EntryLog {
     std::size_t cost = 0;
   };
 
+  void clear_store();
   void load_entries(const RecoveredLog& recovered);
   void extend_terms(LogPosition position);
   void truncate_after(LogIndex index);
@@ -94,6 +98,8 @@ class EntryLog {
   StoreProgress progress_;
   SiteIncarnation site_incarnation_ = 0;
   bool has_discarded_data_ = false;
+  bool are_writes_deferred_ = false;
+  bool has_deferred_clear_ = false;
   FileState file_state_;
   Term term_{};
   /// The base position, then the first entry of each later term.

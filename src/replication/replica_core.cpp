@@ -25,7 +25,11 @@ ReplicaCore::ReplicaCore(NodeId node, ReplicaIndex replica_count, const ReplicaO
       election_(context_),
       applier_(context_, state_machine),
       checkpointer_(context_, state_machine, applier_),
-      copy_sender_(context_) {}
+      copy_sender_(context_) {
+  if (recovery_.has_floor()) {
+    context_.log.release_writes();
+  }
+}
 
 MonotonicTime ReplicaCore::poll(Instant now) {
   now_ = now;

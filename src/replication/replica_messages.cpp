@@ -172,6 +172,7 @@ void ReplicaCore::handle_message(ReplicaIndex from, const ProbeReply& reply) {
   home_link_.on_probe_reply(from, reply);
   recovery_.on_probe_reply(from, reply);
   if (!had_floor && recovery_.has_floor()) {
+    context_.log.release_writes();
     election_.on_floor_learned();
   }
   if (reply.offers_log && reply.is_caught_up) {

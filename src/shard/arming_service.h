@@ -17,6 +17,11 @@ class ArmingService {
 
   /// Requests the changes of `sender` up to `last_sequence` that this term has not received.
   void handle_announcement(SiteId sender, std::uint64_t last_sequence);
+  /// True if this site has, or has appended, the changes of `sender` up to `last_sequence`.
+  [[nodiscard]] bool has_received(SiteId sender, std::uint64_t last_sequence) const {
+    const auto received = received_sequences_.find(sender);
+    return last_sequence <= (received != received_sequences_.end() ? received->second : 0);
+  }
   void handle_request(SiteId sender, const site::ArmingRequest& request);
   void handle_page(SiteId sender, const state::ArmingPage& page);
 

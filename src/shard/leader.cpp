@@ -130,8 +130,11 @@ void Leader::handle_site_message(SiteId sender, site::Message& message) {
           [&](site::Heartbeat& body) {
             context_.log.observe_timestamp(body.clock);
             collector_.handle_watermark(sender, body.watermark);
-            catalog_service_.handle_announcement(sender, body.catalog_version);
             arming_.handle_announcement(sender, body.arming_sequence);
+            // A rule without a change is armed, so it must not arrive before its disarming.
+            if (arming_.has_received(sender, body.arming_sequence)) {
+              catalog_service_.handle_announcement(sender, body.catalog_version);
+            }
           },
           [&](state::Watermark& body) { collector_.handle_watermark(sender, body); },
           [&](site::Read& body) { reads_.handle_read(std::move(body)); },

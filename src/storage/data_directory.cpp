@@ -5,7 +5,9 @@
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
+#include <span>
 
 namespace firmdb::storage {
 namespace {
@@ -117,6 +119,14 @@ void discard_files(const FileLogStoreOptions& options, const std::vector<path>& 
       std::filesystem::remove(file);
     }
   }
+}
+
+void discard_suffix(const FileLogStoreOptions& options, const path& file, std::size_t offset) {
+  Bytes contents(get_view(File::open_direct(file).read_all()));
+  const auto get_contents = [&](const path&) { return contents; };
+  replace_file(get_discarded_directory(options) / file.filename(), get_contents);
+  std::ranges::fill(std::span(contents).subspan(offset), 0);
+  replace_file(file, get_contents);
 }
 
 void check_files_exist(const FileLogStoreOptions& options, const File& directory,

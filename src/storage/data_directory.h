@@ -18,6 +18,9 @@ std::filesystem::path get_discarded_directory(const FileLogStoreOptions& options
 /// Deletes `paths` or, if `is_corrupt`, creates get_discarded_directory() and moves them there.
 void discard_files(const FileLogStoreOptions& options,
                    const std::vector<std::filesystem::path>& paths, bool is_corrupt);
+/// Copies `file` to get_discarded_directory(), and then replaces its bytes from `offset` by zeros.
+void discard_suffix(const FileLogStoreOptions& options, const std::filesystem::path& file,
+                    std::size_t offset);
 /// Throws std::runtime_error if `directory`, its IDENTITY or one of `paths` is deleted or moved.
 void check_files_exist(const FileLogStoreOptions& options, const File& directory,
                        std::vector<std::filesystem::path> paths);

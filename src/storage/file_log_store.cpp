@@ -80,13 +80,17 @@ replication::StoredData make_stored_data(const CheckpointFile& checkpoint,
   return {read_chunks, read_entries};
 }
 
+bool has_gap(const replication::RecoveredLog& log, const CheckpointScan& checkpoint_scan) {
+  return !log.entry_terms.empty() &&
+         log.first_index > checkpoint_scan.latest.header.info.position.index + 1;
+}
+
 std::string describe_corruption(const LogScan& log_scan, const CheckpointScan& checkpoint_scan) {
   if (!checkpoint_scan.corruption.empty()) {
     return checkpoint_scan.corruption;
   }
   const LogIndex checkpoint_index = checkpoint_scan.latest.header.info.position.index;
-  if (log_scan.corruption.empty() && !log_scan.log.entry_terms.empty() &&
-      log_scan.log.first_index > checkpoint_index + 1) {
+  if (log_scan.corruption.empty() && has_gap(log_scan.log, checkpoint_scan)) {
     return fmt::format("log entries {} to {} are missing", to_number(checkpoint_index + 1),
                        to_number(log_scan.log.first_index - 1));
   }
@@ -126,10 +130,7 @@ class DirectoryStore final : public FileLogStore {
                                   : 0);
     }
     log_scan.log.site_incarnation = read_site_incarnation(options);
-    for (const auto* paths : {&log_scan.unusable_files, &checkpoint_scan.unusable_files}) {
-      discard_files(options, *paths, !recovery_warning_.empty());
-    }
-    directory_.sync_contents();
+    discard_unusable_files(log_scan, checkpoint_scan);
     log_scan.log.has_discarded_data = std::filesystem::exists(get_discarded_directory(options));
     log_scan.log.file_state = renew_status_file(
         options.directory,
@@ -216,6 +217,25 @@ class DirectoryStore final : public FileLogStore {
 
  private:
   // Writes to a deleted file succeed, so nothing else would notice before the next start.
+  /// Invariant: the next start finds no corruption in the files that remain, and returning the
+  /// discarded ones restores the directory.
+  void discard_unusable_files(LogScan& log_scan, const CheckpointScan& checkpoint_scan) {
+    if (has_gap(log_scan.log, checkpoint_scan)) {
+      std::ranges::copy(segments_.list_segments(), std::back_inserter(log_scan.unusable_files));
+      segments_.forget_segments();
+      log_scan.log.entry_terms.clear();
+      log_scan.tail.path.clear();
+      log_scan.broken_segment.clear();
+    }
+    const bool is_corrupt = !recovery_warning_.empty();
+    discard_files(options_, log_scan.unusable_files, is_corrupt);
+    discard_files(options_, checkpoint_scan.unusable_files, is_corrupt);
+    if (!log_scan.broken_segment.empty()) {
+      discard_suffix(options_, log_scan.broken_segment, log_scan.tail.end.offset);
+    }
+    directory_.sync_contents();
+  }
+
   void schedule_file_check() {
     const auto now = std::chrono::steady_clock::now();
     if (now < next_file_check_ || is_checking_files_.exchange(true)) {

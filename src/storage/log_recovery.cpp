@@ -152,7 +152,7 @@ LogScan scan_log(const path& directory, LogPosition checkpoint_position, Segment
   if (end_index < paths.size() || chain.has_unreachable_frame) {
     scan.corruption = describe_break(scan.tail);
     // Appending here could make the frames after the corrupt one reachable again.
-    scan.tail.path.clear();
+    scan.broken_segment = std::exchange(scan.tail.path, {});
   }
   return scan;
 }

@@ -23,6 +23,8 @@ struct LogScan {
   std::string corruption;
   /// Files that must be removed, durably, before the next write.
   std::vector<std::filesystem::path> unusable_files;
+  /// The segment in which the log breaks off at `tail.end`, if any.
+  std::filesystem::path broken_segment;
 };
 
 /// Blocks until no write of a killed process can change a segment. Throws std::runtime_error if

@@ -5,18 +5,23 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <sstream>
 
+#include "replication/branch_id.h"
 #include "storage/data_directory.h"
 #include "storage/segment_set.h"
 
 namespace firmdb::storage {
 namespace {
 
+using replication::BranchId;
 using replication::FileState;
 using replication::FileStatus;
 using std::filesystem::path;
 
 constexpr const char* kFileName = "STATUS";
+/// Keeps the last known branch, because an operator overwrites STATUS to mark a copy.
+constexpr const char* kBranchFileName = "BRANCH";
 constexpr std::string_view kVerified = "verified";
 
 /// Returns nullopt on a file system without birth times.
@@ -50,17 +55,35 @@ bool is_copy_of_earlier_format(const path& directory) {
   return to_pair(newest.stx_mtime) < to_pair(newest.stx_btime);
 }
 
-FileState read_status_file(const path& file) {
-  if (!std::filesystem::exists(file)) {
-    return {is_copy_of_earlier_format(file.parent_path()) ? FileStatus::kUnverified
-                                                          : FileStatus::kVerified};
+/// Returns the first line of `file`, or an empty one unless that is complete.
+std::istringstream read_line(const path& file) {
+  std::ifstream stream(file);
+  std::string line;
+  std::getline(stream, line);
+  return std::istringstream(stream.good() ? line : "");
+}
+
+std::optional<BranchId> read_branch_file(const path& directory) {
+  BranchId branch = 0;
+  return read_line(directory / kBranchFileName) >> branch ? std::optional(branch) : std::nullopt;
+}
+
+FileState read_state(const path& directory) {
+  const path file = directory / kFileName;
+  if (!exists(file) && !exists(directory / kBranchFileName)) {
+    return {is_copy_of_earlier_format(directory) ? FileStatus::kUnverified : FileStatus::kVerified};
   }
   std::string name;
   std::string birth_time;
   FileState state;
-  std::ifstream(file) >> name >> birth_time >> state.branch >> state.next_branch;
-  if (name == kVerified && birth_time == format_birth_time(file)) {
+  std::istringstream line = read_line(file);
+  const bool has_branch = !(line >> name >> birth_time >> state.branch).fail();
+  line >> state.next_branch;
+  if (has_branch && name == kVerified && birth_time == format_birth_time(file)) {
     state.status = FileStatus::kVerified;
+  }
+  if (state.branch == 0) {
+    state.branch = read_branch_file(directory).value_or(has_branch ? 0 : replication::kLostBranch);
   }
   return state;
 }
@@ -68,7 +91,7 @@ FileState read_status_file(const path& file) {
 }  // namespace
 
 FileState renew_status_file(const path& directory, bool is_empty, bool is_damaged) {
-  const FileState stored = read_status_file(directory / kFileName);
+  const FileState stored = read_state(directory);
   FileState state = is_empty ? FileState{} : stored;
   if (is_damaged) {
     state.status = FileStatus::kUnverified;
@@ -85,6 +108,10 @@ FileState renew_status_file(const path& directory, bool is_empty, bool is_damage
 }
 
 void write_status_file(const path& directory, FileState state) {
+  if (state.branch != 0 && read_branch_file(directory) != state.branch) {
+    replace_file(directory / kBranchFileName,
+                 [&](const path&) { return fmt::format("{}\n", state.branch); });
+  }
   replace_file(directory / kFileName, [&](const path& file) {
     return fmt::format("{} {} {}{}\n",
                        state.status == FileStatus::kVerified ? kVerified : "unverified",

@@ -125,6 +125,34 @@ TEST_F(ArmingConfirmationTest, AmbiguousCallInAProcedureFails) {
   EXPECT_THAT(run_sql(0, "CALL begin_work()").error.message, HasSubstr("is ambiguous"));
 }
 
+TEST_F(ArmingConfirmationTest, SiteLearnsThatARuleIsDisarmedBeforeItLearnsTheRule) {
+  constexpr int kRuleCount = 1000;
+  std::string script;
+  for (int index = 0; index < kRuleCount; ++index) {
+    script += fmt::format(
+        "CREATE RULE r{0} AS ON UPDATE TO flow WHERE NEW.line = {0} DO ALSO "
+        "SELECT trigger_transaction(shed(0, 0, 1));",
+        index);
+  }
+  define(script);
+  run_for(200ms);
+  faults.isolate_sites({3}, Direction::kBoth, 30s);
+  for (int first = 0; first < kRuleCount; first += 250) {
+    std::string calls;
+    for (int index = first; index < first + 250; ++index) {
+      calls += fmt::format("CALL disarm_rule('r{}');", index);
+    }
+    ASSERT_THAT(run_sql(0, "DO $$ BEGIN " + calls + " END $$", {1s}), is_committed());
+  }
+  define(R"(CREATE RULE reclose AS ON UPDATE TO firmdb_timer DO ALSO
+            SELECT trigger_transaction(shed(NEW.site, 1, 1), repeat => '1h'))");
+  expect_commit(*clients[0], "CALL disarm_rule('reclose')");
+  run_until(faults.get_repair_time() + 2s);
+  EXPECT_EQ(query_rows(3, "SELECT is_armed FROM firmdb_rules WHERE site = 3 AND name = 'reclose'"),
+            std::vector<Row>{{false}});
+  EXPECT_EQ(get_load(3, 1), kInitialLoad);
+}
+
 TEST_F(ArmingConfirmationTest, DisarmingBeforeARevokeSpreads) {
   expect_commit(isolate_client("dispatcher"), kDisarm);
   revoke();

@@ -78,6 +78,23 @@ TEST(DiscardedDataTest, MajorityDoesNotProceedWithALaggingReplica) {
   EXPECT_THAT(leader.node->get_status().warnings, Contains(HasSubstr("a majority")));
 }
 
+TEST(DiscardedDataTest, WaitingReplicaWritesNothingToItsLog) {
+  TestShard shard({});
+  Machine& leader = shard.wait_until_stable();
+  for (Machine* machine : {&leader, &shard.get_peer(leader, 1)}) {
+    machine->crash_node();
+    machine->disk.set_image({.term = Term{},
+                             .first_index = 9,
+                             .entries = {{Term{1}, "x"}},
+                             .has_discarded_data = true});
+  }
+  leader.start_node();
+  shard.get_peer(leader, 1).start_node();
+  shard.scheduler.run_for(1s);
+  EXPECT_EQ(leader.disk.get_image().entries.size(), 1);
+  EXPECT_EQ(leader.disk.get_image().term, Term{});
+}
+
 TEST(DiscardedDataTest, EachReplicaInTurnCatchesUp) {
   TestShard shard({});
   shard.wait_until_stable();

@@ -73,6 +73,52 @@ TEST_F(DamagedDirectoryTest, KeepsCorruptFilesAndReportsThemUntilTheReplicaHasCa
   EXPECT_FALSE(recovered_.has_discarded_data);
 }
 
+/// The parameter is the text to corrupt. The log has the entries 16 to 60, or a few earlier ones.
+class CorruptionRemedyTest : public StoreFixture, public testing::WithParamInterface<const char*> {
+ protected:
+  CorruptionRemedyTest() {
+    reopen_store();
+    write_entries(1, 1, 60);
+    store_->write_file_state({replication::FileStatus::kVerified, 4711});
+    store_->compact_log(LogIndex{19});
+    write_checkpoint(20, {"first chunk", "second chunk"});
+    store_.reset();
+    corrupt_path_ = find_text(GetParam()).first;
+    intact_contents_ = test_support::read_file(corrupt_path_);
+    corrupt_text(GetParam());
+    reopen_store();
+    EXPECT_NE(store_->get_recovery_warning(), "");
+    store_.reset();
+  }
+
+  std::filesystem::path discarded_ = std::filesystem::path(options_.directory) / "discarded";
+  std::filesystem::path corrupt_path_;
+  Bytes intact_contents_;
+};
+
+TEST_P(CorruptionRemedyTest, RemovingTheDiscardedFilesAcceptsTheLoss) {
+  std::filesystem::remove_all(discarded_);
+  reopen_store();
+  EXPECT_FALSE(recovered_.has_discarded_data);
+}
+
+TEST_P(CorruptionRemedyTest, ReturningTheRepairedFilesRestoresTheLog) {
+  reopen_store();
+  store_.reset();
+  ASSERT_TRUE(exists(discarded_ / corrupt_path_.filename()));
+  test_support::write_file(discarded_ / corrupt_path_.filename(), intact_contents_);
+  using std::filesystem::copy_options;
+  copy(discarded_, options_.directory, copy_options::recursive | copy_options::overwrite_existing);
+  std::filesystem::remove_all(discarded_);
+  reopen_store();
+  EXPECT_FALSE(recovered_.has_discarded_data);
+  EXPECT_EQ(recovered_.file_state.branch, 4711);
+  EXPECT_EQ(get_recovered_end(), 61);
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, CorruptionRemedyTest,
+                         testing::Values("second chunk", "<1:25>", "<1:58>"));
+
 TEST_F(DamagedDirectoryTest, StoreFailsIfAFileIsDeletedWhileItIsOpen) {
   for (const char* text : {"FirmDB format", "<1:1>", "only chunk"}) {
     options_.directory = root_.get_path() / text;

@@ -1,4 +1,5 @@
 // A store tells its own directory from a copy.
+#include "replication/branch_id.h"
 #include "tests/storage/store_fixture.h"
 
 namespace firmdb::storage {
@@ -55,6 +56,25 @@ TEST_F(StatusFileTest, NextBranchIsReportedOnceItIsDurable) {
   EXPECT_EQ(store_->poll_progress().durable_next_branch, 4712);
 }
 
+TEST_F(StatusFileTest, MarkedOrCorruptStatusKeepsTheBranch) {
+  for (const Bytes& contents : {Bytes("unverified\n"), Bytes(40, '\0'), Bytes("verified 1.5 47")}) {
+    store_.reset();
+    test_support::write_file(status_path_, contents);
+    EXPECT_EQ(get_status_at_start(), FileStatus::kUnverified);
+  }
+  store_.reset();
+  std::filesystem::remove(status_path_);
+  EXPECT_EQ(get_status_at_start(), FileStatus::kUnverified);
+}
+
+TEST_F(StatusFileTest, LostBranchDoesNotMatchEveryOther) {
+  test_support::write_file(status_path_, "unverified\n");
+  test_support::write_file(status_path_.parent_path() / "BRANCH", "");
+  reopen_store();
+  EXPECT_NE(recovered_.file_state.branch, 0);
+  EXPECT_EQ(replication::get_generation(recovered_.file_state.branch), 0);
+}
+
 TEST_F(StatusFileTest, CopyIsUnverifiedAtEveryStart) {
   if (test_support::read_file(status_path_).ends_with("unknown 4711\n")) {
     GTEST_SKIP() << "the file system has no birth times";
@@ -80,12 +100,16 @@ TEST_F(StatusFileTest, EarlierFormatIsUnverifiedIfItsFilesAreYoungerThanTheirCon
   if (test_support::read_file(status_path_).ends_with("unknown 4711\n")) {
     GTEST_SKIP() << "the file system has no birth times";
   }
-  std::filesystem::remove(status_path_);
+  const auto remove_new_files = [&] {
+    std::filesystem::remove(status_path_);
+    std::filesystem::remove(status_path_.parent_path() / "BRANCH");
+  };
+  remove_new_files();
   reopen_store();
   EXPECT_EQ(recovered_.file_state.status, FileStatus::kVerified);
   store_.reset();
 
-  std::filesystem::remove(status_path_);
+  remove_new_files();
   const std::filesystem::path original = options_.directory;
   copy_directory();
   for (const auto& item : std::filesystem::directory_iterator(original)) {
