@@ -10,5 +10,6 @@
   the watermark has closed, and recovers votes while their home is unreachable.
 - **Rejected:** Answering every late vote with its abort. Under overload many votes cross their aborts, and the
   answers have the top priority.
-- **Tests:** `OrphanIntentTest`; the script of this name.
+- **Tests:** `OrphanIntentTest`; the script of this name, and `history_pause_leaves_orphan_intent`, in which a
+  participant pauses for 2 s.
 - **Cost:** In 400 seeds of `partitions`, 0.2% fewer transactions committed, together with other changes.

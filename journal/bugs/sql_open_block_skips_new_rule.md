@@ -17,6 +17,8 @@
   `sql_waiting_statement_skips_new_rule`). A call that is reading while a rule of its written table changes must be repeated.
 - **After a second test:** the check ran only before the votes, which can wait for a lock until the deadline. A leader that adopts a
   catalog now repeats it for the attempts that it has not proposed (`OutdatedBlockTest.WaitingVoteDoesNotBypassANewRule`; script
-  `sql_waiting_write_skips_new_rule`).
+  `sql_waiting_write_skips_new_rule`). A statement that can have read a write after the change gets all checks of a block, also
+  those of its children and procedures (`ChildOfAWaitingStatementDoesNotBypassANewRule`; script `sql_waiting_call_child_skips_new_rule`).
+  Applying them to every statement was rejected: any change of a procedure would abort the checks that are reading at that moment.
   It also found that `ADD COLUMN` aborted blocks, because it compiles rules again. The check now compares a digest of
   their text (script `sql_added_column_aborts_open_block`).

@@ -131,8 +131,12 @@ std::optional<std::size_t> CopyLoader::read_row(Row& values) {
 }
 
 void CopyLoader::check_row(Row& values, std::size_t line_number) const {
+  std::size_t byte_count = program::kBytesPerColumn * table_.columns.size();
   for (std::size_t index = 0; index < values.size(); ++index) {
     const program::ColumnIndex column = columns_[index];
+    if (const auto* text = std::get_if<std::string>(&values[index])) {
+      byte_count += text->size();
+    }
     if (table_.columns[column].is_not_null && std::holds_alternative<Null>(values[index])) {
       throw_copy_error(line_number,
                        fmt::format("column \"{}\" must not be NULL", table_.columns[column].name));
@@ -149,6 +153,9 @@ void CopyLoader::check_row(Row& values, std::size_t line_number) const {
     if (const auto error = program::validate_row(table_, row)) {
       throw_copy_error(line_number, error->message);
     }
+  } else if (byte_count > program::kMaxRowBytes) {
+    throw_copy_error(line_number, fmt::format("the row has {} bytes; the limit is {}", byte_count,
+                                              program::kMaxRowBytes));
   }
 }
 

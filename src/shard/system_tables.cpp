@@ -235,8 +235,13 @@ SystemScan::Generator make_transaction_generator(const TableSource& source, Outc
       return false;
     }
     const ByteView record = blocks.front()->get_record(index);
-    scan.add_row(source.make_key(to_string(state::peek_outcome_id(record))),
-                 [&] { return make_transaction_row(source, *decode_bytes<Outcome>(record)); });
+    // The notice of an unconfirmed handoff is never replaced here, because its home has the
+    // outcome.
+    if (const TransactionId id = state::peek_outcome_id(record);
+        id.get_home() == source.context.get_site()) {
+      scan.add_row(source.make_key(to_string(id)),
+                   [&] { return make_transaction_row(source, *decode_bytes<Outcome>(record)); });
+    }
     if (++index == blocks.front()->end_offsets.size()) {
       blocks.pop_front();
       index = 0;

@@ -51,6 +51,16 @@ struct LeaderPort {
                         is_for_all_replicas);
   }
 
+  /// As send_completion(), for a message that no one repeats. It outlasts a cut until `deadline`.
+  template <typename Body>
+  void send_release(SiteId site, Body&& body, WallTime deadline) {
+    router.send_message(site, std::forward<Body>(body),
+                        {.priority = kCompletionPriority,
+                         .lifetime = std::max(deadline - node.now.wall, kCompletionLifetime),
+                         .extension = LifetimeExtension::kOnceStarted,
+                         .deduplication_key = kContentKey});
+  }
+
   /// Sends a message that finishes work but carries rows or arguments, so that it must not overtake
   /// more critical work. It is useless after `deadline`; nullopt if it is always needed.
   template <typename Body>

@@ -111,7 +111,8 @@ void Execution::begin_attempt(Transaction& transaction) {
 
 void Execution::release_locks(const Attempt& attempt) {
   for (const SiteId site : attempt.run->reads.list_locked_sites()) {
-    context_.send_completion(site, site::Unlock{*attempt.run->reader, attempt.header.deadline});
+    const WallTime deadline = attempt.header.deadline;
+    context_.send_release(site, site::Unlock{*attempt.run->reader, deadline}, deadline);
   }
 }
 
@@ -279,6 +280,7 @@ void Execution::run_interpreter(Transaction& transaction) {
   if (is_first_run) {
     run.reader = attempt.header.id = {{context_.get_site(), context_.term, ++reader_count_}};
     run.snapshot = attempt.timestamp;
+    run.has_outdated_catalog = transaction.catalog != catalogs_.get_latest();
     if (transaction.lineage.is_shadow() || transaction.probe || transaction.is_recheck())
         [[unlikely]] {
       run.reads.disable_locks();

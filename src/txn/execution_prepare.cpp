@@ -103,7 +103,7 @@ void Execution::commit_effects(Transaction& transaction) {
   program::Effects& effects = attempt.run->effects;
   record_written_tables(transaction);
   if (transaction.catalog != catalogs_.get_latest()) [[unlikely]] {
-    if (auto error = check_written_rules(transaction, *catalogs_.get_latest())) {
+    if (auto error = check_attempt_catalog(transaction, *catalogs_.get_latest())) {
       coordinator_.abort_transaction(transaction, std::move(*error));
       return;
     }

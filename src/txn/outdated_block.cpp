@@ -68,6 +68,15 @@ std::optional<Error> check_written_rules(const Transaction& transaction, const C
   return std::nullopt;
 }
 
+std::optional<Error> check_attempt_catalog(const Transaction& transaction, const Catalog& latest) {
+  const Run& run = *transaction.attempt.run;
+  // Otherwise it has seen no write that follows the change, and so can precede that.
+  const bool may_follow_change =
+      !run.reads.empty() && (run.has_outdated_catalog || !run.reads.list_locked_sites().empty());
+  return transaction.client && may_follow_change ? check_block_catalog(transaction, nullptr, latest)
+                                                 : check_written_rules(transaction, latest);
+}
+
 std::optional<Error> check_block_catalog(const Transaction& block,
                                          const program::Program* next_statement,
                                          const Catalog& latest) {

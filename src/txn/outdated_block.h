@@ -12,6 +12,10 @@ void record_written_tables(Transaction& transaction);
 std::optional<Error> check_written_rules(const Transaction& transaction,
                                          const program::Catalog& latest);
 
+/// The checks of an attempt that is about to be prepared, after record_written_tables().
+std::optional<Error> check_attempt_catalog(const Transaction& transaction,
+                                           const program::Catalog& latest);
+
 /// Returns the error of an idle `block` if its effects so far, or `next_statement`, can depend on a
 /// rule or procedure that `latest` has changed. `next_statement` is null for a commit.
 std::optional<Error> check_block_catalog(const Transaction& block,

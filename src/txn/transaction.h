@@ -76,6 +76,8 @@ struct Run {
   /// Set for an interpreted attempt.
   std::optional<AttemptId> reader;
   Timestamp snapshot{};
+  /// The site had adopted a later catalog than the transaction's when `snapshot` was chosen.
+  bool has_outdated_catalog = false;
   ReadSet reads;
   /// The expiries in `reads` and `effects` may be this much too late: they precede a backward step
   /// of site time, or come from a site whose clock is ahead.

@@ -40,6 +40,22 @@ TEST_F(CopyTest, RepeatsBatchesThatAreRefusedForOverload) {
   EXPECT_EQ(query_integer("SELECT count(*) FROM item"), kRowCount);
 }
 
+TEST_F(CopyTest, RejectsAnOversizedRowOfSomeColumnsBeforeItLoadsAny) {
+  start_cluster(make_test_config(1, 1));
+  apply_definitions(
+      "CREATE TABLE note (site int PRIMARY KEY, body text, author text) WITH (site_column = site)");
+  const auto table = session::CatalogCache(get_client()).get_table("note");
+  sql::CopyOptions options;
+  options.columns = {"site", "body"};
+  const auto load_text = [&](std::size_t byte_count) {
+    return session::CopyLoader(get_client(), *table, options, "0\t" + std::string(byte_count, 'x'))
+        .insert_in_batches({.timeout = 20s});
+  };
+  EXPECT_THAT([&] { load_text(65'513); },
+              testing::ThrowsMessage<std::exception>(testing::HasSubstr("COPY")));
+  EXPECT_EQ(load_text(65'512), 1);
+}
+
 TEST_F(CopyTest, SplitsABatchWhoseRuleTriggersTooManyChildren) {
   constexpr int kRowCount = 600;
   start_cluster(make_test_config(1, 1));

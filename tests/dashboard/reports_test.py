@@ -87,7 +87,11 @@ class IdleClusterTest(DashboardTestCase):
         self.wait_for_text(
             'firmdb_node_up{site="0",replica="0"} 1', lambda: self.send_request("/metrics")[1]
         )
-        self.assertNotIn("firmdb_transactions_total{", self.send_request("/metrics")[1])
+        lines = self.send_request("/metrics")[1].splitlines()
+        counts = {
+            line.split()[-1] for line in lines if line.startswith("firmdb_transactions_total{")
+        }
+        self.assertEqual(counts, {"0"})
 
     def test_warning_names_the_silent_node(self) -> None:
         self.wait_for_text('"health":"healthy"', lambda: self.send_request("/api/state")[1])

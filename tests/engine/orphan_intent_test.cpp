@@ -1,4 +1,4 @@
-// A slot that votes after its abort was lost, or to a home that cannot hear it.
+// Intents and locks whose release was lost, or whose home cannot hear their site.
 #include "tests/engine/engine_fixture.h"
 
 namespace firmdb::sim {
@@ -46,6 +46,19 @@ TEST_F(OrphanIntentTest, WitnessesRemoveItIfHomeReceivesNothing) {
   commit_transaction(holder);
   run_for(50ms);
   EXPECT_THAT(update_row(), is_committed());
+}
+
+using LostUnlockTest = EngineTest;
+
+TEST_F(LostUnlockTest, RollbackDuringACutReleasesLocksAfterTheRepair) {
+  const Submission block = begin_transaction(0, {20s, 5});
+  run_statement(block, "SELECT * FROM feeder WHERE site = 3 AND id = 0 FOR UPDATE");
+  faults.isolate_sites({3}, Direction::kBoth, 600ms);
+  run_statement(block, "SELECT 1 / 0");
+  ASSERT_NE(wait_for_answer(block).status, Status::kCommitted);
+  ASSERT_EQ(count_locks(3), 1);
+  run_for(1500ms);
+  EXPECT_EQ(count_locks(3), 0);
 }
 
 }  // namespace

@@ -96,6 +96,20 @@ TEST_F(OutdatedBlockTest, WaitingVoteDoesNotBypassANewRule) {
   EXPECT_THAT(wait_for_answer(waiter), is_aborted(Reason::kCatalogChanged));
 }
 
+TEST_F(OutdatedBlockTest, ChildOfAWaitingStatementDoesNotBypassANewRule) {
+  const Submission holder = begin_transaction(0, {.timeout = 10s, .criticality = 15});
+  run_statement(holder, "SELECT FROM feeder WHERE site = 0 AND id = 0 FOR UPDATE");
+  const Submission waiter =
+      submit_sql(0,
+                 "DO $$ BEGIN PERFORM FROM feeder WHERE site = 0 AND id = 0 FOR UPDATE; "
+                 "IF FOUND THEN PERFORM trigger_transaction(close_breaker()); END IF; END $$",
+                 {10s, 0});
+  run_for(100ms);
+  define(make_rule("breaker"));
+  EXPECT_THAT(commit_transaction(holder), is_committed());
+  EXPECT_THAT(wait_for_answer(waiter), is_aborted(Reason::kCatalogChanged));
+}
+
 TEST_F(OutdatedBlockTest, DroppedRuleDoesNotFire) {
   define(make_rule("breaker", "parallel"));
   expect_abort("SELECT 1", "DROP RULE interlock ON breaker", kUpdate);

@@ -277,6 +277,14 @@ TEST_F(UnexpectedChildTest, ChildWhoseConfirmationIsLostStillCommits) {
   expect_unknown_and_then(Status::kCommitted);
 }
 
+TEST_F(UnexpectedChildTest, NoticeIsNoSecondRowOfTheTransactionTable) {
+  submit_local_parent();
+  faults.isolate_sites({3}, Direction::kOutgoing, kFaultDuration);
+  expect_unknown_and_then(Status::kCommitted);
+  EXPECT_EQ(query_rows(0, "SELECT status FROM firmdb_transactions WHERE procedure_name = 'shed'"),
+            std::vector<Row>{{"committed"}});
+}
+
 TEST_F(UnexpectedChildTest, ConfirmedHandoffIsNotReported) {
   submit_local_parent();
   run_for(50ms);
