@@ -17,8 +17,19 @@ The tests are in `tests/audit/checker_test.py` and `feature_checker_test.py`.
 | Expiry rules stop | Nothing was required of them | A `once` rule without writes fires once in a silence, and a default rule writes once. Both must act after each sensor's last sample | `ExpiryTest` |
 | Timing findings | Any that CPU stalls covered; for `outcome_unknown`, 10 ms on any one CPU | Each fails the run. CPU stalls, and those of a new disk probe, are only printed | `test_stalls_are_reported_and_excuse_nothing` |
 | `audit.weak_storm` | A quarter of the seconds with enough readings, and another with enough checks | Three quarters of the seconds outside `kill_cluster`, each with enough readings, checks and committed actions | `test_storm_must_be_strong_*` |
-| P5 | An overload in which nothing committed, as with five replicas and `nearest_sites`; an inversion between classes that are not adjacent | That configuration has a deadline that it can meet. A run fails unless the overload separates the classes, and all pairs are compared | `test_overload_must_shed_some_work_and_commit_some`, `test_critical_work_is_shed_first` |
+| P5 | An overload in which nothing committed, as with five replicas and `nearest_sites`; an inversion between classes that are not adjacent | That configuration has a deadline that it can meet, and all classes cost the same. A run fails unless the overload separates the classes, and all pairs are compared | `test_overload_must_shed_some_work_and_commit_some`, `test_critical_work_is_shed_first` |
 | `--upgrade-to` | No timing, and only the stream records that were still retained at the end | Subscribers record both builds live. The new build repeats the workload and the faults, with the timing checks | `test_upgrade_*` |
+
+The P5 check was also blind. The lowest class had ten times the work of the others, so it was shed under any policy. These are the committed shares of criticalities 0, 7
+and 14, in one run each of two overloads at three sites on a busy machine:
+
+| `scheduling_policy` | Former load | Equal work, from 336 threads |
+|---|---|---|
+| `criticality` | 0.02, 1, 1: passes | 0.16, 0.94, 1: passes |
+| `fifo` | 0.22, 0.98, 0.98: **passes** | 0.48, 0.45, 0.40: fails |
+| `earliest_deadline` | 0.52, 0.99, 1: **passes** | 0.74, 0.83, 0.77: fails |
+
+Equal long programs did not work: they were shed by criticality under every policy. With 136 threads, the site shed too little.
 
 ## The benchmark's checker
 

@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -37,7 +38,12 @@ _CLOCK_STEPS_MS = (50, -50, 8 * 3_600_000, -8 * 3_600_000)
 _SITE_CLOCK_STEPS_MS = (*_CLOCK_STEPS_MS, 1000, -1000)
 _CLOCK_RECOVERY_SECONDS = 1
 _LOSS_RATIO = 0.1
-_OVERLOAD_CRITICALITIES = [0] * 24 + [7] * 24 + [14] * 4
+# The kind, criticality and loop count of each thread's calls. P5 compares those of `consume_cpu`,
+# which cost the same, so that only their criticalities can separate them.
+_OVERLOAD_CALLS = [
+    *(("consume_cpu", criticality, 20_000) for criticality in [0] * 160 + [7] * 160 + [14] * 16),
+    *[("consume_background_cpu", 0, 200_000)] * 24,
+]
 # By whether the replicas are at other sites, where the time reserved for a failover is longer.
 _OVERLOAD_TIMEOUT_SECONDS = {False: 0.1, True: 0.2}
 
@@ -185,21 +191,22 @@ class FaultInjector:
 
     def overload_site(self, site: int) -> list[int]:
         session = retry_connection(lambda: NativeSession(self._target, site))
-        end_time = time.time() + 1
+        started = threading.Barrier(len(_OVERLOAD_CALLS))
         timeout = _OVERLOAD_TIMEOUT_SECONDS[self._has_remote_replicas()]
 
-        def consume_cpu(criticality: int) -> None:
+        def consume_cpu(call: tuple[str, int, int]) -> None:
+            kind, criticality, loop_count = call
+            started.wait()
+            end_time = time.time() + 1
             while (now := time.time()) < end_time:
-                operation = Operation(
-                    "", "consume_cpu", "", site, criticality, timeout, now, now, now
-                )
+                operation = Operation("", kind, "", site, criticality, timeout, now, now, now)
                 with session.open_transaction(operation, is_interactive=False) as execute:
-                    execute("CALL audit_consume_cpu($1)", (20_000 if criticality else 200_000,))
+                    execute("CALL audit_consume_cpu($1)", (loop_count,))
                 self._history.operations.append(operation)
                 time.sleep(0.005)
 
-        with ThreadPoolExecutor(len(_OVERLOAD_CRITICALITIES)) as executor:
-            list(executor.map(consume_cpu, _OVERLOAD_CRITICALITIES))
+        with ThreadPoolExecutor(len(_OVERLOAD_CALLS)) as executor:
+            list(executor.map(consume_cpu, _OVERLOAD_CALLS))
         return []
 
     def kill_cluster_during_recovery(self) -> None:
