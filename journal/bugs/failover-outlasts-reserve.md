@@ -6,7 +6,7 @@
 
 | Cause | Fix |
 |---|---|
-| The reserve of 15 ms includes two disk writes | A write time over 4 ms adds twice the excess. |
+| The reserve of 15 ms includes two disk writes | A write time over 4 ms adds four times the excess. Twice passed only by chance: each write can wait for a running sync, and a failover took 31 ms. |
 | A new leader assumed log writes of at most 3 ms | It starts from the write time that it measured as a follower. |
 | A new leader lacked a recovery's result if its copy was over the budget | Witnesses repeat it. |
 | An elected replica handed over for any backlog of 2.5 ms | It does so only if that is faster than applying it. With 10 ms round trips, such failovers take 58 to 66 ms instead of about 78. |

@@ -312,10 +312,14 @@ void Witness::on_ballot_logged(const state::BallotRecord& record, SlotMask slots
         port_.router.is_deadline_near(record.partner,
                                       request.deadline - port_.node.local_failover_time -
                                           port_.router.get_round_trip(record.partner));
-    port_.send_completion(record.partner,
-                          site::BallotMessage{{request.block, slots, request.deadline,
-                                               request.criticality, BallotStep::kLearn, decider}},
-                          request.criticality, is_for_all_replicas);
+    const site::BallotMessage reply{
+        {request.block, slots, request.deadline, request.criticality, BallotStep::kLearn, decider}};
+    port_.send_completion(record.partner, reply, request.criticality, is_for_all_replicas);
+    // Home revokes a proposal for lack of a reply, so this direction of the link may be cut.
+    if (record.partner == request.block.home && !request.is_commit_proposal() &&
+        port_.router.consume_relay_budget()) {
+      port_.router.relay_message(record.partner, reply);
+    }
   }
   if (request.step == BallotStep::kJoin && record.partner != request.block.home &&
       !decider.has_accepted_abort()) {

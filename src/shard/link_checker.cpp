@@ -12,8 +12,6 @@ constexpr Duration kMinEvidenceTime = 300ms;
 /// A leader sends a heartbeat to every replica of a neighbor each second.
 constexpr Duration kMaxRecentSilence = 1200ms;
 constexpr Duration kMaxNormalSilence = 3500ms;
-constexpr Duration kMinIsolationTime = 2s;
-constexpr Duration kTrialInterval = 5min;
 /// Longer than a request for a handover lasts.
 constexpr Duration kHandoverInterval = 2s;
 constexpr Duration kMaxSilence = 1h;
@@ -30,9 +28,23 @@ void LinkChecker::record_envelope(SiteId site, const site::Envelope& envelope) {
     return;
   }
   contacts_[site].leader_heard_at = node_.now.monotonic;
-  if (const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope.message)) {
-    contacts_[site].reported_silence = heartbeat->silence;
+  if (const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope.message);
+      heartbeat != nullptr && heartbeat->kind == site::HeartbeatKind::kRegular) {
+    Contact& contact = contacts_[site];
+    contact.reported_at = node_.now.monotonic;
+    contact.reached_at.clear();
+    for (const std::uint16_t silence_ms : heartbeat->replica_silences_ms) {
+      contact.reached_at.push_back(contact.reported_at - std::chrono::milliseconds(silence_ms));
+    }
   }
+}
+
+Duration LinkChecker::get_reported_silence(SiteId site, ReplicaIndex replica) const {
+  const Contact contact = get_contact(site);
+  const MonotonicTime now = node_.now.monotonic;
+  return contact.reported_at > now - kMaxSkew && replica < contact.reached_at.size()
+             ? now - contact.reached_at[replica]
+             : Duration();
 }
 
 Duration LinkChecker::get_leader_silence(SiteId site) const {
@@ -68,7 +80,7 @@ bool LinkChecker::handle_message(NodeId sender, ByteView message, bool is_leadin
       silences.push_back({site, get_leader_silence(site)});
     }
     send_message(sender.replica, *decoded);
-  } else if (is_leading && has_better_links(*decoded->silences)) {
+  } else if (is_leading && has_better_links(sender.replica, *decoded->silences)) {
     const bool is_continued = evidence && now - evidence->last_at <= kMinEvidenceTime;
     evidence = {is_continued ? evidence->first_at : now, now};
   } else {
@@ -77,33 +89,28 @@ bool LinkChecker::handle_message(NodeId sender, ByteView message, bool is_leadin
   return true;
 }
 
-bool LinkChecker::has_better_links(const std::vector<NeighborSilence>& silences) const {
-  const bool is_trial_due = node_.now.monotonic >= next_trial_at_ && is_isolated();
+bool LinkChecker::has_better_links(ReplicaIndex follower,
+                                   const std::vector<NeighborSilence>& silences) const {
   Duration longest_outage{};
   for (const SiteId site : get_neighbors()) {
     longest_outage = std::max(longest_outage, router_.get_outage(site));
   }
   bool is_better = false;
-  for (const auto& [site, silence] : silences) {
+  for (const auto& [site, incoming_silence] : silences) {
+    const Duration silence = std::max(incoming_silence, get_reported_silence(site, follower));
     if (!router_.is_reachable(site)) {
       // A former leader has heard a site that has failed later than its followers did.
-      const Duration own_silence = std::min(get_leader_silence(site), router_.get_outage(site));
       // A site is also unreachable while the clocks differ, which no handover changes.
-      const bool is_worth_trial =
-          is_trial_due && get_contact(site).reported_silence >= kMaxRecentSilence;
-      is_better = is_better || (silence < kMaxRecentSilence &&
-                                (is_worth_trial || silence < own_silence - kMaxSkew));
+      const Duration own_silence =
+          std::min(std::max(get_leader_silence(site), get_reported_silence(site, node_.id.replica)),
+                   router_.get_outage(site));
+      is_better = is_better || silence < std::min(kMaxRecentSilence, own_silence - kMaxSkew);
     } else if (silence > std::min(longest_outage - kMaxSkew, kMaxRecentSilence)) {
       // The same fault may have cut the follower from this site.
       return false;
     }
   }
   return is_better;
-}
-
-bool LinkChecker::is_isolated() const {
-  return std::ranges::all_of(
-      get_neighbors(), [&](SiteId site) { return router_.get_outage(site) >= kMinIsolationTime; });
 }
 
 std::optional<ReplicaIndex> LinkChecker::find_successor() {
@@ -126,7 +133,6 @@ std::optional<ReplicaIndex> LinkChecker::find_successor() {
         evidence && evidence->last_at - evidence->first_at >= kMinEvidenceTime &&
         now - evidence->last_at <= kMinEvidenceTime) {
       next_check_at_ = now + kHandoverInterval;
-      next_trial_at_ = is_isolated() ? now + kTrialInterval : next_trial_at_;
       return replica;
     }
     send_message(replica, {});

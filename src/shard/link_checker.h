@@ -41,8 +41,9 @@ class LinkChecker {
   struct Contact {
     MonotonicTime heard_at = MonotonicTime::min();
     MonotonicTime leader_heard_at = MonotonicTime::min();
-    /// Heartbeat::silence of its leader.
-    Duration reported_silence{};
+    /// When its leader last heard each replica of this site, as it reported at `reported_at`.
+    absl::InlinedVector<MonotonicTime, kMaxReplicaCount> reached_at;
+    MonotonicTime reported_at = MonotonicTime::min();
   };
 
   /// Consecutive replies of a follower that show better links than this replica's.
@@ -58,9 +59,10 @@ class LinkChecker {
     return site < contacts_.size() ? contacts_[site] : Contact();
   }
   [[nodiscard]] Duration get_leader_silence(SiteId site) const;
-  [[nodiscard]] bool has_better_links(const std::vector<NeighborSilence>& silences) const;
-  /// True if this leader has reached no neighbor for a while, although it may hear them.
-  [[nodiscard]] bool is_isolated() const;
+  /// How long the leader of `site` has not heard `replica`; 0 without a recent report.
+  [[nodiscard]] Duration get_reported_silence(SiteId site, ReplicaIndex replica) const;
+  [[nodiscard]] bool has_better_links(ReplicaIndex follower,
+                                      const std::vector<NeighborSilence>& silences) const;
   void send_message(ReplicaIndex replica, const LinkCheck& message) const;
 
   const site::NodeContext& node_;
@@ -70,8 +72,6 @@ class LinkChecker {
   std::optional<MonotonicTime> started_at_;
   std::array<std::optional<Evidence>, kMaxReplicaCount> evidence_;
   MonotonicTime next_check_at_;
-  /// No follower can show that its messages arrive, so a handover for that is only a trial.
-  MonotonicTime next_trial_at_;
 };
 
 }  // namespace firmdb::shard

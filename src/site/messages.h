@@ -60,6 +60,8 @@ struct Heartbeat {
   HeartbeatKind kind = HeartbeatKind::kRegular;
   /// To the sender's nearest contacts, without queueing.
   std::vector<PartnerRoundTrip> round_trips;
+  /// Time since the sender last heard each replica of the receiving site, in whole milliseconds.
+  absl::InlinedVector<std::uint16_t, kMaxReplicaCount> replica_silences_ms;
 };
 
 enum class LockMode : std::uint8_t { kNone, kShared, kExclusive, kMaxValue = kExclusive };

@@ -98,7 +98,7 @@ void SiteRouter::send_envelope(SiteId site, SendOptions options, bool is_for_all
   options.is_redundant = options.is_redundant && redundant_count_++ < budget;
   transmit_envelope(site, options, is_for_all_replicas);
   if (is_completion) {
-    protect_envelope(site, options, is_near_deadline);
+    protect_envelope(site, options, is_near_deadline, is_for_all_replicas);
   }
 }
 
@@ -200,6 +200,9 @@ bool SiteRouter::observe_envelope(NodeId sender, const Envelope& envelope) {
   Peer& peer = peers_[sender.site];
   const auto* heartbeat = std::get_if<Heartbeat>(&envelope.message);
   const bool is_leading = own_term_ != state::Term{};
+  if (sender.replica < kMaxReplicaCount) {
+    peer.replica_heard_at[sender.replica] = node_.now.monotonic;
+  }
   // A follower adopts its leader's contacts, so that it can announce itself after a failover.
   if (heartbeat != nullptr && (heartbeat->is_needed || heartbeat->needs_sessions ||
                                (!is_leading && envelope.term != state::Term{}))) {
@@ -340,6 +343,12 @@ void SiteRouter::send_heartbeat(SiteId site, Heartbeat& own) {
   }
   own.replica_round_trip = node_.replica_round_trip;
   own.silence = now - std::max(peer.last_heard_at, peer.last_standby_at);
+  own.replica_silences_ms.clear();
+  for (const MonotonicTime heard_at :
+       std::span(peer.replica_heard_at).first(node_.topology[site].replica_locations.size())) {
+    own.replica_silences_ms.push_back(
+        static_cast<std::uint16_t>(std::min(now - heard_at, kContactLifetime) / 1ms));
+  }
   own.echo = make_echo(site);
   encode_envelope(site, own);
   const bool is_leading = own_term_ != state::Term{};

@@ -79,6 +79,8 @@ class SiteRouter {
       relay_envelope(site, priority, qualify_key(deduplication_key));
     }
   }
+  /// True if the budget of this heartbeat interval allows another relay on weak evidence of a cut.
+  bool consume_relay_budget();
   /// Leaves `body` with every contact, which retransmits it to `site` for `lifetime`. It then
   /// arrives as soon as any of them reaches `site`, even if this site has failed.
   template <typename Body>
@@ -184,6 +186,7 @@ class SiteRouter {
     MonotonicTime sent_at;
     Priority priority = 0;
     std::uint64_t deduplication_key = 0;
+    bool was_sent_to_followers = false;
     Bytes envelope;
   };
 
@@ -212,6 +215,8 @@ class SiteRouter {
     MonotonicTime sessions_requested_until;
     MonotonicTime last_standby_at;
     MonotonicTime last_heard_at;
+    /// Of each replica, whether it leads or not.
+    std::array<MonotonicTime, kMaxReplicaCount> replica_heard_at{};
     /// When messages last passed in both directions.
     MonotonicTime last_exchange_at;
     MonotonicTime next_probe_at;
@@ -301,8 +306,10 @@ class SiteRouter {
 
   // site_router_relay.cpp
   /// Relays `envelope_` now, or keeps it for poll_relays().
-  void protect_envelope(SiteId site, const SendOptions& options, bool is_near_deadline);
-  bool consume_relay_budget();
+  void protect_envelope(SiteId site, const SendOptions& options, bool is_near_deadline,
+                        bool was_sent_to_followers);
+  /// Sends `envelope_` to the replicas of `site` that do not lead.
+  void copy_to_followers(SiteId site, Priority priority, std::uint64_t deduplication_key);
   /// Returns the `silence` that `site` reports, or 0 if a stall of this node explains it.
   Duration exclude_own_stall(SiteId site, Duration silence);
   void detect_own_stall();

@@ -88,20 +88,38 @@ bool SiteRouter::needs_relay(SiteId site, bool is_near_deadline) const {
          (is_near_deadline ? kMaxBusySilence : kMaxLiveSilence);
 }
 
-void SiteRouter::protect_envelope(SiteId site, const SendOptions& options, bool is_near_deadline) {
+// A silent link can also mean a failed leader, whose successor needs the message just as soon.
+void SiteRouter::copy_to_followers(SiteId site, Priority priority,
+                                   std::uint64_t deduplication_key) {
+  const SendOptions options =
+      make_relay_options({.priority = priority, .deduplication_key = deduplication_key});
+  for (std::size_t index = 0; index < node_.topology[site].replica_locations.size(); ++index) {
+    if (const auto replica = static_cast<ReplicaIndex>(index); replica != peers_[site].leader) {
+      node_.network.send_message(to_peer_id({site, replica}), envelope_.get_view(), options);
+    }
+  }
+}
+
+void SiteRouter::protect_envelope(SiteId site, const SendOptions& options, bool is_near_deadline,
+                                  bool was_sent_to_followers) {
   // A cut is detected only after it has lost messages, and near a deadline a retry is too late.
   const bool is_speculative =
       is_near_deadline &&
       broadcast_count_ <= node_.policy.redundancy_budget / kSpeculativeRelayDivisor;
-  if (is_speculative || needs_relay(site, false) ||
-      (is_near_deadline && needs_relay(site, true) && consume_relay_budget())) {
+  const bool is_suspected =
+      is_near_deadline && !is_speculative && needs_relay(site, true) && consume_relay_budget();
+  if (is_suspected && !was_sent_to_followers) {
+    copy_to_followers(site, options.priority, options.deduplication_key);
+  }
+  if (is_speculative || is_suspected || needs_relay(site, false)) {
     relay_envelope(site, options.priority, options.deduplication_key);
   } else if (is_near_deadline && envelope_.size() <= kMaxUnrelayedBytes) {
     if (unrelayed_messages_.size() == kMaxUnrelayedCount) {
       unrelayed_messages_.pop_front();
     }
     unrelayed_messages_.push_back({site, node_.now.monotonic, options.priority,
-                                   options.deduplication_key, Bytes(envelope_.get_view())});
+                                   options.deduplication_key, was_sent_to_followers,
+                                   Bytes(envelope_.get_view())});
     next_relay_check_at_ =
         std::min(next_relay_check_at_, std::max(peers_[site].last_heard_at + kMaxBusySilence,
                                                 node_.now.monotonic + kMaxBusySilence / 5));
@@ -128,6 +146,9 @@ MonotonicTime SiteRouter::poll_relays() {
     if (silence >= std::max(kMaxBusySilence, min_silence) && consume_relay_budget()) {
       envelope_.clear();
       envelope_.write_raw(message.envelope);
+      if (!message.was_sent_to_followers) {
+        copy_to_followers(message.destination, message.priority, message.deduplication_key);
+      }
       relay_envelope(message.destination, message.priority, message.deduplication_key);
       return true;
     }

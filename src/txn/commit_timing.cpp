@@ -36,11 +36,11 @@ CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
   const Duration answer_lead = protocol::kAnswerMargin - kAnswerGrace;
   const Duration relay_lead =
       relayed_revocation_time + (can_recover ? answer_lead : std::max(answer_lead, release_lead));
-  // The second witness accepts a proposal until the first one has logged its ballot. The nearer
-  // acceptance must reach home before it has to revoke the proposal.
-  const Duration control_lead =
-      std::max({decide_time + clock_error, recovery_lead - log_time,
-                revocation_lead + nearer + log_time, relay_lead + log_time + decide_time});
+  // The second witness accepts a proposal until the first one has logged its ballot. A revocation
+  // can collide with that ballot, so it must not be due before both acceptances are overdue.
+  const Duration control_lead = std::max({decide_time + clock_error, recovery_lead - log_time,
+                                          revocation_lead + (7 * farther / 4) + log_time,
+                                          relay_lead + log_time + decide_time});
   return {round_trip,
           recovery_lead,
           control_lead,

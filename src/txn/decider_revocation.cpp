@@ -72,6 +72,9 @@ void Decider::send_first_revocations(OpenBlock& block, SlotMask group, Revocatio
     return;
   }
   block.set_stage(group & block.get_slots(SlotStage::kUnrevoked), SlotStage::kRevoking);
+  revocation.reply_due_at = port_.node.now.monotonic +
+                            (5 * port_.router.get_round_trip(block.header.witnesses.front()) / 4) +
+                            (2 * port_.log.get_latency()) + 1ms;
   for (const SiteId witness : block.header.witnesses) {
     send_revocation(block, group, witness);
   }
@@ -203,6 +206,21 @@ void Decider::schedule_join(OpenBlock& block, SlotMask group, Revocation& revoca
     // Only the first witness's reply can still be on time, and it is probably relayed too.
     revocation.retry_at = answer_at;
     revocation.retry_count = 0;
+  }
+  Duration release_time{};
+  for (const Participant& participant : block.participants) {
+    if ((participant.prepare.slots & group) != 0) {
+      release_time = std::max(release_time, port_.router.get_round_trip(participant.site) / 2);
+    }
+  }
+  const MonotonicTime latest_for_release =
+      latest_at - (round_trip / 4) - std::max(release_time - protocol::kAnswerMargin, Duration());
+  if (now + log_time <= latest_for_release) {
+    revocation.retry_at = std::min(revocation.retry_at, latest_for_release);
+  } else if (now < revocation.reply_due_at &&
+             port_.router.has_heard_recently(block.header.witnesses.front())) {
+    // Unless the first witness has failed too, its reply ends the attempt a round trip sooner.
+    revocation.retry_at = std::max(revocation.retry_at, revocation.reply_due_at);
   }
   arm_timer(block, revocation.retry_at);
 }

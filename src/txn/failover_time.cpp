@@ -17,9 +17,9 @@ void ShardDelays::add_site(const site::LeaderPort& port, SiteId site) {
   replica_round_trip = std::max(replica_round_trip, round_trip);
   if (const Duration election_time = port.router.get_failover_time(site);
       election_time > Duration()) {
-    // An election writes the term and then the first entry.
+    // An election writes the term and then the first entry, and each can wait for a running sync.
     const Duration extra_time =
-        2 * std::max(port.log.get_disk_time() - kElectionWriteTime, Duration());
+        4 * std::max(port.log.get_disk_time() - kElectionWriteTime, Duration());
     failover_time = std::max(failover_time, election_time + extra_time);
   }
   reserved_time = failover_time * port.node.options.reserved_failover_count;

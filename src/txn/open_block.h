@@ -90,6 +90,8 @@ struct OpenBlock {
     std::optional<SiteId> partner;
     unsigned retry_count = 0;
     MonotonicTime retry_at = MonotonicTime::max();
+    /// When the first witness's reply to the first revocation is overdue.
+    MonotonicTime reply_due_at;
   };
 
   /// Requires an unsealed block with a free slot.

@@ -159,6 +159,31 @@ TEST_P(CutLeaderTest, LeaderThatIsCutFromTheOtherSitesHandsOver) {
   EXPECT_THAT(run_sql(0, "CALL shed_pair(0, 1)", kCritical), is_committed());
 }
 
+TEST_P(CutLeaderTest, LeaderThatIsCutFromOneNeighborHandsOver) {
+  Node& leader = get_leader(0);
+  cut_links(match_leader(), [](const Host& host) { return host.location == 1; }, GetParam());
+  run_for(2s);
+  EXPECT_EQ(leader.get_shard().get_leadership_loss_cause(), "cut_from_sites");
+  EXPECT_THAT(run_sql(0, "CALL shed_pair(0, 1)", kCritical), is_committed());
+}
+
+TEST_P(CutLeaderTest, LeaderStaysIfItsFollowersShareTheCut) {
+  Node& leader = get_leader(0);
+  cut_links([](const Host& host) { return host.location == 0; }, is_at_other_site, GetParam());
+  run_for(5s);
+  EXPECT_EQ(leader.get_shard().get_leadership_loss_cause(), "");
+}
+
+TEST_F(CutLeaderTest, LeaderStaysIfAnotherSiteDoesNotHearItsFollowers) {
+  Node& leader = get_leader(0);
+  cut_links(match_leader(), [](const Host& host) { return host.location == 2; });
+  cut_links(
+      [id = leader.get_id()](const Host& host) { return host.location == 0 && host.node != id; },
+      [](const Host& host) { return host.location == 1; }, Direction::kOutgoing);
+  run_for(5s);
+  EXPECT_EQ(leader.get_shard().get_leadership_loss_cause(), "");
+}
+
 TEST_F(CutLeaderTest, LeaderStaysWhileItsFollowersHaveNoBetterLinks) {
   const NodeId leader = get_leader(0).get_id();
   const auto is_at_site_0 = [](const Host& host) { return host.location == 0; };

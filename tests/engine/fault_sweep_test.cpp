@@ -34,6 +34,9 @@ struct FaultScript {
   bool is_home_lost = false;
   EngineTest::OptionsEditor edit_options = use_row_of_sites;
   Duration min_timeout = 1ms;
+  /// If false, `min_timeout` is long enough for every call.
+  bool has_refusals = true;
+  void (*prepare_cluster)(EngineTest&) = [](EngineTest&) {};
 };
 
 constexpr SiteId kHome = 5;
@@ -80,7 +83,57 @@ void kill_leader(EngineTest& test) {
   test.faults.kill_nodes({&test.get_leader(kSite)}, kFaultDuration);
 }
 
+/// Queueing limits the messages that a site copies to the followers of `kSite`.
+template <SiteId kSite>
+void kill_leader_behind_a_queue(EngineTest& test) {
+  Links& links = test.cluster.get_world().links;
+  Scheduler& scheduler = test.cluster.get_scheduler();
+  const Links::FaultId queue = links.add_fault(
+      {.matches = [](const Host& sender,
+                     const Host& receiver) { return sender.location != receiver.location; },
+       .loss_ratio = 0,
+       .queue_delay = 2ms});
+  scheduler.schedule_after(22ms, [&links, queue] { links.remove_fault(queue); });
+  scheduler.schedule_after(50ms, [&test] { kill_leader<kSite>(test); });
+}
+
+/// A path through site 0 or 1 then takes about 145 ms.
+void move_relays_away(EngineTest& test) {
+  test.cluster.get_world().links.add_fault({.matches =
+                                                [](const Host& sender, const Host& receiver) {
+                                                  return (sender.location < 2) !=
+                                                         (receiver.location < 2);
+                                                },
+                                            .loss_ratio = 0,
+                                            .queue_delay = 35ms});
+  test.run_for(3s);
+}
+
+void leave_only_the_distant_relay(EngineTest& test) {
+  test.faults.cut_links(kHome, {2, kSecondWitness, kFirstWitness}, Direction::kBoth,
+                        kFaultDuration);
+}
+
+/// Every relay takes 34 ms, for which a short deadline reserves nothing.
+void use_equidistant_sites(ClusterOptions& options) {
+  use_row_of_sites(options);
+  options.links = {.column_count = 6, .base_round_trip = 16500us, .step_round_trip = 10us};
+}
+
+/// Home expects log writes as fast as its own.
+void stall_first_witness_and_slow_second(EngineTest& test) {
+  test.faults.slow_disks(test.cluster.list_replicas(kFirstWitness), 12ms, kFaultDuration);
+  test.faults.slow_disks(test.cluster.list_replicas(kSecondWitness), 3ms, kFaultDuration);
+}
+
 constexpr FaultScript kScripts[] = {
+    {"WitnessesReplySlowly", 2, stall_first_witness_and_slow_second, false, use_equidistant_sites},
+    {"HomeFailsOverBehindAQueue", 2, kill_leader_behind_a_queue<kHome>, false,
+     use_equidistant_sites},
+    {"ParticipantFailsOverBehindAQueue", 2, kill_leader_behind_a_queue<2>, false,
+     use_equidistant_sites},
+    {"OnlyADistantRelayRemains", kFirstWitness, leave_only_the_distant_relay, false,
+     use_near_sites<1>, 130ms, false, move_relays_away},
     {"HomeIsCutFromWitnesses", 2, cut_home_from_witnesses<Direction::kBoth>},
     {"HomeCannotSendToWitnesses", 2, cut_home_from_witnesses<Direction::kOutgoing>},
     {"HomeCannotHearWitnesses", 2, cut_home_from_witnesses<Direction::kIncoming>},
@@ -128,8 +181,16 @@ void restart_second_witness_and_lose_home(EngineTest& test) {
   test.faults.isolate_sites({kHome}, Direction::kBoth, kFaultDuration);
 }
 
+/// Its first long poll ends before the election timeout, and its second does not.
+void slow_leader_cpu(EngineTest& test) {
+  test.faults.slow_cpus({&test.get_leader(kHome)}, 100us, kFaultDuration);
+}
+
 /// These miss the time limit. tests/repro/faults_outlast_reserved_time.py runs them.
 constexpr FaultScript kKnownMisses[] = {
+    {"OnlyARelayThatIsSlowerThanTheTimeoutRemains", kFirstWitness, leave_only_the_distant_relay,
+     false, use_near_sites<1>, 1ms, true, move_relays_away},
+    {"HomeLeaderBecomesVerySlow", 2, slow_leader_cpu, false, use_near_sites<1>},
     {"FirstWitnessIsCutFromSecondAndParticipantAndHomeIsLost", 2, cut_witnesses_and_lose_home<true>,
      true},
     {"SecondWitnessIsLostAndFirstIsCutBothWays", 2,
@@ -159,14 +220,15 @@ class FaultSweepTest : public testing::WithParamInterface<FaultScript>, public E
 
 TEST_P(FaultSweepTest, AnswersAndReleasesWithinTheGrace) {
   const FaultScript& script = GetParam();
+  script.prepare_cluster(*this);
   run_for(100ms);
   std::vector<Submission> calls;
-  for (Duration elapsed{}; elapsed < 250ms; elapsed += kStepInterval) {
+  for (Duration elapsed{}; elapsed < 250ms + script.min_timeout; elapsed += kStepInterval) {
     if (elapsed == kFaultTime) {
       script.inject_faults(*this);
     }
-    for (Duration timeout = script.min_timeout + (elapsed % 3ms); timeout < 90ms && elapsed < 110ms;
-         timeout += 3ms) {
+    for (Duration timeout = script.min_timeout + (elapsed % 3ms);
+         timeout < script.min_timeout + 89ms && elapsed < 110ms; timeout += 3ms) {
       calls.push_back(
           submit_call(kHome, "shed", {script.written_site, 0, -1}, {timeout, kMaxCriticality}));
     }
@@ -185,7 +247,8 @@ TEST_P(FaultSweepTest, AnswersAndReleasesWithinTheGrace) {
   }
   EXPECT_THAT(late_locks, testing::IsEmpty());
   EXPECT_THAT(unknown_answers, testing::IsEmpty());
-  EXPECT_THAT(statuses, testing::IsSupersetOf({Status::kCommitted, Status::kRefused}));
+  EXPECT_THAT(statuses, testing::Contains(Status::kCommitted));
+  EXPECT_TRUE(statuses.contains(Status::kRefused) || !script.has_refusals);
 }
 
 using DistantRelayTest = EngineTest;

@@ -127,6 +127,20 @@ TEST_F(WitnessTest, DoesNotDeferARevocationThatWouldThenEndTooLate) {
             Lines{"log: Accept b1{0} ballot 3 abort"});
 }
 
+TEST_F(WitnessTest, RelaysItsReplyToARevocationAlthoughItHearsHome) {
+  for (const SiteId site : {kHome, kPartner, kParticipant}) {
+    router.prepare_contact(site);
+  }
+  // No relays remain for links that seem to work.
+  node.policy.redundancy_budget = 16;
+  propose_commit(0b1);
+  apply_log();
+  EXPECT_EQ(network.relayed_count, 0U);
+  send_step(kHome, kAccept, 0b1, {.accepted = Acceptance{3}});
+  apply_log();
+  EXPECT_GT(network.relayed_count, 0U);
+}
+
 TEST_F(WitnessTest, OnlyAProposalInRecoverySkipsTheEntryInterval) {
   // The first entries of a term have no interval.
   for (int count = 0; count < 200; ++count) {

@@ -13,6 +13,7 @@ struct FakeNetwork final : Network {
   void send_message(PeerId peer, ByteView message, const SendOptions& options) override {
     // A transcript lists each message once, without its relayed copies.
     if (std::holds_alternative<Relayed>(decode_bytes<Envelope>(message)->message)) {
+      ++relayed_count;
       return;
     }
     last_options = options;
@@ -25,6 +26,7 @@ struct FakeNetwork final : Network {
 
   std::vector<std::pair<SiteId, Bytes>> messages;
   SendOptions last_options;
+  std::size_t relayed_count = 0;
 };
 
 struct FakeLog final : replication::ReplicatedLog {

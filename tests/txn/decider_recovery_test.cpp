@@ -79,6 +79,18 @@ TEST_F(LateRevocationTest, TheNextBallotIsSentWhileItCanEndInTime) {
   EXPECT_EQ(wait_for_output(9ms), kRetry);
 }
 
+TEST_F(LateRevocationTest, ABallotThatWouldReleaseLateWaitsForTheFirstWitness) {
+  receive_recovery_after(9ms);
+  EXPECT_EQ(wait_for_output(3ms), Lines{});
+  EXPECT_EQ(receive_report(1, 0b1, {3, Acceptance{3}}),
+            Lines{"log: Learn b1{0} promised 3 ballot 3 abort chosen"});
+}
+
+TEST_F(LateRevocationTest, ABallotThatWouldReleaseLateIsSentOnceTheFirstWitnessIsOverdue) {
+  receive_recovery_after(9ms);
+  EXPECT_EQ(wait_for_output(7ms), kRetry);
+}
+
 TEST_F(LateRevocationTest, ALateRelayedBallotDoesNotInvalidateTheRevocation) {
   silent_site = 2;
   receive_recovery_after(14ms);
