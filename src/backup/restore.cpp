@@ -35,6 +35,18 @@ void check_target_cluster(Client& client, const BackupHeader& header) {
     throw std::runtime_error(
         "the cluster is not new: it has had definitions; restore into empty data directories");
   }
+  // Only the home site may have lost its disks.
+  for (SiteId site = 0; site < client.get_site_count(); ++site) {
+    Future<Result<SnapshotState>> state;
+    client.describe_snapshot({site}, state.get_callback());
+    if (session::get_or_throw(state.wait_for_result()).catalog_version != 0) {
+      throw std::runtime_error(fmt::format(
+          "the cluster is not new: site {} has had definitions, and may have commits that the "
+          "backup lacks; save them with `firmdb backup --skip-site`, and restore into a new "
+          "cluster",
+          site));
+    }
+  }
 }
 
 /// Reports the rows that an INSERT would reject.

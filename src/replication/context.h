@@ -40,12 +40,13 @@ class Context {
   template <typename Body>
   void send_message(ReplicaIndex peer, const Body& body,
                     const SendOptions& send_options = kControlSend, CopyId copy_id = kNoCopy) {
+    constexpr bool kIsProbe = std::is_same_v<Body, Probe> || std::is_same_v<Body, ProbeReply>;
     buffer_.clear();
     encode_to(buffer_, MessageHeader{.term = log.get_term(),
                                      .restart_epoch = restart_epoch_,
                                      .copy_id = copy_id,
                                      .site_incarnation = log.get_site_incarnation(),
-                                     .file_state = log.get_reported_file_state()});
+                                     .file_state = log.get_reported_file_state(kIsProbe)});
     encode_alternative<MessageBody>(buffer_, body);
     network_.send_message(to_peer_id({site_, peer}), buffer_.get_view(), send_options);
     ++counters.sent_messages;

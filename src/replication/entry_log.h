@@ -29,8 +29,9 @@ class EntryLog {
   /// `incarnation` must be committed, because a replica that stores another one is ignored. 0 has
   /// no effect.
   void set_site_incarnation(SiteIncarnation incarnation);
-  void set_file_state(FileState state) {
-    if (std::exchange(file_state_, state) != state) {
+  void set_file_state(const FileState& state) {
+    if (file_state_ != state) {
+      file_state_ = state;
       store_.write_file_state(state);
     }
   }
@@ -56,10 +57,11 @@ class EntryLog {
   [[nodiscard]] LogIndex find_match_bound(LogPosition other) const;
 
   [[nodiscard]] SiteIncarnation get_site_incarnation() const { return site_incarnation_; }
-  [[nodiscard]] FileState get_file_state() const { return file_state_; }
+  [[nodiscard]] const FileState& get_file_state() const { return file_state_; }
   /// For the peers, which take its `next_branch` as an acknowledgement.
-  [[nodiscard]] FileState get_reported_file_state() const {
-    return {file_state_.status, file_state_.branch, progress_.durable_next_branch};
+  [[nodiscard]] FileState get_reported_file_state(bool has_lineage = false) const {
+    return {file_state_.status, file_state_.branch, progress_.durable_next_branch,
+            has_lineage ? file_state_.lineage : Lineage()};
   }
   [[nodiscard]] bool has_discarded_data() const { return has_discarded_data_; }
   [[nodiscard]] Term get_term() const { return term_; }

@@ -12,6 +12,14 @@ bool has_branch(const FileState& state, BranchId branch) {
   return branch != 0 && (state.branch == branch || state.next_branch == branch);
 }
 
+/// True if each history has served on a branch that the other lacks.
+bool have_diverged(const Lineage& own, const Lineage& other) {
+  return std::ranges::any_of(own, [&](BranchId branch) {
+    return std::ranges::count(other, branch) == 0 &&
+           std::ranges::count(other, get_generation(branch), get_generation) > 0;
+  });
+}
+
 }  // namespace
 
 void FileStatusTracker::store_state(FileState state) {
@@ -28,7 +36,7 @@ void FileStatusTracker::follow_leader(ReplicaIndex leader) {
   const FileState& other = peer_states_[leader];
   FileState state = context_.log.get_file_state();
   state.next_branch = other.next_branch != 0 ? other.next_branch : other.branch;
-  store_state(state);
+  store_state(std::move(state));
 }
 
 // Invariant: a majority has stored a branch as the next one before any replica applies its record.
@@ -55,13 +63,18 @@ void FileStatusTracker::on_caught_up() {
 // The replicas apply the entry that starts a branch at different times.
 bool FileStatusTracker::check_other_branch(ReplicaIndex peer, std::uint64_t restart_epoch,
                                            const FileState& other) {
-  const FileState own = context_.log.get_file_state();
+  const FileState& own = context_.log.get_file_state();
   const bool is_known = own.branch != 0 && other.branch != 0;
   if (is_known && (has_branch(own, other.branch) || has_branch(own, other.next_branch))) {
     same_branch_epochs_[peer] = restart_epoch;
   }
   const bool is_other = is_known && same_branch_epochs_[peer] != restart_epoch;
-  other_generations_[peer] = is_other ? std::optional(get_generation(other.branch)) : std::nullopt;
+  if (is_other && have_diverged(own.lineage, other.lineage)) {
+    diverged_branches_[peer] = other.branch;
+  }
+  other_generations_[peer] = is_other && diverged_branches_[peer] != other.branch
+                                 ? std::optional(get_generation(other.branch))
+                                 : std::nullopt;
   return is_other;
 }
 
@@ -72,8 +85,9 @@ std::strong_ordering FileStatusTracker::compare_generation() const {
 
 void FileStatusTracker::observe_applied_state(FileState state, bool is_leader) {
   const bool is_verified = state.status == FileStatus::kVerified;
-  store_state({is_verified ? state.status : get_status(), state.branch,
-               is_leader ? state.next_branch : context_.log.get_file_state().next_branch});
+  state.status = is_verified ? state.status : get_status();
+  state.next_branch = is_leader ? state.next_branch : context_.log.get_file_state().next_branch;
+  store_state(std::move(state));
   if (is_verified) {
     // A peer that has stopped meanwhile never retracts its report.
     for (FileState& peer_state : peer_states_) {

@@ -17,7 +17,8 @@ class FileStatusTracker {
   /// True if `other` shares no branch with this replica, and that process of `peer` never has.
   bool check_other_branch(ReplicaIndex peer, std::uint64_t restart_epoch, const FileState& other);
   /// Compares the generation of this replica's branch with the highest among the peers for which
-  /// check_other_branch() was last true. Equivalent if there is none.
+  /// check_other_branch() was last true. It omits a peer whose history is known to be neither a
+  /// prefix nor a continuation of this replica's. Equivalent if there is none.
   [[nodiscard]] std::strong_ordering compare_generation() const;
   /// `state` is that of a state machine which has applied an entry of a running leader.
   void observe_applied_state(FileState state, bool is_leader);
@@ -32,7 +33,7 @@ class FileStatusTracker {
   void set_status(FileStatus status) {
     FileState state = context_.log.get_file_state();
     state.status = status;
-    store_state(state);
+    store_state(std::move(state));
   }
   void store_state(FileState state);
   [[nodiscard]] bool has_empty_log() const { return context_.log.get_last_index() == LogIndex{}; }
@@ -43,7 +44,9 @@ class FileStatusTracker {
   RunningTime announced_at_;
   /// The restart epoch of each peer's last message with the branch that this replica then had.
   PerReplica<std::optional<std::uint64_t>> same_branch_epochs_{};
-  /// Of the peers for which check_other_branch() was last true.
+  /// The last branch of each peer whose lineage contradicted this replica's.
+  PerReplica<BranchId> diverged_branches_{};
+  /// Of the peers that compare_generation() considers.
   PerReplica<std::optional<std::uint32_t>> other_generations_{};
 };
 

@@ -1,6 +1,8 @@
 // The interfaces between log replication and the state that it replicates.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 
 #include "base/bytes.h"
@@ -28,11 +30,17 @@ enum class FileStatus : std::uint8_t {
 /// branches reuse the same terms and indexes. 0 is unknown.
 using BranchId = std::uint32_t;
 
+inline constexpr std::size_t kMaxLineageLength = 8;
+/// The latest branches of a history that have served, oldest first.
+using Lineage = absl::InlinedVector<BranchId, kMaxLineageLength>;
+
 struct FileState {
   FileStatus status = FileStatus::kUnverified;
   BranchId branch = 0;
   /// The branch that a leader is about to log, or has applied before this replica; otherwise 0.
   BranchId next_branch = 0;
+  /// Only a Probe and its reply carry it.
+  Lineage lineage;
 
   bool operator==(const FileState&) const = default;
 };

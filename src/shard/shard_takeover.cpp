@@ -16,6 +16,16 @@ constexpr Duration kEchoRequestInterval = std::chrono::milliseconds(20);
 /// No machine is saved, run on and restored with its memory in less time.
 constexpr Duration kMinSuspension = std::chrono::seconds(1);
 
+state::BranchRecord make_confirmed_branch(const state::BranchRecord& parent,
+                                          replication::BranchId id) {
+  state::BranchRecord record{id, true, parent.lineage};
+  if (record.lineage.size() == replication::kMaxLineageLength) {
+    record.lineage.erase(record.lineage.begin());
+  }
+  record.lineage.push_back(id);
+  return record;
+}
+
 }  // namespace
 
 // Takes four bytes in a message. Two runs collide with a probability of 2^-28.
@@ -147,13 +157,14 @@ std::vector<state::Record> ReplicatedShard::take_takeover_records() {
   }
   // The elections of a waiting site raise its terms above those of the files that it may lack.
   if (takeover_->has_unverified_files && state_->history.branch.is_confirmed) {
-    records.emplace_back(state::BranchRecord{draw_branch(0), false});
+    records.emplace_back(
+        state::BranchRecord{draw_branch(0), false, state_->history.branch.lineage});
   }
   // No neighbor can rule out that the whole cluster has returned to older copies.
   if (!takeover_->is_waiting(node_.now.monotonic) &&
       std::exchange(takeover_->has_unverified_files, false)) {
     records.emplace_back(state::StreamRenumberRecord{draw_origins(node_.id.site, node_.now.wall)});
-    records.emplace_back(state::BranchRecord{takeover_->new_branch});
+    records.emplace_back(make_confirmed_branch(state_->history.branch, takeover_->new_branch));
   }
   // The correction of that step may be unlogged, and the stored expiries then too late.
   if (node_.steps.check_missed_forward_step(state_->clock.forward_offset, get_step_tolerance())) {
@@ -175,7 +186,7 @@ void ReplicatedShard::create_leader() {
       LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
   // Two upgrades of copies of one directory thus get different branches.
   if (state_->history.branch.id == 0) {
-    leader_->record_branch({draw_branch(1)});
+    leader_->record_branch(make_confirmed_branch({}, draw_branch(1)));
   }
   if (was_suspended_) {
     leader_->record_run(draw_run());
@@ -208,7 +219,8 @@ replication::FileState ReplicatedShard::get_file_state() const {
   // Rolled-back files must not replace the current ones either.
   return {history.rollback || history.is_run_unverified ? kUnverified : kVerified,
           history.branch.id | (history.rollback ? replication::kRolledBackBranchBit : 0),
-          get_next_branch()};
+          get_next_branch(),
+          {history.branch.lineage.begin(), history.branch.lineage.end()}};
 }
 
 // The sender has had more runs since the last contact than a message names. The echo lets it name

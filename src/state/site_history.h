@@ -67,6 +67,8 @@ struct BranchRecord {
   std::uint32_t id = 0;
   /// False while the site waits for its neighbors on unverified files.
   bool is_confirmed = true;
+  /// The ids of the latest confirmed branches up to this one, oldest first.
+  std::vector<std::uint32_t> lineage;
 };
 
 /// No new run has the id 0. This resumes the current one, and so reverts a RollbackRecord.

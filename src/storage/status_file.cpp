@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
+#include <xxhash.h>
 
 #include <fstream>
+#include <ranges>
 #include <sstream>
 
 #include "replication/branch_id.h"
@@ -55,37 +58,49 @@ bool is_copy_of_earlier_format(const path& directory) {
   return to_pair(newest.stx_mtime) < to_pair(newest.stx_btime);
 }
 
-/// Returns the first line of `file`, or an empty one unless that is complete.
-std::istringstream read_line(const path& file) {
+std::string format_checksum(std::string_view line) {
+  return fmt::format("{:016x}", XXH3_64bits(line.data(), line.size()));
+}
+
+/// Returns nullopt for a missing or corrupt `file`. A copy is unverified.
+std::optional<FileState> read_state_file(const path& file) {
   std::ifstream stream(file);
   std::string line;
-  std::getline(stream, line);
-  return std::istringstream(stream.good() ? line : "");
-}
-
-std::optional<BranchId> read_branch_file(const path& directory) {
-  BranchId branch = 0;
-  return read_line(directory / kBranchFileName) >> branch ? std::optional(branch) : std::nullopt;
-}
-
-FileState read_state(const path& directory) {
-  const path file = directory / kFileName;
-  if (!exists(file) && !exists(directory / kBranchFileName)) {
-    return {is_copy_of_earlier_format(directory) ? FileStatus::kUnverified : FileStatus::kVerified};
+  std::string checksum;
+  if (!std::getline(stream, line) || !(stream >> checksum) || checksum != format_checksum(line)) {
+    return std::nullopt;
   }
   std::string name;
   std::string birth_time;
   FileState state;
-  std::istringstream line = read_line(file);
-  const bool has_branch = !(line >> name >> birth_time >> state.branch).fail();
-  line >> state.next_branch;
-  if (has_branch && name == kVerified && birth_time == format_birth_time(file)) {
+  std::istringstream fields(line);
+  fields >> name >> birth_time >> state.branch >> state.next_branch;
+  std::ranges::copy(std::views::istream<BranchId>(fields), std::back_inserter(state.lineage));
+  if (name == kVerified && birth_time == format_birth_time(file)) {
     state.status = FileStatus::kVerified;
   }
-  if (state.branch == 0) {
-    state.branch = read_branch_file(directory).value_or(has_branch ? 0 : replication::kLostBranch);
-  }
   return state;
+}
+
+void write_state_file(const path& target, const FileState& state) {
+  replace_file(target, [&](const path& file) {
+    const std::string line = fmt::format(
+        "{} {} {} {} {}", state.status == FileStatus::kVerified ? kVerified : "unverified",
+        format_birth_time(file), state.branch, state.next_branch, fmt::join(state.lineage, " "));
+    return fmt::format("{}\n{}\n", line, format_checksum(line));
+  });
+}
+
+FileState read_state(const path& directory) {
+  if (!exists(directory / kFileName) && !exists(directory / kBranchFileName)) {
+    return {is_copy_of_earlier_format(directory) ? FileStatus::kUnverified : FileStatus::kVerified};
+  }
+  const std::optional<FileState> state = read_state_file(directory / kFileName);
+  if (state && state->branch != 0) {
+    return *state;
+  }
+  return read_state_file(directory / kBranchFileName)
+      .value_or(state.value_or(FileState{.branch = replication::kLostBranch}));
 }
 
 }  // namespace
@@ -107,17 +122,13 @@ FileState renew_status_file(const path& directory, bool is_empty, bool is_damage
   return state;
 }
 
-void write_status_file(const path& directory, FileState state) {
-  if (state.branch != 0 && read_branch_file(directory) != state.branch) {
-    replace_file(directory / kBranchFileName,
-                 [&](const path&) { return fmt::format("{}\n", state.branch); });
+void write_status_file(const path& directory, const FileState& state) {
+  if (state.branch != 0 &&
+      read_state_file(directory / kBranchFileName).value_or(FileState()).branch != state.branch) {
+    write_state_file(directory / kBranchFileName,
+                     {.branch = state.branch, .lineage = state.lineage});
   }
-  replace_file(directory / kFileName, [&](const path& file) {
-    return fmt::format("{} {} {}{}\n",
-                       state.status == FileStatus::kVerified ? kVerified : "unverified",
-                       format_birth_time(file), state.branch,
-                       state.next_branch != 0 ? fmt::format(" {}", state.next_branch) : "");
-  });
+  write_state_file(directory / kFileName, state);
 }
 
 }  // namespace firmdb::storage

@@ -12,6 +12,6 @@ namespace firmdb::storage {
 /// copies so far. `is_empty`: it has no log or checkpoint. `is_damaged`: it has discarded data.
 replication::FileState renew_status_file(const std::filesystem::path& directory, bool is_empty,
                                          bool is_damaged);
-void write_status_file(const std::filesystem::path& directory, replication::FileState state);
+void write_status_file(const std::filesystem::path& directory, const replication::FileState& state);
 
 }  // namespace firmdb::storage

@@ -2,9 +2,11 @@
 #include "backup/snapshot.h"
 
 #include <fmt/format.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "backup/backup.h"
 #include "tests/gateway/echo_client.h"
+#include "tests/support/temporary_directory.h"
 
 namespace firmdb::backup {
 namespace {
@@ -24,8 +26,13 @@ class ScriptedClient final : public gateway::EchoClient {
         fmt::format("CREATE TABLE {} (site int PRIMARY KEY) WITH (site_column = site)", name));
   }
 
-  void fetch_catalog(Callback<Result<CatalogSnapshot>> callback) override {
+  void erase_site_zero() {
     spread_version_ = catalog_.version;
+    catalog_ = {.next_id = program::kFirstDefinitionId};
+  }
+
+  void fetch_catalog(Callback<Result<CatalogSnapshot>> callback) override {
+    spread_version_ = std::max(spread_version_, catalog_.version);
     callback(catalog_);
   }
   void describe_snapshot(SnapshotRequest request,
@@ -60,6 +67,17 @@ TEST(SnapshotTest, HasATableThatIsCreatedAndWrittenBelowItsTimestamp) {
   EXPECT_EQ(snapshot.get_header().timestamp, Timestamp{200});
   EXPECT_EQ(snapshot.get_header().catalog.definitions.size(), 2);
   EXPECT_NE(snapshot.get_tables().find_table("reserve"), nullptr);
+}
+
+TEST(SnapshotTest, RestoreRefusesAClusterInWhichOnlySiteZeroIsNew) {
+  ScriptedClient client;
+  const test_support::TemporaryDirectory directory;
+  BackupWriter(directory.get_path() / "grid.backup", Snapshot(client, {0, 1}).get_header())
+      .commit_file();
+  client.add_table("account");
+  client.erase_site_zero();
+  EXPECT_THAT([&] { restore_backup(client, directory.get_path() / "grid.backup"); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("site 1 has had")));
 }
 
 // Rules can take longer to compile than a site retains a snapshot.

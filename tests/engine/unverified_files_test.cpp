@@ -227,6 +227,26 @@ TEST_F(UnverifiedFilesTest, DisksFromBeforeAMoveDoNotOutvoteTheCurrentOne) {
   EXPECT_EQ(get_load(3, 0), 90);
 }
 
+TEST_F(UnverifiedFilesTest, AbandonedDiskOfAHigherGenerationDoesNotStopTheMajority) {
+  const Images copies = copy_files(3);
+  // No other site learns of the abandoned history.
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 5s);
+  for (Node* node : cluster.list_replicas(3)) {
+    node->get_options().accepts_unverified_files = true;
+  }
+  start_site(3, copies);
+  start_site(3, copy_files(3));
+  const DiskImage abandoned_image = get_images(3)[1];
+  start_site(3, copies);
+  ASSERT_THAT(run_sql(3, "CALL shed(3, 0, 10)"), is_committed());
+  Images images = get_images(3);
+  images[1] = abandoned_image;
+  start_site(3, images);
+  EXPECT_THAT(list_warnings(3), Each(Not(HasSubstr("later commits"))));
+  EXPECT_EQ(list_roles(3)[1], "recovering");
+  EXPECT_EQ(get_load(3, 0), 90);
+}
+
 /// The parameter is the number of branch changes that the first replica stores before the crash.
 class CrashAtBranchTest : public UnverifiedFilesTest, public testing::WithParamInterface<int> {};
 

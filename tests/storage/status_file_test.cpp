@@ -67,6 +67,13 @@ TEST_F(StatusFileTest, MarkedOrCorruptStatusKeepsTheBranch) {
   EXPECT_EQ(get_status_at_start(), FileStatus::kUnverified);
 }
 
+TEST_F(StatusFileTest, CorruptDigitOfTheBranchIsDetected) {
+  Bytes contents = test_support::read_file(status_path_);
+  contents[contents.find(" 4711") + 1] = '5';
+  test_support::write_file(status_path_, contents);
+  EXPECT_EQ(get_status_at_start(), FileStatus::kUnverified);
+}
+
 TEST_F(StatusFileTest, LostBranchDoesNotMatchEveryOther) {
   test_support::write_file(status_path_, "unverified\n");
   test_support::write_file(status_path_.parent_path() / "BRANCH", "");
@@ -76,7 +83,7 @@ TEST_F(StatusFileTest, LostBranchDoesNotMatchEveryOther) {
 }
 
 TEST_F(StatusFileTest, CopyIsUnverifiedAtEveryStart) {
-  if (test_support::read_file(status_path_).ends_with("unknown 4711\n")) {
+  if (test_support::read_file(status_path_).starts_with("verified unknown")) {
     GTEST_SKIP() << "the file system has no birth times";
   }
   copy_directory();
@@ -86,7 +93,7 @@ TEST_F(StatusFileTest, CopyIsUnverifiedAtEveryStart) {
 
 TEST_F(StatusFileTest, OlderContentsInTheSameFileAreUnverified) {
   const Bytes old_contents = test_support::read_file(status_path_);
-  if (old_contents.ends_with("unknown 4711\n")) {
+  if (old_contents.starts_with("verified unknown")) {
     GTEST_SKIP() << "the file system has no birth times";
   }
   wait_for_next_tick();
@@ -97,7 +104,7 @@ TEST_F(StatusFileTest, OlderContentsInTheSameFileAreUnverified) {
 }
 
 TEST_F(StatusFileTest, EarlierFormatIsUnverifiedIfItsFilesAreYoungerThanTheirContents) {
-  if (test_support::read_file(status_path_).ends_with("unknown 4711\n")) {
+  if (test_support::read_file(status_path_).starts_with("verified unknown")) {
     GTEST_SKIP() << "the file system has no birth times";
   }
   const auto remove_new_files = [&] {
