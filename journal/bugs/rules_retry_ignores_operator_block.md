@@ -10,5 +10,5 @@
   it only tests from a number that it has taken. The first shows a later value, unless that is a constant which the code of a sibling that may have written assigns. A root that overwrites a
   guarded value now reads it, so that its recheck can evaluate the guard.
 - **Limit:** Rows do not record their writer. An operator's block is missed if it has exactly the value that such a sibling can assign, and another transaction's harmless change of a tested column stops the retry like a block.
-- **Tests:** `engine.*RetryTest.RecheckSeesLaterWrites*`, `RecheckEvaluatesAGuard*`, `SiblingThatOverwrites*`; `engine.Blocks/RetriedCallTest.*`; scripts `rules_retry_ignores_operator_block`, `rules_retry_ignores_block_of_inserted_row`.
+- **Tests:** `engine.*RetryTest.RecheckSeesLaterWrites*`, `RecheckEvaluatesAGuard*`, `SiblingThatOverwrites*`; `engine.Blocks/RetriedCallTest.*`; scripts `rules_retry_ignores_operator_block`, `rules_retry_ignores_block_of_inserted_row`, `rules_retry_ignores_deleted_scheme`.
 - **Cost:** One more round trip for a recheck whose root updated a row of another site, and for a root that triggers and overwrites a value that it guards.

@@ -12,6 +12,8 @@ struct ProbedSample {
   program::RuleId rule = 0;
   WallTime episode_started_at;
   WallTime sampled_at;
+  /// The probe has failed for a child whose result in the episode is unknown.
+  bool has_unknown_child = false;
 };
 
 class EpisodeProber {
@@ -30,11 +32,18 @@ class EpisodeProber {
     std::size_t unresolved_count = 0;
   };
 
-  void start_member(const std::shared_ptr<Run>& run, const state::Firing& firing);
+  /// A probe that wrote nothing, or whose failure does not count.
+  struct Member {
+    std::shared_ptr<Run> run;
+    std::vector<state::Firing> children;
+    /// The result of it or of an ancestor in the episode.
+    bool is_unknown = false;
+  };
+
+  void start_member(Member member, const state::Firing& firing);
 
   txn::Coordinator& coordinator_;
-  /// The probes that wrote nothing, and their children.
-  std::vector<std::pair<std::shared_ptr<Run>, std::vector<state::Firing>>> finished_;
+  std::vector<Member> finished_;
 };
 
 }  // namespace firmdb::rules

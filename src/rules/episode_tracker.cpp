@@ -369,8 +369,9 @@ std::optional<state::Firing> EpisodeTracker::make_probe(const Rule& rule,
   context_.node.metrics.increment(site::Counter::kEpisodeProbes);
   state::EpisodeLink& link = root.firing.episode.emplace(make_root_link(event.key, episode));
   // While a child may need a retry, it is a recheck, and so does not see the root's own writes.
-  std::erase(link.committed_positions, state::kRootPosition);
-  if ((!episode.is_satisfied() || episode.unsettled_count > 0 ||
+  const bool has_root_written = std::erase(link.committed_positions, state::kRootPosition) > 0;
+  if (has_root_written &&
+      (!episode.is_satisfied() || episode.unsettled_count > 0 ||
        !episode.retry.unknown_positions.empty()) &&
       txn::decode_retry_plan(episode.retry).committed_root) {
     link.committed_positions.push_back(state::kRootPosition);
@@ -579,6 +580,29 @@ void EpisodeTracker::list_inherited_episodes() {
   }
 }
 
+void EpisodeTracker::apply_probe(const program::Catalog& catalog, const ProbedSample& sample) {
+  const state::Episode* episode = view_.find_episode(sample.key, sample.rule);
+  const Rule* rule = catalog.rules->find_rule(sample.rule);
+  if (episode == nullptr || episode->started_at != sample.episode_started_at) {
+    return;
+  }
+  // A new episode starts later than the last firing of this one.
+  const WallTime checked_at = std::max(sample.sampled_at, episode->last_fired_at);
+  const site::LogWriter::AtomicGroup group(context_.log);
+  if (!sample.has_unknown_child) {
+    end_episode(sample.key, sample.rule);
+  } else if (rule != nullptr && rule->hold_off == Duration() &&
+             episode->written_at < sample.sampled_at && !episode->committed_positions.empty() &&
+             !episode->retry.unknown_positions.empty()) {
+    // A new episode would fire that child, which may have acted on an overload that lasts. With a
+    // hold-off, a renewal follows instead.
+    view_.append_record({sample.key, sample.rule, checked_at, state::EpisodeKind::kReset});
+  } else {
+    return;
+  }
+  check_newest_sample(catalog, sample.key, sample.rule, checked_at);
+}
+
 MonotonicTime EpisodeTracker::poll(const program::Catalog& catalog) {
   const std::uint64_t work_limit = limiter_.get_work_limit();
   if (inherited_cursor_ && settled_episodes_.size() < work_limit) {
@@ -597,14 +621,7 @@ MonotonicTime EpisodeTracker::poll(const program::Catalog& catalog) {
   }
   escalator_.poll();
   for (const ProbedSample& sample : prober_.poll()) {
-    const state::Episode* episode = view_.find_episode(sample.key, sample.rule);
-    if (episode != nullptr && episode->started_at == sample.episode_started_at) {
-      // A new episode starts later than the last firing of this one.
-      const WallTime checked_at = std::max(sample.sampled_at, episode->last_fired_at);
-      const site::LogWriter::AtomicGroup group(context_.log);
-      end_episode(sample.key, sample.rule);
-      check_newest_sample(catalog, sample.key, sample.rule, checked_at);
-    }
+    apply_probe(catalog, sample);
   }
   return inherited_cursor_ || !settled_episodes_.empty() || prober_.has_work() ||
                  escalator_.has_work()

@@ -94,6 +94,8 @@ class EpisodeTracker {
   /// Applies `rule` to the row's newest sample, if that is fresh and later than `checked_at`.
   void check_newest_sample(const program::Catalog& catalog, ByteView key, program::RuleId rule,
                            WallTime checked_at);
+  /// `sample` has proved to write nothing.
+  void apply_probe(const program::Catalog& catalog, const ProbedSample& sample);
   void list_inherited_episodes();
 
   site::LeaderContext& context_;

@@ -259,9 +259,8 @@ void HandoffService::handle_logged(SiteId sender, const site::HandoffLogged& mes
     if (!message.result && firing.episode) {
       entry->second.stage = Stage::kConfirmed;
       entry->second.criticality = message.criticality;
-      if (message.progress && !std::exchange(entry->second.has_logged_plan, true)) {
-        context_.log.append_record(
-            state::HandoffUnknownRecord{firing.id, message.progress->retry.plan});
+      if (message.progress && !std::exchange(entry->second.has_logged_progress, true)) {
+        context_.log.append_record(state::HandoffUnknownRecord{firing.id, message.progress});
       } else if (message.is_result_unknown) {
         mark_unknown(firing);
       }

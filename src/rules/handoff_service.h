@@ -43,7 +43,7 @@ class HandoffService {
     /// The other sites hold the handoff with the present `demand`.
     bool is_deposited = false;
     /// This term has logged the plan that came with an unknown result.
-    bool has_logged_plan = false;
+    bool has_logged_progress = false;
   };
 
   [[nodiscard]] site::Handoff make_handoff(const state::Firing& firing) const;

@@ -21,11 +21,29 @@ void forget_failures(Episode& episode, const EpisodeLink& root) {
 
 void remove_member(Episode& episode, const EpisodeLink& link) {
   Positions& unknown = episode.retry.unknown_positions;
+  const Positions& overdue = link.extension.overdue_positions;
   if (!link.extension.is_result_unknown) {
     --episode.unsettled_count;
-  } else if (const auto found = std::ranges::find(unknown, link.position); found != unknown.end()) {
-    unknown.erase(found);
+    return;
   }
+  for (const std::int32_t position : overdue.empty() ? Positions{link.position} : overdue) {
+    if (const auto found = std::ranges::find(unknown, position); found != unknown.end()) {
+      unknown.erase(found);
+    }
+  }
+}
+
+/// Adds the results of a root with another home, or only those of its overdue children.
+void merge_results(Episode& episode, const Episode& progress, const Positions& overdue) {
+  const auto merge = [&](const Positions& source, Positions& target) {
+    for (const std::int32_t position : source) {
+      if (overdue.empty() || has_position(overdue, position)) {
+        insert_position(target, position);
+      }
+    }
+  };
+  merge(progress.retry.failed_positions, episode.retry.failed_positions);
+  merge(progress.committed_positions, episode.committed_positions);
 }
 
 /// Returns the failed children of the root of `episode`, if that has written. They are otherwise
@@ -130,6 +148,12 @@ void RowEpisodes::apply_record(const EpisodeRecord& record) {
     return;
   }
   Episode* episode = find_episode(record.rule);
+  if (episode != nullptr && record.kind == EpisodeKind::kReset) {
+    episode->committed_positions.clear();
+    episode->retry.failed_positions.clear();
+    episode->needs_retry = false;
+    return;
+  }
   if (episode == nullptr || episode->is_pending()) {
     episode = episode != nullptr ? episode : &episodes.emplace_back();
     *episode = {.rule = record.rule,
@@ -274,18 +298,21 @@ void MemberCounter::settle_root(const Firing& root, const Episode& progress) {
   }
   const EpisodeLink& link = *root.episode;
   remove_member(*episode, link);
+  if (!link.extension.overdue_positions.empty()) {
+    // Later roots have changed everything else.
+    merge_results(*episode, progress, link.extension.overdue_positions);
+    resume_retry(*episode);
+    return;
+  }
   const bool has_fired = progress.committed_positions != link.committed_positions ||
                          progress.retry.failed_positions != link.extension.retry.failed_positions;
   const bool needs_retry = episode->needs_retry && !has_fired;
   // What remains are the results that have arrived since the root fired.
   forget_failures(*episode, link);
   episode->needs_retry = needs_retry;
-  for (const std::int32_t position : progress.retry.failed_positions) {
-    insert_position(episode->retry.failed_positions, position);
-  }
-  for (const std::int32_t position : progress.committed_positions) {
-    insert_position(episode->committed_positions, position);
-  }
+  merge_results(*episode, progress, {});
+  std::ranges::copy(progress.retry.unknown_positions,
+                    std::back_inserter(episode->retry.unknown_positions));
   episode->retry.plan = progress.retry.plan;
   if (progress.committed_positions != link.committed_positions) {
     episode->written_at = episode->last_fired_at;
@@ -293,9 +320,13 @@ void MemberCounter::settle_root(const Firing& root, const Episode& progress) {
   resume_retry(*episode);
 }
 
-void MemberCounter::store_plan(const Firing& root, const Bytes& plan) {
-  if (Episode* episode = plan.empty() ? nullptr : find_progress(root)) {
-    episode->retry.plan = plan;
+void MemberCounter::adopt_progress(Firing& root, const Episode& progress) {
+  Positions& overdue = root.episode->extension.overdue_positions;
+  // Without a plan, no later root could tell its children apart.
+  if (overdue.empty() && !progress.retry.unknown_positions.empty() &&
+      !progress.retry.plan.empty()) {
+    settle_root(root, progress);
+    overdue = progress.retry.unknown_positions;
   }
 }
 

@@ -54,8 +54,8 @@ class MemberCounter {
   void settle_member(const Firing& firing, FiringResult result);
   /// Settles a root that had another home by the `progress` of its HandedFamily.
   void settle_root(const Firing& root, const Episode& progress);
-  /// For a root with another home whose result is unknown. An empty `plan` is ignored.
-  void store_plan(const Firing& root, const Bytes& plan);
+  /// For a root with another home whose result is unknown only for some of its children.
+  void adopt_progress(Firing& root, const Episode& progress);
   /// Call it before LinkExtension::is_result_unknown is set.
   void mark_unknown(const Firing& firing);
 

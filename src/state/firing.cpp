@@ -26,8 +26,10 @@ bool Episode::needs_firing(std::int32_t position) const {
 }
 
 bool Episode::is_satisfied() const {
+  // With a plan, the root can run again without its unknown children.
+  const bool has_acted = retry.plan.empty() ? may_have_written() : !committed_positions.empty();
   return has_position(retry.unknown_positions, kRootPosition) ||
-         (may_have_written() && !needs_retry &&
+         (has_acted && !needs_retry &&
           std::ranges::none_of(retry.failed_positions,
                                std::bind_front(&Episode::needs_firing, this)));
 }

@@ -52,7 +52,10 @@ enum class EpisodeKind : std::uint8_t {
   /// Only in an EpisodeRecord: the episode's hold-off has passed, so it starts again, and keeps
   /// its failed children in Episode::suspended_retry.
   kRenewal,
-  kMaxValue = kRenewal,
+  /// Only in an EpisodeRecord: a probe would end the episode, but has failed for a child whose
+  /// result is unknown. The episode forgets all other children and its root.
+  kReset,
+  kMaxValue = kReset,
 };
 
 /// What a retry needs to know besides the positions that have written.
@@ -115,6 +118,8 @@ struct LinkExtension {
   bool is_handed_over = false;
   /// It has a HandoffUnknownRecord, so that nothing waits for it.
   bool is_result_unknown = false;
+  /// For such a root whose home has reported all other results: the children that it waits for.
+  Positions overdue_positions;
 
   bool operator==(const LinkExtension&) const = default;
 };

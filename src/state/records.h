@@ -235,8 +235,8 @@ struct HandoffProgressRecord {
 /// and its episode does not repeat it until the result arrives.
 struct HandoffUnknownRecord {
   TransactionId id;
-  /// For a root whose home has reported that it awaits a descendant: its RetryState::plan.
-  Bytes plan;
+  /// For a root whose home has reported that it awaits a descendant: HandedFamily::progress.
+  std::optional<Episode> progress;
 };
 
 /// Reports on this site's outcome stream that the home of firing `id` has not confirmed its handoff

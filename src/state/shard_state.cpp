@@ -276,13 +276,13 @@ class RecordApplier {
 
   void operator()(const HandoffUnknownRecord& record) {
     Firing* firing = state_.firings.find_for_update(record.id);
-    if (firing != nullptr) {
-      members_.store_plan(*firing, record.plan);
-    }
     if (firing != nullptr && firing->episode && !firing->is_result_unknown()) {
       members_.mark_unknown(*firing);
       observer_.on_firing_ended(*firing);
       firing->episode->extension.is_result_unknown = true;
+    }
+    if (firing != nullptr && firing->episode && record.progress) {
+      members_.adopt_progress(*firing, *record.progress);
     }
   }
 

@@ -185,9 +185,9 @@ std::vector<state::Firing> FiringFactory::make_children(
   origin.lineage.data_deadline = std::min(data_deadline, selection.data_deadline);
   origin.parent = selection.parent_id.value_or(parent.info.id);
   // The probe of a child that has not written gets no link.
-  const std::vector<bool> is_linked = parent.probe && parent.episode && parent.episode->is_root()
-                                          ? find_written_children(parent)
-                                          : std::vector<bool>();
+  const std::vector<ChildResult> results =
+      parent.probe && parent.episode && parent.episode->is_root() ? list_child_results(parent)
+                                                                  : std::vector<ChildResult>();
   children.reserve(triggers.size());
   std::vector<TransactionInfo>& infos = parent.attempt.run->child_infos;
   infos.clear();
@@ -196,16 +196,23 @@ std::vector<state::Firing> FiringFactory::make_children(
     if (is_episode_root && !selection.positions[index]) {
       continue;
     }
+    origin.has_failed =
+        is_episode_root && triggers[index].error &&
+        state::has_position(selection.withheld_positions, *selection.positions[index]);
     // A recheck fires only failed children, and they stay in the episode whatever their error.
-    const bool is_counted = selection.parent_id || is_counted_child(parent, triggers[index]);
+    const bool is_counted =
+        selection.parent_id || origin.has_failed || is_counted_child(parent, triggers[index]);
     origin.lineage.descendant_budget = triggers[index].is_shadow ? shadow_budget : live_budget;
     origin.predicted_id = find_predicted_id(*parent.attempt.run, index);
     state::Firing& child = children.emplace_back(
         make_firing(origin, std::move(triggers[index]), index, &infos.emplace_back()));
-    if (parent.episode && is_counted && (is_linked.empty() || is_linked[index])) {
+    if (parent.episode && is_counted &&
+        (results.empty() || results[index] != ChildResult::kUnwritten)) {
       child.episode =
           make_child_link(*parent.episode, is_episode_root ? *selection.positions[index]
                                                            : static_cast<std::int32_t>(index));
+      child.episode->extension.is_result_unknown =
+          !results.empty() && results[index] == ChildResult::kUnknown;
       child.episode->extension.retry.plan = std::exchange(selection.plan, {});
       if (state::has_position(selection.repeated_positions, child.episode->position)) {
         child.episode->extension.retry.failed_positions = {child.episode->position};

@@ -45,12 +45,28 @@ WallTime select_calls(Transaction& recheck, const RetryPlan& plan, Matches& posi
   return data_deadline;
 }
 
-/// Only the episode of a rule with a hold-off is renewed.
-void hash_targets(const Transaction& root, std::vector<ChildSignature>& signatures) {
-  const program::Rule* rule = root.catalog->rules->find_rule(root.lineage.root_rule);
-  if (rule == nullptr || rule->hold_off == Duration() || rule->depends_on_sample) {
-    return;
+/// A child whose earlier result is unknown fails without running. It so brings the episode its
+/// plan, and needs a retry if that result turns out to be no write.
+void withhold_unknown_children(Transaction& root, ChildSelection& selection) {
+  for (std::size_t index = 0; index < selection.positions.size(); ++index) {
+    program::Trigger& trigger = root.attempt.run->effects.triggers[index];
+    if (const std::optional<std::int32_t> position = selection.positions[index];
+        position && is_counted_child(root, trigger) && may_have_written(*root.episode, *position)) {
+      trigger.contingency.reset();
+      trigger.error = {Reason::kSiteUnreachable,
+                       "its earlier firing in this episode has no result yet"};
+      selection.withheld_positions.push_back(*position);
+    }
   }
+}
+
+/// Only the episode of a rule with a hold-off and without a condition is renewed.
+bool is_renewable(const Transaction& root) {
+  const program::Rule* rule = root.catalog->rules->find_rule(root.lineage.root_rule);
+  return rule != nullptr && rule->hold_off != Duration() && !rule->depends_on_sample;
+}
+
+void hash_targets(const Transaction& root, std::vector<ChildSignature>& signatures) {
   const std::vector<program::Trigger>& triggers = root.attempt.run->effects.triggers;
   const DataFlow flow =
       trace_episode_root(root, root.episode->extension.contingency_id == root.info.id, triggers);
@@ -59,7 +75,7 @@ void hash_targets(const Transaction& root, std::vector<ChildSignature>& signatur
   }
 }
 
-/// Fires every child that has not written, and enters it in `plan`.
+/// Fires every child that is not known to have written, and enters it in `plan`.
 void select_unwritten_children(const state::EpisodeLink& link,
                                std::vector<ChildSignature> signatures, RetryPlan& plan,
                                Matches& positions) {
@@ -81,7 +97,8 @@ void select_unwritten_children(const state::EpisodeLink& link,
         position = last;
       }
     }
-    if (may_have_written(link, *position)) {
+    if (link.has_committed(*position) ||
+        (plan.children[*position].action_hash == 0 && may_have_written(link, *position))) {
       position.reset();
     } else {
       plan.children[*position] = std::move(signatures[index]);
@@ -141,19 +158,24 @@ bool has_probe_written(const Transaction& probe) {
   return encode_bytes(run.effects.writes) != encode_bytes(run.former_rows);
 }
 
-std::vector<bool> find_written_children(const Transaction& probe) {
+std::vector<ChildResult> list_child_results(const Transaction& probe) {
   const RetryPlan plan = decode_retry_plan(probe.episode->extension.retry);
   const state::EpisodeLink& link = *probe.episode;
   const state::Positions& unknown = link.extension.retry.unknown_positions;
   // A sole child has no plan, and a root with another home may not have reported its children.
   const bool is_known = plan.children.empty() ? link.is_first_run()
                                               : !state::has_position(unknown, state::kRootPosition);
-  std::vector<bool> has_written;
+  std::vector<ChildResult> results;
   for (const std::optional<std::int32_t>& position :
        match_children(probe, make_signatures(probe), plan)) {
-    has_written.push_back(!is_known || (position && may_have_written(link, *position)));
+    if (!is_known || (position && link.has_committed(*position))) {
+      results.push_back(ChildResult::kWritten);
+    } else {
+      const bool is_unknown = position && state::has_position(unknown, *position);
+      results.push_back(is_unknown ? ChildResult::kUnknown : ChildResult::kUnwritten);
+    }
   }
-  return has_written;
+  return results;
 }
 
 void drop_recheck_writes(Transaction& recheck) {
@@ -168,9 +190,9 @@ ChildSelection select_children(Transaction& root, WallTime data_deadline, SiteId
   Run& run = *root.attempt.run;
   std::vector<program::Trigger>& triggers = run.effects.triggers;
   const bool has_writes = !run.effects.writes.empty() || !run.completion.shadow_writes.empty();
-  // Once the only action has written, nothing is left to retry.
+  // The hold-off covers a sole action, so its episode is renewed whatever that action's result.
   if (link.is_first_run() && link.extension.retry.plan.empty() && !has_writes &&
-      triggers.size() == 1) {
+      triggers.size() == 1 && is_renewable(root)) {
     return {{0}};
   }
   std::vector<ChildSignature> signatures = make_signatures(root);
@@ -179,6 +201,9 @@ ChildSelection select_children(Transaction& root, WallTime data_deadline, SiteId
     trigger.site = trigger.site.value_or(default_site);
   }
   RetryPlan plan = decode_retry_plan(link.extension.retry);
+  if (!root.is_recheck()) {
+    plan.committed_root.reset();  // From before an EpisodeKind::kReset.
+  }
   ChildSelection selection{match_children(root, signatures, plan)};
   if (plan.committed_root) {
     select_failed_children(link, selection.positions);
@@ -194,8 +219,11 @@ ChildSelection select_children(Transaction& root, WallTime data_deadline, SiteId
   for (std::size_t index = 0; has_writes && index < triggers.size(); ++index) {
     signatures[index].call = make_committed_call(*root.catalog, triggers[index]);
   }
-  hash_targets(root, signatures);
+  if (is_renewable(root)) {
+    hash_targets(root, signatures);
+  }
   select_unwritten_children(link, std::move(signatures), plan, selection.positions);
+  withhold_unknown_children(root, selection);
   if (has_writes) {
     plan.committed_root = {root.info.id,
                            link.extension.contingency_id == root.info.id,

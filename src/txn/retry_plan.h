@@ -72,9 +72,11 @@ bool is_counted_child(const Transaction& parent, const program::Trigger& trigger
 /// with.
 bool has_probe_written(const Transaction& probe);
 
+enum class ChildResult : std::uint8_t { kUnwritten, kUnknown, kWritten };
+
 /// Requires the probe of an episode's root that has run to its end. Returns, for each trigger,
-/// whether that child may have written in the episode.
-std::vector<bool> find_written_children(const Transaction& probe);
+/// what that child has done in the episode.
+std::vector<ChildResult> list_child_results(const Transaction& probe);
 
 /// Moves the writes of a recheck that has run to its end to Run::dropped_writes.
 void drop_recheck_writes(Transaction& recheck);
@@ -86,6 +88,8 @@ struct ChildSelection {
   Bytes plan;
   /// Those of `positions` that an earlier run has fired.
   state::Positions repeated_positions;
+  /// Those of `positions` whose earlier result is unknown. Their triggers have an error.
+  state::Positions withheld_positions;
   /// For a recheck: the parent of the children.
   std::optional<TransactionId> parent_id;
   /// For a recheck: that of the commit, if a child has an argument from the commit's readings.

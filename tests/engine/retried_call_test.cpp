@@ -210,5 +210,87 @@ TEST_F(CommandTest, LaterHoldOffReplacesAFailedChildWithTheSameTarget) {
   EXPECT_THAT(list_commands(), testing::SizeIs(1));
 }
 
+TEST_F(CommandTest, FailureOfAnotherChildThanTheSoleActionEndsAnEpisode) {
+  define_scheme(R"(IF p_mw > 0 THEN PERFORM trigger_transaction(shed(1, 0, 1));
+                   ELSE PERFORM trigger_transaction(send(1, 1)); END IF;)",
+                "", "");
+  for (int index = 0; index < 3; ++index) {
+    publish_samples({55, 3}, 3);
+    publish_samples({-55, 3}, 3);
+  }
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 3);
+}
+
+/// Site 2 is lost just after it has been handed a check. The parameter is the rule's `site` option.
+class UnknownChildTest : public CommandTest, public testing::WithParamInterface<const char*> {
+ public:
+  UnknownChildTest() {
+    define_procedure("check_site(p_mw bigint)", R"(
+      UPDATE feeder SET load_kw = load_kw - 1 WHERE site = current_site() AND id = 0 AND p_mw > load_kw - 100;)");
+  }
+
+  /// Each is followed by normal samples.
+  void publish_overloads(int overload_count) {
+    for (int index = 0; index < overload_count; ++index) {
+      publish_samples({55, 3}, 6);
+      publish_samples({-55, 3}, 6);
+    }
+  }
+
+  void lose_site_after_handoff(Sample sample, Duration duration) {
+    publish_samples({-55, 3}, 2);
+    clients[0]->run_request<PublishResult>(
+        &client::ClientCore::publish_readings, "corridor",
+        std::vector<Row>{{0, 1000 + sample.excess, sample.line, cluster.get_time()}});
+    if (!std::string_view(GetParam()).empty()) {
+      run_until_sent<site::Handoff>(3);
+    }
+    run_for(kRoundTrip / 2 + 500us);
+    faults.isolate_sites({2}, Direction::kBoth, duration);
+    run_for(100ms);
+    publish_samples(sample, 6);
+  }
+
+  static constexpr const char* kChecks = R"(
+    PERFORM trigger_transaction(check_site(p_mw), site => 1);
+    PERFORM trigger_transaction(check_site(p_mw), site => 2);)";
+};
+
+TEST_P(UnknownChildTest, SiblingActsOnEachOverload) {
+  define_scheme(kChecks, "", GetParam());
+  lose_site_after_handoff({-55, 3}, 10s);
+  publish_overloads(3);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 3);
+}
+
+TEST_P(UnknownChildTest, SoleChildDoesNotSilenceARuleWithACondition) {
+  define_scheme(R"(IF p_mw > 0 THEN PERFORM trigger_transaction(shed(1, 0, 1));
+                   ELSE PERFORM trigger_transaction(check_site(p_mw), site => 2); END IF;)",
+                "WHERE NEW.mw > 400", GetParam());
+  lose_site_after_handoff({-55, 3}, 10s);
+  publish_overloads(1);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 1);
+}
+
+TEST_P(UnknownChildTest, ActsOnceIfItHasWritten) {
+  define_scheme(kChecks, "", GetParam());
+  lose_site_after_handoff({55, 3}, 1500ms);
+  publish_samples({55, 3}, 25);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 1);
+  EXPECT_EQ(get_load(2, 0), kInitialLoad - 1);
+}
+
+TEST_P(UnknownChildTest, ActsOnAnOverloadThatBeganMeanwhile) {
+  define_scheme(R"(IF p_mw > 0 THEN CALL shed(1, 0, 1); END IF;
+                   PERFORM trigger_transaction(check_site(p_mw), site => 2);)",
+                "", GetParam());
+  lose_site_after_handoff({-55, 3}, 1500ms);
+  publish_samples({55, 3}, 25);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 1);
+  EXPECT_EQ(get_load(2, 0), kInitialLoad - 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Homes, UnknownChildTest, testing::Values("", ", site => 3"));
+
 }  // namespace
 }  // namespace firmdb::sim
