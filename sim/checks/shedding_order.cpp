@@ -32,10 +32,11 @@ void check_shedding_order(const Audit& audit) {
   for (const auto& [burst, classes] : bursts) {
     const Tally& lowest = classes.begin()->second;
     const Tally& highest = classes.rbegin()->second;
-    const auto compare_shares = [&](double highest_share, double lowest_share) {
+    const auto compare_shares = [&audit, burst_number = burst](double highest_share,
+                                                               double lowest_share) {
       audit.findings.expect(highest_share <= lowest_share + kTolerance, "P5.shedding_order",
                             "burst {}: refused share is {} in the top class and {} in the lowest",
-                            burst, highest_share, lowest_share);
+                            burst_number, highest_share, lowest_share);
     };
     if (std::min(lowest.offered_count, highest.offered_count) < kMinOfferedCount ||
         lowest.refused_count + highest.refused_count == 0) {

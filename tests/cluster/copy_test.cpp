@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include <gmock/gmock.h>
+
 #include "program/time_text.h"
 #include "session/catalog_cache.h"
 #include "session/copy_from.h"
