@@ -60,6 +60,7 @@ Audits every 20 ms were tried first. At 30% of the storm on a busy machine, one 
 | An ignored burst during a forward step | By the site's time those samples have expired, and the feed is told that they were ignored. P4 covers accepted readings. |
 | A hold-off that a step shortens while its site is down | The site cannot tell the step from a longer downtime; see [clock limits](bugs/clock_limits.md). Without the exemption, seed 91000499 of `protection_schemes` fails: an 8-hour step, 0.2 ms before the end of a power loss. |
 | The restart message after a minority's restart or an earlier step | A starved replica can miss a step, or be elected before it has followed a leader, and must then expire the readings. That depends on the machine, so it is a timing finding, which `make test` skips. |
+| A scheme's firing that overload skips | It has a `refused` outcome, which also stands for the consecutive skips, and the rule must stay due. The `once` rule of P4 has no such exemption: it fires too rarely to be skipped. |
 | An `until_committed` expiry rule without writes repeats | That is its documented meaning. |
 | `outcome_unknown` for an archived firing | Its deadline passed while the cluster was down, and only its witnesses know whether it committed. |
 | A site under 10% packet loss | Any bounded number of retransmissions can be lost. |

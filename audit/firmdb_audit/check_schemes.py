@@ -35,6 +35,8 @@ class _State(NamedTuple):
     is_interrupted: bool = False
     # It had no child, whose result could have stayed unknown, so one must.
     must_resume: bool = False
+    # Overload made the site skip the previous sample's firing, so this one's needs no outcome.
+    is_skipping: bool = False
 
 
 # The next state, and the `old_sample` argument of each expected firing.
@@ -111,6 +113,25 @@ _MODELS: dict[str, _Model] = {
 }
 
 
+def _step_or_skip(
+    transitions: _Transitions, state: _State, sample: Sample, has_skip_outcome: bool
+) -> _Transitions:
+    """A skipped firing leaves its episode unchanged, so the rule stays due."""
+    for next_state, firings in transitions:
+        yield next_state._replace(is_skipping=False), firings
+        if firings and (has_skip_outcome or state.is_skipping):
+            yield state._replace(previous=sample, is_skipping=True), []
+
+
+def _list_skips(history: History) -> set[tuple[int, str, float]]:
+    """Return the site, scheme and sample time of each outcome for a skipped firing."""
+    return {
+        (outcome.site, rule.removeprefix("audit_"), outcome.event_time)
+        for outcome in history.list_outcomes()
+        for rule in outcome.skipped_rules
+    }
+
+
 def _group_firings(history: History) -> defaultdict[tuple[int, str, int], list[int | None]]:
     """Map a site, scheme and sample number to the `old_sample` of each of its firings."""
     firings = defaultdict[tuple[int, str, int], list[int | None]](list)
@@ -140,13 +161,21 @@ def check_firings(history: History) -> Iterator[Violation]:
     """Report the first sample of each sensor whose firings its model cannot produce."""
     firings = _group_firings(history)
     interrupted_firings = _list_interrupted_firings(history)
+    skips = _list_skips(history)
     for site in history.list_complete_sites("outcomes"):
         samples = [sample for sample in history.samples if sample.site == site]
         for scheme, step_model in _MODELS.items():
             states = {_State()}
             for sample in samples:
                 observed = firings[site, scheme, sample.number]
-                allowed = [step for state in states for step in step_model(history, state, sample)]
+                has_skip = (site, scheme, sample.sampled_at) in skips
+                allowed = [
+                    step
+                    for state in states
+                    for step in _step_or_skip(
+                        step_model(history, state, sample), state, sample, has_skip
+                    )
+                ]
                 if not sample.is_accepted:
                     allowed += [(state, []) for state in states]
                 states = {state for state, expected in allowed if expected == observed}
@@ -219,8 +248,26 @@ def check_firing_order(history: History) -> Iterator[Violation]:
                 yield Violation("rule.unordered_firings", description)
 
 
+def _list_skipped_arming_samples(history: History) -> set[Sample]:
+    """One outcome stands for the consecutive samples that skip the rule."""
+    firings, skips = _group_firings(history), _list_skips(history)
+    skipping_sites = set[int]()
+    samples = set[Sample]()
+    for sample in history.samples:
+        if (sample.site, "arming", sample.sampled_at) in skips:
+            skipping_sites.add(sample.site)
+        elif firings[sample.site, "arming", sample.number] or (
+            sample.is_accepted and sample.level != _HIGH_LEVEL
+        ):
+            skipping_sites.discard(sample.site)
+        if sample.site in skipping_sites:
+            samples.add(sample)
+    return samples
+
+
 def check_arming(history: History) -> Iterator[Violation]:
     firings = _group_firings(history)
+    skipped_samples = _list_skipped_arming_samples(history)
     complete_sites = history.list_complete_sites("outcomes")
     high_samples = defaultdict[int, list[Sample]](list)
     for sample in history.samples:
@@ -232,7 +279,10 @@ def check_arming(history: History) -> Iterator[Violation]:
                 firing_count = len(firings[sample.site, "arming", sample.number])
                 if firing_count and not window.is_armed:
                     yield Violation("rule.fired_while_disarmed", f"{sample} in {window}")
-                elif firing_count != window.is_armed and sample.site in complete_sites:
+                elif (
+                    firing_count != (window.is_armed and sample not in skipped_samples)
+                    and sample.site in complete_sites
+                ):
                     description = f"{sample} fired {firing_count} times in {window}"
                     yield Violation("rule.wrong_armed_firing", description)
     states = history.get_final_rows("firmdb_rules")

@@ -152,6 +152,8 @@ class StreamedOutcome:
     site: int = 0
     event_time: float = 0.0
     received_at: float = field(default=0.0, compare=False)
+    # The rules that overload made the site skip for the sample at `event_time`.
+    skipped_rules: tuple[str, ...] = ()
 
     @property
     def is_interrupted(self) -> bool:

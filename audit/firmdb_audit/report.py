@@ -103,6 +103,9 @@ def _list_feature_results(history: History) -> list[tuple[str, str]]:
     rows += [("skipping queries", read.status) for read in history.operations if read.skipped_sites]
     rows += [("added column updates", column.update_status) for column in history.added_columns]
     rows += [(read.kind, read.reason or read.status) for read in history.shortened_reads]
+    rows += [
+        ("skipped rules", rule) for each in history.list_outcomes() for rule in each.skipped_rules
+    ]
     rows += [("ignored bursts", "seen") for _ in history.ignored_bursts]
     rows += [
         ("restart reports", each.status) for each in history.list_outcomes() if each.is_interrupted

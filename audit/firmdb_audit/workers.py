@@ -42,6 +42,7 @@ _STREAM_IDLE_SECONDS = 1
 _STREAM_READ_TIMEOUT_SECONDS = VALID_FOR_SECONDS / 4
 # Several requests, and more rows than a leader stores in one poll.
 _BURST_ROW_COUNT = 2000
+_SKIP_PREFIX = "skipped rules: "
 _FIRST_UPGRADED_EPISODE = 1_000_001
 _DISK_PROBE_INTERVAL_SECONDS = 0.01
 _MIN_DISK_STALL_SECONDS = 0.005
@@ -278,7 +279,15 @@ def _convert_record(
         return StreamedChange(record.transaction_id, record.table, record.is_delete, record.row)
     token = ""
     firing = silence = None
-    if record.procedure in ("audit_act", "audit_trigger_action"):
+    event_time = record.event_time
+    skipped_rules: tuple[str, ...] = ()
+    # Each procedure of the audit has arguments, which a skipped firing omits.
+    if record.rule and not record.arguments:
+        skipped_rules = tuple(
+            (record.message.partition(_SKIP_PREFIX)[2] or record.rule).split(", ")
+        )
+        event_time = record.firing_reading.sampled_at if record.firing_reading else event_time
+    elif record.procedure in ("audit_act", "audit_trigger_action"):
         firing = Firing._make(record.arguments)
     elif record.rule == "audit_expiry_once":
         arguments: Row = record.arguments
@@ -303,8 +312,9 @@ def _convert_record(
         record.message,
         silence,
         site,
-        record.event_time.timestamp(),
+        event_time.timestamp(),
         time.time(),
+        skipped_rules,
     )
 
 

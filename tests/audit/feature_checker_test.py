@@ -132,6 +132,30 @@ class SchemeTest(FeatureTestCase):
         outcome.message = ""
         self.assert_violations("rule.wrong_hysteresis_firing")
 
+    def skip_firing(self, scheme, number):
+        outcome = StreamedOutcome("skip", "refused", skipped_rules=(f"audit_{scheme}",))
+        outcome.event_time = self.history.samples[number].sampled_at
+        self.outcomes.append(outcome)
+
+    def test_skipped_once_rule_stays_due(self):
+        self.remove_firing("shadow", 1)
+        self.add_firing("shadow", 3, "shadow")
+        self.assert_violations("rule.wrong_shadow_firing")
+        self.skip_firing("shadow", 1)
+        self.assert_violations()
+        self.outcomes[:] = [item for item in self.outcomes if item.transaction_id != "shadow5"]
+        self.events[:] = [row for row in self.events if row[1] != "shadow5"]
+        self.assert_violations("rule.wrong_shadow_firing")
+
+    def test_skip_covers_only_consecutive_samples_of_an_armed_rule(self):
+        for number in (1, 2):
+            self.remove_firing("arming", number)
+        self.skip_firing("arming", 2)
+        self.assert_violations("rule.wrong_armed_firing")
+        self.outcomes.pop()
+        self.skip_firing("arming", 1)
+        self.assert_violations()
+
     def test_shadow_rule_does_not_fire(self):
         self.remove_firing("shadow", 5)
         self.assert_violations("rule.wrong_shadow_firing")
