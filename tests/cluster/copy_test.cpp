@@ -1,8 +1,7 @@
 #include <fmt/format.h>
+#include <gmock/gmock.h>
 
 #include <cmath>
-
-#include <gmock/gmock.h>
 
 #include "program/time_text.h"
 #include "session/catalog_cache.h"
