@@ -10,7 +10,10 @@ namespace {
 WallTime find_ordering_time(const Audit& audit, WallTime answered_at) {
   constexpr Duration kMaxFailoverLead = 100ms;
   const bool may_follow_failover =
-      !audit.faults.list_faults({answered_at - kMaxFailoverLead, answered_at}).empty();
+      std::ranges::any_of(audit.faults.list_faults({answered_at - kMaxFailoverLead, answered_at}),
+                          [](const FaultRecord* fault) {
+                            return !fault->leader_sites.empty() || !fault->cut_pairs.empty();
+                          });
   return answered_at + (2 * audit.options.max_clock_offset) +
          (may_follow_failover ? kMaxFailoverLead : Duration{});
 }

@@ -73,8 +73,20 @@ void check_outcome_time(const Audit& audit, const TransactionRecord& record) {
   const bool is_known_at_home =
       source == home || (info.parent && is_announced(audit.transactions.at(*info.parent), info)) ||
       (can_decide(audit, source, window) && audit.faults.has_path(source, home, window));
-  if (!is_known_at_home || !audit.faults.is_site_available(home, window) ||
-      !audit.is_timing_bounded(std::max(window.end, entry.received_at))) {
+  if (!audit.is_timing_bounded(std::max(window.end, entry.received_at))) {
+    return;
+  }
+  if (const auto* notice = record.handoff_notice) {
+    audit.findings.expect(!audit.faults.list_faults({window.begin, notice->received_at}).empty(),
+                          "P2.notice_needs_fault", "the handoff of {} is reported as unknown",
+                          info.id);
+    if (can_decide(audit, source, window)) {
+      audit.expect_in_time(notice->received_at <= window.end, window, "P2.notice_in_time",
+                           "the handoff of {} with deadline {} was reported at {}", info.id,
+                           info.deadline, notice->received_at);
+    }
+  }
+  if (!is_known_at_home || !audit.faults.is_site_available(home, window)) {
     return;
   }
   const bool may_be_unknown = record.unknown_notice != nullptr && !can_decide(audit, home, window);

@@ -3,6 +3,7 @@
 #include "sim/checks/checks.h"
 #include "sim/model/schema.h"
 #include "state/firing.h"
+#include "txn/firing_factory.h"
 
 namespace firmdb::sim {
 namespace {
@@ -37,10 +38,13 @@ void check_interruption(const Audit& audit, const TransactionRecord& record) {
   }
   const TimeWindow window{record.streamed->record.info.event_time, record.streamed->received_at};
   const auto is_restart = [&](const FaultRecord* fault) {
-    return (fault->name == "kill" || fault->name == "power_loss" ||
-            fault->name.ends_with("disk")) &&
+    constexpr std::array<std::string_view, 5> kRestarts{"kill", "power_loss", "empty_disk",
+                                                        "old_disk", "failed_disk"};
+    return std::ranges::count(kRestarts, fault->name) > 0 &&
            std::ranges::any_of(fault->nodes, [&](NodeId node) {
-             return !audit.faults.is_site_available(node.site, window);
+             return (node.site == record.id.get_home() ||
+                     node.site == txn::get_firing_source(record.id)) &&
+                    !audit.faults.is_site_available(node.site, window);
            });
   };
   audit.findings.expect(!audit.are_clocks_correct(window.end) ||

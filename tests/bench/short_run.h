@@ -23,7 +23,8 @@ inline Json read_run_report(const std::filesystem::path& report_file) {
 
 /// Expects only what does not depend on the machine's speed.
 inline void expect_safe_history(const Json& run) {
-  for (const char* const kind : {"atomicity", "durability", "serializability", "causality"}) {
+  for (const char* const kind :
+       {"atomicity", "durability", "serializability", "freshness", "causality"}) {
     EXPECT_EQ(run["violations"]["by_kind"].at(kind), 0);
   }
   EXPECT_GT(run["classes"].back()["latency_ms"]["count"], 0);

@@ -184,8 +184,9 @@ TEST_P(MixedAccessTest, TopClassCommitsAndIsStreamedInTime) {
   ASSERT_GT(calls.size(), 10);
   for (const Submission& call : calls) {
     const Decision decision = wait_for_answer(call);
-    if (decision.error.reason != Reason::kRaisedException &&
-        decision.error.reason != Reason::kConstraintViolation) {
+    if (decision.error.reason == Reason::kConstraintViolation) {
+      EXPECT_EQ(fetch_outcome(call.id).info.procedure, "transfer");
+    } else if (decision.error.reason != Reason::kRaisedException) {
       ASSERT_THAT(decision, is_committed()) << format_value(fetch_outcome(call.id).info);
       expect_changes_in_time(call.id, call.deadline);
     }

@@ -5,6 +5,7 @@
 
 #include "sim/faults/fault_injector.h"
 #include "sim/simulation.h"
+#include "txn/firing_factory.h"
 
 namespace firmdb::sim {
 namespace {
@@ -83,7 +84,7 @@ TEST_F(ChecksTest, DetectsACommitThatDoesNotFollowItsClientsPreviousOne) {
   EXPECT_THAT(list_failed_checks(), Contains("P3.session_order"));
 }
 
-TEST_F(ChecksTest, OnlyAFaultExcusesATimestampAheadOfRealTime) {
+TEST_F(ChecksTest, OnlyAFailoverExcusesATimestampAheadOfRealTime) {
   const auto lead_real_time = [&](Duration lead) {
     ClientTransaction& transaction = find_commit("set_tags");
     const std::chrono::nanoseconds time =
@@ -97,7 +98,9 @@ TEST_F(ChecksTest, OnlyAFaultExcusesATimestampAheadOfRealTime) {
     return list_failed_checks().contains("P3.real_time_order");
   };
   EXPECT_TRUE(lead_real_time(90ms));
-  faults.add_record({"kill", kStartTime, WallTime::max(), {{0, 0}}});
+  FaultRecord& fault = faults.add_record({"kill", kStartTime, WallTime::max(), {{0, 0}}});
+  EXPECT_TRUE(lead_real_time(90ms));
+  fault.leader_sites = {0};
   EXPECT_FALSE(lead_real_time(90ms));
   EXPECT_TRUE(lead_real_time(200ms));
 }
@@ -166,6 +169,34 @@ TEST_F(ChecksTest, ALaterClockStepExcusesNoReadBeforeTheLoad) {
   faults.add_record(
       {std::string(kClockStepFault), stepped_at, WallTime::max(), {{home, 0}, {home, 1}}});
   EXPECT_THAT(list_failed_checks(), Contains("P3.follows_load"));
+}
+
+TEST_F(ChecksTest, DetectsALateHandoffNoticeWithoutAFault) {
+  for (const Subscription& subscription : std::deque(history.subscriptions)) {
+    for (auto entry : subscription.outcomes.entries) {
+      const SiteId source = txn::get_firing_source(entry.record.info.id);
+      if (entry.record.info.parent && source != subscription.site) {
+        entry.record.decision = Decision{};
+        entry.received_at += 10s;
+        history.subscriptions[source].outcomes.entries.push_back(entry);
+      }
+    }
+  }
+  EXPECT_THAT(list_failed_checks(),
+              testing::IsSupersetOf({"P2.notice_needs_fault", "P2.notice_in_time"}));
+}
+
+TEST_F(ChecksTest, OnlyARestartOfItsOwnSiteExcusesAnInterruption) {
+  edit_outcomes([](Outcome& outcome) {
+    if (!outcome.info.parent && !outcome.info.rule.empty() && outcome.info.id.get_home() == 0) {
+      outcome.decision.error.message = state::kInterruptionMessage;
+    }
+  });
+  faults.add_record({"slow_disk", kStartTime, WallTime::max(), {{0, 0}, {0, 1}}});
+  faults.add_record({"kill", kStartTime, WallTime::max(), {{2, 0}, {2, 1}}});
+  EXPECT_THAT(list_failed_checks(), Contains("P4.interruption_needs_restart"));
+  faults.add_record({"kill", kStartTime, WallTime::max(), {{0, 0}, {0, 1}}});
+  EXPECT_THAT(list_failed_checks(), testing::Not(Contains("P4.interruption_needs_restart")));
 }
 
 TEST_F(ChecksTest, DetectsAStaleReading) {

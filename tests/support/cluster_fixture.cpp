@@ -20,8 +20,8 @@ void require_condition(std::string_view description, const std::function<bool()>
 
 /// True for the failures that a stalled host or an injected fault causes.
 bool is_transient(Reason reason) {
-  return reason == Reason::kDeadlineMissed || reason == Reason::kOverload ||
-         reason == Reason::kSiteUnreachable || reason == Reason::kNoEffect;
+  return reason == Reason::kOverload || reason == Reason::kSiteUnreachable ||
+         reason == Reason::kNoEffect;
 }
 
 }  // namespace

@@ -37,8 +37,8 @@ class ClusterFixture : public ::testing::Test {
   void apply_definitions(const std::string& script);
   /// Replaces Status::kOutcomeUnknown by the decision that the home site reports.
   Decision resolve_outcome(const TransactionResult& result);
-  /// Commits the transaction exactly once, and returns its rows. Repeats it only after a missed
-  /// deadline, a refusal or a lost leader; any other abort, including a conflict, throws.
+  /// Commits the transaction exactly once, and returns its rows. Repeats it only after a
+  /// refusal or a lost leader. Any other failure, such as a conflict or a missed deadline, throws.
   std::vector<Row> commit_statement(const std::string& statement, const Row& parameters = {},
                                     SiteId home_site = 0);
   /// Returns the first column of the first row.
