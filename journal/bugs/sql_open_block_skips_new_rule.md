@@ -22,3 +22,5 @@
   Applying them to every statement was rejected: any change of a procedure would abort the checks that are reading at that moment.
   It also found that `ADD COLUMN` aborted blocks, because it compiles rules again. The check now compares a digest of
   their text (script `sql_added_column_aborts_open_block`).
+- **After a third test:** adopting a catalog repeated only the check of written tables. It now repeats the whole check
+  (`WaitingVoteDoesNotBypassAReplacedProcedure`; script `sql_waiting_commit_skips_changed_procedure`).

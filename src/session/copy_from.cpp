@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "client/row_size.h"
 #include "program/added_columns.h"
+#include "program/code.h"
 #include "program/execution_limits.h"
 #include "program/executor.h"
 #include "program/value_text.h"
@@ -107,6 +108,11 @@ CopyLoader::CopyLoader(Client& client, const program::Table& table, const sql::C
 }
 
 void CopyLoader::store_rows(const RowReader& read_input_row) {
+  for (std::size_t column = 0; column < table_.columns.size(); ++column) {
+    const bool is_omitted = std::ranges::count(columns_, column) == 0;
+    base_row_bytes_ += program::kBytesPerColumn +
+                       (is_omitted ? table_.code->defaults[column]->constant.text_bytes : 0);
+  }
   Row values;
   while (const std::optional<std::size_t> line_number = read_input_row(values)) {
     input_column_count_ = std::max(input_column_count_, values.size());
@@ -131,7 +137,7 @@ std::optional<std::size_t> CopyLoader::read_row(Row& values) {
 }
 
 void CopyLoader::check_row(Row& values, std::size_t line_number) const {
-  std::size_t byte_count = program::kBytesPerColumn * table_.columns.size();
+  std::size_t byte_count = base_row_bytes_;
   for (std::size_t index = 0; index < values.size(); ++index) {
     const program::ColumnIndex column = columns_[index];
     if (const auto* text = std::get_if<std::string>(&values[index])) {

@@ -58,6 +58,8 @@ class CopyLoader {
   /// The line number and values of each row. Encoded, they take about as much memory as their text.
   ByteWriter parsed_rows_;
   ByteReader unread_rows_{{}};
+  /// What each row counts toward program::kMaxRowBytes without the text of its input.
+  std::size_t base_row_bytes_ = 0;
   std::size_t row_count_ = 0;
   /// The most values in one row of the input, which may omit added columns.
   std::size_t input_column_count_ = 0;

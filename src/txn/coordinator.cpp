@@ -369,8 +369,8 @@ void Coordinator::on_catalog_compiled(const program::Catalog& latest) {
   transactions_.visit_all([&](Transaction& transaction) {
     if (transaction.stage == Stage::kAwaitingCatalog) {
       admission_.enqueue_transaction(transaction);
-    } else if (transaction.attempt.run) {
-      if (auto error = check_written_rules(transaction, latest)) {
+    } else if (transaction.attempt.run && transaction.stage >= Stage::kValidating) {
+      if (auto error = check_attempt_catalog(transaction, latest)) {
         outdated_errors.emplace(transaction.info.id, std::move(*error));
       }
     }

@@ -42,6 +42,16 @@ bool calls_procedure(const program::Program* statement) {
                                                     &program::RequiredPrivilege::privilege) > 0;
 }
 
+std::optional<Error> check_written_rules(const Transaction& transaction, const Catalog& latest) {
+  for (const program::TableId table : transaction.attempt.run->rule_checked_tables) {
+    const Catalog& earlier = *transaction.catalog;
+    if (earlier.rules->get_digest(table) != latest.rules->get_digest(table)) {
+      return make_rule_error(*earlier.find_table(table));
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void record_written_tables(Transaction& transaction) {
@@ -56,16 +66,6 @@ void record_written_tables(Transaction& transaction) {
       run.rule_checked_tables.push_back(table);
     }
   }
-}
-
-std::optional<Error> check_written_rules(const Transaction& transaction, const Catalog& latest) {
-  for (const program::TableId table : transaction.attempt.run->rule_checked_tables) {
-    const Catalog& earlier = *transaction.catalog;
-    if (earlier.rules->get_digest(table) != latest.rules->get_digest(table)) {
-      return make_rule_error(*earlier.find_table(table));
-    }
-  }
-  return std::nullopt;
 }
 
 std::optional<Error> check_attempt_catalog(const Transaction& transaction, const Catalog& latest) {
@@ -85,16 +85,21 @@ std::optional<Error> check_block_catalog(const Transaction& block,
     return std::nullopt;
   }
   const program::Effects no_effects;
-  const program::Effects& effects = block.attempt.run ? block.attempt.run->effects : no_effects;
+  const Run* run = block.attempt.run.get();
+  const program::Effects& effects = run != nullptr ? run->effects : no_effects;
   for (const program::ArmingChange& change : effects.arming_changes) {
     if (latest.rules->find_rule(change.rule) == nullptr) {
       return make_error("rule " + change.rule_name);
     }
   }
   // A child that has not run yet uses its parent's catalog, and can write any table.
-  const bool can_write_any_table = !effects.deferred.empty() || !effects.triggers.empty();
+  const bool can_write_any_table = !effects.deferred.empty() || !effects.triggers.empty() ||
+                                   (run != nullptr && !run->completion.children.empty());
   bool uses_procedure = can_write_any_table || calls_procedure(next_statement);
   absl::flat_hash_set<program::TableId> written_tables;
+  if (run != nullptr) {
+    written_tables.insert(run->rule_checked_tables.begin(), run->rule_checked_tables.end());
+  }
   for (const program::Write& write : effects.writes) {
     written_tables.insert(program::get_table_id(write.key));
   }

@@ -8,11 +8,9 @@ namespace firmdb::txn {
 
 /// Sets Run::rule_checked_tables from the effects of an attempt that is about to be prepared.
 void record_written_tables(Transaction& transaction);
-/// Returns an error if one of those tables has other rules in `latest`.
-std::optional<Error> check_written_rules(const Transaction& transaction,
-                                         const program::Catalog& latest);
 
-/// The checks of an attempt that is about to be prepared, after record_written_tables().
+/// Returns the error of an attempt, from record_written_tables() until its proposal, that would
+/// bypass a change in `latest`.
 std::optional<Error> check_attempt_catalog(const Transaction& transaction,
                                            const program::Catalog& latest);
 

@@ -44,7 +44,8 @@ TEST_F(CopyTest, RepeatsBatchesThatAreRefusedForOverload) {
 TEST_F(CopyTest, RejectsAnOversizedRowOfSomeColumnsBeforeItLoadsAny) {
   start_cluster(make_test_config(1, 1));
   apply_definitions(
-      "CREATE TABLE note (site int PRIMARY KEY, body text, author text) WITH (site_column = site)");
+      "CREATE TABLE note (site int PRIMARY KEY, body text, author text DEFAULT 'unknown') WITH "
+      "(site_column = site)");
   const auto table = session::CatalogCache(get_client()).get_table("note");
   sql::CopyOptions options;
   options.columns = {"site", "body"};
@@ -52,9 +53,9 @@ TEST_F(CopyTest, RejectsAnOversizedRowOfSomeColumnsBeforeItLoadsAny) {
     return session::CopyLoader(get_client(), *table, options, "0\t" + std::string(byte_count, 'x'))
         .insert_in_batches({.timeout = 20s});
   };
-  EXPECT_THAT([&] { load_text(65'513); },
+  EXPECT_THAT([&] { load_text(65'506); },
               testing::ThrowsMessage<std::exception>(testing::HasSubstr("COPY")));
-  EXPECT_EQ(load_text(65'512), 1);
+  EXPECT_EQ(load_text(65'505), 1);
 }
 
 TEST_F(CopyTest, SplitsABatchWhoseRuleTriggersTooManyChildren) {

@@ -110,6 +110,22 @@ TEST_F(OutdatedBlockTest, ChildOfAWaitingStatementDoesNotBypassANewRule) {
   EXPECT_THAT(wait_for_answer(waiter), is_aborted(Reason::kCatalogChanged));
 }
 
+TEST_F(OutdatedBlockTest, WaitingVoteDoesNotBypassAReplacedProcedure) {
+  define(make_rule("breaker"));
+  const Submission holder = begin_transaction(0, {.timeout = 10s, .criticality = 15});
+  run_statement(holder, "SELECT * FROM feeder WHERE site = 0 AND id = 1 FOR UPDATE");
+  const Submission waiter = submit_sql(
+      0,
+      fmt::format("DO $$ BEGIN PERFORM FROM breaker FOR UPDATE; {}; CALL shed(0, 1, 1); END $$",
+                  kUpdate),
+      {10s, 0});
+  run_for(100ms);
+  ASSERT_FALSE(waiter.answer->value);
+  define(rejecting_check_);
+  EXPECT_THAT(commit_transaction(holder), is_committed());
+  EXPECT_THAT(wait_for_answer(waiter), is_aborted(Reason::kCatalogChanged));
+}
+
 TEST_F(OutdatedBlockTest, DroppedRuleDoesNotFire) {
   define(make_rule("breaker", "parallel"));
   expect_abort("SELECT 1", "DROP RULE interlock ON breaker", kUpdate);
