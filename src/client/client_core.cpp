@@ -115,7 +115,7 @@ class Core final : public ClientCore {
                        Instant now) override {
     context_.set_time(now.monotonic);
     publisher_.publish_readings(std::move(table), std::move(column_names), std::move(rows),
-                                std::move(callback));
+                                std::move(callback), now.wall);
   }
 
   void get_outcome(TransactionId id, Callback<Result<Outcome>> callback, Instant now) override {

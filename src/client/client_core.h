@@ -62,6 +62,7 @@ class ClientCore : public Actor {
   virtual void commit_transaction(TransactionId id, Instant now) = 0;
   virtual void rollback_transaction(TransactionId id, Instant now) = 0;
 
+  /// `now.wall` becomes protocol::Publish::published_at.
   virtual void publish_readings(std::string table, std::vector<Row> rows,
                                 Callback<PublishResult> callback, Instant now) = 0;
   /// Empty `column_names` accept the table's present columns.

@@ -50,6 +50,8 @@ struct Publication {
   std::uint64_t id = 0;
   /// Empty, or the columns that the rows were built for.
   std::vector<std::string> column_names;
+  /// See protocol::Publish.
+  WallTime published_at;
   PublishResult result;
   /// By row index: the site has accepted or ignored the row.
   std::vector<bool> is_confirmed;

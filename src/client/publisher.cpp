@@ -106,10 +106,11 @@ PublishResult make_result(const Publication& publication) {
 }  // namespace
 
 void Publisher::publish_readings(std::string table, std::vector<std::string> column_names,
-                                 std::vector<Row> rows, Callback<PublishResult> callback) {
+                                 std::vector<Row> rows, Callback<PublishResult> callback,
+                                 WallTime published_at) {
   const auto publication = std::make_shared<Publication>(
       Publication{std::move(table), std::move(callback), context_.get_time(), rows.size(),
-                  next_id_++, std::move(column_names)});
+                  next_id_++, std::move(column_names), published_at});
   publication->is_confirmed.resize(rows.size());
   const Result<ReadingRoute> result = tables_.find_route(publication->table);
   const auto* const route = std::get_if<ReadingRoute>(&result);
@@ -387,7 +388,8 @@ void Publisher::send_batches(const PublicationPointer& publication, SiteId site)
                           .step_offset = queue.step_offset,
                           .column_count = publication->column_count,
                           .column_hash = publication->column_hash,
-                          .first_term = context_.use_session(site).get_leader_term()},
+                          .first_term = context_.use_session(site).get_leader_term(),
+                          .published_at = publication->published_at},
         [this, publication, site, samples](const Result<protocol::PublishReply>& response) {
           handle_response(publication, site, *samples, response);
         });

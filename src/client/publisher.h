@@ -14,7 +14,8 @@ class Publisher {
       : context_(context), requests_(requests), tables_(tables) {}
 
   void publish_readings(std::string table, std::vector<std::string> column_names,
-                        std::vector<Row> rows, Callback<PublishResult> callback);
+                        std::vector<Row> rows, Callback<PublishResult> callback,
+                        WallTime published_at);
   /// Fetches the routes in the background if they are outdated, and this client publishes.
   void refresh_routes();
   /// Reports the publications that now wait only for unreachable sites. If that is the home site,

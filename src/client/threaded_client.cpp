@@ -15,7 +15,7 @@ namespace {
 
 using net::read_monotonic_clock;
 
-/// The core does not use the wall clock.
+/// Only a publication uses the wall clock.
 Instant read_instant() { return {read_monotonic_clock()}; }
 
 CoreOptions make_core_options(const config::ClusterConfig& cluster, const ClientOptions& options) {
@@ -70,14 +70,18 @@ class ThreadedClient final : public Client, private IoSource {
 
   void publish_readings(std::string table, std::vector<Row> rows,
                         Callback<PublishResult> callback) override {
-    enqueue_command(&ClientCore::publish_readings, std::move(table), std::move(rows),
-                    std::move(callback));
+    publish_columns(std::move(table), {}, std::move(rows), std::move(callback));
   }
 
   void publish_columns(std::string table, std::vector<std::string> column_names,
                        std::vector<Row> rows, Callback<PublishResult> callback) override {
-    enqueue_command(&ClientCore::publish_columns, std::move(table), std::move(column_names),
-                    std::move(rows), std::move(callback));
+    const WallTime published_at = has_read_site_time_ ? WallTime() : net::read_wall_clock();
+    push_command([published_at, table = std::move(table), column_names = std::move(column_names),
+                  rows = std::move(rows),
+                  callback = std::move(callback)](ClientCore& core, Instant now) mutable {
+      core.publish_columns(std::move(table), std::move(column_names), std::move(rows),
+                           std::move(callback), {now.monotonic, published_at});
+    });
   }
 
   TransactionId call_procedure(std::string procedure, Row arguments,
@@ -199,6 +203,7 @@ class ThreadedClient final : public Client, private IoSource {
   [[nodiscard]] SiteId get_home_site() const override { return home_site_; }
 
   [[nodiscard]] WallTime get_site_time() const override {
+    has_read_site_time_ = true;
     const std::optional<WallTime> site_time = core_->get_site_time(read_monotonic_clock());
     return site_time ? *site_time : net::read_wall_clock();
   }
@@ -216,10 +221,13 @@ class ThreadedClient final : public Client, private IoSource {
 
   template <typename Method, typename... Arguments>
   void enqueue_command(Method method, Arguments... arguments) {
-    Command command = [method, ... arguments = std::move(arguments)](ClientCore& core,
-                                                                     Instant now) mutable {
-      (core.*method)(std::move(arguments)..., now);
-    };
+    push_command(
+        [method, ... arguments = std::move(arguments)](ClientCore& core, Instant now) mutable {
+          (core.*method)(std::move(arguments)..., now);
+        });
+  }
+
+  void push_command(Command command) {
     {
       const std::lock_guard lock(commands_mutex_);
       commands_.push_back(std::move(command));
@@ -282,6 +290,8 @@ class ThreadedClient final : public Client, private IoSource {
   std::mutex commands_mutex_;
   std::vector<Command> commands_;
   std::atomic<bool> has_commands_ = false;
+  /// The application may stamp its samples with site time, so the local clock says nothing of them.
+  mutable std::atomic<bool> has_read_site_time_ = false;
 };
 
 }  // namespace

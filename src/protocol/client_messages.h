@@ -104,6 +104,8 @@ struct Publish {
   std::uint32_t column_hash = 0;
   /// The first term that may have received the request, or 0 if the client knew none.
   Term first_term{};
+  /// By the publisher's own wall clock; WallTime{} if its samples may be stamped with site time.
+  WallTime published_at;
 };
 
 inline Error make_replaced_table_error(const std::string& table) {

@@ -25,6 +25,15 @@ Duration get_publish_lifetime(const program::Table& table) {
   return std::clamp(table.valid_for, protocol::kMinPublishTimeout, kMaxTimeout);
 }
 
+/// Returns true if there is an `error`.
+bool count_rejection(std::optional<Error>&& error, protocol::PublishReply& reply) {
+  const bool is_rejected = error.has_value();
+  if (is_rejected && reply.rejected_count++ == 0) {
+    reply.error = std::move(error);
+  }
+  return is_rejected;
+}
+
 WallTime decode_sample_time(const program::Table& table, ByteView row) {
   absl::InlinedVector<program::Datum, 16> cells(table.time_column + 1);
   program::decode_cells(row, cells);
@@ -47,16 +56,69 @@ bool ReadingIngest::is_log_full() const {
   return context_.log.get_unapplied_bytes() > kMaxIngestBacklogBytes;
 }
 
-std::optional<Error> ReadingIngest::check_sample_time(const program::Table& table,
-                                                      WallTime sampled_at) const {
+bool ReadingIngest::check_sample_time(const program::Table& table, WallTime sampled_at,
+                                      protocol::PublishReply& reply) const {
   // The sensor's clock and the site's may each be off by max_clock_error.
   const Duration lead = sampled_at - context_.node.get_steady_time();
   if (lead > 2 * context_.node.options.max_clock_error) [[unlikely]] {
-    return Error{Reason::kDataError,
-                 fmt::format("{} is {} us in the future, more than 2 x max_clock_error",
-                             table.columns[table.time_column].name, lead.count())};
+    return !count_rejection(
+        Error{Reason::kDataError,
+              fmt::format("{} is {} us in the future, more than 2 x max_clock_error",
+                          table.columns[table.time_column].name, lead.count())},
+        reply);
   }
-  return std::nullopt;
+  const bool is_fresh = lead > -table.valid_for;
+  reply.ignored_count += is_fresh ? 0 : 1;
+  return is_fresh;
+}
+
+ReadingIngest::LatestSample ReadingIngest::find_latest_sample(const program::Table& table,
+                                                              const program::Key& key,
+                                                              const state::RowEntry* entry) const {
+  if (const ReadingBacklog::Entry* queued =
+          backlog_.empty() ? nullptr : backlog_.find_newest(key)) {
+    return {queued->reading.row, queued->reading.sampled_at};
+  }
+  return entry != nullptr
+             ? LatestSample{entry->get_latest_row(), table.to_sample_time(entry->expires_at)}
+             : LatestSample{};
+}
+
+bool ReadingIngest::correct_sample_time(const program::Table& table, ValidRow& row, Duration lag,
+                                        protocol::PublishReply& reply) {
+  WallTime& sampled_at = row.reading.sampled_at;
+  const SampleClock::SampleTime sample{decode_sample_time(table, row.reading.row), sampled_at};
+  const LatestSample latest =
+      find_latest_sample(table, row.reading.key, context_.state.rows.find_row(row.reading.key));
+  std::optional<SampleClock::SampleTime> previous;
+  if (!latest.row.empty()) {
+    previous = {decode_sample_time(table, latest.row), latest.sampled_at};
+  }
+  if (sample_clock_.follows_site_clock(table, sample, previous, lag)) {
+    return check_sample_time(table, sampled_at, reply);
+  }
+  context_.log.mark_clock_stepped();
+  sampled_at -= lag;
+  if (row.predecessor_time) {
+    // `lag` varies between requests, so the time column decides the order.
+    const bool is_stored =
+        previous && *row.predecessor_time <= previous->stamp + (sample.steady_time - sample.stamp);
+    row.predecessor_time =
+        is_stored ? WallTime() : std::max(*row.predecessor_time, WallTime()) - lag;
+  }
+  if (previous && sample.stamp > previous->stamp) {
+    sampled_at = std::max(sampled_at, previous->steady_time + Duration(1));
+  }
+  const WallTime expired_until = context_.node.get_steady_time() - table.valid_for;
+  if (sampled_at <= expired_until && sample.steady_time > expired_until) {
+    return !count_rejection(
+        Error{Reason::kDataError,
+              fmt::format("the clock of site {} is {} us behind the publisher's, by which the "
+                          "sample has expired",
+                          context_.get_site(), lag.count())},
+        reply);
+  }
+  return check_sample_time(table, sampled_at, reply);
 }
 
 Duration ReadingIngest::select_step_offset(const program::Table& table,
@@ -81,14 +143,7 @@ bool ReadingIngest::is_superseded(const program::Table& table, ByteView row,
 }
 
 void ReadingIngest::decode_rows(const program::Table& table, const protocol::Publish& request,
-                                protocol::PublishReply& reply) {
-  const auto count_rejection = [&](std::optional<Error>&& error) {
-    const bool is_rejected = error.has_value();
-    if (is_rejected && reply.rejected_count++ == 0) {
-      reply.error = std::move(error);
-    }
-    return is_rejected;
-  };
+                                bool defers_time_checks, protocol::PublishReply& reply) {
   valid_rows_.clear();
   decoder_.release_rows();
   const auto to_steady_time = [offset = select_step_offset(table, request)](WallTime time) {
@@ -103,28 +158,29 @@ void ReadingIngest::decode_rows(const program::Table& table, const protocol::Pub
       row.predecessor_time = to_steady_time(*published.predecessor_time);
     }
     row.index = index;
-    if (count_rejection(decoder_.decode_reading(table, published.row, row.reading))) {
+    if (count_rejection(decoder_.decode_reading(table, published.row, row.reading), reply)) {
       valid_rows_.pop_back();
       continue;
     }
     row.reading.sampled_at = to_steady_time(row.reading.sampled_at);
-    if (count_rejection(check_sample_time(table, row.reading.sampled_at)) ||
-        count_rejection(context_.memory_limit.check_reading(row.reading.key, row.reading.row))) {
-      valid_rows_.pop_back();
-    } else if (row.reading.sampled_at + table.valid_for <= context_.node.get_steady_time()) {
-      ++reply.ignored_count;
+    if (count_rejection(context_.memory_limit.check_reading(row.reading.key, row.reading.row),
+                        reply) ||
+        (!defers_time_checks && !check_sample_time(table, row.reading.sampled_at, reply))) {
       valid_rows_.pop_back();
     }
   }
   if (!reader.is_at_end()) {
     count_rejection(Error{Reason::kLimitExceeded,
-                          fmt::format("a publish has at most {} rows", protocol::kMaxPublishRows)});
+                          fmt::format("a publish has at most {} rows", protocol::kMaxPublishRows)},
+                    reply);
   }
 }
 
 void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::Table& table,
                                 const protocol::Publish& request, protocol::PublishReply& reply) {
-  decode_rows(table, request, reply);
+  const Duration lag =
+      sample_clock_.measure_lag(table, request, select_step_offset(table, request));
+  decode_rows(table, request, lag > Duration(), reply);
   const bool may_be_stored =
       request.first_term != state::Term{} && request.first_term < context_.term;
 
@@ -143,7 +199,7 @@ void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::
     }
     if (may_be_stored && is_stored_sample(valid_rows_[index].reading)) {
       ++reply.accepted_count;
-    } else {
+    } else if (lag == Duration() || correct_sample_time(table, valid_rows_[index], lag, reply)) {
       ingest_row(catalog, table, valid_rows_[index], reply);
     }
   }
@@ -163,16 +219,13 @@ void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::T
                                ValidRow& row, protocol::PublishReply& reply) {
   program::Reading& reading = row.reading;
   state::RowEntry& entry = context_.state.rows.find_or_insert_row(reading.key);
-  const ReadingBacklog::Entry* queued =
-      backlog_.empty() ? nullptr : backlog_.find_newest(reading.key);
-  const WallTime latest_time =
-      queued != nullptr ? queued->reading.sampled_at : table.to_sample_time(entry.expires_at);
-  const bool may_precede_step =
-      latest_time < context_.node.steps.get_last_step_time() + get_publish_lifetime(table);
+  const auto [latest_row, latest_time] = find_latest_sample(table, reading.key, &entry);
+  // correct_sample_time() sets the forward offset.
+  const bool may_differ_in_offset =
+      latest_time < context_.node.steps.get_last_step_time() + get_publish_lifetime(table) ||
+      context_.log.get_forward_offset() > Duration();
   if (reading.sampled_at <= latest_time ||
-      (may_precede_step &&
-       is_superseded(table, reading.row,
-                     queued != nullptr ? ByteView(queued->reading.row) : entry.get_latest_row()))) {
+      (may_differ_in_offset && is_superseded(table, reading.row, latest_row))) {
     ++reply.ignored_count;
     return;
   }

@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 
 #include "rules/reading_backlog.h"
+#include "rules/sample_clock.h"
 #include "rules/time_rules.h"
 
 namespace firmdb::rules {
@@ -39,10 +40,24 @@ class ReadingIngest {
     std::uint32_t index = 0;
   };
 
+  /// A sensor's newest accepted sample. `row` is empty if there is none.
+  struct LatestSample {
+    ByteView row;
+    WallTime sampled_at;
+  };
+
+  /// With `defers_time_checks`, it also keeps the rows that are expired or in the future.
   void decode_rows(const program::Table& table, const protocol::Publish& request,
-                   protocol::PublishReply& reply);
-  [[nodiscard]] std::optional<Error> check_sample_time(const program::Table& table,
-                                                       WallTime sampled_at) const;
+                   bool defers_time_checks, protocol::PublishReply& reply);
+  /// Returns false, and counts the sample in `reply`, if it is expired or in the future.
+  bool check_sample_time(const program::Table& table, WallTime sampled_at,
+                         protocol::PublishReply& reply) const;
+  /// The same, after it has made `row` older by `lag` unless its sensor shares the site's clock.
+  bool correct_sample_time(const program::Table& table, ValidRow& row, Duration lag,
+                           protocol::PublishReply& reply);
+  [[nodiscard]] LatestSample find_latest_sample(const program::Table& table,
+                                                const program::Key& key,
+                                                const state::RowEntry* entry) const;
   /// The step offset that converts the sample times of `request` to steady time.
   [[nodiscard]] Duration select_step_offset(const program::Table& table,
                                             const protocol::Publish& request) const;
@@ -71,6 +86,7 @@ class ReadingIngest {
   EpisodeTracker& episodes_;
   TimeRules& time_rules_;
   program::ReadingDecoder decoder_{context_.get_site()};
+  SampleClock sample_clock_{context_.node};
   /// The valid, unexpired rows of one request.
   std::vector<ValidRow> valid_rows_;
 

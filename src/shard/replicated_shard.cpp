@@ -151,6 +151,7 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
     return true;
   }
   link_checker_.record_envelope(sender.site, *envelope);
+  observe_clock(sender.site, *envelope);
   complete_topology();
   if (const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope->message);
       heartbeat != nullptr && heartbeat->kind != site::HeartbeatKind::kRegular) {
@@ -186,6 +187,25 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
                                                        router_.get_failover_time(node_.id.site))});
   }
   return true;
+}
+
+void ReplicatedShard::observe_clock(SiteId sender, const site::Envelope& envelope) {
+  const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope.message);
+  if (heartbeat == nullptr || heartbeat->site_time <= WallTime()) {
+    return;
+  }
+  constexpr Duration kMaxTime = Duration::max() / 4;
+  node_.neighbor_clocks.observe_time(
+      sender,
+      std::min(heartbeat->site_time, WallTime(kMaxTime)) + (router_.get_min_round_trip(sender) / 2),
+      node_.now.monotonic);
+  if (heartbeat->kind != site::HeartbeatKind::kRegular) {
+    std::optional<site::ForwardStep> step = heartbeat->forward_step;
+    if (step) {
+      step->size = std::clamp(step->size, Duration(), kMaxTime);
+    }
+    node_.neighbor_clocks.observe_step(sender, step);
+  }
 }
 
 void ReplicatedShard::record_identities(SiteId sender, const site::Envelope& envelope) {

@@ -82,6 +82,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   void set_time(Instant now);
   void update_continuity();
   bool handle_site_message(NodeId sender, ByteView message);
+  void observe_clock(SiteId sender, const site::Envelope& envelope);
   /// Logs what an accepted `envelope` says about the sites' identities. Requires `leader_`.
   void record_identities(SiteId sender, const site::Envelope& envelope);
   void attach_state();

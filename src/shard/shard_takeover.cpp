@@ -15,6 +15,8 @@ constexpr Duration kEchoTimeout = std::chrono::milliseconds(500);
 constexpr Duration kEchoRequestInterval = std::chrono::milliseconds(20);
 /// No machine is saved, run on and restored with its memory in less time.
 constexpr Duration kMinSuspension = std::chrono::seconds(1);
+/// Above the delay of an echo, which makes its sender's clock look late.
+constexpr Duration kMinUnseenStep = std::chrono::milliseconds(100);
 
 state::BranchRecord make_confirmed_branch(const state::BranchRecord& parent,
                                           replication::BranchId id) {
@@ -177,6 +179,14 @@ std::vector<state::Record> ReplicatedShard::take_takeover_records() {
 void ReplicatedShard::create_leader() {
   const state::Term term = replica_.get_term();
   set_time(machine_time_);
+  if (state_->history.is_run_unverified && state_->clock.horizon != WallTime()) {
+    // Otherwise a step during the downtime would count toward the hold-offs.
+    const Duration step = node_.neighbor_clocks.measure_unseen_step(
+        node_.now, state_->clock.horizon - state_->clock.step_offset);
+    if (step > kMinUnseenStep) {
+      node_.steps.add_forward_step(step, node_.now.wall);
+    }
+  }
   node_.steps.adopt_log(node_.now, state_->clock.step_offset,
                         state_->clock.horizon + site::kHorizonLag, get_step_tolerance());
   node_.steps.adopt_forward_offset(state_->clock.forward_offset);

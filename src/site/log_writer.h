@@ -114,6 +114,10 @@ class LogWriter {
   /// A client's request with a deadline at or before this steady time may have lost its tombstone.
   [[nodiscard]] WallTime get_horizon() const { return sealed_clock_.horizon; }
   [[nodiscard]] Duration get_forward_offset() const { return sealed_clock_.forward_offset; }
+  /// Makes every reader, also under a later leader, use the rows' stored times, as after a step.
+  void mark_clock_stepped() {
+    sealed_clock_.forward_offset = std::max(sealed_clock_.forward_offset, Duration(1));
+  }
   /// Site time, but advancing at most twice as fast as the monotonic clock, so not by a step.
   [[nodiscard]] WallTime get_eviction_time() const;
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sched/run_queue.h"
+#include "site/step_tracker.h"
 #include "state/arming_store.h"
 #include "state/incarnations.h"
 #include "state/records.h"
@@ -58,6 +59,8 @@ struct Heartbeat {
   /// The newest point of the receiver's history that the sender knows.
   state::HistoryPoint echo;
   HeartbeatKind kind = HeartbeatKind::kRegular;
+  /// Only in an echo: StepTracker::get_last_forward_step().
+  std::optional<ForwardStep> forward_step;
   /// To the sender's nearest contacts, without queueing.
   std::vector<PartnerRoundTrip> round_trips;
   /// Time since the sender last heard each replica of the receiving site, in whole milliseconds.

@@ -11,6 +11,7 @@
 #include "site/child_predictor.h"
 #include "site/child_time.h"
 #include "site/metrics.h"
+#include "site/neighbor_clocks.h"
 #include "site/step_tracker.h"
 
 namespace firmdb::site {
@@ -55,6 +56,7 @@ struct NodeContext {
   /// A leader recomputes it in each poll.
   sched::LoadPolicy policy;
   StepTracker steps;
+  NeighborClocks neighbor_clocks;
 
   /// These count a large task as several typical ones, so that it ends the leader's poll.
   void charge_steps(std::size_t step_count) { work_count += step_count / 512; }

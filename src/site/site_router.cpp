@@ -169,7 +169,10 @@ state::HistoryPoint SiteRouter::make_echo(SiteId site) const {
 }
 
 void SiteRouter::send_echo(SiteId site, HeartbeatKind kind) {
-  encode_envelope(site, Heartbeat{.echo = make_echo(site), .kind = kind});
+  encode_envelope(site, Heartbeat{.site_time = node_.now.wall,
+                                  .echo = make_echo(site),
+                                  .kind = kind,
+                                  .forward_step = node_.steps.get_last_forward_step()});
   transmit_envelope(site, {kControlPriority, kSilenceTimeout, true}, true);
 }
 

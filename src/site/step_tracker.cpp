@@ -29,8 +29,10 @@ Duration StepTracker::observe_time(Instant now, Duration logged_offset, Duration
   }
   if (step < Duration()) {
     last_step_ = -step;
+    last_forward_step_.reset();
     raise_offset(offset_ - step, now.wall);
   } else {
+    last_forward_step_ = {now.wall - step, step};
     const Duration adopted_step =
         now.monotonic < expected_step_deadline_ ? std::min(step, expected_step_) : Duration();
     expected_step_ -= adopted_step;

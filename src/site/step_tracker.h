@@ -12,6 +12,12 @@
 
 namespace firmdb::site {
 
+struct ForwardStep {
+  /// The site time just before it.
+  WallTime stepped_at;
+  Duration size{};
+};
+
 class StepTracker {
  public:
   /// Returns the step of site time `now.wall` since the previous call, which is negative if it went
@@ -50,6 +56,8 @@ class StepTracker {
   /// Adopts the step that check_missed_forward_step() has reported. This replica may be about to
   /// measure it, and then does not count it again.
   void adopt_missed_forward_step(Duration logged_sum, MonotonicTime now);
+  /// For a new leader, before adopt_log(): counts a forward `step` that no replica has measured.
+  void add_forward_step(Duration step, WallTime site_time);
   /// For a new leader, after adopt_log(): makes get_forward_offset() continue `logged_sum`.
   void adopt_forward_offset(Duration logged_sum);
 
@@ -63,6 +71,12 @@ class StepTracker {
 
   /// The steady time at which the offset last grew on this replica; WallTime{} if it is 0.
   [[nodiscard]] WallTime get_last_step_time() const { return last_step_time_; }
+  /// The size of the last backward step that this replica has measured, or 0.
+  [[nodiscard]] Duration get_last_backward_step() const { return last_step_; }
+  /// The last step that this replica has measured, unless that was a backward one.
+  [[nodiscard]] const std::optional<ForwardStep>& get_last_forward_step() const {
+    return last_forward_step_;
+  }
   /// The steady time since which this replica has run without a step in either direction.
   [[nodiscard]] WallTime get_stable_since() const {
     return std::max({first_observed_at_, last_step_time_, last_forward_step_time_});
@@ -82,13 +96,13 @@ class StepTracker {
  private:
   void raise_offset(Duration offset, WallTime site_time);
   void adopt_offset(Duration logged_offset, WallTime site_time, Duration tolerance);
-  void add_forward_step(Duration step, WallTime site_time);
 
   Duration offset_{};
   /// Site time minus the monotonic clock.
   std::optional<Duration> clock_base_;
   Duration last_step_{};
   WallTime last_step_time_;
+  std::optional<ForwardStep> last_forward_step_;
   Duration logged_offset_{};
   MonotonicTime logged_offset_changed_at_;
   WallTime first_observed_at_;

@@ -1,0 +1,67 @@
+// The site times that the neighbors' leaders have reported, as witnesses of this site's clock.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "site/step_tracker.h"
+
+namespace firmdb::site {
+
+class NeighborClocks {
+ public:
+  /// `site_time` is the estimated time of `site` at `now`.
+  void observe_time(SiteId site, WallTime site_time, MonotonicTime now) {
+    Report& report = reports_[site];
+    report.site_time = site_time;
+    report.received_at = now;
+  }
+  void observe_step(SiteId site, const std::optional<ForwardStep>& step) {
+    reports_[site].step = step;
+  }
+
+  /// How far most of the recently heard neighbors are ahead of this site at least, if there are
+  /// any.
+  [[nodiscard]] std::optional<Duration> measure_lead(Instant now) const {
+    return find_lower_median(now, [](const Report&, Duration lead) { return lead; });
+  }
+  /// How far they show that this site's clock has stepped forward since it read `since`, if it
+  /// agreed with theirs then.
+  [[nodiscard]] Duration measure_unseen_step(Instant now, WallTime since) const {
+    return find_lower_median(now,
+                             [since](const Report& report, Duration lead) {
+                               return (report.step && report.step->stepped_at >= since
+                                           ? report.step->size
+                                           : Duration()) -
+                                      lead;
+                             })
+        .value_or(Duration());
+  }
+
+ private:
+  static constexpr Duration kReportLifetime = std::chrono::seconds(1);
+
+  struct Report {
+    WallTime site_time;
+    MonotonicTime received_at;
+    std::optional<ForwardStep> step;
+  };
+
+  template <typename Function>
+  [[nodiscard]] std::optional<Duration> find_lower_median(Instant now, Function get_value) const {
+    absl::InlinedVector<Duration, 16> values;
+    for (const auto& [site, report] : reports_) {
+      if (const Duration age = now.monotonic - report.received_at; age < kReportLifetime) {
+        values.push_back(get_value(report, report.site_time + age - now.wall));
+      }
+    }
+    std::ranges::sort(values);
+    return values.empty() ? std::nullopt : std::optional(values[(values.size() - 1) / 2]);
+  }
+
+  absl::btree_map<SiteId, Report> reports_;
+};
+
+}  // namespace firmdb::site
