@@ -24,3 +24,6 @@
   their text (script `sql_added_column_aborts_open_block`).
 - **After a third test:** adopting a catalog repeated only the check of written tables. It now repeats the whole check
   (`WaitingVoteDoesNotBypassAReplacedProcedure`; script `sql_waiting_commit_skips_changed_procedure`).
+  A statement without reads was exempt, on the wrong guess that it can always precede the change: its guard or intent can see a later
+  write. Every client's write now aborts if its table's rules change (`WaitingWriteWithoutReadsDoesNotBypassANewRule`; script
+  `sql_waiting_guard_skips_new_rule`). That decodes each client's write set once more.

@@ -101,12 +101,7 @@ void Execution::commit_effects(Transaction& transaction) {
   }
   Attempt& attempt = transaction.attempt;
   program::Effects& effects = attempt.run->effects;
-  record_written_tables(transaction);
   if (transaction.catalog != catalogs_.get_latest()) [[unlikely]] {
-    if (auto error = check_attempt_catalog(transaction, *catalogs_.get_latest())) {
-      coordinator_.abort_transaction(transaction, std::move(*error));
-      return;
-    }
     program::shorten_expiries(*transaction.catalog, *catalogs_.get_latest(), effects.readings);
   }
   if (!transaction.lineage.is_shadow()) [[likely]] {
@@ -192,6 +187,13 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
   if (!plan_commit(transaction, effects, witnesses, data_deadline, recovery_lead) ||
       ((attempt.run || transaction.client) && !build_completion(transaction, data_deadline))) {
     return;
+  }
+  if (transaction.client) {
+    record_written_tables(*attempt.run, writes_);
+    if (auto error = check_attempt_catalog(transaction, *catalogs_.get_latest())) {
+      coordinator_.abort_transaction(transaction, std::move(*error));
+      return;
+    }
   }
   if (writes_.parts.empty()) {
     finish_reader(transaction);

@@ -54,23 +54,24 @@ std::optional<Error> check_written_rules(const Transaction& transaction, const C
 
 }  // namespace
 
-void record_written_tables(Transaction& transaction) {
-  Run& run = *transaction.attempt.run;
-  // A single statement without reads is equivalent to one that ran before a change.
-  if (!transaction.client || (run.reads.empty() && !transaction.is_interactive())) {
-    return;
-  }
-  for (const program::Write& write : run.effects.writes) {
-    const program::TableId table = program::get_table_id(write.key);
-    if (std::ranges::count(run.rule_checked_tables, table) == 0) {
-      run.rule_checked_tables.push_back(table);
+void record_written_tables(Run& run, const program::WriteSet& writes) {
+  for (const program::WriteSet::Part& part : writes.parts) {
+    const auto work = decode_bytes<program::SiteWork>(writes.get_work(part));
+    for (const program::RowOperation& row : work->rows) {
+      const program::TableId table = program::get_table_id(row.key);
+      if (row.kind && std::ranges::count(run.rule_checked_tables, table) == 0) {
+        run.rule_checked_tables.push_back(table);
+      }
     }
   }
 }
 
 std::optional<Error> check_attempt_catalog(const Transaction& transaction, const Catalog& latest) {
+  if (transaction.catalog.get() == &latest) [[likely]] {
+    return std::nullopt;
+  }
   const Run& run = *transaction.attempt.run;
-  // Otherwise it has seen no write that follows the change, and so can precede that.
+  // Otherwise it has read no write that follows the change.
   const bool may_follow_change =
       !run.reads.empty() && (run.has_outdated_catalog || !run.reads.list_locked_sites().empty());
   return transaction.client && may_follow_change ? check_block_catalog(transaction, nullptr, latest)

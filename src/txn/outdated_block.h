@@ -2,12 +2,13 @@
 // would otherwise bypass a later change of a rule or procedure.
 #pragma once
 
+#include "program/write_set.h"
 #include "txn/transaction.h"
 
 namespace firmdb::txn {
 
-/// Sets Run::rule_checked_tables from the effects of an attempt that is about to be prepared.
-void record_written_tables(Transaction& transaction);
+/// Sets Run::rule_checked_tables for an attempt that is about to be prepared.
+void record_written_tables(Run& run, const program::WriteSet& writes);
 
 /// Returns the error of an attempt, from record_written_tables() until its proposal, that would
 /// bypass a change in `latest`.

@@ -126,6 +126,18 @@ TEST_F(OutdatedBlockTest, WaitingVoteDoesNotBypassAReplacedProcedure) {
   EXPECT_THAT(wait_for_answer(waiter), is_aborted(Reason::kCatalogChanged));
 }
 
+TEST_F(OutdatedBlockTest, WaitingWriteWithoutReadsDoesNotBypassANewRule) {
+  const Submission holder = begin_transaction(0, {.timeout = 10s, .criticality = 15});
+  run_statement(holder, "SELECT * FROM breaker FOR UPDATE");
+  const Submission waiter = submit_call(0, "close_breaker", {}, {10s, 0});
+  const Submission unrelated = submit_call(0, "shed", {3, 0, 1});
+  run_for(1ms);
+  define(make_rule("breaker"));
+  EXPECT_THAT(commit_transaction(holder), is_committed());
+  EXPECT_THAT(wait_for_answer(waiter), is_aborted(Reason::kCatalogChanged));
+  EXPECT_THAT(wait_for_answer(unrelated), is_committed());
+}
+
 TEST_F(OutdatedBlockTest, DroppedRuleDoesNotFire) {
   define(make_rule("breaker", "parallel"));
   expect_abort("SELECT 1", "DROP RULE interlock ON breaker", kUpdate);
