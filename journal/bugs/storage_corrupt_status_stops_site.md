@@ -7,6 +7,9 @@
 - **Fix:** `STATUS` and `BRANCH` have a checksum, and the last eight branches that served. Probes carry those. Two histories with different
   branches of one generation are unrelated, so the majority decides between them.
 - **Rejected:** Ordering branches by their start times, which would make a wrong clock choose a history.
+- **Limit:** Another model tester started copies once as a trial, and later gave one replica that directory. The three disks then equal
+  those after a real move to copies with two old disks back, where serving loses commits. So the site still waits for an operator. The status
+  now names both cases and advises moving directories aside; its advice to erase had lost 20 rows.
 - **Tests:** `storage.StatusFileTest.CorruptDigitOfTheBranchIsDetected`,
   `engine.UnverifiedFilesTest.AbandonedDiskOfAHigherGenerationDoesNotStopTheMajority`; scripts `storage_corrupt_status_stops_site`,
   `storage_abandoned_generation_stops_site`.

@@ -8,6 +8,8 @@
 - **Fix:** A log without its checkpoint is discarded whole. A corrupt segment is copied to `discarded`, and zeroed after its last valid
   frame. So the remaining files are consistent. The replica writes no term and clears no log until it has a floor, so that no new segment
   competes with the returned ones.
+- **Regression:** The first version also moved the spare segments, so a replica with a corrupt checkpoint exited once. Another model tester
+  found it (`storage_corrupt_checkpoint_stops_node`, `storage.DamagedDirectoryTest.KeepsTheSparesOfADiscardedLog`).
 - **Tests:** `storage.Files/CorruptionRemedyTest`, `replication.DiscardedDataTest.WaitingReplicaWritesNothingToItsLog`; scripts
   `storage_repaired_checkpoint_loses_log`, `storage_corruption_remedy_fails`.
 - **Cost:** A start that finds a corrupt frame writes its segment twice. The operator must still remove `discarded` after a repair,

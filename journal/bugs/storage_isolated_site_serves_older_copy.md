@@ -13,10 +13,7 @@
   `storage_isolated_site_serves_older_copy`, `storage_leftover_replica_refills_site`.
 - **Second cause:** The second script then still failed in 2 of 60 runs. A new neighbor that had two elections sent an echo request
   before it had an incarnation, and that counted as its answer. An echo now needs the known incarnation.
-- **Not fixed:** A model tester moved a site to other disks one replica at a time, and then started it on the old ones in isolation.
-  Those are originals that nothing has touched since, so the argument for snapshots below applies.
 - **Cost:** One byte in each replication message, and two syncs at each start. Such a site needs all its neighbors or
   an operator. No fix exists for a restored disk snapshot at an isolated site: every bit that it can read, metadata
-  included, equals that after a power loss at the time of the snapshot, when it must serve. That argument
-  covers only what the site itself stores. A running client that has seen the lost commits notices the loss, but continues, as
-  after a return of the whole cluster. A file system without birth times is not covered, by the choice above.
+  included, equals that after a power loss at the time of the snapshot, when it must serve. A [running client](storage_moved_site_serves_old_disks.md) can
+  reveal it. A file system without birth times is not covered, by the choice above.

@@ -42,8 +42,9 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
   std::vector<std::string> warnings;
   if (has_foreign_disk() && std::is_gt(file_statuses_.compare_generation())) {
     warnings.emplace_back(
-        "the other replicas' directories are from before the site's start from copies, and this "
-        "one has later commits: keep it, and replace or erase theirs");
+        "the other replicas' directories are from before a start of the site from copies. If the "
+        "site continued from that start, this one has later commits; if that was a trial, theirs "
+        "have. Move the outdated directories aside, and start their nodes on empty ones");
   } else if (has_foreign_disk()) {
     warnings.emplace_back(
         "the data directory belongs to another incarnation of this site than the other replicas', "

@@ -104,6 +104,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   void handle_echo(SiteId site, const site::Heartbeat& heartbeat);
   /// Requires `leader_`.
   void check_echo(SiteId site);
+  /// Requires `leader_`.
+  void check_client_history(const Connection& connection);
   void check_majority_restart();
   /// Call it before `machine_time_` becomes `now`.
   void check_suspension(Instant now);
@@ -163,6 +165,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   bool should_clear_rollback_;
   bool accepts_unverified_files_;
   bool is_added_at_upgrade_;
+  /// An operator has vouched for the files, whatever a client has seen.
+  const bool has_accepted_files_ = should_clear_rollback_ || accepts_unverified_files_;
   /// `leader_` has appended a state::RollbackRecord.
   bool is_rollback_suspected_ = false;
   /// The latest term that the connected clients were told of.

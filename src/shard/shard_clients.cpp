@@ -181,6 +181,9 @@ void ReplicatedShard::handle_hello(PeerId peer, Connection& connection,
     reply.error = {Reason::kPermissionDenied,
                    fmt::format("role \"{}\" may not act as another role", connection.identity)};
   }
+  if (leader_) {
+    check_client_history(connection);
+  }
   make_link().send_reply(peer, reply, kControlPriority);
 }
 

@@ -39,8 +39,10 @@ protocol::StatusReply ReplicatedShard::get_status() const {
     status.role = "rolled_back";
     status.warnings.push_back(fmt::format(
         "site {} has stopped serving: it was started from older copies of its files, which lack "
-        "commits that site {} has seen",
-        node_.id.site, rollback->reporter));
+        "commits that {} has seen",
+        node_.id.site,
+        rollback->reporter == node_.id.site ? "a client"
+                                            : fmt::format("site {}", rollback->reporter)));
   }
   if (takeover_ && takeover_->echo_deadline == MonotonicTime::max()) {
     status.warnings.push_back(fmt::format(

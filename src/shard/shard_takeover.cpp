@@ -3,6 +3,7 @@
 #include <random>
 
 #include "replication/branch_id.h"
+#include "shard/history_check.h"
 #include "shard/replicated_shard.h"
 #include "shard/stream_access.h"
 
@@ -207,6 +208,9 @@ void ReplicatedShard::create_leader() {
   for (SiteId site = 0; site < node_.get_site_count(); ++site) {
     check_echo(site);
   }
+  for (const auto& [peer, connection] : connections_) {
+    check_client_history(connection);
+  }
   for (site::FailoverBuffer::Entry& entry : failover_buffer_.take_entries(node_.now.monotonic)) {
     leader_->handle_buffered_message(std::move(entry));
   }
@@ -264,6 +268,25 @@ void ReplicatedShard::check_echo(SiteId site) {
   if (!is_rollback_suspected_ && router_.get_histories().has_unknown_echo(site)) [[unlikely]] {
     is_rollback_suspected_ = true;
     leader_->record_rollback({site});
+  }
+}
+
+// The same invariant holds. Once a neighbor has confirmed this log, the whole cluster may have
+// returned to older files, and the client continues with it.
+void ReplicatedShard::check_client_history(const Connection& connection) {
+  if (!lacks_history(*state_, connection.history) || is_rollback_suspected_ ||
+      has_accepted_files_ || connection.history->incarnation != get_site_incarnation()) {
+    return;
+  }
+  const txn::CatalogCache& catalogs = programs_.get_catalogs();
+  const program::Role* role =
+      catalogs.has_reached(0) ? connection.find_role(*catalogs.get_latest()) : nullptr;
+  const std::vector<SiteId>& neighbors = node_.topology[node_.id.site].neighbors;
+  const auto has_echo = [&](SiteId site) { return router_.get_histories().has_echo(site); };
+  if ((is_administrator(connection.identity) || (role != nullptr && role->can_write())) &&
+      !neighbors.empty() && std::ranges::none_of(neighbors, has_echo)) {
+    is_rollback_suspected_ = true;
+    leader_->record_rollback({node_.id.site});
   }
 }
 

@@ -221,8 +221,7 @@ class DirectoryStore final : public FileLogStore {
   /// discarded ones restores the directory.
   void discard_unusable_files(LogScan& log_scan, const CheckpointScan& checkpoint_scan) {
     if (has_gap(log_scan.log, checkpoint_scan)) {
-      std::ranges::copy(segments_.list_segments(), std::back_inserter(log_scan.unusable_files));
-      segments_.forget_segments();
+      std::ranges::copy(segments_.forget_segments(), std::back_inserter(log_scan.unusable_files));
       log_scan.log.entry_terms.clear();
       log_scan.tail.path.clear();
       log_scan.broken_segment.clear();

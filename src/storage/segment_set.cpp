@@ -27,9 +27,12 @@ void SegmentSet::add_segment(const std::filesystem::path& path) {
   segments_.push_back({path});
 }
 
-void SegmentSet::forget_segments() {
+std::vector<std::filesystem::path> SegmentSet::forget_segments() {
   const std::lock_guard lock(mutex_);
+  std::vector<std::filesystem::path> paths;
+  std::ranges::transform(segments_, std::back_inserter(paths), &Segment::path);
   segments_.clear();
+  return paths;
 }
 
 void SegmentSet::index_records(const std::vector<LogRecord>& records) {

@@ -18,8 +18,8 @@ class SegmentSet {
 
   /// Makes `path` the last segment of the log.
   void add_segment(const std::filesystem::path& path);
-  /// Reverts every add_segment(). Changes no file.
-  void forget_segments();
+  /// Reverts every add_segment(). Changes no file, and returns their paths.
+  std::vector<std::filesystem::path> forget_segments();
   /// Notes that `records` are durable in the last segment.
   void index_records(const std::vector<LogRecord>& records);
   /// The segment with the current version of the entry at `index`.

@@ -184,6 +184,8 @@ TEST_F(ResumedLeaderTest, LossOfAMajorityIsDetectedIfTheSurvivorIsAPausedLeader)
   run_for(1s);
   ASSERT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());
   run_for(100ms);
+  // This client would stop the site before its neighbors can.
+  clients[3]->get_process().pause();
   faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 6s);
   for (Node* node : cluster.list_replicas(3)) {
     if (node != &survivor) {

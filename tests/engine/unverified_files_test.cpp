@@ -220,6 +220,8 @@ TEST_F(UnverifiedFilesTest, DisksFromBeforeAMoveDoNotOutvoteTheCurrentOne) {
   start_site(3, images);
   EXPECT_THAT(list_roles(3), Each("recovering"));
   EXPECT_THAT(list_warnings(3), Contains(HasSubstr("this one has later commits")));
+  // After a trial start on copies, the same disks would have the later commits.
+  EXPECT_THAT(list_warnings(3), Each(Not(HasSubstr("erase"))));
   for (const std::size_t replica : {1, 2}) {
     faults.replace_disk(*cluster.list_replicas(3)[replica], {}, 10ms);
   }
@@ -244,6 +246,30 @@ TEST_F(UnverifiedFilesTest, AbandonedDiskOfAHigherGenerationDoesNotStopTheMajori
   start_site(3, images);
   EXPECT_THAT(list_warnings(3), Each(Not(HasSubstr("later commits"))));
   EXPECT_EQ(list_roles(3)[1], "recovering");
+  EXPECT_EQ(get_load(3, 0), 90);
+}
+
+TEST_F(UnverifiedFilesTest, ClientThatHasSeenLaterCommitsStopsAnIsolatedSiteOnSnapshots) {
+  const Images snapshots = get_images(3);
+  ASSERT_THAT(run_sql(3, "CALL shed(3, 0, 10)"), is_committed());
+  run_for(200ms);
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 1h);
+  start_site(3, snapshots);
+  EXPECT_THAT(list_roles(3), Each("rolled_back"));
+  EXPECT_THAT(list_warnings(3), Contains(HasSubstr("that a client has seen")));
+
+  for (Node* node : cluster.list_replicas(3)) {
+    node->get_options().should_clear_rollback = true;
+  }
+  start_site(3, get_images(3));
+  EXPECT_EQ(get_load(3, 0), kInitialLoad);
+}
+
+TEST_F(UnverifiedFilesTest, ClientDoesNotStopAnIsolatedSiteOnItsCurrentFiles) {
+  ASSERT_THAT(run_sql(3, "CALL shed(3, 0, 10)"), is_committed());
+  run_for(200ms);
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 1h);
+  start_site(3, get_images(3));
   EXPECT_EQ(get_load(3, 0), 90);
 }
 

@@ -1,47 +1,13 @@
 """A hold-off lasts its duration, also if the clocks step forward while its site is down.
 
 Trigger:  a rule acts at site 1 and starts a hold-off of 30 minutes. The site stops, and starts with its clock an hour
-          ahead. With `sole`, the cluster has no other site.
+          ahead.
 Expected: the next overload is held off.
 Got:      the rule acts again.
 Control:  the clock does not step.
 """
 
-import time
-from datetime import UTC, datetime, timedelta
+from checkers.unseen_step import check_hold_off
+from harness import run_case
 
-from checkers.clock_offset import set_clock_offset
-from harness import Case, expect_equal, run_case
-
-SCHEMA = """
-CREATE TABLE flow (site int, line int, sampled_at timestamptz, PRIMARY KEY (site, line))
-    WITH (site_column = site, time_column = sampled_at, valid_for = '2s');
-CREATE TABLE feeder (site int PRIMARY KEY, shed_count int) WITH (site_column = site);
-CREATE PROCEDURE shed_load(p_site int) LANGUAGE plpgsql AS $$ BEGIN
-    UPDATE feeder SET shed_count = shed_count + 1 WHERE site = p_site; END $$;
-CREATE RULE overload AS ON UPDATE TO flow DO ALSO SELECT trigger_transaction(shed_load(NEW.site),
-    hold_off => '30 minutes', hold_off_group => 'north', hold_off_site => {site});
-"""
-
-
-def check_hold_off(case: Case) -> None:
-    site = 0 if "sole" in case.arguments else 1
-    cluster = case.start_cluster(site_count=2 * site + 1, replica_count=1)
-    cluster.connect_client().apply_definitions(SCHEMA.format(site=site))
-
-    def count_actions_after_overload(line: int, offset_seconds: int) -> int:
-        with cluster.connect_client(site) as client:
-            client.execute_sql("INSERT INTO feeder VALUES ($1, 0) ON CONFLICT DO NOTHING", [site], timeout=5)
-            client.publish_readings("flow", [(site, line, datetime.now(UTC) + timedelta(seconds=offset_seconds))])
-            time.sleep(1)
-            return int(client.execute_sql("SELECT shed_count FROM feeder WHERE site = $1", [site]).rows[0][0])
-
-    assert count_actions_after_overload(0, 0) == 1
-    cluster.kill_nodes((site, 0))
-    offset_seconds = 0 if case.is_control else 3600
-    cluster.start_nodes((site, 0), environment=set_clock_offset(cluster.root, offset_seconds))
-    cluster.find_leader(site)
-    expect_equal("action count", count_actions_after_overload(1, offset_seconds), 1)
-
-
-run_case(check_hold_off)
+run_case(lambda case: check_hold_off(case, site_count=3))

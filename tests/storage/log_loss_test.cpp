@@ -119,6 +119,21 @@ TEST_P(CorruptionRemedyTest, ReturningTheRepairedFilesRestoresTheLog) {
 INSTANTIATE_TEST_SUITE_P(Files, CorruptionRemedyTest,
                          testing::Values("second chunk", "<1:25>", "<1:58>"));
 
+TEST_F(DamagedDirectoryTest, KeepsTheSparesOfADiscardedLog) {
+  options_.initial_spare_bytes = 8 * options_.segment_bytes;
+  reopen_store();
+  write_entries(1, 1, 40);
+  store_->compact_log(LogIndex{19});
+  write_checkpoint(20, {"only chunk"});
+  store_.reset();
+  corrupt_text("only chunk");
+  reopen_store();
+  for (const auto& file : std::filesystem::directory_iterator(
+           std::filesystem::path(options_.directory) / "discarded")) {
+    EXPECT_THAT(test_support::read_file(file), HasSubstr("FIRM_")) << file;
+  }
+}
+
 TEST_F(DamagedDirectoryTest, StoreFailsIfAFileIsDeletedWhileItIsOpen) {
   for (const char* text : {"FirmDB format", "<1:1>", "only chunk"}) {
     options_.directory = root_.get_path() / text;
