@@ -30,9 +30,12 @@ class ClientLink {
                    std::optional<std::uint32_t> step, Criticality criticality,
                    Priority priority) const {
     // Without the answer of a write, its outcome is unknown, so that precedes the reads of its
-    // class.
+    // class, and all results while such answers take little of the link's time.
     const bool is_write = priority == kCompletionPriority;
-    const bool is_large = reply.size() > kMaxSmallResultBytes;
+    const bool is_large =
+        reply.size() > kMaxSmallResultBytes &&
+        (!is_write || reply.size() > node_.network.get_spare_bytes(peer, priority, kMaxAnswerDelay,
+                                                                   kMaxPromptAnswerBytes));
     SendOptions options = make_options(is_large ? criticality + (is_write ? 1 : 0) : priority);
     // A read-only transaction runs again for each copy of its request.
     options.deduplication_key = make_result_key(id, step);
@@ -40,6 +43,9 @@ class ClientLink {
       options.extension = LifetimeExtension::kNever;
       options.lifetime =
           std::max(node_.get_deadline(id) - node_.now.wall, Duration()) + (2 * kAnswerGrace);
+    } else if (reply.size() > kMaxSmallResultBytes) {
+      // Only then does get_spare_bytes() count it.
+      options.extension = LifetimeExtension::kAlways;
     }
     node_.network.send_message(peer, reply, options);
   }
@@ -59,6 +65,8 @@ class ClientLink {
  private:
   static constexpr Duration kLifetime = std::chrono::seconds(2);
   static constexpr std::size_t kMaxSmallResultBytes = 4096;
+  static constexpr std::size_t kMaxPromptAnswerBytes = std::size_t{32} << 10U;
+  static constexpr Duration kMaxAnswerDelay = std::chrono::milliseconds(20);
 
   [[nodiscard]] std::uint64_t make_result_key(const TransactionId& id,
                                               std::optional<std::uint32_t> step) const {

@@ -339,11 +339,32 @@ TEST_F(NarrowClientLinkTest, AnswerOfACommitOvertakesALargeResult) {
   }
 }
 
+TEST_F(NarrowClientLinkTest, AnswerOfACommitOvertakesAMoreCriticalResult) {
+  add_items(0, 75, 20'000);
+  submit_sql(*client, "SELECT * FROM item WHERE site = 0", {.timeout = 10s, .criticality = 10});
+  run_for(500ms);
+  const Submission call = submit_sql(
+      *client,
+      "UPDATE feeder SET load_kw = 1 WHERE site = 0 AND id = 0 RETURNING repeat('x', 8000)",
+      {.timeout = 300ms, .criticality = 8});
+  EXPECT_THAT(wait_for_answer(call), is_committed());
+}
+
 TEST_F(NarrowClientLinkTest, AnswersOfMinorWritesDoNotDelayCriticalOnes) {
   for (int index = 0; index < 30; ++index) {
     submit_sql(
         *client,
         "UPDATE feeder SET load_kw = 1 WHERE site = 0 AND id = 1 RETURNING repeat('x', 50000)",
+        kMinor);
+  }
+  EXPECT_THAT(run_critical_statements(*client, "CALL shed(0, 0, 1)", 1s), Each(is_committed()));
+}
+
+TEST_F(NarrowClientLinkTest, ManyMediumAnswersOfMinorWritesDoNotDelayCriticalOnes) {
+  for (int index = 0; index < 200; ++index) {
+    submit_sql(
+        *client,
+        "UPDATE feeder SET load_kw = 1 WHERE site = 0 AND id = 1 RETURNING repeat('x', 6000)",
         kMinor);
   }
   EXPECT_THAT(run_critical_statements(*client, "CALL shed(0, 0, 1)", 1s), Each(is_committed()));
