@@ -2,7 +2,7 @@
 
 A model's review of the journal listed the fault checks that had been loosened after a failing run, or had always been looser than their
 promise. These are those of the audit, the benchmark's checker, the upgrade test and the simulator's hold-offs. Each row has a test with a history that
-the former check accepted. The C++ tests were seen to fail with the former checks. The Python tests need fields that the former history lacked.
+the former check accepted; only the equal work for P5 has none, and was tried on real processes. The C++ tests were seen to fail with the former checks. The Python tests need fields that the former history lacked.
 
 ## The audit
 
@@ -10,13 +10,13 @@ The tests are in `tests/audit/checker_test.py` and `feature_checker_test.py`.
 
 | Check | Accepted before | Now | Test |
 |---|---|---|---|
-| `P4.wrong_firing_count` for a burst | No firing if any one of 2,000 rows was ignored, at any time from the start of a forward step's fault until 0.2 s after the correction | The ignored rows must be able to include the event, the burst must end after the step, and the feed must have had no sample accepted since the correction | `test_only_a_forward_step_that_can_expire_the_event_excuses_an_ignored_burst` |
+| `P4.wrong_firing_count` for a burst | No firing if any one of 2,000 rows was ignored, at any time from the start of a forward step's fault until 0.2 s after the correction | The ignored rows must be able to include the event, as any can if the burst spans the correction of a step of under 0.2 s or the whole of a longer one. The burst must end after the step, and the feed must have had no sample accepted since the correction | `test_only_a_forward_step_that_can_expire_the_event_excuses_an_ignored_burst` |
 | A `once` rule that fires again | Any outcome with the restart message | The audit must have restarted a majority of the firing's or its sensor's site while the firing was open | `InterruptionTest` |
 | `rule.write_during_hold_off` | Any write during a step of over 2 s | No exemption | `test_write_during_hold_off_despite_clock_step` |
 | Added columns in changes | Trailing defaults were removed before any comparison | A replayed change has every column. A live one has each that all sites had when its rule fired, never loses a value that was set, and the last one equals the table's row | `AddedColumnTest` |
 | Expiry rules stop | Nothing was required of them | A `once` rule without writes fires once in a silence, and a default rule writes once. Both must act after each sensor's last sample | `ExpiryTest` |
 | Timing findings | Any that CPU stalls covered; for `outcome_unknown`, 10 ms on any one CPU | Each fails the run. CPU stalls, and those of a new disk probe, are only printed | `test_stalls_are_reported_and_excuse_nothing` |
-| `audit.weak_storm` | A quarter of the seconds with enough readings, and another with enough checks | Three quarters of the seconds outside `kill_cluster`, each with enough readings, checks and committed actions | `test_storm_must_be_strong_*` |
+| `audit.weak_storm` | A quarter of the seconds with enough readings, and another with enough checks | Three quarters of the seconds outside `kill_cluster`, each with enough readings, checks and committed actions, by the planned rates too | `test_storm_must_*` |
 | P5 | An overload in which nothing committed, as with five replicas and `nearest_sites`; an inversion between classes that are not adjacent | That configuration has a deadline that it can meet, and all classes cost the same. A run fails unless the overload separates the classes, and all pairs are compared | `test_overload_must_shed_some_work_and_commit_some`, `test_critical_work_is_shed_first` |
 | `--upgrade-to` | No timing, and only the stream records that were still retained at the end | Subscribers record both builds live. The new build repeats the workload and the faults, with the timing checks | `test_upgrade_*` |
 
@@ -39,8 +39,8 @@ Equal long programs did not work: they were shed by criticality under every poli
 | An action of a stopped site | An outcome from any site | Only from its parent's home | `RemoteActionTest.AcceptsAnAnswerOnly*` |
 | A lost quorum | An outage that ended before the proposal | The outage must outlast the proposal | `ExceptionTest.DoesNotExcuseAnOutageThatEndedBefore*` |
 | A shed probe | Any refusal | Only `overload`, and only if the site answered an audit in the same interval | `ShedProbeTest` |
-| Locks after a pause or a cut | 1 s, and nothing looked at them after the repair | 100 ms, with audits after the repair | `LockAuditTest.RequiresReleaseWithin100Ms*`, `DoesNotExcuseAnOutageThatEndedLong*` |
-| A lock that is a little late | Audits 100, 200, 400, ... ms into an outage missed one that was 100 ms late | Every 50 ms during a fault of any kind, for all keys | `ProbePlanTest.AuditsEvery50Ms*` |
+| Locks after a pause or a cut | 1 s, and nothing looked at them after the repair | 100 ms, with audits after the repair. Only a restart of the majority of the holder's site or of a decider gives more | `LockAuditTest.RequiresReleaseWithin100Ms*`, `DoesNotExcuseAnOutageThatEndedLong*` |
+| A lock that is a little late | Audits 100, 200, 400, ... ms into an outage missed one that was 100 ms late | Every 50 ms during a fault of any kind, for all keys. An audit without an answer is a violation | `ProbePlanTest.AuditsEvery50Ms*` |
 | Freshness of a late answer | Any `decided_at` from the transaction's start | It must also follow the delivery of each reading | `ReadingsTest.RejectsDecisionTimeBeforeTheDelivery*` |
 
 Audits every 20 ms were tried first. At 30% of the storm on a busy machine, one took a median of 0.1 ms in `site_pause` and 0.8 ms in `split_cascade`, and 1.5 and
@@ -53,11 +53,14 @@ Audits every 20 ms were tried first. At 30% of the storm on a busy machine, one 
 | The simulator's `P4.hold_off` | Any early write, after a step of any size of any clock of the storing site, up to 250 ms after its restart | A write that is early by at most the step, of a majority, at most 20 ms after the restart | `HoldOffCheckTest` |
 | `outcome_unknown` in the upgrade test | For any archived firing | Only for one that writes at another site than its home, and so has witnesses | `test_rejects_a_notice_for_a_firing_without_witnesses` |
 
+An independent review by a model found four of the first versions still loose, which the rows above include: any restart anywhere extended the 100 ms, failed audits were
+dropped, the storm was compared only with its own peak, and the claim about ignored rows was overstated.
+
 ## Exemptions that stay
 
 | Exemption | Reason |
 |---|---|
-| An ignored burst during a forward step | By the site's time those samples have expired, and the feed is told that they were ignored. P4 covers accepted readings. |
+| An ignored burst during a forward step | By the site's time those samples have expired, and the feed is told how many were ignored, but not which. P4 covers accepted readings. |
 | A hold-off that a step shortens while its site is down | The site cannot tell the step from a longer downtime; see [clock limits](bugs/clock_limits.md). Without the exemption, seed 91000499 of `protection_schemes` fails: an 8-hour step, 0.2 ms before the end of a power loss. |
 | The restart message after a minority's restart or an earlier step | A starved replica can miss a step, or be elected before it has followed a leader, and must then expire the readings. That depends on the machine, so it is a timing finding, which `make test` skips. |
 | A scheme's firing that overload skips | It has a `refused` outcome, which also stands for the consecutive skips, and the rule must stay due. The `once` rule of P4 has no such exemption: it fires too rarely to be skipped. |

@@ -35,6 +35,14 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--safety-only", action="store_true", help="skip the timing checks")
     add_option("--storm", default="", help="arguments of a concurrent `firmdb-bench run`, quoted")
     add_option(
+        "--storm-rates",
+        type=int,
+        nargs=2,
+        default=(200_000, 50_000),
+        metavar=("READINGS", "ACTIONS"),
+        help="what --storm offers in each second; default: 200000 50000",
+    )
+    add_option(
         "--upgrade-to",
         type=Path,
         help="kill every node under load, and continue the run with this build directory",
@@ -72,6 +80,7 @@ def run_audit(arguments: argparse.Namespace, replica_count: int, placement: str)
         print(f"FAIL: worker {error}", flush=True)
         return False
     print(f"  {read_steal_seconds() - initial_steal_seconds:.1f} s of steal time")
+    history.planned_storm_rates = tuple(arguments.storm_rates)
     has_passed = report_history(history, arguments.safety_only)
     if has_passed:
         shutil.rmtree(directory)

@@ -141,8 +141,9 @@ def check_storm_load(history: History) -> Iterator[TimingFinding]:
     seconds = [second for second in history.storm_seconds if not _is_cluster_down(history, second)]
     if not seconds:
         return
-    reading_rate = max(second.reading_count for second in seconds)
-    action_rate = max(second.committed_action_count for second in seconds)
+    planned_reading_rate, planned_action_rate = history.planned_storm_rates
+    reading_rate = max(planned_reading_rate, *(second.reading_count for second in seconds))
+    action_rate = max(planned_action_rate, *(second.committed_action_count for second in seconds))
     strong_count = sum(
         second.reading_count > _MIN_STORM_SHARE * reading_rate
         and second.committed_action_count > _MIN_STORM_SHARE * action_rate

@@ -249,6 +249,8 @@ class History:
     server_stalls: list[Interval] = field(default_factory=list)
     disk_stalls: list[Interval] = field(default_factory=list)
     storm_seconds: list[StormSecond] = field(default_factory=list)
+    # The readings and actions that the storm's workload offers in each second.
+    planned_storm_rates: tuple[int, ...] = (0, 0)
     failures: list[str] = field(default_factory=list)
     # When the build that --upgrade-to names had started. The timing checks judge only that build.
     upgraded_at: float = -math.inf

@@ -63,7 +63,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyRead, transaction, site, row)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeRecord, answer, interval, first_key, last_key,
                                    is_conclusive)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LockHolder, id, deadline)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LockAudit, time, holders)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LockAudit, time, holders, is_answered)
 /// The fields that visit_record_lists() omits, except `nodes`, which only the report uses.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SiteRecord, site, ingest_gaps, send_lag_counts, published_count,
                                    unacknowledged_count, missed_record_count)

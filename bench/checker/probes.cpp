@@ -27,6 +27,15 @@ bool is_overdue(const Context& context, SiteId site, Duration time,
 
 void check_audits(const Context& context, const bench::SiteRecord& record) {
   for (const bench::LockAudit& audit : record.lock_audits) {
+    // This interval includes each outage from which the site may still be recovering.
+    const bench::Interval interval{audit.time - bench::kResolutionTimeout,
+                                   audit.time + bench::kLockQueryTimeout};
+    if (!audit.is_answered &&
+        context.connectivity.is_release_due(record.site, {record.site, interval}, audit.time)) {
+      context.violations.add_violation(ViolationKind::kLockRelease,
+                                       "site {} did not answer the audit of its locks at {} us",
+                                       record.site, audit.time.count());
+    }
     for (const bench::LockHolder& holder : audit.holders) {
       if (is_overdue(context, record.site, audit.time, holder)) {
         context.violations.add_violation(
@@ -47,7 +56,7 @@ bool is_replaced_by_audit(const bench::Workload& workload, const bench::SiteReco
          std::ranges::any_of(
              record.lock_audits,
              [&](const bench::LockAudit& audit) {
-               return probe.interval.overlaps({audit.time, audit.time});
+               return audit.is_answered && probe.interval.overlaps({audit.time, audit.time});
              });
 }
 

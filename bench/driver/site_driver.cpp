@@ -145,6 +145,8 @@ void SiteDriver::submit_audit(Interval interval) {
                                    std::get<WallTime>(row.at(1)) - context_.clock.get_epoch()});
         }
       });
+    } else {
+      context_.record.lock_audits.push_back({.time = time, .is_answered = false});
     }
   };
   context_.client.execute_sql(

@@ -108,9 +108,6 @@ Connectivity::Connectivity(const Trace& trace, std::span<const Interval> fault_i
 Connectivity::Period Connectivity::build_period(Duration begin, FaultList faults) const {
   const SiteId site_count = trace_.workload.cluster.site_count;
   Period period{.begin = begin};
-  for (const Fault* fault : faults) {
-    period.release_time = std::max(period.release_time, get_release_time(*fault));
-  }
   for (SiteId site = 0; site < site_count; ++site) {
     period.is_running.push_back(is_site_running(trace_.workload, faults, site));
   }
@@ -132,6 +129,16 @@ Connectivity::Period Connectivity::build_period(Duration begin, FaultList faults
   });
   for (SiteId site = 0; site < site_count; ++site) {
     period.witnesses.push_back(find_witnesses(site, period, faults));
+    Duration& release_time = period.release_times.emplace_back();
+    for (const Fault* fault : faults) {
+      const auto has_location = [&](SiteId location) { return fault->has_site(location); };
+      const bool has_replica = fault->target == FaultTarget::kAll
+                                   ? std::ranges::any_of(replica_locations_[site], has_location)
+                                   : fault->has_site(site);
+      if (has_replica && !period.reaches_majority[site][site]) {
+        release_time = std::max(release_time, get_release_time(*fault));
+      }
+    }
   }
   return period;
 }
@@ -218,9 +225,19 @@ bool Connectivity::is_release_due(SiteId site, const DecisionScope& scope, Durat
   if (!repaired_at) {
     return true;
   }
-  const std::span<const Period> periods = find_periods({scope.interval.begin, *repaired_at});
-  return time >=
-         *repaired_at + std::ranges::max_element(periods, {}, &Period::release_time)->release_time;
+  std::vector<SiteId> shards{site, scope.origin};
+  if (scope.writes_remotely) {
+    const WitnessCandidates& witnesses = find_reference_period(scope).witnesses[scope.origin];
+    shards.insert(shards.end(), witnesses.required.begin(), witnesses.required.end());
+    shards.insert(shards.end(), witnesses.tied.begin(), witnesses.tied.end());
+  }
+  Duration release_time = kDetectionTime;
+  for (const Period& period : find_periods({scope.interval.begin, *repaired_at})) {
+    for (const SiteId shard : shards) {
+      release_time = std::max(release_time, period.release_times[shard]);
+    }
+  }
+  return time >= *repaired_at + release_time;
 }
 
 bool Connectivity::can_receive_request(SiteId site, const DecisionScope& scope) const {

@@ -43,8 +43,8 @@ class Connectivity {
   /// throughout scope.interval.
   [[nodiscard]] std::optional<Duration> find_repair_time(SiteId site,
                                                          const DecisionScope& scope) const;
-  /// Whether violation 7 forbids `site` to hold the transaction's locks at `time`, which is not
-  /// before the end of scope.interval.
+  /// Whether violation 7 forbids `site` to hold the transaction's locks at `time`, if their
+  /// deadline has passed.
   [[nodiscard]] bool is_release_due(SiteId site, const DecisionScope& scope, Duration time) const;
   /// Whether a request of the transaction can reach `site`, if only in one direction.
   [[nodiscard]] bool can_receive_request(SiteId site, const DecisionScope& scope) const;
@@ -63,8 +63,8 @@ class Connectivity {
   /// The cluster from `begin` until the next period's, while no fault starts or ends.
   struct Period {
     Duration begin{};
-    /// The longest of its faults.
-    Duration release_time{};
+    /// For each shard: the longest of the faults that stop its replicas, if it lacks a majority.
+    std::vector<Duration> release_times;
     std::vector<bool> is_running;
     /// From one location to another, directly or through one running site.
     SiteMatrix can_send;

@@ -113,11 +113,16 @@ struct LockHolder {
   Duration deadline{};
 };
 
+/// For a probe or an audit during a fault.
+inline constexpr Duration kLockQueryTimeout = std::chrono::milliseconds(250);
+
 /// A query of firmdb_locks during a fault.
 struct LockAudit {
   Duration time{};
   /// The holders whose deadline was more than kAnswerGrace before the query.
   std::vector<LockHolder> holders;
+  /// False if the query did not commit within kLockQueryTimeout.
+  bool is_answered = true;
 };
 
 struct UsageSample {

@@ -143,7 +143,7 @@ Json describe_lock_checks(const RunRecord& record) {
     probes.push_back(absl::c_count_if(site.probes, [](const ProbeRecord& probe) {
       return probe.is_conclusive && probe.answer.status == Status::kCommitted;
     }));
-    audits.push_back(site.lock_audits.size());
+    audits.push_back(std::ranges::count_if(site.lock_audits, &LockAudit::is_answered));
   }
   return {{"committed_probes_by_site", std::move(probes)}, {"audits_by_site", std::move(audits)}};
 }

@@ -11,7 +11,6 @@
 namespace firmdb::bench {
 namespace {
 
-constexpr Duration kProbeTimeout = std::chrono::milliseconds(250);
 /// Bounds the load that probes add: this many for each fault and site in each kProbePeriod, besides
 /// those for the work that is in flight when the fault starts.
 constexpr int kMaxProbesPerPeriod = 32;
@@ -27,7 +26,7 @@ ProbeCandidates list_candidates(const Trace& trace) {
   for_each_key_user(trace, [&](const KeyUser& user) {
     const Duration start = user.interval.end + kAnswerGrace;
     for (const Fault& fault : trace.workload.faults) {
-      if (user.interval.end < fault.start || start + kProbeTimeout > fault.end ||
+      if (user.interval.end < fault.start || start + kLockQueryTimeout > fault.end ||
           absl::c_none_of(user.keys, [&](KeyId key) { return fault.has_site(key.site); })) {
         continue;
       }
@@ -36,7 +35,7 @@ ProbeCandidates list_candidates(const Trace& trace) {
         const bool is_interrupted = user.interval.begin <= fault.start &&
                                     user.interval.begin >= fault.start - 2 * kAnswerGrace;
         if (is_interrupted || ++counts[{&fault, key.site, period}] <= kMaxProbesPerPeriod) {
-          candidates[key].push_back({start, start + kProbeTimeout});
+          candidates[key].push_back({start, start + kLockQueryTimeout});
         }
       }
     }
@@ -98,7 +97,7 @@ std::vector<PlannedAudit> plan_audits(const Trace& trace, const Connectivity& co
   std::vector<PlannedAudit> audits;
   for (const Duration time : times) {
     for (SiteId site = 0; site < trace.workload.cluster.site_count; ++site) {
-      const Interval interval{time, time + kProbeTimeout};
+      const Interval interval{time, time + kLockQueryTimeout};
       if (!connectivity.find_repair_time(site, {site, interval})) {
         audits.push_back({site, interval});
       }

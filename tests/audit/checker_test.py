@@ -343,6 +343,12 @@ class TimingTest(unittest.TestCase):
             self.assert_findings(History(storm_seconds=[strong] * 3 + [weak]))
             self.assert_findings(History(storm_seconds=[strong] * 2 + [weak]), "audit.weak_storm")
 
+    def test_storm_must_reach_its_planned_rates(self):
+        history = History(storm_seconds=[StormSecond(200, 30, 0, 50)])
+        for rates in ((334, 50), (200, 84)):
+            self.assert_findings(replace(history, planned_storm_rates=rates), "audit.weak_storm")
+        self.assert_findings(replace(history, planned_storm_rates=(333, 83)))
+
     def test_storm_may_pause_only_while_the_whole_cluster_is_down(self):
         seconds = [StormSecond(200, 30, 0, 50), StormSecond(ended_at=5)]
         history = History(storm_seconds=seconds, faults=[Interval(4, 5, "kill_cluster(0)")])

@@ -106,6 +106,23 @@ TEST_F(LockAuditTest, DoesNotExcuseAnOutageThatEndedLongBeforeTheDeadline) {
   EXPECT_FALSE(is_lock_permitted(0, {make_isolation()}, 120ms + 1us));
 }
 
+TEST_F(LockAuditTest, GivesNoTimeForARestartThatTheLockDoesNotNeed) {
+  Fault power_loss{.kind = FaultKind::kPowerLoss, .sites = {3}};
+  EXPECT_FALSE(is_lock_permitted(0, {make_isolation(), power_loss}, 1100ms));
+  power_loss.sites = {1};
+  EXPECT_TRUE(is_lock_permitted(0, {make_isolation(), power_loss}, 1100ms));
+  power_loss.target = FaultTarget::kFollower;
+  EXPECT_FALSE(is_lock_permitted(0, {make_isolation(), power_loss}, 1100ms));
+}
+
+TEST_F(LockAuditTest, RequiresAnAnswerUnlessTheSiteIsDownOrRecovering) {
+  set_faults({make_pause({0})});
+  get_site().lock_audits = {{.time = outage.end + 99ms, .is_answered = false}};
+  EXPECT_THAT(list_violations(), IsEmpty());
+  get_site().lock_audits[0].time += 1ms;
+  expect_violation("lock_release: site 0 did not answer the audit");
+}
+
 TEST_F(LockAuditTest, RequiresReleaseWithinOneSecondOfARestart) {
   const Fault kill{.kind = FaultKind::kKill, .sites = {3}};
   EXPECT_TRUE(is_lock_permitted(3, {kill}, 2s - 1us));
