@@ -64,12 +64,28 @@ void ArmingService::handle_announcement(SiteId sender, std::uint64_t last_sequen
 
 void ArmingService::handle_request(SiteId sender, const site::ArmingRequest& request) {
   if (const state::ArmingPage page = context_.state.arming.read_page(request.after_sequence);
-      !page.changes.empty()) {
+      page.last_sequence > page.after_sequence) {
     context_.send_completion(sender, page);
   }
 }
 
+bool ArmingService::adopt_revocations(const program::RevocationList& list) {
+  if (list.version <= revocations_.version) {
+    return false;
+  }
+  revocations_ = list;
+  // A new grant may authorize the rejected changes.
+  if (std::exchange(has_rejection_, false)) {
+    received_sequences_.clear();
+  }
+  return true;
+}
+
 void ArmingService::handle_page(SiteId sender, const state::ArmingPage& page) {
+  adopt_revocations(context_.state.arming.get_revocations().list);
+  if (page.revocations && adopt_revocations(*page.revocations)) {
+    context_.log.append_record(*page.revocations);
+  }
   std::uint64_t& received_sequence = received_sequences_[sender];
   if (page.after_sequence <= received_sequence && page.last_sequence > received_sequence) {
     received_sequence = page.last_sequence;
@@ -77,7 +93,9 @@ void ArmingService::handle_page(SiteId sender, const state::ArmingPage& page) {
   }
   std::vector<program::ArmingChange> changes = page.changes;
   std::erase_if(changes, [&](const program::ArmingChange& change) {
-    return !context_.state.arming.is_newer(change);
+    const bool is_unauthorized = revocations_.is_unauthorized(change, catalog_.get());
+    has_rejection_ = has_rejection_ || is_unauthorized;
+    return is_unauthorized || !context_.state.arming.lacks_change(change);
   });
   if (!changes.empty()) {
     context_.log.append_record(state::ArmingRecord{std::move(changes)});

@@ -8,8 +8,12 @@ namespace firmdb::shard {
 
 class ArmingService {
  public:
-  explicit ArmingService(site::LeaderContext& context)
-      : context_(context), pushed_sequence_(context.state.arming.get_last_sequence()) {}
+  /// `catalog` is the leader's, and may be null.
+  ArmingService(site::LeaderContext& context,
+                const std::shared_ptr<const program::Catalog>& catalog)
+      : context_(context),
+        catalog_(catalog),
+        pushed_sequence_(context.state.arming.get_last_sequence()) {}
 
   /// Returns the changes of `rules`, to which a receiver replies for `transaction`.
   [[nodiscard]] state::ArmingPage make_direct_page(const TransactionId& transaction,
@@ -28,6 +32,7 @@ class ArmingService {
   /// Call it after applying entries, and with each heartbeat.
   void poll() {
     if (context_.state.arming.get_last_sequence() > 0) [[unlikely]] {
+      adopt_revocations(context_.state.arming.get_revocations().list);
       push_changes();
       bypass_silent_neighbors();
     }
@@ -35,13 +40,21 @@ class ArmingService {
 
  private:
   void reply_when_applied(SiteId sender, const state::ArmingPage& page);
+  /// Returns false unless `list` is newer than `revocations_`.
+  bool adopt_revocations(const program::RevocationList& list);
   void push_changes();
   /// Makes contacts of the sites that a silent neighbor may have been the only path to.
   void bypass_silent_neighbors();
 
   site::LeaderContext& context_;
+  const std::shared_ptr<const program::Catalog>& catalog_;
   std::uint64_t pushed_sequence_;
-  /// Invariant: each change of a site up to this sequence is applied, appended or superseded here.
+  /// The newest list that is applied or appended.
+  program::RevocationList revocations_;
+  /// A change has been rejected by `revocations_`.
+  bool has_rejection_ = false;
+  /// Invariant: each change of a site up to this sequence is applied, appended, superseded or
+  /// rejected here.
   absl::flat_hash_map<SiteId, std::uint64_t> received_sequences_;
   MonotonicTime next_bypass_at_;
 };

@@ -44,6 +44,20 @@ program::CatalogSource make_rule_page(const program::Catalog& catalog, program::
   return page;
 }
 
+/// Call it with the last chunk of `change`, so that no site has the one without the other.
+void record_revocations(site::LeaderContext& context, const sql::EncodedChange& change) {
+  // Covers the time until the connected sites have the change, and their clocks' error.
+  constexpr Duration kGracePeriod = 500ms;
+  const state::ArmingStore& arming = context.state.arming;
+  program::RevocationList list = arming.get_revocations().list;
+  list.apply_changes(change.changed_rights,
+                     std::max(context.node.now.wall, arming.get_latest_time()) + kGracePeriod);
+  if (list.entries != arming.get_revocations().list.entries) {
+    list.version = change.version;
+    context.log.append_record(list);
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> CatalogService::list_deadline_warnings(
@@ -167,6 +181,7 @@ void CatalogService::append_change(const ChangePointer& change, const state::Scr
     change_ids.resize(std::min(change_ids.size(), kRememberedChangeCount));
     chunk.head = {change->version, change->next_id, change->table_ids, std::move(change_ids)};
     context_.log.append_record(script);
+    record_revocations(context_, *change);
   }
   append_chunk(chunk);
   if (!chunk.head) {

@@ -156,7 +156,7 @@ class Leader final : public state::StateObserver {
   participant::BlockCollector collector_{context_, context_.state};
 
   txn::FiringFactory firings_{context_};
-  ArmingService arming_{context_};
+  ArmingService arming_{context_, catalog_};
   ArmingConfirmer confirmer_{context_, link_, arming_};
   TransactionService transactions_{context_, link_, programs_, coordinator_, confirmer_};
   txn::Coordinator coordinator_{context_, programs_.get_catalogs(), firings_, transactions_};

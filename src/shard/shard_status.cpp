@@ -25,6 +25,22 @@ std::vector<std::string> list_rule_warnings(const site::NodeContext& node,
   return warnings;
 }
 
+/// Names one rule, because a status has a size limit.
+std::optional<std::string> describe_unauthorized_change(const state::ArmingStore& arming,
+                                                        const program::Catalog& catalog) {
+  for (const std::uint32_t rule : arming.get_suspect_rules()) {
+    const program::ArmingChange& change = arming.get_change(rule);
+    if (catalog.rules->find_rule(rule) != nullptr &&
+        arming.get_revocations().list.is_unauthorized(change, &catalog)) {
+      return fmt::format(
+          "role {} {} rule {} after it had lost that right, so other sites have not adopted the "
+          "change: arm or disarm the rule again",
+          change.role, change.is_armed ? "armed" : "disarmed", change.rule_name);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 protocol::StatusReply ReplicatedShard::get_status() const {
@@ -96,6 +112,9 @@ protocol::StatusReply ReplicatedShard::get_status() const {
   if (const txn::CatalogCache& catalogs = programs_.get_catalogs();
       leader_ && catalogs.has_reached(0)) {
     status.rule_warnings = list_rule_warnings(node_, *catalogs.get_latest());
+    if (auto warning = describe_unauthorized_change(state_->arming, *catalogs.get_latest())) {
+      status.warnings.push_back(std::move(*warning));
+    }
   }
   status.latest_actions = node_.metrics.list_latest_actions();
   return status;

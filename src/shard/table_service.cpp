@@ -125,8 +125,11 @@ void TableService::handle_describe(const Caller& caller,
   }
   const state::ArmingPage page = context_.state.arming.read_page(request.after_arming_sequence);
   for (const program::ArmingChange& change : page.changes) {
-    reply.state.arming_page.push_back(
-        {change.rule, change.is_armed, change.changed_at, change.origin_site});
+    if (!context_.state.arming.get_revocations().list.is_unauthorized(change,
+                                                                      caller.catalog.get())) {
+      reply.state.arming_page.push_back(
+          {change.rule, change.is_armed, change.changed_at, change.origin_site});
+    }
   }
   reply.state.page_end = page.last_sequence;
   context_.log.protect_timestamp(timestamp);

@@ -38,7 +38,8 @@ EncodedChange encode_change(const Catalog& previous, const AppliedScript& applie
                         .version = catalog.source.version,
                         .next_id = catalog.source.next_id,
                         .shortest_deadlines = list_shortest_deadlines(applied),
-                        .rule_changes = list_rule_changes(previous, applied)};
+                        .rule_changes = list_rule_changes(previous, applied),
+                        .changed_rights = program::list_changed_rights(previous, catalog)};
   for (const auto& table : catalog.tables) {
     encoded.table_ids.push_back(table->id);
   }

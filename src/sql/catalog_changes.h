@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "program/arming_rights.h"
 #include "sql/compiler.h"
 
 namespace firmdb::sql {
@@ -19,6 +20,7 @@ struct EncodedChange {
   /// The constant deadline and the name of new and changed rules, shortest first.
   std::vector<std::pair<Duration, std::string>> shortest_deadlines;
   std::vector<program::RuleChange> rule_changes;
+  std::vector<program::ArmingRights> changed_rights;
 };
 
 /// Applies `script` to `catalog`, which `stored_bytes` of changes define. The result is complete if

@@ -5,7 +5,7 @@
 #include <variant>
 #include <vector>
 
-#include "program/arming_change.h"
+#include "program/arming_rights.h"
 #include "state/decider.h"
 #include "state/event_records.h"
 #include "state/firing.h"
@@ -384,6 +384,6 @@ using Record =
                  RollbackRecord, ScriptRecord, RoleVersionRecord, RestoreRecord,
                  HandoffProgressRecord, HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord,
                  ProcedureRecord, PeerPointRecord, StreamRenumberRecord, PickupRecord,
-                 SkippedSampleRecord, BranchRecord, HandoffOverdueRecord>;
+                 SkippedSampleRecord, BranchRecord, HandoffOverdueRecord, program::RevocationList>;
 
 }  // namespace firmdb::state

@@ -359,6 +359,9 @@ class RecordApplier {
   void operator()(const BranchRecord& record) { state_.history.branch = record; }
   void operator()(const RollbackRecord& record) { state_.history.rollback = record; }
 
+  void operator()(const program::RevocationList& record) {
+    state_.arming.merge_revocations(record);
+  }
   void operator()(const ArmingRecord& record) {
     for (const program::ArmingChange& change : record.changes) {
       merge_arming_change(change);

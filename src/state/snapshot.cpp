@@ -80,6 +80,10 @@ struct ItemLoader {
   }
   void operator()(const UnorderedRecord& item) const { state.unordered_firings.insert(item.id); }
   void operator()(StoredArming& item) const { state.arming.store_change(std::move(item)); }
+  void operator()(StoredRevocations& item) const {
+    state.arming.store_revocations(std::move(item));
+  }
+  void operator()(const program::ArmingChange& item) const { state.arming.store_superseded(item); }
   void operator()(BlockItem& item) const {
     RecordRing& ring = item.is_outcomes ? state.outcomes.records : state.changes;
     if (!ring.restore_block(std::move(item.block))) {
@@ -263,6 +267,14 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   add_map(state.handed_families, save_entry);
   add_map(state.arming.get_map(),
           [this](std::uint32_t, const StoredArming& item) { add_item(item); });
+  if (state.arming.get_revocations().sequence != 0) {
+    add_item(state.arming.get_revocations());
+  }
+  for (const auto& [rule, changes] : state.arming.get_superseded()) {
+    for (const program::ArmingChange& change : changes) {
+      add_item(change);
+    }
+  }
   add_shared<BlockItem>(false, state.changes.share_blocks());
   add_shared<BlockItem>(true, state.outcomes.records.share_blocks());
   add_events(state.events);

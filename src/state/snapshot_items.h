@@ -61,6 +61,7 @@ using AnyItem = std::variant<
     EventBlockItem, BatchItem, MapItem<std::string, Cursor>, StoredArming,
     MapItem<TransactionId, ExpectedFiring>, TimeGapItem, IncarnationTable, Format3History,
     ScriptRecord, RoleVersionRecord, RestoreRecord, StatusBlock, MapItem<program::Key, RowEpisodes>,
-    MapItem<TransactionId, HandedFamily>, MapItem<std::string, ProcedureStart>, SiteHistory>;
+    MapItem<TransactionId, HandedFamily>, MapItem<std::string, ProcedureStart>, SiteHistory,
+    StoredRevocations, program::ArmingChange>;
 
 }  // namespace firmdb::state::snapshot_items

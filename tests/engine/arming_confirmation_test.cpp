@@ -159,6 +159,92 @@ TEST_F(ArmingConfirmationTest, DisarmingBeforeARevokeSpreads) {
   EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
 }
 
+class RevokedArmingTest : public ArmingConfirmationTest {
+ public:
+  /// Cuts off site 2, whose dispatcher then runs `statement` after `script` has applied elsewhere.
+  void call_after_revoke(const std::string& script, const std::string& statement = kDisarm) {
+    ClientProcess& client = isolate_client("dispatcher");
+    revoke(script);
+    run_for(1s);
+    expect_commit(client, statement);
+  }
+
+  /// Makes the later state of `sites` come from a checkpoint.
+  void checkpoint_and_restart(const std::vector<SiteId>& sites) {
+    for (const SiteId site : sites) {
+      for (int count = 0; count < 100; ++count) {
+        query_rows(site,
+                   fmt::format("UPDATE feeder SET load_kw = load_kw + 1 WHERE site = {}", site));
+      }
+      faults.cut_power(cluster.list_replicas(site), 10ms);
+    }
+  }
+
+  std::vector<std::string> list_warnings(SiteId site) {
+    return get_leader(site).get_shard().get_status().warnings;
+  }
+};
+
+TEST_F(RevokedArmingTest, DisarmingStaysAtItsSiteUntilAnotherChangeSupersedesIt) {
+  call_after_revoke("REVOKE ARM ON flow FROM dispatcher");
+  define("CREATE ROLE unrelated");
+  checkpoint_and_restart({0, 1, 2, 3});
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(0, 1, 3));
+  EXPECT_THAT(list_warnings(2), ElementsAre(HasSubstr("role dispatcher disarmed rule overload")));
+  expect_commit(*clients[0], "CALL arm_rule('overload')");
+  EXPECT_THAT(list_firing_sites(), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(list_warnings(2), IsEmpty());
+}
+
+TEST_F(RevokedArmingTest, DroppedRoleCannotArmARule) {
+  expect_commit(*clients[0], kDisarm);
+  call_after_revoke("DROP ROLE dispatcher", "CALL arm_rule('overload')");
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(2));
+}
+
+TEST_F(RevokedArmingTest, OnlyTheRevokedTableIsAffected) {
+  define("GRANT ARM ON feeder TO dispatcher");
+  call_after_revoke("REVOKE ARM ON feeder FROM dispatcher");
+  EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
+  define("GRANT ARM ON feeder TO dispatcher");
+  call_after_revoke("REVOKE ARM ON flow FROM dispatcher", "CALL arm_rule('overload')");
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(2));
+}
+
+TEST_F(RevokedArmingTest, LossOfAProcedureCountsAsARevoke) {
+  define(R"(CREATE PROCEDURE begin_work() LANGUAGE plpgsql AS $$
+            BEGIN CALL disarm_rule('overload'); END $$;
+            GRANT EXECUTE ON PROCEDURE begin_work TO dispatcher;)");
+  revoke();
+  run_for(1s);
+  expect_commit(connect_client(1, "dispatcher"), "CALL begin_work()");
+  EXPECT_THAT(list_firing_sites(), IsEmpty());
+  expect_commit(*clients[0], "CALL arm_rule('overload')");
+  call_after_revoke("REVOKE EXECUTE ON PROCEDURE begin_work FROM dispatcher", "CALL begin_work()");
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(0, 1, 3));
+}
+
+TEST_F(RevokedArmingTest, ValidChangeThatItSupersededStillSpreads) {
+  ClientProcess& dispatcher = isolate_client("dispatcher");
+  revoke();
+  expect_commit(*clients[2], kDisarm);
+  run_for(1s);
+  expect_commit(dispatcher, "CALL arm_rule('overload')");
+  checkpoint_and_restart({2});
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(2));
+}
+
+TEST_F(RevokedArmingTest, DisarmingSpreadsToASiteThatMissedANewGrant) {
+  revoke();
+  run_for(1s);
+  faults.isolate_sites({3}, Direction::kBoth, 30s);
+  define("GRANT ARM ON flow TO dispatcher");
+  run_for(100ms);
+  expect_commit(connect_client(1, "dispatcher"), kDisarm);
+  EXPECT_THAT(list_firing_sites(), ElementsAre(3));
+  EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
+}
+
 TEST_F(ArmingConfirmationTest, DisarmingByARoleThatASiteDoesNotKnowYetSpreads) {
   faults.isolate_sites({3}, Direction::kBoth, 30s);
   define("CREATE ROLE newcomer; GRANT ARM ON flow TO newcomer");
