@@ -181,7 +181,8 @@ void restart_second_witness_and_lose_home(EngineTest& test) {
   test.faults.isolate_sites({kHome}, Direction::kBoth, kFaultDuration);
 }
 
-/// Its first long poll ends before the election timeout, and its second does not.
+/// Its first long poll ends just before the election timeout, so the failover starts that much
+/// later.
 void slow_leader_cpu(EngineTest& test) {
   test.faults.slow_cpus({&test.get_leader(kHome)}, 100us, kFaultDuration);
 }
@@ -190,7 +191,7 @@ void slow_leader_cpu(EngineTest& test) {
 constexpr FaultScript kKnownMisses[] = {
     {"OnlyARelayThatIsSlowerThanTheTimeoutRemains", kFirstWitness, leave_only_the_distant_relay,
      false, use_near_sites<1>, 1ms, true, move_relays_away},
-    {"HomeLeaderBecomesVerySlow", 2, slow_leader_cpu, false, use_near_sites<1>},
+    {"HomeLeaderBecomesVerySlow", 2, slow_leader_cpu, false, use_equidistant_sites},
     {"FirstWitnessIsCutFromSecondAndParticipantAndHomeIsLost", 2, cut_witnesses_and_lose_home<true>,
      true},
     {"SecondWitnessIsLostAndFirstIsCutBothWays", 2,
