@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "base/cpu_affinity.h"
+#include "net/clocks.h"
+#include "net/cpu_saturation.h"
 #include "server/certificate_status.h"
 #include "server/process_tuning.h"
 
@@ -62,6 +64,7 @@ MonotonicTime ShardHost::poll(Instant now) {
   }
   const MonotonicTime next_poll_time = components_.shard.poll(now);
   check_leadership(now.monotonic);
+  check_leader_cpu();
   if (now.monotonic >= next_status_time_) {
     next_status_time_ = now.monotonic + kStatusInterval;
     check_status();
@@ -106,12 +109,25 @@ void ShardHost::apply_role_settings() {
   }
   set_default_thread_cpus(process_cpus_);
   const std::vector<int>& cpus = is_leader_ ? settings.leader_cpus : settings.follower_cpus;
+  cpu_return_policy_ = {};
   if (is_leader_ && cpus.size() > 1) {
     // The kernel moves a thread at its wake-up, and a new leader with a backlog does not sleep.
     set_allowed_cpus({cpus.front()});
   }
   if (!set_allowed_cpus(cpus.empty() ? process_cpus_ : cpus)) {
     components_.log.write_warning("cpus_unavailable", {{"cpus", cpus}});
+  }
+}
+
+void ShardHost::check_leader_cpu() {
+  const std::vector<int>& cpus = components_.settings.leader_cpus;
+  if (!is_leader_ || cpus.size() < 2 || ::sched_getcpu() == cpus.front()) {
+    cpu_return_policy_.record_own_cpu();
+  } else if (cpu_return_policy_.should_return(net::read_cpu_wait_time())) {
+    const MonotonicTime start = net::read_monotonic_clock();
+    set_allowed_cpus({cpus.front()});
+    set_allowed_cpus(cpus);
+    cpu_return_policy_.record_return(net::read_monotonic_clock() - start);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "net/endpoint.h"
+#include "server/cpu_return_policy.h"
 #include "server/node_log.h"
 #include "server/node_settings.h"
 #include "shard/shard.h"
@@ -45,6 +46,7 @@ class ShardHost final : public Actor {
   void apply_disk_emulation();
   void check_leadership(MonotonicTime now);
   void apply_role_settings();
+  void check_leader_cpu();
   void check_status();
   void log_warnings(const std::vector<std::string>& warnings);
 
@@ -54,6 +56,7 @@ class ShardHost final : public Actor {
   MonotonicTime next_status_time_;
   MonotonicTime stop_time_ = MonotonicTime::max();
 
+  CpuReturnPolicy cpu_return_policy_;
   bool is_leader_ = false;
   std::string role_;
   std::set<std::string> warning_keys_;
