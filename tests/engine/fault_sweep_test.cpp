@@ -83,9 +83,9 @@ void kill_leader(EngineTest& test) {
   test.faults.kill_nodes({&test.get_leader(kSite)}, kFaultDuration);
 }
 
-/// Queueing limits the messages that a site copies to the followers of `kSite`.
-template <SiteId kSite>
-void kill_leader_behind_a_queue(EngineTest& test) {
+/// Queueing limits the messages that a site copies to followers.
+template <void (*kInjectFault)(EngineTest&)>
+void inject_behind_a_queue(EngineTest& test) {
   Links& links = test.cluster.get_world().links;
   Scheduler& scheduler = test.cluster.get_scheduler();
   const Links::FaultId queue = links.add_fault(
@@ -94,7 +94,7 @@ void kill_leader_behind_a_queue(EngineTest& test) {
        .loss_ratio = 0,
        .queue_delay = 2ms});
   scheduler.schedule_after(22ms, [&links, queue] { links.remove_fault(queue); });
-  scheduler.schedule_after(50ms, [&test] { kill_leader<kSite>(test); });
+  scheduler.schedule_after(50ms, [&test] { kInjectFault(test); });
 }
 
 /// A path through site 0 or 1 then takes about 145 ms.
@@ -128,9 +128,9 @@ void stall_first_witness_and_slow_second(EngineTest& test) {
 
 constexpr FaultScript kScripts[] = {
     {"WitnessesReplySlowly", 2, stall_first_witness_and_slow_second, false, use_equidistant_sites},
-    {"HomeFailsOverBehindAQueue", 2, kill_leader_behind_a_queue<kHome>, false,
+    {"HomeFailsOverBehindAQueue", 2, inject_behind_a_queue<kill_leader<kHome>>, false,
      use_equidistant_sites},
-    {"ParticipantFailsOverBehindAQueue", 2, kill_leader_behind_a_queue<2>, false,
+    {"ParticipantFailsOverBehindAQueue", 2, inject_behind_a_queue<kill_leader<2>>, false,
      use_equidistant_sites},
     {"OnlyADistantRelayRemains", kFirstWitness, leave_only_the_distant_relay, false,
      use_near_sites<1>, 130ms, false, move_relays_away},
@@ -187,8 +187,37 @@ void slow_leader_cpu(EngineTest& test) {
   test.faults.slow_cpus({&test.get_leader(kHome)}, 100us, kFaultDuration);
 }
 
+/// The other sites still hear it, so they copy no further messages to its followers.
+void cut_leader_from_replicas(EngineTest& test) {
+  test.faults.isolate_from_replicas(test.get_leader(kHome), kFaultDuration);
+}
+
+void lose_packets_between_sites(EngineTest& test) {
+  test.cluster.get_world().links.add_fault(
+      {.matches = [](const Host& sender,
+                     const Host& receiver) { return sender.location != receiver.location; },
+       .loss_ratio = 0.2});
+}
+
+void use_nearest_sites(ClusterOptions& options) {
+  use_equidistant_sites(options);
+  options.placement = Placement::kNearestSites;
+}
+
+void cut_client_from_leader(EngineTest& test) {
+  test.cluster.get_world().links.add_fault({[leader = test.get_leader(kHome).get_id()](
+                                                const Host& sender, const Host& receiver) {
+    return (sender.node == leader && !receiver.node) || (receiver.node == leader && !sender.node);
+  }});
+}
+
 /// These miss the time limit. tests/repro/faults_outlast_reserved_time.py runs them.
 constexpr FaultScript kKnownMisses[] = {
+    {"HomeLeaderIsCutFromReplicasBehindAQueue", 2, inject_behind_a_queue<cut_leader_from_replicas>,
+     false, use_equidistant_sites},
+    {"LongPathsLosePackets", 2, lose_packets_between_sites, false, use_equidistant_sites},
+    {"ClientIsCutFromLeaderWithNearestSites", kHome, cut_client_from_leader, false,
+     use_nearest_sites, 60ms},
     {"OnlyARelayThatIsSlowerThanTheTimeoutRemains", kFirstWitness, leave_only_the_distant_relay,
      false, use_near_sites<1>, 1ms, true, move_relays_away},
     {"HomeLeaderBecomesVerySlow", 2, slow_leader_cpu, false, use_equidistant_sites},
