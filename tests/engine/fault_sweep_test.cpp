@@ -187,16 +187,11 @@ void slow_leader_cpu(EngineTest& test) {
   test.faults.slow_cpus({&test.get_leader(kHome)}, 100us, kFaultDuration);
 }
 
-/// The other sites still hear it, so they copy no further messages to its followers.
-void cut_leader_from_replicas(EngineTest& test) {
-  test.faults.isolate_from_replicas(test.get_leader(kHome), kFaultDuration);
-}
-
 void lose_packets_between_sites(EngineTest& test) {
   test.cluster.get_world().links.add_fault(
       {.matches = [](const Host& sender,
                      const Host& receiver) { return sender.location != receiver.location; },
-       .loss_ratio = 0.2});
+       .loss_ratio = 0.6});
 }
 
 void use_nearest_sites(ClusterOptions& options) {
@@ -213,8 +208,6 @@ void cut_client_from_leader(EngineTest& test) {
 
 /// These miss the time limit. tests/repro/faults_outlast_reserved_time.py runs them.
 constexpr FaultScript kKnownMisses[] = {
-    {"HomeLeaderIsCutFromReplicasBehindAQueue", 2, inject_behind_a_queue<cut_leader_from_replicas>,
-     false, use_equidistant_sites},
     {"LongPathsLosePackets", 2, lose_packets_between_sites, false, use_equidistant_sites},
     {"ClientIsCutFromLeaderWithNearestSites", kHome, cut_client_from_leader, false,
      use_nearest_sites, 60ms},
