@@ -12,6 +12,6 @@
 | An elected replica handed over for any backlog of 2.5 ms | It does so only if that is faster than applying it. With 10 ms round trips, such failovers take 58 to 66 ms instead of about 78. |
 
 - **Not fixed:** A leader that sends nothing for 10 ms is replaced, whatever stopped it. A longer timeout would miss the limit after a real failure, so
-  contended hosts still have elections without a fault. Chains of them with five replicas were not reproduced or traced.
+  contended hosts still have elections without a fault. [One cause](leader-stays-on-shared-cpu.md) of their chains is fixed.
 - **Tests:** `FaultSweepTest` (the scripts with syncs), `DistantLaggingReplicaTest`.
 - **Cost:** On disks slower than 4 ms, writers need longer deadlines.
