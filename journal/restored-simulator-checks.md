@@ -4,7 +4,7 @@ These checks had been loosened after a failure. [restored-checks.md](restored-ch
 
 | Check | It had become | Now |
 |---|---|---|
-| Real-time order | The workload waited for the initial load's timestamps, so nothing saw a timestamp that led real time. | `P3.real_time_order` compares all pairs of clients' commits with the documented bound: twice the clock offset, and 100 ms more only after a fault of a leader or its links. |
+| Real-time order | The workload waited for the initial load's timestamps, so nothing saw a timestamp that led real time. | `P3.real_time_order` compares all pairs of clients' commits with the documented bound: twice the clock offset, and 100 ms more only after a fault of a leader, its links or a clock. The first version overlooked that a leader with a wrong clock hands over (seed 98003102). |
 | `P3.follows_load` | Any earlier step of a majority of clocks excused a read before the load. | Only a step in the workload's first 100 ms does. By then, every site has logged a ceiling above the load. |
 | `P5.shedding_order` | Unknown answers could take a class below 20, and so skip the burst. | Such a burst is checked too, with the shares that are certain. Known answers are compared as before. |
 | P2 during a slow sync | Not checked until the delayed sync completes | Unchanged. The disk is slow until then, and only a slow majority excuses anything. |

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sim/checks/checks.h"
+#include "sim/faults/fault_injector.h"
 
 namespace firmdb::sim {
 namespace {
@@ -12,7 +13,10 @@ WallTime find_ordering_time(const Audit& audit, WallTime answered_at) {
   const bool may_follow_failover =
       std::ranges::any_of(audit.faults.list_faults({answered_at - kMaxFailoverLead, answered_at}),
                           [](const FaultRecord* fault) {
-                            return !fault->leader_sites.empty() || !fault->cut_pairs.empty();
+                            // A leader hands over if its clock is wrong, or if it is cut from a
+                            // neighbor.
+                            return !fault->leader_sites.empty() || fault->name == kClockStepFault ||
+                                   !fault->cut_pairs.empty();
                           });
   return answered_at + (2 * audit.options.max_clock_offset) +
          (may_follow_failover ? kMaxFailoverLead : Duration{});
