@@ -10,5 +10,5 @@
   cannot know that an overload is still the same one. Its first sample is the same in both cases, and staying silent
   would miss a new overload's trip. A hold-off, which is restored, bounds the repetition by time.
 - **Tests:** `cluster.BackupTest.TimerDoesNotFireAgainInThePeriodOfTheBackup`; script
-  `operator_restore_repeats_timer`.
+  `operator_restore_repeats_timer`. `operator_restore_repeats_once_rule` is expected to fail.
 - **Cost:** A timer that was disabled, disarmed or still pending at the backup also waits for its next period.

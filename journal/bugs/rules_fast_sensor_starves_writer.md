@@ -1,13 +1,16 @@
-# Open: a writer that reads a fast sensor may never commit
+# A writer that read a fast sensor could never commit
 
 - **Found by:** the model tester for the docs.
 - **How it showed:** With four threads publishing one sensor, 11 of 300 calls that read it and wrote at another site aborted with
   `conflict`.
 - **Cause:** Each sample between the read and the commit timestamp fails the validation.
-- **Fix:** None. A check that triggers the write is not affected.
-- **Failed attempts:** None was built. Validating by freshness is not serializable. Holding samples back until a repeated attempt has
-  validated is, but it also holds the acknowledgement of their batch, and so the next batch of a blocking feed, for a round trip between
-  sites: a trip of another sensor would be late. Holding only samples that match no rule would not help the usual case, a line that is
-  overloaded. What is left to try: return the newer sample in the validation, run the program again, and commit if its writes are equal.
-- **Tests:** script `rules_fast_sensor_starves_writer`, expected to fail.
-- **Cost:** None.
+- **Fix:** From its third attempt, the writer's locks make the site answer that sensor's samples as early, so the publisher sends them again.
+  A blocking feed then delays its other sensors too, so only a writer that is as critical as every rule may do that, and for a bounded time ([limits](../../docs/transactions.md#fast-sensors)).
+- **Still open:** Any other writer. A sample that is acknowledged and visible must precede a commit with a later timestamp, so one of the two has to wait or abort, and a trip must not wait for minor work.
+- **Rejected:**
+  - Validating by freshness: it is not serializable.
+  - Running the program again at the commit timestamp, and committing if its writes are equal: the logged outcome would name the older sample, and a copied value would still differ.
+  - Giving samples future timestamps: an acknowledged sample would be invisible, also to the check that it fires.
+  - Committing at the snapshot: participants keep no read timestamps. They would need locks that also block snapshot reads, which changes the commit protocol.
+- **Tests:** `engine.FastSensorTest`; script `rules_fast_sensor_starves_writer`. `rules_fast_sensor_starves_minor_writer` is expected to fail.
+- **Cost:** Samples of that sensor are up to 50 ms late, and are resent meanwhile.

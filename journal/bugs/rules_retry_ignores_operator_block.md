@@ -7,8 +7,9 @@
 - **Failed attempt:** Keeping every later value, less the root's addition. Two firings that drew numbers from one counter then drew the same, and a sibling's
   write cancelled the retry. Scripts: `rules_retry_takes_later_firings_feeder`, `rules_retry_collides_with_later_order`, `rules_retry_sheds_refilled_reserve`, `rules_sibling_write_cancels_retry`.
 - **Second fix,** after the model tester of that one showed a block in an inserted row and in a column that the root had assigned: the data flow of the root tells a column that
-  it only tests from a number that it has taken. The first shows a later value, unless that is a constant which the code of a sibling that may have written assigns. A root that overwrites a
+  it only tests from a number that it has taken. The first shows a later value, unless the code of a sibling that may have written assigns that constant or a time, or adds to the column. At first only constants counted, and a row that the root had deleted was missed
+  (`rules_sibling_computed_write_cancels_retry`, `rules_retry_ignores_block_of_deleted_row`). A root that overwrites a
   guarded value now reads it, so that its recheck can evaluate the guard.
-- **Limit:** Rows do not record their writer. An operator's block is missed if it has exactly the value that such a sibling can assign, and another transaction's harmless change of a tested column stops the retry like a block.
+- **Limit:** Rows do not record their writer. An operator's block is missed if such a sibling could have written it, and another transaction's harmless change of a tested column stops the retry like a block.
 - **Tests:** `engine.*RetryTest.RecheckSeesLaterWrites*`, `RecheckEvaluatesAGuard*`, `SiblingThatOverwrites*`; `engine.Blocks/RetriedCallTest.*`; scripts `rules_retry_ignores_operator_block`, `rules_retry_ignores_block_of_inserted_row`, `rules_retry_ignores_deleted_scheme`.
 - **Cost:** One more round trip for a recheck whose root updated a row of another site, and for a root that triggers and overwrites a value that it guards.

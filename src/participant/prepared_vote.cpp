@@ -27,6 +27,10 @@ bool decode_work(ByteView work, PreparedAttempt& attempt, PreparedVote& vote) {
       return false;
     }
   }
+  if (!reader.is_at_end()) {
+    decode_from(reader, attempt.fence_subject);
+    attempt.fences = reader.get_remaining().size() > 1 ? reader.get_remaining() : ByteView();
+  }
   return !reader.has_failed() && row_count > 0;
 }
 

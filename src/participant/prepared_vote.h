@@ -52,6 +52,9 @@ struct PreparedAttempt {
   PreparedVote* vote = nullptr;
   std::span<Intent> intents;
   std::span<const program::GuardShare> guards;
+  state::FenceSubject fence_subject;
+  /// An encoded list of the state::Fence values that it raises, or empty if it has none.
+  ByteView fences;
   /// This slot's part of the prepare's work.
   ByteView bytes;
 

@@ -11,6 +11,7 @@ Voter::Voter(const Dependencies& dependencies)
     : port_(dependencies.port),
       votes_(dependencies.votes),
       watermarks_(dependencies.watermarks),
+      fences_(dependencies.fences),
       intents_(dependencies.intents),
       checker_(dependencies.checker),
       conflicts_(dependencies.conflicts) {}
@@ -133,9 +134,32 @@ void Voter::delay_vote(const PreparedAttempt& attempt, const VoteCheck& check) {
                                      });
 }
 
+// Invariant: the record of a fence precedes the vote of the attempt that has brought it.
+std::vector<state::Fence> Voter::raise_fences(const PreparedAttempt& attempt) {
+  if (attempt.fences.empty()) [[likely]] {
+    return {};
+  }
+  auto fences =
+      decode_bytes<std::vector<state::Fence>>(attempt.fences).value_or(std::vector<state::Fence>());
+  for (const state::Fence& fence : fences) {
+    if (!fences_.covers(fence.family, fence.max_criticality)) {
+      const state::FenceRecord record{fence, port_.node.get_steady_time()};
+      fences_.apply_record(record);
+      port_.log.append_record(record);
+    }
+  }
+  return fences;
+}
+
 // Slots vote in turn, so each sees the intents and promises of the earlier ones.
 bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_memory_final) {
   const AttemptHeader& header = attempt.header;
+  if (const state::FenceSubject& subject = attempt.fence_subject;
+      subject.family != 0 && fences_.covers(subject.family, subject.criticality)) [[unlikely]] {
+    conflicts_.reject_attempt(header.id, Cause::kSuperseded, header.criticality);
+    return false;
+  }
+  const std::vector<state::Fence> fences = raise_fences(attempt);
   if (checker_.exceeds_memory_limit(attempt)) {
     if (is_memory_final) {
       conflicts_.reject_attempt(header.id, Cause::kMemoryLimit, header.criticality);
@@ -150,7 +174,7 @@ bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_m
   intents_.add_attempt(attempt, attempt.vote->logged.proposal);
   const VoteCheck check = intents_.get_version_budget().admits_attempt(attempt, port_.node.options,
                                                                        port_.node.now.monotonic)
-                              ? checker_.check_attempt(attempt)
+                              ? checker_.check_attempt(attempt, fences)
                               : VoteCheck{Cause::kOverload};
   if (!check.reservation) {
     conflicts_.release_reservations(header.id.block, state::to_mask(header.id.slot));

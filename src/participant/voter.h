@@ -16,9 +16,10 @@ class Voter {
   /// The references must outlive the voter.
   struct Dependencies {
     site::LeaderPort& port;
-    /// These two are replicated.
+    /// These three are replicated.
     state::VoteStore& votes;
     const state::WatermarkTable& watermarks;
+    const state::FenceTable& fences;
     IntentIndex& intents;
     VoteChecker& checker;
     ConflictManager& conflicts;
@@ -50,6 +51,8 @@ class Voter {
   SlotMask skip_known_slots(const site::Prepare& request);
   /// `snapshot` precedes the proposal. Returns true for a yes vote.
   bool vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_memory_final);
+  /// Raises the fences of `attempt`, and returns them.
+  std::vector<state::Fence> raise_fences(const PreparedAttempt& attempt);
   void delay_vote(const PreparedAttempt& attempt, const VoteCheck& check);
   /// Returns a task that votes on `attempt` alone, with a new proposal.
   sched::RunQueue::Task make_retry_task(const PreparedAttempt& attempt, bool is_memory_final);
@@ -59,6 +62,8 @@ class Voter {
   site::LeaderPort& port_;
   state::VoteStore& votes_;
   const state::WatermarkTable& watermarks_;
+  /// The replicated ones, and those that this leader has appended.
+  state::FenceTable fences_;
   IntentIndex& intents_;
   VoteChecker& checker_;
   ConflictManager& conflicts_;

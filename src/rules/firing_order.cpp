@@ -41,7 +41,12 @@ FiringOrder::Family* FiringOrder::find_family(Families& families, const state::F
 void FiringOrder::inherit_firings() {
   std::vector<const state::Firing*> firings;
   context_.state.firings.visit_all([&](const state::Firing& firing) {
-    if (firing.episode && !firing.episode->is_handed_over() && !firing.is_result_unknown()) {
+    if (!firing.episode || firing.episode->is_handed_over()) {
+      return;
+    }
+    if (firing.is_result_unknown()) {
+      add_overdue_member(firing, is_episode_open(firing), {});
+    } else {
       firings.push_back(&firing);
     }
   });
@@ -61,29 +66,55 @@ void FiringOrder::inherit_firings() {
     state::RowEpisodes* row = context_.state.episodes.find(link.key);
     const state::Episode* episode =
         row != nullptr ? row->find_episode(firing->lineage.root_rule) : nullptr;
-    Family& family = families.emplace_back(
-        Family{.rule = firing->lineage.root_rule,
-               .link_time = link.started_at,
-               .event_time = event_time,
-               .is_episode_open = episode != nullptr && episode->started_at <= link.started_at,
-               .is_shadow = firing->lineage.is_shadow(),
-               .root_criticality = info.criticality,
-               .members = {firing->id}});
+    Family& family = families.emplace_back(Family{.rule = firing->lineage.root_rule,
+                                                  .link_time = link.started_at,
+                                                  .event_time = event_time,
+                                                  .is_episode_open = is_episode_open(*firing),
+                                                  .is_shadow = firing->lineage.is_shadow(),
+                                                  .root_criticality = info.criticality,
+                                                  .members = {firing->id}});
     SensorFiring root{*firing,
                       event_time,
                       context_.node.steps.rebase_time(info.deadline, firing->lineage.step_offset),
                       info.criticality,
                       family.is_episode_open && episode->started_at != event_time,
                       true};
+    const bool is_unordered = context_.state.unordered_firings.contains(firing->id);
+    if (is_unordered) {
+      // The demands of the former leader are lost.
+      const std::span earlier = std::span<Family>(families).first(families.size() - 1);
+      std::ranges::for_each(earlier, [&](Family& other) { refresh_family(other); });
+      family.waiter = std::make_unique<Waiter>(Waiter{root, context_.node.now.monotonic});
+      supersede_families(earlier, family);
+      family.waiter = nullptr;
+      mark_unordered(earlier, family);
+    }
     if (!firing->is_sensor_root() || coordinator_.find_transaction(firing->id) != nullptr) {
       family.started_at = context_.node.now.monotonic;
-    } else if (context_.state.unordered_firings.contains(firing->id)) {
-      family.demand.is_unordered = true;
+      if (is_unordered) {
+        coordinator_.impose_demand(firing->id, family.demand);
+      }
+    } else if (is_unordered) {
       start_root(family, std::move(root));
     } else {
       queue_root(families, std::move(root), std::nullopt);
     }
   }
+}
+
+bool FiringOrder::is_episode_open(const state::Firing& firing) const {
+  state::RowEpisodes* row = context_.state.episodes.find(firing.episode->key);
+  const state::Episode* episode =
+      row != nullptr ? row->find_episode(firing.lineage.root_rule) : nullptr;
+  return episode != nullptr && episode->started_at <= firing.episode->started_at;
+}
+
+void FiringOrder::add_overdue_member(const state::Firing& firing, bool is_open,
+                                     const state::Demand& demand) {
+  overdue_.add_member(
+      firing.episode->key,
+      {firing.id, firing.compute_family_id(context_.get_site()), firing.lineage.root_rule,
+       firing.decode_info().event_time + firing.lineage.step_offset, is_open, demand});
 }
 
 void FiringOrder::submit_firing(SensorFiring root, std::optional<Error> error) {
@@ -170,6 +201,12 @@ void FiringOrder::set_timeouts(Waiter& waiter) {
 
 void FiringOrder::start_root(Family& family, SensorFiring root) {
   family.started_at = context_.node.now.monotonic;
+  state::EpisodeLink& link = *root.firing.episode;
+  if (!family.is_shadow) {
+    state::merge_fences(family.demand.fences,
+                        overdue_.list_fences(link.key, family.event_time, root.is_repeat));
+    link.extension.fences = family.demand.fences;
+  }
   if (root.firing.id.get_home() != context_.get_site()) {
     // Otherwise on_firing_logged() hands it over.
     if (const state::Firing* logged = context_.state.firings.find(root.firing.id)) {
@@ -268,6 +305,7 @@ bool FiringOrder::has_waiter(ByteView key, program::RuleId rule) const {
 }
 
 void FiringOrder::on_episode_ended(ByteView key, program::RuleId rule) {
+  overdue_.end_episode(key, rule);
   const auto sensor = sensors_.find(absl::string_view(key.data(), key.size()));
   if (sensor == sensors_.end()) {
     return;
@@ -292,12 +330,16 @@ void FiringOrder::on_firing_logged(const state::Firing& firing) {
 
 void FiringOrder::on_firing_ended(const state::Firing& firing) {
   if (firing.is_result_unknown()) {
+    overdue_.remove_member(firing.episode->key, firing.id);
     return;
   }
   const auto sensor = sensors_.find(firing.episode->key);
   Families& families = sensor->second;
   Family* family = find_family(families, firing);
   family->members.erase(std::ranges::find(family->members, firing.id));
+  if (firing.id.get_home() != context_.get_site() && handoffs_.is_awaited(firing.id)) {
+    add_overdue_member(firing, family->is_episode_open, family->demand);
+  }
   if (!family->members.empty()) {
     state::RowEpisodes* row = context_.state.episodes.find(sensor->first);
     const state::Episode* episode =
@@ -357,6 +399,27 @@ bool FiringOrder::is_protected(const Family& family, const Family& later) {
   return !family.demand.supersedes(criticality) && !(demand && demand->supersedes(criticality));
 }
 
+void FiringOrder::supersede_families(std::span<Family> earlier, const Family& family) {
+  for (Family& other : earlier) {
+    if (other.precedes(family) && !is_protected(other, family)) {
+      impose_demand(other, make_supersession(other, family).value_or(state::Demand()));
+    }
+  }
+}
+
+void FiringOrder::mark_unordered(std::span<const Family> earlier, Family& family) const {
+  family.demand.is_unordered = true;
+  for (const Family& other : earlier) {
+    for (const TransactionId& id : other.members) {
+      if (const state::Firing* member = context_.state.firings.find(id);
+          member != nullptr && other.precedes(family) && other.demand.is_superseded) {
+        state::merge_fences(family.demand.fences, {{member->compute_family_id(context_.get_site()),
+                                                    other.demand.max_superseded_criticality}});
+      }
+    }
+  }
+}
+
 void FiringOrder::advance_waiter(std::span<Family> earlier, Family& family) {
   const auto has_predecessor = [&](auto predicate) {
     return std::ranges::any_of(
@@ -381,15 +444,11 @@ void FiringOrder::advance_waiter(std::span<Family> earlier, Family& family) {
     }
     return;
   }
-  for (Family& other : earlier) {
-    if (other.precedes(family) && !is_protected(other, family)) {
-      impose_demand(other, make_supersession(other, family).value_or(state::Demand()));
-    }
-  }
+  supersede_families(earlier, family);
   if (is_timed_out) {
     context_.node.metrics.increment(site::Counter::kUnorderedFirings);
     context_.log.append_record(state::UnorderedRecord{family.waiter->root.firing.id});
-    family.demand.is_unordered = true;
+    mark_unordered(earlier, family);
     start_waiter(family);
   }
 }

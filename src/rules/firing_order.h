@@ -8,6 +8,7 @@
 #include <span>
 
 #include "rules/handoff_service.h"
+#include "rules/overdue_families.h"
 
 namespace firmdb::rules {
 
@@ -98,6 +99,8 @@ class FiringOrder {
 
   static Family* find_family(Families& families, const state::Firing& firing);
   void inherit_firings();
+  [[nodiscard]] bool is_episode_open(const state::Firing& firing) const;
+  void add_overdue_member(const state::Firing& firing, bool is_open, const state::Demand& demand);
   void queue_root(Families& families, SensorFiring root, std::optional<Error> error);
   /// Refuses the least critical waiter, and among those the latest.
   void shed_waiter(Families& families, bool is_shadow);
@@ -108,6 +111,10 @@ class FiringOrder {
   /// Records the outcome of `family.waiter`, whose contingency waits instead.
   void end_waiter(Family& family, Status status, Error error);
   void impose_demand(Family& family, state::Demand demand);
+  /// Aborts as much of `earlier` as the waiter of `family` may.
+  void supersede_families(std::span<Family> earlier, const Family& family);
+  /// Lets `family` start before the `earlier` ones end, with fences against the superseded ones.
+  void mark_unordered(std::span<const Family> earlier, Family& family) const;
   void advance_waiter(std::span<Family> earlier, Family& family);
   /// Whether waiting for `family` is futile, because its outcomes need a site that does not answer.
   [[nodiscard]] bool is_unreachable(const Family& family) const;
@@ -123,6 +130,7 @@ class FiringOrder {
   txn::Coordinator& coordinator_;
   HandoffService& handoffs_;
   absl::flat_hash_map<program::Key, Families> sensors_;
+  OverdueFamilies overdue_;
   /// The sensors whose waiters poll() reconsiders.
   std::deque<program::Key> changed_sensors_;
   absl::flat_hash_set<program::Key> changed_keys_;

@@ -17,15 +17,18 @@ class HandedFamilies {
   };
 
   /// Replaces the source's link in `firing` by the one that its descendants here share.
-  static void relink_firing(state::Firing& firing) {
+  static void relink_firing(state::Firing& firing, SiteId source) {
+    const state::FamilyId family = firing.compute_family_id(source);
     state::EpisodeLink& link = *firing.episode;
     if (link.is_counted() && link.is_root()) {
       link.key = encode_bytes(firing.id);
       link.extension.is_handed_over = true;
       link.extension.is_result_unknown = false;
     } else {
-      link = {encode_bytes(firing.id), link.rule, {}, state::kHandoffPosition};
+      link = {encode_bytes(firing.id), link.rule, {},
+              state::kHandoffPosition, {},        {.fences = std::move(link.extension.fences)}};
     }
+    link.extension.family = family;
   }
 
   Family* find_family(const TransactionId& root_id) {

@@ -66,7 +66,6 @@ void HandoffService::impose_demand(const TransactionId& id, state::Demand demand
   } else if (const auto entry = outgoing_.find(id);
              entry != outgoing_.end() && entry->second.demand.merge(demand)) {
     entry->second.stage = Stage::kAwaitingResult;
-    entry->second.is_deposited = false;
     send_firing(*context_.state.firings.find(id));
   }
 }
@@ -150,17 +149,6 @@ void HandoffService::send_firing(const state::Firing& firing) {
                           compute_deduplication_key(message, context_.scratch),
                           !is_overdue && has_spare_capacity(message) &&
                               context_.router.is_deadline_near(home, deadline));
-    deposit_supersession(message,
-                         deadline + firing.lineage.step_offset - context_.node.get_steady_time());
-  }
-}
-
-void HandoffService::deposit_supersession(const site::Handoff& message, Duration time_left) {
-  const SiteId home = message.firing.id.get_home();
-  if (message.demand.is_superseded && time_left > Duration() &&
-      !context_.router.has_heard_recently(home) &&
-      !std::exchange(outgoing_.at(message.firing.id).is_deposited, true)) {
-    context_.router.deposit_message(home, message, get_priority(message), time_left);
   }
 }
 
@@ -210,7 +198,8 @@ void HandoffService::handle_handoff(SiteId source, site::Handoff& message) {
   }
   const bool is_unordered = message.demand.is_unordered && firing.is_sensor_root();
   if (firing.episode) {
-    HandedFamilies::relink_firing(message.firing);
+    HandedFamilies::relink_firing(message.firing, source);
+    state::merge_fences(message.firing.episode->extension.fences, message.demand.fences);
   }
   context_.node.metrics.increment(site::Counter::kHandoffs);
   context_.log.observe_timestamp(message.clock);
@@ -231,6 +220,15 @@ void HandoffService::impose_on_family(HandedFamilies::Family& family, state::Dem
     for (const TransactionId& member : family.members) {
       impose_demand(member, family.demand);
     }
+  }
+}
+
+void HandoffService::supersede_family(const txn::Transaction& member) {
+  if (HandedFamilies::Family* family = member.episode && member.episode->is_handed_over()
+                                           ? incoming_.find_family(member.episode->get_handed_id())
+                                           : nullptr) {
+    impose_on_family(*family, {.is_superseded = true,
+                               .max_superseded_criticality = member.get_family_criticality()});
   }
 }
 

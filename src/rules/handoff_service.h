@@ -25,6 +25,10 @@ class HandoffService {
   void on_handoff_discarded(const TransactionId& id);
 
   void resend_to_site(SiteId site);
+  /// A participant has a fence against `member`, so its family here is superseded.
+  void supersede_family(const txn::Transaction& member);
+  /// Whether `id` has another home, which has not reported its result.
+  [[nodiscard]] bool is_awaited(const TransactionId& id) const { return outgoing_.contains(id); }
   void handle_handoff(SiteId source, site::Handoff& message);
   void handle_logged(SiteId sender, const site::HandoffLogged& message);
   void handle_release(SiteId sender, const site::HandoffRelease& message);
@@ -40,8 +44,6 @@ class HandoffService {
     Stage stage = Stage::kUnanswered;
     /// HandoffLogged::criticality.
     Criticality criticality = 0;
-    /// The other sites hold the handoff with the present `demand`.
-    bool is_deposited = false;
     /// This term has logged the plan that came with an unknown result.
     bool has_logged_progress = false;
   };
@@ -51,8 +53,6 @@ class HandoffService {
   /// relays would then only fill it further.
   [[nodiscard]] bool has_spare_capacity(const site::Handoff& message) const;
   void send_firing(const state::Firing& firing);
-  /// A later firing does not wait for a silent home, which must not commit before it learns that.
-  void deposit_supersession(const site::Handoff& message, Duration time_left);
   void start_handoff(const state::Firing& firing);
   void handle_timer(const TransactionId& id);
   void impose_on_family(HandedFamilies::Family& family, state::Demand demand);

@@ -122,6 +122,16 @@ std::size_t Leader::apply_next_entry() {
   return records.size();
 }
 
+void Leader::handle_rejection(SiteId sender, const site::Rejection& rejection) {
+  txn::Execution& execution = coordinator_.get_execution();
+  if (const txn::Transaction* member = rejection.cause == site::Cause::kSuperseded
+                                           ? execution.find_attempt(rejection.attempt)
+                                           : nullptr) {
+    handoffs_.supersede_family(*member);
+  }
+  execution.handle_rejection(sender, rejection);
+}
+
 void Leader::handle_site_message(SiteId sender, site::Message& message) {
   txn::Decider& decider = coordinator_.get_decider();
   txn::Execution& execution = coordinator_.get_execution();
@@ -145,7 +155,7 @@ void Leader::handle_site_message(SiteId sender, site::Message& message) {
             voter_.handle_prepare(std::move(body));
           },
           [&](site::YesVote& body) { decider.handle_vote(sender, body); },
-          [&](site::Rejection& body) { execution.handle_rejection(sender, body); },
+          [&](site::Rejection& body) { handle_rejection(sender, body); },
           [&](site::Validate& body) { reads_.handle_validate(std::move(body)); },
           [&](site::Validated& body) { execution.handle_validated(sender, body); },
           [&](site::Resolve& body) { voter_.handle_resolve(body); },

@@ -124,6 +124,7 @@ class Leader final : public state::StateObserver {
 
   // leader.cpp
   void prefetch_site_message(const site::Message& message, PrefetchStage stage) const;
+  void handle_rejection(SiteId sender, const site::Rejection& rejection);
   void handle_site_message(SiteId sender, site::Message& message);
   void handle_queued_messages();
   void handle_site_events();
@@ -149,8 +150,8 @@ class Leader final : public state::StateObserver {
   participant::ConflictManager conflicts_{context_, context_.queue};
   participant::ReadService reads_;
   participant::VoteChecker checker_{context_.state.rows, context_.memory_limit, conflicts_};
-  participant::Voter voter_{
-      {context_, context_.state.votes, context_.state.watermarks, intents_, checker_, conflicts_}};
+  participant::Voter voter_{{context_, context_.state.votes, context_.state.watermarks,
+                             context_.state.fences, intents_, checker_, conflicts_}};
   participant::Witness witness_{context_, context_.state.witnessed_blocks,
                                 context_.state.watermarks};
   participant::BlockCollector collector_{context_, context_.state};
@@ -166,7 +167,7 @@ class Leader final : public state::StateObserver {
   rules::FiringOrder order_{context_, coordinator_, handoffs_};
   rules::EpisodeTracker episodes_{context_, firings_, coordinator_, order_};
   rules::TimeRules time_rules_{context_, episodes_};
-  rules::ReadingIngest ingest_{context_, episodes_, time_rules_};
+  rules::ReadingIngest ingest_{context_, episodes_, time_rules_, conflicts_.get_locks()};
 
   OutcomeService outcomes_{context_, link_, coordinator_};
   CatalogService catalog_service_;

@@ -92,6 +92,8 @@ struct Read {
   bool has_optional_reads = false;
   /// See Cause::kPredictionBlocked.
   bool is_predicted = false;
+  /// The attempt's locks apply to samples too: rules::SampleHold.
+  bool holds_samples = false;
 };
 
 struct ReadResult {
@@ -164,7 +166,9 @@ enum class Cause : std::uint8_t {
   kWaiting,
   /// A predicted child may never be triggered, so it gets this instead of preempting or waiting.
   kPredictionBlocked,
-  kMaxValue = kPredictionBlocked,
+  /// A state::Fence covers the attempt.
+  kSuperseded,
+  kMaxValue = kSuperseded,
 };
 
 /// Asks home to end the attempt. It covers a no vote, which is not logged.
@@ -296,8 +300,6 @@ struct Relayed {
   /// The SendOptions of both hops.
   Priority priority = kCompletionPriority;
   std::uint64_t deduplication_key = 0;
-  /// 0: the usual one.
-  Duration lifetime{};
 };
 
 /// Answered by a state::ArmingPage, unless that would be empty.

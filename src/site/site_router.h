@@ -81,15 +81,6 @@ class SiteRouter {
   }
   /// True if the budget of this heartbeat interval allows another relay on weak evidence of a cut.
   bool consume_relay_budget();
-  /// Leaves `body` with every contact, which retransmits it to `site` for `lifetime`. It then
-  /// arrives as soon as any of them reaches `site`, even if this site has failed.
-  template <typename Body>
-  void deposit_message(SiteId site, const Body& body, Priority priority, Duration lifetime) {
-    if (site < peers_.size()) {
-      encode_envelope(site, body);
-      deposit_envelope(site, priority, lifetime);
-    }
-  }
   /// Sends a heartbeat with only an echo to every replica of `site`.
   void send_echo(SiteId site, HeartbeatKind kind);
   /// Forwards `relayed`, or returns its envelope if that is a new one for this site.
@@ -319,7 +310,6 @@ class SiteRouter {
   [[nodiscard]] state::SiteList select_relays(SiteId destination) const;
   /// Overwrites `envelope_`.
   void relay_envelope(SiteId destination, Priority priority, std::uint64_t deduplication_key);
-  void deposit_envelope(SiteId destination, Priority priority, Duration lifetime);
   /// Fills in the other fields of `relayed`, and sends `envelope_` in it.
   void send_to_relays(const state::SiteList& relays, SiteId destination, Relayed relayed);
   void forward_relayed(const Relayed& relayed);

@@ -69,13 +69,9 @@ Duration compute_relayed_round_trip(const LinkReport& first, const LinkReport& s
                   working != paths.end() ? working->first : Duration());
 }
 
-/// True for a deposit.
-bool must_outlast_failover(const Relayed& relayed) { return relayed.lifetime > Duration(); }
-
 SendOptions make_relay_options(const Relayed& relayed) {
   return {.priority = std::min(relayed.priority, kCompletionPriority),
-          .lifetime = std::clamp<Duration>(relayed.lifetime, std::chrono::milliseconds(100),
-                                           2 * kMaxTimeout),
+          .lifetime = std::chrono::milliseconds(100),
           .is_urgent = true,
           .extension = LifetimeExtension::kOnceStarted,
           .deduplication_key = relayed.deduplication_key};
@@ -266,14 +262,6 @@ void SiteRouter::relay_envelope(SiteId destination, Priority priority,
                  {.priority = priority, .deduplication_key = deduplication_key == 0 ? 0 : key});
 }
 
-void SiteRouter::deposit_envelope(SiteId destination, Priority priority, Duration lifetime) {
-  state::SiteList relays;
-  std::ranges::copy_if(contacts_, std::back_inserter(relays), [&](SiteId site) {
-    return site != destination && peers_[site].term != state::Term{};
-  });
-  send_to_relays(relays, destination, {.priority = priority, .lifetime = lifetime});
-}
-
 void SiteRouter::send_to_relays(const state::SiteList& relays, SiteId destination,
                                 Relayed relayed) {
   if (relays.empty() || envelope_.size() > kMaxRelayedBytes) {
@@ -286,14 +274,9 @@ void SiteRouter::send_to_relays(const state::SiteList& relays, SiteId destinatio
   relayed.sequence = ++relayed_count_;
   relayed.silence = get_silence(destination);
   relayed.envelope = envelope;
-  // Priorities have no effect between the sessions that share a link, so only the top class may
-  // use several.
-  const bool is_for_all_replicas = must_outlast_failover(relayed) &&
-                                   node_.policy.is_top(relayed.priority) &&
-                                   broadcast_count_++ < node_.policy.redundancy_budget;
   for (const SiteId relay : relays) {
     encode_envelope(relay, relayed);
-    transmit_envelope(relay, make_relay_options(relayed), is_for_all_replicas);
+    transmit_envelope(relay, make_relay_options(relayed), false);
   }
   // If only the other direction is cut, a direct copy tells the destination so soonest.
   if (Peer& peer = peers_[destination];
@@ -304,19 +287,13 @@ void SiteRouter::send_to_relays(const state::SiteList& relays, SiteId destinatio
   }
 }
 
-// The followers get a copy only of a deposit of the top class. Others would delay a failover.
 void SiteRouter::forward_relayed(const Relayed& relayed) {
   NodeId leader = relayed.destination;
   if (const Peer& peer = peers_[leader.site]; peer.is_contact && peer.term != state::Term{}) {
     leader.replica = peer.leader;
   }
   encode_envelope(leader.site, relayed);
-  if (must_outlast_failover(relayed) && node_.policy.is_top(relayed.priority)) {
-    transmit_envelope(leader.site, make_relay_options(relayed), true);
-  } else {
-    node_.network.send_message(to_peer_id(leader), envelope_.get_view(),
-                               make_relay_options(relayed));
-  }
+  node_.network.send_message(to_peer_id(leader), envelope_.get_view(), make_relay_options(relayed));
 }
 
 std::optional<Envelope> SiteRouter::handle_relayed(NodeId sender, const Relayed& relayed) {

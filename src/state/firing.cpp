@@ -1,5 +1,7 @@
 #include "state/firing.h"
 
+#include <xxhash.h>
+
 #include <functional>
 
 namespace firmdb::state {
@@ -58,10 +60,22 @@ void decode_from(ByteReader& reader, std::optional<EpisodeLink>& link) {
   }
 }
 
+FamilyId Firing::compute_family_id(SiteId source) const {
+  if (episode->is_handed_over()) {
+    return episode->extension.family;
+  }
+  ByteWriter writer;
+  encode_to(writer, episode->key);
+  encode_to(writer, lineage.root_rule);
+  encode_to(writer, decode_info().event_time);
+  return XXH3_64bits_withSeed(writer.get_view().data(), writer.get_view().size(), source) | 1U;
+}
+
 bool Demand::merge(const Demand& other) {
   const Demand previous = *this;
   criticality = std::max(criticality, other.criticality);
   is_unordered = is_unordered || other.is_unordered;
+  merge_fences(fences, other.fences);
   if (other.is_superseded && !supersedes(other.max_superseded_criticality)) {
     is_superseded = true;
     max_superseded_criticality = other.max_superseded_criticality;

@@ -12,6 +12,7 @@
 #include "program/catalog_source.h"
 #include "program/operations.h"
 #include "program/rule_hold_off.h"
+#include "state/fence.h"
 
 namespace firmdb::state {
 
@@ -120,6 +121,10 @@ struct LinkExtension {
   bool is_result_unknown = false;
   /// For such a root whose home has reported all other results: the children that it waits for.
   Positions overdue_positions;
+  /// Set once it or an ancestor has left its sensor's site.
+  FamilyId family = 0;
+  /// Against earlier families of its sensor. It raises them at each site that it writes.
+  std::vector<Fence> fences;
 
   bool operator==(const LinkExtension&) const = default;
 };
@@ -170,6 +175,8 @@ struct Demand {
   Criticality max_superseded_criticality = kMaxCriticality;
   /// Its root starts although an earlier firing has no outcome.
   bool is_unordered = false;
+  /// Its members add these to LinkExtension::fences.
+  std::vector<Fence> fences;
 
   bool operator==(const Demand&) const = default;
 
@@ -244,6 +251,8 @@ struct Firing {
   [[nodiscard]] bool is_result_unknown() const {
     return episode && episode->extension.is_result_unknown;
   }
+  /// Requires `episode`. Unless that is handed over, the sensor is at `source`.
+  [[nodiscard]] FamilyId compute_family_id(SiteId source) const;
   /// Requires `contingency`, and removes it.
   Firing take_contingency();
   [[nodiscard]] Duration get_contingency_reserve() const {

@@ -374,16 +374,15 @@ struct ProcedureRecord {
   std::uint32_t id = 0;
 };
 
-using Record =
-    std::variant<ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord,
-                 ApplyRecord, WatermarkRecord, BlockRecord, CommitRecord, BallotRecord,
-                 FinishRecord, ForgetRecord, HandoffRecord, HandoffDoneRecord, HandoffResultRecord,
-                 UnorderedRecord, OwnerRecord, CatalogChunk, StreamOriginRecord, EventPolicy,
-                 RuleChangeBatch, CursorRecord, ArmingRecord, RefusalRecord, UnknownOutcomeRecord,
-                 TimeGapRecord, IncarnationRecord, RunRecord, Format3PeerPointRecord,
-                 RollbackRecord, ScriptRecord, RoleVersionRecord, RestoreRecord,
-                 HandoffProgressRecord, HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord,
-                 ProcedureRecord, PeerPointRecord, StreamRenumberRecord, PickupRecord,
-                 SkippedSampleRecord, BranchRecord, HandoffOverdueRecord, program::RevocationList>;
+using Record = std::variant<
+    ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord, ApplyRecord,
+    WatermarkRecord, BlockRecord, CommitRecord, BallotRecord, FinishRecord, ForgetRecord,
+    HandoffRecord, HandoffDoneRecord, HandoffResultRecord, UnorderedRecord, OwnerRecord,
+    CatalogChunk, StreamOriginRecord, EventPolicy, RuleChangeBatch, CursorRecord, ArmingRecord,
+    RefusalRecord, UnknownOutcomeRecord, TimeGapRecord, IncarnationRecord, RunRecord,
+    Format3PeerPointRecord, RollbackRecord, ScriptRecord, RoleVersionRecord, RestoreRecord,
+    HandoffProgressRecord, HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord,
+    ProcedureRecord, PeerPointRecord, StreamRenumberRecord, PickupRecord, SkippedSampleRecord,
+    BranchRecord, HandoffOverdueRecord, program::RevocationList, FenceRecord>;
 
 }  // namespace firmdb::state

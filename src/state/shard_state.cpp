@@ -333,6 +333,7 @@ class RecordApplier {
     }
   }
 
+  void operator()(const FenceRecord& record) { state_.fences.apply_record(record); }
   void operator()(const ScriptRecord& record) { state_.scripts.apply_record(record); }
   void operator()(const RoleVersionRecord& record) {
     state_.min_role_version = std::max(state_.min_role_version, record.version);

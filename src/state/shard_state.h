@@ -105,6 +105,7 @@ struct ShardState {
   StableMap<TransactionId, ExpectedFiring> expected_firings;
   /// The firings that have an UnorderedRecord.
   absl::btree_set<TransactionId> unordered_firings;
+  FenceTable fences;
   EpisodeMap episodes;
   /// Not replicated: the next slot for collect_episodes().
   std::size_t episode_cursor = 0;

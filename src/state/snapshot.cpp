@@ -93,6 +93,7 @@ struct ItemLoader {
   void operator()(MapItem<std::string, Cursor>& item) const {
     state.cursors[item.key] = std::move(item.value);
   }
+  void operator()(const FenceRecord& item) const { state.fences.apply_record(item); }
   void operator()(const ScriptRecord& item) const { state.scripts.apply_record(item); }
   void operator()(const RoleVersionRecord& item) const { state.min_role_version = item.version; }
   void operator()(const RestoreRecord& item) const { state.outcomes.apply_record(item); }
@@ -242,6 +243,9 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   }
   for (const TransactionId& id : state.unordered_firings) {
     add_item(UnorderedRecord{id});
+  }
+  for (const FenceRecord& record : state.fences.get_records()) {
+    add_item(record);
   }
   for (const auto& [home, watermark] : state.watermarks.by_home) {
     add_item(watermark);

@@ -85,7 +85,7 @@ Transaction& Coordinator::add_firing(const state::Firing& firing, TransactionInf
 
 void Coordinator::start_firing(const state::Firing& firing, state::Demand demand) {
   Transaction& transaction = add_firing(firing, firing.decode_info());
-  transaction.demand = demand;
+  transaction.merge_demand(demand);
   admission_.submit_transaction(transaction);
 }
 
@@ -331,13 +331,7 @@ bool Coordinator::check_demand(Transaction& transaction) {
   if (!transaction.demand.is_superseded || !can_abort(transaction)) {
     return true;
   }
-  Criticality criticality = transaction.info.criticality;
-  if (const Run* run = transaction.attempt.run.get()) {
-    for (const TransactionInfo& child : run->child_infos) {
-      criticality = std::max(criticality, child.criticality);
-    }
-  }
-  if (!transaction.demand.supersedes(criticality)) {
+  if (!transaction.demand.supersedes(transaction.get_family_criticality())) {
     return true;
   }
   abort_transaction(transaction, {Reason::kSuperseded});
@@ -351,7 +345,7 @@ void Coordinator::impose_demand(const TransactionId& id, state::Demand demand) {
     return;
   }
   const bool is_raised = demand.criticality > transaction->get_criticality();
-  transaction->demand.merge(demand);
+  transaction->merge_demand(demand);
   if (!check_demand(*transaction)) {
     return;
   }

@@ -28,6 +28,26 @@ bool is_condition(Operation operation) {
          (operation >= kNot && operation <= kLessOrEqual);
 }
 
+bool is_positive_constant(const Flow& flow) {
+  const program::Datum value = flow.constant ? program::to_datum(*flow.constant) : program::Datum();
+  return (value.kind == program::DatumKind::kInteger && value.integer > 0) ||
+         (value.kind == program::DatumKind::kDouble && value.real > 0);
+}
+
+/// Returns operand `index` with the directions that it has in the result of `operation`.
+Flow apply_direction(Operation operation, std::span<const Flow> operands, std::size_t index) {
+  using enum Operation;
+  Flow flow = operands[index];
+  const bool is_scaled = (operation == kMultiply || (operation == kDivide && index == 0)) &&
+                         is_positive_constant(operands[1 - index]);
+  if (operation == kNegate || (operation == kSubtract && index == 1)) {
+    std::swap(flow.rising, flow.falling);
+  } else if (!is_scaled && operation > kSubtract && (operation < kSqrt || operation > kCast)) {
+    flow.rising = flow.falling = flow.data;
+  }
+  return flow;
+}
+
 /// A stored cell, which counts as read once an expression uses it, or a computed value.
 using Column = std::variant<Cell, Flow>;
 using Columns = std::vector<Column>;
@@ -79,8 +99,10 @@ class Tracer {
     Frame frame;
     const Scope scope{frame, row};
     const program::TriggerCall& action = rule.code->action;
+    trace_value(rule.code->condition, scope);
     trace_call(is_contingency && action.contingency ? *action.contingency : action.action, scope,
                trace_value(action.site, scope));
+    mark_measurements();
     return std::move(flow_);
   }
 
@@ -99,6 +121,20 @@ class Tracer {
   }
 
  private:
+  void mark_measurements() {
+    for (const DataFlow::Read& read : flow_.reads) {
+      const Table& table = *catalog_.find_table(read.cell.table);
+      if (intersects(read.source, flow_.readings) && read.cell.column != Cell::kRowColumn &&
+          std::ranges::count(table.primary_key, read.cell.column) == 0 &&
+          (table.columns[read.cell.column].type == Type::kDouble ||
+           table.columns[read.cell.column].type == Type::kBigint ||
+           intersects(read.source, numeric_sources_))) {
+        flow_.measurements |=
+            flow_.find_sources({table.id, read.cell.column, Row(table.primary_key.size())});
+      }
+    }
+  }
+
   bool charge_steps(std::size_t count) {
     step_count_ += count;
     flow_.is_incomplete = flow_.is_incomplete || step_count_ > kMaxStepCount;
@@ -134,10 +170,11 @@ class Tracer {
   Flow read_cell(const Cell& cell) {
     Flow value{.data = find_or_add_read(cell).source};
     if (const Table* table = catalog_.find_table(cell.table); table->kind == TableKind::kReading) {
+      // Another query may have read the same sample.
+      value.data = flow_.find_sources(cell);
       (cell.column == table->time_column ? flow_.clocks : flow_.readings) |= value.data;
-      value.is_measured =
-          cell.column != Cell::kRowColumn && table->columns[cell.column].type == Type::kDouble;
     }
+    value.rising = value.data;
     charge_steps(flow_.writes.size() / kComparisonsPerStep);
     for (const DataFlow::Write& write : flow_.writes) {
       if (write.cell.overlaps(cell)) {
@@ -180,9 +217,11 @@ class Tracer {
         return expression->index < scope.outer_values.size() ? scope.outer_values[expression->index]
                                                              : Flow();
       case Operation::kNow:
+      case Operation::kTransactionId:
       case Operation::kEventTime: {
-        const Sources clock =
-            Sources().set(get_node_bit(&clock_nodes_[expression->operation == Operation::kNow]));
+        const auto index = static_cast<std::size_t>(expression->operation) -
+                           static_cast<std::size_t>(Operation::kNow);
+        const Sources clock = Sources().set(get_node_bit(&clock_nodes_.at(index)));
         flow_.clocks |= clock;
         return {.data = clock};
       }
@@ -216,7 +255,10 @@ class Tracer {
           (operation == Operation::kCase && index % 2 == 0 && index + 1 < operands.size())) {
         value.control |= operands[index].get_sources();
       } else {
-        value.merge(operands[index]);
+        value.merge(apply_direction(operation, operands, index));
+      }
+      if (operation == Operation::kLess || operation == Operation::kLessOrEqual) {
+        numeric_sources_ |= operands[index].data;
       }
       if (operation == Operation::kEqual) {
         if (const Cell* cell = std::get_if<Cell>(find_column(*expression.operands[index], scope))) {
@@ -230,12 +272,10 @@ class Tracer {
                program::get_datum_kind(expression.type) ==
                    program::to_datum(*operands.front().constant).kind) {
       value.constant = operands.front().constant;
-    } else if (operation == Operation::kAdd || operation == Operation::kSubtract) {
+    } else if (operation >= Operation::kAdd && operation <= Operation::kDivide) {
       value.addends = value.data;
+      numeric_sources_ |= value.data;
     }
-    value.is_measured =
-        value.is_measured || (operation >= Operation::kAdd && operation <= Operation::kDivide &&
-                              intersects(value.data, flow_.readings));
     return value;
   }
 
@@ -364,8 +404,6 @@ class Tracer {
     for (const program::Aggregate& aggregate : query.aggregates) {
       Flow value = trace_value(aggregate.argument, scope.bind_row(row));
       value.data = value.data.any() ? value.data : result.existence;  // A count.
-      value.is_measured = value.is_measured || (aggregate.operation == Operation::kAccumulate &&
-                                                intersects(value.data, flow_.readings));
       value.constant.reset();
       row.emplace_back(std::move(value));
     }
@@ -373,6 +411,9 @@ class Tracer {
     selectors.insert(selectors.end(), {query.having, query.limit, query.offset});
     for (const auto* keys : {&query.group_keys, &query.sort_keys}) {
       std::ranges::transform(*keys, std::back_inserter(selectors), &program::SortKey::value);
+    }
+    for (const program::SortKey& key : query.sort_keys) {
+      numeric_sources_ |= trace_value(key.value, scope.bind_row(row)).data;
     }
     for (const Expression* selector : selectors) {
       result.selection |= trace_condition(selector, scope.bind_row(row));
@@ -449,6 +490,7 @@ class Tracer {
     const Row key = std::get<Cell>(row.front()).key;
     for (std::size_t index = 0; index < key.size(); ++index) {
       add_write({table.id, table.primary_key[index], key}, key_values[index], result.selection);
+      flow_.writes.back().is_key = true;
     }
     if (query.kind == QueryKind::kUpdate) {
       return trace_updates(query, scope, row, result.selection);
@@ -640,8 +682,10 @@ class Tracer {
   Sources branches_;
   std::vector<const program::Code*> call_stack_;
   absl::flat_hash_map<const void*, std::size_t> node_bits_;
-  /// Their addresses identify event_time() and now() in `node_bits_`.
-  std::array<char, 2> clock_nodes_{};
+  /// Their addresses identify now(), event_time() and transaction_id() in `node_bits_`.
+  std::array<char, 3> clock_nodes_{};
+  /// Those that are in arithmetic, or are compared by magnitude.
+  Sources numeric_sources_;
   std::size_t bit_count_ = 0;
   std::size_t step_count_ = 0;
 };
@@ -652,8 +696,15 @@ void Flow::merge(const Flow& other) {
   data |= other.data;
   control |= other.control;
   addends |= other.addends;
-  is_measured = is_measured || other.is_measured;
+  rising |= other.rising;
+  falling |= other.falling;
   constant.reset();
+}
+
+int Flow::compare_direction(const Flow& other) const {
+  const bool is_same = intersects(rising, other.rising) || intersects(falling, other.falling);
+  const bool is_opposite = intersects(rising, other.falling) || intersects(falling, other.rising);
+  return (is_same ? 1 : 0) - (is_opposite ? 1 : 0);
 }
 
 bool Cell::overlaps(const Cell& other) const {
@@ -684,7 +735,7 @@ Sources DataFlow::find_sources(const Cell& cell) const {
 Sources DataFlow::find_written_sources() const {
   Sources sources;
   for (const Write& write : writes) {
-    sources |= find_sources(write.cell);
+    sources |= write.is_key ? Sources() : find_sources(write.cell);
   }
   return sources;
 }
@@ -695,9 +746,10 @@ bool DataFlow::has_addition(const Sources& sources) const {
   });
 }
 
-bool DataFlow::has_constant_write(const Cell& cell, const Value& value) const {
+bool DataFlow::may_write(const Cell& cell, const Value& value) const {
   return std::ranges::any_of(writes, [&](const Write& write) {
-    return write.flow.constant == value && write.cell.overlaps(cell);
+    return write.cell.overlaps(cell) && (write.flow.constant == value || write.is_addition ||
+                                         intersects(write.flow.data, clocks));
   });
 }
 

@@ -21,14 +21,17 @@ struct Flow {
   Sources data;
   /// What selects it: conditions, and the keys and the order of the rows that it is read from.
   Sources control;
-  /// Those of `data` that have passed through an addition or a subtraction.
+  /// Those of `data` that have passed through arithmetic.
   Sources addends;
-  /// It derives from a double of a reading, or from arithmetic on a reading.
-  bool is_measured = false;
+  /// Those of `data` with which it may rise, and those with which it may fall.
+  Sources rising;
+  Sources falling;
   std::optional<Value> constant;
 
   [[nodiscard]] Sources get_sources() const { return data | control; }
   void merge(const Flow& other);
+  /// Returns 1 if it rises with `other`, -1 if it falls, and 0 if that is unknown.
+  [[nodiscard]] int compare_direction(const Flow& other) const;
 };
 
 /// One column in a set of rows.
@@ -56,8 +59,10 @@ struct DataFlow {
     Cell cell;
     /// Cell::kRowColumn has the constant `true` for an insert, and `false` for a delete.
     Flow flow;
-    /// The value is a sum that includes the former one.
+    /// The value is computed from the former one by arithmetic.
     bool is_addition = false;
+    /// It only names the row of an update or a delete.
+    bool is_key = false;
   };
   /// All calls of one procedure by one rule, or by trigger_transaction().
   struct Child {
@@ -76,6 +81,9 @@ struct DataFlow {
   /// Only for a child: its site, then its parameters.
   std::vector<Sources> parameters;
   Sources readings;
+  /// Those of `readings` outside the key that are doubles or bigints, or are used as numbers.
+  Sources measurements;
+  /// These include transaction_id().
   Sources clocks;
   /// For the bit of each branch: the sources of its condition.
   std::map<std::size_t, Sources> conditions;
@@ -90,7 +98,8 @@ struct DataFlow {
   [[nodiscard]] Sources find_written_sources() const;
   /// Whether it adds a value that is computed from `sources` to a column.
   [[nodiscard]] bool has_addition(const Sources& sources) const;
-  [[nodiscard]] bool has_constant_write(const Cell& cell, const Value& value) const;
+  /// Whether it assigns the constant `value` to `cell`, or adds to it, or assigns it a time.
+  [[nodiscard]] bool may_write(const Cell& cell, const Value& value) const;
 };
 
 /// Covers the action of `rule`, or its contingency, without its children. Of the rules on durable

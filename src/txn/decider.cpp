@@ -190,7 +190,12 @@ void Decider::handle_vote(SiteId participant, const site::YesVote& vote) {
   block->unpromised |= slots & ~vote.promised_slots;
   // Invariant: an attempt commits at or above every proposal.
   for (const Slot slot : state::SlotRange(slots)) {
-    block->slots[slot].timestamp = std::max(block->slots[slot].timestamp, vote.proposal);
+    OpenBlock::SlotState& attempt = block->slots[slot];
+    attempt.timestamp = std::max(attempt.timestamp, vote.proposal);
+    if (attempt.max_timestamp_lead != Duration()) {
+      attempt.max_timestamp = std::min(attempt.max_timestamp,
+                                       state::add_lead(vote.proposal, attempt.max_timestamp_lead));
+    }
   }
   port_.log.observe_timestamp(vote.proposal);
   advance_voted_slots(*block, slots);

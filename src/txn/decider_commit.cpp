@@ -47,7 +47,9 @@ void Decider::propose_ready_slots(OpenBlock& block) {
   }
   block.propose_at = MonotonicTime::max();
   abort_slots(block, state::select_slots(block.get_slots(SlotStage::kReady), [&](Slot slot) {
-                return get_time() > block.slots[slot].control_point;
+                const OpenBlock::SlotState& attempt = block.slots[slot];
+                return get_time() > attempt.control_point ||
+                       attempt.timestamp > attempt.max_timestamp;
               }));
   const SlotMask slots = block.get_slots(SlotStage::kReady);
   if (slots == 0) {
@@ -60,7 +62,7 @@ void Decider::propose_ready_slots(OpenBlock& block) {
     block.slots[slot].proposed_at = get_time();
   }
   for (const Slot slot : state::SlotRange(slots & ~block.needing_validation)) {
-    block.slots[slot].timestamp = timestamp;
+    block.slots[slot].timestamp = std::min(timestamp, block.slots[slot].max_timestamp);
   }
   block.set_stage(slots, SlotStage::kProposed);
   const state::SiteList& witnesses = block.header.witnesses;

@@ -504,6 +504,9 @@ void Execution::handle_rejection(SiteId sender, const site::Rejection& rejection
         coordinator_.restart_transaction(*transaction, {Reason::kConflict}, false);
       }
       break;
+    case site::Cause::kSuperseded:
+      coordinator_.abort_transaction(*transaction, {Reason::kSuperseded});
+      break;
     case site::Cause::kWaiting:
       SiteSkipper::record_wait(*transaction, sender);
       break;

@@ -56,9 +56,10 @@ class Execution {
   /// Returns when to call it again.
   MonotonicTime poll();
 
+  [[nodiscard]] Transaction* find_attempt(const AttemptId& id) const;
+
  private:
   // execution.cpp. A function that returns false has suspended or ended the transaction.
-  [[nodiscard]] Transaction* find_attempt(const AttemptId& id) const;
   bool resolve_program(Transaction& transaction);
   void begin_attempt(Transaction& transaction);
   [[nodiscard]] program::ExecutionContext make_execution_context(

@@ -93,6 +93,22 @@ void record_child_timing(site::LeaderContext& context, const Transaction& child,
   }
 }
 
+std::optional<state::FenceWork> make_fence_work(const Transaction& transaction) {
+  // Above the lead of a new leader's timestamps. An attempt that exceeds it runs again with more.
+  constexpr Duration kFirstTimestampLead = std::chrono::milliseconds(200);
+  constexpr unsigned kMaxDoublingCount = 10;
+  const state::LinkExtension* link =
+      transaction.episode ? &transaction.episode->extension : nullptr;
+  if (link == nullptr || (link->family == 0 && link->fences.empty())) [[likely]] {
+    return std::nullopt;
+  }
+  const unsigned factor =
+      1U << std::min<unsigned>(transaction.timeline.attempt_count - 1, kMaxDoublingCount);
+  return state::FenceWork{{link->family, transaction.get_family_criticality(),
+                           link->family != 0 ? factor * kFirstTimestampLead : Duration()},
+                          link->fences};
+}
+
 }  // namespace
 
 void Execution::commit_effects(Transaction& transaction) {
@@ -222,7 +238,8 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
        .remote_children = remote_children,
        .needs_validation = run != nullptr && !run->reads.empty(),
        .has_children = has_children,
-       .is_predicted = transaction.is_predicted},
+       .is_predicted = transaction.is_predicted,
+       .fence_work = make_fence_work(transaction)},
       witnesses, writes_);
   skipper_.watch_round(transaction);
   if (has_children && !is_blocked) {

@@ -18,7 +18,9 @@ state::EpisodeLink make_child_link(const state::EpisodeLink& parent, std::int32_
           .rule = parent.rule,
           .started_at = parent.started_at,
           .position = parent.is_root() ? position : parent.position,
-          .extension = {.is_handed_over = parent.extension.is_handed_over}};
+          .extension = {.is_handed_over = parent.extension.is_handed_over,
+                        .family = parent.extension.family,
+                        .fences = parent.extension.fences}};
 }
 
 }  // namespace

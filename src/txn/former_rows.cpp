@@ -29,22 +29,20 @@ class RowRestorer {
   /// Adapts `undo` to the `present` row, which is nullptr if it is missing. Returns false if the
   /// recheck sees the present row instead.
   bool adapt_undo(Write& undo, const Write& write, const program::StoredRow* present) {
-    if (write.kind == WriteKind::kDelete) {
-      return true;
-    }
     const program::Table& table = *recheck_.catalog->find_table(program::get_table_id(undo.key));
     Cell cell{table.id, Cell::kRowColumn, program::decode_key(table, undo.site, undo.key)};
     const bool is_inserted = undo.kind == WriteKind::kDelete;
+    const bool is_deleted = write.kind == WriteKind::kDelete;
     if (present == nullptr) {
-      return is_inserted || is_written_by_family(cell, false);
+      return is_inserted || is_deleted || is_written_by_family(cell, false);
     }
     const Row former = is_inserted ? Row(table.columns.size()) : decode_row(table, undo.row);
-    const Row committed = apply_write(table, former, write);
+    const Row committed = is_deleted ? former : apply_write(table, former, write);
     Row row = decode_row(table, present->row);
     bool has_visible_change = false;
     for (cell.column = 0; cell.column < row.size(); ++cell.column) {
       Value& value = row[cell.column];
-      if (!is_inserted && committed[cell.column] == former[cell.column]) {
+      if (!is_inserted && !is_deleted && committed[cell.column] == former[cell.column]) {
         continue;
       }
       if (value != committed[cell.column] && is_tested(cell, table.columns[cell.column].type) &&
@@ -85,12 +83,10 @@ class RowRestorer {
     return root.is_incomplete || (sources.any() && !is_taken);
   }
 
-  /// Whether the code of a child that may have written assigns the constant `value` to `cell`, or
-  /// that of a root that has fired after a hold-off.
+  /// Whether `value` can be from a child that may have written, or from a root that has fired after
+  /// a hold-off.
   bool is_written_by_family(const Cell& cell, const Value& value) {
-    const auto has_write = [&](const DataFlow& flow) {
-      return flow.has_constant_write(cell, value);
-    };
+    const auto has_write = [&](const DataFlow& flow) { return flow.may_write(cell, value); };
     if (!sibling_flows_) {
       sibling_flows_ = trace_siblings();
     }

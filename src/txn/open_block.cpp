@@ -44,6 +44,9 @@ Slot OpenBlock::add_slot(Transaction& owner, const AttemptPlan& plan,
   participants.reserve(kTypicalParticipantCount);
   slots.push_back({&owner, slot_header.deadline, slot_header.recovery_lead, plan.control_point,
                    plan.timestamp});
+  const Bytes fence_work = plan.fence_work ? encode_bytes(*plan.fence_work) : Bytes();
+  slots.back().max_timestamp_lead =
+      plan.fence_work ? plan.fence_work->subject.max_timestamp_lead : Duration();
   stages[static_cast<std::size_t>(SlotStage::kVoting)] |= mask;
   awaiting_parent |= slot_header.parent ? mask : 0;
   needing_validation |= plan.needs_validation ? mask : 0;
@@ -73,7 +76,10 @@ Slot OpenBlock::add_slot(Transaction& owner, const AttemptPlan& plan,
       encode_parent_header(plan, part.site, scratch);
       byte_count += scratch.size();
     }
-    encode_to(scratch, writes.get_work(part));
+    scratch.write_varint(writes.get_work(part).size() + fence_work.size());
+    scratch.write_raw(writes.get_work(part));
+    scratch.write_raw(fence_work);
+    byte_count += fence_work.size();
     append_bytes(prepare.work, scratch.get_view());
   }
   return slot;

@@ -33,6 +33,7 @@ struct AttemptPlan {
   bool needs_validation = false;
   bool has_children = false;
   bool is_predicted = false;
+  std::optional<state::FenceWork> fence_work;
 };
 
 /// The stages of a slot, in the only order in which it can pass them.
@@ -72,6 +73,9 @@ struct OpenBlock {
     MonotonicTime resend_at = MonotonicTime::max();
     /// From then on, the proposal is revoked if the links to both witnesses may be cut.
     MonotonicTime relayed_revocation_at = MonotonicTime::max();
+    /// That of state::FenceSubject, or 0, and the limit that it has given `timestamp` so far.
+    Duration max_timestamp_lead{};
+    Timestamp max_timestamp{UINT64_MAX};
   };
 
   struct Participant {

@@ -40,6 +40,10 @@ bool has_other_sign(const Value& present, const Value& committed) {
          compare_amounts(present, Value(0.0)) != AmountOrder::kIncomparable;
 }
 
+bool is_in_key(const program::Catalog& catalog, const Cell& cell) {
+  return std::ranges::count(catalog.find_table(cell.table)->primary_key, cell.column) > 0;
+}
+
 bool is_in_tables(const Cell& cell, const std::vector<program::TableId>& tables) {
   return std::ranges::count(tables, cell.table) > 0;
 }
@@ -114,6 +118,19 @@ bool CallSelector::is_generated(const Flow& flow) const {
          (intersects(flow.data, parent_.clocks) || intersects(flow.addends, written_sources_));
 }
 
+bool CallSelector::has_stable_key(const DataFlow& child, program::TableId table) const {
+  const auto is_key = [&](const Cell& cell) {
+    return cell.table == table && is_in_key(*recheck_.catalog, cell);
+  };
+  return std::ranges::any_of(child.reads,
+                             [&](const DataFlow::Read& read) {
+                               return is_key(read.cell) && read.search_keys.any();
+                             }) &&
+         std::ranges::none_of(parent_.writes, [&](const DataFlow::Write& write) {
+           return is_key(write.cell) && is_generated(write.flow);
+         });
+}
+
 const CallSelector::Child& CallSelector::get_child(const DataFlow::ChildName& name) {
   const auto [entry, is_new] = children_.try_emplace(name);
   Child& child = entry->second;
@@ -132,13 +149,26 @@ const CallSelector::Child& CallSelector::get_child(const DataFlow::ChildName& na
         (is_generated(write.flow) && std::ranges::none_of(child.flow.reads, is_searched))) {
       continue;
     }
-    const Row present = dropped_writes_.list_values(write.cell, read_cells);
-    const Row committed = committed_writes_.list_values(write.cell, read_cells);
+    Row present = dropped_writes_.list_values(write.cell, read_cells);
+    Row committed = committed_writes_.list_values(write.cell, read_cells);
     if (present == committed) {
       continue;
     }
     child.order_tables.push_back(write.cell.table);
-    const bool is_amount = write.flow.is_measured || child.flow.has_addition(read_sources);
+    if (has_stable_key(child.flow, write.cell.table)) {
+      // The other rows are its siblings' orders. Another key would be another argument.
+      present = dropped_writes_.list_values(write.cell, read_cells, &committed_writes_);
+      committed = committed_writes_.list_values(write.cell, read_cells, &dropped_writes_);
+      if (present == committed) {
+        continue;
+      }
+    }
+    const auto is_target = [&](const DataFlow::Read& read) {
+      return intersects(read.search_keys, read_sources) && is_in_key(*recheck_.catalog, read.cell);
+    };
+    const bool is_amount = (intersects(write.flow.data, parent_.measurements) &&
+                            std::ranges::none_of(child.flow.reads, is_target)) ||
+                           child.flow.has_addition(read_sources);
     child.is_order_replaced =
         child.is_order_replaced || present.size() != committed.size() ||
         !(is_amount ? std::ranges::equal(present, committed, std::not_fn(has_other_sign))
@@ -161,12 +191,14 @@ CallSelector::Debit CallSelector::find_debit(const Sources& sources,
       cells.push_back(write.cell);
     }
   }
-  auto found = std::ranges::find(debit_orders_, cells, &DebitOrder::first);
+  auto found = std::ranges::find_if(
+      debit_orders_, [&](const DebitOrder& entry) { return std::get<0>(entry) == cells; });
   if (found == debit_orders_.end()) {
     found = debit_orders_.emplace(found, cells,
-                                  dropped_writes_.compare_additions(committed_writes_, cells));
+                                  dropped_writes_.compare_additions(committed_writes_, cells),
+                                  committed_writes_.find_addition_sign(cells));
   }
-  debit.order = found->second;
+  std::tie(std::ignore, debit.order, debit.sign) = *found;
   return debit;
 }
 
@@ -181,27 +213,56 @@ std::vector<CallSelector::Argument> CallSelector::list_changed_arguments(
     }
     const Sources& parameter = child.flow.parameters[index];
     const auto is_searched = [&](const DataFlow::Read& read) {
-      return intersects(read.search_keys, parameter) &&
+      return intersects(read.search_keys, parameter) && is_in_key(*recheck_.catalog, read.cell) &&
              !is_in_tables(read.cell, child.order_tables);
     };
     Argument& argument = arguments.emplace_back(Argument{
         index, parent_.resolve_branches(calls.arguments[index], calls),
         compare_amounts(present[index], committed[index]),
+        compare_numbers(present[index], committed[index]),
         has_other_sign(present[index], committed[index]), child.flow.has_addition(parameter)});
     const Flow& flow = argument.flow;
     argument.is_amount = index != 0 && std::ranges::none_of(child.flow.reads, is_searched) &&
-                         (flow.is_measured || argument.is_added ||
+                         (intersects(flow.data, parent_.measurements) || argument.is_added ||
                           intersects(flow.data, find_debit(flow.data, calls).flow.data));
     target_sources |= argument.is_amount || is_generated(flow) ? Sources() : flow.get_sources();
   }
-  // The committed amount of one target says nothing about another.
+  // The committed setpoint of one target says nothing about another.
   for (Argument& argument : arguments) {
     const Flow& flow = argument.flow;
     argument.is_amount =
         argument.is_amount &&
-        (argument.is_added || !intersects(flow.control & ~flow.data, target_sources));
+        (argument.is_added || !intersects(flow.control & ~flow.data, target_sources) ||
+         (flow.data & ~find_debit(flow.data, calls).flow.data).none());
   }
   return arguments;
+}
+
+AmountOrder CallSelector::compare_with_commit(const Argument& argument, const Debit& debit) const {
+  if (has_siblings_ ? argument.is_reversed : debit.order == AmountOrder::kIncomparable) {
+    return AmountOrder::kIncomparable;
+  }
+  // The additions may include other amounts, so its own change counts if its direction is known.
+  if (const int growth = argument.change * argument.flow.compare_direction(debit.flow) * debit.sign;
+      growth != 0) {
+    return growth > 0 ? AmountOrder::kLarger : AmountOrder::kSmaller;
+  }
+  return debit.order == AmountOrder::kEqual || (argument.is_added && has_siblings_) ? argument.order
+                                                                                    : debit.order;
+}
+
+// A measured debit is that of whatever target the readings select, unless its row depends on that.
+CallSelector::Choice CallSelector::choose_target(const Argument& argument,
+                                                 const Debit& debit) const {
+  const bool is_computed = intersects(argument.flow.data, debit.flow.data);
+  const bool is_selected =
+      intersects(argument.flow.get_sources(), debit.flow.control & ~debit.flow.data);
+  const bool is_measured = intersects(debit.flow.data, parent_.measurements);
+  const bool disagrees =
+      debit.order == AmountOrder::kIncomparable
+          ? is_computed || is_selected
+          : debit.order == AmountOrder::kLarger && (is_computed || (is_selected && !is_measured));
+  return disagrees ? Choice::kNeither : Choice::kPresent;
 }
 
 // Invariant: after the readings of the commit have expired, a committed value is either part of a
@@ -221,27 +282,23 @@ CallSelector::Choice CallSelector::choose_value(const Argument& argument, const 
       is_read = is_read || (is_order && child.flow.find_sources(write.cell).any());
     }
   }
-  const Debit debit = find_debit(flow.get_sources(), calls);
-  const bool has_direction =
-      argument.is_amount && (argument.is_added || debit.order != AmountOrder::kEqual);
+  const Debit debit =
+      find_debit(argument.is_amount && !argument.is_added ? flow.data : flow.get_sources(), calls);
+  const bool is_debited = debit.order != AmountOrder::kEqual ||
+                          (has_siblings_ && intersects(flow.data, debit.flow.data));
+  const bool has_direction = argument.is_amount && (argument.is_added || is_debited || is_in_order);
   if (is_in_order && (is_read || !has_direction || argument.is_reversed)) {
     return (argument.is_amount || is_generated(flow)) && !argument.is_reversed ? Choice::kCommitted
                                                                                : Choice::kNeither;
   }
-  // An addition to a row has the direction that a setpoint lacks.
-  AmountOrder order = debit.order;
-  if (order == AmountOrder::kEqual) {
-    if (!argument.is_amount || !is_stored || argument.is_reversed) {
-      return Choice::kPresent;
-    }
-    order = argument.is_added ? argument.order : AmountOrder::kSmaller;
-  }
   if (!argument.is_amount) {
-    const bool selects_debit =
-        intersects(flow.data, debit.flow.data) ||
-        intersects(flow.get_sources(), debit.flow.control & ~debit.flow.data);
-    return selects_debit && order != AmountOrder::kSmaller ? Choice::kNeither : Choice::kPresent;
+    return choose_target(argument, debit);
   }
+  if (!is_debited && (!is_stored || argument.is_reversed)) {
+    return Choice::kPresent;
+  }
+  const AmountOrder order =
+      has_direction ? compare_with_commit(argument, debit) : AmountOrder::kSmaller;
   if (order == AmountOrder::kSmaller) {
     return has_fresh_readings_ && intersects(flow.get_sources(), parent_.readings)
                ? Choice::kCommittedWhileFresh
@@ -285,7 +342,9 @@ CallSelector::Choice CallSelector::select_arguments(const std::string& rule,
   return result;
 }
 
-bool CallSelector::select_call(program::Trigger& trigger, const CommittedCall& committed) {
+bool CallSelector::select_call(program::Trigger& trigger, const CommittedCall& committed,
+                               bool has_siblings) {
+  has_siblings_ = has_siblings;
   const auto select = [&](program::Invocation& present,
                           const std::optional<program::Invocation>& earlier, std::uint64_t hash) {
     const Row values = earlier ? list_arguments(committed.site, *earlier) : Row();

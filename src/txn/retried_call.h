@@ -26,8 +26,9 @@ class CallSelector {
   CallSelector(const Transaction& recheck, const CommittedRoot& root, const DataFlow& parent);
 
   /// Replaces arguments of `trigger` by `committed` ones, or sets its error. Returns whether the
-  /// child depends on the readings of the commit.
-  bool select_call(program::Trigger& trigger, const CommittedCall& committed);
+  /// child depends on the readings of the commit. `has_siblings`: the commit has called its
+  /// procedure more than once.
+  bool select_call(program::Trigger& trigger, const CommittedCall& committed, bool has_siblings);
 
  private:
   enum class Choice : std::uint8_t {
@@ -44,6 +45,8 @@ class CallSelector {
     std::size_t index = 0;
     Flow flow;
     AmountOrder order = AmountOrder::kIncomparable;
+    /// That of compare_numbers().
+    int change = 0;
     /// Its sign has changed.
     bool is_reversed = false;
     /// The child adds it to a column.
@@ -64,12 +67,19 @@ class CallSelector {
   struct Debit {
     Flow flow;
     AmountOrder order = AmountOrder::kEqual;
+    /// That of WriteSummary::find_addition_sign() for the commit.
+    int sign = 0;
   };
 
-  using DebitOrder = std::pair<std::vector<Cell>, AmountOrder>;
+  using DebitOrder = std::tuple<std::vector<Cell>, AmountOrder, int>;
 
   const Child& get_child(const DataFlow::ChildName& name);
   [[nodiscard]] bool is_generated(const Flow& flow) const;
+  /// Whether `child` looks up its order in `table` by a key that is the same in every run.
+  [[nodiscard]] bool has_stable_key(const DataFlow& child, program::TableId table) const;
+  /// Compares the amount `argument` with the committed one. `debit` has a source of it.
+  [[nodiscard]] AmountOrder compare_with_commit(const Argument& argument, const Debit& debit) const;
+  [[nodiscard]] Choice choose_target(const Argument& argument, const Debit& debit) const;
   [[nodiscard]] Debit find_debit(const Sources& sources, const DataFlow::Child& calls) const;
   [[nodiscard]] std::vector<Argument> list_changed_arguments(const Child& child,
                                                              const DataFlow::Child& calls,
@@ -89,6 +99,8 @@ class CallSelector {
   Sources written_sources_;
   /// The readings of the commit last for at least half of the recheck's time.
   bool has_fresh_readings_;
+  /// That of the running select_call().
+  bool has_siblings_ = false;
   std::map<DataFlow::ChildName, Child> children_;
   /// A cache, because many children share their debits.
   mutable std::vector<DebitOrder> debit_orders_;

@@ -38,7 +38,9 @@ WallTime select_calls(Transaction& recheck, const RetryPlan& plan, Matches& posi
     if (is_resumed(recheck, root) && hash_target(flow, triggers[index]) != child->target_hash) {
       // A later root may have acted on that target.
       positions[index].reset();
-    } else if (selector.select_call(triggers[index], *child->call)) {
+    } else if (selector.select_call(triggers[index], *child->call,
+                                    std::ranges::count(plan.children, child->action_hash,
+                                                       &ChildSignature::action_hash) > 1)) {
       data_deadline = root.data_deadline;
     }
   }

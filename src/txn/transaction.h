@@ -230,6 +230,21 @@ struct Transaction {
   [[nodiscard]] Criticality get_criticality() const {
     return std::max(info.criticality, demand.criticality);
   }
+  /// The highest of its own and its children's, which decides whether it can be superseded.
+  [[nodiscard]] Criticality get_family_criticality() const {
+    Criticality criticality = info.criticality;
+    for (const TransactionInfo& child :
+         attempt.run ? std::span(attempt.run->child_infos) : std::span<TransactionInfo>()) {
+      criticality = std::max(criticality, child.criticality);
+    }
+    return criticality;
+  }
+  void merge_demand(const state::Demand& other) {
+    demand.merge(other);
+    if (episode) {
+      state::merge_fences(episode->extension.fences, other.fences);
+    }
+  }
   /// What its attempt tells the sites. At 0, one in shadow mode preempts no other.
   [[nodiscard]] Criticality to_attempt_criticality(Criticality criticality) const {
     return lineage.is_shadow() ? Criticality{0} : criticality;

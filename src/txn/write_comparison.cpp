@@ -57,6 +57,12 @@ Row apply_write(const program::Table& table, const Row& former, const Write& wri
   return row;
 }
 
+int compare_numbers(const Value& present, const Value& committed) {
+  const std::optional<double> left = to_amount(present);
+  const std::optional<double> right = to_amount(committed);
+  return left && right ? program::compare_numbers(*left, *right) : 0;
+}
+
 AmountOrder compare_amounts(const Value& present, const Value& committed) {
   if (present == committed) {
     return AmountOrder::kEqual;
@@ -125,10 +131,24 @@ AmountOrder WriteSummary::compare_additions(const WriteSummary& committed,
   return static_cast<AmountOrder>(order);
 }
 
-Row WriteSummary::list_values(const Cell& written, std::span<const Cell> read) const {
+int WriteSummary::find_addition_sign(std::span<const Cell> cells) const {
+  bool has_positive = false;
+  bool has_negative = false;
+  for (const auto& [id, change] : changes_) {
+    if (overlaps_any(change.cell, cells)) {
+      has_positive = has_positive || change.addition > 0;
+      has_negative = has_negative || change.addition < 0;
+    }
+  }
+  return (has_positive ? 1 : 0) - (has_negative ? 1 : 0);
+}
+
+Row WriteSummary::list_values(const Cell& written, std::span<const Cell> read,
+                              const WriteSummary* other) const {
   Row values;
   for (const auto& [id, change] : changes_) {
-    if (change.cell.overlaps(written) && overlaps_any(change.cell, read)) {
+    if (change.cell.overlaps(written) && overlaps_any(change.cell, read) &&
+        (other == nullptr || other->changes_.contains(id))) {
       values.push_back(change.value);
     }
   }

@@ -22,6 +22,8 @@ inline bool is_addition(const program::Assignment& assignment) {
 /// sign or a row differs, or some are smaller and some larger.
 enum class AmountOrder : std::uint8_t { kEqual = 0, kSmaller = 1, kLarger = 2, kIncomparable = 3 };
 
+/// Returns 1 or -1 if `present` is a greater or a lesser number than `committed`, and otherwise 0.
+int compare_numbers(const Value& present, const Value& committed);
 /// Values that are not numbers or intervals are kEqual or kIncomparable.
 AmountOrder compare_amounts(const Value& present, const Value& committed);
 
@@ -35,8 +37,12 @@ class WriteSummary {
   /// Compares what this run and `committed` add to each row of `cells`.
   [[nodiscard]] AmountOrder compare_additions(const WriteSummary& committed,
                                               std::span<const Cell> cells) const;
-  /// The values that it writes to both `written` and one of `read`, in key order.
-  [[nodiscard]] Row list_values(const Cell& written, std::span<const Cell> read) const;
+  /// The values that it writes to both `written` and one of `read`, in key order. With
+  /// `other`, only those in rows that it writes too.
+  [[nodiscard]] Row list_values(const Cell& written, std::span<const Cell> read,
+                                const WriteSummary* other = nullptr) const;
+  /// Returns 1 or -1 if all of its additions to `cells` have that sign, and otherwise 0.
+  [[nodiscard]] int find_addition_sign(std::span<const Cell> cells) const;
 
  private:
   struct Change {

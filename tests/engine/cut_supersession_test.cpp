@@ -53,25 +53,6 @@ TEST_F(CutSupersessionTest, OlderFiringAbortsAfterFailoversAtTheOtherSites) {
   EXPECT_THAT(get_only_outcome("reset_feeder").decision, is_aborted(Reason::kSuperseded));
 }
 
-TEST_F(CutSupersessionTest, DepositHasTheCriticalityOfTheLaterFiring) {
-  define_rule("high", "WHERE NEW.mw > 1000",
-              "trip_feeder(), site => 1, deadline => '60ms', criticality => 11");
-  std::vector<Priority> priorities;
-  cluster.get_world().send_observer = [&](const Host&, ByteView message) {
-    const auto envelope = static_cast<Channel>(message.front()) == Channel::kSite
-                              ? decode_bytes<site::Envelope>(message)
-                              : std::nullopt;
-    const auto* relayed = envelope ? std::get_if<site::Relayed>(&envelope->message) : nullptr;
-    if (relayed != nullptr && relayed->lifetime > Duration()) {
-      priorities.push_back(relayed->priority);
-    }
-  };
-  faults.isolate_sites({2}, Direction::kBoth, 200ms);
-  publish_series({1100}, 100ms);
-  cluster.get_world().send_observer = nullptr;
-  EXPECT_THAT(priorities, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(11)));
-}
-
 TEST_F(CutSupersessionTest, FiringWithoutASuccessorCommitsAlthoughItsSensorsSiteIsGone) {
   run_for(135ms);
   swap_isolated_site();

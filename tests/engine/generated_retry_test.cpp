@@ -171,13 +171,12 @@ class GeneratedRetryTest : public SensorTest, public testing::WithParamInterface
     const bool is_fresh =
         child.info.event_time + (kDeadline / 2) <= parent_time + kValidity - kMaxClockError;
     const bool is_exceeded =
-        (has_debit || has_added_amount) && std::abs(present) >= std::abs(committed);
+        (has_debit || has_added_amount || has_order) && std::abs(present) >= std::abs(committed);
     const bool is_kept =
-        (has_order && !has_debit && !has_added_amount) ||
-        ((has_debit || has_status || has_order) && has_same_sign && (is_fresh || is_exceeded));
+        (has_debit || has_status || has_order) && has_same_sign && (is_fresh || is_exceeded);
     EXPECT_EQ(amount, is_kept ? committed : present);
     EXPECT_TRUE(has_same_sign || !has_order);
-    if (amount != present && !is_exceeded && (!has_order || has_debit || has_added_amount)) {
+    if (amount != present && !is_exceeded) {
       EXPECT_LT(child.decision.decided_at, parent_time + kValidity);
     }
     EXPECT_TRUE(!has_debit || amount <= kInitialBudget - get_register("budget"));

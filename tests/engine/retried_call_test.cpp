@@ -32,6 +32,19 @@ END $$;
 CREATE PROCEDURE send_after_log(p_line integer, p_mw bigint) LANGUAGE plpgsql AS $$ BEGIN
   IF (SELECT max(at) FROM entry WHERE site = 0) <= now() THEN CALL send(p_line, p_mw); END IF;
 END $$;
+CREATE PROCEDURE send_once(p_line integer, p_mw bigint) LANGUAGE plpgsql AS $$ BEGIN
+  IF NOT EXISTS (SELECT 1 FROM command WHERE site = 2 AND mw = p_mw) THEN CALL send(p_line, p_mw); END IF;
+END $$;
+CREATE PROCEDURE send_named(p_name text) LANGUAGE plpgsql AS $$ BEGIN CALL send(1, 1); END $$;
+CREATE PROCEDURE execute_line(p_line integer) LANGUAGE plpgsql AS $$ BEGIN
+  CALL send(p_line, (SELECT mw FROM reserve WHERE site = 0 AND id = 100 + p_line));
+END $$;
+CREATE PROCEDURE count_down() LANGUAGE plpgsql AS $$ BEGIN
+  UPDATE scheme SET stage = stage - 1 WHERE site = 0 AND id = 3;
+END $$;
+CREATE PROCEDURE confirm_entry(p_at timestamptz, p_mw bigint) LANGUAGE plpgsql AS $$ BEGIN
+  IF EXISTS (SELECT 1 FROM entry WHERE site = 0 AND at = p_at) THEN CALL send(1, p_mw); END IF;
+END $$;
 CREATE PROCEDURE set_state(p_state text) LANGUAGE plpgsql AS $$ BEGIN
   UPDATE scheme SET state = p_state WHERE site = 0 AND id = 3;
 END $$;)";
@@ -121,27 +134,69 @@ std::vector<RetryCase> list_amount_cases() {
       PERFORM trigger_transaction(add_relief(1, 100));
     END IF;)";
   const std::string order = make_body(kLog, "execute_entry(event_time())");
-  return {{"SeparateArgumentOfDebit", make_body(kDebit, "send(1, p_blocks)"), {760, 3}, {{1, 2}}},
-          {"LineThatGrowsLikeDebit", make_body(kDebit, "send(p_line, p_mw)"), {57, 5}, {{5, 55}}},
-          {"SmallerDebit", make_body(kDebit, "send(p_line, p_mw)"), {45, 3}, {{3, 45}}},
-          {"LargerDebitOfSetpoint", make_body(kDebit, "send(1, 900 - p_mw)"), {760, 3}, {{1, 845}}},
-          {"SmallerDebitOfSetpoint", make_body(kDebit, "send(1, 900 - p_mw)"), {5, 3}, {{1, 895}}},
-          {"LineThatTheAmountSelects",
-           make_body(kDebit, "send(CASE WHEN p_mw > 500 THEN 5 ELSE 3 END, p_mw)"),
-           {760, 3},
-           {{5, 55}}},
-          {"DebitInBranch", stages, {760, 3}, {{1, 100}}},
-          {"DebitOfAnotherRow", make_body(kLineDebit, "send(p_line, 1)"), {55, 5}, {}},
-          {"DebitThatTheLineSelects", make_body(kTableDebit, "send(p_line, load)"), {55, 5}, {}},
-          {"Log", make_body(kLog, "send(p_line, p_mw)"), {760, 5}, {{5, 760}}},
-          {"LargerLedgerEntry", make_body(kLog, "add_relief(p_line, p_mw)"), {760, 5}, {{5, 55}}},
-          {"SmallerLedgerEntry", make_body(kLog, "add_relief(p_line, p_mw)"), {45, 3}, {{3, 45}}},
-          {"LogThatTheChildReadsTheTimeOf",
-           make_body(kLog, "send_after_log(p_line, p_mw)"),
-           {45, 5},
-           {{5, 45}}},
-          {"OrderForSameLine", order, {760, 3}, {{3, 55}}},
-          {"OrderForAnotherLine", order, {55, 5}, {}}};
+  return {
+      {"SeparateArgumentOfDebit", make_body(kDebit, "send(1, p_blocks)"), {760, 3}, {{1, 2}}},
+      {"LineThatGrowsLikeDebit", make_body(kDebit, "send(p_line, p_mw)"), {57, 5}, {{5, 55}}},
+      {"SmallerDebit", make_body(kDebit, "send(p_line, p_mw)"), {45, 3}, {{3, 45}}},
+      {"LargerDebitOfSetpoint", make_body(kDebit, "send(1, 900 - p_mw)"), {760, 3}, {{1, 845}}},
+      {"SmallerDebitOfSetpoint", make_body(kDebit, "send(1, 900 - p_mw)"), {5, 3}, {{1, 895}}},
+      {"LineThatTheAmountSelects",
+       make_body(kDebit, "send(CASE WHEN p_mw > 500 THEN 5 ELSE 3 END, p_mw)"),
+       {760, 3},
+       {{5, 55}}},
+      {"DebitInBranch", stages, {760, 3}, {{1, 100}}},
+      {"DebitOfAnotherRow", make_body(kLineDebit, "send(p_line, 1)"), {55, 5}, {}},
+      {"DebitThatTheLineSelects", make_body(kTableDebit, "send(p_line, load)"), {55, 5}, {}},
+      {"Log", make_body(kLog, "send(p_line, p_mw)"), {760, 5}, {{5, 760}}},
+      {"LargerLedgerEntry", make_body(kLog, "add_relief(p_line, p_mw)"), {760, 5}, {{5, 55}}},
+      {"SmallerLedgerEntry", make_body(kLog, "add_relief(p_line, p_mw)"), {45, 3}, {{3, 45}}},
+      {"LogThatTheChildReadsTheTimeOf",
+       make_body(kLog, "send_after_log(p_line, p_mw)"),
+       {45, 5},
+       {{5, 45}}},
+      {"AmountBesideOrder", make_body(kLog, "confirm_entry(event_time(), p_mw)"), {5, 3}, {{1, 5}}},
+      {"AmountThatTheOrderLacks",
+       make_body("INSERT INTO entry VALUES (0, event_time(), 1, 0);",
+                 "confirm_entry(event_time(), p_mw)"),
+       {760, 3},
+       {{1, 760}}},
+      {"OrderForSameLine", order, {760, 3}, {{3, 55}}},
+      {"OrderForAnotherLine", order, {55, 5}, {}}};
+}
+
+std::vector<RetryCase> list_query_cases() {
+  constexpr const char* kWorstLine = R"(
+    SELECT line, mw - 1000 INTO p_line, load FROM corridor ORDER BY mw DESC LIMIT 1;
+    UPDATE reserve SET mw = mw - load WHERE site = 0 AND id = 0;)";
+  constexpr const char* kReread = R"(
+    UPDATE reserve SET mw = mw - p_mw WHERE site = 0 AND id = 0;
+    SELECT mw - 1000 INTO load FROM corridor WHERE site = 0;)";
+  // The amount of line 3 is the excess, and that of line 5 is the reported line.
+  const auto make_loop = [](std::string_view id, std::string_view child) {
+    return fmt::format(R"(FOR step IN 3..5 BY 2 LOOP
+        load := CASE WHEN step = 3 THEN p_mw ELSE p_line END;
+        UPDATE reserve SET mw = mw - load WHERE site = 0 AND id = {};
+        PERFORM trigger_transaction({});
+      END LOOP;)",
+                       id, child);
+  };
+  const std::string orders = R"(FOR step IN 3..5 BY 2 LOOP
+      CONTINUE WHEN step < p_line;
+      INSERT INTO reserve VALUES (0, 100 + step, p_mw);
+      PERFORM trigger_transaction(execute_line(step));
+    END LOOP;)";
+  return {
+      {"QueriedLine", make_body(kWorstLine, "send(p_line, load)"), {760, 5}, {{5, 55}}},
+      {"ComputedLine", make_body(kWorstLine, "send(p_line + 100, load)"), {760, 5}, {{105, 55}}},
+      {"RereadAmount", make_body(kReread, "send(1, load)"), {760, 3}, {{1, 55}}},
+      {"ComparedAmount", make_body(kWorstLine, "send_once(1, load)"), {56, 3}, {{1, 55}}},
+      {"RowOfEachSibling", make_loop("step", "add_relief(step, load)"), {45, 9}, {{3, 45}, {5, 3}}},
+      {"SharedRowOfSiblings", make_loop("0", "send(step, load)"), {45, 90}, {{3, 45}, {5, 3}}},
+      {"SetpointsOfSiblings",
+       make_loop("0", "send(step, 900 - load)"),
+       {45, 90},
+       {{3, 855}, {5, 897}}},
+      {"OrderWhoseSiblingHasEnded", orders, {60, 5}, {{5, 55}}}};
 }
 
 std::vector<RetryCase> list_block_cases() {
@@ -165,17 +220,31 @@ std::vector<RetryCase> list_block_cases() {
     SELECT mw INTO load FROM reserve WHERE site = 0 AND id = 3;
     UPDATE reserve SET mw = 0 WHERE site = 0 AND id = 3;)",
                                       "send(3, load)");
-  return {{"InsertedRow", upsert, {55, 3}, {{3, 1}}},
-          {"BlockInInsertedRow", upsert, {55, 3}, {}, kBlock},
-          {"StateOfSibling", mark, {55, 3}, {{3, 1}}},
-          {"BlockAfterSibling", mark, {55, 3}, {}, kBlock},
-          {"OverwrittenGuard", guard, {55, 3}, {{3, 1}}},
-          {"BlockInOverwrittenGuard", guard, {55, 3}, {}, "UPDATE scheme SET stage = 9"},
-          {"DeletedRow", mark, {55, 3}, {}, "DELETE FROM scheme WHERE site = 0"},
-          {"RefilledReserve", taken, {55, 3}, {{3, 30}}, "UPDATE reserve SET mw = 500"}};
+  const std::string countdown = make_body(R"(
+    IF (SELECT stage FROM scheme WHERE site = 0 AND id = 3) > 0 THEN RETURN; END IF;
+    UPDATE scheme SET stage = 2 WHERE site = 0 AND id = 3;
+    PERFORM trigger_transaction(count_down());)",
+                                          "send(3, 1)");
+  const std::string removal = make_body(R"(
+    DELETE FROM scheme WHERE site = 0 AND id = 3 AND state = 'idle';
+    IF NOT FOUND THEN RETURN; END IF;)",
+                                        "send(3, 1)");
+  return {
+      {"RowThatTheParentDeleted", removal, {55, 3}, {{3, 1}}},
+      {"BlockInThatRow", removal, {55, 3}, {}, "INSERT INTO scheme VALUES (0, 3, 'blocked', 0)"},
+      {"CountOfSibling", countdown, {55, 3}, {{3, 1}}},
+      {"InsertedRow", upsert, {55, 3}, {{3, 1}}},
+      {"BlockInInsertedRow", upsert, {55, 3}, {}, kBlock},
+      {"StateOfSibling", mark, {55, 3}, {{3, 1}}},
+      {"BlockAfterSibling", mark, {55, 3}, {}, kBlock},
+      {"OverwrittenGuard", guard, {55, 3}, {{3, 1}}},
+      {"BlockInOverwrittenGuard", guard, {55, 3}, {}, "UPDATE scheme SET stage = 9"},
+      {"DeletedRow", mark, {55, 3}, {}, "DELETE FROM scheme WHERE site = 0"},
+      {"RefilledReserve", taken, {55, 3}, {{3, 30}}, "UPDATE reserve SET mw = 500"}};
 }
 
 INSTANTIATE_TEST_SUITE_P(Amounts, RetriedCallTest, testing::ValuesIn(list_amount_cases()));
+INSTANTIATE_TEST_SUITE_P(Queries, RetriedCallTest, testing::ValuesIn(list_query_cases()));
 INSTANTIATE_TEST_SUITE_P(Blocks, RetriedCallTest, testing::ValuesIn(list_block_cases()));
 
 TEST_F(CommandTest, FailedChildOfEachHoldOffIsRetried) {
@@ -208,6 +277,29 @@ TEST_F(CommandTest, LaterHoldOffReplacesAFailedChildWithTheSameTarget) {
   clear_interlock();
   publish_samples({55, 3}, 5);
   EXPECT_THAT(list_commands(), testing::SizeIs(1));
+}
+
+TEST_F(CommandTest, TransactionIdIsNoTarget) {
+  define_scheme(make_body("INSERT INTO entry VALUES (0, event_time(), p_line, p_mw);",
+                          "send_named(transaction_id())"),
+                "", ", hold_off => '950ms'");
+  publish_samples({55, 3}, 32);
+  clear_interlock();
+  publish_samples({55, 3}, 5);
+  EXPECT_THAT(list_commands(), testing::SizeIs(1));
+}
+
+TEST_F(CommandTest, KeyOfAMarkedRowIsATarget) {
+  define_scheme(make_body(R"(
+    SELECT id INTO load FROM scheme WHERE site = 0 AND state = 'idle' ORDER BY id LIMIT 1;
+    IF NOT FOUND THEN RETURN; END IF;
+    UPDATE scheme SET state = 'issued' WHERE site = 0 AND id = load;)",
+                          "send(load::integer, 1)"),
+                "", ", hold_off => '450ms'");
+  publish_samples({55, 3}, 20);
+  clear_interlock();
+  publish_samples({55, 3}, 15);
+  EXPECT_EQ(list_commands(), (std::vector<Row>{{3, 1}, {5, 1}}));
 }
 
 TEST_F(CommandTest, FailureOfAnotherChildThanTheSoleActionEndsAnEpisode) {

@@ -1,0 +1,157 @@
+// An older firing whose home never hears that it is superseded, and a sensor that outpaces a
+// writer.
+#include "tests/engine/sensor_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+/// The reset waits at site 2 for a sample there. The trip writes at site 1.
+class FenceTest : public SensorTest {
+ public:
+  FenceTest() {
+    define("ALTER TABLE flow SET (valid_for = '10s'); ALTER TABLE far_flow SET (valid_for = '5s')");
+    define_procedure("close_feeder()", "UPDATE feeder SET load_kw = 77 WHERE site = 1 AND id = 0;");
+    define_procedure("trip_feeder()", "UPDATE feeder SET load_kw = 0 WHERE site = 1 AND id = 0;");
+    define_rule("high", "WHERE NEW.mw > 1000", "trip_feeder(), deadline => '600ms'");
+    publish_voltage(std::nan(""));
+  }
+
+  void publish_voltage(double value) {
+    clients[2]->run_request<PublishResult>(&client::ClientCore::publish_readings, "far_flow",
+                                           std::vector<Row>{{2, value, cluster.get_time()}});
+  }
+
+  void start_reset(std::string_view statement, std::string_view options = "") {
+    define_procedure(
+        "reset_feeder()",
+        fmt::format("SELECT mw INTO far_mw FROM far_flow WHERE site = 2; {}", statement));
+    define_rule("low", "WHERE NEW.mw < 1200 AND NEW.mw <> 1100",
+                fmt::format("reset_feeder(), site => 2{}", options));
+    publish_series({850}, 50ms);
+  }
+
+  void trip_without_reset_site(double mw = 1300) {
+    faults.isolate_sites({2}, Direction::kBoth, 3s);
+    run_for(500ms);
+    publish_series({mw}, 500ms);
+    ASSERT_EQ(get_load(1, 0), 0);
+  }
+
+  /// Site 2 returns while the sensor's site is cut off, and after the others have restarted.
+  void release_reset() {
+    faults.isolate_sites({0}, Direction::kBoth, 4s);
+    for (const SiteId site : {SiteId{1}, SiteId{3}}) {
+      faults.kill_nodes(cluster.list_replicas(site), 100ms);
+    }
+    run_for(2800ms);
+    publish_voltage(500);
+    run_for(2s);
+  }
+};
+
+TEST_F(FenceTest, OutlastsARestartOfTheWrittenSite) {
+  start_reset("CALL close_feeder();",
+              ", contingency => shed(3, 0, 1), contingency_reserve => '1s'");
+  trip_without_reset_site();
+  release_reset();
+  EXPECT_EQ(get_load(1, 0), 0);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad);
+  EXPECT_THAT(get_only_outcome("reset_feeder").decision, is_aborted(Reason::kSuperseded));
+}
+
+TEST_F(FenceTest, CoversADescendantAtAThirdSite) {
+  start_reset("PERFORM trigger_transaction(close_feeder(), site => 3);");
+  trip_without_reset_site();
+  release_reset();
+  EXPECT_EQ(get_load(1, 0), 0);
+  EXPECT_THAT(get_only_outcome("close_feeder").decision, is_aborted(Reason::kSuperseded));
+}
+
+TEST_F(FenceTest, IsRaisedByADescendantAtAnotherSite) {
+  define_procedure("plan_trip()", "PERFORM trigger_transaction(trip_feeder(), site => 1);");
+  define_rule("high", "WHERE NEW.mw > 1000", "plan_trip(), site => 3, deadline => '600ms'");
+  start_reset("CALL close_feeder();");
+  trip_without_reset_site();
+  release_reset();
+  EXPECT_EQ(get_load(1, 0), 0);
+}
+
+TEST_F(FenceTest, CoversADescendantThatOutlivesItsRootsDeadline) {
+  define_procedure("await_voltage()",
+                   "SELECT mw INTO far_mw FROM far_flow WHERE site = 2; CALL close_feeder();");
+  define_procedure("plan_reset()",
+                   "PERFORM trigger_transaction(await_voltage(), extension => '9s');");
+  define_rule("low", "WHERE NEW.mw < 900", "plan_reset(), site => 2, deadline => '100ms'");
+  publish_series({850}, 50ms);
+  trip_without_reset_site();
+  release_reset();
+  EXPECT_THAT(get_only_outcome("await_voltage").decision, is_aborted(Reason::kSuperseded));
+}
+
+TEST_F(FenceTest, SparesAMoreCriticalFiringWhoseEpisodeIsOpen) {
+  start_reset("CALL close_feeder();", ", criticality => 15");
+  trip_without_reset_site(1150);
+  release_reset();
+  EXPECT_EQ(get_load(1, 0), 77);
+}
+
+// Site 1 votes for the reset before the trip, and site 3 only afterwards.
+TEST_F(FenceTest, OlderFiringThatHasVotedDoesNotCommitAboveItsSuccessor) {
+  start_reset("CALL close_feeder(); CALL shed(3, 0, 1);");
+  define_rule("high", "WHERE NEW.mw > 1000", "trip_feeder(), deadline => '120ms'");
+  const Submission holder = begin_transaction(3, {.timeout = 5s, .criticality = 15});
+  run_statement(holder, "SELECT load_kw FROM feeder WHERE site = 3 AND id = 0 FOR UPDATE");
+  publish_voltage(500);
+  run_for(2 * kRoundTrip);
+  faults.cut_links(2, {0, 1}, Direction::kIncoming, 1s);
+  faults.cut_links(3, {0, 1}, Direction::kIncoming, 1s);
+  publish_series({1300}, 110ms);
+  commit_transaction(holder);
+  publish_series(std::vector<double>(15, 1300), 100ms);
+  EXPECT_THAT(get_only_outcome("reset_feeder").decision, is_committed());
+  EXPECT_EQ(get_load(1, 0), 0);
+}
+
+/// Site 0 has a sample each 2 ms, and a commit at site 1 takes several round trips.
+class FastSensorTest : public SensorTest {
+ public:
+  FastSensorTest() {
+    define_procedure("copy_flow()", R"(
+      SELECT mw INTO total_mw FROM flow WHERE site = 0 AND line = 0;
+      UPDATE feeder SET load_kw = total_mw::bigint WHERE site = 1 AND id = 0;)");
+    define_rule("overload", "WHERE NEW.mw > 5000",
+                "shed(0, 0, 1), criticality => 12, deadline => '200ms'");
+  }
+
+  Decision copy_flow(SiteId home, Criticality criticality) {
+    publish_ramp(5);
+    const Submission call =
+        submit_sql(home, "CALL copy_flow()", {.timeout = 280ms, .criticality = criticality});
+    publish_ramp(150);
+    return wait_for_answer(call);
+  }
+
+  void publish_ramp(int sample_count) {
+    for (int index = 0; index < sample_count; ++index) {
+      publish_series({next_mw++}, 2ms);
+    }
+  }
+
+  double next_mw = 1000;
+};
+
+TEST_F(FastSensorTest, WriterCommitsAndEverySampleIsStored) {
+  for (const SiteId home : {SiteId{0}, SiteId{2}}) {
+    EXPECT_THAT(copy_flow(home, 12), is_committed());
+  }
+  run_for(50ms);
+  EXPECT_EQ(get_counter("readings_accepted"), next_mw - 1000);
+}
+
+TEST_F(FastSensorTest, LessCriticalWriterThanARuleDelaysNoSample) {
+  copy_flow(0, 11);
+  EXPECT_EQ(get_counter("readings_early"), 0);
+}
+
+}  // namespace
+}  // namespace firmdb::sim
