@@ -23,7 +23,8 @@ struct VoterTest : site::TranscriptTest {
     IntentIndex intents{test.state.rows, test.state.votes, memory_limit};
     ConflictManager conflicts{*test.port, queue};
     VoteChecker checker{test.state.rows, memory_limit, conflicts};
-    Voter voter{{*test.port, test.state.votes, test.state.watermarks, intents, checker, conflicts}};
+    Voter voter{{*test.port, test.state.votes, test.state.watermarks, test.state.fences, intents,
+                 checker, conflicts}};
     BlockCollector collector{*test.port, test.state};
   };
 
