@@ -243,7 +243,7 @@ void FiringOrder::end_waiter(Family& family, Status status, Error error) {
   }
 }
 
-void FiringOrder::impose_demand(Family& family, state::Demand demand) {
+void FiringOrder::impose_demand(Family& family, const state::Demand& demand) {
   if (!family.demand.merge(demand)) {
     return;
   }

@@ -110,7 +110,7 @@ class FiringOrder {
   void start_waiter(Family& family);
   /// Records the outcome of `family.waiter`, whose contingency waits instead.
   void end_waiter(Family& family, Status status, Error error);
-  void impose_demand(Family& family, state::Demand demand);
+  void impose_demand(Family& family, const state::Demand& demand);
   /// Aborts as much of `earlier` as the waiter of `family` may.
   void supersede_families(std::span<Family> earlier, const Family& family);
   /// Lets `family` start before the `earlier` ones end, with fences against the superseded ones.

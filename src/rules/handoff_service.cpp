@@ -45,7 +45,7 @@ Criticality HandoffService::get_criticality(const state::Firing& firing) const {
                   entry != outgoing_.end() ? entry->second.criticality : Criticality{0});
 }
 
-void HandoffService::dispatch_firing(const state::Firing& firing, state::Demand demand) {
+void HandoffService::dispatch_firing(const state::Firing& firing, const state::Demand& demand) {
   if (firing.id.get_home() != context_.get_site()) {
     outgoing_[firing.id] = {demand};
     overdue_handoffs_.watch_handoff(firing);
@@ -60,7 +60,7 @@ void HandoffService::dispatch_firing(const state::Firing& firing, state::Demand 
   }
 }
 
-void HandoffService::impose_demand(const TransactionId& id, state::Demand demand) {
+void HandoffService::impose_demand(const TransactionId& id, const state::Demand& demand) {
   if (id.get_home() == context_.get_site()) {
     coordinator_.impose_demand(id, demand);
   } else if (const auto entry = outgoing_.find(id);
@@ -215,7 +215,7 @@ void HandoffService::handle_handoff(SiteId source, site::Handoff& message) {
       [this, source, id, demand = message.demand] { confirm_handoff(source, id, demand); });
 }
 
-void HandoffService::impose_on_family(HandedFamilies::Family& family, state::Demand demand) {
+void HandoffService::impose_on_family(HandedFamilies::Family& family, const state::Demand& demand) {
   if (family.demand.merge(demand)) {
     for (const TransactionId& member : family.members) {
       impose_demand(member, family.demand);
@@ -232,7 +232,8 @@ void HandoffService::supersede_family(const txn::Transaction& member) {
   }
 }
 
-void HandoffService::confirm_handoff(SiteId source, const TransactionId& id, state::Demand demand) {
+void HandoffService::confirm_handoff(SiteId source, const TransactionId& id,
+                                     const state::Demand& demand) {
   HandedFamilies::Family* family = incoming_.find_family(id);
   if (family == nullptr) {
     send_result(id);

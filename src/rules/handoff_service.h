@@ -14,9 +14,9 @@ class HandoffService {
   HandoffService(site::LeaderContext& context, txn::Coordinator& coordinator);
 
   /// Starts a logged firing at its home.
-  void dispatch_firing(const state::Firing& firing, state::Demand demand);
+  void dispatch_firing(const state::Firing& firing, const state::Demand& demand);
   /// Passes `demand` to the home of a firing that has started.
-  void impose_demand(const TransactionId& id, state::Demand demand);
+  void impose_demand(const TransactionId& id, const state::Demand& demand);
   /// The highest criticality of a logged firing and of the descendants that its home has reported.
   [[nodiscard]] Criticality get_criticality(const state::Firing& firing) const;
   /// For the firings without an EpisodeLink to a sensor of this site.
@@ -55,8 +55,8 @@ class HandoffService {
   void send_firing(const state::Firing& firing);
   void start_handoff(const state::Firing& firing);
   void handle_timer(const TransactionId& id);
-  void impose_on_family(HandedFamilies::Family& family, state::Demand demand);
-  void confirm_handoff(SiteId source, const TransactionId& id, state::Demand demand);
+  void impose_on_family(HandedFamilies::Family& family, const state::Demand& demand);
+  void confirm_handoff(SiteId source, const TransactionId& id, const state::Demand& demand);
   /// Reports on a firing that was handed to this site, and of which no member is running.
   void send_result(const TransactionId& id);
   /// Sends the result until its source has logged it.

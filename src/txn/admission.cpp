@@ -34,7 +34,7 @@ void Admission::admit_firing(state::Firing firing, Criticality criticality, Wall
   }
 }
 
-void Admission::impose_demand(const TransactionId& id, state::Demand demand) {
+void Admission::impose_demand(const TransactionId& id, const state::Demand& demand) {
   auto held = backlog_.take_entry_if([&](const auto& firing) { return firing.id == id; });
   if (held && demand.is_superseded) {
     coordinator_.start_firing(held->work, {context_.node.policy.top_criticality, true});

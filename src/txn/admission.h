@@ -21,7 +21,7 @@ class Admission {
   /// Starts a rule's firing at `criticality`, or holds it while the site sheds that.
   void admit_firing(state::Firing firing, Criticality criticality, WallTime deadline);
   /// Does nothing unless firing `id` is held.
-  void impose_demand(const TransactionId& id, state::Demand demand);
+  void impose_demand(const TransactionId& id, const state::Demand& demand);
 
   /// Queues the current request of an idle transaction, or refuses it.
   void submit_transaction(Transaction& transaction);

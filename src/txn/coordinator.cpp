@@ -83,7 +83,7 @@ Transaction& Coordinator::add_firing(const state::Firing& firing, TransactionInf
   return transaction;
 }
 
-void Coordinator::start_firing(const state::Firing& firing, state::Demand demand) {
+void Coordinator::start_firing(const state::Firing& firing, const state::Demand& demand) {
   Transaction& transaction = add_firing(firing, firing.decode_info());
   transaction.merge_demand(demand);
   admission_.submit_transaction(transaction);
@@ -338,7 +338,7 @@ bool Coordinator::check_demand(Transaction& transaction) {
   return false;
 }
 
-void Coordinator::impose_demand(const TransactionId& id, state::Demand demand) {
+void Coordinator::impose_demand(const TransactionId& id, const state::Demand& demand) {
   Transaction* transaction = transactions_.find(id);
   if (transaction == nullptr) {
     admission_.impose_demand(id, demand);

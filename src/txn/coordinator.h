@@ -30,13 +30,13 @@ class Coordinator final : private DeciderListener {
   [[nodiscard]] const FiringBacklog& get_backlog() const { return admission_.get_backlog(); }
 
   /// Starts a firing that is logged, or whose record is appended.
-  void start_firing(const state::Firing& firing, state::Demand demand = {});
+  void start_firing(const state::Firing& firing, const state::Demand& demand = {});
   /// Records the outcome of such a firing without running it.
   void end_firing(const state::Firing& firing, Status status, Error error);
   /// Runs `firing` with its effects discarded. `callback` is called once, unless the term ends.
   void start_probe(const state::Firing& firing, ProbeCallback callback);
   /// Applies `demand` to a started or held firing and to the children that it starts.
-  void impose_demand(const TransactionId& id, state::Demand demand);
+  void impose_demand(const TransactionId& id, const state::Demand& demand);
   /// Returns false after aborting a transaction that is superseded.
   bool check_demand(Transaction& transaction);
 
