@@ -27,6 +27,9 @@ constexpr Duration kBusyEntryInterval = 1500us;
 constexpr int kEntryIntervalFactor = 4;
 /// Without spare CPU time, a burst would be admitted whole before its delay is measured.
 constexpr double kLimitWithoutSpareCpu = 512;
+/// Lower classes would fill shared CPUs until leaders wait longer than the election timeout for
+/// one, so a busy top class leaves them nothing: journal/bugs/overload_late_answers.md.
+constexpr std::size_t kTopWeightOnSharedCpus = 16;
 /// Under load a late message is more likely queued than lost, and a copy would add to the queue.
 constexpr std::size_t kSheddingRedundancyBudget = 32;
 
@@ -86,11 +89,13 @@ std::size_t LoadController::count_open_transactions(Criticality min_criticality)
   return count;
 }
 
-Admission LoadController::limit_open_transactions(Criticality top_criticality) const {
+Admission LoadController::limit_open_transactions(Criticality top_criticality,
+                                                  std::size_t top_weight) const {
   std::size_t open_count = count_open_transactions(top_criticality);
   if (open_count >= kTopLimitFactor * limit_) {
     return {static_cast<AdmissionLevel>(top_criticality + 1), top_criticality};
   }
+  open_count *= top_weight;
   for (AdmissionLevel level = top_criticality; level > 0; --level) {
     const AdmissionLevel remote_level = open_count >= limit_ ? level : level - 1;
     open_count += get_weight(level - 1);
@@ -108,7 +113,8 @@ LoadPolicy LoadController::update_policy(MonotonicTime now, const Observation& o
   }
   const double shortage = observation.cpu_shortage;
   limit_by_cpu_shortage(shortage);
-  const Admission open = limit_open_transactions(observation.top_criticality);
+  const Admission open = limit_open_transactions(
+      observation.top_criticality, shares_cpus_ && shortage >= 1 ? kTopWeightOnSharedCpus : 1);
   const AdmissionLevel refused_level = refused_level_.update_level(0, now);
   const AdmissionLevel remote_level =
       std::max({observation.queue.remote_level, open.remote_level, refused_level});

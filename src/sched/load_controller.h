@@ -32,6 +32,9 @@ class LoadController {
     Criticality recent_criticality = top_criticality;
   };
 
+  /// With `shares_cpus`, the leaders of other sites compete for this one's CPUs.
+  explicit LoadController(bool shares_cpus = false) : shares_cpus_(shares_cpus) {}
+
   void add_transaction(Ticket ticket) { ++get_count(ticket); }
   void remove_transaction(Ticket ticket) { --get_count(ticket); }
   void add_fan_out_sample(std::size_t child_count) {
@@ -58,7 +61,9 @@ class LoadController {
   void update_base_delay();
   void limit_by_cpu_shortage(double shortage);
   /// A criticality is admitted while fewer transactions than the limit are open at or above it.
-  [[nodiscard]] Admission limit_open_transactions(Criticality top_criticality) const;
+  /// Against the lower classes, each one of the top class counts `top_weight` times.
+  [[nodiscard]] Admission limit_open_transactions(Criticality top_criticality,
+                                                  std::size_t top_weight) const;
   [[nodiscard]] std::size_t count_open_transactions(Criticality min_criticality) const;
   std::size_t& get_count(Ticket ticket) {
     return (ticket.is_rule_root ? root_counts_ : open_counts_)[ticket.criticality];
@@ -69,6 +74,7 @@ class LoadController {
                                     (1 + mean_fan_out_));
   }
 
+  bool shares_cpus_;
   std::array<std::size_t, kMaxCriticality + 1> open_counts_{};
   std::array<std::size_t, kMaxCriticality + 1> root_counts_{};
   double mean_fan_out_ = 0;

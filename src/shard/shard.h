@@ -26,6 +26,8 @@ struct ShardOptions {
   bool accepts_unverified_files = false;
   /// An empty site takes the incarnation that sites of data format 2 expect after their upgrade.
   bool is_added_at_upgrade = false;
+  /// The leaders of other sites compete for this node's CPUs.
+  bool shares_cpus = false;
   /// If set, adds the runtime's metrics and warnings to each reply to GetStatus.
   std::function<void(protocol::StatusReply&)> extend_status;
   CatalogCompiler compiler;

@@ -12,7 +12,7 @@ struct LeaderContext : LeaderPort {
   state::ShardState& state;
   BackgroundExecutor& background;
   sched::RunQueue queue;
-  sched::LoadController load;
+  sched::LoadController load{node.shares_cpus};
   MemoryLimit memory_limit{node.options, state.site, state.rows};
   /// For encode_temporary().
   ByteWriter scratch;

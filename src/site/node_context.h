@@ -49,6 +49,8 @@ struct NodeContext {
   absl::btree_set<std::uint32_t> infeasible_rules;
   /// The longest measured round trip between two of this shard's replicas.
   Duration replica_round_trip{};
+  /// See ShardOptions::shares_cpus.
+  bool shares_cpus = false;
   /// When this node last appended the first entry of a term.
   MonotonicTime elected_at;
   /// For a leader: no later catalog version that it has compiled changes a role.

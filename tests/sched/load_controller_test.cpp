@@ -85,6 +85,21 @@ TEST_F(LoadControllerTest, ACpuShortageBatchesMoreBeforeItSheds) {
   EXPECT_EQ(run_for(200ms, 1ms), 0);
 }
 
+TEST_F(LoadControllerTest, OnSharedCpusABusyTopClassLeavesNothingToTheOthers) {
+  const auto get_level = [&](bool shares_cpus, int top_count, double cpu_shortage) {
+    controller = LoadController(shares_cpus);
+    add_transactions(top_count, {15});
+    add_transactions(100, {5});
+    return controller.update_policy(now, {.top_criticality = 15, .cpu_shortage = cpu_shortage})
+        .admission_level;
+  };
+  EXPECT_EQ(get_level(true, 40, 1), 15);
+  EXPECT_EQ(get_level(true, 4000, 1), 15);
+  EXPECT_EQ(get_level(true, 10, 1), 0);
+  EXPECT_EQ(get_level(true, 40, 0.5), 0);
+  EXPECT_EQ(get_level(false, 40, 1), 0);
+}
+
 TEST_F(LoadControllerTest, ASlowPathWithJitterShedsOnlyWhenLoadSlowsItFurther) {
   add_transactions(1000, {5});
   const auto run_with_delays_up_to = [&](Duration max_delay) {
