@@ -8,5 +8,9 @@
   outcome with `limit_exceeded`, and stays due.
 - **Rejected, by argument:** One budget for both. Whichever kind fills it first gets the other refused, because neither can be evicted. Firing without an
   episode, which would repeat the action at every sample.
-- **Tests:** `engine.MemoryLimitTest.MinorEpisodesAreBounded*`; scripts `memory_minor_episodes_refuse_trip` and `memory_episodes_exhaust_memory`.
+- **Incomplete at first:** The budget counted only the number of episodes. The model tester of the fix made a node exit with retry plans of 30 KB, and with
+  arrays that never shrank after their episodes had ended. A row is now counted by its allocations after each record that changes it, and its array shrinks at a quarter.
+  An open episode can gain a plan, so its `until_committed` firings are skipped beyond the next criticality's share.
+- **Tests:** `engine.MemoryLimitTest.MinorEpisodesAreBounded*` and `RetryPlans*`, `state.EpisodeCollection.FreesEnded*`; scripts `memory_minor_episodes_refuse_trip`,
+  `memory_episodes_exhaust_memory`, `memory_ended_episodes_keep_memory` and `memory_retry_plans_exhaust_memory`.
 - **Cost:** Criticality 15 is refused too once episodes fill a quarter of the limit and 64 MiB, of which criticality 0 can take half.

@@ -476,7 +476,8 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
   const bool is_repeat = kind != FiringKind::kFirst;
   if (limiter_.try_skip_firing(
           rule, cells_.data(), event.version,
-          is_repeat ? FiringLimiter::Work::kRepeat : FiringLimiter::Work::kFirstFiring)) {
+          is_repeat ? FiringLimiter::Work::kRepeat : FiringLimiter::Work::kFirstFiring) ||
+      limiter_.try_skip_plan(rule, cells_.data())) {
     return;
   }
   const site::LogWriter::AtomicGroup group(context_.log);

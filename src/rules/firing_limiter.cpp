@@ -103,15 +103,26 @@ bool FiringLimiter::try_skip_firing(const program::Rule& rule, const program::Da
 
 bool FiringLimiter::try_skip_episode(const program::Rule& rule, const program::Datum* cells,
                                      std::size_t unapplied_count) {
+  return try_skip_growth(rule, cells, unapplied_count + 1, 0);
+}
+
+// With the next criticality's share, new episodes alone cannot stop the retries of open ones.
+bool FiringLimiter::try_skip_plan(const program::Rule& rule, const program::Datum* cells) {
+  return rule.repeat == program::RepeatPolicy::kUntilCommitted &&
+         try_skip_growth(rule, cells, 0, 1);
+}
+
+bool FiringLimiter::try_skip_growth(const program::Rule& rule, const program::Datum* cells,
+                                    std::size_t episode_count, Criticality extra_share) {
   const site::MemoryLimit& limit = context_.memory_limit;
   // A timer rule has one episode.
-  if (limit.admits_episodes(unapplied_count + 1, 0) || rule.event == program::RuleEvent::kTimer)
+  if (limit.admits_episodes(episode_count, extra_share) || rule.event == program::RuleEvent::kTimer)
       [[likely]] {
     return false;
   }
   const Criticality criticality = evaluate_criticality(rule, cells);
   // A rule in shadow mode must not take the memory of one that acts.
-  if (!rule.is_shadow && limit.admits_episodes(unapplied_count + 1, criticality)) {
+  if (!rule.is_shadow && limit.admits_episodes(episode_count, criticality + extra_share)) {
     return false;
   }
   context_.node.metrics.increment(site::Counter::kSkippedFirings);

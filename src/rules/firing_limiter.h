@@ -40,10 +40,15 @@ class FiringLimiter {
   /// may have been opened that the state does not have yet.
   bool try_skip_episode(const program::Rule& rule, const program::Datum* cells,
                         std::size_t unapplied_count);
+  /// The same for a firing in an open episode, which can store a retry plan there.
+  bool try_skip_plan(const program::Rule& rule, const program::Datum* cells);
   /// The caller records their outcomes after each event.
   SkippedFirings& get_skipped_firings() { return skipped_firings_; }
 
  private:
+  /// `extra_share` is added to the criticality of `rule`.
+  bool try_skip_growth(const program::Rule& rule, const program::Datum* cells,
+                       std::size_t episode_count, Criticality extra_share);
   /// Counts a firing of `rule`. Returns whether the rule has had few in the present window, and
   /// with `needs_quiet_rule` also in the previous one.
   bool try_use_allowance(program::RuleId rule, bool needs_quiet_rule);

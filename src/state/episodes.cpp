@@ -140,10 +140,25 @@ Episode* RowEpisodes::find_episode(std::uint32_t rule) {
   return found == episodes.end() ? nullptr : found;
 }
 
+std::size_t RowEpisodes::estimate_bytes() const {
+  std::size_t byte_count = episodes.empty() ? 0 : episodes.capacity() * sizeof(Episode);
+  for (const Episode& episode : episodes) {
+    byte_count += episode.retry.plan.capacity() + episode.suspended_retry.capacity() +
+                  episode.skipped_sample.capacity() - (3 * Bytes().capacity());
+    byte_count += sizeof(Positions::value_type) * (episode.committed_positions.capacity() +
+                                                   episode.retry.failed_positions.capacity() +
+                                                   episode.retry.unknown_positions.capacity());
+  }
+  return byte_count;
+}
+
 void RowEpisodes::apply_record(const EpisodeRecord& record) {
   if (!record.fired_at) {
     if (const Episode* ended = find_episode(record.rule)) {
       episodes.erase(ended);
+    }
+    if (4 * episodes.size() <= episodes.capacity()) {
+      episodes.shrink_to_fit();
     }
     return;
   }
@@ -183,6 +198,17 @@ FiringResult HandedFamily::get_result() const {
   return progress.retry.failed_positions.empty() ? FiringResult::kNoWrite : FiringResult::kFailed;
 }
 
+Episode* MemberCounter::find_episode(ByteView key, std::uint32_t rule) {
+  RowEpisodes* row = episodes_.find_for_update(key);
+  if (row == nullptr) {
+    return nullptr;
+  }
+  if (updated_rows_.empty() || updated_rows_.back() != row) {
+    updated_rows_.push_back(row);
+  }
+  return row->find_episode(rule);
+}
+
 Episode* MemberCounter::find_progress(const Firing& firing) {
   if (!firing.episode) {
     return nullptr;
@@ -192,8 +218,7 @@ Episode* MemberCounter::find_progress(const Firing& firing) {
     HandedFamily* family = families_.find_for_update(link.get_handed_id());
     return family != nullptr ? &family->progress : nullptr;
   }
-  RowEpisodes* row = link.is_counted() ? episodes_.find_for_update(link.key) : nullptr;
-  Episode* episode = row != nullptr ? row->find_episode(link.rule) : nullptr;
+  Episode* episode = link.is_counted() ? find_episode(link.key, link.rule) : nullptr;
   return episode != nullptr && episode->started_at == link.started_at ? episode : nullptr;
 }
 
@@ -238,8 +263,7 @@ Episode* MemberCounter::find_uncounted_episode(const Firing& firing) {
   if (!link || link->rule != 0 || link->is_handed_over()) {
     return nullptr;
   }
-  RowEpisodes* row = episodes_.find_for_update(link->key);
-  Episode* episode = row != nullptr ? row->find_episode(firing.lineage.root_rule) : nullptr;
+  Episode* episode = find_episode(link->key, firing.lineage.root_rule);
   return episode != nullptr && episode->started_at <= link->started_at ? episode : nullptr;
 }
 

@@ -1,7 +1,6 @@
 // The open episodes of each row, and what the transactions of their firings have done.
 #pragma once
 
-#include <bit>
 #include <vector>
 
 #include "state/records.h"
@@ -11,12 +10,19 @@ namespace firmdb::state {
 
 struct RowEpisodes {
   absl::InlinedVector<Episode, 1> episodes;
+  /// Not stored: the estimate_bytes() that RowStore::get_episode_bytes() includes.
+  std::size_t counted_bytes = 0;
 
   Episode* find_episode(std::uint32_t rule);
   void apply_record(const EpisodeRecord& record);
-  /// It depends only on their number.
-  [[nodiscard]] std::size_t estimate_bytes() const {
-    return episodes.empty() ? 0 : std::bit_ceil(episodes.size()) * sizeof(Episode);
+  /// Includes their retry plans and unused capacity, so it can differ between replicas.
+  [[nodiscard]] std::size_t estimate_bytes() const;
+
+  friend void encode_to(ByteWriter& writer, const RowEpisodes& row) {
+    firmdb::encode_to(writer, row.episodes);
+  }
+  friend void decode_from(ByteReader& reader, RowEpisodes& row) {
+    firmdb::decode_from(reader, row.episodes);
   }
 };
 
@@ -59,6 +65,13 @@ class MemberCounter {
   /// Call it before LinkExtension::is_result_unknown is set.
   void mark_unknown(const Firing& firing);
 
+  /// Returns nullptr if `rule` has no episode on the row. The caller may change the result.
+  Episode* find_episode(ByteView key, std::uint32_t rule);
+  /// Returns the rows whose episodes may have changed since the last call.
+  absl::InlinedVector<RowEpisodes*, 4> take_updated_rows() {
+    return std::exchange(updated_rows_, {});
+  }
+
  private:
   Episode* find_progress(const Firing& firing);
   /// Returns the episode of a firing whose policy is not until_committed, or nullptr.
@@ -69,6 +82,7 @@ class MemberCounter {
 
   EpisodeMap& episodes_;
   HandedFamilyMap& families_;
+  absl::InlinedVector<RowEpisodes*, 4> updated_rows_;
 };
 
 }  // namespace firmdb::state

@@ -34,6 +34,13 @@ class RecordApplier {
  public:
   RecordApplier(ShardState& state, StateObserver& observer) : state_(state), observer_(observer) {}
 
+  void apply_record(Record& record) {
+    visit_alternative(*this, record);
+    for (RowEpisodes* row : members_.take_updated_rows()) {
+      state_.count_episodes(*row);
+    }
+  }
+
   void operator()(const ClockRecord& record) {
     ClockRecord& clock = state_.clock;
     // Only a serving leader advances the horizon.
@@ -70,25 +77,25 @@ class RecordApplier {
 
   void operator()(const EpisodeRecord& record) {
     RowEpisodes& row = state_.episodes.find_or_insert(record.key);
-    const std::size_t old_size = row.estimate_bytes();
+    const bool is_new_row = row.episodes.empty();
     row.apply_record(record);
-    state_.rows.resize_episodes(record.key, old_size, row.estimate_bytes());
+    state_.count_episodes(row);
     if (row.episodes.empty()) {
       state_.episodes.erase(row);
-    } else if (old_size == 0) {
+    } else if (is_new_row) {
       // The collection keeps pace with new rows.
       state_.collect_episodes(kCollectedEpisodeSlots);
     }
   }
 
   void operator()(const PickupRecord& record) {
-    if (Episode* episode = find_episode(record.key, record.rule)) {
+    if (Episode* episode = members_.find_episode(record.key, record.rule)) {
       episode->definition_hash = record.definition_hash;
     }
   }
 
   void operator()(const SkippedSampleRecord& record) {
-    if (Episode* episode = find_episode(record.key, record.rule)) {
+    if (Episode* episode = members_.find_episode(record.key, record.rule)) {
       episode->skipped_sample = record.sample;
     }
   }
@@ -370,11 +377,6 @@ class RecordApplier {
   }
 
  private:
-  Episode* find_episode(ByteView key, std::uint32_t rule) {
-    RowEpisodes* row = state_.episodes.find_for_update(key);
-    return row != nullptr ? row->find_episode(rule) : nullptr;
-  }
-
   void merge_arming_change(const program::ArmingChange& change) {
     using enum program::RuleAction;
     if (state_.arming.merge_change(change)) {
@@ -606,15 +608,21 @@ void ShardState::apply_records(ByteView encoded, StateObserver& observer) {
       prefetch_contents(*this, record);
     }
     for (Record& record : records) {
-      visit_alternative(applier, record);
+      applier.apply_record(record);
     }
   }
 }
 
 void ShardState::load_episodes(ByteView key, RowEpisodes row) {
   RowEpisodes& stored = episodes.find_or_insert(key);
-  rows.resize_episodes(key, stored.estimate_bytes(), row.estimate_bytes());
-  stored = std::move(row);
+  stored.episodes = std::move(row.episodes);
+  count_episodes(stored);
+}
+
+void ShardState::count_episodes(RowEpisodes& row) {
+  const std::size_t byte_count = row.estimate_bytes();
+  rows.resize_episodes(EpisodeMap::get_key(row), std::exchange(row.counted_bytes, byte_count),
+                       byte_count);
 }
 
 void ShardState::collect_episodes(std::size_t slot_count) {

@@ -77,6 +77,8 @@ struct ShardState {
   void apply_catalog_chunk(CatalogChunk chunk);
   /// Adds the episodes of a row from a snapshot.
   void load_episodes(ByteView key, RowEpisodes row);
+  /// Updates RowStore::get_episode_bytes() after a change of `row`, an element of `episodes`.
+  void count_episodes(RowEpisodes& row);
   /// Frees the episodes of dropped tables in the next `slot_count` slots.
   void collect_episodes(std::size_t slot_count);
   void set_stream_origins(const StreamOriginRecord& origins);

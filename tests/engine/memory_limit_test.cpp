@@ -127,6 +127,27 @@ TEST_F(MemoryLimitTest, MinorEpisodesAreBoundedAndRefuseNoMoreCriticalWork) {
   EXPECT_EQ(list_outcomes("report").size(), refusals.size());
 }
 
+TEST_F(MemoryLimitTest, RetryPlansOfOpenEpisodesAreBounded) {
+  constexpr int kSensorCount = 200;
+  define(R"(CREATE PROCEDURE report(body text) LANGUAGE plpgsql AS $$ BEGIN END $$;
+      CREATE PROCEDURE act(length integer) LANGUAGE plpgsql AS $$ BEGIN IF length > 2 THEN
+        UPDATE feeder SET load_kw = load_kw + 1 WHERE site = 0 AND id = 0;
+        PERFORM trigger_transaction(report(repeat('x', 200000))); END IF; END $$;
+      CREATE RULE act AS ON UPDATE TO alarm WHERE length(NEW.body) > 1
+      DO ALSO SELECT trigger_transaction(act(length(NEW.body)), criticality => 0);)");
+  const auto publish_alarms = [&](std::size_t body_bytes) {
+    for (int id = 0; id < kSensorCount; ++id) {
+      publish_alarm(id, body_bytes);
+      run_for(10ms);
+    }
+    return read_metric("firmdb_episode_memory_bytes") / (1 << 20);
+  };
+  EXPECT_LT(publish_alarms(2), 1);
+  EXPECT_NEAR(publish_alarms(3), 34.5, 1);
+  EXPECT_LT(get_load(0, 0), kInitialLoad + kSensorCount);
+  EXPECT_EQ(publish_alarms(1), 0);
+}
+
 TEST_F(MemoryLimitTest, RefusesInsertsLowestCriticalityFirst) {
   EXPECT_THAT(get_status().warnings, testing::IsEmpty());
   EXPECT_GT(fill_site(0), 250);

@@ -53,6 +53,17 @@ TEST(EpisodeSnapshot, OnceRuleOfFormat3IsNotRepeatedBecauseItMayHaveWritten) {
   EXPECT_TRUE(state.episodes.find("new")->find_episode(kRule)->is_interrupted);
 }
 
+TEST(EpisodeCollection, FreesEndedEpisodesOfARowThatKeepsOne) {
+  RowEpisodes row;
+  for (std::uint32_t rule = 0; rule < 130; ++rule) {
+    row.apply_record({"k", rule, WallTime()});
+  }
+  for (std::uint32_t rule = 1; rule < 130; ++rule) {
+    row.apply_record({"k", rule, std::nullopt});
+  }
+  EXPECT_LT(row.episodes.capacity(), 4);
+}
+
 TEST(EpisodeCollection, FreesOnlyTheEpisodesOfDroppedTables) {
   constexpr program::TableId kTable = program::kFirstDefinitionId;
   StateFixture fixture;
