@@ -1,6 +1,6 @@
 """docs/replication.md "Work in one poll": a checkpoint is written in bounded steps.
 
-Trigger: a table of 4,000,000 small rows is dropped, and its rows are collected. Ordinary writes then cause
+Trigger: a table of 6,000,000 small rows is dropped, and its rows are collected. Ordinary writes then cause
 checkpoints.
 Expected: a checkpoint of this almost empty site does not block the shard's thread.
 Got: every checkpoint scans all free row slots in one step, and blocks it for longer than the election timeout.
@@ -59,10 +59,10 @@ def check_checkpoint_stall(case: Case) -> str:
             list(pool.map(execute_until_committed, parameters))
 
     client.execute_sql("INSERT INTO offsets VALUES " + ", ".join(f"(0, {offset})" for offset in range(BATCH_ROW_COUNT)))
-    execute_all(INSERT_BATCH, range(0, 1000 if case.is_control else 4_000_000, BATCH_ROW_COUNT))
+    execute_all(INSERT_BATCH, range(0, 1000 if case.is_control else 6_000_000, BATCH_ROW_COUNT))
     client.apply_definitions("DROP TABLE large")
     # Each new row lets the site collect 16 dropped ones.
-    for _ in range(8):
+    for _ in range(12):
         client.apply_definitions(
             "CREATE TABLE large (site int, id int, PRIMARY KEY (site, id)) WITH (site_column = site)"
         )
@@ -77,7 +77,7 @@ def check_checkpoint_stall(case: Case) -> str:
 
     stalls, unknown_count, first_election_count = [], 0, count_elections()
     previous_usages = read_usages()
-    for _ in range(6000):
+    for _ in range(12_000):
         if len(stalls) == 3:
             break
         try:
