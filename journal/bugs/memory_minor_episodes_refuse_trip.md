@@ -11,6 +11,8 @@
 - **Incomplete at first:** The budget counted only the number of episodes. The model tester of the fix made a node exit with retry plans of 30 KB, and with
   arrays that never shrank after their episodes had ended. A row is now counted by its allocations after each record that changes it, and its array shrinks at a quarter.
   An open episode can gain a plan, so its `until_committed` firings are skipped beyond the next criticality's share.
-- **Tests:** `engine.MemoryLimitTest.MinorEpisodesAreBounded*` and `RetryPlans*`, `state.EpisodeCollection.FreesEnded*`; scripts `memory_minor_episodes_refuse_trip`,
-  `memory_episodes_exhaust_memory`, `memory_ended_episodes_keep_memory` and `memory_retry_plans_exhaust_memory`.
+- **Regression:** Only a sample ended an episode, so those of dropped rules on silent sensors held the budget and got a trip refused indefinitely (the same tester). From the
+  warning on, the leader sweeps the episodes that any next sample would end.
+- **Tests:** `engine.MemoryLimitTest.MinorEpisodesAreBounded*`, `RetryPlans*` and `EpisodesOfDropped*`, `state.EpisodeCollection.FreesEnded*`; scripts `memory_minor_episodes_refuse_trip`,
+  `memory_episodes_exhaust_memory`, `memory_ended_episodes_keep_memory`, `memory_dropped_rules_refuse_trip` and `memory_retry_plans_exhaust_memory`.
 - **Cost:** Criticality 15 is refused too once episodes fill a quarter of the limit and 64 MiB, of which criticality 0 can take half.

@@ -9,5 +9,6 @@
   - One outcome for all procedures. A role sees outcomes by procedure.
   - Letting a skip open the episode, as another refusal does. A `once` rule would then never act, and flapping sensors would log two episode records for each rule.
   - An outcome for each rule. 495,000 a second would evict the critical outcomes within a fraction of a second.
+- **Regression:** The shared outcome first had no arguments, which crashed the subscriber of `firmdb-bench`.
 - **Tests:** `engine.FiringStormTest.EachFiring*`; script `stress_storm_skips_transient_firings`, which now also finds each firing in the outcome stream.
-- **Cost:** A `once` rule can have such refusals before its one firing of an episode. The shared outcome has no arguments.
+- **Cost:** A `once` rule can have such refusals before its one firing of an episode. The shared outcome has only its first rule's arguments.

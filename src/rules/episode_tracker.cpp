@@ -202,11 +202,10 @@ void EpisodeTracker::report_skipped_firings(const RowEvent& event) {
   for (SkippedFirings::Group& group :
        limiter_.get_skipped_firings().take_groups(event.catalog.source.version, event.key)) {
     const Rule& rule = *group.first_rule;
-    program::Trigger trigger{.invocation = {rule.procedure},
-                             .criticality = group.criticality,
-                             .deadline = rule.constant_deadline,
-                             .is_shadow = rule.is_shadow,
-                             .rule = rule.name};
+    program::Trigger trigger;
+    std::ignore = evaluate_rule_action(rule, event.row, context_.node.get_site_count(), trigger);
+    trigger.contingency.reset();
+    trigger.site.reset();
     txn::FiringOrigin origin = make_origin(rule, event, trigger);
     // It cannot run, even if a failover separates it from its outcome.
     origin.lineage.descendant_budget = -1;
@@ -581,6 +580,56 @@ void EpisodeTracker::list_inherited_episodes() {
   }
 }
 
+bool EpisodeTracker::is_abandoned(const program::Catalog& catalog, ByteView key,
+                                  const state::Episode& episode) const {
+  const program::Table* table = catalog.find_table(program::get_table_id(key));
+  const Rule* rule = catalog.rules->find_rule(episode.rule);
+  if (table == nullptr || rule == nullptr) {
+    // A new leader's catalog can be older than the episode.
+    return table != nullptr && episode.rule < catalog.source.next_id;
+  }
+  const state::RowEntry* entry = context_.state.rows.find_row(key);
+  if (rule->event != program::RuleEvent::kReading || entry == nullptr ||
+      entry->get_latest_row().empty() ||
+      program::is_missing_sample(*table, entry->get_latest_row())) {
+    return false;
+  }
+  // The oldest sample that could still arrive.
+  return is_outdated(episode, {.catalog = catalog,
+                               .table = *table,
+                               .kind = program::RuleEvent::kReading,
+                               .key = key,
+                               .row = Row(),
+                               .time = context_.node.get_steady_time() - table->valid_for,
+                               .last_data_time = table->to_sample_time(entry->expires_at)});
+}
+
+bool EpisodeTracker::end_abandoned_episodes(const program::Catalog& catalog) {
+  constexpr std::size_t kEpisodesPerStep = 256;
+  constexpr Duration kIdleInterval = std::chrono::milliseconds(5);
+  if (context_.node.now.monotonic < next_sweep_at_ || !context_.memory_limit.has_many_episodes()) {
+    return false;
+  }
+  bool has_ended_any = false;
+  for (std::size_t count = 0; count < kEpisodesPerStep; ++count) {
+    sweep_cursor_ =
+        context_.state.episodes.visit_slots(sweep_cursor_, 1, [&](const state::RowEpisodes& row) {
+          const ByteView key = state::EpisodeMap::get_key(row);
+          count += row.episodes.size();
+          for (const state::Episode& stored : row.episodes) {
+            const state::Episode* episode = view_.find_episode(key, stored.rule);
+            if (episode != nullptr && is_abandoned(catalog, key, *episode)) {
+              end_episode(key, stored.rule);
+              has_ended_any = true;
+            }
+          }
+        });
+  }
+  next_sweep_at_ =
+      context_.node.now.monotonic + (has_ended_any ? kIdleInterval / 10 : kIdleInterval);
+  return has_ended_any;
+}
+
 void EpisodeTracker::apply_probe(const program::Catalog& catalog, const ProbedSample& sample) {
   const state::Episode* episode = view_.find_episode(sample.key, sample.rule);
   const Rule* rule = catalog.rules->find_rule(sample.rule);
@@ -620,14 +669,16 @@ MonotonicTime EpisodeTracker::poll(const program::Catalog& catalog) {
       check_newest_sample(catalog, key, rule, episode->last_fired_at);
     }
   }
+  const bool is_sweeping = end_abandoned_episodes(catalog);
   escalator_.poll();
   for (const ProbedSample& sample : prober_.poll()) {
     apply_probe(catalog, sample);
   }
-  return inherited_cursor_ || !settled_episodes_.empty() || prober_.has_work() ||
-                 escalator_.has_work()
-             ? context_.node.now.monotonic
-             : MonotonicTime::max();
+  if (inherited_cursor_ || !settled_episodes_.empty() || prober_.has_work() ||
+      escalator_.has_work()) {
+    return context_.node.now.monotonic;
+  }
+  return is_sweeping ? next_sweep_at_ : MonotonicTime::max();
 }
 
 }  // namespace firmdb::rules

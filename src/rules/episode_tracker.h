@@ -97,6 +97,11 @@ class EpisodeTracker {
   /// `sample` has proved to write nothing.
   void apply_probe(const program::Catalog& catalog, const ProbedSample& sample);
   void list_inherited_episodes();
+  /// Whether any next sample of the sensor `key` would end `episode`.
+  [[nodiscard]] bool is_abandoned(const program::Catalog& catalog, ByteView key,
+                                  const state::Episode& episode) const;
+  /// While episodes are short of memory, ends some abandoned ones. Returns whether it found any.
+  bool end_abandoned_episodes(const program::Catalog& catalog);
 
   site::LeaderContext& context_;
   txn::FiringFactory& firings_;
@@ -115,6 +120,9 @@ class EpisodeTracker {
   std::deque<std::pair<program::Key, program::RuleId>> settled_episodes_;
   /// The next slot of ShardState::episodes that this term has not looked at.
   std::optional<std::size_t> inherited_cursor_ = 0;
+  /// The next slot and time for end_abandoned_episodes().
+  std::size_t sweep_cursor_ = 0;
+  MonotonicTime next_sweep_at_;
 };
 
 }  // namespace firmdb::rules

@@ -137,6 +137,10 @@ std::optional<Error> MemoryLimit::check_reading(ByteView key, ByteView row) cons
   return make_limit_error(site_, "a reading that is longer than its sensor's previous one");
 }
 
+bool MemoryLimit::has_many_episodes() const {
+  return rows_.get_episode_bytes() >= get_episode_limit(0) / 100 * kWarningPercent;
+}
+
 bool MemoryLimit::has_excess_versions() const {
   return rows_.get_old_version_bytes() > limit_bytes_ / 2;
 }
@@ -151,7 +155,7 @@ void MemoryLimit::describe_usage(protocol::StatusReply& status) const {
   if (limit_bytes_ == kUnlimited) {
     return;
   }
-  if (rows_.get_episode_bytes() >= get_episode_limit(0) / 100 * kWarningPercent) {
+  if (has_many_episodes()) {
     status.warnings.push_back(fmt::format(
         "open episodes use {} bytes; new ones are refused from {}, lowest criticality first: "
         "raise row_memory_limit_bytes",

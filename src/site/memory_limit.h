@@ -37,6 +37,8 @@ class MemoryLimit {
   /// Whether `episode_count` further episodes fit. Their budget is separate from that of the rows,
   /// so that neither can get more critical work of the other kind refused.
   [[nodiscard]] bool admits_episodes(std::size_t episode_count, Criticality criticality) const;
+  /// True from shortly before the first episode is refused.
+  [[nodiscard]] bool has_many_episodes() const;
   /// While this holds, the leader must not retain old snapshots.
   [[nodiscard]] bool has_excess_versions() const;
   /// Appends the gauges, and a warning from shortly before the first refusal.

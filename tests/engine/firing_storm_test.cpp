@@ -62,6 +62,7 @@ class FiringStormTest : public SensorTest {
     Firings firings;
     for (const Outcome& outcome : list_outcomes("check_line")) {
       const auto line = std::get<std::int64_t>(outcome.firing_reading->key.back());
+      EXPECT_EQ(outcome.info.arguments, Row{line});
       if (!is_skip_outcome(outcome)) {
         firings.emplace_back(line, outcome.info.rule);
         continue;

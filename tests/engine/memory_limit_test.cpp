@@ -127,6 +127,37 @@ TEST_F(MemoryLimitTest, MinorEpisodesAreBoundedAndRefuseNoMoreCriticalWork) {
   EXPECT_EQ(list_outcomes("report").size(), refusals.size());
 }
 
+TEST_F(MemoryLimitTest, EpisodesOfDroppedRulesAndSilentSensorsAreFreed) {
+  const auto fill_budget = [&](const char* prefix) {
+    std::string script;
+    for (int index = 0; index < 129; ++index) {
+      script +=
+          fmt::format(R"(CREATE RULE {}{} AS ON UPDATE TO alarm WHERE length(NEW.body) = 2 DO ALSO
+          SELECT trigger_transaction(shed(0, 0, 1), criticality => 0, pickup_delay => '1min');)",
+                      prefix, index);
+    }
+    define(script);
+    for (int id = 0; id < 450; ++id) {
+      publish_alarm(id, 2);
+    }
+  };
+  const auto get_warnings_after = [&](Duration duration) {
+    run_for(duration);
+    return get_status().warnings;
+  };
+  fill_budget("dropped");
+  EXPECT_THAT(get_warnings_after(1s), Contains(HasSubstr("open episodes")));
+  std::string script;
+  for (int index = 0; index < 129; ++index) {
+    script += fmt::format("DROP RULE dropped{} ON alarm;", index);
+  }
+  define(script);
+  EXPECT_THAT(get_warnings_after(1s), testing::IsEmpty());
+  fill_budget("silent");
+  EXPECT_THAT(get_warnings_after(75s), Contains(HasSubstr("open episodes")));
+  EXPECT_THAT(get_warnings_after(7s), testing::IsEmpty());
+}
+
 TEST_F(MemoryLimitTest, RetryPlansOfOpenEpisodesAreBounded) {
   constexpr int kSensorCount = 200;
   define(R"(CREATE PROCEDURE report(body text) LANGUAGE plpgsql AS $$ BEGIN END $$;
