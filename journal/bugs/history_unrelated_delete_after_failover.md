@@ -9,4 +9,5 @@
 - **Tests:** `engine.FalseAbortTest.*AfterAFailover`, `state.FreedDeletesTest.*`; script `history_unrelated_delete_after_failover`.
 - **Cost:** One B-tree operation for each freed row on every replica. A false conflict remains in those two cases for a key that lies between
   deleted keys of its own table, or shares its first 64 bytes with one. It also remains if the new leader loaded a checkpoint from after the
-  block's read, because a checkpoint has no deletes.
+  block's read, because a checkpoint has no deletes. The script `history_delete_between_keys_conflict` shows what remains.
+- **Not tried:** A validation could ignore freed deletes for a read that found no row, because such a row was inserted after the read. Its message does not say what the read found.

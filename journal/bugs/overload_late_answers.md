@@ -1,6 +1,6 @@
 # `overload.toml` had elections and late answers without a fault
 
-**Reduced, not fixed.** The goal was three consecutive runs without a violation or a leader change.
+**Reduced, and not shown to be fixed.** The goal was three consecutive runs without a violation or a leader change.
 
 - **Found by:** the model that ran the reference workloads.
 - **How it showed:** 36 nodes on 12 CPUs had 1 to 6 leader changes and 63 to 306 late or unknown answers in each run of 825fe29.
@@ -41,7 +41,7 @@ timeliness violation. Cells are seeds 16, 17 and 18, as far as they were run. Ev
 | The same, leaders pinned on 12, one on the disk's interrupt CPU | 337, 2,319, 1,066 | 11, 12, 19 | 97.96, 93.98, 98.05 |
 | That, with the lower limit of the top class | 1,455, 3,258, 13,541 | 15, 16, 68 | 95.90, 94.97, 73.37 |
 
-Pinning the leaders is the next thing to try. I left it out because it had three full runs, and was far worse on a wrong CPU.
+I left the pinning out because it had three full runs, and was far worse on a wrong CPU.
 I had expected priorities to help; they did not.
 
 Only the first burst, in 3 s runs of 9a49ab3 with seeds 17 to 19:
@@ -57,3 +57,41 @@ Only the first burst, in 3 s runs of 9a49ab3 with seeds 17 to 19:
 
 `one_site_storm.toml` had no violation, no leader change and a `shedding_order` of 0 in one run of 216ba88 and one with the fix. Both missed its goals for the
 two lowest classes (36% and 5 to 6%) and for the checks.
+
+## Second attempt: leave the CPUs to the top class
+
+A patch counted the leaders' **gaps**, which are over 7 ms between two polls. Cells are seeds 16, 17 and 18 on c35dd94, on an idle machine with 32 vCPUs.
+"Limit" is that of the open transactions in a full shortage, for the lower classes and for the top class; it was 512 and 4,096. "Batch" runs followers under `SCHED_BATCH`, and
+"slice" gives leaders a time slice of 0.7 ms.
+
+| Variant, cut to 7 s | Violations | Leader changes | Gaps |
+|---|---|---|---|
+| None | 0, 0, 0 | 0, 1, 0 | 11, 20, 20 |
+| Leaders pinned | 1, 0, 1 | 0, 0, 1 | 13, 6, 10 |
+| Leaders on two CPUs each | 0, 6, 1 | 2, 0, 1 | 31, 33, 29 |
+| Pinned, limit 512 and 1,024 at any load | 0, 0, 1 | 0, 0, 0 | 9, 3, 11 |
+| Batch, slice | 0, 1, 0 | 1, 0, 0 | 12, 10, 4 |
+| Pinned, batch | 0, 0, 0 | 0, 0, 0 | 3, 8, 10 |
+
+| Variant, whole runs | Violations | Leader changes | Gaps | Top class on time, % | Second class, % |
+|---|---|---|---|---|---|
+| Batch, slice, limit 512 and 1,024 | 0, 3, 11 | 1, 0, 2 | 77, 105, 106 | 99.92, 99.81, 99.74 | 22, 19, 23 |
+| The same, pinned | 1, 2, 4 | 0, 0, 0 | 52, 61, 49 | 99.92, 99.88, 99.72 | 27, 27, 24 |
+| That, with the limit at any load | 0, 0, 5 | 1, 0, 1 | 69, 32, 46 | 99.77, 99.83, 99.92 | 18, 26, 27 |
+| Limit 32 and 4,096 | 13, 0, 0 | 1, 0, 0 | 78, 13, 6 | 99.40, 100, 100 | 0.6, 0.7, 0.7 |
+| The same, pinned, batch | 0, 0, 0 | 0, 0, 0 | 4, 1, 1 | 99.99, 100, 100 | 0.9, 1.5, 1.3 |
+| Limit 128 and 4,096, pinned, batch | 0, 0, 1 | 0, 0, 0 | 0, 3, 4 | 100, 100, 100 | 3.3, 4.8, 4.3 |
+
+During the three runs of seed 16 in the last three rows, the vCPUs waited 15 s for the host, against 0.5 s for the other seeds.
+
+- **Cause:** Admission gave every idle CPU cycle to the second class, so the CPUs stayed saturated for the whole storm. I had expected placement to be enough; it only halves the gaps.
+- **Fix:** On shared CPUs in a full shortage, a top-class transaction counts 16 times against the lower classes. That resembles the limit of 32, but does not refuse them
+  while the top class is idle. Pinning stays out, because a leader could not leave a CPU that another program occupies.
+- **Test:** `sched.LoadControllerTest.OnSharedCpusABusyTopClassLeavesNothingToTheOthers`. It uses the new interface, so it was not run on the old code.
+- **Cost:** In this storm, the second class falls from about 30% to under 1%. Nodes with their own CPUs are unchanged.
+- **Not verified:** The only runs of the fix itself met a contended host, on which the vCPUs waited 278 to 1,149 s in each pair of runs. They prove nothing.
+
+| On that host | First seed | Second | Third |
+|---|---|---|---|
+| `overload.toml`: violations, leader changes | No report | 181, 20 | No report |
+| `one_site_storm.toml`: the same | No report | 43, 38 | 1,278, 37 |

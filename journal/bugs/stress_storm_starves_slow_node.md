@@ -19,6 +19,8 @@
   2. At three times its delay limit, a criticality is saturated, and loses the firing for each sample. A sample whose predecessor skipped the same
      rules is then stored without a look at its episodes.
   3. Skipping evaluates only a rule's criticality, and a condition is evaluated once when its sample is stored.
+- **Incomplete at first:** If every sample of the storm also matched a critical rule that was not due, a trip overtook none (the model tester of the fix: 62 of 189 trips).
+  A sample whose sensor has skipped firings for the same matches now ranks below the others of its criticality (`stress_ranked_storm_starves_trips`, `TripOvertakesAStorm*`).
 - **Rejected, by argument:** Shedding by the measured wait for a CPU. It misses steal time and slow CPUs, whereas the readings' delay shows every cause.
 - **Tests:** `engine.StarvedStormTest.*`, `engine.FiringStormTest.CriticalSampleOvertakes*`; script `stress_storm_starves_slow_node`.
   The other `FiringStormTest` cases have their original 10 us for each unit of work again, which had been lowered to 7 us after a pre-vote.

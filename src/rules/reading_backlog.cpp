@@ -47,7 +47,7 @@ bool ReadingBacklog::add_reading(const program::Reading& reading, const program:
       previous->next = entry;
     }
     if (rank.criticality) {
-      levels_[*rank.criticality].push_back(entry);
+      levels_[rank.get_level()].push_back(entry);
     }
     byte_count_ += sizeof(Entry);
   }
@@ -60,7 +60,7 @@ bool ReadingBacklog::add_reading(const program::Reading& reading, const program:
 
 ReadingBacklog::Entry* ReadingBacklog::find_most_critical() {
   const auto level = std::find_if_not(levels_.rbegin(), levels_.rend(), is_empty);
-  if (levels_.rend() - level <= 1) {
+  if (levels_.rend() - level <= 2) {
     return nullptr;
   }
   Entry* entry = level->front();
@@ -78,7 +78,7 @@ void ReadingBacklog::remove_entry(Entry& entry) {
     newest_entries_.erase(&entry);
   }
   if (entry.rank.criticality) {
-    std::deque<Entry*>& level = levels_[*entry.rank.criticality];
+    std::deque<Entry*>& level = levels_[entry.rank.get_level()];
     while (!level.empty() && level.front()->is_removed) {
       level.pop_front();
     }
@@ -90,11 +90,11 @@ void ReadingBacklog::remove_entry(Entry& entry) {
 }
 
 Duration ReadingBacklog::get_delay(Criticality criticality, MonotonicTime now) const {
-  if (std::ranges::all_of(levels_ | std::views::take(criticality), is_empty)) {
+  if (std::ranges::all_of(levels_ | std::views::take(2 * criticality), is_empty)) {
     return get_delay(now);
   }
   Duration delay{};
-  for (const std::deque<Entry*>& level : levels_ | std::views::drop(criticality)) {
+  for (const std::deque<Entry*>& level : levels_ | std::views::drop(2 * criticality)) {
     delay = level.empty() ? delay : std::max(delay, now - level.front()->queued_at);
   }
   return delay;

@@ -18,6 +18,18 @@ class ReadingBacklog {
     std::optional<Criticality> criticality;
     /// Rule::needs_every_sample holds for one of them.
     bool needs_every_sample = false;
+    /// ArmingStore::get_last_sequence() when they matched.
+    std::uint64_t arming_sequence = 0;
+    /// Not 0. It identifies the rules, their criticality and their arming.
+    std::uint64_t match_hash = 0;
+    /// The sensor's stored sample had the same `match_hash`, and a firing of it was skipped. It
+    /// ranks below the other samples of its criticality, whose critical rule may be a new match.
+    bool continues_storm = false;
+
+    /// Requires `criticality`.
+    [[nodiscard]] std::size_t get_level() const {
+      return (std::size_t{2} * *criticality) + (continues_storm ? 0 : 1);
+    }
   };
 
   struct Entry : state::HashLink {
@@ -71,8 +83,8 @@ class ReadingBacklog {
 
   /// Neither this nor one of `levels_` starts with a removed entry.
   std::deque<Entry> entries_;
-  /// By Rank::criticality, oldest first.
-  std::array<std::deque<Entry*>, kMaxCriticality + 1> levels_;
+  /// By Rank::get_level(), oldest first.
+  std::array<std::deque<Entry*>, std::size_t{2} * (kMaxCriticality + 1)> levels_;
   state::HashIndex<Entry, KeyOf> newest_entries_;
   std::uint64_t first_sequence_ = 0;
   std::size_t byte_count_ = 0;

@@ -40,16 +40,6 @@ WallTime decode_sample_time(const program::Table& table, ByteView row) {
   return WallTime(Duration(cells.back().integer));
 }
 
-/// Not 0. It changes with the rules that `queued` matches, their criticality and their arming.
-std::uint64_t hash_matches(const ReadingBacklog::Entry& queued, std::uint64_t arming_sequence) {
-  const std::span rules(queued.reading.matching_rules);
-  const std::array<std::uint64_t, 3> context{queued.catalog_version, arming_sequence,
-                                             queued.rank.criticality.value_or(0)};
-  return XXH3_64bits_withSeed(rules.data(), rules.size_bytes(),
-                              XXH3_64bits(context.data(), sizeof context)) |
-         1U;
-}
-
 }  // namespace
 
 bool ReadingIngest::is_log_full() const {
@@ -240,7 +230,7 @@ void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::T
   match_rules(catalog, table, reading, entry);
   if (backlog_.empty() && stored_bytes_in_poll_ < kStoredBytesPerPoll) {
     store_reading(catalog, table, reading, entry, !reading.matching_rules.empty());
-  } else if (backlog_.add_reading(reading, catalog, rank_reading(reading),
+  } else if (backlog_.add_reading(reading, catalog, rank_reading(catalog, reading),
                                   context_.node.now.monotonic)) {
     context_.node.metrics.increment(Counter::kReadingsCollapsed);
   }
@@ -262,7 +252,8 @@ void ReadingIngest::match_rules(const program::Catalog& catalog, const program::
   }
 }
 
-ReadingBacklog::Rank ReadingIngest::rank_reading(const program::Reading& reading) const {
+ReadingBacklog::Rank ReadingIngest::rank_reading(const program::Catalog& catalog,
+                                                 const program::Reading& reading) const {
   ReadingBacklog::Rank rank;
   if (reading.matching_rules.empty()) {
     return rank;
@@ -272,6 +263,15 @@ ReadingBacklog::Rank ReadingIngest::rank_reading(const program::Reading& reading
                                 evaluate_criticality(*rule, decoder_.get_cells(reading)));
     rank.needs_every_sample = rank.needs_every_sample || rule->needs_every_sample;
   }
+  rank.arming_sequence = context_.state.arming.get_last_sequence();
+  const std::span rules(reading.matching_rules);
+  const std::array<std::uint64_t, 3> context{catalog.source.version, rank.arming_sequence,
+                                             rank.criticality.value_or(0)};
+  rank.match_hash = XXH3_64bits_withSeed(rules.data(), rules.size_bytes(),
+                                         XXH3_64bits(context.data(), sizeof context)) |
+                    1U;
+  rank.continues_storm =
+      episodes_.get_limiter().get_skipped_firings().has_skipped(reading.key, rank.match_hash);
   return rank;
 }
 
@@ -284,17 +284,16 @@ void ReadingIngest::store_entry(const program::Catalog& catalog, ReadingBacklog:
     return;
   }
   const bool is_outdated = queued.catalog_version != catalog.source.version;
-  const bool may_continue =
-      !is_outdated && queued.rank.criticality && !queued.rank.needs_every_sample;
-  const std::uint64_t match_hash =
-      may_continue ? hash_matches(queued, context_.state.arming.get_last_sequence()) : 0;
+  const ReadingBacklog::Rank& rank = queued.rank;
+  const bool is_ranked = !is_outdated && rank.criticality &&
+                         rank.arming_sequence == context_.state.arming.get_last_sequence();
   FiringLimiter& limiter = episodes_.get_limiter();
   store_reading(catalog, *table, reading, context_.state.rows.find_or_insert_row(reading.key),
                 !reading.matching_rules.empty() || is_outdated,
-                may_continue && limiter.is_saturated(*queued.rank.criticality) &&
-                    limiter.get_skipped_firings().has_skipped(reading.key, match_hash));
-  if (may_continue) {
-    limiter.get_skipped_firings().set_match_hash(reading.key, match_hash);
+                is_ranked && !rank.needs_every_sample && limiter.is_saturated(*rank.criticality) &&
+                    limiter.get_skipped_firings().has_skipped(reading.key, rank.match_hash));
+  if (is_ranked) {
+    limiter.get_skipped_firings().set_match_hash(reading.key, rank.match_hash);
   }
   backlog_.remove_entry(queued);
 }

@@ -80,7 +80,8 @@ class ReadingIngest {
                      const program::Reading& reading, state::RowEntry& entry, bool may_match,
                      bool is_continuation = false);
   /// For the reading of the latest match_rules().
-  [[nodiscard]] ReadingBacklog::Rank rank_reading(const program::Reading& reading) const;
+  [[nodiscard]] ReadingBacklog::Rank rank_reading(const program::Catalog& catalog,
+                                                  const program::Reading& reading) const;
   void store_entry(const program::Catalog& catalog, ReadingBacklog::Entry& queued);
   void notify_waiter(const state::AttemptId& attempt);
 

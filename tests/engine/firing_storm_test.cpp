@@ -155,6 +155,21 @@ TEST_F(FiringStormTest, CriticalSampleOvertakesWaitingOnesAfterItsPredecessor) {
   EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
 }
 
+TEST_F(FiringStormTest, TripOvertakesAStormWhoseSamplesMatchACriticalRule) {
+  define(R"(CREATE RULE sustained AS ON UPDATE TO flow WHERE NEW.mw > 100 DO ALSO SELECT
+      trigger_transaction(check_line(NEW.line), criticality => 15, pickup_delay => '1min');)");
+  define_minor_rules("UPDATE", "NEW", "");
+  publish_sensors(0, 10 * kSensorCount, 900);
+  run_for(1s);
+  const Future<PublishResult> storm = publish_sensors(0, 10 * kSensorCount, 900);
+  run_for(20ms);
+  publish_rows("far_flow", {{0, 900.0, cluster.get_time()}});
+  run_for(110ms);
+  EXPECT_FALSE(storm->value.has_value());
+  run_for(1s);
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+}
+
 class StarvedStormTest : public FiringStormTest {
  public:
   /// One log entry takes longer than the default election timeout.
