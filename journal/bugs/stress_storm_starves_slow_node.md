@@ -21,6 +21,8 @@
   3. Skipping evaluates only a rule's criticality, and a condition is evaluated once when its sample is stored.
 - **Incomplete at first:** If every sample of the storm also matched a critical rule that was not due, a trip overtook none (the model tester of the fix: 62 of 189 trips).
   A sample whose sensor has skipped firings for the same matches now ranks below the others of its criticality (`stress_ranked_storm_starves_trips`, `TripOvertakesAStorm*`).
+- **An oscillation:** `StarvedStormTest` later lost 1 of 12 trips. Whenever the backlog emptied, the next samples fired all their rules again. Of ten CPU costs from 30 to 70 us, four failed, and five with a
+  saturation that lasted 1 s. None fails now that the excess outlasts the backlog for a second after a saturation.
 - **Rejected, by argument:** Shedding by the measured wait for a CPU. It misses steal time and slow CPUs, whereas the readings' delay shows every cause.
 - **Tests:** `engine.StarvedStormTest.*`, `engine.FiringStormTest.CriticalSampleOvertakes*`; script `stress_storm_starves_slow_node`.
   The other `FiringStormTest` cases have their original 10 us for each unit of work again, which had been lowered to 7 us after a pre-vote.

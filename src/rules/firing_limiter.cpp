@@ -54,6 +54,7 @@ void FiringLimiter::update_backlog(const ReadingBacklog& backlog) {
     }
     if (delay > kSaturationFactor * max_delay) {
       saturated_until_[criticality] = now + kSaturationHoldTime;
+      slow_until_ = now + kExcessHoldTime;
     }
   }
 }
@@ -77,7 +78,8 @@ bool FiringLimiter::try_use_allowance(program::RuleId rule, bool needs_quiet_rul
 
 bool FiringLimiter::try_skip_firing(const program::Rule& rule, const program::Datum* cells,
                                     Timestamp version, Work work) {
-  if (!has_backlog_ || rule.event != program::RuleEvent::kReading) {
+  if ((!has_backlog_ && context_.node.now.monotonic >= slow_until_) ||
+      rule.event != program::RuleEvent::kReading) {
     return false;
   }
   const Criticality criticality = evaluate_criticality(rule, cells);

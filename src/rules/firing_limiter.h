@@ -62,6 +62,8 @@ class FiringLimiter {
   /// By criticality: until when its firings count as the cause of a delay.
   std::array<MonotonicTime, kMaxCriticality + 1> excess_until_{};
   std::array<MonotonicTime, kMaxCriticality + 1> saturated_until_{};
+  /// After a saturation, firings in excess are skipped until then even if no reading waits.
+  MonotonicTime slow_until_;
   /// The last firing that was not skipped because it was the first of its sample.
   Timestamp exempt_version_{};
   Criticality exempt_criticality_ = 0;

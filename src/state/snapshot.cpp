@@ -11,7 +11,7 @@ using namespace snapshot_items;
 
 constexpr std::size_t kChunkBytes = std::size_t{56} << 10U;
 /// A step may save nothing, as for the free slots of a dropped table.
-constexpr std::size_t kMaxStepsPerChunk = 16'384;
+constexpr std::size_t kMaxStepsPerChunk = 2048;
 constexpr std::size_t kMaxIdsPerItem = 2048;
 
 struct ItemLoader {

@@ -158,9 +158,11 @@ TEST_F(FiringStormTest, CriticalSampleOvertakesWaitingOnesAfterItsPredecessor) {
 TEST_F(FiringStormTest, TripOvertakesAStormWhoseSamplesMatchACriticalRule) {
   define(R"(CREATE RULE sustained AS ON UPDATE TO flow WHERE NEW.mw > 100 DO ALSO SELECT
       trigger_transaction(check_line(NEW.line), criticality => 15, pickup_delay => '1min');)");
-  define_minor_rules("UPDATE", "NEW", "");
+  // Only the leader knows which sensors continue a storm, and a slow one would hand over here.
+  define_minor_rules("UPDATE", "NEW", "", 0us);
   publish_sensors(0, 10 * kSensorCount, 900);
   run_for(1s);
+  faults.slow_cpus(cluster.list_replicas(0), 10us, 10s);
   const Future<PublishResult> storm = publish_sensors(0, 10 * kSensorCount, 900);
   run_for(20ms);
   publish_rows("far_flow", {{0, 900.0, cluster.get_time()}});

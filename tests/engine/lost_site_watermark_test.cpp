@@ -4,11 +4,7 @@
 namespace firmdb::sim {
 namespace {
 
-class LostSiteWatermarkTest : public EngineTest {
- protected:
-  /// `call_count` transactions commit after site 3, which has voted for them, is lost.
-  void expect_collection_after_commits(int call_count);
-};
+using LostSiteWatermarkTest = EngineTest;
 
 TEST_F(LostSiteWatermarkTest, InheritedAbortsDoNotStopTheWatermark) {
   const auto count_voted_blocks = [&](SiteId site) {
@@ -35,14 +31,15 @@ TEST_F(LostSiteWatermarkTest, InheritedAbortsDoNotStopTheWatermark) {
   EXPECT_EQ(get_load(3, 0), kInitialLoad);
 }
 
-void LostSiteWatermarkTest::expect_collection_after_commits(int call_count) {
+TEST_F(LostSiteWatermarkTest, UnacknowledgedCommitsDoNotStopTheWatermark) {
+  constexpr int kCallCount = 1200;
   // The lock delays each commit until site 3, which has voted, is lost.
-  const Submission holder = begin_transaction(0, {50s, kMaxCriticality});
+  const Submission holder = begin_transaction(0, {20s, kMaxCriticality});
   run_statement(holder, "SELECT * FROM feeder WHERE site = 2");
   std::vector<Submission> calls;
-  for (int count = 0; count < call_count; ++count) {
+  for (int count = 0; count < kCallCount; ++count) {
     calls.push_back(submit_sql(0, "DO $$ BEGIN CALL shed(2, 0, -1); CALL shed(3, 0, -1); END $$",
-                               {59s, kMaxCriticality}));
+                               {30s, kMaxCriticality}));
     run_for(500us);
   }
   run_for(50ms);
@@ -58,16 +55,7 @@ void LostSiteWatermarkTest::expect_collection_after_commits(int call_count) {
   const std::vector<protocol::Metric> metrics = get_leader(1).get_shard().get_status().metrics;
   EXPECT_EQ(std::ranges::find(metrics, "firmdb_voted_blocks", &protocol::Metric::name)->value, 0);
   run_until(faults.get_repair_time() + 5s);
-  EXPECT_EQ(get_load(3, 0), kInitialLoad + call_count);
-}
-
-TEST_F(LostSiteWatermarkTest, UnacknowledgedCommitsDoNotStopTheWatermark) {
-  expect_collection_after_commits(1200);
-}
-
-// A known issue: tests/repro/history_many_commits_stall_watermark.py.
-TEST_F(LostSiteWatermarkTest, DISABLED_MoreCommitsThanAWatermarkListsDoNotStopIt) {
-  expect_collection_after_commits(66'000);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad + kCallCount);
 }
 
 }  // namespace
