@@ -29,8 +29,13 @@ At 081f180, seeds 97000001 to 97005000 of all eight variants had six failures. I
 | 97000586 | `protection_schemes` | A location pauses while another replica of a shard is cut off |
 | 97001627 | `protection_schemes` | A site is down, and a leader elsewhere was killed |
 
+At 9d5bcfd, 40,000 `standard` seeds from 98000001 had four misses, which I did not trace. Three had several faults (98011569, 98022522, 98024037). In 98029500
+all CPUs of one site were slow, and the notice of a handoff to it was late. Another 24 seeds failed the new check `P3.real_time_order`, which then overlooked
+the handover of a leader with a wrong clock; I did not rerun them after its correction.
+
 Ordinary seeds find few misses. A denser `one_fault`, with only blind writes every 60 to 400 us, failed 18 of about 7,000 seeds at 413d639. With longer round trips
-and most of the fixes it failed 8 of 6,000: four slow CPUs, two leaders cut from their replicas, and a power loss and a cut that I did not trace. So a single fault can
+and most of the fixes it failed 8 of 6,000: four slow CPUs, two leaders cut from their replicas, a participant cut from two deciders,
+and a first witness that lost power while home [awaited its reply](revocation-collides-with-recovery.md). So a single fault can
 still miss by a few milliseconds at such a load.
 
 ## Benchmarks
@@ -52,6 +57,6 @@ One quiet 32-vCPU machine. Steal time is for all CPUs. The runs of a row are con
 | Fixed | `partial_partition` | 33030 to 33032 | 0, 0, 0 | 0, 0, 0 | 100 each | 32.5, 32.7, 32.3 | 0.5, 0.9, 1.0 |
 | Fixed | `demo-large`, which `make demo` runs there | 33040 to 33042 | 0, 0, 0 | 0, 0, 0 | 100 each | 26.3, 25.7, 26.4 | 0.1 each |
 
-"Fixed" is 9d5bcfd with [the return to the leader's CPU](leader-stays-on-shared-cpu.md). The storm took 339 to 340 us of CPU for each action.
+"Fixed" is 9d5bcfd with [the return to the leader's CPU](leader-stays-on-shared-cpu.md). `split_cascade` and `tight_guards` were not run on it. The storm took 339 to 340 us of CPU for each action.
 In the failing run, 21 answers and one lock were late after the kill at site 6; the six that were printed, by 2 to 6 ms. Eighteen further kills did not repeat it,
 so it is untraced.
