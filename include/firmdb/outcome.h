@@ -46,13 +46,13 @@ enum class Reason : std::uint8_t {
   kRolledBack,
   /// The home site's leader changed during an interactive transaction, which could not be replayed.
   kLeaderChanged,
-  /// The catalog version that the firing uses is no longer loaded.
+  /// DDL changed a table, rule or procedure in use, or the catalog version is no longer loaded.
   kCatalogChanged,
-  /// A contingency whose primary action committed.
+  /// A contingency whose primary action committed, or the recheck of a retry.
   kNotNeeded,
   /// get_outcome: the transaction wrote and fired nothing, and can no longer start.
   kNoEffect,
-  /// get_outcome: the transaction is undecided.
+  /// The transaction is undecided, or another request was sent and not answered.
   kInProgress,
   /// get_outcome: the id is not among the retained outcomes.
   kNotRetained,
@@ -141,7 +141,7 @@ struct Decision {
   /// Serialization point of a commit, or the snapshot at which a guard or constraint failed.
   Timestamp timestamp{};
   /// Site time at which the deciding log record or answer was issued. For a commit that recovery
-  /// chose, or that home logged after the deadline, the time at which a witness accepted it.
+  /// chose, the time at which a witness accepted it.
   WallTime decided_at;
   Timeline timeline;
   std::vector<ReadingUse> readings;

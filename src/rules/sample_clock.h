@@ -30,8 +30,7 @@ class SampleClock {
       return {};
     }
     // Neighbors that have stepped too show that the step was a correction.
-    const Duration lead =
-        node_.neighbor_clocks.measure_lead(node_.now).value_or(get_recent_step(table));
+    const Duration lead = node_.neighbor_clocks.measure_lead(node_.now, get_recent_step(table));
     const Duration lag = lead - (node_.steps.get_offset() - step_offset);
     const bool is_confirmed = lag > min_lag && publisher_lead > lag / 2 &&
                               publisher_lead < lag + std::min(lag / 2, kMaxDisagreement);

@@ -22,22 +22,18 @@ class NeighborClocks {
     reports_[site].step = step;
   }
 
-  /// How far most of the recently heard neighbors are ahead of this site at least, if there are
-  /// any.
-  [[nodiscard]] std::optional<Duration> measure_lead(Instant now) const {
-    return find_lower_median(now, [](const Report&, Duration lead) { return lead; });
+  /// How far most of the recently heard neighbors are ahead of this site at least. With fewer than
+  /// two, `own_lead` is a witness too.
+  [[nodiscard]] Duration measure_lead(Instant now, Duration own_lead) const {
+    return find_lower_median(now, own_lead, [](const Report&, Duration lead) { return lead; });
   }
   /// How far they show that this site's clock has stepped forward since it read `since`, if it
   /// agreed with theirs then.
   [[nodiscard]] Duration measure_unseen_step(Instant now, WallTime since) const {
-    return find_lower_median(now,
-                             [since](const Report& report, Duration lead) {
-                               return (report.step && report.step->stepped_at >= since
-                                           ? report.step->size
-                                           : Duration()) -
-                                      lead;
-                             })
-        .value_or(Duration());
+    return find_lower_median(now, Duration(), [since](const Report& report, Duration lead) {
+      return (report.step && report.step->stepped_at >= since ? report.step->size : Duration()) -
+             lead;
+    });
   }
 
  private:
@@ -50,15 +46,20 @@ class NeighborClocks {
   };
 
   template <typename Function>
-  [[nodiscard]] std::optional<Duration> find_lower_median(Instant now, Function get_value) const {
+  [[nodiscard]] Duration find_lower_median(Instant now, Duration own_value,
+                                           Function get_value) const {
     absl::InlinedVector<Duration, 16> values;
     for (const auto& [site, report] : reports_) {
       if (const Duration age = now.monotonic - report.received_at; age < kReportLifetime) {
         values.push_back(get_value(report, report.site_time + age - now.wall));
       }
     }
+    // One neighbor's clock is as likely to be wrong as this site's.
+    if (values.size() < 2) {
+      values.push_back(own_value);
+    }
     std::ranges::sort(values);
-    return values.empty() ? std::nullopt : std::optional(values[(values.size() - 1) / 2]);
+    return values[(values.size() - 1) / 2];
   }
 
   absl::btree_map<SiteId, Report> reports_;

@@ -107,6 +107,14 @@ TEST_F(WrongClockTest, WrongPublisherOrWrongNeighborsAloneChangeNothing) {
 }
 
 /// The parameter is the sites whose clocks step forward while site 1 is down.
+TEST_F(WrongClockTest, OneNeighborAndThePublisherDoNotOutvoteASite) {
+  faults.isolate_sites({2, 3}, Direction::kBoth, 10s);
+  step_sites({0}, kLag);
+  clients[1]->get_process().step_wall_clock(kLag);
+  run_for(1500ms);
+  EXPECT_EQ(publish_flow(1, 0, 2000).accepted_count, 1);
+}
+
 class UnseenStepTest : public WrongClockTest,
                        public testing::WithParamInterface<std::vector<SiteId>> {};
 
