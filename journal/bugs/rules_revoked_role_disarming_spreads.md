@@ -17,3 +17,13 @@
   and `rules_rejected_disarming_undoes_valid_one` show what a fix must not do.
 - **Cost:** One record and two snapshot items. The sites disagree about such a rule until an operator acts. A cut-off site whose clock is
   ahead can make a valid change from just before the `REVOKE` look unauthorized.
+
+## Still open
+
+The model tester for that fix found three bugs in it. No fix has been tried.
+
+| Script | Cause | Idea |
+|---|---|---|
+| `rules_second_revoke_spreads_rejected_arming` | Each loss of a right replaces the role's entry by a later one. | Keep one entry for each loss. |
+| `rules_repeated_disarming_hides_valid_one`, a regression | A site keeps no superseded change of the same role. | Authorize a run of equal changes by its first. |
+| `rules_clock_ahead_loses_valid_disarming`, a regression | The check compares two sites' wall clocks. | Date a site's own changes again after its backward step. |
