@@ -14,3 +14,14 @@
 - **Tests:** `engine.FenceTest`, `engine.CutSupersessionTest`; scripts `rules_old_reset_overwrites_trip` and `rules_old_reset_outlives_site_restart`.
 - **Cost:** 14 bytes in each prepare of a firing that was handed over. Such an attempt runs again if its participants' proposals are over 200 ms apart.
   A superseded firing that is cut off can still write at a site that its successor does not write.
+
+## Still open
+
+The model tester for the fence found these. No fix has been tried.
+
+| Script | Effect |
+|---|---|
+| `rules_fenced_intent_blocks_trip`, a regression | With two sites or `nearest_sites`, a trip waits for the vote of an older firing whose home is paused, and misses its deadline. |
+| `rules_old_reset_overwrites_conditional_trip`, a regression | A trip that changes no row raises no fence. |
+| `rules_overdue_minor_child_overwrites_trip` | An overdue firing whose episode is open is not fenced. |
+| `rules_failover_drops_overdue_fence` | A failover at the sensor's site loses the supersession. |

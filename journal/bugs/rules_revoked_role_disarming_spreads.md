@@ -27,3 +27,5 @@ The model tester for that fix found three bugs in it. No fix has been tried.
 | `rules_second_revoke_spreads_rejected_arming` | Each loss of a right replaces the role's entry by a later one. | Keep one entry for each loss. |
 | `rules_repeated_disarming_hides_valid_one`, a regression | A site keeps no superseded change of the same role. | Authorize a run of equal changes by its first. |
 | `rules_clock_ahead_loses_valid_disarming`, a regression | The check compares two sites' wall clocks. | Date a site's own changes again after its backward step. |
+| `rules_rejected_future_change_blocks_disarming`, a regression | A rejected change that is dated in the future outranks later ones at its site. | The same |
+| `rules_future_change_disables_revocations` | One such change postpones every later revocation. | The same |

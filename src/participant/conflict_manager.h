@@ -61,7 +61,6 @@ class ConflictManager {
   std::size_t clear_lock_conflicts(const AttemptHeader& requester, ByteView begin, ByteView end,
                                    LockMode mode, bool can_preempt, Blockers& blockers);
   void add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode);
-  void hold_samples(const AttemptId& attempt) { locks_.hold_samples(attempt); }
 
   /// Records on the row `key` that a vote waits for its intents, so that a stream of lower-ranked
   /// attempts cannot starve it. These get no promise there, and with kExclusive no vote.

@@ -57,25 +57,6 @@ bool LockTable::add_lock(const AttemptHeader& header, const program::KeyRange& r
   return is_first;
 }
 
-void LockTable::hold_samples(const AttemptId& attempt) {
-  if (const auto entry = holders_.find(attempt);
-      entry != holders_.end() && !std::exchange(entry->second.holds_samples, true)) {
-    ++sample_holder_count_;
-  }
-}
-
-std::optional<Criticality> LockTable::find_sample_holder(ByteView key) const {
-  Blockers holders;
-  find_conflicts({}, key, {}, LockMode::kExclusive, holders);
-  std::optional<Criticality> criticality;
-  for (const AttemptHeader* holder : holders) {
-    if (holders_.at(holder->id).holds_samples) {
-      criticality = std::max(criticality.value_or(0), holder->criticality);
-    }
-  }
-  return criticality;
-}
-
 bool LockTable::release_locks(const AttemptId& attempt) {
   const auto entry = holders_.find(attempt);
   if (entry == holders_.end()) {
@@ -87,7 +68,6 @@ bool LockTable::release_locks(const AttemptId& attempt) {
         std::find_if(point_grants_.lower_bound(lock.range.begin), point_grants_.end(),
                      [&](const auto& grant) { return grant.second.holder == &holder; }));
   }
-  sample_holder_count_ -= holder.holds_samples ? 1 : 0;
   large_holders_.erase(attempt);
   holders_.erase(entry);
   return true;

@@ -29,7 +29,6 @@ class LockTable {
     std::size_t indexed_count = 0;
     KeyRangeSet locked_keys;
     KeyRangeSet exclusive_keys;
-    bool holds_samples = false;
     /// The last find_conflicts() call that listed it.
     mutable std::uint64_t listed_in_search = 0;
   };
@@ -44,11 +43,6 @@ class LockTable {
   /// Returns true if this is the attempt's first lock.
   bool add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode,
                 Timestamp clock = {});
-  /// Sets Holder::holds_samples, if the attempt has a lock.
-  void hold_samples(const AttemptId& attempt);
-  /// Returns the highest criticality among such holders of `key`.
-  [[nodiscard]] std::optional<Criticality> find_sample_holder(ByteView key) const;
-  [[nodiscard]] bool has_sample_holders() const { return sample_holder_count_ > 0; }
   /// Returns false if the attempt has no lock.
   bool release_locks(const AttemptId& attempt);
 
@@ -62,7 +56,6 @@ class LockTable {
   absl::btree_multimap<program::Key, Grant, std::less<>> point_grants_;
   /// Those with locks that are not in `point_grants_`.
   absl::btree_map<AttemptId, const Holder*> large_holders_;
-  std::size_t sample_holder_count_ = 0;
   mutable std::uint64_t search_count_ = 0;
 };
 

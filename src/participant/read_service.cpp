@@ -199,9 +199,6 @@ bool ReadService::acquire_locks(const std::shared_ptr<PendingRead>& pending) {
   }
   context_.node.charge_rows(cost, 0);
   if (index == request.items.size()) {
-    if (request.holds_samples) {
-      conflicts_.hold_samples(request.header.id);
-    }
     return true;
   }
   if (request.is_predicted && !blockers.empty()) {

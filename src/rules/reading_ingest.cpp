@@ -220,9 +220,8 @@ void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::T
     return;
   }
   // Storing this sample would make its predecessor, which may fire a rule, count as late.
-  const WallTime now = context_.node.get_steady_time();
-  if (row.predecessor_time > std::max(latest_time, now - table.valid_for) ||
-      hold_.is_held(catalog, table, reading.key, now - reading.sampled_at, now - latest_time)) {
+  if (row.predecessor_time >
+      std::max(latest_time, context_.node.get_steady_time() - table.valid_for)) {
     reply.early_indexes.push_back(row.index);
     return;
   }

@@ -6,16 +6,14 @@
 
 #include "rules/reading_backlog.h"
 #include "rules/sample_clock.h"
-#include "rules/sample_hold.h"
 #include "rules/time_rules.h"
 
 namespace firmdb::rules {
 
 class ReadingIngest {
  public:
-  ReadingIngest(site::LeaderContext& context, EpisodeTracker& episodes, TimeRules& time_rules,
-                const participant::LockTable& locks)
-      : context_(context), episodes_(episodes), time_rules_(time_rules), hold_(locks) {}
+  ReadingIngest(site::LeaderContext& context, EpisodeTracker& episodes, TimeRules& time_rules)
+      : context_(context), episodes_(episodes), time_rules_(time_rules) {}
 
   /// Counts the rows of `request`, which is for reading table `table`, in `reply`. The accepted
   /// ones are appended to the log once the backlog's present entries are.
@@ -88,7 +86,6 @@ class ReadingIngest {
   site::LeaderContext& context_;
   EpisodeTracker& episodes_;
   TimeRules& time_rules_;
-  SampleHold hold_;
   program::ReadingDecoder decoder_{context_.get_site()};
   SampleClock sample_clock_{context_.node};
   /// The valid, unexpired rows of one request.

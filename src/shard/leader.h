@@ -167,7 +167,7 @@ class Leader final : public state::StateObserver {
   rules::FiringOrder order_{context_, coordinator_, handoffs_};
   rules::EpisodeTracker episodes_{context_, firings_, coordinator_, order_};
   rules::TimeRules time_rules_{context_, episodes_};
-  rules::ReadingIngest ingest_{context_, episodes_, time_rules_, conflicts_.get_locks()};
+  rules::ReadingIngest ingest_{context_, episodes_, time_rules_};
 
   OutcomeService outcomes_{context_, link_, coordinator_};
   CatalogService catalog_service_;

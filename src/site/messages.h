@@ -92,8 +92,6 @@ struct Read {
   bool has_optional_reads = false;
   /// See Cause::kPredictionBlocked.
   bool is_predicted = false;
-  /// The attempt's locks apply to samples too: rules::SampleHold.
-  bool holds_samples = false;
 };
 
 struct ReadResult {

@@ -64,17 +64,13 @@ void Execution::send_requests(Transaction& transaction, std::optional<SiteId> on
   if (transaction.stage == Stage::kReading) {
     const Run& run = *attempt.run;
     const bool has_locks = !run.reads.list_locked_sites().empty();
-    // After two conflicts, it is unlikely to fit between two samples.
-    const bool holds_samples =
-        transaction.locks_all_reads && transaction.timeline.attempt_count > 2;
     for (const SiteId site : run.reads.list_pending_sites()) {
       if (only_site.value_or(site) == site) {
-        context_.send_request(
-            site,
-            site::Read{header, run.snapshot, run.reads.list_pending_items(site), has_locks,
-                       transaction.catalog->source.version, run.reads.has_optional_entry(),
-                       transaction.is_predicted, holds_samples},
-            header.criticality, header.deadline);
+        context_.send_request(site,
+                              site::Read{header, run.snapshot, run.reads.list_pending_items(site),
+                                         has_locks, transaction.catalog->source.version,
+                                         run.reads.has_optional_entry(), transaction.is_predicted},
+                              header.criticality, header.deadline);
       }
     }
   } else if (transaction.stage == Stage::kAwaitingSample) {

@@ -15,8 +15,6 @@ constexpr std::size_t kMaxFrameCount = 128;
 
 bool is_integer(Type type) { return type >= Type::kSmallint && type <= Type::kBigint; }
 
-}  // namespace
-
 Criticality find_max_criticality(const Expression* expression) {
   if (expression == nullptr) {
     return 0;
@@ -26,6 +24,8 @@ Criticality find_max_criticality(const Expression* expression) {
                    std::clamp<std::int64_t>(expression->constant.integer, 0, kMaxCriticality))
              : kMaxCriticality;
 }
+
+}  // namespace
 
 ProcedureSummary::ProcedureSummary(const program::Catalog& catalog, std::string_view procedure) {
   const program::Program* program = catalog.find_procedure(procedure);

@@ -11,9 +11,6 @@ using ArgumentMask = std::uint32_t;
 /// Further arguments have no bit.
 inline constexpr std::size_t kMaskedArgumentCount = 14;
 
-/// The highest value of the `criticality` argument `expression`; 0 if it is omitted.
-Criticality find_max_criticality(const program::Expression* expression);
-
 class ProcedureSummary {
  public:
   ProcedureSummary(const program::Catalog& catalog, std::string_view procedure);

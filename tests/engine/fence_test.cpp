@@ -112,46 +112,5 @@ TEST_F(FenceTest, OlderFiringThatHasVotedDoesNotCommitAboveItsSuccessor) {
   EXPECT_EQ(get_load(1, 0), 0);
 }
 
-/// Site 0 has a sample each 2 ms, and a commit at site 1 takes several round trips.
-class FastSensorTest : public SensorTest {
- public:
-  FastSensorTest() {
-    define_procedure("copy_flow()", R"(
-      SELECT mw INTO total_mw FROM flow WHERE site = 0 AND line = 0;
-      UPDATE feeder SET load_kw = total_mw::bigint WHERE site = 1 AND id = 0;)");
-    define_rule("overload", "WHERE NEW.mw > 5000",
-                "shed(0, 0, 1), criticality => 12, deadline => '200ms'");
-  }
-
-  Decision copy_flow(SiteId home, Criticality criticality) {
-    publish_ramp(5);
-    const Submission call =
-        submit_sql(home, "CALL copy_flow()", {.timeout = 280ms, .criticality = criticality});
-    publish_ramp(150);
-    return wait_for_answer(call);
-  }
-
-  void publish_ramp(int sample_count) {
-    for (int index = 0; index < sample_count; ++index) {
-      publish_series({next_mw++}, 2ms);
-    }
-  }
-
-  double next_mw = 1000;
-};
-
-TEST_F(FastSensorTest, WriterCommitsAndEverySampleIsStored) {
-  for (const SiteId home : {SiteId{0}, SiteId{2}}) {
-    EXPECT_THAT(copy_flow(home, 12), is_committed());
-  }
-  run_for(50ms);
-  EXPECT_EQ(get_counter("readings_accepted"), next_mw - 1000);
-}
-
-TEST_F(FastSensorTest, LessCriticalWriterThanARuleDelaysNoSample) {
-  copy_flow(0, 11);
-  EXPECT_EQ(get_counter("readings_early"), 0);
-}
-
 }  // namespace
 }  // namespace firmdb::sim
