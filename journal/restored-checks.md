@@ -71,3 +71,17 @@ dropped, the storm was compared only with its own peak, and the claim about igno
 | 1 s after a `kill` and 5 s after a `power_loss` | The restart's duration depends on the log and the machine. These are the workload format's allowances. |
 | `firmdb_locks` is trusted | A probe does not trust it, but its own commit has no bound below its deadline. The table omits intents whose outcome is known, which block no request. |
 | `decided_at` is trusted for an answer after the expiry | No client can see when a witness accepted the commit. |
+
+## Storm audits
+
+Each run had 12 sites, each of the 15 faults once, and 32 vCPUs of their own. None of the four has a safety violation, and all fail their timing checks.
+
+| Build | Replicas, placement | Seed | Steal time, s | Leaders elected | Timing findings |
+|---|---|---|---|---|---|
+| 01ebe26 | 3, `same_site` | 2179925879 | 8.9 | 82 | 2 unknown outcomes, 1 lock 24 ms late |
+| 01ebe26 | 3, `same_site` | 111922894 | 31.0 | 65 | 6 late lock observations, by up to 27 ms; a weak storm |
+| d1bbf1f with 2814fa3 | 3, `same_site` | 2354025269 | 44.8 | 54 | 3 unknown outcomes, 3 late lock observations; a weak storm |
+| d1bbf1f with 2814fa3 | 3, `nearest_sites` | 1336761143 | 62.1 | 133 | 7 unknown outcomes, 1 answer 0.1 ms late; a weak storm |
+
+By the nodes' logs, most findings coincide with leader changes, often at a site without a fault. No cause is proven. Both runs with five replicas
+were killed after 170 s without output, so a hang is not excluded.

@@ -281,8 +281,7 @@ def _convert_record(
     firing = silence = None
     event_time = record.event_time
     skipped_rules: tuple[str, ...] = ()
-    # Each procedure of the audit has arguments, which a skipped firing omits.
-    if record.rule and not record.arguments:
+    if _SKIP_PREFIX in record.message:
         skipped_rules = tuple(
             (record.message.partition(_SKIP_PREFIX)[2] or record.rule).split(", ")
         )
