@@ -25,6 +25,12 @@ if ! command -v ruff >/dev/null; then
   fi
   micromamba create --yes --quiet --prefix "$build_directory/ruff" --channel conda-forge ruff=0.16
 fi
+# Version 22 skips the declarations of system headers, so it is three times as fast as Debian's 19.
+clang_tidy=$build_directory/clang-tidy/bin/clang-tidy
+if [[ ! -x $clang_tidy ]] && ! micromamba create --yes --quiet --channel conda-forge \
+  --prefix "$build_directory/clang-tidy" clang-tools=22.1 clang-22; then
+  clang_tidy=clang-tidy-19
+fi
 # The target build.ninja only configures, which writes compile_commands.json.
 scripts/build.sh "$build_directory" build.ninja -DFIRMDB_PRECOMPILE_HEADERS=OFF
 
@@ -34,8 +40,8 @@ check_files '*.py *.pyi' ruff check
 check_files '*.py *.pyi :!tests' /usr/bin/python3 -m mypy
 check_files '*.sh .ci/run packaging/postinst' shellcheck
 check_files '*.cpp :!tests/packaging' -n 1 -P "${JOBS:-$(scripts/count-jobs.sh)}" \
-  clang-tidy-19 --quiet --extra-arg=-fno-caret-diagnostics -p "$build_directory"
-check_files 'tests/packaging/*.cpp' -I FILE clang-tidy-19 --quiet FILE -- -std=c++20 -Iinclude
+  "$clang_tidy" --quiet --extra-arg=-fno-caret-diagnostics -p "$build_directory"
+check_files 'tests/packaging/*.cpp' -I FILE "$clang_tidy" --quiet FILE -- -std=c++20 -Iinclude
 
 if ((${#failed_tools[@]} > 0)); then
   printf 'FAILED: %s\n' "${failed_tools[@]}" >&2
