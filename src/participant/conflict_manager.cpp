@@ -38,6 +38,19 @@ bool ConflictManager::check_deadline(const AttemptHeader& header) {
   return true;
 }
 
+bool ConflictManager::check_locks(const AttemptHeader& header) {
+  if (revoked_readers_.find(header.deadline, header.id) != nullptr) {
+    reject_attempt(header.id, Cause::kConflict, header.criticality);
+    return false;
+  }
+  return true;
+}
+
+void ConflictManager::revoke_locks(const AttemptHeader& holder) {
+  revoked_readers_.insert(holder.deadline, holder.id);
+  release_attempt(holder.id);
+}
+
 void ConflictManager::reject_attempt(const AttemptId& attempt, Cause cause,
                                      Criticality criticality) {
   port_.send_completion(attempt.block.home, site::Rejection{attempt, cause, port_.log.get_clock()},
@@ -70,7 +83,7 @@ std::size_t ConflictManager::clear_lock_conflicts(const AttemptHeader& requester
   for (const AttemptHeader* holder : conflicts) {
     if (can_preempt && should_preempt(requester, *holder, Preemption::kOutranked)) {
       preempt_attempt(holder->id, 0);
-      release_attempt(holder->id);
+      revoke_locks(*holder);
     } else {
       blockers.push_back(holder);
     }
@@ -148,7 +161,7 @@ void ConflictManager::release_locks_before_term(SiteId home, state::Term term) {
   const auto& holders = locks_.get_holders();
   auto holder = holders.lower_bound({{home}});
   while (holder != holders.end() && holder->first.block < BlockId{home, term}) {
-    release_attempt((holder++)->first);
+    revoke_locks((holder++)->second.header);
   }
 }
 
@@ -187,6 +200,7 @@ MonotonicTime ConflictManager::expire_locks() {
   report_expiries_.run_due_timers(port_.node.now.monotonic,
                                   [&](const TransactionId& id) { reported_waiters_.erase(id); });
   ended_readers_.drop_expired(port_.node.now.wall);
+  revoked_readers_.drop_expired(port_.node.now.wall);
   lock_expiries_.run_due_timers(port_.node.now.monotonic,
                                 [&](const AttemptId& attempt) { release_attempt(attempt); });
   return lock_expiries_.get_next_time();

@@ -53,6 +53,8 @@ class ConflictManager {
   bool check_active(const AttemptHeader& header) {
     return check_deadline(header) && ended_readers_.find(header.deadline, header.id) == nullptr;
   }
+  /// Returns false after rejecting a reader whose locks this leader has taken away.
+  bool check_locks(const AttemptHeader& header);
   void reject_attempt(const AttemptId& attempt, Cause cause, Criticality criticality);
 
   /// With `can_preempt`, aborts the lower-ranked holders of locks that conflict with the range (as
@@ -108,10 +110,12 @@ class ConflictManager {
   };
 
   void preempt_attempt(const AttemptId& victim, Criticality criticality);
+  void revoke_locks(const AttemptHeader& holder);
 
   site::LeaderPort& port_;
   sched::RunQueue& queue_;
   state::ExpiringMap<AttemptId> ended_readers_;
+  state::ExpiringMap<AttemptId> revoked_readers_;
   LockTable locks_;
   LockTable reservations_;
   sched::TimerQueue<AttemptId> lock_expiries_;

@@ -1,5 +1,6 @@
 // Shared and exclusive locks on keys and ranges. They live in the leader's memory only: a lock
 // keeps other work away so that validation succeeds, and validation alone ensures serializability.
+// The result of a block's statement relies on locks only after site::LockCheck.
 #pragma once
 
 #include <absl/container/btree_map.h>

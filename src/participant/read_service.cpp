@@ -273,7 +273,8 @@ void ReadService::serve_read(const std::shared_ptr<PendingRead>& pending) {
   const site::Read& request = pending->request;
   const AttemptHeader& header = request.header;
   const bool is_first_step = !pending->paused_read;
-  if (!conflicts_.check_active(header) || (is_first_step && !acquire_locks(pending))) {
+  if (!conflicts_.check_active(header) || !conflicts_.check_locks(header) ||
+      (is_first_step && !acquire_locks(pending))) {
     return;
   }
   const auto begin_read = [&] {
@@ -373,9 +374,12 @@ void ReadService::send_rows(const site::Read& request, const RangeRead& read,
   // the same snapshot as its successor. Only a read at the site's own timestamp can be outdated.
   const std::uint64_t round = is_locking(request) ? context_.log.request_confirmation() : 0;
   const site::Barrier barrier = make_read_barrier(context_.log, read, round);
-  site::ReadReply reply{request.header.id, read.reader.position.first, std::move(results),
+  site::ReadReply reply{request.header.id,
+                        read.reader.position.first,
+                        std::move(results),
                         context_.node.get_steady_time() - read.step_offset,
-                        list_newer_validities(get_catalog_(), request)};
+                        list_newer_validities(get_catalog_(), request),
+                        context_.term};
   const AttemptHeader& header = request.header;
   if (read.is_page_end()) [[unlikely]] {
     const Instant now = context_.node.now;
@@ -402,9 +406,11 @@ void ReadService::handle_validate(site::Validate request) {
   if (PreparedAttempt* attempt = intents_.find_undecided(request.header.id)) {
     intents_.fix_timestamp(*attempt, request.timestamp);
   }
-  conflicts_.release_attempt(request.header.id);
-  if (request.reader) {
-    conflicts_.release_attempt(*request.reader);
+  if (!request.lock_check) {
+    conflicts_.release_attempt(request.header.id);
+    if (request.reader) {
+      conflicts_.release_attempt(*request.reader);
+    }
   }
   if (const auto active = active_validations_.find_request(
           {request.header.id, request.timestamp, request.first_read})) {
@@ -444,7 +450,7 @@ void ReadService::continue_validation(const std::shared_ptr<PendingValidation>& 
 void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pending) {
   const site::Validate& request = pending->request;
   const AttemptHeader& header = request.header;
-  if (!conflicts_.check_active(header)) {
+  if (!conflicts_.check_active(header) || (request.lock_check && !conflicts_.check_locks(header))) {
     return;
   }
   const Reader reader = header.id.has_slot()
@@ -478,7 +484,7 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
                               header.criticality);
     return;
   }
-  site::Validated reply{header.id, {}, request.first_read};
+  site::Validated reply{header.id, {}, request.first_read, request.lock_check, context_.term};
   if (!read.blockers.empty()) {
     wait_for_blockers(pending, read.blockers, Preemption::kLessCritical);
   } else if (index < request.reads.size()) {

@@ -109,6 +109,8 @@ struct ReadReply {
   WallTime site_time;
   /// Of the reading tables that were read, if the sender has a later Read::catalog_version.
   std::vector<program::TableValidity> newer_validities;
+  /// The sender's, in which it keeps the locks of these reads.
+  state::Term term{};
 };
 
 /// Answered by Cause::kReadingArrived once the row has a sample that expires after `expires_at`.
@@ -186,6 +188,16 @@ struct ValidatedRead {
 
 /// Announces the only timestamp at which the attempt can commit. The site checks that `reads` are
 /// unchanged there, bounds the attempt's guard shares there, and releases its locks.
+/// Makes a validation one of a block's statement, which keeps the locks. It omits the reads whose
+/// locks were granted in `term`, and the site rejects it if it has taken away a lock.
+struct LockCheck {
+  /// The number of the block's reads with a lock, which tells the statements apart.
+  std::uint32_t read_count = 0;
+  state::Term term{};
+
+  bool operator==(const LockCheck&) const = default;
+};
+
 struct Validate {
   /// With the slot of an attempt that writes.
   AttemptHeader header;
@@ -200,6 +212,7 @@ struct Validate {
   /// Index of the first of `reads` among the attempt's. Those that do not fit in one request follow
   /// after its reply, and only the last request has `needs_bounds`.
   std::uint32_t first_read = 0;
+  std::optional<LockCheck> lock_check;
 };
 
 struct ShareBounds {
@@ -212,8 +225,11 @@ struct ShareBounds {
 struct Validated {
   AttemptId attempt;
   absl::InlinedVector<ShareBounds, 1> shares;
-  /// As in the request.
+  /// These two are as in the request.
   std::uint32_t first_read = 0;
+  std::optional<LockCheck> lock_check;
+  /// The sender's.
+  state::Term term{};
 };
 
 /// Tells a participant the outcome of slots, which it logs even if it has not voted.

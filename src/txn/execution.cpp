@@ -314,7 +314,8 @@ void Execution::run_interpreter(Transaction& transaction) {
   if (result.status == ExecutionStatus::kNeedsRows) {
     request_rows(transaction, is_first_run);
   } else if (result.status == ExecutionStatus::kFailed && transaction.is_interactive()) {
-    coordinator_.abort_transaction(transaction, std::move(result.error));
+    run.error = std::move(result.error);
+    end_statement(transaction);
   } else if (result.is_snapshot_outdated) {
     const bool is_repeated = std::exchange(transaction.skips_recent_expiries, true);
     coordinator_.restart_transaction(transaction, std::move(result.error), is_repeated);
@@ -328,18 +329,24 @@ void Execution::run_interpreter(Transaction& transaction) {
     coordinator_.abort_transaction(
         transaction, {Reason::kInvalidRequest, "a read-only transaction cannot write or trigger"});
   } else if (transaction.is_in_statement()) {
-    // Later statements reuse the readings that this one has fetched.
-    for (const auto& entry : run.reads.get_entries()) {
-      if (!entry->requested_at && is_reading_entry(transaction, *entry)) {
-        entry->requested_at = run.started_at;
-      }
-    }
-    run.started_at.reset();
-    if (charge_reads(transaction)) {
-      conclude_attempt(transaction);
-    }
+    end_statement(transaction);
   } else {
     commit_effects(transaction);
+  }
+}
+
+void Execution::end_statement(Transaction& transaction) {
+  Run& run = *transaction.attempt.run;
+  for (const auto& entry : run.reads.get_entries()) {
+    if (!entry->requested_at && is_reading_entry(transaction, *entry)) {
+      // Later statements reuse the readings that this one has fetched, and samples ignore locks.
+      entry->requested_at = run.started_at;
+      entry->lock_term.reset();
+    }
+  }
+  run.started_at.reset();
+  if (run.error || charge_reads(transaction)) {
+    validate_statement(transaction);
   }
 }
 

@@ -75,6 +75,7 @@ class Execution {
   void predict_children(Transaction& check);
   void await_sample(Transaction& transaction, Error error, program::AwaitedReading reading);
   void release_locks(const Attempt& attempt);
+  void end_statement(Transaction& transaction);
 
   // execution_background.cpp
   struct BackgroundRun;
@@ -99,6 +100,11 @@ class Execution {
   // execution_validation.cpp
   /// Validates an attempt that writes nothing, once its parent is decided.
   void finish_reader(Transaction& transaction);
+  /// Ends a block's statement, or reports its Run::error, once the rows that the block has read
+  /// are known to be of one committed state.
+  void validate_statement(Transaction& transaction);
+  void conclude_statement(Transaction& transaction);
+  void begin_validation(Transaction& transaction);
   void send_validations(Transaction& transaction, std::optional<SiteId> only_site, bool is_resend);
   void fail_guard(Transaction& transaction, std::uint32_t guard_index, Timestamp timestamp);
   void conclude_attempt(Transaction& transaction);

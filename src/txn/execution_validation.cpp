@@ -32,7 +32,65 @@ GuardEvaluation evaluate_guards(const std::vector<ValidatingSite>& sites) {
   return {};
 }
 
+/// The locked reads of a block at one site.
+struct SiteLocks {
+  Timestamp last_read_at{};
+  state::Term first_term{};
+  state::Term last_term{};
+};
+
+/// Such an error says nothing about the rows, and a site that they are from may not answer.
+bool is_independent_of_rows(const Error& error) {
+  return error.reason == Reason::kSiteUnreachable || error.reason == Reason::kStaleReading ||
+         error.reason == Reason::kLimitExceeded;
+}
+
 }  // namespace
+
+// Invariant: a row is current at the statement's timestamp if the leader that locked it still has
+// the lock when its clock passes that timestamp. A site shows that by its last read or a LockCheck.
+void Execution::validate_statement(Transaction& transaction) {
+  Run& run = *transaction.attempt.run;
+  absl::btree_map<SiteId, SiteLocks> sites;
+  std::uint32_t read_count = 0;
+  for (const auto& entry : run.reads.get_entries()) {
+    if (entry->lock_term) {
+      SiteLocks& locks =
+          sites.try_emplace(entry->request.site, SiteLocks{.first_term = *entry->lock_term})
+              .first->second;
+      locks = {std::max(locks.last_read_at, *entry->read_at),
+               std::min(locks.first_term, *entry->lock_term),
+               std::max(locks.last_term, *entry->lock_term)};
+      run.statement_timestamp = std::max(run.statement_timestamp, *entry->read_at);
+      ++read_count;
+    }
+  }
+  if (std::exchange(run.locked_read_count, read_count) != read_count &&
+      !(run.error && is_independent_of_rows(*run.error))) {
+    for (const auto& [site, locks] : sites) {
+      if (locks.last_read_at < run.statement_timestamp || locks.first_term != locks.last_term) {
+        run.validating_sites.push_back({.site = site,
+                                        .is_reply_pending = true,
+                                        .lock_check = {{read_count, locks.last_term}}});
+      }
+    }
+  }
+  if (run.validating_sites.empty()) {
+    conclude_statement(transaction);
+  } else {
+    begin_validation(transaction);
+  }
+}
+
+void Execution::conclude_statement(Transaction& transaction) {
+  Run& run = *transaction.attempt.run;
+  run.validating_sites.clear();
+  if (run.error) {
+    coordinator_.abort_transaction(transaction, *std::exchange(run.error, std::nullopt));
+  } else {
+    conclude_attempt(transaction);
+  }
+}
 
 void Execution::finish_reader(Transaction& transaction) {
   transaction.stage = Stage::kExecuted;
@@ -78,6 +136,10 @@ void Execution::validate_attempt(Transaction& transaction, bool are_guards_promi
       context_.send_completion(site, site::Unlock{*run.reader, attempt.header.deadline});
     }
   }
+  begin_validation(transaction);
+}
+
+void Execution::begin_validation(Transaction& transaction) {
   context_.node.metrics.increment(site::Counter::kValidations);
   transaction.stage = Stage::kValidating;
   skipper_.watch_round(transaction);
@@ -92,11 +154,13 @@ void Execution::send_validations(Transaction& transaction, std::optional<SiteId>
   for (ValidatingSite& site : attempt.run->validating_sites) {
     if (only_site.value_or(site.site) == site.site &&
         (site.is_reply_pending || site.is_participant)) {
-      site::Validate request{.header = attempt.header,
-                             .reader = attempt.run->reader,
-                             .timestamp = attempt.timestamp,
-                             .should_preempt = is_resend,
-                             .first_read = site.first_read};
+      site::Validate request{
+          .header = attempt.header,
+          .reader = attempt.run->reader,
+          .timestamp = site.lock_check ? attempt.run->statement_timestamp : attempt.timestamp,
+          .should_preempt = is_resend,
+          .first_read = site.first_read,
+          .lock_check = site.lock_check};
       site.next_read = attempt.run->reads.fill_validation(site.site, request);
       request.needs_bounds = site.needs_bounds && !site.next_read;
       if (request.reads.size() > kMaxCompletionReadCount) {
@@ -116,7 +180,17 @@ void Execution::handle_validated(SiteId sender, const site::Validated& reply) {
   }
   std::vector<ValidatingSite>& sites = transaction->attempt.run->validating_sites;
   const auto site = std::ranges::find(sites, sender, &ValidatingSite::site);
-  if (site == sites.end() || reply.first_read != site->first_read) {
+  if (site == sites.end() || reply.first_read != site->first_read ||
+      reply.lock_check != site->lock_check) {
+    return;
+  }
+  if (site->lock_check && reply.term != site->lock_check->term) {
+    // This leader has none of the omitted locks, so it must validate their rows.
+    if (site->is_reply_pending && reply.term > site->lock_check->term) {
+      site->lock_check->term = reply.term;
+      site->first_read = 0;
+      send_validations(*transaction, sender, false);
+    }
     return;
   }
   if (site->next_read) {
@@ -137,7 +211,9 @@ void Execution::handle_validated(SiteId sender, const site::Validated& reply) {
   if (std::ranges::any_of(sites, &ValidatingSite::is_reply_pending)) {
     return;
   }
-  if (const GuardEvaluation guards = evaluate_guards(sites); guards.failed_index) {
+  if (site->lock_check) {
+    conclude_statement(*transaction);
+  } else if (const GuardEvaluation guards = evaluate_guards(sites); guards.failed_index) {
     fail_guard(*transaction, *guards.failed_index, transaction->attempt.timestamp);
   } else if (guards.do_all_hold) {
     conclude_attempt(*transaction);

@@ -112,6 +112,10 @@ void ReadSet::add_reply(SiteId site, site::ReadReply& reply) {
       entry->rows = std::move(result.rows);
       entry->encoded_rows = std::move(result.encoded_rows);
       complete_entry(*entry, reply.read_at);
+      if (entry->lock != site::LockMode::kNone &&
+          !participant::is_system_key(entry->request.range.begin)) {
+        entry->lock_term = reply.term;
+      }
     }
   }
 }
@@ -179,6 +183,10 @@ std::optional<std::uint32_t> ReadSet::fill_validation(SiteId site, site::Validat
   for (std::uint32_t index = request.first_read; index < entries_.size(); ++index) {
     const Entry& entry = *entries_[index];
     if (entry.request.site != site || !entry.read_at) {
+      continue;
+    }
+    if (const auto& check = request.lock_check;
+        check && entry.lock_term.value_or(check->term) == check->term) {
       continue;
     }
     const program::KeyRange& range = entry.request.range;

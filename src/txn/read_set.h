@@ -26,6 +26,8 @@ class ReadSet {
     Bytes encoded_rows;
     /// Set for readings that an earlier statement of the block fetched: when it started.
     std::optional<MonotonicTime> requested_at;
+    /// The term of the leader that granted `lock`, if that keeps writers away from the rows.
+    std::optional<state::Term> lock_term;
 
     /// Raises `execution.snapshot_age` to the time from `requested_at` to `now`.
     void raise_snapshot_age(program::ExecutionContext& execution, MonotonicTime now) const;
@@ -65,7 +67,8 @@ class ReadSet {
   /// The sites of the entries that were read at another timestamp than `timestamp`.
   [[nodiscard]] state::SiteList list_sites_to_validate(Timestamp timestamp) const;
   /// Fills `request.reads` with the completed reads of `site` from `request.first_read` on. Returns
-  /// the index of the first one that does not fit in the request, if there is one.
+  /// the index of the first one that does not fit in the request, if there is one. With
+  /// `request.lock_check`, these are only the reads that another term has locked.
   std::optional<std::uint32_t> fill_validation(SiteId site, site::Validate& request) const;
   [[nodiscard]] state::SiteList list_locked_sites() const;
 

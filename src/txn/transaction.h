@@ -49,6 +49,7 @@ struct ValidatingSite {
   /// These two are the site::Validate::first_read of the current request and of the next, if any.
   std::uint32_t first_read = 0;
   std::optional<std::uint32_t> next_read;
+  std::optional<site::LockCheck> lock_check;
 };
 
 /// The latest round of requests of an attempt that has optional reads.
@@ -111,6 +112,10 @@ struct Run {
   std::optional<Error> error;
   std::optional<program::AwaitedReading> awaited_reading;
   std::vector<ValidatingSite> validating_sites;
+  /// For a block's latest statement that locked rows: site::LockCheck::read_count, and the
+  /// timestamp at which all those rows are current.
+  std::uint32_t locked_read_count = 0;
+  Timestamp statement_timestamp{};
   state::Completion completion;
   /// For each of `completion.children`, until it starts.
   std::vector<TransactionInfo> child_infos;

@@ -77,5 +77,74 @@ TEST_F(InteractiveFailoverTest, AbortsIfItsStatementsExceedTheLog) {
   EXPECT_EQ(get_load(3, 0), kInitialLoad);
 }
 
+class LostLockTest : public InteractiveFailoverTest {
+ protected:
+  static constexpr auto kSumQuery =
+      "SELECT sum(load_kw) FROM feeder WHERE site IN (2, 3) AND id = 0";
+
+  void SetUp() override {
+    transaction = begin_transaction(0, {.timeout = 10s});
+    expect_statement(transaction, "SELECT load_kw FROM feeder WHERE site = 3 AND id = 0");
+  }
+
+  /// Keeps the sum of the two rows.
+  void transfer_load(SiteId source, int id) {
+    const std::string statement = fmt::format(
+        "UPDATE feeder SET load_kw = load_kw + CASE WHEN site = 3 AND id = 0 THEN 1 ELSE -1 END "
+        "WHERE (site, id) IN ((3, 0), ({}, {}))",
+        source, id);
+    EXPECT_THAT(run_sql(2, statement, {1s, kMaxCriticality}), is_committed());
+  }
+
+  void replace_leader() {
+    kill_leader(3);
+    run_for(150ms);
+  }
+
+  void expect_conflict(const std::string& statement) {
+    const Result<ResultSet> result = run_statement(transaction, statement);
+    ASSERT_TRUE(std::holds_alternative<Error>(result)) << format_value(result);
+    EXPECT_EQ(std::get<Error>(result).reason, Reason::kConflict);
+  }
+
+  Submission transaction;
+};
+
+TEST_F(LostLockTest, StatementDoesNotCombineRowsOfTwoSitesFromBeforeAndAfterACommit) {
+  replace_leader();
+  transfer_load(2, 0);
+  expect_conflict(kSumQuery);
+}
+
+TEST_F(LostLockTest, StatementDoesNotCombineRowsOfOneSiteFromBeforeAndAfterACommit) {
+  replace_leader();
+  transfer_load(3, 1);
+  expect_conflict("SELECT sum(load_kw) FROM feeder WHERE site = 3 AND id IN (0, 1)");
+}
+
+TEST_F(LostLockTest, StatementReportsNoErrorThatNoCommittedStateCauses) {
+  replace_leader();
+  transfer_load(2, 0);
+  expect_conflict("SELECT 1 / (sum(load_kw) - 199) FROM feeder WHERE site IN (2, 3) AND id = 0");
+}
+
+TEST_F(LostLockTest, StatementDoesNotDependOnTheNoticeOfAPreemption) {
+  faults.isolate_sites({0}, Direction::kBoth, 3s);
+  transfer_load(2, 0);
+  run_for(3500ms);
+  expect_conflict(kSumQuery);
+}
+
+TEST_F(LostLockTest, StatementsSucceedWhileTheRowsAreUnchanged) {
+  replace_leader();
+  const Result<ResultSet> result = run_statement(transaction, kSumQuery);
+  ASSERT_TRUE(std::holds_alternative<ResultSet>(result)) << format_value(result);
+  EXPECT_EQ(format_value(std::get<ResultSet>(result).rows), format_value(query_rows(1, kSumQuery)));
+  expect_statement(transaction, "UPDATE feeder SET load_kw = 7 WHERE site = 1 AND id = 0");
+  EXPECT_EQ(count_locks(2), 1U);
+  EXPECT_THAT(commit_transaction(transaction), is_committed());
+  EXPECT_EQ(get_load(1, 0), 7);
+}
+
 }  // namespace
 }  // namespace firmdb::sim
