@@ -4,10 +4,7 @@
 - **How it showed:** With the clocks of a publisher and of the only heard neighbor ahead, a site rejected 20 of 20
   correct samples. A single neighbor whose clock was behind prolonged a restarted site's hold-off.
 - **Cause:** An earlier fix took the median of one report for most neighbors.
-- **Fix:** With fewer than two reports, the site's own clock is a witness too. **Still open:** an isolated or sole
-  site whose clock was corrected backward takes its earlier clock for that witness, and rejects the samples of a
-  publisher that is still ahead (script `clock_corrected_site_rejects_samples`). Without that witness, it would use
-  expired samples from before a step.
+- **Fix:** With fewer than two reports, the site's own clock is a witness too. That left [one case](clock_corrected_site_rejects_samples.md).
 - **Tests:** `WrongClockTest.OneNeighborAndThePublisherDoNotOutvoteASite`; the script of this name, and
   `clock_late_neighbor_prolongs_hold_off`.
 - **Cost:** A site of a pair does not learn of a step during its downtime.

@@ -6,6 +6,5 @@
 - **Fix:** The echoes that a restarted site waits for carry each neighbor's time and last forward step. The median of what they imply is
   logged as a forward step, up to the apparent downtime.
 - **Tests:** `engine.Sites/UnseenStepTest`; script `clock_unseen_step_ends_hold_off`.
-- **Open:** Without a running neighbor the step is still unseen (`clock_step_of_stopped_cluster_ends_hold_off`). After a reboot that is
-  [unavoidable](clock_limits.md). Without one, each replica could store its wall clock against the boot time; that was not built.
+- **Without a running neighbor:** see [the next fix](clock_step_of_stopped_cluster_ends_hold_off.md).
 - **Cost:** One byte in each heartbeat. A site that is ahead of its neighbors at a restart does not count that much of its downtime.

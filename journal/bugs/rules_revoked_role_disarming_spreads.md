@@ -6,7 +6,7 @@
 - **Cause:** Only the home checked the privilege.
 - **Fix:** Site 0 logs with each definition which roles have lost a right to arm, and when. That list spreads with the arming changes, and so
   before the catalog. A site does not adopt a change that is dated over 500 ms after its role's loss. No site undoes a change that it has
-  adopted; it warns instead. Each rule also keeps the latest change of four other roles, so a rejected change hides no valid one.
+  adopted; it warns instead. [A history of each rule](rules_revocation_loses_valid_disarming.md) keeps a rejected change from hiding a valid one.
 - **Failed attempt:** In 3bfb78d each leader noted when it adopted a loss of the right, and logged a change that restored the earlier
   state. The model tester for firings showed that it re-armed validly disarmed rules everywhere, which trips a line under work. A site that
   had skipped the version with a GRANT took the role for one that never had the right, and the restoring change superseded valid ones that
@@ -15,8 +15,7 @@
   `REVOKE`. Undoing the change at its home, which has acknowledged it to a crew that may be working on the line.
 - **Tests:** `engine.RevokedArmingTest`; script `rules_revoked_role_disarming_spreads`. `rules_returning_site_undoes_disarming`
   and `rules_rejected_disarming_undoes_valid_one` show what a fix must not do.
-- **Cost:** One record and two snapshot items. The sites disagree about such a rule until an operator acts. A cut-off site whose clock is
-  ahead can make a valid change from just before the `REVOKE` look unauthorized.
+- **Cost:** One record and two snapshot items. The sites disagree about such a rule until an operator acts.
 
 ## Still open
 

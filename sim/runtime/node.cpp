@@ -41,7 +41,7 @@ void Node::start() {
   options.compiler = get_memoizing_compiler();
   options.random_seed = world_.random.draw_bits();
   shard_ = shard::create_shard(std::move(options), endpoint_, disk_, process_);
-  process_.start(*shard_, [this] { return shard_->get_work_count(); });
+  process_.start(*shard_, [this] { return shard_->get_work_count(); }, options_.boot_id.empty());
 }
 
 void Node::crash(bool is_power_loss) {

@@ -13,12 +13,14 @@ constexpr Duration kMaxPollInterval = 1h;
 
 }  // namespace
 
-void Process::start(Actor& actor, WorkCounter work_counter) {
+void Process::start(Actor& actor, WorkCounter work_counter, bool is_reboot) {
   FIRMDB_ASSERT(!is_started());
   actor_ = &actor;
   work_counter_ = std::move(work_counter);
   charged_work_count_ = work_counter_();
-  boot_time_ = scheduler_.get_time() - random_.draw_duration(10s, 1000h);
+  if (is_reboot) {
+    boot_time_ = scheduler_.get_time() - random_.draw_duration(10s, 1000h);
+  }
   request_poll();
 }
 

@@ -20,8 +20,9 @@ class Process final : public BackgroundExecutor {
   Process(Scheduler& scheduler, Random& random) : scheduler_(scheduler), random_(random) {}
 
   /// Starts polling `actor`, which must stay valid until stop(). Each increment of `work_counter`
-  /// keeps the process busy for the work cost.
-  void start(Actor& actor, WorkCounter work_counter);
+  /// keeps the process busy for the work cost. If `is_reboot`, the monotonic clock gets a new
+  /// origin.
+  void start(Actor& actor, WorkCounter work_counter, bool is_reboot = true);
   /// Discards undelivered events and background work.
   void stop();
 

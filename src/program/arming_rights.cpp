@@ -5,6 +5,7 @@
 
 #include <boost/hana/functional/overload.hpp>
 #include <map>
+#include <set>
 
 #include "program/code.h"
 #include "program/rule_set.h"
@@ -72,6 +73,10 @@ std::map<std::string, ArmingRights> list_rights(const Catalog& catalog) {
   return rights;
 }
 
+bool precedes(const Revocation& entry, const ArmingChange& change) {
+  return change.changed_at > entry.effective_at && entry.role == change.role;
+}
+
 }  // namespace
 
 std::vector<ArmingRights> list_changed_rights(const Catalog& previous, const Catalog& catalog) {
@@ -95,33 +100,47 @@ std::vector<ArmingRights> list_changed_rights(const Catalog& previous, const Cat
   return changes;
 }
 
-const Revocation* RevocationList::find_revocation(const ArmingChange& change) const {
-  const auto entry = std::ranges::find(entries, change.role, &Revocation::role);
-  return entry != entries.end() && change.changed_at > entry->effective_at ? &*entry : nullptr;
+bool RevocationList::has_revocation(const ArmingChange& change) const {
+  return absl::c_any_of(entries, [&](const Revocation& entry) { return precedes(entry, change); });
 }
 
-bool RevocationList::is_unauthorized(const ArmingChange& change, const Catalog* catalog) const {
-  const Revocation* revocation = find_revocation(change);
-  if (revocation == nullptr || revocation->kept_tables.empty()) {
-    return revocation != nullptr;
-  }
-  const Rule* rule = catalog != nullptr ? catalog->rules->find_rule(change.rule) : nullptr;
-  return rule != nullptr && !absl::c_binary_search(revocation->kept_tables, rule->table);
-}
-
-// Invariant: since its `effective_at`, a role has had no right beyond `kept_tables`.
-void RevocationList::apply_changes(const std::vector<ArmingRights>& changes,
-                                   WallTime effective_at) {
-  for (const ArmingRights& rights : changes) {
-    if (rights.is_unrestricted || rights.has_loss) {
-      std::erase_if(entries, [&](const Revocation& entry) { return entry.role == rights.role; });
-      if (!rights.is_unrestricted) {
-        entries.push_back({rights.role, effective_at, rights.tables});
-      }
-    } else if (const auto entry = std::ranges::find(entries, rights.role, &Revocation::role);
-               entry != entries.end()) {
-      entry->kept_tables = rights.tables;
+bool RevocationList::is_unauthorized(const CheckedChange& checked, const Catalog* catalog,
+                                     WallTime adopted_at) const {
+  return absl::c_any_of(entries, [&](const Revocation& entry) {
+    if (entry.version <= checked.checked_version || adopted_at <= entry.local_effective_at ||
+        !precedes(entry, checked.change)) {
+      return false;
     }
+    const Rule* rule =
+        catalog != nullptr ? catalog->rules->find_rule(checked.change.rule) : nullptr;
+    return entry.kept_tables.empty() ||
+           (rule != nullptr && !absl::c_binary_search(entry.kept_tables, rule->table));
+  });
+}
+
+// Invariant: since an entry's `effective_at`, its role has had no right beyond `kept_tables`.
+void RevocationList::apply_changes(const std::vector<ArmingRights>& changes,
+                                   const Revocation& loss) {
+  for (const ArmingRights& rights : changes) {
+    if (rights.has_loss) {
+      entries.push_back(loss);
+      entries.back().role = rights.role;
+    }
+    std::set<std::vector<std::uint32_t>> table_sets;
+    std::vector<Revocation> remaining_entries;
+    for (Revocation& entry : entries) {
+      if (entry.role == rights.role) {
+        std::vector<std::uint32_t> tables;
+        absl::c_set_union(entry.kept_tables, rights.tables, std::back_inserter(tables));
+        // An earlier entry with the same tables rejects all that this one does.
+        if (rights.is_unrestricted || !table_sets.insert(tables).second) {
+          continue;
+        }
+        entry.kept_tables = std::move(tables);
+      }
+      remaining_entries.push_back(std::move(entry));
+    }
+    entries = std::move(remaining_entries);
   }
   if (entries.size() > kMaxRevocationCount) {
     entries.erase(entries.begin(), entries.end() - kMaxRevocationCount);

@@ -45,6 +45,12 @@ class SampleClock {
     if (sample.steady_time > now + get_tolerance()) {
       return false;
     }
+    // If only the site's earlier clock confirms the publisher's, the step may be a correction that
+    // the publisher has missed. That is likelier by now than a sample which is late by just `lag`.
+    if (now > node_.steps.get_last_step_time() + kMaxSensorDelay &&
+        !node_.neighbor_clocks.has_recent_report(node_.now.monotonic)) {
+      return true;
+    }
     if (previous && previous->steady_time > now - (2 * table.valid_for)) {
       const Duration offset_change =
           (sample.steady_time - sample.stamp) - (previous->steady_time - previous->stamp);

@@ -18,6 +18,10 @@ std::optional<Value> read_setting(const std::filesystem::path& path) {
 
 }  // namespace
 
+std::string read_boot_id() {
+  return read_setting<std::string>("/proc/sys/kernel/random/boot_id").value_or("");
+}
+
 std::vector<std::string> diagnose_host_settings(const std::filesystem::path& root) {
   std::vector<std::string> messages;
   for (const char* name : {"rmem_max", "wmem_max"}) {

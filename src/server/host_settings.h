@@ -11,4 +11,7 @@ namespace firmdb::server {
 /// cannot be read has none.
 std::vector<std::string> diagnose_host_settings(const std::filesystem::path& root = "/");
 
+/// Returns the kernel's random id of this boot, or an empty string if it cannot be read.
+std::string read_boot_id();
+
 }  // namespace firmdb::server

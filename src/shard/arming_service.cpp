@@ -2,10 +2,13 @@
 
 #include <absl/algorithm/container.h>
 
+#include "program/rule_set.h"
+
 namespace firmdb::shard {
 namespace {
 
 constexpr Duration kBypassInterval = std::chrono::milliseconds(50);
+constexpr std::size_t kMaxCheckedChangeCount = 256;
 
 /// The neighbors of `center`, and the sites that have it as a neighbor.
 std::vector<SiteId> list_adjacent_sites(const Topology& topology, SiteId center) {
@@ -81,25 +84,90 @@ bool ArmingService::adopt_revocations(const program::RevocationList& list) {
   return true;
 }
 
+// Invariant: a site converts each entry once, so no later step of any clock changes its verdicts.
+program::RevocationList ArmingService::localize_revocations(program::RevocationList list) const {
+  const site::NodeContext& node = context_.node;
+  const Duration offset =
+      context_.log.get_step_free_time() - node.now.wall -
+      node.neighbor_clocks.measure_lead(node.now, node.steps.get_last_backward_step());
+  for (program::Revocation& entry : list.entries) {
+    const auto known = absl::c_find_if(revocations_.entries, [&](const program::Revocation& other) {
+      return other.version == entry.version;
+    });
+    entry.local_effective_at = known != revocations_.entries.end() ? known->local_effective_at
+                                                                   : entry.effective_at + offset;
+  }
+  return list;
+}
+
+void ArmingService::adopt_changes(const state::ArmingPage& page) {
+  const state::ArmingStore& arming = context_.state.arming;
+  state::ArmingCheckRecord record;
+  const auto check_change = [&](const program::CheckedChange& checked) {
+    if (!revocations_.is_unauthorized(checked, catalog_.get())) {
+      if (arming.lacks_change(checked)) {
+        record.authorized_changes.push_back(checked);
+      }
+      return;
+    }
+    has_rejection_ = true;
+    if (checked.change.changed_at > arming.get_latest_time(checked.change.rule)) {
+      record.rejected_changes.push_back(checked.change);
+    }
+  };
+  absl::c_for_each(page.checked_changes, check_change);
+  for (const program::ArmingChange& change : page.changes) {
+    check_change({change});
+  }
+  if (!record.authorized_changes.empty() || !record.rejected_changes.empty()) {
+    context_.log.append_record(record);
+  }
+}
+
+void ArmingService::check_suspect_rules() {
+  const state::ArmingStore& arming = context_.state.arming;
+  if (catalog_ == nullptr) {
+    return;
+  }
+  if (const std::pair versions(arming.get_last_sequence(), catalog_->source.version);
+      std::exchange(checked_versions_, versions) == versions) {
+    return;
+  }
+  const program::RevocationList& list = arming.get_revocations().list;
+  state::ArmingCheckRecord record;
+  for (const std::uint32_t rule : arming.get_suspect_rules()) {
+    const std::vector<state::ArmingHistory::Entry>& history = arming.get_history(rule);
+    const auto valid = std::find_if(history.rbegin(), history.rend(), [&](const auto& entry) {
+      return !list.is_unauthorized(entry.checked, catalog_.get(), entry.adopted_at);
+    });
+    if (valid == history.rend() || catalog_->rules->find_rule(rule) == nullptr) {
+      continue;
+    }
+    const bool is_in_pages = valid == history.rbegin() || valid->checked.checked_version > 0;
+    if (!is_in_pages || list.is_unauthorized(valid->checked, catalog_.get())) {
+      record.authorized_changes.push_back({valid->checked.change, list.version});
+    }
+    // Applying the record raises the sequence, so a later call checks the rest.
+    if (record.authorized_changes.size() == kMaxCheckedChangeCount) {
+      break;
+    }
+  }
+  if (!record.authorized_changes.empty()) {
+    context_.log.append_record(record);
+  }
+}
+
 void ArmingService::handle_page(SiteId sender, const state::ArmingPage& page) {
   adopt_revocations(context_.state.arming.get_revocations().list);
-  if (page.revocations && adopt_revocations(*page.revocations)) {
-    context_.log.append_record(*page.revocations);
+  if (page.revocations && adopt_revocations(localize_revocations(*page.revocations))) {
+    context_.log.append_record(revocations_);
   }
   std::uint64_t& received_sequence = received_sequences_[sender];
   if (page.after_sequence <= received_sequence && page.last_sequence > received_sequence) {
     received_sequence = page.last_sequence;
     context_.send_completion(sender, site::ArmingRequest{received_sequence});
   }
-  std::vector<program::ArmingChange> changes = page.changes;
-  std::erase_if(changes, [&](const program::ArmingChange& change) {
-    const bool is_unauthorized = revocations_.is_unauthorized(change, catalog_.get());
-    has_rejection_ = has_rejection_ || is_unauthorized;
-    return is_unauthorized || !context_.state.arming.lacks_change(change);
-  });
-  if (!changes.empty()) {
-    context_.log.append_record(state::ArmingRecord{std::move(changes)});
-  }
+  adopt_changes(page);
   if (page.transaction) {
     reply_when_applied(sender, page);
   }

@@ -33,6 +33,7 @@ class ArmingService {
   void poll() {
     if (context_.state.arming.get_last_sequence() > 0) [[unlikely]] {
       adopt_revocations(context_.state.arming.get_revocations().list);
+      check_suspect_rules();
       push_changes();
       bypass_silent_neighbors();
     }
@@ -42,6 +43,12 @@ class ArmingService {
   void reply_when_applied(SiteId sender, const state::ArmingPage& page);
   /// Returns false unless `list` is newer than `revocations_`.
   bool adopt_revocations(const program::RevocationList& list);
+  /// Sets `local_effective_at` of the entries that another site has sent.
+  [[nodiscard]] program::RevocationList localize_revocations(program::RevocationList list) const;
+  void adopt_changes(const state::ArmingPage& page);
+  /// For each rule whose latest change the other sites reject by its date, logs which of its
+  /// changes is the latest authorized one.
+  void check_suspect_rules();
   void push_changes();
   /// Makes contacts of the sites that a silent neighbor may have been the only path to.
   void bypass_silent_neighbors();
@@ -51,6 +58,8 @@ class ArmingService {
   std::uint64_t pushed_sequence_;
   /// The newest list that is applied or appended.
   program::RevocationList revocations_;
+  /// The arming sequence and the catalog version of the last check_suspect_rules().
+  std::pair<std::uint64_t, program::CatalogVersion> checked_versions_;
   /// A change has been rejected by `revocations_`.
   bool has_rejection_ = false;
   /// Invariant: each change of a site up to this sequence is applied, appended, superseded or

@@ -50,8 +50,14 @@ void record_revocations(site::LeaderContext& context, const sql::EncodedChange& 
   constexpr Duration kGracePeriod = 500ms;
   const state::ArmingStore& arming = context.state.arming;
   program::RevocationList list = arming.get_revocations().list;
+  const site::NodeContext& node = context.node;
+  // A date from a clock that is behind would reject changes from before the loss.
+  const Duration lag = std::max(
+      node.neighbor_clocks.measure_lead(node.now, node.steps.get_last_backward_step()), Duration());
   list.apply_changes(change.changed_rights,
-                     std::max(context.node.now.wall, arming.get_latest_time()) + kGracePeriod);
+                     {.version = change.version,
+                      .effective_at = node.now.wall + lag + kGracePeriod,
+                      .local_effective_at = context.log.get_step_free_time() + kGracePeriod});
   if (list.entries != arming.get_revocations().list.entries) {
     list.version = change.version;
     context.log.append_record(list);
@@ -166,7 +172,7 @@ void CatalogService::remember_failure(const protocol::Define& request, const Err
 }
 
 state::ScriptRecord CatalogService::make_script_record(const protocol::Define& request) const {
-  const WallTime now = context_.node.get_steady_time() - context_.log.get_forward_offset();
+  const WallTime now = context_.log.get_step_free_time();
   return {request.change_id, now, now + get_retention(request)};
 }
 

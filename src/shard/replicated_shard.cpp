@@ -56,6 +56,7 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
       accepts_unverified_files_(options.accepts_unverified_files),
       is_added_at_upgrade_(options.is_added_at_upgrade) {
   node_.shares_cpus = options.shares_cpus;
+  node_.boot_id = std::move(options.boot_id);
   attach_state();
 }
 

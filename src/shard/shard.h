@@ -28,6 +28,8 @@ struct ShardOptions {
   bool is_added_at_upgrade = false;
   /// The leaders of other sites compete for this node's CPUs.
   bool shares_cpus = false;
+  /// Equal for processes whose monotonic clocks have the same origin. Empty if it is unknown.
+  std::string boot_id;
   /// If set, adds the runtime's metrics and warnings to each reply to GetStatus.
   std::function<void(protocol::StatusReply&)> extend_status;
   CatalogCompiler compiler;

@@ -29,9 +29,10 @@ std::vector<std::string> list_rule_warnings(const site::NodeContext& node,
 std::optional<std::string> describe_unauthorized_change(const state::ArmingStore& arming,
                                                         const program::Catalog& catalog) {
   for (const std::uint32_t rule : arming.get_suspect_rules()) {
-    const program::ArmingChange& change = arming.get_change(rule);
+    const program::CheckedChange& checked = arming.get_history(rule).back().checked;
+    const program::ArmingChange& change = checked.change;
     if (catalog.rules->find_rule(rule) != nullptr &&
-        arming.get_revocations().list.is_unauthorized(change, &catalog)) {
+        arming.get_revocations().list.is_unauthorized(checked, &catalog)) {
       return fmt::format(
           "role {} {} rule {} after it had lost that right, so other sites have not adopted the "
           "change: arm or disarm the rule again",

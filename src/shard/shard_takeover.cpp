@@ -182,8 +182,7 @@ void ReplicatedShard::create_leader() {
   set_time(machine_time_);
   if (state_->history.is_run_unverified && state_->clock.horizon != WallTime()) {
     // Otherwise a step during the downtime would count toward the hold-offs.
-    const Duration step = node_.neighbor_clocks.measure_unseen_step(
-        node_.now, state_->clock.horizon - state_->clock.step_offset);
+    const Duration step = node_.measure_unseen_step(state_->clock, state_->boot);
     if (step > kMinUnseenStep) {
       node_.steps.add_forward_step(step, node_.now.wall);
     }

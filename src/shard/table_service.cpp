@@ -123,10 +123,14 @@ void TableService::handle_describe(const Caller& caller,
     link_.send_reply(caller.peer, reply);
     return;
   }
-  const state::ArmingPage page = context_.state.arming.read_page(request.after_arming_sequence);
-  for (const program::ArmingChange& change : page.changes) {
-    if (!context_.state.arming.get_revocations().list.is_unauthorized(change,
+  state::ArmingPage page = context_.state.arming.read_page(request.after_arming_sequence);
+  for (program::ArmingChange& change : page.changes) {
+    page.checked_changes.push_back({std::move(change)});
+  }
+  for (const program::CheckedChange& checked : page.checked_changes) {
+    if (!context_.state.arming.get_revocations().list.is_unauthorized(checked,
                                                                       caller.catalog.get())) {
+      const program::ArmingChange& change = checked.change;
       reply.state.arming_page.push_back(
           {change.rule, change.is_armed, change.changed_at, change.origin_site});
     }

@@ -154,6 +154,7 @@ void LogWriter::seal_entry() {
   sealed_clock_.ceiling = std::max({sealed_clock_.ceiling, add_ticks(clock_, kLogicalCeilingLead),
                                     get_physical_timestamp(kCeilingLead)});
   advance_oldest_readable();
+  record_clock_base();
   for (const state::PeerPointRecord& record : peer_points_) {
     encode_alternative<state::Record>(entry_, record);
   }
@@ -167,6 +168,17 @@ void LogWriter::seal_entry() {
   if (!spare_buffers_.empty()) {
     entry_ = std::move(spare_buffers_.back());
     spare_buffers_.pop_back();
+  }
+}
+
+void LogWriter::record_clock_base() {
+  constexpr Duration kMaxDrift = std::chrono::milliseconds(10);
+  const Duration base =
+      get_step_free_time().time_since_epoch() - node_.now.monotonic.time_since_epoch();
+  if (!node_.boot_id.empty() &&
+      (!clock_base_ || std::chrono::abs(base - *clock_base_) > kMaxDrift)) {
+    clock_base_ = base;
+    encode_alternative<state::Record>(entry_, state::BootRecord{node_.boot_id, base});
   }
 }
 

@@ -114,6 +114,10 @@ class LogWriter {
   /// A client's request with a deadline at or before this steady time may have lost its tombstone.
   [[nodiscard]] WallTime get_horizon() const { return sealed_clock_.horizon; }
   [[nodiscard]] Duration get_forward_offset() const { return sealed_clock_.forward_offset; }
+  /// Steady time minus the forward steps, which no step changes.
+  [[nodiscard]] WallTime get_step_free_time() const {
+    return node_.get_steady_time() - get_forward_offset();
+  }
   /// Makes every reader, also under a later leader, use the rows' stored times, as after a step.
   void mark_clock_stepped() {
     sealed_clock_.forward_offset = std::max(sealed_clock_.forward_offset, Duration(1));
@@ -174,6 +178,8 @@ class LogWriter {
     }
   }
   void advance_oldest_readable();
+  /// Adds a state::BootRecord to the term's first entry, and whenever the clocks have drifted.
+  void record_clock_base();
   /// The timestamp that corresponds to site time plus `lead`.
   [[nodiscard]] Timestamp get_physical_timestamp(Duration lead = {}) const;
   void update_timestamp_offset();
@@ -182,6 +188,8 @@ class LogWriter {
   replication::ReplicatedLog& log_;
   const state::ClockRecord& logged_clock_;
   state::ClockRecord sealed_clock_;
+  /// That of the term's last state::BootRecord.
+  std::optional<Duration> clock_base_;
   Timestamp clock_;
   /// How far timestamps lead site time, after some site's clocks have been ahead.
   Duration timestamp_offset_{};

@@ -23,9 +23,20 @@ class NeighborClocks {
   }
 
   /// How far most of the recently heard neighbors are ahead of this site at least. With fewer than
-  /// two, `own_lead` is a witness too.
-  [[nodiscard]] Duration measure_lead(Instant now, Duration own_lead) const {
-    return find_lower_median(now, own_lead, [](const Report&, Duration lead) { return lead; });
+  /// two, this site's clock before its `backward_step` is a witness too, unless the neighbors' last
+  /// reports have shown that step to be a correction.
+  [[nodiscard]] Duration measure_lead(Instant now, Duration backward_step) const {
+    const auto get_lead = [](const Report&, Duration lead) { return lead; };
+    if (!reports_.empty()) {
+      backward_step = std::clamp(find_lower_median(now, backward_step, get_lead, Duration::max()),
+                                 Duration(), backward_step);
+    }
+    return find_lower_median(now, backward_step, get_lead);
+  }
+  [[nodiscard]] bool has_recent_report(MonotonicTime now) const {
+    return std::ranges::any_of(reports_, [&](const auto& entry) {
+      return now - entry.second.received_at < kReportLifetime;
+    });
   }
   /// How far they show that this site's clock has stepped forward since it read `since`, if it
   /// agreed with theirs then.
@@ -46,11 +57,11 @@ class NeighborClocks {
   };
 
   template <typename Function>
-  [[nodiscard]] Duration find_lower_median(Instant now, Duration own_value,
-                                           Function get_value) const {
+  [[nodiscard]] Duration find_lower_median(Instant now, Duration own_value, Function get_value,
+                                           Duration max_age = kReportLifetime) const {
     absl::InlinedVector<Duration, 16> values;
     for (const auto& [site, report] : reports_) {
-      if (const Duration age = now.monotonic - report.received_at; age < kReportLifetime) {
+      if (const Duration age = now.monotonic - report.received_at; age < max_age) {
         values.push_back(get_value(report, report.site_time + age - now.wall));
       }
     }

@@ -59,6 +59,8 @@ struct NodeContext {
   sched::LoadPolicy policy;
   StepTracker steps;
   NeighborClocks neighbor_clocks;
+  /// See ShardOptions::boot_id.
+  std::string boot_id;
 
   /// These count a large task as several typical ones, so that it ends the leader's poll.
   void charge_steps(std::size_t step_count) { work_count += step_count / 512; }
@@ -89,6 +91,17 @@ struct NodeContext {
   }
 
   [[nodiscard]] WallTime get_steady_time() const { return steps.to_steady_time(now.wall); }
+  /// For a new leader: how far site time has stepped forward since the log's last entry while no
+  /// replica measured it. `clock` and `boot` are the applied ones.
+  [[nodiscard]] Duration measure_unseen_step(const state::ClockRecord& clock,
+                                             const state::BootRecord& boot) const {
+    if (boot_id.empty() || boot_id != boot.boot_id) {
+      return neighbor_clocks.measure_unseen_step(now, clock.horizon - clock.step_offset);
+    }
+    // This machine's monotonic clock has run through the downtime.
+    return now.wall + clock.step_offset - clock.forward_offset - steps.get_pending_forward_sum() -
+           WallTime(now.monotonic.time_since_epoch() + boot.clock_base);
+  }
   /// Requires `id.is_from_client()`. Returns its deadline in site time.
   [[nodiscard]] WallTime get_deadline(const TransactionId& id) const {
     return steps.to_site_time(std::max(id.get_client_deadline(), WallTime()));

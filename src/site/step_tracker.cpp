@@ -63,9 +63,7 @@ void StepTracker::adopt_log(Instant now, Duration logged_offset, WallTime logged
   // Invariant: steady time less the forward offset never falls, so no hold-off starts again.
   const Duration unlogged_time = last_forward_step_time_ - logged_time;
   unlogged_forward_offset_ =
-      unlogged_time > tolerance
-          ? std::min(unlogged_time, forward_step_sum_ - logged_forward_step_sum_)
-          : Duration();
+      unlogged_time > tolerance ? std::min(unlogged_time, get_pending_forward_sum()) : Duration();
   is_continuous_ = was_continuous_ = has_followed_leader_ = true;
 }
 

@@ -71,8 +71,10 @@ class StepTracker {
 
   /// The steady time at which the offset last grew on this replica; WallTime{} if it is 0.
   [[nodiscard]] WallTime get_last_step_time() const { return last_step_time_; }
-  /// The size of the last backward step that this replica has measured, or 0.
-  [[nodiscard]] Duration get_last_backward_step() const { return last_step_; }
+  /// The size of the last backward step that this replica has measured, less a later forward one.
+  [[nodiscard]] Duration get_last_backward_step() const {
+    return last_step_ - std::min(last_step_, last_forward_step_.value_or(ForwardStep{}).size);
+  }
   /// The last step that this replica has measured, unless that was a backward one.
   [[nodiscard]] const std::optional<ForwardStep>& get_last_forward_step() const {
     return last_forward_step_;
@@ -84,6 +86,10 @@ class StepTracker {
   /// What a leader logs as state::ClockRecord::forward_offset.
   [[nodiscard]] Duration get_forward_offset() const {
     return forward_step_sum_ + unmeasured_forward_sum_.value_or(Duration());
+  }
+  /// The forward steps that this replica has measured since the last applied entry.
+  [[nodiscard]] Duration get_pending_forward_sum() const {
+    return forward_step_sum_ - logged_forward_step_sum_;
   }
   /// The forward steps of steady time that the log lacked at the last adopt_log().
   [[nodiscard]] Duration get_unlogged_forward_offset() const { return unlogged_forward_offset_; }

@@ -1,79 +1,124 @@
 #include "state/arming_store.h"
 
-#include <span>
+#include <absl/algorithm/container.h>
 
 namespace firmdb::state {
 namespace {
 
 constexpr std::size_t kMaxPageChanges = 256;
 constexpr std::size_t kMaxTransactionCount = 1024;
-constexpr std::size_t kMaxSupersededCount = 4;
+constexpr std::size_t kMaxHistoryLength = 32;
+constexpr WallTime kUnstamped = WallTime::max();
+
+using Entries = std::vector<ArmingHistory::Entry>;
 
 auto get_order(const program::ArmingChange& change) {
   return std::pair(change.changed_at, change.origin_site);
 }
 
+/// Returns the index that `change` has in `entries`, or would have, and whether it is there.
+std::pair<std::size_t, bool> find_entry(const Entries& entries,
+                                        const program::ArmingChange& change) {
+  const auto entry = absl::c_find_if(entries, [&](const ArmingHistory::Entry& other) {
+    return get_order(other.checked.change) >= get_order(change);
+  });
+  return {entry - entries.begin(),
+          entry != entries.end() && get_order(entry->checked.change) == get_order(change)};
+}
+
+/// Returns the index of the entry that a full history drops, which is never the last one.
+std::size_t select_evicted_entry(const Entries& entries) {
+  const auto get_change = [&](std::size_t index) -> const program::ArmingChange& {
+    return entries[index].checked.change;
+  };
+  // A long series of repeated calls loses the one that is closest to its predecessor.
+  std::vector<std::pair<Duration, std::size_t>> repetitions;
+  for (std::size_t index = entries.size() - 2;
+       index > 0 && get_change(index - 1).is_armed == get_change(index).is_armed; --index) {
+    if (get_change(index - 1).role == get_change(index).role &&
+        entries[index].checked.checked_version == 0) {
+      repetitions.emplace_back(get_change(index).changed_at - get_change(index - 1).changed_at,
+                               index);
+    }
+  }
+  if (repetitions.size() > kMaxHistoryLength / 2) {
+    return std::ranges::min(repetitions).second;
+  }
+  // Otherwise the oldest one goes that is not the latest of its role.
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    for (std::size_t later = index + 1; later < entries.size(); ++later) {
+      if (get_change(later).role == get_change(index).role) {
+        return index;
+      }
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 void ArmingStore::stamp_change(program::ArmingChange& change, WallTime time, SiteId site) const {
-  const StoredArming* stored = by_rule_.find(change.rule);
-  change.changed_at =
-      stored != nullptr ? std::max(time, stored->change.changed_at + Duration(1)) : time;
+  change.changed_at = std::max(time, get_latest_time(change.rule) + Duration(1));
   change.origin_site = site;
 }
 
-bool ArmingStore::is_newer(const program::ArmingChange& change) const {
-  const StoredArming* stored = by_rule_.find(change.rule);
-  return stored == nullptr || get_order(change) > get_order(stored->change);
+WallTime ArmingStore::get_latest_time(std::uint32_t rule) const {
+  const StoredArming* stored = by_rule_.find(rule);
+  const ArmingHistory* history = histories_.find(rule);
+  return std::max(stored != nullptr ? stored->change.changed_at : WallTime(),
+                  history != nullptr ? history->max_rejected_at : WallTime());
 }
 
-bool ArmingStore::lacks_change(const program::ArmingChange& change) const {
-  if (is_newer(change)) {
+bool ArmingStore::lacks_change(const program::CheckedChange& checked) const {
+  const ArmingHistory* history = histories_.find(checked.change.rule);
+  if (history == nullptr) {
     return true;
   }
-  const program::ArmingChange& latest = get_change(change.rule);
-  if (latest.role == change.role || get_order(latest) == get_order(change)) {
+  const auto [index, is_present] = find_entry(history->entries, checked.change);
+  return !is_present || history->entries[index].checked.checked_version < checked.checked_version;
+}
+
+bool ArmingStore::merge_change(const program::CheckedChange& checked) {
+  if (!lacks_change(checked)) {
     return false;
   }
-  const auto entry = superseded_.find(change.rule);
-  std::size_t later_count = 0;
-  for (const program::ArmingChange& other : entry != superseded_.end()
-                                                ? std::span(entry->second)
-                                                : std::span<const program::ArmingChange>()) {
-    if (get_order(other) >= get_order(change) &&
-        (other.role == change.role || ++later_count == kMaxSupersededCount)) {
+  const std::uint32_t rule = checked.change.rule;
+  Entries& entries = histories_.find_or_insert(rule).entries;
+  const auto [index, is_present] = find_entry(entries, checked.change);
+  const bool is_newer = index == entries.size();
+  if (is_present) {
+    entries[index].checked.checked_version = checked.checked_version;
+  } else {
+    entries.insert(entries.begin() + static_cast<std::ptrdiff_t>(index), {checked, kUnstamped});
+    unstamped_rules_.push_back(rule);
+  }
+  if (entries.size() > kMaxHistoryLength) {
+    const std::size_t evicted_index = select_evicted_entry(entries);
+    entries.erase(entries.begin() + static_cast<std::ptrdiff_t>(evicted_index));
+    if (evicted_index == index) {
       return false;
     }
   }
-  return true;
+  // An older change of a suspect rule may be the one that the other sites lack.
+  if (is_newer || checked.checked_version > 0 || suspect_rules_.contains(rule)) {
+    store_change({entries.back().checked.change, last_sequence_ + 1});
+  }
+  return is_newer;
 }
 
-bool ArmingStore::merge_change(const program::ArmingChange& change) {
-  if (!lacks_change(change)) {
-    return false;
-  }
-  if (!is_newer(change)) {
-    store_superseded(change);
-    store_change({get_change(change.rule), last_sequence_ + 1});
-    return false;
-  }
-  if (const auto entry = superseded_.find(change.rule); entry != superseded_.end()) {
-    std::erase_if(entry->second, [&](const auto& other) { return other.role == change.role; });
-  }
-  if (const StoredArming* stored = by_rule_.find(change.rule);
-      stored != nullptr && stored->change.role != change.role) {
-    store_superseded(stored->change);
-  }
-  store_change({change, last_sequence_ + 1});
-  return true;
+void ArmingStore::record_rejection(const program::ArmingChange& change) {
+  WallTime& max_rejected_at = histories_.find_or_insert(change.rule).max_rejected_at;
+  max_rejected_at = std::max(max_rejected_at, change.changed_at);
 }
 
-void ArmingStore::store_superseded(const program::ArmingChange& change) {
-  std::vector<program::ArmingChange>& changes = superseded_[change.rule];
-  std::erase_if(changes, [&](const auto& other) { return other.role == change.role; });
-  changes.push_back(change);
-  std::ranges::sort(changes, std::greater(), get_order);
-  changes.resize(std::min(changes.size(), kMaxSupersededCount));
+void ArmingStore::stamp_histories(WallTime time) {
+  for (const std::uint32_t rule : std::exchange(unstamped_rules_, {})) {
+    for (ArmingHistory::Entry& entry : histories_.find_for_update(rule)->entries) {
+      if (entry.adopted_at == kUnstamped) {
+        entry.adopted_at = time;
+      }
+    }
+  }
 }
 
 void ArmingStore::merge_revocations(const program::RevocationList& list) {
@@ -92,7 +137,7 @@ void ArmingStore::store_revocations(StoredRevocations revocations) {
   }
   for (const auto& [sequence, stored] : by_sequence_) {
     if (stored->change.changed_at > first_time &&
-        revocations_.list.find_revocation(stored->change) != nullptr) {
+        revocations_.list.has_revocation(stored->change)) {
       suspect_rules_.insert(stored->change.rule);
     }
   }
@@ -105,8 +150,11 @@ void ArmingStore::store_change(StoredArming stored) {
   entry = std::move(stored);
   by_sequence_[entry.sequence] = &entry;
   last_sequence_ = std::max(last_sequence_, entry.sequence);
-  latest_time_ = std::max(latest_time_, entry.change.changed_at);
-  if (revocations_.list.find_revocation(entry.change) != nullptr) {
+  // A snapshot of data format 3 has no histories.
+  if (Entries& entries = histories_.find_or_insert(rule).entries; entries.empty()) {
+    entries.push_back({{entry.change}, WallTime()});
+  }
+  if (revocations_.list.has_revocation(entry.change)) {
     suspect_rules_.insert(rule);
   } else {
     suspect_rules_.erase(rule);
@@ -143,13 +191,15 @@ ArmingPage ArmingStore::read_page(std::uint64_t after_sequence) const {
     page.revocations = revocations_.list;
   }
   auto entry = by_sequence_.upper_bound(after_sequence);
-  for (std::size_t count = 0; entry != by_sequence_.end() && count < kMaxPageChanges;
-       ++entry, ++count) {
+  for (; entry != by_sequence_.end() &&
+         page.changes.size() + page.checked_changes.size() < kMaxPageChanges;
+       ++entry) {
     page.last_sequence = entry->first;
     page.changes.push_back(entry->second->change);
-    if (const auto others = superseded_.find(entry->second->change.rule);
-        others != superseded_.end()) {
-      page.changes.insert(page.changes.end(), others->second.begin(), others->second.end());
+    for (const ArmingHistory::Entry& other : get_history(entry->second->change.rule)) {
+      if (other.checked.checked_version > 0) {
+        page.checked_changes.push_back(other.checked);
+      }
     }
   }
   if (entry == by_sequence_.end()) {

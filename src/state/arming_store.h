@@ -20,6 +20,21 @@ struct StoredArming {
   std::uint64_t sequence = 0;
 };
 
+/// A rule's recent changes at this site. If its latest change turns out to follow a revocation,
+/// they show which one the other sites must adopt instead.
+struct ArmingHistory {
+  struct Entry {
+    program::CheckedChange checked;
+    /// The step-free time of the log entry that added it. 0 for a change from data format 3.
+    WallTime adopted_at;
+  };
+
+  /// In the order of the changes, oldest first.
+  std::vector<Entry> entries;
+  /// The greatest `changed_at` of the changes that this site has rejected.
+  WallTime max_rejected_at;
+};
+
 struct StoredRevocations {
   program::RevocationList list;
   /// As in StoredArming, with which it shares the numbers.
@@ -35,23 +50,32 @@ struct ArmingPage {
   std::optional<TransactionId> transaction;
   /// Set if the site has adopted it after `after_sequence`.
   std::optional<program::RevocationList> revocations;
+  /// The changes of the same rules that have a `checked_version`.
+  std::vector<program::CheckedChange> checked_changes;
 };
 
 class ArmingStore {
  public:
   using Map = StableMap<std::uint32_t, StoredArming>;
+  using HistoryMap = StableMap<std::uint32_t, ArmingHistory>;
 
-  /// Dates a `change` that `site` commits at `time`, so that it supersedes the stored one.
+  /// Dates a `change` that `site` commits at `time`, so that it supersedes all that the site knows.
   void stamp_change(program::ArmingChange& change, WallTime time, SiteId site) const;
-  [[nodiscard]] bool is_newer(const program::ArmingChange& change) const;
+  /// The greatest `changed_at` of the stored and the rejected changes of `rule`.
+  [[nodiscard]] WallTime get_latest_time(std::uint32_t rule) const;
   /// False if merge_change() would have no effect.
-  [[nodiscard]] bool lacks_change(const program::ArmingChange& change) const;
-  /// Stores `change` and returns true if it is newer. Otherwise it may keep it as a superseded one.
-  bool merge_change(const program::ArmingChange& change);
+  [[nodiscard]] bool lacks_change(const program::CheckedChange& checked) const;
+  /// Adds `checked` to its rule's history. If it is newer, stores it and returns true.
+  bool merge_change(const program::CheckedChange& checked);
+  void record_rejection(const program::ArmingChange& change);
+  /// Sets `adopted_at` of the history entries that were added since the previous call.
+  void stamp_adoptions(WallTime time) {
+    if (!unstamped_rules_.empty()) [[unlikely]] {
+      stamp_histories(time);
+    }
+  }
   /// Replaces the stored change of its rule.
   void store_change(StoredArming stored);
-  /// Keeps `change`, which another role's has superseded, for the sites that reject that one.
-  void store_superseded(const program::ArmingChange& change);
   /// Adopts `list` if its version is higher.
   void merge_revocations(const program::RevocationList& list);
   void store_revocations(StoredRevocations revocations);
@@ -64,29 +88,34 @@ class ArmingStore {
     return by_rule_.find(rule)->change;
   }
 
-  /// Returns the first changes above `after_sequence`, each followed by those that it superseded.
+  /// Requires a stored change of `rule`, which is the last entry.
+  [[nodiscard]] const std::vector<ArmingHistory::Entry>& get_history(std::uint32_t rule) const {
+    return histories_.find(rule)->entries;
+  }
+
+  /// Returns the first changes above `after_sequence`.
   [[nodiscard]] ArmingPage read_page(std::uint64_t after_sequence) const;
   /// 0 if there is no change.
   [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
   [[nodiscard]] const program::RuleIdSet& get_disarmed_rules() const { return disarmed_rules_; }
   [[nodiscard]] const StoredRevocations& get_revocations() const { return revocations_; }
-  /// The rules whose latest change follows a revocation of its role.
+  /// The rules whose latest change is dated after a revocation of its role.
   [[nodiscard]] const absl::btree_set<std::uint32_t>& get_suspect_rules() const {
     return suspect_rules_;
   }
-  [[nodiscard]] const auto& get_superseded() const { return superseded_; }
-  /// The greatest `changed_at` of the stored changes.
-  [[nodiscard]] WallTime get_latest_time() const { return latest_time_; }
   Map& get_map() { return by_rule_; }
+  HistoryMap& get_history_map() { return histories_; }
 
  private:
+  void stamp_histories(WallTime time);
+
   Map by_rule_;
   absl::btree_map<std::uint64_t, const StoredArming*> by_sequence_;
-  /// By rule: the latest change of each other role than that of its stored change, newest first.
-  absl::btree_map<std::uint32_t, std::vector<program::ArmingChange>> superseded_;
+  HistoryMap histories_;
+  /// Empty between log entries.
+  std::vector<std::uint32_t> unstamped_rules_;
   StoredRevocations revocations_;
   absl::btree_set<std::uint32_t> suspect_rules_;
-  WallTime latest_time_;
   program::RuleIdSet disarmed_rules_;
   std::uint64_t last_sequence_ = 0;
   absl::btree_map<TransactionId, std::vector<std::uint32_t>> changed_rules_;

@@ -332,9 +332,24 @@ struct CursorRecord {
   std::optional<Cursor> cursor;
 };
 
-/// Changes that committed at other sites.
+/// Changes that committed at other sites. Only logs of earlier data formats have it.
 struct ArmingRecord {
   std::vector<program::ArmingChange> changes;
+};
+
+/// Changes from other sites or from the history, checked against the program::RevocationList.
+struct ArmingCheckRecord {
+  std::vector<program::CheckedChange> authorized_changes;
+  std::vector<program::ArmingChange> rejected_changes;
+};
+
+/// Relates a leader's monotonic clock to the site's step-free time, so that a later leader on the
+/// same machine can tell a downtime from a forward step.
+struct BootRecord {
+  /// See shard::ShardOptions::boot_id.
+  std::string boot_id;
+  /// Step-free time minus the monotonic clock.
+  Duration clock_base{};
 };
 
 /// An unknown time has passed since the previous entry, because the clocks may have stepped back
@@ -374,15 +389,17 @@ struct ProcedureRecord {
   std::uint32_t id = 0;
 };
 
-using Record = std::variant<
-    ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord, ApplyRecord,
-    WatermarkRecord, BlockRecord, CommitRecord, BallotRecord, FinishRecord, ForgetRecord,
-    HandoffRecord, HandoffDoneRecord, HandoffResultRecord, UnorderedRecord, OwnerRecord,
-    CatalogChunk, StreamOriginRecord, EventPolicy, RuleChangeBatch, CursorRecord, ArmingRecord,
-    RefusalRecord, UnknownOutcomeRecord, TimeGapRecord, IncarnationRecord, RunRecord,
-    Format3PeerPointRecord, RollbackRecord, ScriptRecord, RoleVersionRecord, RestoreRecord,
-    HandoffProgressRecord, HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord,
-    ProcedureRecord, PeerPointRecord, StreamRenumberRecord, PickupRecord, SkippedSampleRecord,
-    BranchRecord, HandoffOverdueRecord, program::RevocationList, FenceRecord>;
+using Record =
+    std::variant<ClockRecord, ReadingRecord, EpisodeRecord, Firing, VoteRecord, ResolveRecord,
+                 ApplyRecord, WatermarkRecord, BlockRecord, CommitRecord, BallotRecord,
+                 FinishRecord, ForgetRecord, HandoffRecord, HandoffDoneRecord, HandoffResultRecord,
+                 UnorderedRecord, OwnerRecord, CatalogChunk, StreamOriginRecord, EventPolicy,
+                 RuleChangeBatch, CursorRecord, ArmingRecord, RefusalRecord, UnknownOutcomeRecord,
+                 TimeGapRecord, IncarnationRecord, RunRecord, Format3PeerPointRecord,
+                 RollbackRecord, ScriptRecord, RoleVersionRecord, RestoreRecord,
+                 HandoffProgressRecord, HandoffUnknownRecord, HandoffReleaseRecord, RetentionRecord,
+                 ProcedureRecord, PeerPointRecord, StreamRenumberRecord, PickupRecord,
+                 SkippedSampleRecord, BranchRecord, HandoffOverdueRecord, program::RevocationList,
+                 FenceRecord, ArmingCheckRecord, BootRecord>;
 
 }  // namespace firmdb::state

@@ -54,6 +54,7 @@ class RecordApplier {
 
     // The horizon trails the entry's steady time by less than this.
     state_.votes.stamp_hold_offs(clock.horizon + (2 * kAnswerGrace) - clock.forward_offset);
+    state_.arming.stamp_adoptions(clock.horizon + kAnswerGrace - clock.forward_offset);
     state_.outcomes.drop_expired(clock.horizon);
     state_.rows.collect_garbage(clock.oldest_readable);
     state_.collect_episodes(kCollectedEpisodeSlots);
@@ -372,14 +373,23 @@ class RecordApplier {
   }
   void operator()(const ArmingRecord& record) {
     for (const program::ArmingChange& change : record.changes) {
-      merge_arming_change(change);
+      merge_arming_change({change});
     }
   }
+  void operator()(const ArmingCheckRecord& record) {
+    for (const program::CheckedChange& checked : record.authorized_changes) {
+      merge_arming_change(checked);
+    }
+    for (const program::ArmingChange& change : record.rejected_changes) {
+      state_.arming.record_rejection(change);
+    }
+  }
+  void operator()(const BootRecord& record) { state_.boot = record; }
 
  private:
-  void merge_arming_change(const program::ArmingChange& change) {
+  void merge_arming_change(const program::CheckedChange& checked) {
     using enum program::RuleAction;
-    if (state_.arming.merge_change(change)) {
+    if (const program::ArmingChange& change = checked.change; state_.arming.merge_change(checked)) {
       state_.events.add_rule_change({change.changed_at,
                                      change.role,
                                      state_.catalog.get_version(),
@@ -491,7 +501,7 @@ class RecordApplier {
     }
     for (program::ArmingChange& change : completion.arming_changes) {
       state_.arming.stamp_change(change, verdict.decided_at, state_.site);
-      merge_arming_change(change);
+      merge_arming_change({change});
       state_.arming.record_transaction(id, change.rule);
     }
     const Bytes& description = firing != nullptr ? firing->description : completion.description;

@@ -89,6 +89,8 @@ struct ShardState {
   SiteHistory history;
   ClockRecord clock;
   /// The latest one.
+  BootRecord boot;
+  /// The latest one.
   RetentionRecord retention;
   CatalogLog catalog;
   AppliedScripts scripts;

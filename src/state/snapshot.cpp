@@ -83,7 +83,10 @@ struct ItemLoader {
   void operator()(StoredRevocations& item) const {
     state.arming.store_revocations(std::move(item));
   }
-  void operator()(const program::ArmingChange& item) const { state.arming.store_superseded(item); }
+  void operator()(MapItem<std::uint32_t, ArmingHistory>& item) const {
+    state.arming.get_history_map().find_or_insert(item.key) = std::move(item.value);
+  }
+  void operator()(BootRecord& item) const { state.boot = std::move(item); }
   void operator()(BlockItem& item) const {
     RecordRing& ring = item.is_outcomes ? state.outcomes.records : state.changes;
     if (!ring.restore_block(std::move(item.block))) {
@@ -234,6 +237,9 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   add_item(StreamOriginRecord{state.changes.get_origin(), state.outcomes.records.get_origin()});
   add_item(state.incarnations);
   add_item(state.history);
+  if (!state.boot.boot_id.empty()) {
+    add_item(state.boot);
+  }
   add_catalog(state.catalog);
   for (const auto& [site, channel] : state.handoff_channels) {
     save_entry(site, channel);
@@ -274,11 +280,7 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   if (state.arming.get_revocations().sequence != 0) {
     add_item(state.arming.get_revocations());
   }
-  for (const auto& [rule, changes] : state.arming.get_superseded()) {
-    for (const program::ArmingChange& change : changes) {
-      add_item(change);
-    }
-  }
+  add_map(state.arming.get_history_map(), save_entry);
   add_shared<BlockItem>(false, state.changes.share_blocks());
   add_shared<BlockItem>(true, state.outcomes.records.share_blocks());
   add_events(state.events);

@@ -62,6 +62,6 @@ using AnyItem = std::variant<
     MapItem<TransactionId, ExpectedFiring>, TimeGapItem, IncarnationTable, Format3History,
     ScriptRecord, RoleVersionRecord, RestoreRecord, StatusBlock, MapItem<program::Key, RowEpisodes>,
     MapItem<TransactionId, HandedFamily>, MapItem<std::string, ProcedureStart>, SiteHistory,
-    StoredRevocations, program::ArmingChange, FenceRecord>;
+    StoredRevocations, MapItem<std::uint32_t, ArmingHistory>, FenceRecord, BootRecord>;
 
 }  // namespace firmdb::state::snapshot_items

@@ -180,6 +180,13 @@ class RevokedArmingTest : public ArmingConfirmationTest {
     }
   }
 
+  void step_site(SiteId site, Duration step) {
+    for (Node* node : cluster.list_replicas(site)) {
+      node->get_process().step_wall_clock(step);
+    }
+    run_for(500ms);
+  }
+
   std::vector<std::string> list_warnings(SiteId site) {
     return get_leader(site).get_shard().get_status().warnings;
   }
@@ -232,6 +239,103 @@ TEST_F(RevokedArmingTest, ValidChangeThatItSupersededStillSpreads) {
   expect_commit(dispatcher, "CALL arm_rule('overload')");
   checkpoint_and_restart({2});
   EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(2));
+}
+
+TEST_F(RevokedArmingTest, RepeatedCallsDoNotHideTheValidOne) {
+  ClientProcess& dispatcher = isolate_client("dispatcher");
+  expect_commit(dispatcher, kDisarm);
+  revoke();
+  run_for(1s);
+  for (int count = 0; count < 100; ++count) {
+    expect_commit(dispatcher, kDisarm);
+  }
+  checkpoint_and_restart({2});
+  EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
+}
+
+TEST_F(RevokedArmingTest, RepeatedCallDoesNotSupersedeALaterValidChange) {
+  ClientProcess& dispatcher = isolate_client("dispatcher");
+  expect_commit(dispatcher, kDisarm);
+  revoke();
+  expect_commit(*clients[0], "CALL arm_rule('overload')");
+  run_for(1s);
+  expect_commit(dispatcher, kDisarm);
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(0, 1, 3));
+}
+
+TEST_F(RevokedArmingTest, AlternatingCallsDoNotHideAnotherRolesChange) {
+  ClientProcess& dispatcher = isolate_client("dispatcher");
+  revoke();
+  expect_commit(*clients[2], kDisarm);
+  run_for(1s);
+  for (int count = 0; count < 100; ++count) {
+    expect_commit(dispatcher, count % 2 == 0 ? kDisarm : "CALL arm_rule('overload')");
+  }
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(2));
+}
+
+TEST_F(RevokedArmingTest, OnlyTheEarlierChangeSpreadsIfItsSitesClockWasAhead) {
+  ClientProcess& dispatcher = isolate_client("dispatcher");
+  step_site(2, 1h);
+  expect_commit(dispatcher, kDisarm);
+  revoke();
+  run_for(1s);
+  expect_commit(dispatcher, "CALL arm_rule('overload')");
+  step_site(2, -1h);
+  checkpoint_and_restart({2});
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(2));
+}
+
+TEST_F(RevokedArmingTest, DisarmingSpreadsFromASiteWhoseClockStaysAhead) {
+  ClientProcess& dispatcher = isolate_client("dispatcher");
+  step_site(2, 1500ms);
+  expect_commit(dispatcher, kDisarm);
+  revoke();
+  run_until(faults.get_repair_time() + 1s);
+  EXPECT_EQ(query_rows(0, "SELECT is_armed FROM firmdb_rules WHERE site = 0"),
+            std::vector<Row>{{false}});
+  EXPECT_THAT(list_warnings(2), testing::Not(testing::Contains(HasSubstr("lost that right"))));
+}
+
+TEST_F(RevokedArmingTest, DisarmingSpreadsIfTheClockOfSiteZeroWasBehind) {
+  ClientProcess& dispatcher = isolate_client("dispatcher");
+  step_site(0, -1h);
+  expect_commit(dispatcher, kDisarm);
+  revoke();
+  step_site(0, 1h);
+  EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
+}
+
+TEST_F(RevokedArmingTest, NewChangeSupersedesARejectedOneWithAFutureDate) {
+  ClientProcess& dispatcher = isolate_client("dispatcher");
+  step_site(2, 1h);
+  revoke();
+  run_for(1s);
+  expect_commit(dispatcher, "CALL arm_rule('overload')");
+  step_site(2, -1h);
+  run_until(faults.get_repair_time() + 1s);
+  checkpoint_and_restart({0});
+  run_for(1s);
+  expect_commit(*clients[0], kDisarm);
+  EXPECT_THAT(list_firing_sites(), IsEmpty());
+}
+
+TEST_F(RevokedArmingTest, ChangeWithAFutureDateDoesNotPostponeARevoke) {
+  step_site(1, 1h);
+  expect_commit(*clients[1], "CALL arm_rule('overload')");
+  step_site(1, -1h);
+  run_for(1s);
+  call_after_revoke("REVOKE ARM ON flow FROM dispatcher");
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(0, 1, 3));
+}
+
+TEST_F(RevokedArmingTest, SecondRevokeDoesNotSpreadARejectedChange) {
+  define("GRANT ARM ON feeder TO dispatcher");
+  expect_commit(*clients[0], kDisarm);
+  call_after_revoke("REVOKE ARM ON flow FROM dispatcher", "CALL arm_rule('overload')");
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(2));
+  revoke("DROP ROLE dispatcher");
+  EXPECT_THAT(list_firing_sites(), ElementsAre(2));
 }
 
 TEST_F(RevokedArmingTest, DisarmingSpreadsToASiteThatMissedANewGrant) {

@@ -106,7 +106,6 @@ TEST_F(WrongClockTest, WrongPublisherOrWrongNeighborsAloneChangeNothing) {
   EXPECT_THAT(read_flow(1, 1), is_committed());
 }
 
-/// The parameter is the sites whose clocks step forward while site 1 is down.
 TEST_F(WrongClockTest, OneNeighborAndThePublisherDoNotOutvoteASite) {
   faults.isolate_sites({2, 3}, Direction::kBoth, 10s);
   step_sites({0}, kLag);
@@ -115,6 +114,56 @@ TEST_F(WrongClockTest, OneNeighborAndThePublisherDoNotOutvoteASite) {
   EXPECT_EQ(publish_flow(1, 0, 2000).accepted_count, 1);
 }
 
+TEST_F(WrongClockTest, CorrectionThatTheNeighborsHaveConfirmedIsNoWitness) {
+  step_sites({0, 1, 2, 3}, -1h);
+  run_for(500ms);
+  faults.isolate_sites({1}, Direction::kBoth, 10s);
+  run_for(1500ms);
+  EXPECT_EQ(publish_at(1, 0, -1h).accepted_count, 1);
+}
+
+TEST_F(WrongClockTest, IsolatedSiteAcceptsSamplesOfBothClocksSoonAfterItsStep) {
+  faults.isolate_sites({1}, Direction::kBoth, 20s);
+  step_sites({1}, -1h);
+  run_for(5500ms);
+  EXPECT_EQ(publish_at(1, 0, -1h).accepted_count, 1);
+  EXPECT_THAT(read_flow(1, 0), is_committed());
+  EXPECT_EQ(publish_at(1, 1, {}).accepted_count, 1);
+  EXPECT_THAT(read_flow(1, 1), is_committed());
+}
+
+/// The parameter is whether the clocks step forward by an hour during the downtime.
+class RestartWithoutRebootTest : public WrongClockTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RestartWithoutRebootTest, HoldOffLastsItsDuration) {
+  const Duration step = GetParam() ? 1h : 0h;
+  for (Node* node : cluster.list_replicas(1)) {
+    node->get_options().boot_id = "machine";
+  }
+  restart_with_step({}, {});
+  define_rule("overload", "WHERE NEW.mw >= 1000",
+              "shed(NEW.site, 0, 1), hold_off => '5s', "
+              "hold_off_group => 'north', hold_off_site => 1");
+  run_for(100ms);
+  const WallTime ends_at = cluster.get_time() + 5s;
+  publish_at(1, 0, {});
+  run_for(200ms);
+  faults.cut_power(cluster.list_nodes_at(0), 1s);
+  faults.cut_power(cluster.list_nodes_at(2), 1s);
+  faults.cut_power(cluster.list_nodes_at(3), 1s);
+  restart_with_step({0, 1, 2, 3}, step);
+  run_until(ends_at - 200ms);
+  EXPECT_EQ(publish_at(1, 1, step).accepted_count, 1);
+  run_until(ends_at + 200ms);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 1);
+  publish_at(1, 2, step);
+  run_for(200ms);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, RestartWithoutRebootTest, testing::Bool());
+
+/// The parameter is the sites whose clocks step forward while site 1 is down.
 class UnseenStepTest : public WrongClockTest,
                        public testing::WithParamInterface<std::vector<SiteId>> {};
 
