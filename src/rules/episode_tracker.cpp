@@ -136,8 +136,9 @@ bool EpisodeTracker::is_repeat_due(const Rule& rule, const state::Episode& episo
            (event.kind != program::RuleEvent::kExpiry || !order_.has_waiter(event.key, rule.id));
   }
   if (rule.repeat == RepeatPolicy::kOnce) {
+    // A firing of an earlier episode cannot write for this one, and can stay undecided for long.
     return episode.is_interrupted && !episode.may_have_written() &&
-           !order_.has_family(event.key, rule.id);
+           !order_.has_family(event.key, rule.id, episode.started_at);
   }
   // A firing from before the rule was replaced may have had another policy, and never settles.
   return !episode.is_satisfied() &&
@@ -486,7 +487,8 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
   const state::Episode* episode = rule.repeat == RepeatPolicy::kUntilCommitted
                                       ? view_.find_episode(event.key, rule.id)
                                       : nullptr;
-  SensorFiring root{.is_repeat = is_repeat};
+  // The repeat of a `once` rule replaces its first firing, so it may supersede as that one could.
+  SensorFiring root{.is_repeat = is_repeat && rule.repeat != RepeatPolicy::kOnce};
   std::optional<Error> error = make_root(rule, event, episode, RootKind::kFiring, root);
   state::Firing& firing = root.firing;
   if (episode != nullptr) {

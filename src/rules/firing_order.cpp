@@ -258,9 +258,11 @@ void FiringOrder::impose_demand(Family& family, const state::Demand& demand) {
   }
 }
 
-bool FiringOrder::has_family(ByteView key, program::RuleId rule) const {
+bool FiringOrder::has_family(ByteView key, program::RuleId rule, WallTime min_link_time) const {
   const auto sensor = sensors_.find(absl::string_view(key.data(), key.size()));
-  return sensor != sensors_.end() && std::ranges::count(sensor->second, rule, &Family::rule) > 0;
+  return sensor != sensors_.end() && std::ranges::any_of(sensor->second, [&](const Family& family) {
+           return family.rule == rule && family.link_time >= min_link_time;
+         });
 }
 
 void FiringOrder::raise_families(ByteView key, program::RuleId rule, Criticality criticality) {

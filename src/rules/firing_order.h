@@ -33,8 +33,10 @@ class FiringOrder {
   /// Starts a firing whose record is appended, or holds it. With `error`, it is recorded as
   /// aborted, and only its contingency runs.
   void submit_firing(SensorFiring root, std::optional<Error> error);
-  /// Whether a firing of `rule` for the sensor, or a descendant of one, has no outcome.
-  [[nodiscard]] bool has_family(ByteView key, program::RuleId rule) const;
+  /// Whether a firing of `rule` for the sensor, or a descendant of one, has no outcome. Ignores
+  /// those whose EpisodeLink::started_at precedes `min_link_time`.
+  [[nodiscard]] bool has_family(ByteView key, program::RuleId rule,
+                                WallTime min_link_time = WallTime::min()) const;
   /// Raises such firings whose root is less critical, and those that they wait for.
   void raise_families(ByteView key, program::RuleId rule, Criticality criticality);
   /// Returns the descendants of such firings that have no outcome, each at the criticality at which

@@ -11,6 +11,26 @@ class InterruptedFiringTest : public SensorTest {
     define_procedure("relieve()", body);
     define_rule("overload", "WHERE NEW.mw >= 1000",
                 fmt::format("relieve(), repeat => 'once'{}", options));
+    interrupt_firing();
+  }
+
+  /// A child of the first episode, with `child_options`, proposes commit and stays undecided.
+  void run_second_episode_with_restart(std::string_view child_options) {
+    define_procedure("relieve(p_mw float8)",
+                     fmt::format("IF p_mw < 2000 THEN CALL shed(0, 0, 1); "
+                                 "ELSE PERFORM trigger_transaction(shed(3, 0, 1), {}); END IF;",
+                                 child_options));
+    define_rule("overload", "WHERE NEW.mw >= 1000",
+                "relieve(NEW.mw), repeat => 'once', deadline => '300ms'");
+    submit_flow(0, 0, 2000);
+    run_until_sent<site::BallotMessage>(0);
+    faults.isolate_sites({0}, Direction::kIncoming, 20s);
+    publish_series({2000, 0}, 200ms);
+    interrupt_firing();
+  }
+
+ private:
+  void interrupt_firing() {
     const Submission holder = begin_transaction(0, {1s, 15});
     run_statement(holder, "SELECT load_kw FROM feeder WHERE site = 0 AND id = 0 FOR UPDATE");
     publish_series({1100});
@@ -47,6 +67,17 @@ TEST_F(InterruptedFiringTest, RepeatThatFailsByItselfIsNotRepeated) {
       "CALL shed(0, 0, 1); CALL shed(0, 0, (SELECT load_kw FROM feeder WHERE site = 0 AND id = "
       "1));");
   EXPECT_THAT(list_outcomes("relieve"), testing::SizeIs(2));
+}
+
+TEST_F(InterruptedFiringTest, OverdueChildOfAnEarlierEpisodeDoesNotBlockTheRepeat) {
+  run_second_episode_with_restart("deadline => '100ms'");
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+}
+
+TEST_F(InterruptedFiringTest, MoreCriticalChildOfAnEarlierEpisodeDoesNotBlockTheRepeat) {
+  define("ALTER TABLE flow SET (valid_for = '10s');");
+  run_second_episode_with_restart("extension => '9s', criticality => 15");
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
 }
 
 }  // namespace
