@@ -74,7 +74,7 @@ dropped, the storm was compared only with its own peak, and the claim about igno
 
 ## Storm audits
 
-Each run had 12 sites, each of the 15 faults once, and 32 vCPUs of their own. None of the four has a safety violation, and all fail their timing checks.
+Each run had 12 sites, each of the 15 faults once, and 32 vCPUs of their own. None has a safety violation, and all fail their timing checks.
 
 | Build | Replicas, placement | Seed | Steal time, s | Leaders elected | Timing findings |
 |---|---|---|---|---|---|
@@ -82,6 +82,12 @@ Each run had 12 sites, each of the 15 faults once, and 32 vCPUs of their own. No
 | 01ebe26 | 3, `same_site` | 111922894 | 31.0 | 65 | 6 late lock observations, by up to 27 ms; a weak storm |
 | d1bbf1f with 2814fa3 | 3, `same_site` | 2354025269 | 44.8 | 54 | 3 unknown outcomes, 3 late lock observations; a weak storm |
 | d1bbf1f with 2814fa3 | 3, `nearest_sites` | 1336761143 | 62.1 | 133 | 7 unknown outcomes, 1 answer 0.1 ms late; a weak storm |
+| d0923b8 | 5, `same_site` | 715916086 | 221.2 | 119 | 2 unknown outcomes, 2 answers under 1 ms late, 1 lock 3 ms late; a weak storm |
+| d0923b8 | 5, `nearest_sites` | 2420947926 | 149.4 | 125 | 1 unknown outcome, 1 answer 1 ms late, `clock.no_recovery`; a weak storm |
 
-By the nodes' logs, most findings coincide with leader changes, often at a site without a fault. No cause is proven. Both runs with five replicas
-were killed after 170 s without output, so a hang is not excluded.
+By the nodes' logs, most findings with three replicas coincide with leader changes, often at a site without a fault. No cause is proven.
+`HomeReplicasStallInTurn` among the [scripted misses](bugs/remaining-time-limit-misses.md) has such a chain of elections.
+
+Two earlier runs with five replicas were killed after 170 s without output. The two above took 204 and 155 s, so that limit was too short to show a hang.
+Their findings all fell within faults, and I did not trace them. Their storms committed a median of only 12,393 and 1,360 actions/s, against 43,002 and 27,018 at 7c7fd36, with
+4 and 21 times the steal time. The nodes logged `lagging` 1,061 and 443 times; 48 followers share about 12 CPUs. I did not separate the host's part from the engine's.

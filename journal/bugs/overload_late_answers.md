@@ -1,6 +1,6 @@
 # `overload.toml` had elections and late answers without a fault
 
-**Reduced, and not shown to be fixed.** The goal was three consecutive runs without a violation or a leader change.
+**No longer seen on a quiet host, and open on a busy one.** The goal was three consecutive runs without a violation or a leader change, which [d0923b8 met](#runs-of-the-second-fix-on-a-quiet-host).
 
 - **Found by:** the model that ran the reference workloads.
 - **How it showed:** 36 nodes on 12 CPUs had 1 to 6 leader changes and 63 to 306 late or unknown answers in each run of 825fe29.
@@ -89,9 +89,23 @@ During the three runs of seed 16 in the last three rows, the vCPUs waited 15 s f
   while the top class is idle. Pinning stays out, because a leader could not leave a CPU that another program occupies.
 - **Test:** `sched.LoadControllerTest.OnSharedCpusABusyTopClassLeavesNothingToTheOthers`. It uses the new interface, so it was not run on the old code.
 - **Cost:** In this storm, the second class falls from about 30% to under 1%. Nodes with their own CPUs are unchanged.
-- **Not verified:** The only runs of the fix itself met a contended host, on which the vCPUs waited 278 to 1,149 s in each pair of runs. They prove nothing.
+- The first runs of the fix itself met a contended host, on which the vCPUs waited 278 to 1,149 s in each pair of runs. They prove nothing.
 
 | On that host | First seed | Second | Third |
 |---|---|---|---|
 | `overload.toml`: violations, leader changes | No report | 181, 20 | No report |
 | `one_site_storm.toml`: the same | No report | 43, 38 | 1,278, 37 |
+
+## Runs of the second fix on a quiet host
+
+At d0923b8, on 32 vCPUs that waited under 0.5 s for the host in each run. All still fail their files' goals for the lower classes.
+
+| Workload | Seed | Violations | Leader changes | On time, % of offered, from the top class down | `shedding_order` |
+|---|---|---|---|---|---|
+| `overload.toml` | 16 | 0 | 0 | 100.000 / 1.3 / 0.3 / 0.2 | 0 |
+| `overload.toml` | 17 | 0 | 0 | 100 / 1.1 / 0.2 / 0.2 | 0 |
+| `overload.toml` | 18 | 0 | 0 | 100 / 1.1 / 0.3 / 0.3 | 0.0005 |
+| `one_site_storm.toml` | 21 | 0 | 0 | 99.999 / 99.7 / 41.5 / 5.2 | **0.022**, against a limit of 0.01 |
+
+That inversion is between the two lowest classes, in the second after the storm. That second has about 300 actions of the higher one, so the 8 to 14 children of a single
+parent exceed the limit. I did not trace it.

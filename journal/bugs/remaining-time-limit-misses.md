@@ -11,6 +11,8 @@ The scripts are `kKnownMisses` in `tests/engine/fault_sweep_test.cpp`, which `fa
 | A restarted site waits for a dead neighbor | `SecondWitnessRestarts...` | That wait detects a rollback, which protects commits. |
 | A timeout of a few milliseconds on slow disks | `HomeFailsOverWith8MsSyncsAndTimeoutsFrom1Ms` | See [the failed attempt](relays-miss-time-limit.md#what-remains). I made no other. |
 | A client that is cut from its leader, with `nearest_sites` | `ClientIsCutFromLeader...` | The detour passes a follower at another location. Deadlines do not reserve it. Not attempted. |
+| Elections without a failed process | `HomeReplicasStallInTurn` | Each replica stalls for 12 ms in turn, as on a host that lacks CPU time, so several failovers meet one deadline. |
+| A failover with busy CPUs | `HomeFailsOverWithBusyCpus` | The reserve does not grow with the load. With 1 us more for each unit of work the script passes, and from 2 us it fails. Without the kill, it passes up to 4 us. |
 | A leader that is cut only from its replicas, while the copy budget is exhausted | None: my script passed. Two of 6,000 dense seeds showed it. | [Other sites see no silence](failover-behind-a-queue.md). |
 
 The other timing assumptions have no fix. A new leader cannot serve before it has applied the log and compiled the catalog, nor run SQL text before
@@ -59,4 +61,4 @@ One quiet 32-vCPU machine. Steal time is for all CPUs. The runs of a row are con
 
 "Fixed" is 9d5bcfd with [the return to the leader's CPU](leader-stays-on-shared-cpu.md). `split_cascade` and `tight_guards` were not run on it. The storm took 339 to 340 us of CPU for each action.
 In the failing run, 21 answers and one lock were late after the kill at site 6; the six that were printed, by 2 to 6 ms. Eighteen further kills did not repeat it,
-so it is untraced.
+so it is untraced. `HomeFailsOverWithBusyCpus` has the same trigger and effect, but nothing shows that it has the same cause.

@@ -187,6 +187,22 @@ void slow_leader_cpu(EngineTest& test) {
   test.faults.slow_cpus({&test.get_leader(kHome)}, 100us, kFaultDuration);
 }
 
+/// As on a host that lacks CPU time. No process fails, but a successor stalls soon after its
+/// election.
+void stall_replicas_in_turn(EngineTest& test) {
+  Duration delay{};
+  for (Node* node : test.cluster.list_replicas(kHome)) {
+    test.cluster.get_scheduler().schedule_after(
+        delay, [&test, node] { test.faults.pause_periodically(*node, 12ms, 24ms, 200ms); });
+    delay += 12ms;
+  }
+}
+
+/// The sweep's calls then keep the leader busy, but it answers them in time if nothing fails.
+void slow_home_cpus(EngineTest& test) {
+  test.faults.slow_cpus(test.cluster.list_replicas(kHome), 3us, 10s);
+}
+
 void lose_packets_between_sites(EngineTest& test) {
   test.cluster.get_world().links.add_fault(
       {.matches = [](const Host& sender,
@@ -218,6 +234,9 @@ constexpr FaultScript kKnownMisses[] = {
      true},
     {"SecondWitnessIsLostAndFirstIsCutBothWays", 2,
      lose_one_witness_and_cut_the_other<kSecondWitness, kFirstWitness, Direction::kBoth>},
+    {"HomeReplicasStallInTurn", 2, stall_replicas_in_turn, false, use_equidistant_sites},
+    {"HomeFailsOverWithBusyCpus", 2, kill_leader<kHome>, false, use_equidistant_sites, 1ms, true,
+     slow_home_cpus},
     {"EachDeciderHasAFault", 2, kill_leaders_in_turn, false, use_near_sites<1>},
     {"SecondWitnessRestartsAndHomeIsLost", 2, restart_second_witness_and_lose_home, true},
     {"HomeFailsOverWith8MsSyncsAndTimeoutsFrom1Ms", kHome, kill_leader<kHome>, false,

@@ -185,6 +185,12 @@ TEST_F(StarvedStormTest, RepeatsStarveNoReadingAndNoTrip) {
   expect_readings_and_trips(12, [](int) { return 900; });
 }
 
+// tests/repro/stress_slow_node_delays_readings.py runs it.
+TEST_F(StarvedStormTest, DISABLED_NodeThatCannotMatchAllSamplesStarvesNoReadingAndNoTrip) {
+  define_minor_rules("UPDATE", "NEW", "", 130us);
+  expect_readings_and_trips(12, [](int) { return 900; });
+}
+
 TEST_F(FiringStormTest, RareRulesOfTheRefusedCriticalityAreNotSkipped) {
   define_procedure("report_event()", "");
   for (const char* name : {"first_report", "second_report"}) {

@@ -13,19 +13,21 @@ import subprocess
 from harness import Case, PromiseBroken, run_case
 
 
-def check_scripts(case: Case) -> None:
-    prefix = "Scripts" if case.is_control else "DISABLED_KnownMisses"
-    command = [
-        case.build / "tests/engine_test",
-        "--gtest_also_run_disabled_tests",
-        f"--gtest_filter={prefix}/FaultSweepTest.*",
-    ]
+def run_engine_tests(case: Case, test_filter: str) -> None:
+    """Raise PromiseBroken if a test that matches `test_filter` fails, even a disabled one."""
+    command = [case.build / "tests/engine_test", "--gtest_also_run_disabled_tests", f"--gtest_filter={test_filter}"]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert "[ RUN      ]" in result.stdout, result
     if result.returncode != 0:
-        failed_names = sorted(set(re.findall(r"FAILED .* GetParam\(\) = (\w+)", result.stdout)))
+        failed_names = re.findall(r"FAILED .*?(\w+) \(\d+ ms\)", result.stdout)
         assert failed_names, result
-        raise PromiseBroken(f"scripts that miss the time limit: {', '.join(failed_names)}")
+        raise PromiseBroken(f"failed tests: {', '.join(failed_names)}")
 
 
-run_case(check_scripts)
+def check_scripts(case: Case) -> None:
+    prefix = "Scripts" if case.is_control else "DISABLED_KnownMisses"
+    run_engine_tests(case, f"{prefix}/FaultSweepTest.*")
+
+
+if __name__ == "__main__":
+    run_case(check_scripts)
