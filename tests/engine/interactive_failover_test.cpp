@@ -83,8 +83,8 @@ class LostLockTest : public InteractiveFailoverTest {
       "SELECT sum(load_kw) FROM feeder WHERE site IN (2, 3) AND id = 0";
 
   void SetUp() override {
-    transaction = begin_transaction(0, {.timeout = 10s});
-    expect_statement(transaction, "SELECT load_kw FROM feeder WHERE site = 3 AND id = 0");
+    transaction_ = begin_transaction(0, {.timeout = 10s});
+    expect_statement(transaction_, "SELECT load_kw FROM feeder WHERE site = 3 AND id = 0");
   }
 
   /// Keeps the sum of the two rows.
@@ -102,12 +102,12 @@ class LostLockTest : public InteractiveFailoverTest {
   }
 
   void expect_conflict(const std::string& statement) {
-    const Result<ResultSet> result = run_statement(transaction, statement);
+    const Result<ResultSet> result = run_statement(transaction_, statement);
     ASSERT_TRUE(std::holds_alternative<Error>(result)) << format_value(result);
     EXPECT_EQ(std::get<Error>(result).reason, Reason::kConflict);
   }
 
-  Submission transaction;
+  Submission transaction_;
 };
 
 TEST_F(LostLockTest, StatementDoesNotCombineRowsOfTwoSitesFromBeforeAndAfterACommit) {
@@ -137,12 +137,12 @@ TEST_F(LostLockTest, StatementDoesNotDependOnTheNoticeOfAPreemption) {
 
 TEST_F(LostLockTest, StatementsSucceedWhileTheRowsAreUnchanged) {
   replace_leader();
-  const Result<ResultSet> result = run_statement(transaction, kSumQuery);
+  const Result<ResultSet> result = run_statement(transaction_, kSumQuery);
   ASSERT_TRUE(std::holds_alternative<ResultSet>(result)) << format_value(result);
   EXPECT_EQ(format_value(std::get<ResultSet>(result).rows), format_value(query_rows(1, kSumQuery)));
-  expect_statement(transaction, "UPDATE feeder SET load_kw = 7 WHERE site = 1 AND id = 0");
+  expect_statement(transaction_, "UPDATE feeder SET load_kw = 7 WHERE site = 1 AND id = 0");
   EXPECT_EQ(count_locks(2), 1U);
-  EXPECT_THAT(commit_transaction(transaction), is_committed());
+  EXPECT_THAT(commit_transaction(transaction_), is_committed());
   EXPECT_EQ(get_load(1, 0), 7);
 }
 
