@@ -164,7 +164,8 @@ class Core final : public ClientCore {
         protocol::Scan{.table = std::move(request.table),
                        .timestamp = request.timestamp,
                        .start_key = std::move(request.start_key),
-                       .table_id = request.table_id},
+                       .table_id = request.table_id,
+                       .min_timestamp = transactions_.get_min_timestamp()},
         adapt_callback(std::move(callback), to_scan_page));
   }
 
@@ -391,6 +392,7 @@ class Core final : public ClientCore {
       } else if constexpr (std::is_same_v<Message, protocol::StatementReply>) {
         transactions_.handle_statement_reply(term, message);
       } else if constexpr (std::is_same_v<Message, protocol::StreamBatch>) {
+        transactions_.observe_timestamp(message.clock);
         streams_.handle_batch(session, message);
       } else if constexpr (std::is_same_v<Message, protocol::LeaderInfo>) {
         handle_leader_info(session, node, route, term, message);

@@ -139,7 +139,7 @@ void TransactionTable::start_step(Entry& entry, ExecuteMode mode, std::string te
                                   .mode = mode,
                                   .step = entry.step_count++,
                                   .criticality = entry.ticket.criticality,
-                                  .min_timestamp = last_commit_timestamp_,
+                                  .min_timestamp = min_timestamp_,
                                   .min_catalog_version = context_.get_catalog_version(),
                                   .text = std::move(text),
                                   .arguments = std::move(arguments),
@@ -235,7 +235,7 @@ void TransactionTable::handle_answer(protocol::Term term, protocol::Answer& answ
     return;
   }
   if (answer.decision.status == Status::kCommitted) {
-    last_commit_timestamp_ = std::max(last_commit_timestamp_, answer.decision.timestamp);
+    observe_timestamp(answer.decision.timestamp);
   }
   if (answer.decision.error.reason == Reason::kOverload &&
       answer.decision.timeline.attempt_count == 0) {

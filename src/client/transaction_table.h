@@ -23,6 +23,12 @@ class TransactionTable {
   void end_transaction(TransactionId id, protocol::ExecuteMode mode);
   [[nodiscard]] bool is_open(TransactionId id) const { return entries_.contains(id); }
 
+  /// Orders the client's later transactions and scans after `timestamp`.
+  void observe_timestamp(Timestamp timestamp) {
+    min_timestamp_ = std::max(min_timestamp_, timestamp);
+  }
+  [[nodiscard]] Timestamp get_min_timestamp() const { return min_timestamp_; }
+
   void handle_answer(protocol::Term term, protocol::Answer& answer);
   void handle_statement_reply(protocol::Term term, protocol::StatementReply& reply);
   /// Sends what the current leader has not been sent, most critical first.
@@ -74,7 +80,7 @@ class TransactionTable {
   SiteSession& session_;
   Map entries_;
   TimerHeap<Map> timers_{entries_};
-  Timestamp last_commit_timestamp_{};
+  Timestamp min_timestamp_{};
   /// Until `shedding_until_`, transactions up to this criticality are refused without being sent.
   Criticality shed_criticality_ = 0;
   MonotonicTime shedding_until_ = MonotonicTime::min();

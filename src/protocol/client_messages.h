@@ -280,6 +280,8 @@ struct StreamBatch {
   std::vector<ByteView> records;
   /// The sequence number of the stream's first record.
   std::uint64_t origin = 0;
+  /// No record so far has a later timestamp, so a read from this one on includes them all.
+  Timestamp clock{};
 };
 
 /// Reads one page of a table's rows at the addressed site, for backups and exports. Each request
@@ -293,6 +295,8 @@ struct Scan {
   program::Key start_key;
   /// 0, or ScanReply::table_id.
   program::TableId table_id = 0;
+  /// As in Execute, if the site chooses `timestamp`.
+  Timestamp min_timestamp{};
 };
 
 inline constexpr Duration kScanRetention = std::chrono::seconds(10);

@@ -160,6 +160,7 @@ std::size_t StreamService::send_batch(const SubscriptionKey& key, Subscription& 
   std::uint64_t& sequence = subscription.next_sequence;
   batch_.request_id = key.second;
   batch_.origin = ring.get_origin();
+  batch_.clock = context_.log.get_clock();
   batch_.first_sequence = std::max(sequence, ring.get_first_sequence());
   batch_.missed_count = batch_.first_sequence - sequence;
   batch_.records.clear();

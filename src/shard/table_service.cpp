@@ -53,6 +53,7 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
     return Handling::kDeferred;
   }
   if (request.timestamp == Timestamp{}) {
+    context_.log.observe_client_timestamp(request.min_timestamp);
     request.timestamp = context_.log.assign_timestamp();
   }
   const program::Table* table = caller.catalog->find_table(request.table);

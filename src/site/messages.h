@@ -186,8 +186,6 @@ struct ValidatedRead {
   Timestamp read_at{};
 };
 
-/// Announces the only timestamp at which the attempt can commit. The site checks that `reads` are
-/// unchanged there, bounds the attempt's guard shares there, and releases its locks.
 /// Makes a validation one of a block's statement, which keeps the locks. It omits the reads whose
 /// locks were granted in `term`, and the site rejects it if it has taken away a lock.
 struct LockCheck {
@@ -198,6 +196,8 @@ struct LockCheck {
   bool operator==(const LockCheck&) const = default;
 };
 
+/// Announces the only timestamp at which the attempt can commit. The site checks that `reads` are
+/// unchanged there, bounds the attempt's guard shares there, and releases its locks.
 struct Validate {
   /// With the slot of an attempt that writes.
   AttemptHeader header;

@@ -277,5 +277,52 @@ TEST_F(ClientCatalogTest, ManyCursorsPassHiddenRecordsBeforeTheyAreEvicted) {
   EXPECT_THAT(follow_changes(actuator, {.cursor = "bay_199"}).tables, ElementsAre("feeder"));
 }
 
+/// The parameter selects a scan instead of a query.
+class SubscriptionOrderTest : public ClientProtocolTest, public testing::WithParamInterface<bool> {
+ public:
+  /// The subscription and the read are then faster than the heartbeats of site 3.
+  SubscriptionOrderTest()
+      : ClientProtocolTest([](ClusterOptions& options) { options.links.base_round_trip = 200us; }) {
+  }
+};
+
+TEST_P(SubscriptionOrderTest, ReadHasTheCommitsThatPrecedeTheSubscription) {
+  cluster.get_world().links.add_fault({.matches =
+                                           [](const Host& sender, const Host& receiver) {
+                                             return sender.node && receiver.node &&
+                                                    sender.location == 3 && receiver.location != 3;
+                                           },
+                                       .loss_ratio = 0,
+                                       .queue_delay = 20ms});
+  for (std::int64_t load = 1; load <= 5; ++load) {
+    // A new leader starts at the timestamp ceiling, which this write raises.
+    query_rows(3, "UPDATE feeder SET load_kw = 0 WHERE site = 3");
+    faults.kill_nodes({&get_leader(3)}, 300ms);
+    ASSERT_THAT(run_sql(3, fmt::format("UPDATE feeder SET load_kw = {} WHERE site = 3", load)),
+                is_committed());
+    bool is_live = false;
+    StreamHandler<Change> handler;
+    handler.on_live = [&](std::uint64_t /*sequence*/) { is_live = true; };
+    const StreamId stream = clients[0]->create_stream_id();
+    clients[0]->invoke(&client::ClientCore::follow_changes, stream, StreamOptions{.site = 3},
+                       handler);
+    for (int step = 0; step < 1000 && !is_live; ++step) {
+      run_for(100us);
+    }
+    clients[0]->invoke(&client::ClientCore::cancel_stream, stream);
+    ASSERT_TRUE(is_live);
+    const auto scan_site = [&](SiteId site, Timestamp timestamp) {
+      return std::get<ScanPage>(clients[0]->run_request<Result<ScanPage>>(
+          &client::ClientCore::scan_table, ScanRequest{site, "feeder", timestamp}));
+    };
+    const std::vector<Row> rows = GetParam() ? scan_site(3, scan_site(0, {}).timestamp).rows
+                                             : query_rows(0, "SELECT * FROM feeder WHERE site = 3");
+    EXPECT_EQ(rows.at(0).at(2), Value(load));
+    run_for(1s);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Reads, SubscriptionOrderTest, testing::Bool());
+
 }  // namespace
 }  // namespace firmdb::sim

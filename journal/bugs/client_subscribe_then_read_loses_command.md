@@ -1,0 +1,16 @@
+# A command was neither in a new subscription nor in the rows read after it
+
+- **Found by:** The model tester for SQL and clients
+- **How it showed:** A client with home 0 followed the manual: it subscribed to site 1, and then read the present
+  rows. Just after a handover at site 1, a confirmed command was in neither, and no gap was reported. 825fe29 has it
+  too.
+- **Cause:** A new leader's timestamps start up to 100 ms ahead, and the client's home had not heard its clock yet.
+  The client ordered its reads only after its own commits.
+- **Fix:** Each stream batch has the site's clock. The client sends the largest timestamp that it has seen with each
+  transaction and scan, so a read includes everything before the subscription's position. A home still ignores a
+  timestamp that is over 204 ms ahead of its own clock.
+- **Rejected:** The first versions of the test passed without the fix: an idle site's timestamp ceiling is in the
+  past, so its next leader does not start ahead.
+- **Tests:** `SubscriptionOrderTest`, for a query and a scan, and
+  `tests/repro/client_subscribe_then_read_loses_command.py`.
+- **Cost:** A timestamp in `StreamBatch` and in `Scan`.
