@@ -10,7 +10,7 @@ executions in which every node and client has the same input, and in which the p
 | A site that is behind by S uses a sample that is S late, if the publisher or the neighbors share its clock | The sensor's clock is right, and the sample was delayed by S. | The sensor shares that clock too, and the sample is new. |
 | At such a site, that late sample replaces a newer one if it comes through SQL, or in a request that is S late | It is older, and must be ignored. | The sensor and its publisher have just stepped to the site's clock. It must fire its rules. |
 | At a site that its publisher and neighbors outvote by just under `valid_for`, readings expire between samples | Each sample is S late. Its expiry rules must fire. | The sensor shares the site's clock, and the samples are new. |
-| A hold-off ends early after a forward step that no running node sees, if the last leader's machine has rebooted or does not lead | The machines were off for D, and all clocks gained S. The hold-off runs. | They were off for D + S. The hold-off has ended, and the rule must act. |
+| A hold-off ends early after a forward step that no running node sees, if the machines have rebooted | The machines were off for D, and all clocks gained S. The hold-off runs. | They were off for D + S. The hold-off has ended, and the rule must act. |
 | After a step that no leader logged, `get_outcome` answers `in_progress` to another client for up to 61 s | The id's deadline is S ahead because its client knew the earlier clock, and it has finished without a record. | Its client chose a timeout that is S longer, and its request is about to arrive. |
 
 ## Why the cautious choice is no better

@@ -15,6 +15,7 @@ constexpr Duration kMaxNormalSilence = 3500ms;
 /// Longer than a request for a handover lasts.
 constexpr Duration kHandoverInterval = 2s;
 constexpr Duration kMaxSilence = 1h;
+constexpr Duration kClockReportInterval = 1s;
 
 }  // namespace
 
@@ -67,6 +68,17 @@ void LinkChecker::send_message(ReplicaIndex replica, const LinkCheck& message) c
                              {.priority = kControlPriority, .is_urgent = true});
 }
 
+void LinkChecker::send_clock_reports() {
+  next_report_at_ = node_.now.monotonic + kClockReportInterval;
+  const std::size_t replica_count = node_.topology[node_.id.site].replica_locations.size();
+  for (std::size_t replica = 0; replica < replica_count && !node_.boot_id.empty(); ++replica) {
+    if (replica != node_.id.replica) {
+      send_message(static_cast<ReplicaIndex>(replica),
+                   {.clock = ClockReport{node_.boot_id, node_.now.monotonic.time_since_epoch()}});
+    }
+  }
+}
+
 bool LinkChecker::handle_message(NodeId sender, ByteView message, bool is_leading) {
   std::optional<LinkCheck> decoded = decode_bytes<LinkCheck>(message);
   if (!decoded || sender.replica >= kMaxReplicaCount) {
@@ -74,7 +86,12 @@ bool LinkChecker::handle_message(NodeId sender, ByteView message, bool is_leadin
   }
   std::optional<Evidence>& evidence = evidence_[sender.replica];
   const MonotonicTime now = node_.now.monotonic;
-  if (!decoded->silences) {
+  if (const std::optional<ClockReport>& report = decoded->clock) {
+    // The report's delay can only make a later step look smaller.
+    node_.monotonic_lags[sender.replica] = {
+        report->boot_id,
+        now.time_since_epoch() - std::clamp(report->uptime, Duration(), Duration::max() / 4)};
+  } else if (!decoded->silences) {
     auto& silences = decoded->silences.emplace();
     for (const SiteId site : get_neighbors()) {
       silences.push_back({site, get_leader_silence(site)});

@@ -1,5 +1,6 @@
 // Finds a follower whose links to the neighboring sites work while the leader's do not. Only a
-// follower at the leader's location counts: a relay bridges a cut between two locations.
+// follower at the leader's location counts: a relay bridges a cut between two locations. The same
+// channel tells the replicas each other's monotonic clocks.
 #pragma once
 
 #include "site/site_router.h"
@@ -12,20 +13,33 @@ struct NeighborSilence {
   Duration silence{};
 };
 
+struct ClockReport {
+  std::string boot_id;
+  /// The sender's monotonic clock.
+  Duration uptime{};
+};
+
 struct LinkCheck {
   Channel channel = Channel::kLinkCheck;
   /// nullopt in the leader's request.
   std::optional<std::vector<NeighborSilence>> silences;
+  /// If set, the message is neither a request nor a reply.
+  std::optional<ClockReport> clock;
 };
 
 class LinkChecker {
  public:
   /// Both must outlive the checker.
-  LinkChecker(const site::NodeContext& node, const site::SiteRouter& router)
+  LinkChecker(site::NodeContext& node, const site::SiteRouter& router)
       : node_(node), router_(router) {}
 
   /// Call it in each poll.
-  void record_poll() { started_at_ = started_at_.value_or(node_.now.monotonic); }
+  void record_poll() {
+    started_at_ = started_at_.value_or(node_.now.monotonic);
+    if (node_.now.monotonic >= next_report_at_) [[unlikely]] {
+      send_clock_reports();
+    }
+  }
   /// Call it for each new session with, and each message from, a replica of `site`.
   void record_contact(SiteId site, MonotonicTime now);
   /// Call it after record_contact() for an envelope that the router has accepted.
@@ -64,14 +78,17 @@ class LinkChecker {
   [[nodiscard]] bool has_better_links(ReplicaIndex follower,
                                       const std::vector<NeighborSilence>& silences) const;
   void send_message(ReplicaIndex replica, const LinkCheck& message) const;
+  /// Lets the other replicas fill NodeContext::monotonic_lags.
+  void send_clock_reports();
 
-  const site::NodeContext& node_;
+  site::NodeContext& node_;
   const site::SiteRouter& router_;
   /// Indexed by site.
   std::vector<Contact> contacts_;
   std::optional<MonotonicTime> started_at_;
   std::array<std::optional<Evidence>, kMaxReplicaCount> evidence_;
   MonotonicTime next_check_at_;
+  MonotonicTime next_report_at_;
 };
 
 }  // namespace firmdb::shard

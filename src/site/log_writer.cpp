@@ -154,7 +154,7 @@ void LogWriter::seal_entry() {
   sealed_clock_.ceiling = std::max({sealed_clock_.ceiling, add_ticks(clock_, kLogicalCeilingLead),
                                     get_physical_timestamp(kCeilingLead)});
   advance_oldest_readable();
-  record_clock_base();
+  record_clock_bases();
   for (const state::PeerPointRecord& record : peer_points_) {
     encode_alternative<state::Record>(entry_, record);
   }
@@ -171,14 +171,24 @@ void LogWriter::seal_entry() {
   }
 }
 
-void LogWriter::record_clock_base() {
+void LogWriter::record_clock_bases() {
   constexpr Duration kMaxDrift = std::chrono::milliseconds(10);
-  const Duration base =
-      get_step_free_time().time_since_epoch() - node_.now.monotonic.time_since_epoch();
-  if (!node_.boot_id.empty() &&
-      (!clock_base_ || std::chrono::abs(base - *clock_base_) > kMaxDrift)) {
-    clock_base_ = base;
-    encode_alternative<state::Record>(entry_, state::BootRecord{node_.boot_id, base});
+  const auto record_base = [&](const std::string& boot_id, Duration lag) {
+    const Duration base =
+        get_step_free_time().time_since_epoch() - node_.now.monotonic.time_since_epoch() + lag;
+    const auto [logged, is_new] = clock_bases_.try_emplace(boot_id, base);
+    if (is_new || std::chrono::abs(base - logged->second) > kMaxDrift) {
+      logged->second = base;
+      encode_alternative<state::Record>(entry_, state::BootRecord{boot_id, base});
+    }
+  };
+  if (!node_.boot_id.empty()) {
+    record_base(node_.boot_id, {});
+  }
+  for (const auto& [replica, report] : node_.monotonic_lags) {
+    if (report.first != node_.boot_id) {
+      record_base(report.first, report.second);
+    }
   }
 }
 

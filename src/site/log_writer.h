@@ -178,8 +178,8 @@ class LogWriter {
     }
   }
   void advance_oldest_readable();
-  /// Adds a state::BootRecord to the term's first entry, and whenever the clocks have drifted.
-  void record_clock_base();
+  /// Adds a state::BootRecord for each replica's machine once, and whenever its clock has drifted.
+  void record_clock_bases();
   /// The timestamp that corresponds to site time plus `lead`.
   [[nodiscard]] Timestamp get_physical_timestamp(Duration lead = {}) const;
   void update_timestamp_offset();
@@ -188,8 +188,8 @@ class LogWriter {
   replication::ReplicatedLog& log_;
   const state::ClockRecord& logged_clock_;
   state::ClockRecord sealed_clock_;
-  /// That of the term's last state::BootRecord.
-  std::optional<Duration> clock_base_;
+  /// By boot id: that of the term's last state::BootRecord.
+  absl::btree_map<std::string, Duration> clock_bases_;
   Timestamp clock_;
   /// How far timestamps lead site time, after some site's clocks have been ahead.
   Duration timestamp_offset_{};

@@ -13,6 +13,7 @@
 #include "site/metrics.h"
 #include "site/neighbor_clocks.h"
 #include "site/step_tracker.h"
+#include "state/boot_table.h"
 
 namespace firmdb::site {
 
@@ -61,6 +62,9 @@ struct NodeContext {
   NeighborClocks neighbor_clocks;
   /// See ShardOptions::boot_id.
   std::string boot_id;
+  /// By other replica of this site: its boot id, and how far its monotonic clock is behind this
+  /// one's.
+  absl::btree_map<ReplicaIndex, std::pair<std::string, Duration>> monotonic_lags;
 
   /// These count a large task as several typical ones, so that it ends the leader's poll.
   void charge_steps(std::size_t step_count) { work_count += step_count / 512; }
@@ -94,13 +98,14 @@ struct NodeContext {
   /// For a new leader: how far site time has stepped forward since the log's last entry while no
   /// replica measured it. `clock` and `boot` are the applied ones.
   [[nodiscard]] Duration measure_unseen_step(const state::ClockRecord& clock,
-                                             const state::BootRecord& boot) const {
-    if (boot_id.empty() || boot_id != boot.boot_id) {
+                                             const state::BootTable& boot) const {
+    const state::BootRecord* record = boot.find_record(boot_id);
+    if (record == nullptr) {
       return neighbor_clocks.measure_unseen_step(now, clock.horizon - clock.step_offset);
     }
     // This machine's monotonic clock has run through the downtime.
     return now.wall + clock.step_offset - clock.forward_offset - steps.get_pending_forward_sum() -
-           WallTime(now.monotonic.time_since_epoch() + boot.clock_base);
+           WallTime(now.monotonic.time_since_epoch() + record->clock_base);
   }
   /// Requires `id.is_from_client()`. Returns its deadline in site time.
   [[nodiscard]] WallTime get_deadline(const TransactionId& id) const {

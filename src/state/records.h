@@ -343,8 +343,8 @@ struct ArmingCheckRecord {
   std::vector<program::ArmingChange> rejected_changes;
 };
 
-/// Relates a leader's monotonic clock to the site's step-free time, so that a later leader on the
-/// same machine can tell a downtime from a forward step.
+/// Relates a replica's monotonic clock to the site's step-free time, so that a later leader on that
+/// machine can tell a downtime from a forward step.
 struct BootRecord {
   /// See shard::ShardOptions::boot_id.
   std::string boot_id;

@@ -384,7 +384,7 @@ class RecordApplier {
       state_.arming.record_rejection(change);
     }
   }
-  void operator()(const BootRecord& record) { state_.boot = record; }
+  void operator()(const BootRecord& record) { state_.boot.apply_record(record); }
 
  private:
   void merge_arming_change(const program::CheckedChange& checked) {

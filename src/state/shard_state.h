@@ -10,6 +10,7 @@
 #include "base/engine_options.h"
 #include "state/applied_scripts.h"
 #include "state/arming_store.h"
+#include "state/boot_table.h"
 #include "state/catalog_log.h"
 #include "state/decided_blocks.h"
 #include "state/episodes.h"
@@ -88,8 +89,7 @@ struct ShardState {
   IncarnationTable incarnations;
   SiteHistory history;
   ClockRecord clock;
-  /// The latest one.
-  BootRecord boot;
+  BootTable boot;
   /// The latest one.
   RetentionRecord retention;
   CatalogLog catalog;

@@ -86,7 +86,7 @@ struct ItemLoader {
   void operator()(MapItem<std::uint32_t, ArmingHistory>& item) const {
     state.arming.get_history_map().find_or_insert(item.key) = std::move(item.value);
   }
-  void operator()(BootRecord& item) const { state.boot = std::move(item); }
+  void operator()(const BootRecord& item) const { state.boot.apply_record(item); }
   void operator()(BlockItem& item) const {
     RecordRing& ring = item.is_outcomes ? state.outcomes.records : state.changes;
     if (!ring.restore_block(std::move(item.block))) {
@@ -237,8 +237,8 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   add_item(StreamOriginRecord{state.changes.get_origin(), state.outcomes.records.get_origin()});
   add_item(state.incarnations);
   add_item(state.history);
-  if (!state.boot.boot_id.empty()) {
-    add_item(state.boot);
+  for (const BootRecord& record : state.boot.records) {
+    add_item(record);
   }
   add_catalog(state.catalog);
   for (const auto& [site, channel] : state.handoff_channels) {

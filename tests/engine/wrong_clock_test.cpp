@@ -132,15 +132,23 @@ TEST_F(WrongClockTest, IsolatedSiteAcceptsSamplesOfBothClocksSoonAfterItsStep) {
   EXPECT_THAT(read_flow(1, 1), is_committed());
 }
 
+TEST_F(WrongClockTest, SensorAndPublisherThatStepToAnOutvotedSitesClockKeepFiring) {
+  restart_with_step({1}, -kLag);
+  EXPECT_EQ(publish_at(1, 0, {}).accepted_count, 1);
+  clients[1]->get_process().step_wall_clock(-kLag);
+  EXPECT_EQ(publish_at(1, 0, -kLag).accepted_count, 1);
+}
+
 /// The parameter is whether the clocks step forward by an hour during the downtime.
 class RestartWithoutRebootTest : public WrongClockTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(RestartWithoutRebootTest, HoldOffLastsItsDuration) {
   const Duration step = GetParam() ? 1h : 0h;
   for (Node* node : cluster.list_replicas(1)) {
-    node->get_options().boot_id = "machine";
+    node->get_options().boot_id = fmt::format("machine {}", node->get_id().replica);
   }
   restart_with_step({}, {});
+  run_for(1s);
   define_rule("overload", "WHERE NEW.mw >= 1000",
               "shed(NEW.site, 0, 1), hold_off => '5s', "
               "hold_off_group => 'north', hold_off_site => 1");
@@ -151,7 +159,11 @@ TEST_P(RestartWithoutRebootTest, HoldOffLastsItsDuration) {
   faults.cut_power(cluster.list_nodes_at(0), 1s);
   faults.cut_power(cluster.list_nodes_at(2), 1s);
   faults.cut_power(cluster.list_nodes_at(3), 1s);
+  // Its slow disk makes the last leader lose the first election.
+  Node& leader = get_leader(1);
+  faults.slow_disks({&leader}, 300ms, 1500ms);
   restart_with_step({0, 1, 2, 3}, step);
+  EXPECT_NE(&get_leader(1), &leader);
   run_until(ends_at - 200ms);
   EXPECT_EQ(publish_at(1, 1, step).accepted_count, 1);
   run_until(ends_at + 200ms);
