@@ -94,26 +94,44 @@ void DefinitionLoader::load_definitions(std::vector<CatalogDefinition> definitio
 }
 
 void DefinitionLoader::disarm_rules() {
-  constexpr int kMaxPollCount = 600;
-  constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+  // With the rest of their rows, so many names fit the limits of a key range.
+  constexpr std::size_t kMaxRangeRowCount = 4096;
+  constexpr std::size_t kMaxRangeNameBytes = std::size_t{256} << 10U;
   if (header_.disarmed_rules.empty()) {
     return;
   }
   RowLoader statements(client_);
+  std::vector<std::string> names;
   for (const program::RuleId id : header_.disarmed_rules) {
     const program::Rule* const rule = catalog_->rules->find_rule(id);
     if (rule == nullptr) {
       throw std::runtime_error(fmt::format("the backup disarms rule {}, which it lacks", id));
     }
     statements.start_statement("CALL pg_catalog.disarm_rule($1)", {rule->name});
+    names.push_back(rule->name);
   }
   statements.wait_for_commits();
-  const Row expected_row{static_cast<std::int64_t>(header_.disarmed_rules.size())};
+  std::ranges::sort(names);
+  for (auto begin = names.begin(), end = begin; begin != names.end(); begin = end) {
+    for (std::size_t row_count = 0, byte_count = 0;
+         end != names.end() && row_count < kMaxRangeRowCount && byte_count < kMaxRangeNameBytes;
+         ++row_count, ++end) {
+      byte_count += end->size();
+    }
+    wait_until_disarmed({begin, end});
+  }
+}
+
+void DefinitionLoader::wait_until_disarmed(std::span<const std::string> names) {
+  constexpr int kMaxPollCount = 600;
+  constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+  const Row expected_row{static_cast<std::int64_t>(names.size())};
   for (SiteId site = 0; site < client_.get_site_count(); ++site) {
     for (int poll_count = 1;; ++poll_count) {
       const TransactionResult result = BlockingClient(client_).execute_sql(
-          "SELECT count(*) FROM firmdb_rule_arming WHERE site = $1 AND NOT is_armed",
-          {std::int64_t{site}}, kRestoreOptions);
+          "SELECT count(*) FROM firmdb_rule_arming "
+          "WHERE site = $1 AND name >= $2 AND name <= $3 AND NOT is_armed",
+          {std::int64_t{site}, names.front(), names.back()}, kRestoreOptions);
       if (result.decision.result.rows == std::vector<Row>{expected_row}) {
         break;
       }

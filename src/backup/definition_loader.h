@@ -2,6 +2,8 @@
 // throw std::runtime_error.
 #pragma once
 
+#include <span>
+
 #include "backup/backup_file.h"
 #include "firmdb/blocking.h"
 #include "program/catalog.h"
@@ -26,6 +28,8 @@ class DefinitionLoader {
   void load_definitions(std::vector<CatalogDefinition> definitions);
   /// Returns when every site has disarmed them.
   void disarm_rules();
+  /// `names` is a sorted range of all the disarmed rules' names.
+  void wait_until_disarmed(std::span<const std::string> names);
 
   Client& client_;
   const BackupHeader& header_;

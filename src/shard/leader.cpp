@@ -61,7 +61,9 @@ Leader::Leader(const LeaderDependencies& dependencies, state::Term term)
 }
 
 void Leader::record_incarnation(const state::IncarnationRecord& record) {
-  if (context_.state.incarnations.get_incarnation(record.site) == 0 && record.incarnation != 0 &&
+  // A record with 0 withdraws kUpgradedIncarnation.
+  if (context_.state.incarnations.get_incarnation(record.site) ==
+          (record.incarnation != 0 ? 0 : state::kUpgradedIncarnation) &&
       appended_incarnations_.get_incarnation(record.site) == 0) {
     appended_incarnations_.apply_record(record);
     context_.log.append_record(record);

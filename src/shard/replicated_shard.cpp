@@ -211,10 +211,20 @@ void ReplicatedShard::observe_clock(SiteId sender, const site::Envelope& envelop
 }
 
 void ReplicatedShard::record_identities(SiteId sender, const site::Envelope& envelope) {
-  leader_->record_incarnation({sender, envelope.sender_incarnation});
+  if (envelope.sender_incarnation != 0) {
+    leader_->record_incarnation({sender, envelope.sender_incarnation});
+  }
   for (const state::IncarnationRecord& record : envelope.other_incarnations) {
-    if (record.site < node_.get_site_count()) {
+    if (record.incarnation != 0 && record.site < node_.get_site_count()) {
       leader_->record_incarnation(record);
+    }
+    // The sender was upgraded before these sites existed, so they have no data of format 2.
+    const bool names_added_sites = record.incarnation == 0 && record.site > node_.id.site;
+    for (SiteId site = record.site; names_added_sites && site < node_.get_site_count(); ++site) {
+      if (state_->incarnations.get_incarnation(site) == state::kUpgradedIncarnation &&
+          state_->history.get_peer_point(site).entry_count == 0) {
+        leader_->record_incarnation({site, 0});
+      }
     }
   }
   if (const auto point = router_.get_histories().take_new_point(sender)) {

@@ -151,7 +151,7 @@ bool SiteRouter::check_incarnations(SiteId sender, const Envelope& envelope) {
   const bool is_from_other = expected != 0 && envelope.sender_incarnation != expected &&
                              (envelope.sender_incarnation != 0 || envelope.term != state::Term{});
   for (const auto& [site, incarnation] : envelope.other_incarnations) {
-    if (get_incarnation(site) != 0 && get_incarnation(site) != incarnation) {
+    if (incarnation != 0 && get_incarnation(site) != 0 && get_incarnation(site) != incarnation) {
       conflict_times_[{sender, site}] = node_.now.monotonic;
       return false;
     }
@@ -161,6 +161,15 @@ bool SiteRouter::check_incarnations(SiteId sender, const Envelope& envelope) {
         node_.now.monotonic;
   }
   return !is_for_other && !is_from_other;
+}
+
+// A site that was added at the upgrade has gaps in its table, but only added sites follow it.
+std::optional<SiteId> SiteRouter::find_first_added_site() const {
+  SiteId site = 0;
+  while (get_incarnation(site) == state::kUpgradedIncarnation) {
+    ++site;
+  }
+  return site > node_.id.site ? std::optional(site) : std::nullopt;
 }
 
 // Without `receiver_incarnation`, a successor on empty disks would take the echo for a rollback.

@@ -229,6 +229,8 @@ class SiteRouter {
   }
 
   bool check_incarnations(SiteId sender, const Envelope& envelope);
+  /// For a site with kUpgradedIncarnation: from which site on none has had data of format 2.
+  [[nodiscard]] std::optional<SiteId> find_first_added_site() const;
   [[nodiscard]] state::HistoryPoint make_echo(SiteId site) const;
 
   template <typename Body>
@@ -243,6 +245,11 @@ class SiteRouter {
     // A receiver that has sent an echo has compared the incarnation of site 0 before.
     if (std::is_same_v<Body, Heartbeat> || !histories_.has_echo(receiver)) {
       add_site(0);
+    }
+    if constexpr (std::is_same_v<Body, Heartbeat>) {
+      if (const std::optional<SiteId> site = find_first_added_site()) [[unlikely]] {
+        records.push_back({*site, 0});
+      }
     }
     // A witness may store a block without any message from its home.
     if constexpr (std::is_same_v<Body, Recover>) {

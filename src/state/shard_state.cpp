@@ -359,7 +359,15 @@ class RecordApplier {
 
   void operator()(const StreamRenumberRecord& record) { state_.renumber_streams(record.origins); }
 
-  void operator()(const IncarnationRecord& record) { state_.incarnations.apply_record(record); }
+  void operator()(const IncarnationRecord& record) {
+    IncarnationTable& table = state_.incarnations;
+    // 0 withdraws the expectation that the site has been upgraded.
+    if (record.incarnation == 0 && table.get_incarnation(record.site) == kUpgradedIncarnation) {
+      table.by_site[record.site] = 0;
+    } else {
+      table.apply_record(record);
+    }
+  }
   void operator()(const RunRecord& record) { state_.history.apply_record(record); }
   void operator()(const PeerPointRecord& record) { state_.history.apply_record(record); }
   void operator()(const Format3PeerPointRecord& record) {

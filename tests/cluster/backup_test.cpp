@@ -231,6 +231,27 @@ TEST_F(BackupTest, RestoresArmingApartFromEnabling) {
             (std::vector<Row>{{"disabled", false, true}, {"on_audit", true, false}}));
 }
 
+TEST_F(BackupTest, RestoresMoreDisarmedRulesThanAKeyRangeHolds) {
+  constexpr std::uint32_t kRuleCount = 20'001;
+  using enum CatalogDefinition::Kind;
+  backup::BackupHeader header{.site_count = 1, .catalog = {.next_id = kRuleCount + 18}};
+  header.catalog.definitions = {
+      {kTable, 16, "t", "CREATE TABLE t (site int PRIMARY KEY) WITH (site_column = site)"},
+      {kProcedure, 17, "p", "CREATE PROCEDURE p() LANGUAGE plpgsql AS 'BEGIN END'"}};
+  for (std::uint32_t id = 18; id < header.catalog.next_id; ++id) {
+    header.catalog.definitions.push_back(
+        {kRule, id, fmt::format("r{}", id),
+         fmt::format("CREATE RULE r{} AS ON INSERT TO t DO SELECT trigger_transaction(p())", id)});
+    header.disarmed_rules.push_back(id);
+  }
+  backup::BackupWriter(get_backup_file(), header).commit_file();
+  start_cluster(make_test_config(1, 1));
+  run_successfully("restore");
+  EXPECT_EQ(commit_statement(
+                "SELECT is_enabled, is_armed FROM firmdb_rules WHERE site = 0 AND name = 'r9999'"),
+            (std::vector<Row>{{true, false}}));
+}
+
 TEST_F(BackupTest, RulesLargerThanARequestAreLoadedFromAFileAndRestored) {
   constexpr std::size_t kRuleCount = 100;
   start_cluster(make_test_config(1, 1));

@@ -52,12 +52,12 @@ class OldDirectoryTest(unittest.TestCase):
         while text not in (output := self.run_command("status").stdout):
             self.assertLess(time.monotonic(), deadline, output)
 
-    def query_rows(self, query: str) -> list[firmdb.Row]:
+    def query_rows(self, query: str, site: int = 0) -> list[firmdb.Row]:
         """Repeats `query` while a site is starting or changing its leader."""
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while True:
             try:
-                with firmdb.Client(self.cluster_file) as client:
+                with firmdb.Client(self.cluster_file, site=site) as client:
                     return client.execute_sql(query, timeout=5).rows
             except firmdb.Error:
                 if time.monotonic() > deadline:
@@ -126,6 +126,24 @@ class OldDirectoryTest(unittest.TestCase):
                 self.start_node(nodes, f"--node={site}.{replica}", *options)
         self.query_rows("INSERT INTO account VALUES (0, 9, 1), (3, 9, 1) ON CONFLICT DO NOTHING")
         self.assertEqual(self.query_rows("SELECT count(*) FROM account"), [(11,)])
+
+    def test_late_site_admits_a_site_that_was_added_after_the_upgrade(self) -> None:
+        self.unpack_archive("format2-logs", site_count=4)
+        self.run_command("credentials", "init").check_returncode()
+        write_cluster_file(self.directory, 32 << 20, site_count=3)
+
+        def start_sites(nodes: contextlib.ExitStack, site_count: int) -> None:
+            for site in range(site_count):
+                for replica in range(3):
+                    self.start_node(nodes, f"--node={site}.{replica}")
+
+        with contextlib.ExitStack() as nodes:
+            start_sites(nodes, 2)
+            for site in range(2):
+                self.query_rows(f"SELECT id FROM account WHERE site = {site} AND id = 99")
+        write_cluster_file(self.directory, 32 << 20, site_count=4)
+        start_sites(self.enterContext(contextlib.ExitStack()), 4)
+        self.assertEqual(self.query_rows("SELECT count(*) FROM account", site=2), [(9,)])
 
     def test_ignores_a_site_that_is_empty_at_the_upgrade(self) -> None:
         self.unpack_archive("format2-logs")
