@@ -42,6 +42,14 @@ WallTime convert_expiry(const RangeRead& read, const state::RowEntry& entry,
                                                                     : WallTime();
 }
 
+/// Whether a transaction has written the row above `timestamp`, or has an intent there.
+bool has_later_write(const state::RowEntry& entry, Timestamp timestamp) {
+  const std::span<const RowIntents::Entry> intents = list_intents(entry);
+  // Only readings and hold-offs have an expiry.
+  return (!intents.empty() && intents.back().timestamp > timestamp) ||
+         (entry.timestamp > timestamp && entry.expires_at == WallTime());
+}
+
 /// Returns an empty row if there is none.
 program::StoredRow read_row(RangeRead& read, const state::RowEntry& entry) {
   const auto [version, newer_count] = read.store.find_version(entry, read.reader.position.first);
@@ -119,6 +127,10 @@ void RangeRead::read_range(const program::KeyRange& range, std::uint32_t row_lim
   store.visit_range(remainder ? *remainder : range, [&](const state::RowEntry& entry) {
     if (cost >= max_cost) {
       continuation = {program::Key(state::RowStore::Map::get_key(entry)), first_row_count};
+      return false;
+    }
+    if (is_below_fence && has_later_write(entry, reader.position.first)) [[unlikely]] {
+      failure = site::Cause::kSnapshotBelowFence;
       return false;
     }
     program::StoredRow row = read_row(*this, entry);

@@ -43,6 +43,8 @@ struct RangeRead {
   Duration forward_offset{};
   /// See site::StepTracker::get_stable_since().
   WallTime stable_since;
+  /// A durable row with a version or an intent above the reader fails the read.
+  bool is_below_fence = false;
 
   std::optional<site::Cause> failure;
   Blockers blockers;

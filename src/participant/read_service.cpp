@@ -157,6 +157,7 @@ void ReadService::schedule_read(site::Read request) {
   }
   // From now on no new intent can precede the snapshot, so the read waits for fewer of them.
   context_.log.observe_timestamp(request.snapshot);
+  fences_.raise_fences(request.fences);
   const auto pending = std::make_shared<PendingRead>();
   pending->request = std::move(request);
   // A triggered transaction's children may be due before it is, so its first step does not wait for
@@ -280,13 +281,15 @@ void ReadService::serve_read(const std::shared_ptr<PendingRead>& pending) {
   const auto begin_read = [&] {
     const Timestamp read_at =
         is_locking(request) ? context_.log.assign_timestamp() : request.snapshot;
-    return RangeRead{.store = context_.state.rows,
-                     .reader = Reader::make_snapshot(header.transaction, read_at),
-                     .can_truncate = true,
-                     .scratch = &context_.scratch,
-                     .step_offset = context_.node.steps.get_offset(),
-                     .forward_offset = context_.log.get_forward_offset(),
-                     .stable_since = context_.node.steps.get_stable_since()};
+    return RangeRead{
+        .store = context_.state.rows,
+        .reader = Reader::make_snapshot(header.transaction, read_at),
+        .can_truncate = true,
+        .scratch = &context_.scratch,
+        .step_offset = context_.node.steps.get_offset(),
+        .forward_offset = context_.log.get_forward_offset(),
+        .stable_since = context_.node.steps.get_stable_since(),
+        .is_below_fence = !request.fences.empty() && read_at < fences_.get_raise_timestamp()};
   };
   RangeRead read = is_first_step ? begin_read() : RangeRead(*pending->paused_read);
   std::vector<site::ReadResult> results;
@@ -337,6 +340,7 @@ void ReadService::wait_for_blockers(const std::shared_ptr<PendingRead>& pending,
 void ReadService::split_read(site::Read request, Timestamp snapshot) {
   site::Read locking{request.header, request.snapshot, {}, true, request.catalog_version};
   site::Read unlocked{request.header, snapshot, {}, true, request.catalog_version};
+  locking.fences = unlocked.fences = request.fences;
   for (site::ReadItem& item : request.items) {
     (item.lock == LockMode::kNone ? unlocked : locking).items.push_back(std::move(item));
   }
@@ -373,7 +377,10 @@ void ReadService::send_rows(const site::Read& request, const RangeRead& read,
   // Invariant: no later leader writes at or below the logged ceiling, so a deposed leader returns
   // the same snapshot as its successor. Only a read at the site's own timestamp can be outdated.
   const std::uint64_t round = is_locking(request) ? context_.log.request_confirmation() : 0;
-  const site::Barrier barrier = make_read_barrier(context_.log, read, round);
+  site::Barrier barrier = make_read_barrier(context_.log, read, round);
+  if (!request.fences.empty()) [[unlikely]] {
+    barrier.entry_count = std::max(barrier.entry_count, fences_.get_entry_count());
+  }
   site::ReadReply reply{request.header.id,
                         read.reader.position.first,
                         std::move(results),
@@ -404,6 +411,10 @@ void ReadService::handle_validate(site::Validate request) {
   // its locks nor its promise any more.
   context_.log.observe_timestamp(request.timestamp);
   if (PreparedAttempt* attempt = intents_.find_undecided(request.header.id)) {
+    if (!fences_.admits_timestamp(*attempt, request.timestamp)) [[unlikely]] {
+      conflicts_.reject_attempt(request.header.id, Cause::kSuperseded, request.header.criticality);
+      return;
+    }
     intents_.fix_timestamp(*attempt, request.timestamp);
   }
   if (!request.lock_check) {

@@ -8,6 +8,7 @@
 #include "participant/active_requests.h"
 #include "participant/conflict_manager.h"
 #include "participant/delete_retention.h"
+#include "participant/fence_enforcer.h"
 #include "participant/intent_index.h"
 #include "participant/row_bounds.h"
 #include "participant/sent_pages.h"
@@ -35,10 +36,12 @@ site::Barrier make_read_barrier(site::LogWriter& log, const RangeRead& read, std
 class ReadService {
  public:
   ReadService(site::LeaderContext& context, IntentIndex& intents, ConflictManager& conflicts,
-              SystemGeneratorFactory make_system_generator, CatalogGetter get_catalog)
+              FenceEnforcer& fences, SystemGeneratorFactory make_system_generator,
+              CatalogGetter get_catalog)
       : context_(context),
         intents_(intents),
         conflicts_(conflicts),
+        fences_(fences),
         make_system_generator_(std::move(make_system_generator)),
         get_catalog_(std::move(get_catalog)) {
     intents_.set_delete_listener(
@@ -84,6 +87,7 @@ class ReadService {
   site::LeaderContext& context_;
   IntentIndex& intents_;
   ConflictManager& conflicts_;
+  FenceEnforcer& fences_;
   SystemGeneratorFactory make_system_generator_;
   CatalogGetter get_catalog_;
   GuardEvaluator guards_;

@@ -8,28 +8,6 @@ constexpr std::size_t kMaxIntentsPerRow = 2048;
 constexpr std::size_t kMaxExaminedIntents = 512;
 constexpr std::size_t kExtraIntentsPerCriticality = 32;
 
-/// Returns the undecided attempts on the rows of `attempt` that `fences` cover, but that voted
-/// before them and can still commit above its proposal.
-Blockers list_fenced_attempts(const PreparedAttempt& attempt,
-                              std::span<const state::Fence> fences) {
-  Blockers blockers;
-  for (const Intent& intent : attempt.intents) {
-    for (const RowIntents::Entry& entry : list_intents(*intent.row)) {
-      const PreparedAttempt& other = *entry.intent->owner;
-      const state::FenceSubject& subject = other.fence_subject;
-      const auto is_covered = [&](const state::Fence& fence) {
-        return fence.covers(subject.family, subject.criticality);
-      };
-      if (other.is_undecided() && std::ranges::any_of(fences, is_covered) &&
-          state::add_lead(other.vote->logged.proposal, subject.max_timestamp_lead) >=
-              attempt.timestamp) {
-        blockers.push_back(&other.header);
-      }
-    }
-  }
-  return blockers;
-}
-
 }  // namespace
 
 bool VoteChecker::exceeds_memory_limit(const PreparedAttempt& attempt) const {
@@ -50,15 +28,8 @@ bool VoteChecker::exceeds_memory_limit(const PreparedAttempt& attempt) const {
   return !memory_limit_.admits_growth(growth, attempt.header.criticality);
 }
 
-VoteCheck VoteChecker::check_attempt(PreparedAttempt& attempt,
-                                     std::span<const state::Fence> fences) {
+VoteCheck VoteChecker::check_attempt(PreparedAttempt& attempt) {
   VoteCheck check;
-  if (!fences.empty()) [[unlikely]] {
-    check.blockers = list_fenced_attempts(attempt, fences);
-    if (!check.blockers.empty()) {
-      return check;
-    }
-  }
   const bool is_far_from_bounds = RunningBounds::try_admit_attempt(attempt);
   const std::size_t max_intent_count =
       (is_far_from_bounds ? kMaxIntentsPerRow : kMaxExaminedIntents) +

@@ -27,7 +27,7 @@ class VoteChecker {
   [[nodiscard]] bool exceeds_memory_limit(const PreparedAttempt& attempt) const;
   /// Requires that they are. Sets `attempt.is_promised`, and aborts the holders of lower-ranked
   /// locks.
-  VoteCheck check_attempt(PreparedAttempt& attempt, std::span<const state::Fence> fences = {});
+  VoteCheck check_attempt(PreparedAttempt& attempt);
 
  private:
   void check_reservations(PreparedAttempt& attempt, VoteCheck& check);

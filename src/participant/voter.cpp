@@ -75,6 +75,7 @@ void Voter::serve_prepare(site::Prepare request, bool is_memory_final) {
   state::BasicVote<Bytes>& logged = vote->logged;
   port_.node.charge_writes(vote->intents.size(), logged.work.size());
   port_.log.observe_timestamp(request.clock);
+  raise_fences(*vote, open_slots);
   const Timestamp snapshot = port_.log.assign_timestamp();
   logged.proposal = port_.log.assign_timestamp();
   vote->voted_at = port_.node.now.monotonic;
@@ -90,6 +91,7 @@ void Voter::serve_prepare(site::Prepare request, bool is_memory_final) {
       conflicts_.reject_attempt(attempt.header.id, Cause::kDeadlinePassed,
                                 attempt.header.criticality);
     } else if (vote_on_slot(attempt, snapshot, is_memory_final)) {
+      fences_.record_vote(attempt);
       logged.yes_slots |= state::to_mask(slot);
       logged.promised_slots |= attempt.is_promised ? state::to_mask(slot) : 0;
     }
@@ -134,32 +136,24 @@ void Voter::delay_vote(const PreparedAttempt& attempt, const VoteCheck& check) {
                                      });
 }
 
-// Invariant: the record of a fence precedes the vote of the attempt that has brought it.
-std::vector<state::Fence> Voter::raise_fences(const PreparedAttempt& attempt) {
-  if (attempt.fences.empty()) [[likely]] {
-    return {};
-  }
-  auto fences =
-      decode_bytes<std::vector<state::Fence>>(attempt.fences).value_or(std::vector<state::Fence>());
-  for (const state::Fence& fence : fences) {
-    if (!fences_.covers(fence.family, fence.max_criticality)) {
-      const state::FenceRecord record{fence, port_.node.get_steady_time()};
-      fences_.apply_record(record);
-      port_.log.append_record(record);
+// Invariant: a fence precedes the vote of the attempt that has brought it, both in the log and on
+// the clock. So that attempt commits above the covered ones without waiting for them.
+void Voter::raise_fences(PreparedVote& vote, SlotMask slots) {
+  for (const Slot slot : state::SlotRange(slots)) {
+    if (const ByteView encoded = vote.get_attempt(slot).fences; !encoded.empty()) [[unlikely]] {
+      fences_.raise_fences(
+          decode_bytes<std::vector<state::Fence>>(encoded).value_or(std::vector<state::Fence>()));
     }
   }
-  return fences;
 }
 
 // Slots vote in turn, so each sees the intents and promises of the earlier ones.
 bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_memory_final) {
   const AttemptHeader& header = attempt.header;
-  if (const state::FenceSubject& subject = attempt.fence_subject;
-      subject.family != 0 && fences_.covers(subject.family, subject.criticality)) [[unlikely]] {
+  if (fences_.is_covered(attempt)) [[unlikely]] {
     conflicts_.reject_attempt(header.id, Cause::kSuperseded, header.criticality);
     return false;
   }
-  const std::vector<state::Fence> fences = raise_fences(attempt);
   if (checker_.exceeds_memory_limit(attempt)) {
     if (is_memory_final) {
       conflicts_.reject_attempt(header.id, Cause::kMemoryLimit, header.criticality);
@@ -174,7 +168,7 @@ bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_m
   intents_.add_attempt(attempt, attempt.vote->logged.proposal);
   const VoteCheck check = intents_.get_version_budget().admits_attempt(attempt, port_.node.options,
                                                                        port_.node.now.monotonic)
-                              ? checker_.check_attempt(attempt, fences)
+                              ? checker_.check_attempt(attempt)
                               : VoteCheck{Cause::kOverload};
   if (!check.reservation) {
     conflicts_.release_reservations(header.id.block, state::to_mask(header.id.slot));

@@ -6,6 +6,7 @@
 
 #include "participant/active_requests.h"
 #include "participant/delayed_write_monitor.h"
+#include "participant/fence_enforcer.h"
 #include "participant/outcome_requester.h"
 #include "participant/vote_checker.h"
 
@@ -16,10 +17,10 @@ class Voter {
   /// The references must outlive the voter.
   struct Dependencies {
     site::LeaderPort& port;
-    /// These three are replicated.
+    /// These two are replicated.
     state::VoteStore& votes;
     const state::WatermarkTable& watermarks;
-    const state::FenceTable& fences;
+    FenceEnforcer& fences;
     IntentIndex& intents;
     VoteChecker& checker;
     ConflictManager& conflicts;
@@ -51,8 +52,7 @@ class Voter {
   SlotMask skip_known_slots(const site::Prepare& request);
   /// `snapshot` precedes the proposal. Returns true for a yes vote.
   bool vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_memory_final);
-  /// Raises the fences of `attempt`, and returns them.
-  std::vector<state::Fence> raise_fences(const PreparedAttempt& attempt);
+  void raise_fences(PreparedVote& vote, SlotMask slots);
   void delay_vote(const PreparedAttempt& attempt, const VoteCheck& check);
   /// Returns a task that votes on `attempt` alone, with a new proposal.
   sched::RunQueue::Task make_retry_task(const PreparedAttempt& attempt, bool is_memory_final);
@@ -62,8 +62,7 @@ class Voter {
   site::LeaderPort& port_;
   state::VoteStore& votes_;
   const state::WatermarkTable& watermarks_;
-  /// The replicated ones, and those that this leader has appended.
-  state::FenceTable fences_;
+  FenceEnforcer& fences_;
   IntentIndex& intents_;
   VoteChecker& checker_;
   ConflictManager& conflicts_;

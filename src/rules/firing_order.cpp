@@ -14,11 +14,33 @@ constexpr std::ptrdiff_t kMaxFamiliesPerSensor = 256;
 /// Bounds the time of a poll. The remaining sensors wait for the next one.
 constexpr std::size_t kMaxFamiliesPerPoll = 2048;
 
+/// Returns the demand with which `root` aborts an earlier family, or nullopt if it may abort none
+/// of it. `is_own_predecessor`: that family is of the same rule, and started before `root` waited.
+///
+/// While its condition holds, no later sample contradicts a family. Without this, a rule that fires
+/// on every sample would abort each slower firing, including its own.
+std::optional<state::Demand> make_root_demand(const SensorFiring& root, bool is_episode_open,
+                                              bool is_own_predecessor) {
+  state::Demand demand{.is_superseded = true};
+  // A repeat says nothing new about the sensor.
+  if (!is_episode_open && !root.is_repeat) {
+    return demand;
+  }
+  demand.max_superseded_criticality = root.criticality;
+  if (root.is_repeat && !is_own_predecessor) {
+    if (root.criticality == 0) {
+      return std::nullopt;
+    }
+    --demand.max_superseded_criticality;
+  }
+  return demand;
+}
+
 }  // namespace
 
 FiringOrder::FiringOrder(site::LeaderContext& context, txn::Coordinator& coordinator,
-                         HandoffService& handoffs)
-    : context_(context), coordinator_(coordinator), handoffs_(handoffs) {
+                         HandoffService& handoffs, participant::FenceEnforcer& fences)
+    : context_(context), coordinator_(coordinator), handoffs_(handoffs), fences_(fences) {
   inherit_firings();
 }
 
@@ -110,11 +132,31 @@ bool FiringOrder::is_episode_open(const state::Firing& firing) const {
 }
 
 void FiringOrder::add_overdue_member(const state::Firing& firing, bool is_open,
-                                     const state::Demand& demand) {
-  overdue_.add_member(
-      firing.episode->key,
-      {firing.id, firing.compute_family_id(context_.get_site()), firing.lineage.root_rule,
-       firing.decode_info().event_time + firing.lineage.step_offset, is_open, demand});
+                                     state::Demand demand) {
+  const state::FamilyId family = firing.compute_family_id(context_.get_site());
+  if (demand.is_superseded) {
+    fences_.raise_fences(std::array{state::Fence{family, demand.max_superseded_criticality}});
+  }
+  if (const std::optional<state::Fence> fence = fences_.get_fences().find_fence(family)) {
+    demand.merge({.is_superseded = true, .max_superseded_criticality = fence->max_criticality});
+  }
+  overdue_.add_member(firing.episode->key,
+                      {firing.id, family, firing.lineage.root_rule,
+                       firing.decode_info().event_time + firing.lineage.step_offset, is_open,
+                       handoffs_.get_criticality(firing), std::move(demand)});
+}
+
+std::vector<state::Fence> FiringOrder::list_overdue_fences(const Family& family,
+                                                           const SensorFiring& root) {
+  const state::EpisodeLink& link = *root.firing.episode;
+  return overdue_.list_fences(
+      link.key, family.event_time, [&](const OverdueFamilies::Member& member) {
+        const bool has_same_rule = member.rule == family.rule;
+        // A retry under until_committed does not replace the overdue children of its episode.
+        return has_same_rule && member.is_episode_open && link.rule != 0
+                   ? std::nullopt
+                   : make_root_demand(root, member.is_episode_open, has_same_rule);
+      });
 }
 
 void FiringOrder::submit_firing(SensorFiring root, std::optional<Error> error) {
@@ -203,8 +245,8 @@ void FiringOrder::start_root(Family& family, SensorFiring root) {
   family.started_at = context_.node.now.monotonic;
   state::EpisodeLink& link = *root.firing.episode;
   if (!family.is_shadow) {
-    state::merge_fences(family.demand.fences,
-                        overdue_.list_fences(link.key, family.event_time, root.is_repeat));
+    state::merge_fences(family.demand.fences, list_overdue_fences(family, root));
+    fences_.raise_fences(family.demand.fences);
     link.extension.fences = family.demand.fences;
   }
   if (root.firing.id.get_home() != context_.get_site()) {
@@ -374,25 +416,11 @@ bool FiringOrder::is_unreachable(const Family& family) const {
   });
 }
 
-// While its condition holds, no later sample contradicts a family. Without this, a rule that fires
-// on every sample would abort each slower firing, including its own.
 std::optional<state::Demand> FiringOrder::make_supersession(const Family& family,
                                                             const Family& later) {
-  state::Demand demand{.is_superseded = true};
   const Waiter& waiter = *later.waiter;
-  // A repeat says nothing new about the sensor.
-  if (!family.is_episode_open && !waiter.root.is_repeat) {
-    return demand;
-  }
-  demand.max_superseded_criticality = waiter.root.criticality;
-  if (waiter.root.is_repeat &&
-      (family.rule != later.rule || family.started_at > waiter.queued_at)) {
-    if (waiter.root.criticality == 0) {
-      return std::nullopt;
-    }
-    --demand.max_superseded_criticality;
-  }
-  return demand;
+  return make_root_demand(waiter.root, family.is_episode_open,
+                          family.rule == later.rule && family.started_at <= waiter.queued_at);
 }
 
 bool FiringOrder::is_protected(const Family& family, const Family& later) {
@@ -413,10 +441,17 @@ void FiringOrder::mark_unordered(std::span<const Family> earlier, Family& family
   family.demand.is_unordered = true;
   for (const Family& other : earlier) {
     for (const TransactionId& id : other.members) {
-      if (const state::Firing* member = context_.state.firings.find(id);
-          member != nullptr && other.precedes(family) && other.demand.is_superseded) {
-        state::merge_fences(family.demand.fences, {{member->compute_family_id(context_.get_site()),
-                                                    other.demand.max_superseded_criticality}});
+      const state::Firing* member = context_.state.firings.find(id);
+      if (member == nullptr || !other.precedes(family)) {
+        continue;
+      }
+      const state::FamilyId other_id = member->compute_family_id(context_.get_site());
+      if (other.demand.is_superseded) {
+        fences_.raise_fences(
+            std::array{state::Fence{other_id, other.demand.max_superseded_criticality}});
+      }
+      if (const std::optional<state::Fence> fence = fences_.get_fences().find_fence(other_id)) {
+        state::merge_fences(family.demand.fences, {*fence});
       }
     }
   }

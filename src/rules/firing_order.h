@@ -27,8 +27,8 @@ struct SensorFiring {
 class FiringOrder {
  public:
   /// Takes over the firings of earlier terms for which Firing::is_sensor_root() holds.
-  FiringOrder(site::LeaderContext& context, txn::Coordinator& coordinator,
-              HandoffService& handoffs);
+  FiringOrder(site::LeaderContext& context, txn::Coordinator& coordinator, HandoffService& handoffs,
+              participant::FenceEnforcer& fences);
 
   /// Starts a firing whose record is appended, or holds it. With `error`, it is recorded as
   /// aborted, and only its contingency runs.
@@ -102,7 +102,9 @@ class FiringOrder {
   static Family* find_family(Families& families, const state::Firing& firing);
   void inherit_firings();
   [[nodiscard]] bool is_episode_open(const state::Firing& firing) const;
-  void add_overdue_member(const state::Firing& firing, bool is_open, const state::Demand& demand);
+  void add_overdue_member(const state::Firing& firing, bool is_open, state::Demand demand);
+  /// Returns the fences of `root`, which starts `family`, against its sensor's overdue families.
+  std::vector<state::Fence> list_overdue_fences(const Family& family, const SensorFiring& root);
   void queue_root(Families& families, SensorFiring root, std::optional<Error> error);
   /// Refuses the least critical waiter, and among those the latest.
   void shed_waiter(Families& families, bool is_shadow);
@@ -131,6 +133,8 @@ class FiringOrder {
   site::LeaderContext& context_;
   txn::Coordinator& coordinator_;
   HandoffService& handoffs_;
+  /// A supersession that is raised here as a fence outlasts a failover.
+  participant::FenceEnforcer& fences_;
   absl::flat_hash_map<program::Key, Families> sensors_;
   OverdueFamilies overdue_;
   /// The sensors whose waiters poll() reconsiders.

@@ -20,8 +20,9 @@ std::uint64_t compute_deduplication_key(const site::Handoff& message, ByteWriter
 
 }  // namespace
 
-HandoffService::HandoffService(site::LeaderContext& context, txn::Coordinator& coordinator)
-    : context_(context), coordinator_(coordinator) {
+HandoffService::HandoffService(site::LeaderContext& context, txn::Coordinator& coordinator,
+                               participant::FenceEnforcer& fences)
+    : context_(context), coordinator_(coordinator), fences_(fences) {
   context_.state.firings.visit_all([&](const state::Firing& firing) {
     const bool is_unknown = firing.is_result_unknown();
     if (firing.episode && firing.episode->is_handed_over() && !is_unknown) {
@@ -191,6 +192,8 @@ void HandoffService::handle_handoff(SiteId source, site::Handoff& message) {
     context_.node.metrics.increment(site::Counter::kMalformedMessages);
     return;
   }
+  // Invariant: a home raises a firing's fences before the firing reads its rows.
+  fences_.raise_fences(message.demand.fences);
   const TransactionId id = firing.id;
   if (incoming_.find_family(id) != nullptr) {
     confirm_handoff(source, id, message.demand);
@@ -198,6 +201,7 @@ void HandoffService::handle_handoff(SiteId source, site::Handoff& message) {
   }
   const bool is_unordered = message.demand.is_unordered && firing.is_sensor_root();
   if (firing.episode) {
+    fences_.raise_fences(firing.episode->extension.fences);
     HandedFamilies::relink_firing(message.firing, source);
     state::merge_fences(message.firing.episode->extension.fences, message.demand.fences);
   }

@@ -2,6 +2,7 @@
 // A firing with an EpisodeLink stays at its source until its descendants there have outcomes.
 #pragma once
 
+#include "participant/fence_enforcer.h"
 #include "rules/handed_families.h"
 #include "rules/overdue_handoff_monitor.h"
 #include "txn/coordinator.h"
@@ -11,7 +12,8 @@ namespace firmdb::rules {
 class HandoffService {
  public:
   /// Resumes the handoffs of earlier terms, except those of sensors' roots.
-  HandoffService(site::LeaderContext& context, txn::Coordinator& coordinator);
+  HandoffService(site::LeaderContext& context, txn::Coordinator& coordinator,
+                 participant::FenceEnforcer& fences);
 
   /// Starts a logged firing at its home.
   void dispatch_firing(const state::Firing& firing, const state::Demand& demand);
@@ -67,6 +69,7 @@ class HandoffService {
 
   site::LeaderContext& context_;
   txn::Coordinator& coordinator_;
+  participant::FenceEnforcer& fences_;
   absl::flat_hash_map<TransactionId, Outgoing> outgoing_;
   HandedFamilies incoming_;
   OverdueHandoffMonitor overdue_handoffs_{context_};

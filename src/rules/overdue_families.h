@@ -17,6 +17,8 @@ class OverdueFamilies {
     /// A steady time.
     WallTime event_time;
     bool is_episode_open = true;
+    /// The highest of its own and its reported descendants'.
+    Criticality criticality = 0;
     /// What the family's successors have demanded so far.
     state::Demand demand;
   };
@@ -37,12 +39,16 @@ class OverdueFamilies {
     }
   }
 
-  /// Returns the fences of a firing for the event at `event_time`.
-  std::vector<state::Fence> list_fences(ByteView sensor, WallTime event_time, bool is_repeat) {
+  /// Returns the fences of a firing for the event at `event_time`. `make_demand(const Member&)`
+  /// returns that firing's std::optional<state::Demand> of an earlier member.
+  template <typename DemandFactory>
+  std::vector<state::Fence> list_fences(ByteView sensor, WallTime event_time,
+                                        DemandFactory make_demand) {
     std::vector<state::Fence> fences;
     remove_members(sensor, [&](Member& member) {
-      if (member.event_time < event_time && !member.is_episode_open && !is_repeat) {
-        member.demand.merge({.is_superseded = true});
+      if (const std::optional<state::Demand> demand = make_demand(member);
+          member.event_time < event_time && demand && demand->supersedes(member.criticality)) {
+        member.demand.merge(*demand);
       }
       if (member.event_time < event_time && member.demand.is_superseded) {
         state::merge_fences(fences, {{member.family, member.demand.max_superseded_criticality}});

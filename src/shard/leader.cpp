@@ -45,7 +45,7 @@ Leader::Leader(const LeaderDependencies& dependencies, state::Term term)
       initial_catalog_version_(dependencies.state.catalog.get_version()),
       link_(dependencies.node, term),
       reads_(
-          context_, intents_, conflicts_,
+          context_, intents_, conflicts_, fences_,
           [this](const program::KeyRange& range) {
             return catalog_ ? make_system_generator(context_, catalog_, get_locks(), intents_,
                                                     outcomes_, range)

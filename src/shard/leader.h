@@ -148,10 +148,11 @@ class Leader final : public state::StateObserver {
   participant::IntentIndex intents_{context_.state.rows, context_.state.votes,
                                     context_.memory_limit};
   participant::ConflictManager conflicts_{context_, context_.queue};
+  participant::FenceEnforcer fences_{context_, context_.state.fences, intents_};
   participant::ReadService reads_;
   participant::VoteChecker checker_{context_.state.rows, context_.memory_limit, conflicts_};
-  participant::Voter voter_{{context_, context_.state.votes, context_.state.watermarks,
-                             context_.state.fences, intents_, checker_, conflicts_}};
+  participant::Voter voter_{{context_, context_.state.votes, context_.state.watermarks, fences_,
+                             intents_, checker_, conflicts_}};
   participant::Witness witness_{context_, context_.state.witnessed_blocks,
                                 context_.state.watermarks};
   participant::BlockCollector collector_{context_, context_.state};
@@ -162,9 +163,9 @@ class Leader final : public state::StateObserver {
   TransactionService transactions_{context_, link_, programs_, coordinator_, confirmer_};
   txn::Coordinator coordinator_{context_, programs_.get_catalogs(), firings_, transactions_};
 
-  rules::HandoffService handoffs_{context_, coordinator_};
+  rules::HandoffService handoffs_{context_, coordinator_, fences_};
   rules::ExpectedFiringMonitor expected_firings_{context_, coordinator_};
-  rules::FiringOrder order_{context_, coordinator_, handoffs_};
+  rules::FiringOrder order_{context_, coordinator_, handoffs_, fences_};
   rules::EpisodeTracker episodes_{context_, firings_, coordinator_, order_};
   rules::TimeRules time_rules_{context_, episodes_};
   rules::ReadingIngest ingest_{context_, episodes_, time_rules_};

@@ -92,6 +92,8 @@ struct Read {
   bool has_optional_reads = false;
   /// See Cause::kPredictionBlocked.
   bool is_predicted = false;
+  /// The site raises and logs these before it replies.
+  std::vector<state::Fence> fences;
 };
 
 struct ReadResult {
@@ -168,7 +170,9 @@ enum class Cause : std::uint8_t {
   kPredictionBlocked,
   /// A state::Fence covers the attempt.
   kSuperseded,
-  kMaxValue = kSuperseded,
+  /// An attempt that Read::fences cover may write a row of that read above its snapshot.
+  kSnapshotBelowFence,
+  kMaxValue = kSnapshotBelowFence,
 };
 
 /// Asks home to end the attempt. It covers a no vote, which is not logged.

@@ -1,4 +1,4 @@
-// A fence stops a superseded firing at the sites that its successor writes, even if its own home
+// A fence stops a superseded firing at the sites that its successor uses, even if its own home
 // has not heard of that: docs/rules.md. The field order is part of the wire and disk formats.
 #pragma once
 
@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "firmdb/outcome.h"
@@ -42,7 +43,7 @@ struct FenceSubject {
   /// 0 for an attempt at its sensor's site, which aborts it directly.
   FamilyId family = 0;
   Criticality criticality = 0;
-  /// It commits at most this much above the lowest proposal for it.
+  /// To commit more than this above its lowest proposal, it needs each participant's validation.
   Duration max_timestamp_lead{};
 };
 
@@ -76,9 +77,15 @@ class FenceTable {
     criticalities_.emplace(record.fence.family, record.fence.max_criticality);
   }
 
-  [[nodiscard]] bool covers(FamilyId family, Criticality criticality) const {
+  /// Returns the widest fence against `family`.
+  [[nodiscard]] std::optional<Fence> find_fence(FamilyId family) const {
     const auto [first, last] = criticalities_.equal_range(family);
-    return std::any_of(first, last, [&](const auto& entry) { return criticality <= entry.second; });
+    const auto widest = std::max_element(first, last);
+    return widest != last ? std::optional(Fence{family, widest->second}) : std::nullopt;
+  }
+  [[nodiscard]] bool covers(FamilyId family, Criticality criticality) const {
+    const std::optional<Fence> fence = find_fence(family);
+    return fence && fence->covers(family, criticality);
   }
   [[nodiscard]] const std::deque<FenceRecord>& get_records() const { return records_; }
 

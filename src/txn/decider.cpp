@@ -216,7 +216,10 @@ void Decider::advance_voted_slots(OpenBlock& block, SlotMask slots) {
     slots &= ~participant.unvoted_slots;
   }
   for (const Slot slot : state::SlotRange(slots)) {
-    block.slots[slot].voted_at = get_time();
+    OpenBlock::SlotState& attempt = block.slots[slot];
+    attempt.voted_at = get_time();
+    // A vote promises nothing beyond the lead, so each participant checks its fences again.
+    block.unpromised |= attempt.timestamp > attempt.max_timestamp ? state::to_mask(slot) : 0;
   }
   block.needing_validation |= slots & block.unpromised;
   mark_ready(block, slots & ~block.needing_validation);

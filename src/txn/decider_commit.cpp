@@ -47,9 +47,7 @@ void Decider::propose_ready_slots(OpenBlock& block) {
   }
   block.propose_at = MonotonicTime::max();
   abort_slots(block, state::select_slots(block.get_slots(SlotStage::kReady), [&](Slot slot) {
-                const OpenBlock::SlotState& attempt = block.slots[slot];
-                return get_time() > attempt.control_point ||
-                       attempt.timestamp > attempt.max_timestamp;
+                return get_time() > block.slots[slot].control_point;
               }));
   const SlotMask slots = block.get_slots(SlotStage::kReady);
   if (slots == 0) {

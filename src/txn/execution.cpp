@@ -503,6 +503,7 @@ void Execution::handle_rejection(SiteId sender, const site::Rejection& rejection
           *transaction,
           site::MemoryLimit::make_error(sender, transaction->attempt.header.criticality));
       break;
+    case site::Cause::kSnapshotBelowFence:
     case site::Cause::kPredictionBlocked:
       if (transaction->is_predicted) {
         // This verdict is discarded, and the child starts again if it is triggered.

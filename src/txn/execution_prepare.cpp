@@ -94,18 +94,15 @@ void record_child_timing(site::LeaderContext& context, const Transaction& child,
 }
 
 std::optional<state::FenceWork> make_fence_work(const Transaction& transaction) {
-  // Above the lead of a new leader's timestamps. An attempt that exceeds it runs again with more.
-  constexpr Duration kFirstTimestampLead = std::chrono::milliseconds(200);
-  constexpr unsigned kMaxDoublingCount = 10;
+  // Above the lead of a new leader's timestamps. A fence can advance a clock by this much.
+  constexpr Duration kMaxTimestampLead = std::chrono::milliseconds(200);
   const state::LinkExtension* link =
       transaction.episode ? &transaction.episode->extension : nullptr;
   if (link == nullptr || (link->family == 0 && link->fences.empty())) [[likely]] {
     return std::nullopt;
   }
-  const unsigned factor =
-      1U << std::min<unsigned>(transaction.timeline.attempt_count - 1, kMaxDoublingCount);
   return state::FenceWork{{link->family, transaction.get_family_criticality(),
-                           link->family != 0 ? factor * kFirstTimestampLead : Duration()},
+                           link->family != 0 ? kMaxTimestampLead : Duration()},
                           link->fences};
 }
 

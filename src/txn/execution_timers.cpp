@@ -66,11 +66,18 @@ void Execution::send_requests(Transaction& transaction, std::optional<SiteId> on
     const bool has_locks = !run.reads.list_locked_sites().empty();
     for (const SiteId site : run.reads.list_pending_sites()) {
       if (only_site.value_or(site) == site) {
-        context_.send_request(site,
-                              site::Read{header, run.snapshot, run.reads.list_pending_items(site),
-                                         has_locks, transaction.catalog->source.version,
-                                         run.reads.has_optional_entry(), transaction.is_predicted},
-                              header.criticality, header.deadline);
+        site::Read request{header,
+                           run.snapshot,
+                           run.reads.list_pending_items(site),
+                           has_locks,
+                           transaction.catalog->source.version,
+                           run.reads.has_optional_entry(),
+                           transaction.is_predicted};
+        // Home has raised them before the attempt.
+        if (transaction.episode && site != context_.get_site()) {
+          request.fences = transaction.episode->extension.fences;
+        }
+        context_.send_request(site, std::move(request), header.criticality, header.deadline);
       }
     }
   } else if (transaction.stage == Stage::kAwaitingSample) {

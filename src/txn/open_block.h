@@ -127,6 +127,7 @@ struct OpenBlock {
   std::array<SlotMask, static_cast<std::size_t>(SlotStage::kChosen) + 1> stages{};
   SlotMask awaiting_parent = 0;
   SlotMask needing_validation = 0;
+  /// A vote lacks a promise, or the timestamp exceeds SlotState::max_timestamp.
   SlotMask unpromised = 0;
   SlotMask with_children = 0;
   SlotMask from_clients = 0;

@@ -55,5 +55,34 @@ TEST_F(FirstContactTest, ChildRunsAtASiteThatIsNoContactYet) {
   }
 }
 
+class HandoffNoticeTest : public FirstContactTest {
+ public:
+  /// Fires a child with a deadline of 8 ms from site 5 to each site.
+  void expect_known_outcomes() {
+    define_procedure("report()", "RETURN;");
+    define_rule("overload", "WHERE NEW.mw >= 1000",
+                "report(), site => NEW.line, deadline => '8ms'");
+    run_for(500ms);
+    for (int line = 0; line < 8; ++line) {
+      publish_flow(5, line, 1100);
+    }
+    run_for(200ms);
+    ASSERT_THAT(list_outcomes("report"), testing::Not(testing::IsEmpty()));
+    for (const Outcome& outcome : list_outcomes("report")) {
+      EXPECT_NE(outcome.decision.status, Status::kOutcomeUnknown);
+    }
+  }
+};
+
+TEST_F(HandoffNoticeTest, ShortDeadlineHasAKnownOutcomeAtAContact) {
+  query_rows(5, "SELECT count(*) FROM feeder");
+  expect_known_outcomes();
+}
+
+// tests/repro/rules_first_contact_reports_unknown.py runs this known issue.
+TEST_F(HandoffNoticeTest, DISABLED_ShortDeadlineHasAKnownOutcomeAtTheFirstContact) {
+  expect_known_outcomes();
+}
+
 }  // namespace
 }  // namespace firmdb::sim

@@ -30,6 +30,49 @@ class FenceTest : public SensorTest {
     publish_series({850}, 50ms);
   }
 
+  /// The reset's child outlives the deadline of its root.
+  void start_overdue_reset(std::string_view condition, std::string_view options) {
+    define_procedure("await_voltage()",
+                     "SELECT mw INTO far_mw FROM far_flow WHERE site = 2; CALL close_feeder();");
+    define_procedure("plan_reset()",
+                     "PERFORM trigger_transaction(await_voltage(), extension => '9s');");
+    define_rule(
+        "low", condition,
+        fmt::format("plan_reset(), site => 2, deadline => '100ms', repeat => 'once', {}", options));
+    publish_series({850}, 50ms);
+  }
+
+  /// The trip has nothing to write until the reset has committed.
+  void define_conditional_trip(std::string_view options) {
+    define_procedure("trip_if_closed()",
+                     "SELECT load_kw INTO load FROM feeder WHERE site = 1 AND id = 0; "
+                     "IF load <> 0 THEN CALL trip_feeder(); END IF;");
+    define_rule("high", "WHERE NEW.mw > 1000", fmt::format("trip_if_closed(), {}", options));
+    const Submission writer = begin_transaction(1, {.timeout = 1s});
+    run_statement(writer, "UPDATE feeder SET load_kw = 0 WHERE site = 1 AND id = 0");
+    commit_transaction(writer);
+  }
+
+  /// Site 1 votes for the reset. Returns the transaction whose lock delays the vote of site 3.
+  Submission start_reset_behind_lock() {
+    start_reset("CALL close_feeder(); CALL shed(3, 0, 1);");
+    Submission holder = begin_transaction(3, {.timeout = 5s, .criticality = 15});
+    run_statement(holder, "SELECT load_kw FROM feeder WHERE site = 3 AND id = 0 FOR UPDATE");
+    publish_voltage(500);
+    run_for(2 * kRoundTrip);
+    return holder;
+  }
+
+  /// Site 3 votes for the reset `vote_delay` after the trip's only sample.
+  void trip_between_reset_votes(Duration vote_delay) {
+    const Submission holder = start_reset_behind_lock();
+    faults.cut_links(2, {0, 1}, Direction::kIncoming, 1s);
+    faults.cut_links(3, {0, 1}, Direction::kIncoming, 1s);
+    publish_series({1300}, vote_delay);
+    commit_transaction(holder);
+    run_for(1500ms);
+  }
+
   void trip_without_reset_site(double mw = 1300) {
     faults.isolate_sites({2}, Direction::kBoth, 3s);
     run_for(500ms);
@@ -95,21 +138,91 @@ TEST_F(FenceTest, SparesAMoreCriticalFiringWhoseEpisodeIsOpen) {
   EXPECT_EQ(get_load(1, 0), 77);
 }
 
-// Site 1 votes for the reset before the trip, and site 3 only afterwards.
+TEST_F(FenceTest, IsRaisedWhereTheSuccessorOnlyReads) {
+  define_conditional_trip("deadline => '600ms'");
+  start_reset("CALL close_feeder();");
+  trip_without_reset_site();
+  release_reset();
+  EXPECT_EQ(get_load(1, 0), 0);
+}
+
+TEST_F(FenceTest, IsRaisedAtTheHomeOfASuccessorThatOnlyReads) {
+  define_conditional_trip("site => 1, deadline => '600ms'");
+  start_reset("CALL close_feeder();");
+  trip_without_reset_site();
+  release_reset();
+  EXPECT_EQ(get_load(1, 0), 0);
+}
+
+TEST_F(FenceTest, CoversAnOverdueFiringWhoseEpisodeIsOpen) {
+  start_overdue_reset("WHERE NEW.mw > 100", "criticality => 3");
+  trip_without_reset_site();
+  release_reset();
+  EXPECT_THAT(get_only_outcome("await_voltage").decision, is_aborted(Reason::kSuperseded));
+}
+
+TEST_F(FenceTest, SparesAMoreCriticalOverdueFiringWhoseEpisodeIsOpen) {
+  start_overdue_reset("WHERE NEW.mw > 100", "criticality => 15");
+  trip_without_reset_site();
+  release_reset();
+  EXPECT_THAT(get_only_outcome("await_voltage").decision, is_committed());
+}
+
+// A repeat alone would not supersede the more critical reset.
+TEST_F(FenceTest, OutlastsAFailoverAtTheSensorsSite) {
+  start_overdue_reset("WHERE NEW.mw < 900", "criticality => 15");
+  faults.isolate_sites({2}, Direction::kBoth, 4s);
+  faults.isolate_sites({1}, Direction::kBoth, 1200ms);
+  run_for(500ms);
+  publish_series({1300}, 1s);
+  ASSERT_EQ(get_load(1, 0), kInitialLoad);
+  fail_over(0);
+  run_for(300ms);
+  publish_series({1300}, 300ms);
+  ASSERT_EQ(get_load(1, 0), 0);
+  release_reset();
+  EXPECT_THAT(get_only_outcome("await_voltage").decision, is_aborted(Reason::kSuperseded));
+}
+
 TEST_F(FenceTest, OlderFiringThatHasVotedDoesNotCommitAboveItsSuccessor) {
-  start_reset("CALL close_feeder(); CALL shed(3, 0, 1);");
   define_rule("high", "WHERE NEW.mw > 1000", "trip_feeder(), deadline => '120ms'");
-  const Submission holder = begin_transaction(3, {.timeout = 5s, .criticality = 15});
-  run_statement(holder, "SELECT load_kw FROM feeder WHERE site = 3 AND id = 0 FOR UPDATE");
-  publish_voltage(500);
-  run_for(2 * kRoundTrip);
-  faults.cut_links(2, {0, 1}, Direction::kIncoming, 1s);
-  faults.cut_links(3, {0, 1}, Direction::kIncoming, 1s);
-  publish_series({1300}, 110ms);
-  commit_transaction(holder);
-  publish_series(std::vector<double>(15, 1300), 100ms);
+  trip_between_reset_votes(110ms);
+  EXPECT_THAT(get_only_outcome("trip_feeder").decision, is_committed());
   EXPECT_THAT(get_only_outcome("reset_feeder").decision, is_committed());
   EXPECT_EQ(get_load(1, 0), 0);
+}
+
+TEST_F(FenceTest, OlderFiringWhoseLastVoteExceedsItsLeadIsSuperseded) {
+  define_rule("high", "WHERE NEW.mw > 1000", "trip_feeder(), deadline => '120ms'");
+  trip_between_reset_votes(400ms);
+  EXPECT_THAT(get_only_outcome("trip_feeder").decision, is_committed());
+  EXPECT_THAT(get_only_outcome("reset_feeder").decision, is_aborted(Reason::kSuperseded));
+  EXPECT_EQ(get_load(1, 0), 0);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad);
+}
+
+// The reset commits above the trip's first snapshot. The trip is a child, so that it starts early
+// and still has time to await that outcome.
+TEST_F(FenceTest, SuccessorReadsTheWriteOfAnOlderFiringThatHasVoted) {
+  define_conditional_trip("deadline => '120ms'");
+  define_procedure("plan_trip()",
+                   "PERFORM trigger_transaction(trip_if_closed(), extension => '200ms');");
+  define_rule("high", "WHERE NEW.mw > 1000", "plan_trip(), deadline => '120ms'");
+  trip_between_reset_votes(110ms);
+  EXPECT_THAT(get_only_outcome("trip_if_closed").decision, is_committed());
+  EXPECT_THAT(get_only_outcome("reset_feeder").decision, is_committed());
+  EXPECT_EQ(get_load(1, 0), 0);
+}
+
+TEST_F(FenceTest, AttemptThatExceedsItsLeadCommitsWithoutAFence) {
+  const Submission holder = start_reset_behind_lock();
+  run_for(400ms);
+  commit_transaction(holder);
+  run_for(300ms);
+  EXPECT_THAT(get_only_outcome("reset_feeder").decision, is_committed());
+  // The first attempt has waited for the voltage.
+  EXPECT_EQ(get_only_outcome("reset_feeder").decision.timeline.attempt_count, 2);
+  EXPECT_EQ(get_load(1, 0), 77);
 }
 
 }  // namespace

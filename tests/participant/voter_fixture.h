@@ -23,8 +23,9 @@ struct VoterTest : site::TranscriptTest {
     IntentIndex intents{test.state.rows, test.state.votes, memory_limit};
     ConflictManager conflicts{*test.port, queue};
     VoteChecker checker{test.state.rows, memory_limit, conflicts};
-    Voter voter{{*test.port, test.state.votes, test.state.watermarks, test.state.fences, intents,
-                 checker, conflicts}};
+    FenceEnforcer fences{*test.port, test.state.fences, intents};
+    Voter voter{
+        {*test.port, test.state.votes, test.state.watermarks, fences, intents, checker, conflicts}};
     BlockCollector collector{*test.port, test.state};
   };
 
