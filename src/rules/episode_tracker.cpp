@@ -186,7 +186,7 @@ void EpisodeTracker::report_condition_errors(const RowEvent& event,
   const std::vector<program::RuleId> reported = std::exchange(failed, {});
   for (const Rule* rule : rules) {
     const bool is_reported = std::ranges::count(reported, rule->id) > 0;
-    if (!is_reported && limiter_.try_skip_firing(*rule, cells_.data(), event.version,
+    if (!is_reported && limiter_.try_skip_firing(*rule, cells_.data(), event.key, event.version,
                                                  FiringLimiter::Work::kFirstFiring)) {
       continue;
     }
@@ -203,10 +203,8 @@ void EpisodeTracker::report_skipped_firings(const RowEvent& event) {
   for (SkippedFirings::Group& group :
        limiter_.get_skipped_firings().take_groups(event.catalog.source.version, event.key)) {
     const Rule& rule = *group.first_rule;
-    program::Trigger trigger;
-    std::ignore = evaluate_rule_action(rule, event.row, context_.node.get_site_count(), trigger);
-    trigger.contingency.reset();
-    trigger.site.reset();
+    program::Trigger trigger = limiter_.get_skipped_firings().make_trigger(
+        group, event.row, context_.node.get_site_count());
     txn::FiringOrigin origin = make_origin(rule, event, trigger);
     // It cannot run, even if a failover separates it from its outcome.
     origin.lineage.descendant_budget = -1;
@@ -362,7 +360,8 @@ std::optional<state::Firing> EpisodeTracker::make_probe(const Rule& rule,
                                                         const state::Episode& episode,
                                                         const RowEvent& event) {
   SensorFiring root;
-  if (limiter_.try_skip_firing(rule, cells_.data(), event.version, FiringLimiter::Work::kProbe) ||
+  if (limiter_.try_skip_firing(rule, cells_.data(), event.key, event.version,
+                               FiringLimiter::Work::kProbe) ||
       make_root(rule, event, nullptr, RootKind::kProbe, root)) {
     return std::nullopt;
   }
@@ -475,7 +474,7 @@ std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const Row
 void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKind kind) {
   const bool is_repeat = kind != FiringKind::kFirst;
   if (limiter_.try_skip_firing(
-          rule, cells_.data(), event.version,
+          rule, cells_.data(), event.key, event.version,
           is_repeat ? FiringLimiter::Work::kRepeat : FiringLimiter::Work::kFirstFiring) ||
       limiter_.try_skip_plan(rule, cells_.data())) {
     return;
@@ -591,19 +590,24 @@ bool EpisodeTracker::is_abandoned(const program::Catalog& catalog, ByteView key,
     return table != nullptr && episode.rule < catalog.source.next_id;
   }
   const state::RowEntry* entry = context_.state.rows.find_row(key);
-  if (rule->event != program::RuleEvent::kReading || entry == nullptr ||
-      entry->get_latest_row().empty() ||
-      program::is_missing_sample(*table, entry->get_latest_row())) {
+  if (rule->event != program::RuleEvent::kReading || entry == nullptr) {
     return false;
   }
+  const std::optional<WallTime> last_data_time =
+      find_last_data_time(*table, *entry, context_.node.steps);
   // The oldest sample that could still arrive.
+  const WallTime min_sample_time = context_.node.get_steady_time() - table->valid_for;
+  if (last_data_time && *last_data_time < min_sample_time &&
+      (!rule->is_enabled || context_.state.arming.get_disarmed_rules().contains(rule->id))) {
+    return true;
+  }
   return is_outdated(episode, {.catalog = catalog,
                                .table = *table,
                                .kind = program::RuleEvent::kReading,
                                .key = key,
                                .row = Row(),
-                               .time = context_.node.get_steady_time() - table->valid_for,
-                               .last_data_time = table->to_sample_time(entry->expires_at)});
+                               .time = min_sample_time,
+                               .last_data_time = last_data_time});
 }
 
 bool EpisodeTracker::end_abandoned_episodes(const program::Catalog& catalog) {

@@ -43,6 +43,9 @@ void FiringLimiter::set_task_limit(std::uint64_t task_limit) {
 void FiringLimiter::update_backlog(const ReadingBacklog& backlog) {
   const MonotonicTime now = context_.node.now.monotonic;
   has_backlog_ = !backlog.empty();
+  if (!has_backlog_ && now >= slow_until_ && !storm_rules_.empty()) {
+    storm_rules_.clear();
+  }
   is_delayed_ = has_backlog_ && (is_delayed_ || backlog.get_delay(now) > kMinBacklogDelay);
   for (Criticality criticality = 0; is_delayed_ && criticality <= kMaxCriticality; ++criticality) {
     const bool is_top = criticality >= context_.queue.get_top_criticality();
@@ -77,9 +80,11 @@ bool FiringLimiter::try_use_allowance(program::RuleId rule, bool needs_quiet_rul
 }
 
 bool FiringLimiter::try_skip_firing(const program::Rule& rule, const program::Datum* cells,
-                                    Timestamp version, Work work) {
-  if ((!has_backlog_ && context_.node.now.monotonic >= slow_until_) ||
-      rule.event != program::RuleEvent::kReading) {
+                                    ByteView key, Timestamp version, Work work) {
+  const bool may_skip =
+      has_backlog_ || (context_.node.now.monotonic < slow_until_ &&
+                       storm_rules_.contains(rule.id) && skipped_firings_.has_skipped(key));
+  if (!may_skip || rule.event != program::RuleEvent::kReading) {
     return false;
   }
   const Criticality criticality = evaluate_criticality(rule, cells);
@@ -97,6 +102,7 @@ bool FiringLimiter::try_skip_firing(const program::Rule& rule, const program::Da
     return false;
   }
   context_.node.metrics.increment(site::Counter::kSkippedFirings);
+  storm_rules_.insert(rule.id);
   if (work != Work::kProbe) {
     skipped_firings_.add_firing(rule, criticality, Reason::kOverload);
   }

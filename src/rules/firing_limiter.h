@@ -2,6 +2,8 @@
 // costs several log records even if it is refused, so the least critical ones are skipped.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "rules/reading_backlog.h"
 #include "rules/skipped_firings.h"
 #include "txn/admission.h"
@@ -32,10 +34,10 @@ class FiringLimiter {
   }
 
   enum class Work : std::uint8_t { kFirstFiring, kRepeat, kProbe };
-  /// Whether `work` of `rule` for `cells`, the sample with timestamp `version`, is skipped. The
-  /// caller then changes no episode, so a later sample fires the rule.
-  bool try_skip_firing(const program::Rule& rule, const program::Datum* cells, Timestamp version,
-                       Work work);
+  /// Whether `work` of `rule` for `cells`, the sample of `key` with timestamp `version`, is
+  /// skipped. The caller then changes no episode, so a later sample fires the rule.
+  bool try_skip_firing(const program::Rule& rule, const program::Datum* cells, ByteView key,
+                       Timestamp version, Work work);
   /// The same for a new episode that exceeds the memory of episodes. `unapplied_count` episodes
   /// may have been opened that the state does not have yet.
   bool try_skip_episode(const program::Rule& rule, const program::Datum* cells,
@@ -62,8 +64,11 @@ class FiringLimiter {
   /// By criticality: until when its firings count as the cause of a delay.
   std::array<MonotonicTime, kMaxCriticality + 1> excess_until_{};
   std::array<MonotonicTime, kMaxCriticality + 1> saturated_until_{};
-  /// After a saturation, firings in excess are skipped until then even if no reading waits.
+  /// After a saturation, firings in excess are skipped until then even if no reading waits, but
+  /// only those of `storm_rules_` for a sensor whose previous sample had a skip.
   MonotonicTime slow_until_;
+  /// The rules that were skipped for overload since no reading waited and `slow_until_` had passed.
+  absl::flat_hash_set<program::RuleId> storm_rules_;
   /// The last firing that was not skipped because it was the first of its sample.
   Timestamp exempt_version_{};
   Criticality exempt_criticality_ = 0;

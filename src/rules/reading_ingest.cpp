@@ -6,6 +6,7 @@
 #include "program/added_columns.h"
 #include "program/missing_data.h"
 #include "program/rule_index.h"
+#include "rules/sample_history.h"
 
 namespace firmdb::rules {
 namespace {
@@ -257,20 +258,28 @@ ReadingBacklog::Rank ReadingIngest::rank_reading(const program::Catalog& catalog
   if (reading.matching_rules.empty()) {
     return rank;
   }
+  absl::InlinedVector<program::RuleId, 32> top_rules;
   for (const program::Rule* rule : decoder_.get_matching_rules()) {
-    rank.criticality = std::max(rank.criticality.value_or(0),
-                                evaluate_criticality(*rule, decoder_.get_cells(reading)));
+    const Criticality criticality = evaluate_criticality(*rule, decoder_.get_cells(reading));
+    if (rank.criticality < criticality) {
+      rank.criticality = criticality;
+      top_rules.clear();
+    }
+    if (rank.criticality == criticality) {
+      top_rules.push_back(rule->id);
+    }
     rank.needs_every_sample = rank.needs_every_sample || rule->needs_every_sample;
   }
   rank.arming_sequence = context_.state.arming.get_last_sequence();
-  const std::span rules(reading.matching_rules);
   const std::array<std::uint64_t, 3> context{catalog.source.version, rank.arming_sequence,
                                              rank.criticality.value_or(0)};
-  rank.match_hash = XXH3_64bits_withSeed(rules.data(), rules.size_bytes(),
-                                         XXH3_64bits(context.data(), sizeof context)) |
-                    1U;
-  rank.continues_storm =
-      episodes_.get_limiter().get_skipped_firings().has_skipped(reading.key, rank.match_hash);
+  const auto hash_rules = [seed = XXH3_64bits(context.data(), sizeof context)](const auto& rules) {
+    return XXH3_64bits_withSeed(rules.data(), std::span(rules).size_bytes(), seed) | 1U;
+  };
+  rank.match_hash = hash_rules(reading.matching_rules);
+  rank.top_match_hash = hash_rules(top_rules);
+  rank.continues_storm = episodes_.get_limiter().get_skipped_firings().has_skipped_with_top_match(
+      reading.key, rank.top_match_hash);
   return rank;
 }
 
@@ -292,7 +301,7 @@ void ReadingIngest::store_entry(const program::Catalog& catalog, ReadingBacklog:
                 is_ranked && !rank.needs_every_sample && limiter.is_saturated(*rank.criticality) &&
                     limiter.get_skipped_firings().has_skipped(reading.key, rank.match_hash));
   if (is_ranked) {
-    limiter.get_skipped_firings().set_match_hash(reading.key, rank.match_hash);
+    limiter.get_skipped_firings().set_match_hash(reading.key, rank.match_hash, rank.top_match_hash);
   }
   backlog_.remove_entry(queued);
 }
@@ -316,22 +325,6 @@ std::uint64_t ReadingIngest::scale_task_limit(std::uint64_t task_limit) const {
                   std::min(task_limit, kMinTaskCount));
 }
 
-std::optional<WallTime> ReadingIngest::find_last_data_time(const program::Table& table,
-                                                           const state::RowEntry& entry) const {
-  const ByteView stored = entry.get_latest_row();
-  if (stored.empty()) {
-    return std::nullopt;
-  }
-  if (!program::is_missing_sample(table, stored)) [[likely]] {
-    return table.to_sample_time(entry.expires_at);
-  }
-  const std::optional<Row> row = program::decode_last_data(table, stored);
-  if (!row) {
-    return std::nullopt;
-  }
-  return context_.node.steps.to_steady_time(std::get<WallTime>((*row)[table.time_column]));
-}
-
 void ReadingIngest::store_reading(const program::Catalog& catalog, const program::Table& table,
                                   const program::Reading& reading, state::RowEntry& entry,
                                   bool may_match, bool is_continuation) {
@@ -353,7 +346,7 @@ void ReadingIngest::store_reading(const program::Catalog& catalog, const program
   }
   const bool may_have_episodes = entry.episode_free_term != context_.term;
   const std::optional<WallTime> last_data_time =
-      may_have_episodes ? find_last_data_time(table, entry) : std::nullopt;
+      may_have_episodes ? find_last_data_time(table, entry, context_.node.steps) : std::nullopt;
   store_row(reading.row);
   // A silence of the sensor can end an episode.
   if ((may_match || may_have_episodes) &&

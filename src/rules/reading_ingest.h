@@ -70,8 +70,6 @@ class ReadingIngest {
                   protocol::PublishReply& reply);
   void match_rules(const program::Catalog& catalog, const program::Table& table,
                    program::Reading& reading, state::RowEntry& entry);
-  [[nodiscard]] std::optional<WallTime> find_last_data_time(const program::Table& table,
-                                                            const state::RowEntry& entry) const;
   /// `may_match` is false if `reading` is known to match no rule of `catalog`. `is_continuation` is
   /// true if the same rules were skipped for the sensor's previous sample, and would be again.
   void store_reading(const program::Catalog& catalog, const program::Table& table,

@@ -27,4 +27,21 @@ std::optional<SampleHistory> find_sample_history(const state::RowStore& rows,
   return history;
 }
 
+std::optional<WallTime> find_last_data_time(const program::Table& table,
+                                            const state::RowEntry& entry,
+                                            const site::StepTracker& steps) {
+  const ByteView stored = entry.get_latest_row();
+  if (stored.empty()) {
+    return std::nullopt;
+  }
+  if (!program::is_missing_sample(table, stored)) [[likely]] {
+    return table.to_sample_time(entry.expires_at);
+  }
+  const std::optional<Row> row = program::decode_last_data(table, stored);
+  if (!row) {
+    return std::nullopt;
+  }
+  return steps.to_steady_time(std::get<WallTime>((*row)[table.time_column]));
+}
+
 }  // namespace firmdb::rules

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "program/catalog.h"
+#include "site/step_tracker.h"
 #include "state/row_store.h"
 
 namespace firmdb::rules {
@@ -20,5 +21,10 @@ std::optional<SampleHistory> find_sample_history(const state::RowStore& rows,
                                                  const program::Table& table,
                                                  const state::RowEntry& entry, const Row& sample,
                                                  WallTime now);
+
+/// The steady time of the latest sample of `entry` that had data, if there is one.
+std::optional<WallTime> find_last_data_time(const program::Table& table,
+                                            const state::RowEntry& entry,
+                                            const site::StepTracker& steps);
 
 }  // namespace firmdb::rules

@@ -7,6 +7,16 @@ namespace {
 
 /// Further rules start another group.
 constexpr std::size_t kMaxMessageBytes = 4096;
+constexpr std::size_t kMaxArgumentBytes = 1024;
+
+std::size_t count_text_bytes(const program::Invocation& invocation) {
+  std::size_t byte_count = 0;
+  for (const Value& argument : invocation.arguments) {
+    const auto* text = std::get_if<std::string>(&argument);
+    byte_count += text != nullptr ? text->size() : 0;
+  }
+  return byte_count;
+}
 
 absl::string_view to_lookup_key(ByteView key) { return {key.data(), key.size()}; }
 
@@ -22,6 +32,9 @@ std::vector<SkippedFirings::Group> SkippedFirings::take_groups(
       rows_.erase(to_lookup_key(key));
     }
     return {};
+  }
+  if (rows_.empty()) {
+    long_actions_.clear();
   }
   std::uint64_t hash = 0;
   for (const Firing& firing : firings_) {
@@ -60,10 +73,40 @@ std::vector<SkippedFirings::Group> SkippedFirings::make_groups() const {
   return groups;
 }
 
-void SkippedFirings::set_match_hash(ByteView key, std::uint64_t match_hash) {
+program::Trigger SkippedFirings::make_trigger(const Group& group, const Row& row,
+                                              SiteId site_count) {
+  const program::Rule& rule = *group.first_rule;
+  if (!long_actions_.contains(rule.id)) {
+    program::Trigger trigger;
+    std::ignore = evaluate_rule_action(rule, row, site_count, trigger);
+    const auto contingency = std::exchange(trigger.contingency, std::nullopt);
+    if (count_text_bytes(trigger.invocation) + (contingency ? count_text_bytes(*contingency) : 0) <=
+        kMaxArgumentBytes) {
+      trigger.site.reset();
+      return trigger;
+    }
+    long_actions_[rule.id] = trigger.invocation.arguments.size();
+  }
+  return {.invocation = {rule.procedure, Row(long_actions_.at(rule.id))},
+          .criticality = group.criticality,
+          .deadline = rule.constant_deadline,
+          .is_shadow = rule.is_shadow,
+          .rule = rule.name};
+}
+
+void SkippedFirings::set_match_hash(ByteView key, std::uint64_t match_hash,
+                                    std::uint64_t top_match_hash) {
   if (const auto row = rows_.find(to_lookup_key(key)); row != rows_.end()) {
     row->second.match_hash = match_hash;
+    row->second.top_match_hash = top_match_hash;
   }
+}
+
+bool SkippedFirings::has_skipped(ByteView key) const { return rows_.contains(to_lookup_key(key)); }
+
+bool SkippedFirings::has_skipped_with_top_match(ByteView key, std::uint64_t top_match_hash) const {
+  const auto row = rows_.find(to_lookup_key(key));
+  return row != rows_.end() && row->second.top_match_hash == top_match_hash;
 }
 
 bool SkippedFirings::has_skipped(ByteView key, std::uint64_t match_hash) const {

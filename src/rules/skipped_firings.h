@@ -7,6 +7,7 @@
 #include "firmdb/outcome.h"
 #include "program/catalog.h"
 #include "program/key.h"
+#include "program/triggers.h"
 
 namespace firmdb::rules {
 
@@ -29,10 +30,18 @@ class SkippedFirings {
   /// firings.
   std::vector<Group> take_groups(program::CatalogVersion catalog_version, ByteView key);
 
+  /// The action of `group` for `row`, with no contingency or site. Its arguments are NULL if they
+  /// are long, or if they were for an earlier skip of its rule since no row had one.
+  program::Trigger make_trigger(const Group& group, const Row& row, SiteId site_count);
+
   /// `match_hash` is not 0, and identifies the rules that matched the latest event of `key`.
-  void set_match_hash(ByteView key, std::uint64_t match_hash);
+  /// `top_match_hash` does so for those of the highest criticality.
+  void set_match_hash(ByteView key, std::uint64_t match_hash, std::uint64_t top_match_hash);
+  /// Whether a firing of the latest event of `key` was skipped.
+  [[nodiscard]] bool has_skipped(ByteView key) const;
   /// Whether the latest event of `key` had `match_hash`, and a firing of it was skipped.
   [[nodiscard]] bool has_skipped(ByteView key, std::uint64_t match_hash) const;
+  [[nodiscard]] bool has_skipped_with_top_match(ByteView key, std::uint64_t top_match_hash) const;
 
  private:
   struct Firing {
@@ -43,6 +52,7 @@ class SkippedFirings {
   struct RowHashes {
     std::uint64_t firing_hash = 0;
     std::uint64_t match_hash = 0;
+    std::uint64_t top_match_hash = 0;
   };
 
   [[nodiscard]] std::vector<Group> make_groups() const;
@@ -50,6 +60,8 @@ class SkippedFirings {
   std::vector<Firing> firings_;
   /// The rows whose latest event under `catalog_version_` skipped a firing.
   absl::flat_hash_map<program::Key, RowHashes> rows_;
+  /// The argument count of each rule whose action is too long to evaluate for every skip.
+  absl::flat_hash_map<program::RuleId, std::size_t> long_actions_;
   program::CatalogVersion catalog_version_ = 0;
 };
 

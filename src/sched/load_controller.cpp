@@ -1,5 +1,7 @@
 #include "sched/load_controller.h"
 
+#include <utility>
+
 namespace firmdb::sched {
 namespace {
 
@@ -30,6 +32,8 @@ constexpr double kLimitWithoutSpareCpu = 512;
 /// Lower classes would fill shared CPUs until leaders wait longer than the election timeout for
 /// one, so a busy top class leaves them nothing: journal/bugs/overload_late_answers.md.
 constexpr std::size_t kTopWeightOnSharedCpus = 16;
+/// A transaction that is open for over two of these waits for something other than a CPU.
+constexpr Duration kStartWindow = 50ms;
 /// Under load a late message is more likely queued than lost, and a copy would add to the queue.
 constexpr std::size_t kSheddingRedundancyBudget = 32;
 
@@ -95,7 +99,13 @@ Admission LoadController::limit_open_transactions(Criticality top_criticality,
   if (open_count >= kTopLimitFactor * limit_) {
     return {static_cast<AdmissionLevel>(top_criticality + 1), top_criticality};
   }
-  open_count *= top_weight;
+  if (top_weight > 1) {
+    std::size_t start_count = 0;
+    for (Criticality criticality = top_criticality; criticality <= kMaxCriticality; ++criticality) {
+      start_count += start_counts_[criticality] + previous_start_counts_[criticality];
+    }
+    open_count += (top_weight - 1) * std::min(open_count, start_count);
+  }
   for (AdmissionLevel level = top_criticality; level > 0; --level) {
     const AdmissionLevel remote_level = open_count >= limit_ ? level : level - 1;
     open_count += get_weight(level - 1);
@@ -110,6 +120,10 @@ LoadPolicy LoadController::update_policy(MonotonicTime now, const Observation& o
   if (now >= window_end_) {
     window_end_ = now + kWindow;
     end_window();
+  }
+  if (now >= start_window_end_) {
+    start_window_end_ = now + kStartWindow;
+    previous_start_counts_ = std::exchange(start_counts_, {});
   }
   const double shortage = observation.cpu_shortage;
   limit_by_cpu_shortage(shortage);

@@ -35,7 +35,10 @@ class LoadController {
   /// With `shares_cpus`, the leaders of other sites compete for this one's CPUs.
   explicit LoadController(bool shares_cpus = false) : shares_cpus_(shares_cpus) {}
 
-  void add_transaction(Ticket ticket) { ++get_count(ticket); }
+  void add_transaction(Ticket ticket) {
+    ++get_count(ticket);
+    ++start_counts_[ticket.criticality];
+  }
   void remove_transaction(Ticket ticket) { --get_count(ticket); }
   void add_fan_out_sample(std::size_t child_count) {
     mean_fan_out_ += (static_cast<double>(child_count) - mean_fan_out_) / 32;
@@ -61,7 +64,8 @@ class LoadController {
   void update_base_delay();
   void limit_by_cpu_shortage(double shortage);
   /// A criticality is admitted while fewer transactions than the limit are open at or above it.
-  /// Against the lower classes, each one of the top class counts `top_weight` times.
+  /// Against the lower classes, those of the top class count `top_weight` times, up to as many as
+  /// have started recently.
   [[nodiscard]] Admission limit_open_transactions(Criticality top_criticality,
                                                   std::size_t top_weight) const;
   [[nodiscard]] std::size_t count_open_transactions(Criticality min_criticality) const;
@@ -77,6 +81,10 @@ class LoadController {
   bool shares_cpus_;
   std::array<std::size_t, kMaxCriticality + 1> open_counts_{};
   std::array<std::size_t, kMaxCriticality + 1> root_counts_{};
+  /// By criticality, the transactions that started in the present and the previous start window.
+  std::array<std::size_t, kMaxCriticality + 1> start_counts_{};
+  std::array<std::size_t, kMaxCriticality + 1> previous_start_counts_{};
+  MonotonicTime start_window_end_;
   double mean_fan_out_ = 0;
   std::size_t limit_ = kMaxLimit;
   PeakLevel refused_level_{kHoldTime};

@@ -324,6 +324,7 @@ void Coordinator::on_outcome_logged(const TransactionId& id, const state::Verdic
 
 void Coordinator::discard_transaction(Transaction& transaction) {
   context_.load.remove_transaction(transaction.ticket);
+  context_.memory_limit.release_plan(transaction.reserved_plan_bytes);
   transactions_.erase(transaction);
 }
 

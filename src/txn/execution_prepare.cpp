@@ -93,6 +93,25 @@ void record_child_timing(site::LeaderContext& context, const Transaction& child,
   }
 }
 
+/// An episode stores its root's retry plan only at the commit, so those in flight count too.
+std::optional<Error> reserve_retry_plan(site::MemoryLimit& limit, Transaction& transaction) {
+  limit.release_plan(std::exchange(transaction.reserved_plan_bytes, 0));
+  if (!transaction.is_episode_member() || transaction.episode->is_handed_over()) {
+    return std::nullopt;
+  }
+  std::size_t byte_count = 0;
+  for (const state::Firing& child : transaction.attempt.run->completion.children) {
+    byte_count += child.episode ? child.episode->extension.retry.plan.size() : 0;
+  }
+  const Criticality criticality =
+      transaction.to_attempt_criticality(transaction.get_family_criticality());
+  if (byte_count > 0 && !limit.try_reserve_plan(byte_count, criticality)) {
+    return Error{Reason::kLimitExceeded, "the site has no memory for the retries of its children"};
+  }
+  transaction.reserved_plan_bytes = static_cast<std::uint32_t>(byte_count);
+  return std::nullopt;
+}
+
 std::optional<state::FenceWork> make_fence_work(const Transaction& transaction) {
   // Above the lead of a new leader's timestamps. A fence can advance a clock by this much.
   constexpr Duration kMaxTimestampLead = std::chrono::milliseconds(200);
@@ -369,7 +388,11 @@ bool Execution::build_completion(Transaction& transaction, WallTime data_deadlin
       !run.result.skipped_sites.empty()) {
     run.encode_output(context_.scratch);
   }
-  if (std::optional<Error> error = check_completion_size(completion, context_.scratch)) {
+  std::optional<Error> error = check_completion_size(completion, context_.scratch);
+  if (!error) {
+    error = reserve_retry_plan(context_.memory_limit, transaction);
+  }
+  if (error) {
     coordinator_.abort_transaction(transaction, std::move(*error));
     return false;
   }

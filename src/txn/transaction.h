@@ -189,6 +189,8 @@ struct Transaction {
   ParentState parent_state = ParentState::kLogged;
   /// For the metrics; the run does not outlive the append of the outcome.
   std::uint32_t child_count = 0;
+  /// See site::MemoryLimit::try_reserve_plan().
+  std::uint32_t reserved_plan_bytes = 0;
   bool needs_timer = false;
   /// Its parent has not triggered it yet.
   bool is_predicted = false;

@@ -172,6 +172,67 @@ TEST_F(FiringStormTest, TripOvertakesAStormWhoseSamplesMatchACriticalRule) {
   EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
 }
 
+TEST_F(FiringStormTest, TripOvertakesAStormWhoseMinorMatchesVary) {
+  define(R"(CREATE RULE sustained AS ON UPDATE TO flow WHERE NEW.mw > 10 DO ALSO SELECT
+      trigger_transaction(check_line(NEW.line), criticality => 15, pickup_delay => '1min');)");
+  define_minor_rules("UPDATE", "NEW", "", 0us);
+  publish_sensors(0, 10 * kSensorCount, 900);
+  run_for(1s);
+  faults.slow_cpus(cluster.list_replicas(0), 10us, 10s);
+  const Future<PublishResult> storm = publish_sensors(0, 10 * kSensorCount, kRuleCount - 2);
+  run_for(20ms);
+  publish_rows("far_flow", {{0, 900.0, cluster.get_time()}});
+  run_for(110ms);
+  EXPECT_FALSE(storm->value.has_value());
+  run_for(1s);
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+}
+
+TEST_F(FiringStormTest, IdleSiteSkipsNoNewFiringAfterAStorm) {
+  constexpr int kLineCount = 20;
+  define_procedure("report_event()", "");
+  for (const char* name : {"first_report", "second_report"}) {
+    define(fmt::format(R"(CREATE RULE {} AS ON UPDATE TO flow WHERE NEW.mw > 1000 DO ALSO SELECT
+        trigger_transaction(report_event(), criticality => 0, repeat => 'once');)",
+                       name));
+  }
+  define_minor_rules("UPDATE", "NEW", ", repeat => 'once'");
+  const Future<PublishResult> storm = publish_sensors(0, 10 * kSensorCount, 900);
+  ASSERT_TRUE(cluster.get_scheduler().run_until([&] { return storm->value.has_value(); }, 2s));
+  run_for(400ms);
+  // Sensors of the storm satisfy further rules, and further sensors those of the storm.
+  constexpr int kFirstNewLine = 10 * kSensorCount;
+  for (int line = 0; line < kLineCount; ++line) {
+    publish_sensors(kFirstNewLine - 1 - line, 1, 2000);
+    publish_sensors(kFirstNewLine + line, 1, 1.5);
+    run_for(2ms);
+  }
+  run_for(100ms);
+  std::vector<Outcome> outcomes = list_outcomes("report_event");
+  for (const Outcome& outcome : list_outcomes("check_line")) {
+    if (std::get<std::int64_t>(outcome.firing_reading->key.back()) >= kFirstNewLine) {
+      outcomes.push_back(outcome);
+    }
+  }
+  EXPECT_EQ(outcomes.size(), 4 * kLineCount);
+  EXPECT_EQ(std::ranges::count_if(outcomes, is_skip_outcome), 0);
+}
+
+TEST_F(FiringStormTest, SkipReportsLongArgumentsAsNull) {
+  define_procedure("report_text(p_line integer, p_text text)", "");
+  define_minor_rules("UPDATE", "NEW", ", repeat => 'once'");
+  define_rule("long_report", "WHERE NEW.mw > 0",
+              "report_text(NEW.line, repeat('x', 2000)), criticality => 0, repeat => 'once'");
+  publish_sensors(0, kSensorCount, 900);
+  run_for(1s);
+  std::vector<Outcome> skips = list_outcomes("report_text");
+  std::erase_if(skips, std::not_fn(is_skip_outcome));
+  ASSERT_GT(skips.size(), 1);
+  EXPECT_EQ(std::ranges::count(skips, Row(2),
+                               [](const Outcome& outcome) { return outcome.info.arguments; }),
+            skips.size());
+}
+
 class StarvedStormTest : public FiringStormTest {
  public:
   /// One log entry takes longer than the default election timeout.

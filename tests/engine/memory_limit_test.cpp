@@ -1,4 +1,6 @@
 // A site's rows stay within row_memory_limit_bytes.
+#include <cmath>
+
 #include "tests/engine/engine_fixture.h"
 
 namespace firmdb::sim {
@@ -58,6 +60,30 @@ class MemoryLimitTest : public EngineTest {
     const std::vector<protocol::Metric> metrics = get_status().metrics;
     return metrics.at(std::ranges::find(metrics, name, &protocol::Metric::name) - metrics.begin())
         .value;
+  }
+
+  /// Many minor firings with the arguments `options` start at once, and store large retry plans.
+  void expect_trip_after_large_plans(std::string_view options) {
+    constexpr int kSensorCount = 400;
+    define(fmt::format(R"(CREATE PROCEDURE report(body text) LANGUAGE plpgsql AS $$ BEGIN END $$;
+      CREATE PROCEDURE act() LANGUAGE plpgsql AS $$ BEGIN
+        UPDATE feeder SET load_kw = load_kw + 1 WHERE site = 0 AND id = 0;
+        PERFORM trigger_transaction(report(repeat('x', 200000))); END $$;
+      CREATE RULE act AS ON UPDATE TO alarm
+      DO ALSO SELECT trigger_transaction(act(), criticality => 0{});
+      CREATE RULE trip AS ON UPDATE TO flow
+      DO ALSO SELECT trigger_transaction(shed(0, 1, 1), criticality => 2);)",
+                       options));
+    std::vector<Row> rows;
+    rows.reserve(kSensorCount);
+    for (int id = 0; id < kSensorCount; ++id) {
+      rows.push_back({std::int64_t{0}, id, std::string(), cluster.get_time()});
+    }
+    clients[0]->run_request<PublishResult>(&client::ClientCore::publish_readings, "alarm", rows);
+    run_for(3s);
+    publish_flow(0, 0, 1);
+    run_for(100ms);
+    EXPECT_EQ(get_load(0, 1), kInitialLoad - 1);
   }
 
  private:
@@ -158,6 +184,41 @@ TEST_F(MemoryLimitTest, EpisodesOfDroppedRulesAndSilentSensorsAreFreed) {
   EXPECT_THAT(get_warnings_after(7s), testing::IsEmpty());
 }
 
+TEST_F(MemoryLimitTest, EpisodesOfDisabledRulesAndMissingDataAreFreed) {
+  constexpr int kRuleCount = 129;
+  const auto fill_budget = [&](const char* prefix) {
+    std::string script;
+    for (int index = 0; index < kRuleCount; ++index) {
+      script += fmt::format(R"(CREATE RULE {}{} AS ON UPDATE TO flow WHERE NEW.mw > 0 DO ALSO
+          SELECT trigger_transaction(shed(0, 0, 1), criticality => 0, pickup_delay => '1min');)",
+                            prefix, index);
+    }
+    define(script);
+    for (int line = 0; line < 450; ++line) {
+      publish_flow(0, line, 1);
+      publish_flow(0, line, std::string_view(prefix) == "missing" ? std::nan("") : 1);
+    }
+    run_for(1s);
+    EXPECT_THAT(get_status().warnings, Contains(HasSubstr("open episodes")));
+  };
+  fill_budget("disabled");
+  std::string script;
+  for (int index = 0; index < kRuleCount; ++index) {
+    script += fmt::format("ALTER TABLE flow DISABLE RULE disabled{};", index);
+  }
+  define(script);
+  run_for(1s);
+  EXPECT_THAT(get_status().warnings, testing::IsEmpty());
+  fill_budget("missing");
+  run_for(62s);
+  EXPECT_THAT(get_status().warnings, testing::IsEmpty());
+}
+
+// tests/repro/memory_remote_plans_refuse_trip.py runs it.
+TEST_F(MemoryLimitTest, DISABLED_RetryPlansFromAnotherHomeGetNoTripRefused) {
+  expect_trip_after_large_plans(", site => 1");
+}
+
 TEST_F(MemoryLimitTest, RetryPlansOfOpenEpisodesAreBounded) {
   constexpr int kSensorCount = 200;
   define(R"(CREATE PROCEDURE report(body text) LANGUAGE plpgsql AS $$ BEGIN END $$;
@@ -177,6 +238,11 @@ TEST_F(MemoryLimitTest, RetryPlansOfOpenEpisodesAreBounded) {
   EXPECT_NEAR(publish_alarms(3), 34.5, 1);
   EXPECT_LT(get_load(0, 0), kInitialLoad + kSensorCount);
   EXPECT_EQ(publish_alarms(1), 0);
+}
+
+TEST_F(MemoryLimitTest, RetryPlansOfSimultaneousFiringsGetNoTripRefused) {
+  expect_trip_after_large_plans("");
+  EXPECT_NEAR(read_metric("firmdb_episode_memory_bytes") / (1 << 20), 34, 1);
 }
 
 TEST_F(MemoryLimitTest, RefusesInsertsLowestCriticalityFirst) {

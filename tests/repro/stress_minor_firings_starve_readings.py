@@ -53,7 +53,7 @@ def limit_cpu_time(cluster, competitor_count):
             cluster.children.append(subprocess.Popen(command, preexec_fn=set_parent_death_signal))
 
 
-def run(case):
+def run(case, draw_mw=lambda: 2000.0):
     rule_count = int(case.arguments[0]) if case.arguments else 30
     cluster = case.start_cluster(site_count=1)
     client = cluster.connect_client()
@@ -67,10 +67,11 @@ def run(case):
         due_time = start_time + PERIOD * first_id / SENSOR_COUNT
         while due_time < start_time + STORM_SECONDS:
             time.sleep(max(0, due_time - time.monotonic()))
-            now, mw = datetime.now(UTC), 500.0 if case.is_control else 2000.0
+            now = datetime.now(UTC)
+            values = [500.0 if case.is_control else draw_mw() for _ in range(SENSORS_PER_FEED)]
             try:
                 result = feeds[first_id].publish_readings(
-                    "flow", [(0, first_id + offset, mw, now) for offset in range(SENSORS_PER_FEED)]
+                    "flow", [(0, first_id + offset, mw, now) for offset, mw in enumerate(values)]
                 )
             except case.firmdb.PublishError as error:
                 result = error.result

@@ -14,16 +14,16 @@ from functools import partial
 import stress_minor_firings_starve_readings as storm
 from harness import PromiseBroken, run_case
 
-RULE = """CREATE RULE sustained_overload AS ON UPDATE TO flow WHERE NEW.mw > 1000 DO ALSO SELECT
+RULE = """CREATE RULE sustained_overload AS ON UPDATE TO flow WHERE NEW.mw > 800 DO ALSO SELECT
     trigger_transaction(check_line(NEW.id), criticality => {}, pickup_delay => '1min');"""
 
 
-def check_trips(case):
+def check_trips(case, draw_mw=lambda: 2000.0):
     case.start_cluster = partial(case.start_cluster, replica_count=1)
     storm.SCHEMA += RULE.format(0 if case.is_control else 15)
     case.is_control, case.arguments = False, ["30", *(case.arguments or ["3"])]
     try:
-        summary = storm.run(case)
+        summary = storm.run(case, draw_mw)
     except PromiseBroken as error:
         # The share of accepted readings depends on the host's load, so only the trips are checked.
         summary = str(error)
@@ -33,4 +33,5 @@ def check_trips(case):
     return summary
 
 
-run_case(check_trips)
+if __name__ == "__main__":
+    run_case(check_trips)

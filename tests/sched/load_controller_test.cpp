@@ -100,6 +100,22 @@ TEST_F(LoadControllerTest, OnSharedCpusABusyTopClassLeavesNothingToTheOthers) {
   EXPECT_EQ(get_level(false, 40, 1), 0);
 }
 
+TEST_F(LoadControllerTest, OnSharedCpusAWaitingTopClassRefusesNothing) {
+  controller = LoadController(true);
+  const auto get_level_after = [&](Duration duration) {
+    AdmissionLevel level = 0;
+    for (const MonotonicTime end = now + duration; now < end; now += 1ms) {
+      level =
+          controller.update_policy(now, {.top_criticality = 15, .cpu_shortage = 1}).admission_level;
+    }
+    return level;
+  };
+  add_transactions(40, {15});
+  EXPECT_EQ(get_level_after(110ms), 0);
+  add_transactions(40, {15});
+  EXPECT_EQ(get_level_after(40ms), 15);
+}
+
 TEST_F(LoadControllerTest, ASlowPathWithJitterShedsOnlyWhenLoadSlowsItFurther) {
   add_transactions(1000, {5});
   const auto run_with_delays_up_to = [&](Duration max_delay) {

@@ -1,0 +1,60 @@
+"""The episodes that a sensor's next sample would end do not get a trip refused.
+
+    memory_disabled_rules_refuse_trip.py [missing]
+
+Trigger:  that of memory_dropped_rules_refuse_trip, but the operator disables the rules instead of dropping them.
+          With `missing`, the rules stay enabled, each sensor's last sample has a NaN, and 70 s pass.
+Expected: the trip commits.
+Got:      it is refused with limit_exceeded at every sample.
+Control:  each sensor reports once more after the rules are disabled. With `missing`, no sample has a NaN.
+"""
+
+import time
+from datetime import UTC, datetime
+
+from harness import Case, expect_equal, run_case
+
+SENSOR_COUNT = 7000
+RULE_COUNT = 32
+BATCH_ROW_COUNT = 50
+TABLE = """CREATE TABLE {} (site int, id int, mw float8, sampled_at timestamptz, PRIMARY KEY (site, id))
+    WITH (site_column = site, time_column = sampled_at, valid_for = '2s');"""
+SCHEMA = """
+CREATE TABLE command (site int, id int, PRIMARY KEY (site, id)) WITH (site_column = site);
+CREATE PROCEDURE report_level() LANGUAGE plpgsql AS $$ BEGIN END $$;
+CREATE PROCEDURE trip_line(p_id int) LANGUAGE plpgsql AS $$ BEGIN INSERT INTO command VALUES (0, p_id); END $$;
+CREATE RULE trip AS ON UPDATE TO relay WHERE NEW.mw > 100
+DO ALSO SELECT trigger_transaction(trip_line(NEW.id), criticality => 7);
+"""
+RULE = """CREATE RULE level_{0} AS ON UPDATE TO flow WHERE NEW.mw > {0}
+DO ALSO SELECT trigger_transaction(report_level(), pickup_delay => '1min');"""
+
+
+def check_trip(case: Case) -> None:
+    settings = f"[engine]\nrow_memory_limit_bytes = {64 << 20}\n"
+    client = case.start_cluster(site_count=1, replica_count=1, settings=settings).connect_client()
+    rules = "".join(map(RULE.format, range(RULE_COUNT)))
+    client.apply_definitions(TABLE.format("flow") + TABLE.format("relay") + SCHEMA + rules)
+
+    def publish_flows(mw: float = 1000.0) -> None:
+        for first_id in range(0, SENSOR_COUNT, BATCH_ROW_COUNT):
+            sensors = range(first_id, first_id + BATCH_ROW_COUNT)
+            client.publish_readings("flow", [(0, sensor, mw, datetime.now(UTC)) for sensor in sensors])
+
+    publish_flows()
+    if "missing" in case.arguments:
+        publish_flows(1000.0 if case.is_control else float("nan"))
+        time.sleep(70)
+    else:
+        client.apply_definitions(
+            "".join(f"ALTER TABLE flow DISABLE RULE level_{level};" for level in range(RULE_COUNT))
+        )
+        if case.is_control:
+            publish_flows()
+    for _ in range(100):
+        client.publish_readings("relay", [(0, 1, 500.0, datetime.now(UTC))])
+        time.sleep(0.1)
+    expect_equal("commands", client.execute_sql("SELECT id FROM command").rows, [(1,)])
+
+
+run_case(check_trip)
