@@ -10,6 +10,9 @@
   it only tests from a number that it has taken. The first shows a later value, unless the code of a sibling that may have written assigns that constant or a time, or adds to the column. At first only constants counted, and a row that the root had deleted was missed
   (`rules_sibling_computed_write_cancels_retry`, `rules_retry_ignores_block_of_deleted_row`). A root that overwrites a
   guarded value now reads it, so that its recheck can evaluate the guard.
-- **Limit:** Rows do not record their writer. An operator's block is missed if such a sibling could have written it, and another transaction's harmless change of a tested column stops the retry like a block.
+- **Third fix,** after the model tester for rules showed that any value counted as a sibling's if that added to the column or assigned a time (`rules_retry_ignores_block_of_counted_column`).
+  Invariant: a later value is hidden only if the siblings' code, with their logged arguments, yields exactly that value: a constant, the committed value plus some of their constant
+  addends, or their clock during the episode plus its constant offset. Every other value is visible to the recheck, so a sibling that adds a value which it reads from a table now stops the retry.
+- **Limit:** Rows do not record their writer. An operator's block is missed if a sibling could have written that very value, and another transaction's harmless change of a tested column stops the retry like a block.
 - **Tests:** `engine.*RetryTest.RecheckSeesLaterWrites*`, `RecheckEvaluatesAGuard*`, `SiblingThatOverwrites*`; `engine.Blocks/RetriedCallTest.*`; scripts `rules_retry_ignores_operator_block`, `rules_retry_ignores_block_of_inserted_row`, `rules_retry_ignores_deleted_scheme`.
 - **Cost:** One more round trip for a recheck whose root updated a row of another site, and for a root that triggers and overwrites a value that it guards.

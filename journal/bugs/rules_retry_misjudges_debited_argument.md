@@ -22,8 +22,4 @@
   The script now requires that no site sheds until a sample selects the debited one again.
 - **Tests:** `engine.*RetriedCallTest.*`; `engine.*GeneratedRetryTest`, which requires the exact amount; script `rules_retry_misjudges_debited_argument`.
 - **Cost:** Each recheck traces its procedure and each retried one, up to 30,000 expressions each. A child waits for good while the readings select another row than its parent has debited.
-
-## Still open
-
-A second independent test found three more: `rules_retry_sends_expired_setpoint` and `rules_retry_ignores_block_of_counted_column`, which are
-regressions of the last corrections, and `rules_retry_sends_expired_magnitude`. Each test of an inferred rule has found new cases.
+- **Later fix:** [rules_retry_sends_expired_setpoint.md](rules_retry_sends_expired_setpoint.md) replaced the comparison of amounts.

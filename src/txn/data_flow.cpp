@@ -1,7 +1,6 @@
 #include "txn/data_flow.h"
 
 #include <boost/hana/functional/overload.hpp>
-#include <set>
 
 #include "program/rule_set.h"
 
@@ -62,6 +61,8 @@ struct Frame {
   bool has_outputs = false;
   /// The bits of the loops and blocks that enclose the present statement.
   std::map<program::Label, std::size_t> blocks;
+  /// In the order of the assignments.
+  std::vector<program::Slot> assigned_slots;
 };
 
 struct Scope {
@@ -90,12 +91,15 @@ class Tracer {
 
   DataFlow trace_rule(const program::Rule& rule, bool is_contingency) {
     const Table& table = *catalog_.find_table(rule.table);
-    Columns row = make_columns(table, Row(table.primary_key.size()));
-    for (const program::ColumnIndex column : table.primary_key) {
-      row[column] = Flow();  // The same throughout an episode.
+    Columns row;
+    for (int version = 0; version < 2; ++version) {
+      Columns columns = make_columns(table, Row(table.primary_key.size()));
+      for (const program::ColumnIndex column : table.primary_key) {
+        // The same throughout an episode.
+        columns[column] = Flow{.node = flow_.graph.add_input()};
+      }
+      row.insert(row.end(), columns.begin(), columns.end());
     }
-    const Columns previous_row = row;
-    row.insert(row.end(), previous_row.begin(), previous_row.end());
     Frame frame;
     const Scope scope{frame, row};
     const program::TriggerCall& action = rule.code->action;
@@ -110,10 +114,14 @@ class Tracer {
     if (const program::Program* procedure = catalog_.find_procedure(name)) {
       std::vector<Flow> arguments(1 + procedure->code->parameters.size());
       for (std::size_t index = 0; index < arguments.size(); ++index) {
-        flow_.parameters.push_back(arguments[index].data.set(allocate_bit()));
+        Flow& argument = arguments[index];
+        argument.data.set(allocate_bit());
         if (constants.size() == arguments.size()) {
-          arguments[index].constant = constants[index];
+          argument.constant = constants[index];
         }
+        argument.node = argument.constant ? flow_.graph.add_constant(*argument.constant)
+                                          : flow_.graph.add_input();
+        flow_.parameters.push_back(argument);
       }
       trace_code(*procedure->code, std::span(arguments).subspan(1), arguments.front());
     }
@@ -128,7 +136,7 @@ class Tracer {
           std::ranges::count(table.primary_key, read.cell.column) == 0 &&
           (table.columns[read.cell.column].type == Type::kDouble ||
            table.columns[read.cell.column].type == Type::kBigint ||
-           intersects(read.source, numeric_sources_))) {
+           intersects(read.source, flow_.numeric_sources))) {
         flow_.measurements |=
             flow_.find_sources({table.id, read.cell.column, Row(table.primary_key.size())});
       }
@@ -151,10 +159,10 @@ class Tracer {
     return entry->second = is_new ? allocate_bit() : entry->second;
   }
 
-  static Columns make_columns(const Table& table, const Row& key) {
+  Columns make_columns(const Table& table, const Row& key) {
     Columns columns;
     for (std::size_t column = 0; column < table.columns.size(); ++column) {
-      columns.emplace_back(Cell{table.id, column, key});
+      columns.emplace_back(Cell{table.id, column, key, flow_.graph.add_input()});
     }
     return columns;
   }
@@ -173,6 +181,8 @@ class Tracer {
       // Another query may have read the same sample.
       value.data = flow_.find_sources(cell);
       (cell.column == table->time_column ? flow_.clocks : flow_.readings) |= value.data;
+      (cell.column == table->time_column ? flow_.time_nodes : flow_.reading_nodes)
+          .insert(cell.node);
     }
     value.rising = value.data;
     charge_steps(flow_.writes.size() / kComparisonsPerStep);
@@ -181,6 +191,8 @@ class Tracer {
         value.merge(write.flow);
       }
     }
+    value.node = cell.node;
+    read_cells_.try_emplace(cell.node, cell);
     return value;
   }
 
@@ -197,6 +209,30 @@ class Tracer {
   }
 
   Flow trace_value(const Expression* expression, const Scope& scope) {
+    Flow value = trace_expression(expression, scope);
+    if (value.node == kNoNode && expression != nullptr) {
+      value.node =
+          value.constant ? flow_.graph.add_constant(*value.constant) : flow_.graph.add_input();
+    }
+    return value;
+  }
+
+  Flow trace_clock(Operation operation) {
+    const auto index =
+        static_cast<std::size_t>(operation) - static_cast<std::size_t>(Operation::kNow);
+    NodeId& node = clock_nodes_.at(index);
+    node = node != kNoNode ? node : flow_.graph.add_input();
+    if (operation == Operation::kTransactionId) {
+      flow_.transaction_id_node = node;
+    } else {
+      flow_.time_nodes.insert(node);
+    }
+    const Sources clock = Sources().set(get_node_bit(&node));
+    flow_.clocks |= clock;
+    return {.data = clock, .node = node};
+  }
+
+  Flow trace_expression(const Expression* expression, const Scope& scope) {
     if (expression == nullptr || !charge_steps(1)) {
       return {};
     }
@@ -218,13 +254,8 @@ class Tracer {
                                                              : Flow();
       case Operation::kNow:
       case Operation::kTransactionId:
-      case Operation::kEventTime: {
-        const auto index = static_cast<std::size_t>(expression->operation) -
-                           static_cast<std::size_t>(Operation::kNow);
-        const Sources clock = Sources().set(get_node_bit(&clock_nodes_.at(index)));
-        flow_.clocks |= clock;
-        return {.data = clock};
-      }
+      case Operation::kEventTime:
+        return trace_clock(expression->operation);
       case Operation::kCurrentSite:
         return scope.frame.site;
       case Operation::kSubquery:
@@ -250,7 +281,9 @@ class Tracer {
     const Operation operation = expression.operation;
     const std::vector<Flow> operands = trace_values(expression.operands, scope);
     Flow value;
+    std::vector<NodeId> nodes;
     for (std::size_t index = 0; index < operands.size(); ++index) {
+      nodes.push_back(operands[index].node);
       if (is_condition(operation) ||
           (operation == Operation::kCase && index % 2 == 0 && index + 1 < operands.size())) {
         value.control |= operands[index].get_sources();
@@ -258,7 +291,7 @@ class Tracer {
         value.merge(apply_direction(operation, operands, index));
       }
       if (operation == Operation::kLess || operation == Operation::kLessOrEqual) {
-        numeric_sources_ |= operands[index].data;
+        flow_.numeric_sources |= operands[index].data;
       }
       if (operation == Operation::kEqual) {
         if (const Cell* cell = std::get_if<Cell>(find_column(*expression.operands[index], scope))) {
@@ -274,8 +307,10 @@ class Tracer {
       value.constant = operands.front().constant;
     } else if (operation >= Operation::kAdd && operation <= Operation::kDivide) {
       value.addends = value.data;
-      numeric_sources_ |= value.data;
+      flow_.numeric_sources |= value.data;
     }
+    value.node =
+        nodes.empty() ? kNoNode : flow_.graph.add_operation(operation, expression.type, nodes);
     return value;
   }
 
@@ -405,6 +440,11 @@ class Tracer {
       Flow value = trace_value(aggregate.argument, scope.bind_row(row));
       value.data = value.data.any() ? value.data : result.existence;  // A count.
       value.constant.reset();
+      const bool is_reading = flow_.reading_nodes.contains(value.node);
+      value.node = flow_.graph.add_input();
+      if (is_reading) {
+        flow_.reading_nodes.insert(value.node);
+      }
       row.emplace_back(std::move(value));
     }
     program::ExpressionList selectors = query.distinct_keys;
@@ -413,7 +453,7 @@ class Tracer {
       std::ranges::transform(*keys, std::back_inserter(selectors), &program::SortKey::value);
     }
     for (const program::SortKey& key : query.sort_keys) {
-      numeric_sources_ |= trace_value(key.value, scope.bind_row(row)).data;
+      flow_.numeric_sources |= trace_value(key.value, scope.bind_row(row)).data;
     }
     for (const Expression* selector : selectors) {
       result.selection |= trace_condition(selector, scope.bind_row(row));
@@ -424,6 +464,16 @@ class Tracer {
   void add_write(Cell cell, Flow value, const Sources& selection, bool is_update = false) {
     value.control |= selection | branches_;
     const bool is_addition = is_update && intersects(value.addends, flow_.find_sources(cell));
+    if (is_addition && !read_cells_.contains(cell.node)) {
+      // An earlier query has read the former value.
+      for (const NodeId operand : flow_.graph.list_operands(value.node)) {
+        if (const auto read = read_cells_.find(operand);
+            read != read_cells_.end() && read->second.overlaps(cell)) {
+          cell.node = operand;
+          break;
+        }
+      }
+    }
     flow_.writes.push_back({std::move(cell), std::move(value), is_addition});
   }
 
@@ -538,7 +588,9 @@ class Tracer {
                 .first->second;
         child.branches &= branches_;
         child.arguments.resize(arguments.size());
+        child.call_nodes.emplace_back();
         for (std::size_t index = 0; index < arguments.size(); ++index) {
+          child.call_nodes.back().push_back(arguments[index].node);
           child.arguments[index].merge(arguments[index]);
           child.arguments[index].control |= branches_;
         }
@@ -572,16 +624,30 @@ class Tracer {
     std::ranges::copy(arguments, frame.variables.begin() + program::kFirstParameterSlot);
     call_stack_.push_back(&code);
     trace_statements(code.body, frame);
+    if (frame.has_jump) {
+      forget_values(frame, 0);
+    }
     call_stack_.pop_back();
     return std::move(frame.variables);
   }
 
+  /// Where paths join, the variables that were assigned since `first_index` have unknown values.
+  void forget_values(Frame& frame, std::size_t first_index) {
+    charge_steps((frame.assigned_slots.size() - first_index) / kComparisonsPerStep);
+    for (const program::Slot slot : std::span(frame.assigned_slots).subspan(first_index)) {
+      frame.variables[slot].node = flow_.graph.add_input();
+    }
+  }
+
   void assign_variable(program::Slot slot, Flow value, Frame& frame) const {
+    const NodeId node = value.node;
+    frame.assigned_slots.push_back(slot);
     if (branches_ != frame.outer_branches || frame.has_jump) {
       // The former value may remain.
       value.merge(frame.variables[slot]);
       value.control |= branches_ & ~frame.outer_branches;
     }
+    value.node = node;
     frame.variables[slot] = std::move(value);
   }
 
@@ -603,8 +669,18 @@ class Tracer {
   void trace_branch(const program::StatementList& body, const Sources& condition, Frame& frame) {
     const Sources outer_branches = branches_;
     enter_branch(&body, condition);
+    const std::size_t first_index = frame.assigned_slots.size();
     trace_statements(body, frame);
+    forget_values(frame, first_index);
     branches_ = outer_branches;
+  }
+
+  void trace_block(const program::Block& block, Frame& frame) {
+    const std::size_t first_index = frame.assigned_slots.size();
+    trace_statements(block.body, frame);
+    if (frame.has_jump) {
+      forget_values(frame, first_index);
+    }
   }
 
   /// The second pass has the values that an iteration leaves for the next.
@@ -647,13 +723,14 @@ class Tracer {
     const auto visitor = boost::hana::overload(
         [&](const program::Assign& assign) { trace_assignment(assign, frame); },
         [&](const program::Conditional& conditional) { trace_conditional(conditional, frame); },
-        [&](const program::Block& block) { trace_statements(block.body, frame); },
+        [&](const program::Block& block) { trace_block(block, frame); },
         [&](const program::WhileLoop& loop) {
           trace_loop(loop.block, frame, [&] { return trace_condition(loop.condition, scope); });
         },
         [&](const program::RangeLoop& loop) {
           Flow& counter = frame.variables[loop.slot] = trace_value(loop.first, scope);
           counter.merge(trace_value(loop.step, scope));
+          counter.node = flow_.graph.add_input();
           trace_loop(loop.block, frame, [&] { return trace_condition(loop.last, scope); });
         },
         [&](const program::QueryLoop& loop) {
@@ -682,10 +759,9 @@ class Tracer {
   Sources branches_;
   std::vector<const program::Code*> call_stack_;
   absl::flat_hash_map<const void*, std::size_t> node_bits_;
-  /// Their addresses identify now(), event_time() and transaction_id() in `node_bits_`.
-  std::array<char, 3> clock_nodes_{};
-  /// Those that are in arithmetic, or are compared by magnitude.
-  Sources numeric_sources_;
+  absl::flat_hash_map<NodeId, Cell> read_cells_;
+  /// Those of now(), event_time() and transaction_id(). Their addresses are keys of `node_bits_`.
+  std::array<NodeId, 3> clock_nodes_{};
   std::size_t bit_count_ = 0;
   std::size_t step_count_ = 0;
 };
@@ -699,6 +775,7 @@ void Flow::merge(const Flow& other) {
   rising |= other.rising;
   falling |= other.falling;
   constant.reset();
+  node = kNoNode;
 }
 
 int Flow::compare_direction(const Flow& other) const {
@@ -746,11 +823,10 @@ bool DataFlow::has_addition(const Sources& sources) const {
   });
 }
 
-bool DataFlow::may_write(const Cell& cell, const Value& value) const {
-  return std::ranges::any_of(writes, [&](const Write& write) {
-    return write.cell.overlaps(cell) && (write.flow.constant == value || write.is_addition ||
-                                         intersects(write.flow.data, clocks));
-  });
+bool DataFlow::uses_magnitude(const Sources& sources) const {
+  return intersects(numeric_sources, sources) ||
+         std::ranges::any_of(
+             writes, [&](const Write& write) { return intersects(write.flow.data, sources); });
 }
 
 DataFlow trace_root(const program::Catalog& catalog, const program::Rule& rule, bool is_contingency,

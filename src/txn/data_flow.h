@@ -4,9 +4,11 @@
 
 #include <bitset>
 #include <map>
+#include <set>
 
 #include "program/code.h"
 #include "program/executor.h"
+#include "txn/value_graph.h"
 
 namespace firmdb::txn {
 
@@ -27,6 +29,8 @@ struct Flow {
   Sources rising;
   Sources falling;
   std::optional<Value> constant;
+  /// In DataFlow::graph.
+  NodeId node = kNoNode;
 
   [[nodiscard]] Sources get_sources() const { return data | control; }
   void merge(const Flow& other);
@@ -43,8 +47,12 @@ struct Cell {
   std::size_t column = 0;
   /// By Table::primary_key. NULL matches every value.
   Row key;
+  /// Its value in one scan. Comparisons ignore it.
+  NodeId node = kNoNode;
 
-  bool operator==(const Cell&) const = default;
+  bool operator==(const Cell& other) const {
+    return table == other.table && column == other.column && key == other.key;
+  }
   [[nodiscard]] bool overlaps(const Cell& other) const;
 };
 
@@ -70,6 +78,8 @@ struct DataFlow {
     std::vector<Flow> arguments;
     /// The branches that enclose every call.
     Sources branches;
+    /// For each call: the nodes of `arguments`.
+    std::vector<std::vector<NodeId>> call_nodes;
   };
   /// Trigger::rule, and the procedure.
   using ChildName = std::pair<std::string, std::string>;
@@ -79,10 +89,18 @@ struct DataFlow {
   /// Only for a root.
   std::map<ChildName, Child> children;
   /// Only for a child: its site, then its parameters.
-  std::vector<Sources> parameters;
+  std::vector<Flow> parameters;
+  ValueGraph graph;
+  /// The nodes of the readings' columns, and of their aggregates.
+  std::set<NodeId> reading_nodes;
+  /// Those of now(), event_time() and the times of samples.
+  std::set<NodeId> time_nodes;
+  NodeId transaction_id_node = kNoNode;
   Sources readings;
   /// Those of `readings` outside the key that are doubles or bigints, or are used as numbers.
   Sources measurements;
+  /// Those that are in arithmetic, or are compared by magnitude.
+  Sources numeric_sources;
   /// These include transaction_id().
   Sources clocks;
   /// For the bit of each branch: the sources of its condition.
@@ -98,8 +116,8 @@ struct DataFlow {
   [[nodiscard]] Sources find_written_sources() const;
   /// Whether it adds a value that is computed from `sources` to a column.
   [[nodiscard]] bool has_addition(const Sources& sources) const;
-  /// Whether it assigns the constant `value` to `cell`, or adds to it, or assigns it a time.
-  [[nodiscard]] bool may_write(const Cell& cell, const Value& value) const;
+  /// Whether it does more with `sources` than test them for equality.
+  [[nodiscard]] bool uses_magnitude(const Sources& sources) const;
 };
 
 /// Covers the action of `rule`, or its contingency, without its children. Of the rules on durable

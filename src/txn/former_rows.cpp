@@ -9,10 +9,36 @@ namespace {
 using program::Write;
 using program::WriteKind;
 
+/// Covers the difference between the clocks of two sites, or of a site and a publisher.
+constexpr Duration kClockMargin = std::chrono::milliseconds(100);
+
+/// The code of `call_count` transactions that may have written.
+struct Writer {
+  DataFlow flow;
+  std::size_t call_count = 1;
+};
+
+/// Whether some of `addends` lead from one of `sums` to `value`.
+bool is_reachable_sum(std::set<double> sums, const std::vector<double>& addends, double value) {
+  constexpr std::size_t kMaxStepCount = 100'000;
+  std::size_t step_count = 0;
+  for (const double addend : addends) {
+    step_count += sums.size();
+    if (sums.contains(value) || step_count > kMaxStepCount) {
+      break;
+    }
+    for (const double sum : std::vector(sums.begin(), sums.end())) {
+      sums.insert(sum + addend);
+    }
+  }
+  return sums.contains(value);
+}
+
 /// Decides which later changes of a root's rows its recheck sees.
 class RowRestorer {
  public:
-  RowRestorer(const Transaction& recheck, const RetryPlan& plan) : recheck_(recheck), plan_(plan) {}
+  RowRestorer(const Transaction& recheck, const RetryPlan& plan, WallTime now)
+      : recheck_(recheck), plan_(plan), now_(now) {}
 
   /// Whether the present row can change `undo`.
   bool needs_present_row(const Write& undo) {
@@ -34,7 +60,7 @@ class RowRestorer {
     const bool is_inserted = undo.kind == WriteKind::kDelete;
     const bool is_deleted = write.kind == WriteKind::kDelete;
     if (present == nullptr) {
-      return is_inserted || is_deleted || is_written_by_family(cell, false);
+      return is_inserted || is_deleted || is_written_by_family(cell, true, false);
     }
     const Row former = is_inserted ? Row(table.columns.size()) : decode_row(table, undo.row);
     const Row committed = is_deleted ? former : apply_write(table, former, write);
@@ -46,7 +72,7 @@ class RowRestorer {
         continue;
       }
       if (value != committed[cell.column] && is_tested(cell, table.columns[cell.column].type) &&
-          !is_written_by_family(cell, value)) {
+          !is_written_by_family(cell, committed[cell.column], value)) {
         has_visible_change = true;
       } else {
         value = former[cell.column];
@@ -83,18 +109,62 @@ class RowRestorer {
     return root.is_incomplete || (sources.any() && !is_taken);
   }
 
-  /// Whether `value` can be from a child that may have written, or from a root that has fired after
-  /// a hold-off.
-  bool is_written_by_family(const Cell& cell, const Value& value) {
-    const auto has_write = [&](const DataFlow& flow) { return flow.may_write(cell, value); };
-    if (!sibling_flows_) {
-      sibling_flows_ = trace_siblings();
+  /// Whether `node` of `flow` can have had `value` between the episode's start and the recheck.
+  [[nodiscard]] bool is_generated_value(const DataFlow& flow, NodeId node,
+                                        const Value& value) const {
+    const auto [clock, offset] = flow.graph.split_offset(node);
+    if (const auto* text = std::get_if<std::string>(&value)) {
+      return clock == flow.transaction_id_node && parse_transaction_id(*text);
     }
-    return std::ranges::any_of(*sibling_flows_, has_write) ||
-           (is_resumed(recheck_, *plan_.committed_root) && has_write(get_root_flow()));
+    const auto* time = std::get_if<WallTime>(&value);
+    if (time == nullptr || !flow.time_nodes.contains(clock)) {
+      return false;
+    }
+    const auto is_after = [&](WallTime limit) {
+      return static_cast<double>(time->time_since_epoch().count()) - offset >=
+             static_cast<double>(limit.time_since_epoch().count());
+    };
+    return is_after(plan_.committed_root->episode_started_at - kClockMargin) &&
+           !is_after(now_ + kClockMargin);
   }
 
-  [[nodiscard]] std::vector<DataFlow> trace_siblings() const {
+  /// Whether the known writes of the children that may have written, and of a root that has fired
+  /// after a hold-off, can have changed `committed` to `value`.
+  bool is_written_by_family(const Cell& cell, const Value& committed, const Value& value) {
+    if (!writers_) {
+      writers_ = trace_siblings();
+      if (is_resumed(recheck_, *plan_.committed_root)) {
+        writers_->push_back({get_root_flow()});
+      }
+    }
+    std::set<double> sums;
+    const auto add_sum = [&](const Value& number) {
+      if (const std::optional<double> amount = to_amount(number)) {
+        sums.insert(*amount);
+      }
+    };
+    add_sum(committed);
+    std::vector<double> addends;
+    for (const auto& [flow, call_count] : *writers_) {
+      for (const DataFlow::Write& write : flow.writes) {
+        if (!write.cell.overlaps(cell)) {
+          continue;
+        }
+        if (write.flow.constant == value || is_generated_value(flow, write.flow.node, value)) {
+          return true;
+        }
+        add_sum(write.flow.constant.value_or(Value()));
+        if (const auto [base, addend] = flow.graph.split_offset(write.flow.node);
+            base != kNoNode && base == write.cell.node) {
+          addends.insert(addends.end(), call_count, addend);
+        }
+      }
+    }
+    const std::optional<double> amount = to_amount(value);
+    return amount && is_reachable_sum(std::move(sums), addends, *amount);
+  }
+
+  [[nodiscard]] std::vector<Writer> trace_siblings() const {
     constexpr std::size_t kMaxTracedCallCount = 16;
     const state::EpisodeLink& link = *recheck_.episode;
     std::map<std::string, std::vector<Row>> calls;
@@ -109,22 +179,24 @@ class RowRestorer {
         }
       }
     }
-    std::vector<DataFlow> flows;
-    for (auto& [procedure, argument_lists] : calls) {
+    std::vector<Writer> writers;
+    for (const auto& [procedure, argument_lists] : calls) {
       if (argument_lists.size() > kMaxTracedCallCount) {
-        argument_lists = {Row()};
+        writers.push_back({trace_child(*recheck_.catalog, procedure), argument_lists.size()});
+        continue;
       }
       for (const Row& arguments : argument_lists) {
-        flows.push_back(trace_child(*recheck_.catalog, procedure, arguments));
+        writers.push_back({trace_child(*recheck_.catalog, procedure, arguments)});
       }
     }
-    return flows;
+    return writers;
   }
 
   const Transaction& recheck_;
   const RetryPlan& plan_;
+  WallTime now_;
   std::optional<DataFlow> root_flow_;
-  std::optional<std::vector<DataFlow>> sibling_flows_;
+  std::optional<std::vector<Writer>> writers_;
 };
 
 }  // namespace
@@ -138,7 +210,7 @@ bool restore_former_rows(site::LeaderContext& context, Transaction& recheck) {
   AttemptReadSource source(context, run.reads, recheck.info.id, run.snapshot, false);
   const WriteMap writes = index_writes(root->writes);
   const RetryPlan plan = decode_retry_plan(recheck.episode->extension.retry);
-  RowRestorer restorer(recheck, plan);
+  RowRestorer restorer(recheck, plan, context.node.now.wall);
   bool has_all_rows = true;
   run.former_rows.clear();
   for (Write& undo : *root->undo_writes) {

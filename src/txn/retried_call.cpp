@@ -110,7 +110,19 @@ CallSelector::CallSelector(const Transaction& recheck, const CommittedRoot& root
       has_fresh_readings_(root.step_offset == recheck.lineage.step_offset &&
                           root.data_deadline >=
                               recheck.info.event_time +
-                                  ((recheck.info.deadline - recheck.info.event_time) / 2)) {}
+                                  ((recheck.info.deadline - recheck.info.event_time) / 2)) {
+  for (const DataFlow::Write& write : parent.writes) {
+    if (!write.is_addition) {
+      continue;
+    }
+    const int sign = committed_writes_.find_addition_sign({&write.cell, 1});
+    for (const auto& [node, dependence] :
+         parent.graph.find_determinants(write.flow.node, write.cell.node)) {
+      debit_determinants_.emplace_back(
+          node, Dependence{dependence.direction * sign, dependence.is_scaled});
+    }
+  }
+}
 
 // A time, or a serial number that the parent draws from the rows that it writes.
 bool CallSelector::is_generated(const Flow& flow) const {
@@ -131,6 +143,49 @@ bool CallSelector::has_stable_key(const DataFlow& child, program::TableId table)
          });
 }
 
+CallSelector::Proof CallSelector::prove_call(NodeId argument) const {
+  const Determinants determinants = parent_.graph.find_determinants(argument);
+  Proof proof{.follows_reading = std::ranges::any_of(determinants, [&](const auto& entry) {
+                return parent_.reading_nodes.contains(entry.first);
+              })};
+  std::set<int> directions;
+  for (const auto& [determinant, debit] : debit_determinants_) {
+    if (const auto found = determinants.find(determinant); found != determinants.end()) {
+      proof.follows_debit = true;
+      proof.is_scaled_debit = proof.is_scaled_debit || (found->second.is_scaled && debit.is_scaled);
+      directions.insert(found->second.direction * debit.direction);
+    }
+  }
+  directions.erase(0);
+  proof.direction = directions.size() == 1 ? *directions.begin() : 0;
+  return proof;
+}
+
+CallSelector::Proof CallSelector::prove_argument(const DataFlow& child,
+                                                 const DataFlow::Child& calls,
+                                                 std::size_t index) const {
+  Proof proof = prove_call(calls.call_nodes.front().at(index));
+  for (const std::vector<NodeId>& nodes : std::span(calls.call_nodes).subspan(1)) {
+    const Proof other = prove_call(nodes.at(index));
+    proof = {proof.follows_debit && other.follows_debit,
+             proof.direction == other.direction ? proof.direction : 0,
+             proof.is_scaled_debit && other.is_scaled_debit,
+             proof.follows_reading && other.follows_reading};
+  }
+  const Flow& parameter = child.parameters[index];
+  proof.is_increment = child.has_addition(parameter.data) &&
+                       std::ranges::all_of(child.writes, [&](const DataFlow::Write& write) {
+                         if (!write.is_addition || !intersects(write.flow.data, parameter.data)) {
+                           return true;
+                         }
+                         const Determinants determinants =
+                             child.graph.find_determinants(write.flow.node, write.cell.node);
+                         const auto found = determinants.find(parameter.node);
+                         return found != determinants.end() && found->second.is_scaled;
+                       });
+  return proof;
+}
+
 const CallSelector::Child& CallSelector::get_child(const DataFlow::ChildName& name) {
   const auto [entry, is_new] = children_.try_emplace(name);
   Child& child = entry->second;
@@ -138,6 +193,12 @@ const CallSelector::Child& CallSelector::get_child(const DataFlow::ChildName& na
     return child;
   }
   child.flow = trace_child(*recheck_.catalog, name.second);
+  if (const auto calls = parent_.children.find(name); calls != parent_.children.end()) {
+    for (std::size_t index = 0;
+         index < std::min(child.flow.parameters.size(), calls->second.arguments.size()); ++index) {
+      child.proofs.push_back(prove_argument(child.flow, calls->second, index));
+    }
+  }
   std::vector<Cell> read_cells;
   std::ranges::transform(child.flow.reads, std::back_inserter(read_cells), &DataFlow::Read::cell);
   for (const DataFlow::Write& write : parent_.writes) {
@@ -173,6 +234,12 @@ const CallSelector::Child& CallSelector::get_child(const DataFlow::ChildName& na
         child.is_order_replaced || present.size() != committed.size() ||
         !(is_amount ? std::ranges::equal(present, committed, std::not_fn(has_other_sign))
                     : is_generated(write.flow));
+    child.is_order_reduced =
+        child.is_order_reduced ||
+        (is_amount && child.flow.uses_magnitude(read_sources) &&
+         !std::ranges::equal(present, committed, [](const Value& left, const Value& right) {
+           return compare_amounts(left, right) != AmountOrder::kSmaller;
+         }));
   }
   return child;
 }
@@ -211,13 +278,13 @@ std::vector<CallSelector::Argument> CallSelector::list_changed_arguments(
     if (present[index] == committed[index]) {
       continue;
     }
-    const Sources& parameter = child.flow.parameters[index];
+    const Sources& parameter = child.flow.parameters[index].data;
     const auto is_searched = [&](const DataFlow::Read& read) {
       return intersects(read.search_keys, parameter) && is_in_key(*recheck_.catalog, read.cell) &&
              !is_in_tables(read.cell, child.order_tables);
     };
     Argument& argument = arguments.emplace_back(Argument{
-        index, parent_.resolve_branches(calls.arguments[index], calls),
+        index, parent_.resolve_branches(calls.arguments[index], calls), child.proofs[index],
         compare_amounts(present[index], committed[index]),
         compare_numbers(present[index], committed[index]),
         has_other_sign(present[index], committed[index]), child.flow.has_addition(parameter)});
@@ -239,16 +306,30 @@ std::vector<CallSelector::Argument> CallSelector::list_changed_arguments(
 }
 
 AmountOrder CallSelector::compare_with_commit(const Argument& argument, const Debit& debit) const {
-  if (has_siblings_ ? argument.is_reversed : debit.order == AmountOrder::kIncomparable) {
+  const Proof& proof = argument.proof;
+  if (!has_siblings_ && debit.order == AmountOrder::kIncomparable) {
     return AmountOrder::kIncomparable;
   }
-  // The additions may include other amounts, so its own change counts if its direction is known.
-  if (const int growth = argument.change * argument.flow.compare_direction(debit.flow) * debit.sign;
-      growth != 0) {
-    return growth > 0 ? AmountOrder::kLarger : AmountOrder::kSmaller;
+  if (proof.is_scaled_debit) {
+    return argument.order;
   }
-  return debit.order == AmountOrder::kEqual || (argument.is_added && has_siblings_) ? argument.order
-                                                                                    : debit.order;
+  if (const int growth = argument.change * proof.direction; growth != 0) {
+    return growth < 0             ? AmountOrder::kSmaller
+           : argument.is_reversed ? AmountOrder::kIncomparable
+                                  : AmountOrder::kLarger;
+  }
+  if (proof.follows_debit && !has_siblings_ && debit.order != AmountOrder::kEqual) {
+    return argument.is_reversed ? AmountOrder::kIncomparable : debit.order;
+  }
+  if (proof.is_increment || (debit.flow.data.none() && proof.follows_reading)) {
+    return argument.order;
+  }
+  // No proof covers the committed value. The present one needs a debit that covers it.
+  const bool is_covered =
+      (!has_siblings_ && debit.flow.data.any() && debit.order <= AmountOrder::kSmaller) ||
+      (proof.follows_reading &&
+       argument.change * argument.flow.compare_direction(debit.flow) * debit.sign < 0);
+  return is_covered ? AmountOrder::kSmaller : AmountOrder::kIncomparable;
 }
 
 // A measured debit is that of whatever target the readings select, unless its row depends on that.
@@ -288,8 +369,14 @@ CallSelector::Choice CallSelector::choose_value(const Argument& argument, const 
                           (has_siblings_ && intersects(flow.data, debit.flow.data));
   const bool has_direction = argument.is_amount && (argument.is_added || is_debited || is_in_order);
   if (is_in_order && (is_read || !has_direction || argument.is_reversed)) {
-    return (argument.is_amount || is_generated(flow)) && !argument.is_reversed ? Choice::kCommitted
-                                                                               : Choice::kNeither;
+    if (argument.is_reversed || (!argument.is_amount && !is_generated(flow))) {
+      return Choice::kNeither;
+    }
+    if (is_generated(flow) || argument.order != AmountOrder::kSmaller ||
+        !child.flow.uses_magnitude(child.flow.parameters[argument.index].data)) {
+      return Choice::kCommitted;
+    }
+    return has_fresh_readings_ ? Choice::kCommittedWhileFresh : Choice::kNeither;
   }
   if (!argument.is_amount) {
     return choose_target(argument, debit);
@@ -300,9 +387,8 @@ CallSelector::Choice CallSelector::choose_value(const Argument& argument, const 
   const AmountOrder order =
       has_direction ? compare_with_commit(argument, debit) : AmountOrder::kSmaller;
   if (order == AmountOrder::kSmaller) {
-    return has_fresh_readings_ && intersects(flow.get_sources(), parent_.readings)
-               ? Choice::kCommittedWhileFresh
-               : Choice::kPresent;
+    return has_fresh_readings_ && argument.proof.follows_reading ? Choice::kCommittedWhileFresh
+                                                                 : Choice::kPresent;
   }
   return order == AmountOrder::kLarger ? Choice::kCommitted : Choice::kNeither;
 }
@@ -316,11 +402,12 @@ CallSelector::Choice CallSelector::select_arguments(const std::string& rule,
   const Child& child = get_child(name);
   const auto calls = parent_.children.find(name);
   if (parent_.is_incomplete || child.flow.is_incomplete || calls == parent_.children.end() ||
-      child.flow.parameters.size() != present_values.size()) {
+      child.flow.parameters.size() != present_values.size() ||
+      child.proofs.size() != present_values.size()) {
     return committed != nullptr && present_values == *committed ? Choice::kPresent
                                                                 : Choice::kNeither;
   }
-  if (child.is_order_replaced) {
+  if (child.is_order_replaced || (child.is_order_reduced && !has_fresh_readings_)) {
     return Choice::kNeither;
   }
   if (committed == nullptr) {
@@ -329,7 +416,7 @@ CallSelector::Choice CallSelector::select_arguments(const std::string& rule,
                ? Choice::kPresent
                : Choice::kNeither;
   }
-  Choice result = Choice::kPresent;
+  Choice result = child.is_order_reduced ? Choice::kCommittedWhileFresh : Choice::kPresent;
   for (const Argument& argument :
        list_changed_arguments(child, calls->second, present_values, *committed)) {
     const Choice choice = choose_value(argument, child, calls->second, !rule.empty());
@@ -362,8 +449,9 @@ bool CallSelector::select_call(program::Trigger& trigger, const CommittedCall& c
     trigger.contingency.reset();
   }
   if (choice == Choice::kNeither) {
-    trigger.error = {Reason::kStaleReading,
-                     "no call agrees with both the present readings and its parent's commit"};
+    trigger.error = {
+        Reason::kStaleReading,
+        "no call provably agrees with both the present readings and its parent's commit"};
   }
   return choice == Choice::kCommittedWhileFresh ||
          contingency_choice == Choice::kCommittedWhileFresh;

@@ -39,11 +39,26 @@ class CallSelector {
     kNeither,
   };
 
+  /// What the code proves about an argument, in all calls of its procedure.
+  struct Proof {
+    /// It and a debit are functions of one value, without further inputs.
+    bool follows_debit = false;
+    /// 1 if that debit's magnitude rises with it, -1 if it falls, and 0 if that is unknown.
+    int direction = 0;
+    /// Their magnitudes rise together.
+    bool is_scaled_debit = false;
+    /// It is a function of one column of one reading, or of an aggregate of that column.
+    bool follows_reading = false;
+    /// The child adds a multiple of it to a column.
+    bool is_increment = false;
+  };
+
   /// One whose value in the recheck is not the committed one.
   struct Argument {
     /// 0 is the site.
     std::size_t index = 0;
     Flow flow;
+    Proof proof;
     AmountOrder order = AmountOrder::kIncomparable;
     /// That of compare_numbers().
     int change = 0;
@@ -61,6 +76,10 @@ class CallSelector {
     std::vector<program::TableId> order_tables;
     /// The recheck changes more of that than amounts and generated values.
     bool is_order_replaced = false;
+    /// It would lower an amount of that.
+    bool is_order_reduced = false;
+    /// For the site, then for each argument.
+    std::vector<Proof> proofs;
   };
 
   /// The parent's additions that depend on the same sources as a value.
@@ -73,11 +92,15 @@ class CallSelector {
 
   using DebitOrder = std::tuple<std::vector<Cell>, AmountOrder, int>;
 
+  [[nodiscard]] Proof prove_call(NodeId argument) const;
+  [[nodiscard]] Proof prove_argument(const DataFlow& child, const DataFlow::Child& calls,
+                                     std::size_t index) const;
   const Child& get_child(const DataFlow::ChildName& name);
   [[nodiscard]] bool is_generated(const Flow& flow) const;
   /// Whether `child` looks up its order in `table` by a key that is the same in every run.
   [[nodiscard]] bool has_stable_key(const DataFlow& child, program::TableId table) const;
-  /// Compares the amount `argument` with the committed one. `debit` has a source of it.
+  /// Compares the amount `argument` with the committed one. `debit` has a source of it. Returns
+  /// kIncomparable unless it can prove that one of the two values is right.
   [[nodiscard]] AmountOrder compare_with_commit(const Argument& argument, const Debit& debit) const;
   [[nodiscard]] Choice choose_target(const Argument& argument, const Debit& debit) const;
   [[nodiscard]] Debit find_debit(const Sources& sources, const DataFlow::Child& calls) const;
@@ -97,6 +120,8 @@ class CallSelector {
   WriteSummary committed_writes_;
   WriteSummary dropped_writes_;
   Sources written_sources_;
+  /// Those of each addition of the parent. A direction is that of the addition's magnitude.
+  std::vector<std::pair<NodeId, Dependence>> debit_determinants_;
   /// The readings of the commit last for at least half of the recheck's time.
   bool has_fresh_readings_;
   /// That of the running select_call().

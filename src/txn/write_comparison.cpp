@@ -12,17 +12,6 @@ namespace {
 using program::Write;
 using program::WriteKind;
 
-std::optional<double> to_amount(const Value& value) {
-  if (const auto* integer = std::get_if<std::int64_t>(&value)) {
-    return static_cast<double>(*integer);
-  }
-  if (const auto* duration = std::get_if<Duration>(&value)) {
-    return static_cast<double>(duration->count());
-  }
-  const auto* number = std::get_if<double>(&value);
-  return number != nullptr ? std::optional(*number) : std::nullopt;
-}
-
 bool overlaps_any(const Cell& cell, std::span<const Cell> cells) {
   return std::ranges::any_of(cells, [&](const Cell& other) { return cell.overlaps(other); });
 }
@@ -55,6 +44,17 @@ Row apply_write(const program::Table& table, const Row& former, const Write& wri
         execution, assignment, table.columns[assignment.column].type, program::to_datum(value)));
   }
   return row;
+}
+
+std::optional<double> to_amount(const Value& value) {
+  if (const auto* integer = std::get_if<std::int64_t>(&value)) {
+    return static_cast<double>(*integer);
+  }
+  if (const auto* duration = std::get_if<Duration>(&value)) {
+    return static_cast<double>(duration->count());
+  }
+  const auto* number = std::get_if<double>(&value);
+  return number != nullptr ? std::optional(*number) : std::nullopt;
 }
 
 int compare_numbers(const Value& present, const Value& committed) {

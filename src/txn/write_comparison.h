@@ -22,6 +22,8 @@ inline bool is_addition(const program::Assignment& assignment) {
 /// sign or a row differs, or some are smaller and some larger.
 enum class AmountOrder : std::uint8_t { kEqual = 0, kSmaller = 1, kLarger = 2, kIncomparable = 3 };
 
+/// Returns a number, or an interval in the unit of Duration.
+std::optional<double> to_amount(const Value& value);
 /// Returns 1 or -1 if `present` is a greater or a lesser number than `committed`, and otherwise 0.
 int compare_numbers(const Value& present, const Value& committed);
 /// Values that are not numbers or intervals are kEqual or kIncomparable.

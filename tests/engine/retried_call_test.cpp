@@ -42,6 +42,10 @@ END $$;
 CREATE PROCEDURE count_down() LANGUAGE plpgsql AS $$ BEGIN
   UPDATE scheme SET stage = stage - 1 WHERE site = 0 AND id = 3;
 END $$;
+CREATE TABLE pause (site integer PRIMARY KEY, ends_at timestamptz) WITH (site_column = site);
+CREATE PROCEDURE extend_pause() LANGUAGE plpgsql AS $$ BEGIN
+  UPDATE pause SET ends_at = now() + interval '2min' WHERE site = 0;
+END $$;
 CREATE PROCEDURE confirm_entry(p_at timestamptz, p_mw bigint) LANGUAGE plpgsql AS $$ BEGIN
   IF EXISTS (SELECT 1 FROM entry WHERE site = 0 AND at = p_at) THEN CALL send(1, p_mw); END IF;
 END $$;
@@ -121,6 +125,7 @@ std::string make_body(std::string_view statements, std::string_view child) {
 std::vector<RetryCase> list_amount_cases() {
   constexpr const char* kDebit = "UPDATE reserve SET mw = mw - p_mw WHERE site = 0 AND id = 0;";
   constexpr const char* kLog = "INSERT INTO entry VALUES (0, event_time(), p_line, p_mw);";
+  constexpr const char* kSetpoint = "send(1, 300 * p_line - p_mw)";
   constexpr const char* kLineDebit =
       "UPDATE reserve SET mw = mw - 1 WHERE site = 0 AND id = p_line;";
   constexpr const char* kTableDebit = R"(
@@ -140,6 +145,30 @@ std::vector<RetryCase> list_amount_cases() {
       {"SmallerDebit", make_body(kDebit, "send(p_line, p_mw)"), {45, 3}, {{3, 45}}},
       {"LargerDebitOfSetpoint", make_body(kDebit, "send(1, 900 - p_mw)"), {760, 3}, {{1, 845}}},
       {"SmallerDebitOfSetpoint", make_body(kDebit, "send(1, 900 - p_mw)"), {5, 3}, {{1, 895}}},
+      {"SetpointOfTwoInputs", make_body(kDebit, kSetpoint), {45, 2}, {{1, 555}}},
+      {"LargerDebitOfTwoInputs", make_body(kDebit, kSetpoint), {400, 5}, {}},
+      {"SetpointOfALoweredLimit",
+       make_body(kDebit, "send(1, (SELECT mw FROM reserve WHERE site = 0 AND id = 5) * 20 - p_mw)"),
+       {45, 3},
+       {{1, 555}},
+       "UPDATE reserve SET mw = 30 WHERE site = 0 AND id = 5"},
+      {"DebitOfAVariable",
+       make_body(R"(SELECT mw INTO load FROM reserve WHERE site = 0 AND id = 0;
+                    UPDATE reserve SET mw = load - p_mw WHERE site = 0 AND id = 0;)",
+                 "send(1, p_mw)"),
+       {760, 3},
+       {{1, 55}}},
+      {"DebitOfTwoInputs",
+       make_body("UPDATE reserve SET mw = mw - p_mw * p_line WHERE site = 0 AND id = 0;",
+                 "send(1, 900 - p_mw * p_line)"),
+       {45, 9},
+       {{1, 735}}},
+      {"SetpointThatABranchAssigns",
+       make_body(std::string(kDebit) +
+                     "load := 900 - p_mw; IF p_line = 5 THEN load := 600 - p_mw; END IF;",
+                 "send(1, load)"),
+       {60, 5},
+       {}},
       {"LineThatTheAmountSelects",
        make_body(kDebit, "send(CASE WHEN p_mw > 500 THEN 5 ELSE 3 END, p_mw)"),
        {760, 3},
@@ -161,6 +190,7 @@ std::vector<RetryCase> list_amount_cases() {
        {760, 3},
        {{1, 760}}},
       {"OrderForSameLine", order, {760, 3}, {{3, 55}}},
+      {"OrderAboveThePresentAmount", order, {5, 3}, {}},
       {"OrderForAnotherLine", order, {55, 5}, {}}};
 }
 
@@ -188,7 +218,13 @@ std::vector<RetryCase> list_query_cases() {
   return {
       {"QueriedLine", make_body(kWorstLine, "send(p_line, load)"), {760, 5}, {{5, 55}}},
       {"ComputedLine", make_body(kWorstLine, "send(p_line + 100, load)"), {760, 5}, {{105, 55}}},
-      {"RereadAmount", make_body(kReread, "send(1, load)"), {760, 3}, {{1, 55}}},
+      {"RereadAmount", make_body(kReread, "add_relief(1, load)"), {760, 3}, {{1, 55}}},
+      {"RereadValueThatIsOnlyStored", make_body(kReread, "send(1, load)"), {760, 3}, {}},
+      {"MagnitudesOfSiblings",
+       make_loop("0", "send(step, abs(load))"),
+       {45, 90},
+       {{3, 45}, {5, 3}}},
+      {"TwoInputsOfSiblings", make_loop("0", "send(step, p_mw * p_line - load)"), {45, 90}, {}},
       {"ComparedAmount", make_body(kWorstLine, "send_once(1, load)"), {56, 3}, {{1, 55}}},
       {"RowOfEachSibling", make_loop("step", "add_relief(step, load)"), {45, 9}, {{3, 45}, {5, 3}}},
       {"SharedRowOfSiblings", make_loop("0", "send(step, load)"), {45, 90}, {{3, 45}, {5, 3}}},
@@ -225,6 +261,11 @@ std::vector<RetryCase> list_block_cases() {
     UPDATE scheme SET stage = 2 WHERE site = 0 AND id = 3;
     PERFORM trigger_transaction(count_down());)",
                                           "send(3, 1)");
+  const std::string delay = make_body(R"(
+    IF EXISTS (SELECT 1 FROM pause WHERE site = 0 AND ends_at > now()) THEN RETURN; END IF;
+    INSERT INTO pause VALUES (0, now() + interval '1min');
+    PERFORM trigger_transaction(extend_pause(), coupling => 'sequential');)",
+                                      "send(3, 1)");
   const std::string removal = make_body(R"(
     DELETE FROM scheme WHERE site = 0 AND id = 3 AND state = 'idle';
     IF NOT FOUND THEN RETURN; END IF;)",
@@ -233,6 +274,13 @@ std::vector<RetryCase> list_block_cases() {
       {"RowThatTheParentDeleted", removal, {55, 3}, {{3, 1}}},
       {"BlockInThatRow", removal, {55, 3}, {}, "INSERT INTO scheme VALUES (0, 3, 'blocked', 0)"},
       {"CountOfSibling", countdown, {55, 3}, {{3, 1}}},
+      {"BlockInCountOfSibling", countdown, {55, 3}, {}, "UPDATE scheme SET stage = 99"},
+      {"TimeOfSibling", delay, {55, 3}, {{3, 1}}},
+      {"BlockInTimeOfSibling",
+       delay,
+       {55, 3},
+       {},
+       "UPDATE pause SET ends_at = now() + interval '1h'"},
       {"InsertedRow", upsert, {55, 3}, {{3, 1}}},
       {"BlockInInsertedRow", upsert, {55, 3}, {}, kBlock},
       {"StateOfSibling", mark, {55, 3}, {{3, 1}}},

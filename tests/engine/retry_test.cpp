@@ -516,6 +516,22 @@ TEST_P(RetryTest, OnlyTheDebitedArgumentKeepsItsCommittedValue) {
   EXPECT_EQ(query_rows(2, "SELECT value FROM alarm"), std::vector<Row>{{-7}});
 }
 
+TEST_P(RetryTest, OnlyTheDebitedArgumentKeepsItsCommittedValueIfAnotherOneIsReversed) {
+  query_rows(2, "INSERT INTO alarm VALUES (2, 'a', 0)");
+  define_procedure("shed_line(p_detail bigint)", R"(
+    CALL shed(2, 0, 150);
+    UPDATE alarm SET value = p_detail WHERE site = 2 AND id = 'a';)");
+  define_procedure("relieve(kw bigint, p_detail bigint)", R"(
+    CALL shed(0, 0, kw);
+    PERFORM trigger_transaction(shed_line(p_detail));)");
+  define_overload_rule("relieve(NEW.mw::bigint - 1097, (1102 - NEW.mw::bigint) * 7)");
+  run_overload_with_repair();
+  EXPECT_EQ(query_rows(2, "SELECT value FROM alarm"), std::vector<Row>{{0}});
+  EXPECT_THAT(list_outcomes("shed_line").back().decision, is_aborted(Reason::kStaleReading));
+  publish_series({1099, 1099}, 100ms);
+  EXPECT_EQ(query_rows(2, "SELECT value FROM alarm"), std::vector<Row>{{21}});
+}
+
 TEST_P(RetryTest, GeneratedKeyDoesNotIdentifyAChild) {
   define(
       "CREATE TABLE command (site integer, id bigint, target integer, PRIMARY KEY (site, id)) WITH "

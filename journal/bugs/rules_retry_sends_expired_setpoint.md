@@ -1,0 +1,16 @@
+# A retried child got a setpoint or an amount from an expired reading
+
+- **Found by:** the model tester for rules.
+- **How it showed:** `set_output(output - excess)` got the committed 850 in place of 555, and so raised a plant's output. `shed(line, abs(excess))` got 500 at a present 5.
+  A stored order for 500 MW was executed at a present excess of 5.
+- **Cause:** An argument that shared a column with a debit was assumed to move only with that debit. If its direction was unknown, the total of its siblings decided.
+- **Fix:** `txn/value_graph` numbers the values of a trace, so that it can prove that two of them are functions of the same one. Invariant: after its readings have expired, a debited
+  argument keeps its committed value only if it and the debit are functions of one value and the present debit is larger, or if the child adds a multiple of it and the present one is larger.
+  Without such a proof, the child gets the present value if the committed debit covers it, and otherwise aborts with `stale_reading`. An order is not executed while the recheck would store a smaller amount.
+- **Rejected:** Always aborting unless both calls are equal: a noisy amount would never be retried.
+- **Replaced:** The case `RereadAmount` required the committed value of a second query, which may be another sensor's. It now has a child that adds it, and `RereadValueThatIsOnlyStored` requires the abort.
+  The former input of `OnlyTheDebitedArgumentKeepsItsCommittedValue` has a test again. That forbids the expired value, but requires an abort in place of the present value, which as a setpoint would exceed the debit.
+- **Still open:** Without a debit, no code says whether a lower or a higher stored value is the milder action, so an order's magnitude decides (`rules_retry_executes_expired_stored_setpoint`).
+  Aborting at each change was rejected, because `rules_retry_rejects_integer_measurement` requires that retry.
+- **Tests:** `engine.*RetriedCallTest.*`, `engine.*RetryTest.OnlyTheDebitedArgument*`; scripts `rules_retry_sends_expired_setpoint`, `rules_retry_sends_expired_magnitude`.
+- **Cost:** Availability. A child without a proof is not retried while the overload is larger than at the commit, and one that reads an order is not retried while it is smaller.
