@@ -34,3 +34,5 @@
   `rules_lost_site_stops_hold_off_rule`, `rules_retry_exceeds_committed_debit`, `rules_idle_sibling_cancels_retry`.
 - **Cost:** A root that writes and triggers, or has several children, logs its plan: about 12 bytes for each child, 5 for each argument, and the former rows.
   An episode whose root wrote before the upgrade is retried only if the root now writes nothing, because the old data does not say whether it or its contingency wrote.
+  It also lacks the root's id, its former rows and its children's calls, so no recheck could show that a child is the failed one, or that its amount was debited. If the root had another home or a grandchild
+  failed, it lacks even the failure. `rules_upgrade_drops_failed_child` shows the first case from an archive, and is expected to fail.
