@@ -10,6 +10,8 @@
   the latest one that it had before the loss as checked, and the others adopt that whatever its date. Each loss is an entry of its own, and
   a new change is dated after the rejected ones too. Site 0 dates a loss by its neighbors' clocks if it is behind them.
 - **Invariant:** A site rejects a change only if its date is after the loss and no site has had it before the loss. Checks only add changes, so none undoes one.
+- **Downtime:** If a site finds at a restart that its clock has stepped back, the downtime is unknown. Its disarmings with a future date then count as
+  older than each loss that it learns of later. A backward step that is shorter than the downtime is [not seen](clock_limits.md), so a disarming can look that much later.
 - **Rejected:** Rejecting only armings, which brings back the first bug. Authorizing a series of equal changes by its first date, which
   lets a revoked role supersede an administrator's later change. Dating changes anew after each step, which lets a wrong step spread a rejected arming.
 - **Tests:** `engine.RevokedArmingTest`; scripts `rules_repeated_disarming_hides_valid_one`, `rules_clock_ahead_loses_valid_disarming`,

@@ -268,6 +268,11 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
     }
     return replica_time;
   }
+  // The options apply until the site serves, also in a replica that has not led.
+  if ((should_clear_rollback_ || accepts_unverified_files_) && !state_->history.is_run_unverified &&
+      (leader_ || (replica_.get_leader().has_value() && replica_.is_current_follower()))) {
+    should_clear_rollback_ = accepts_unverified_files_ = false;
+  }
   if (!early_requests_.empty() && !is_awaiting_first_commit()) [[unlikely]] {
     handle_early_requests();
   }

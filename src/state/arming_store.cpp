@@ -121,6 +121,25 @@ void ArmingStore::stamp_histories(WallTime time) {
   }
 }
 
+void ArmingStore::forget_disarming_ages(WallTime site_time) {
+  histories_.visit_all([&](ArmingHistory& history) {
+    for (ArmingHistory::Entry& entry : history.entries) {
+      const program::ArmingChange& change = entry.checked.change;
+      if (change.is_armed || change.changed_at <= site_time) {
+        continue;
+      }
+      WallTime earliest_time;
+      for (const program::Revocation& loss : revocations_.list.entries) {
+        if (loss.role == change.role && loss.local_effective_at < entry.adopted_at) {
+          earliest_time = std::max(earliest_time, loss.local_effective_at + Duration(1));
+        }
+      }
+      histories_.prepare_update(history);
+      entry.adopted_at = earliest_time;
+    }
+  });
+}
+
 void ArmingStore::merge_revocations(const program::RevocationList& list) {
   if (list.version > revocations_.list.version) {
     store_revocations({list, last_sequence_ + 1});

@@ -25,7 +25,7 @@ struct StoredArming {
 struct ArmingHistory {
   struct Entry {
     program::CheckedChange checked;
-    /// The step-free time of the log entry that added it. 0 for a change from data format 3.
+    /// The step-free time of the log entry that added it. 0 if it is unknown.
     WallTime adopted_at;
   };
 
@@ -74,6 +74,10 @@ class ArmingStore {
       stamp_histories(time);
     }
   }
+  /// For a backward step to `site_time` during a downtime, whose length is then unknown. A
+  /// disarming with a later date may be of any age, so it counts as older than each loss that is
+  /// not known yet.
+  void forget_disarming_ages(WallTime site_time);
   /// Replaces the stored change of its rule.
   void store_change(StoredArming stored);
   /// Adopts `list` if its version is higher.

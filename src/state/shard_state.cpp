@@ -43,6 +43,9 @@ class RecordApplier {
 
   void operator()(const ClockRecord& record) {
     ClockRecord& clock = state_.clock;
+    if (state_.history.is_run_unverified && record.step_offset > clock.step_offset) [[unlikely]] {
+      state_.arming.forget_disarming_ages(record.horizon - record.step_offset);
+    }
     // Only a serving leader advances the horizon.
     state_.history.is_run_unverified &= record.horizon <= clock.horizon;
     clock.horizon = std::max(clock.horizon, record.horizon);

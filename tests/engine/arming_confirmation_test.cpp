@@ -286,6 +286,16 @@ TEST_F(RevokedArmingTest, OnlyTheEarlierChangeSpreadsIfItsSitesClockWasAhead) {
   EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(2));
 }
 
+TEST_F(RevokedArmingTest, DisarmingSpreadsIfItsSitesClockIsCorrectedDuringADowntime) {
+  ClientProcess& dispatcher = isolate_client("dispatcher");
+  step_site(2, 1h);
+  expect_commit(dispatcher, kDisarm);
+  revoke();
+  faults.cut_power(cluster.list_replicas(2), 5s);
+  step_site(2, -1h);
+  EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
+}
+
 TEST_F(RevokedArmingTest, DisarmingSpreadsFromASiteWhoseClockStaysAhead) {
   ClientProcess& dispatcher = isolate_client("dispatcher");
   step_site(2, 1500ms);

@@ -145,6 +145,27 @@ TEST_F(SiteIdentityTest, OperatorClearsTheRollbackThatAMisledSiteReported) {
   EXPECT_EQ(get_load(3, 0), 80);
 }
 
+TEST_F(SiteIdentityTest, OptionOfAnEarlierStartDoesNotClearALaterRollback) {
+  const SiteCopy copy = copy_site(3);
+  ASSERT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 5s);
+  for (Node* node : cluster.list_replicas(3)) {
+    node->get_options().should_clear_rollback = true;
+  }
+  restore_site(copy);
+  run_for(2s);
+  Node& leader = get_leader(3);
+  leader.get_options().should_clear_rollback = false;
+  run_for(6s);
+  expect_role(3, "rolled_back");
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 1h);
+  const std::uint64_t leadership_count = get_counter("leaderships");
+  faults.cut_power({&leader}, 500ms);
+  run_for(2s);
+  EXPECT_EQ(get_counter("leaderships"), leadership_count);
+  expect_role(3, "rolled_back");
+}
+
 TEST_F(SiteIdentityTest, LossOfAMajorityIsDetectedAfterTheLogHasRegainedItsLength) {
   // With empty disks instead, the site would wait for its neighbors.
   const SiteCopy copy = copy_site(3);
