@@ -33,22 +33,14 @@ bool is_unicode_string(const sql::Token& token) {
                        static_cast<std::uint32_t>(position)});
 }
 
-/// Returns the string literals that became timestamps, by descending position. The pool keeps both
-/// the untyped and the typed node of each, even after constant folding.
+/// Returns the string literals that became timestamps, by descending position. The compiler adds an
+/// untyped node of that type to the pool for each.
 std::map<std::size_t, std::string_view, std::greater<>> list_timestamp_literals(
     const program::ExpressionPool& pool) {
-  std::map<std::size_t, std::string_view> strings;
-  for (const Expression& node : pool.nodes) {
-    if (node.is_untyped && node.constant.kind == program::DatumKind::kText) {
-      strings.emplace(node.position, node.constant.get_text());
-    }
-  }
   std::map<std::size_t, std::string_view, std::greater<>> literals;
   for (const Expression& node : pool.nodes) {
-    const auto found = strings.find(node.position);
-    if (node.operation == Operation::kConstant && node.type == Type::kTimestamp &&
-        found != strings.end()) {
-      literals.insert(*found);
+    if (node.is_untyped && node.type == Type::kTimestamp) {
+      literals.emplace(node.position, node.constant.get_text());
     }
   }
   return literals;

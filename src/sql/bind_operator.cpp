@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "program/value_text.h"
 #include "sql/binder.h"
 
@@ -84,6 +86,9 @@ bool has_uniform_operator(Operation operation, Type type) {
 
 /// Applies an operator whose operands have one type, or returns nullptr.
 const Expression* try_make_uniform(Scope& scope, Operation operation, ExpressionList operands) {
+  if (operation <= kModulo && std::ranges::any_of(operands, &Expression::is_numeric)) {
+    infer_number_parameters(scope, operands);
+  }
   const Type left = operands[operands[0]->is_untyped ? 1 : 0]->type;
   const Type right = operands[operands[1]->is_untyped ? 0 : 1]->type;
   const bool are_numbers = is_number_type(left) && is_number_type(right);
@@ -143,13 +148,40 @@ const Expression* bind_prefix(Scope& scope, const Node& node, std::string_view n
   return name == "+" ? operand : make_operation(scope, kNegate, operand->type, {operand});
 }
 
+/// As in PostgreSQL, the subject of a scalar IN and its candidates without columns share one type.
+void infer_list_parameters(Scope& scope, ExpressionList& subject,
+                           std::vector<ExpressionList>& candidates) {
+  const auto is_shared = [](const ExpressionList& fields) {
+    return fields.size() == 1 && fields[0]->columns == 0;
+  };
+  if (subject.size() != 1 || std::ranges::count_if(candidates, is_shared) < 2) {
+    return;
+  }
+  ExpressionList operands = subject;
+  for (const ExpressionList& fields : candidates | std::views::filter(is_shared)) {
+    operands.push_back(fields[0]);
+  }
+  infer_number_parameters(scope, operands);
+  subject[0] = operands[0];
+  std::size_t index = 0;
+  for (ExpressionList& fields : candidates | std::views::filter(is_shared)) {
+    fields[0] = operands[++index];
+  }
+}
+
 /// Returns the condition that `subject` equals one of `candidates`.
 const Expression* bind_membership(Scope& scope, const Node& subject,
                                   const std::vector<Node>& candidates) {
-  const ExpressionList left = bind_fields(scope, subject);
+  ExpressionList left = bind_fields(scope, subject);
+  std::vector<ExpressionList> candidate_fields;
+  candidate_fields.reserve(candidates.size());
+  for (const Node& candidate : candidates) {
+    candidate_fields.push_back(bind_fields(scope, candidate));
+  }
+  infer_list_parameters(scope, left, candidate_fields);
   ExpressionList alternatives;
   for (const Node& candidate : candidates) {
-    ExpressionList tests = bind_fields(scope, candidate);
+    ExpressionList tests = std::move(candidate_fields[alternatives.size()]);
     if (tests.size() != left.size()) {
       candidate.throw_error("unequal number of entries in row expressions");
     }

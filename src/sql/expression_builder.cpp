@@ -71,12 +71,16 @@ const Expression* assign_type(Scope& scope, const Expression& untyped, Type type
   if (untyped.constant.is_null()) {
     return make_constant(scope, type, {}, untyped.position);
   }
+  if (type == Type::kTimestamp) {
+    // No expression uses this node. It lets a session find the literal after constant folding.
+    make_constant(scope, type, untyped.constant, untyped.position)->is_untyped = true;
+  }
   return parse_constant(scope, type, untyped.constant.get_text(), untyped.position);
 }
 
 /// Call it before `expression` becomes text for lack of a context.
 void record_default_type(Scope& scope, const Expression& expression) {
-  if (expression.is_untyped && expression.operation == Operation::kVariable &&
+  if (is_untyped_parameter(expression) &&
       !scope.parameter_types[expression.index - program::kFirstParameterSlot]) {
     scope.default_text_parameters.insert(expression.index);
   }
@@ -200,6 +204,25 @@ bool is_numeric(const Expression& expression) {
   return expression.type == kNumericType || expression.is_numeric;
 }
 
+bool is_untyped_parameter(const Expression& expression) {
+  return expression.is_untyped && expression.operation == Operation::kVariable;
+}
+
+void infer_number_parameters(Scope& scope, std::span<const Expression*> operands) {
+  std::optional<Type> widest;
+  for (const Expression* operand : operands) {
+    if (!operand->is_untyped && is_number_type(operand->type)) {
+      const Type type = is_numeric(*operand) ? kNumericType : operand->type;
+      widest = get_wider_type(widest.value_or(type), type);
+    }
+  }
+  for (const Expression*& operand : operands) {
+    if (widest && is_untyped_parameter(*operand)) {
+      operand = assign_type(scope, *operand, *widest);
+    }
+  }
+}
+
 const Expression* coerce_expression(Scope& scope, const Expression* expression, Type type,
                                     CastContext context) {
   if (expression->is_untyped) {
@@ -226,6 +249,7 @@ const Expression* resolve_untyped(Scope& scope, const Expression* expression) {
 }
 
 Type unify_types(Scope& scope, std::span<const Expression*> expressions) {
+  infer_number_parameters(scope, expressions);
   std::optional<Type> common;
   for (const Expression* expression : expressions) {
     if (!expression->is_untyped &&

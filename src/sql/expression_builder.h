@@ -36,6 +36,10 @@ const Expression* parse_constant(Scope& scope, Type type, std::string_view text,
 Type get_wider_type(Type left, Type right);
 /// Whether the type of `expression` in PostgreSQL is numeric.
 bool is_numeric(const Expression& expression);
+bool is_untyped_parameter(const Expression& expression);
+/// Gives the untyped parameters among `operands` the widest number type that PostgreSQL has for
+/// the others. Does nothing if none is a number.
+void infer_number_parameters(Scope& scope, std::span<const Expression*> operands);
 
 /// Converts `expression` to `type`, except that a narrower integer keeps its type.
 const Expression* coerce_expression(Scope& scope, const Expression* expression, Type type,

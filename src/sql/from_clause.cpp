@@ -140,7 +140,6 @@ FromClause bind_from_clause(Scope& scope, const Node& statement) {
   for (const Node& item : statement["fromClause"].get_items()) {
     absl::c_copy(binder.bind_item(item), std::back_inserter(scope.star_cells));
   }
-  bind_conditions(scope, statement["whereClause"], result.conditions);
   return result;
 }
 

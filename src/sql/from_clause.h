@@ -13,7 +13,8 @@ struct FromClause {
   std::vector<std::optional<Conditions>> left_join_conditions;
 };
 
-/// Binds the FROM and WHERE clauses of `statement`, and leaves its tables in Scope::row_sources.
+/// Binds the FROM clause of `statement`, and leaves its tables in Scope::row_sources. The caller
+/// adds the conditions of WHERE.
 FromClause bind_from_clause(Scope& scope, const Node& statement);
 
 }  // namespace firmdb::sql

@@ -192,14 +192,18 @@ CompiledQuery compile_modification(Scope& scope, const Node& statement, QueryKin
     plan_scan(scope, conditions.conjuncts, query.scan);
     query.scan.columns = program::kAllColumns;
     query.scan.skips_unreachable_sites = !conditions.reachable_columns.empty();
-    compile_set_clause(scope, statement["targetList"], query);
   } else if (is_restore(scope, statement)) {
     query.conflict_action = ConflictAction::kIgnore;
     query.is_restore = true;
   } else if (const Node clause = statement["onConflictClause"]) {
     compile_conflict_clause(scope, clause, query);
   }
+  // PostgreSQL infers the types of parameters in this order.
   bind_outputs(scope, statement["returningList"], compiled);
+  if (kind == QueryKind::kUpdate) {
+    compile_set_clause(scope, statement["targetList"], query);
+  }
+  resolve_outputs(scope, compiled);
   if (scope.has_column_reference) {
     require_privilege(scope, &Role::readable_tables, table);
   }

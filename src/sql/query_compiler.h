@@ -28,8 +28,11 @@ CompiledQuery compile_subquery(Scope& scope, const Node& statement);
 CompiledQuery compile_select(Scope& scope, const Node& statement,
                              std::span<const Type> output_types);
 
-/// Binds a select list or RETURNING clause.
+/// Binds a select list or RETURNING clause. An item can stay untyped until resolve_outputs().
 void bind_outputs(Scope& scope, const Node& targets, CompiledQuery& compiled,
                   std::span<const Type> output_types = {});
+/// Call it after the clauses that can give a parameter its type.
+void resolve_outputs(Scope& scope, CompiledQuery& compiled,
+                     std::span<const Type> output_types = {});
 
 }  // namespace firmdb::sql

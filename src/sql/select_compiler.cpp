@@ -1,3 +1,5 @@
+#include <functional>
+
 #include "program/row_order.h"
 #include "sql/compile_limits.h"
 #include "sql/derived_table.h"
@@ -217,24 +219,32 @@ bool can_limit_reads(const Query& query) {
                              [&](const auto& pattern) { return has_key_order(query, pattern); });
 }
 
-void compile_source(Scope& scope, const Node& statement, Query& query) {
-  const FromClause clause = bind_from_clause(scope, statement);
+/// Calls `bind_select_list()` between FROM and WHERE, because a parameter has the type of its first
+/// use in PostgreSQL's order of clauses.
+void compile_source(Scope& scope, const Node& statement, Query& query,
+                    const std::function<void()>& bind_select_list) {
+  FromClause clause = bind_from_clause(scope, statement);
+  if (scope.row_sources.size() == 1) {
+    // Counting the subquery's input instead keeps no rows, so it works for a table of any size.
+    if (const Node select = find_counted_select(statement, *scope.row_sources.back().table)) {
+      scope.row_sources.clear();
+      compile_source(scope, select, query, bind_select_list);
+      return;
+    }
+  }
+  if (!scope.row_sources.empty()) {
+    const RowSource& last_source = scope.row_sources.back();
+    query.cell_count = last_source.first_cell + last_source.table->columns.size();
+  }
+  bind_select_list();
+  bind_conditions(scope, statement["whereClause"], clause.conditions);
   const ExpressionList& conjuncts = clause.conditions.conjuncts;
   if (scope.row_sources.empty()) {
     query.scan.filter = make_conjunction(scope, conjuncts);
     return;
   }
-  const RowSource& last_source = scope.row_sources.back();
-  query.cell_count = last_source.first_cell + last_source.table->columns.size();
   if (scope.row_sources.size() == 1) {
-    // Counting the subquery's input instead keeps no rows, so it works for a table of any size.
-    if (const Node select = find_counted_select(statement, *last_source.table)) {
-      scope.row_sources.clear();
-      query.cell_count = 0;
-      compile_source(scope, select, query);
-      return;
-    }
-    query.scan.table = last_source.table;
+    query.scan.table = scope.row_sources.back().table;
     query.scan.skips_stale_readings = !clause.conditions.fresh_columns.empty();
     query.scan.skips_unreachable_sites = !clause.conditions.reachable_columns.empty();
     plan_scan(scope, conjuncts, query.scan);
@@ -248,6 +258,16 @@ void compile_source(Scope& scope, const Node& statement, Query& query) {
       add_used_columns(query, conditions->conjuncts);
     }
   }
+}
+
+void compile_limit_clause(Scope& scope, const Node& statement, Query& query) {
+  // These cannot refer to the query's columns or aggregates.
+  std::vector<RowSource> row_sources = std::exchange(scope.row_sources, {});
+  scope.aggregating_query = nullptr;
+  query.offset = bind_typed(scope, statement["limitOffset"], Type::kBigint);
+  query.limit = bind_typed(scope, statement["limitCount"], Type::kBigint);
+  scope.aggregating_query = &query;
+  scope.row_sources = std::move(row_sources);
 }
 
 void compile_locking_clause(Scope& scope, const Node& statement, Query& query) {
@@ -289,14 +309,30 @@ void bind_outputs(Scope& scope, const Node& targets, CompiledQuery& compiled,
   for (const Node& target : targets.get_items()) {
     if (const Node value = target["val"]; !try_expand_star(scope, value, compiled)) {
       const Expression* output = bind_expression(scope, value);
-      if (output->is_untyped && compiled.columns.size() < output_types.size()) {
-        output = coerce_expression(scope, output, output_types[compiled.columns.size()]);
+      // WHERE could make it an integer, which would lose the fraction that the column stores.
+      if (const std::size_t index = compiled.columns.size(); output->is_untyped &&
+                                                             index < output_types.size() &&
+                                                             output_types[index] == Type::kDouble) {
+        output = coerce_expression(scope, output, Type::kDouble);
       }
       add_output(
           compiled,
           target["name"] ? target["name"].get_text() : derive_column_name(value, uses_else_name),
-          resolve_untyped(scope, output));
+          output);
     }
+  }
+}
+
+void resolve_outputs(Scope& scope, CompiledQuery& compiled, std::span<const Type> output_types) {
+  for (std::size_t index = 0; index < compiled.columns.size(); ++index) {
+    const Expression*& output = compiled.query->outputs[index];
+    const bool is_inferred = is_untyped_parameter(*output) &&
+                             scope.parameter_types[output->index - program::kFirstParameterSlot];
+    if (output->is_untyped && !is_inferred && index < output_types.size()) {
+      output = coerce_expression(scope, output, output_types[index]);
+    }
+    output = resolve_untyped(scope, output);
+    compiled.columns[index].type = output->type;
   }
 }
 
@@ -309,14 +345,17 @@ CompiledQuery compile_select(Scope& scope, const Node& statement,
                           "distinctClause", "op"});
   CompiledQuery compiled;
   Query& query = *compiled.query;
-  query.limit = bind_typed(scope, statement["limitCount"], Type::kBigint);
-  query.offset = bind_typed(scope, statement["limitOffset"], Type::kBigint);
-  compile_source(scope, statement, query);
+  compile_source(scope, statement, query, [&] {
+    scope.aggregating_query = &query;
+    bind_outputs(scope, statement["targetList"], compiled, output_types);
+    scope.aggregating_query = nullptr;
+  });
   compile_locking_clause(scope, statement, query);
 
   scope.aggregating_query = &query;
-  bind_outputs(scope, statement["targetList"], compiled, output_types);
   query.having = bind_typed(scope, statement["havingClause"], Type::kBoolean);
+  compile_limit_clause(scope, statement, query);
+  resolve_outputs(scope, compiled, output_types);
   for (const Node& item : statement["sortClause"].get_items()) {
     query.sort_keys.push_back(bind_sort_key(scope, item, compiled));
   }

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "session/local_times.h"
 #include "session/sql_error.h"
+#include "sql/compiler.h"
 
 namespace firmdb::session {
 namespace {
@@ -60,6 +62,14 @@ TEST(SettingsTest, InvalidValuesAreRejected) {
            {"timezone", ""}}) {
     EXPECT_THROW(Settings().set_value(name, value), SqlError) << name << " = " << value;
   }
+}
+
+TEST(TimeZoneTest, OnlyLiteralsThatBecomeTimestampsGetAnOffset) {
+  const std::string condition = "SELECT CASE WHEN '1970-01-02' = '1970-01-02' THEN NULL ELSE ";
+  const std::string query = condition + "'1970-01-02'::timestamptz END";
+  const auto program = std::get<0>(sql::compile_statement(program::Catalog(), query));
+  EXPECT_EQ(add_offsets(query, *program, absl::FixedTimeZone(3600)),
+            condition + "'1970-01-01 23:00:00+00'::timestamptz END");
 }
 
 }  // namespace

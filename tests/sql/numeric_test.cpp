@@ -52,6 +52,29 @@ TEST_F(NumericTest, ClientsSeeDoubles) {
             std::vector<Row>{{110.0}});
 }
 
+TEST_F(NumericTest, ParameterHasTheTypeOfItsFirstUseInTheOrderOfPostgresql) {
+  const std::pair<std::string_view, Type> cases[] = {
+      {"SELECT rating / $1::float8 FROM line WHERE rating > $1", Type::kDouble},
+      {"SELECT rating / $1 FROM line WHERE rating::float8 > $1", Type::kInteger},
+      {"SELECT 1.5 * $1 FROM line LIMIT $1", Type::kDouble},
+      {"SELECT count(*) FROM (SELECT 1.5 * $1 FROM line WHERE id > $1) AS scaled", Type::kDouble},
+      {"INSERT INTO line SELECT site, 2, $1::float8 FROM line WHERE id < $1", Type::kDouble},
+      {"UPDATE line SET rating = $1 RETURNING 1.5 * $1", Type::kDouble},
+      {"SELECT id FROM line WHERE rating IN ($1, 2.5)", Type::kDouble},
+      {"SELECT $1 IN (1, 2.5)", Type::kDouble},
+      {"SELECT site FROM line GROUP BY site HAVING sum(used) >= $1", Type::kDouble},
+      {"SELECT sum(used) * $1 FROM line", Type::kDouble},
+      {"SELECT sum(rating) * $1 FROM line", Type::kBigint},
+      // A parameter that is a whole output gives no type.
+      {"SELECT $1 FROM line WHERE id = $1", Type::kInteger},
+      {"SELECT $1 FROM line LIMIT $1", Type::kBigint},
+      {"UPDATE line SET rating = $1 RETURNING $1", Type::kInteger}};
+  for (const auto& [statement, type] : cases) {
+    const auto program = std::get<0>(compile_statement(*database.catalog, statement));
+    EXPECT_EQ(program->parameter_types, std::vector{type}) << statement;
+  }
+}
+
 TEST_F(NumericTest, CheckConstraintAdmitsItsBound) {
   EXPECT_EQ(database.run_query("UPDATE line SET used = used + 115 WHERE site = 0 AND id = 1"), "");
   EXPECT_THAT(database.run_query("UPDATE line SET used = used + 1 WHERE site = 0 AND id = 1"),
