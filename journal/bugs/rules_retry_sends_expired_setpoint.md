@@ -10,7 +10,8 @@
 - **Rejected:** Always aborting unless both calls are equal: a noisy amount would never be retried.
 - **Replaced:** The case `RereadAmount` required the committed value of a second query, which may be another sensor's. It now has a child that adds it, and `RereadValueThatIsOnlyStored` requires the abort.
   The former input of `OnlyTheDebitedArgumentKeepsItsCommittedValue` has a test again. That forbids the expired value, but requires an abort in place of the present value, which as a setpoint would exceed the debit.
-- **Still open:** Without a debit, no code says whether a lower or a higher stored value is the milder action, so an order's magnitude decides (`rules_retry_executes_expired_stored_setpoint`).
-  Aborting at each change was rejected, because `rules_retry_rejects_integer_measurement` requires that retry.
+- **Stored setpoints:** An order for `900 - excess` was executed after the excess had shrunk, because the present value was larger (`rules_retry_executes_expired_stored_setpoint`). A stored value that falls while
+  a reading rises must now be unchanged, unless something adds it to a column. So an order for `50 - hz` that is only stored is not retried either while the frequency differs.
+- **Limit:** A stored setpoint `output - 100` has the same code as a stored amount `flow - 100`, whose retry `rules_retry_rejects_integer_measurement` requires. It is executed while the present value is higher.
 - **Tests:** `engine.*RetriedCallTest.*`, `engine.*RetryTest.OnlyTheDebitedArgument*`; scripts `rules_retry_sends_expired_setpoint`, `rules_retry_sends_expired_magnitude`.
 - **Cost:** Availability. A child without a proof is not retried while the overload is larger than at the commit, and one that reads an order is not retried while it is smaller.

@@ -34,6 +34,20 @@ bool is_reachable_sum(std::set<double> sums, const std::vector<double>& addends,
   return sums.contains(value);
 }
 
+/// Returns `present` less the difference from `former` to `committed`, or unchanged unless all are
+/// integers and nothing overflows.
+Value subtract_addition(const Value& present, const Value& former, const Value& committed) {
+  const auto* value = std::get_if<std::int64_t>(&present);
+  const auto* before = std::get_if<std::int64_t>(&former);
+  const auto* after = std::get_if<std::int64_t>(&committed);
+  std::int64_t result = 0;
+  return value == nullptr || before == nullptr || after == nullptr ||
+                 __builtin_sub_overflow(*after, *before, &result) ||
+                 __builtin_sub_overflow(*value, result, &result)
+             ? present
+             : Value(result);
+}
+
 /// Decides which later changes of a root's rows its recheck sees.
 class RowRestorer {
  public:
@@ -45,7 +59,7 @@ class RowRestorer {
     const program::Table& table = *recheck_.catalog->find_table(program::get_table_id(undo.key));
     Cell cell{table.id, 0, program::decode_key(table, undo.site, undo.key)};
     for (; undo.kind == WriteKind::kDelete && cell.column < table.columns.size(); ++cell.column) {
-      if (is_tested(cell, table.columns[cell.column].type)) {
+      if (is_tested(cell, table.columns[cell.column].type) || is_counter(cell)) {
         return true;
       }
     }
@@ -71,11 +85,16 @@ class RowRestorer {
       if (!is_inserted && !is_deleted && committed[cell.column] == former[cell.column]) {
         continue;
       }
-      if (value != committed[cell.column] && is_tested(cell, table.columns[cell.column].type) &&
-          !is_written_by_family(cell, committed[cell.column], value)) {
-        has_visible_change = true;
-      } else {
+      const bool is_counted = value != committed[cell.column] && is_counter(cell);
+      if (value == committed[cell.column] ||
+          !(is_counted || is_tested(cell, table.columns[cell.column].type)) ||
+          is_written_by_family(cell, committed[cell.column], value)) {
         value = former[cell.column];
+        continue;
+      }
+      has_visible_change = true;
+      if (is_counted && value != former[cell.column]) {
+        value = subtract_addition(value, former[cell.column], committed[cell.column]);
       }
     }
     if (!is_inserted) {
@@ -107,6 +126,38 @@ class RowRestorer {
         program::is_number_type(type) && (std::ranges::any_of(root.writes, is_added) ||
                                           std::ranges::any_of(root.children, is_passed));
     return root.is_incomplete || (sources.any() && !is_taken);
+  }
+
+  /// Whether the root adds a constant to the integer `cell`, which can decide whether it acts, but
+  /// not which calls it makes.
+  bool is_counter(const Cell& cell) {
+    const DataFlow& root = get_root_flow();
+    const Type type = recheck_.catalog->find_table(cell.table)->columns[cell.column].type;
+    if (root.is_incomplete || !program::is_number_type(type) ||
+        program::get_datum_kind(type) != program::DatumKind::kInteger) {
+      return false;
+    }
+    const Sources sources = root.find_sources(cell);
+    DataFlow::Child all_calls{.branches = root.children.empty() ? Sources() : ~Sources()};
+    for (const auto& [name, calls] : root.children) {
+      all_calls.branches &= calls.branches;
+    }
+    const auto is_dependent = [&](const Flow& flow) {
+      return intersects(root.resolve_branches(flow, all_calls).get_sources(), sources);
+    };
+    bool has_addition = false;
+    for (const DataFlow::Write& write : root.writes) {
+      if (write.is_addition && write.cell.overlaps(cell) &&
+          root.graph.split_offset(write.flow.node).first == write.cell.node) {
+        has_addition = true;
+      } else if (write.cell.table == cell.table ? intersects(write.flow.data, sources)
+                                                : is_dependent(write.flow)) {
+        return false;
+      }
+    }
+    return has_addition && std::ranges::none_of(root.children, [&](const auto& child) {
+             return std::ranges::any_of(child.second.arguments, is_dependent);
+           });
   }
 
   /// Whether `node` of `flow` can have had `value` between the episode's start and the recheck.

@@ -143,6 +143,10 @@ bool CallSelector::has_stable_key(const DataFlow& child, program::TableId table)
          });
 }
 
+bool CallSelector::is_magnitude(const Flow& flow, bool is_added, const Proof& proof) const {
+  return is_added || proof.is_scaled_debit || !intersects(flow.falling, parent_.readings);
+}
+
 CallSelector::Proof CallSelector::prove_call(NodeId argument) const {
   const Determinants determinants = parent_.graph.find_determinants(argument);
   Proof proof{.follows_reading = std::ranges::any_of(determinants, [&](const auto& entry) {
@@ -164,9 +168,12 @@ CallSelector::Proof CallSelector::prove_call(NodeId argument) const {
 CallSelector::Proof CallSelector::prove_argument(const DataFlow& child,
                                                  const DataFlow::Child& calls,
                                                  std::size_t index) const {
-  Proof proof = prove_call(calls.call_nodes.front().at(index));
+  const auto prove = [&](const std::vector<NodeId>& nodes) {
+    return prove_call(index < nodes.size() ? nodes[index] : kNoNode);
+  };
+  Proof proof = prove(calls.call_nodes.front());
   for (const std::vector<NodeId>& nodes : std::span(calls.call_nodes).subspan(1)) {
-    const Proof other = prove_call(nodes.at(index));
+    const Proof other = prove(nodes);
     proof = {proof.follows_debit && other.follows_debit,
              proof.direction == other.direction ? proof.direction : 0,
              proof.is_scaled_debit && other.is_scaled_debit,
@@ -234,12 +241,15 @@ const CallSelector::Child& CallSelector::get_child(const DataFlow::ChildName& na
         child.is_order_replaced || present.size() != committed.size() ||
         !(is_amount ? std::ranges::equal(present, committed, std::not_fn(has_other_sign))
                     : is_generated(write.flow));
+    const bool has_magnitude = is_magnitude(write.flow, child.flow.has_addition(read_sources),
+                                            prove_call(write.flow.node));
+    const auto is_confirmed = [&](const Value& left, const Value& right) {
+      return left == right ||
+             (has_magnitude && compare_amounts(left, right) != AmountOrder::kSmaller);
+    };
     child.is_order_reduced =
-        child.is_order_reduced ||
-        (is_amount && child.flow.uses_magnitude(read_sources) &&
-         !std::ranges::equal(present, committed, [](const Value& left, const Value& right) {
-           return compare_amounts(left, right) != AmountOrder::kSmaller;
-         }));
+        child.is_order_reduced || (is_amount && child.flow.uses_magnitude(read_sources) &&
+                                   !std::ranges::equal(present, committed, is_confirmed));
   }
   return child;
 }
@@ -321,7 +331,9 @@ AmountOrder CallSelector::compare_with_commit(const Argument& argument, const De
   if (proof.follows_debit && !has_siblings_ && debit.order != AmountOrder::kEqual) {
     return argument.is_reversed ? AmountOrder::kIncomparable : debit.order;
   }
-  if (proof.is_increment || (debit.flow.data.none() && proof.follows_reading)) {
+  if (proof.is_increment || (debit.flow.data.none() && proof.follows_reading &&
+                             (argument.order == AmountOrder::kSmaller ||
+                              is_magnitude(argument.flow, argument.is_added, proof)))) {
     return argument.order;
   }
   // No proof covers the committed value. The present one needs a debit that covers it.
@@ -372,7 +384,9 @@ CallSelector::Choice CallSelector::choose_value(const Argument& argument, const 
     if (argument.is_reversed || (!argument.is_amount && !is_generated(flow))) {
       return Choice::kNeither;
     }
-    if (is_generated(flow) || argument.order != AmountOrder::kSmaller ||
+    if (is_generated(flow) ||
+        (argument.order != AmountOrder::kSmaller &&
+         is_magnitude(flow, argument.is_added, argument.proof)) ||
         !child.flow.uses_magnitude(child.flow.parameters[argument.index].data)) {
       return Choice::kCommitted;
     }

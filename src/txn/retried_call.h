@@ -76,7 +76,7 @@ class CallSelector {
     std::vector<program::TableId> order_tables;
     /// The recheck changes more of that than amounts and generated values.
     bool is_order_replaced = false;
-    /// It would lower an amount of that.
+    /// It would lower an amount of that, or change one that fails is_magnitude().
     bool is_order_reduced = false;
     /// For the site, then for each argument.
     std::vector<Proof> proofs;
@@ -92,6 +92,9 @@ class CallSelector {
 
   using DebitOrder = std::tuple<std::vector<Cell>, AmountOrder, int>;
 
+  /// Whether the magnitude of `flow` tells the milder of two values. That of a value which falls
+  /// while a reading rises does not: it may be a setpoint.
+  [[nodiscard]] bool is_magnitude(const Flow& flow, bool is_added, const Proof& proof) const;
   [[nodiscard]] Proof prove_call(NodeId argument) const;
   [[nodiscard]] Proof prove_argument(const DataFlow& child, const DataFlow::Child& calls,
                                      std::size_t index) const;

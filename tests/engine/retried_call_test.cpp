@@ -138,6 +138,9 @@ std::vector<RetryCase> list_amount_cases() {
       UPDATE reserve SET mw = mw - 100 WHERE site = 0 AND id = 0;
       PERFORM trigger_transaction(add_relief(1, 100));
     END IF;)";
+  constexpr const char* kSetpointLog =
+      "INSERT INTO entry VALUES (0, event_time(), p_line, 900 - p_mw);";
+  const std::string setpoint_order = make_body(kSetpointLog, "execute_entry(event_time())");
   const std::string order = make_body(kLog, "execute_entry(event_time())");
   return {
       {"SeparateArgumentOfDebit", make_body(kDebit, "send(1, p_blocks)"), {760, 3}, {{1, 2}}},
@@ -191,6 +194,12 @@ std::vector<RetryCase> list_amount_cases() {
        {{1, 760}}},
       {"OrderForSameLine", order, {760, 3}, {{3, 55}}},
       {"OrderAboveThePresentAmount", order, {5, 3}, {}},
+      {"OrderOfSameSetpoint", setpoint_order, {55, 3}, {{3, 845}}},
+      {"OrderOfExpiredSetpoint", setpoint_order, {5, 3}, {}},
+      {"ExpiredSetpointBesideOrder",
+       make_body(kSetpointLog, "confirm_entry(event_time(), 900 - p_mw)"),
+       {5, 3},
+       {}},
       {"OrderForAnotherLine", order, {55, 5}, {}}};
 }
 
@@ -266,6 +275,15 @@ std::vector<RetryCase> list_block_cases() {
     INSERT INTO pause VALUES (0, now() + interval '1min');
     PERFORM trigger_transaction(extend_pause(), coupling => 'sequential');)",
                                       "send(3, 1)");
+  const std::string counter = make_body(R"(
+    UPDATE scheme SET stage = stage + 1, state = 'tripping' WHERE site = 0 AND id = 3 AND stage < 3;
+    IF NOT FOUND THEN RETURN; END IF;)",
+                                        "send(3, 1)");
+  const std::string staged = R"(
+    SELECT stage INTO load FROM scheme WHERE site = 0 AND id = 3;
+    UPDATE scheme SET stage = stage + 1 WHERE site = 0 AND id = 3;
+    IF load = 0 THEN PERFORM trigger_transaction(send(3, 1));
+    ELSE PERFORM trigger_transaction(send(5, 1)); END IF;)";
   const std::string removal = make_body(R"(
     DELETE FROM scheme WHERE site = 0 AND id = 3 AND state = 'idle';
     IF NOT FOUND THEN RETURN; END IF;)",
@@ -275,6 +293,9 @@ std::vector<RetryCase> list_block_cases() {
       {"BlockInThatRow", removal, {55, 3}, {}, "INSERT INTO scheme VALUES (0, 3, 'blocked', 0)"},
       {"CountOfSibling", countdown, {55, 3}, {{3, 1}}},
       {"BlockInCountOfSibling", countdown, {55, 3}, {}, "UPDATE scheme SET stage = 99"},
+      {"BlockInCounter", counter, {55, 3}, {}, "UPDATE scheme SET stage = 99"},
+      {"CounterAtItsLimit", counter, {55, 3}, {{3, 1}}, "UPDATE scheme SET stage = 3"},
+      {"CounterThatSelectsTheCall", staged, {55, 3}, {{3, 1}}, "UPDATE scheme SET stage = 2"},
       {"TimeOfSibling", delay, {55, 3}, {{3, 1}}},
       {"BlockInTimeOfSibling",
        delay,
