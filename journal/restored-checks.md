@@ -84,10 +84,16 @@ Each run had 12 sites, each of the 15 faults once, and 32 vCPUs of their own. No
 | d1bbf1f with 2814fa3 | 3, `nearest_sites` | 1336761143 | 62.1 | 133 | 7 unknown outcomes, 1 answer 0.1 ms late; a weak storm |
 | d0923b8 | 5, `same_site` | 715916086 | 221.2 | 119 | 2 unknown outcomes, 2 answers under 1 ms late, 1 lock 3 ms late; a weak storm |
 | d0923b8 | 5, `nearest_sites` | 2420947926 | 149.4 | 125 | 1 unknown outcome, 1 answer 1 ms late, `clock.no_recovery`; a weak storm |
+| 4b1b08d | 3, `same_site` | 2296287701 | 28.8 | 63 | 1 unknown outcome in `step_clock_and_restart`; a weak storm |
+| 4b1b08d | 3, `nearest_sites` | 821875709 | 33.4 | 125 | 7 unknown outcomes in `wipe_minority`, `kill_minority` and `step_site_clocks`; 16 late lock observations in the last, by up to 47 ms; 1 answer 1 ms late; a weak storm |
 
-By the nodes' logs, most findings with three replicas coincide with leader changes, often at a site without a fault. No cause is proven.
+By the nodes' logs, most findings of the first four runs coincide with leader changes, often at a site without a fault. No cause is proven.
 `HomeReplicasStallInTurn` among the [scripted misses](bugs/remaining-time-limit-misses.md) has such a chain of elections.
 
-Two earlier runs with five replicas were killed after 170 s without output. The two above took 204 and 155 s, so that limit was too short to show a hang.
+Two earlier runs with five replicas were killed after 170 s without output. The two in the table took 204 and 155 s, so that limit was too short to show a hang.
 Their findings all fell within faults, and I did not trace them. Their storms committed a median of only 12,393 and 1,360 actions/s, against 43,002 and 27,018 at 7c7fd36, with
 4 and 21 times the steal time. The nodes logged `lagging` 1,061 and 443 times; 48 followers share about 12 CPUs. I did not separate the host's part from the engine's.
+Without the audit, `storm.toml` with five replicas passed at 4b1b08d: seed 12, no violation, no leader change, and 99.998% of the top class on time.
+
+I kept no logs of the last two runs. For their late locks, I guessed that home, the only decider with `nearest_sites`, was 50 ms behind. A `FaultSweepTest` script with
+that step passed, so the guess is unconfirmed.

@@ -1,6 +1,7 @@
 # `overload.toml` had elections and late answers without a fault
 
 **No longer seen on a quiet host, and open on a busy one.** The goal was three consecutive runs without a violation or a leader change, which [d0923b8 met](#runs-of-the-second-fix-on-a-quiet-host).
+Three later runs had no violation and one leader change.
 
 - **Found by:** the model that ran the reference workloads.
 - **How it showed:** 36 nodes on 12 CPUs had 1 to 6 leader changes and 63 to 306 late or unknown answers in each run of 825fe29.
@@ -109,3 +110,15 @@ At d0923b8, on 32 vCPUs that waited under 0.5 s for the host in each run. All st
 
 That inversion is between the two lowest classes, in the second after the storm. That second has about 300 actions of the higher one, so the 8 to 14 children of a single
 parent exceed the limit. I did not trace it.
+
+At 4b1b08d, where [waiting calls no longer count](stress_waiting_top_class_refuses_all.md), on another instance of that machine:
+
+| Workload | Seed | Violations | Leader changes | On time, % of offered, from the top class down | Top p99, ms | Wait for the host, s |
+|---|---|---|---|---|---|---|
+| `overload.toml` | 16 | 0 | 1 | 99.890 / 0.9 / 0.2 / 0.2 | 66.5 | 8.6 |
+| `overload.toml` | 17 | 0 | 0 | 99.966 / 1.0 / 0.2 / 0.2 | 59.0 | 0.8 |
+| `overload.toml` | 18 | 0 | 0 | 99.983 / 1.0 / 0.3 / 0.3 | 56.2 | 0.4 |
+| `one_site_storm.toml` | 22 | 0 | 0 | 100 / 94.4 / 18.1 / 3.4 | 37.0 | 6.9 |
+
+None has an inversion beyond the limit. The top p99 of `overload.toml` was 36 to 39 ms at d0923b8. `one_site_storm.toml`, which has no shared CPUs, is worse too, so the
+host or other commits may be the cause; I did not run both commits on one host.

@@ -58,6 +58,7 @@ One quiet 32-vCPU machine. Steal time is for all CPUs. The runs of a row are con
 | Fixed | `site_pause` | 33020 to 33022 | 0, 0, 0 | 2, 2, 2 | 100 each | 27.4, 27.1, 27.9 | 1.0, 0.6, 0.6 |
 | Fixed | `partial_partition` | 33030 to 33032 | 0, 0, 0 | 0, 0, 0 | 100 each | 32.5, 32.7, 32.3 | 0.5, 0.9, 1.0 |
 | Fixed | `demo-large`, which `make demo` runs there | 33040 to 33042 | 0, 0, 0 | 0, 0, 0 | 100 each | 26.3, 25.7, 26.4 | 0.1 each |
+| 4b1b08d | `leader_faults` | 31006 | 0 | 4 | 99.986 | 33.2 | 5.7 |
 
 "Fixed" is 9d5bcfd with [the return to the leader's CPU](leader-stays-on-shared-cpu.md). `split_cascade` and `tight_guards` were not run on it. The storm took 339 to 340 us of CPU for each action.
 In the failing run, 21 answers and one lock were late after the kill at site 6; the six that were printed, by 2 to 6 ms. Eighteen further kills did not repeat it,

@@ -3,7 +3,11 @@
 - **Found by:** the model tester for the core, in [the ranking of a storm's samples](stress_storm_starves_slow_node.md).
 - **How it showed:** On a slow node, most trips of criticality 15 were missed if the storm's samples matched a critical rule that was not due, and a varying number of minor ones.
 - **Cause:** A sample continued the storm, and so ranked lower, only if all its matching rules equaled those of the sensor's stored sample.
-- **Fix:** The rank compares only the matching rules of the sample's highest criticality. A less critical match cannot be the reason to overtake at that criticality.
+- **Fix:** The rank ignores the matching rules of the sample's lowest criticality, unless it has no other. A new match of any other rule still overtakes.
   Storing a sample without a look at its episodes still needs all matches to be equal.
-- **Tests:** `engine.FiringStormTest.TripOvertakesAStormWhoseMinorMatchesVary`; script `stress_varying_storm_starves_trips`, which committed 12 of 14 trips in one run on a busy host.
-- **Limit:** That node accepted 1% of the storm's readings in that run, and 2% with constant values.
+- **Failed attempt:** Comparing only the highest criticality. A storm's sensor that newly matched a rule of 14 then waited with the storm, and missed that trip (`TripOfAStormSensorOvertakes*`).
+- **After a leader change:** The same tester noticed that `TripOvertakesAStormWhoseSamplesMatchACriticalRule` had been loosened to avoid a handover. Restored, it missed its trip,
+  because a new leader does not know its predecessor's skips. A sample now also ranks lower if each of those compared rules is within its pickup delay, which the episodes record.
+  Such a sample fires none of those rules. For a critical `once` rule that has fired, a new leader still needs one sample of each sensor to know the storm.
+- **Tests:** `engine.RankedStormTest.*`; script `stress_varying_storm_starves_trips`, which committed 12 of 14 trips in one run on a busy host.
+- **Limits:** Varying matches of several minor criticalities still give a sample the full rank. That node accepted 1% of the storm's readings in that run, and 2% with constant values.

@@ -303,6 +303,13 @@ void EpisodeTracker::end_inactive_episodes(const RowEvent& event) {
   }
 }
 
+bool EpisodeTracker::is_pickup_running(ByteView key, const Rule& rule, WallTime sampled_at) {
+  const state::Episode* episode =
+      rule.pickup_delay > Duration() ? view_.find_episode(key, rule.id) : nullptr;
+  return episode != nullptr && episode->is_pending() &&
+         sampled_at - episode->started_at < rule.pickup_delay;
+}
+
 bool EpisodeTracker::advance_pickup(const Rule& rule, const state::Episode* episode,
                                     const RowEvent& event) {
   if (rule.pickup_delay == Duration()) {

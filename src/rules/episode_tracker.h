@@ -44,6 +44,8 @@ class EpisodeTracker {
   /// wrote nothing. Returns when to call it again.
   MonotonicTime poll(const program::Catalog& catalog);
   FiringLimiter& get_limiter() { return limiter_; }
+  /// Whether the pickup delay of `rule` runs for the sensor `key`, and ends after `sampled_at`.
+  bool is_pickup_running(ByteView key, const program::Rule& rule, WallTime sampled_at);
 
  private:
   [[nodiscard]] bool is_probe_due(const program::Rule& rule, const state::Episode& episode,

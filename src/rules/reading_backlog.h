@@ -22,10 +22,11 @@ class ReadingBacklog {
     std::uint64_t arming_sequence = 0;
     /// Not 0. It identifies the rules, their criticality and their arming.
     std::uint64_t match_hash = 0;
-    /// The same for only the rules of `criticality`.
+    /// The same for the top rules: all but those of the lowest of several criticalities.
     std::uint64_t top_match_hash = 0;
-    /// The sensor's stored sample had the same `top_match_hash`, and a firing of it was skipped. It
-    /// ranks below the other samples of its criticality, whose critical rule may be a new match.
+    /// The sensor's stored sample had the same `top_match_hash`, and a firing of it was skipped, or
+    /// each top rule is within its pickup delay. It ranks below the other samples of
+    /// its criticality, whose critical rule may be a new match.
     bool continues_storm = false;
 
     /// Requires `criticality`.

@@ -258,17 +258,20 @@ ReadingBacklog::Rank ReadingIngest::rank_reading(const program::Catalog& catalog
   if (reading.matching_rules.empty()) {
     return rank;
   }
-  absl::InlinedVector<program::RuleId, 32> top_rules;
+  absl::InlinedVector<std::pair<Criticality, program::RuleId>, 32> matches;
+  Criticality min_criticality = kMaxCriticality;
   for (const program::Rule* rule : decoder_.get_matching_rules()) {
     const Criticality criticality = evaluate_criticality(*rule, decoder_.get_cells(reading));
-    if (rank.criticality < criticality) {
-      rank.criticality = criticality;
-      top_rules.clear();
-    }
-    if (rank.criticality == criticality) {
-      top_rules.push_back(rule->id);
-    }
+    matches.emplace_back(criticality, rule->id);
+    min_criticality = std::min(min_criticality, criticality);
+    rank.criticality = std::max(rank.criticality.value_or(0), criticality);
     rank.needs_every_sample = rank.needs_every_sample || rule->needs_every_sample;
+  }
+  absl::InlinedVector<program::RuleId, 32> top_rules;
+  for (const auto& [criticality, id] : matches) {
+    if (criticality > min_criticality || criticality == rank.criticality) {
+      top_rules.push_back(id);
+    }
   }
   rank.arming_sequence = context_.state.arming.get_last_sequence();
   const std::array<std::uint64_t, 3> context{catalog.source.version, rank.arming_sequence,
@@ -278,8 +281,14 @@ ReadingBacklog::Rank ReadingIngest::rank_reading(const program::Catalog& catalog
   };
   rank.match_hash = hash_rules(reading.matching_rules);
   rank.top_match_hash = hash_rules(top_rules);
-  rank.continues_storm = episodes_.get_limiter().get_skipped_firings().has_skipped_with_top_match(
-      reading.key, rank.top_match_hash);
+  const SkippedFirings& skipped = episodes_.get_limiter().get_skipped_firings();
+  // A new leader does not know its predecessor's skips, but has the episodes.
+  rank.continues_storm = skipped.has_skipped_with_top_match(reading.key, rank.top_match_hash) ||
+                         std::ranges::all_of(top_rules, [&](program::RuleId id) {
+                           const program::Rule* rule = catalog.rules->find_rule(id);
+                           return rule != nullptr && episodes_.is_pickup_running(
+                                                         reading.key, *rule, reading.sampled_at);
+                         });
   return rank;
 }
 

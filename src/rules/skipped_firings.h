@@ -35,7 +35,7 @@ class SkippedFirings {
   program::Trigger make_trigger(const Group& group, const Row& row, SiteId site_count);
 
   /// `match_hash` is not 0, and identifies the rules that matched the latest event of `key`.
-  /// `top_match_hash` does so for those of the highest criticality.
+  /// `top_match_hash` is ReadingBacklog::Rank::top_match_hash.
   void set_match_hash(ByteView key, std::uint64_t match_hash, std::uint64_t top_match_hash);
   /// Whether a firing of the latest event of `key` was skipped.
   [[nodiscard]] bool has_skipped(ByteView key) const;

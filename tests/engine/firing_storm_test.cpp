@@ -155,35 +155,52 @@ TEST_F(FiringStormTest, CriticalSampleOvertakesWaitingOnesAfterItsPredecessor) {
   EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
 }
 
-TEST_F(FiringStormTest, TripOvertakesAStormWhoseSamplesMatchACriticalRule) {
-  define(R"(CREATE RULE sustained AS ON UPDATE TO flow WHERE NEW.mw > 100 DO ALSO SELECT
-      trigger_transaction(check_line(NEW.line), criticality => 15, pickup_delay => '1min');)");
-  // Only the leader knows which sensors continue a storm, and a slow one would hand over here.
-  define_minor_rules("UPDATE", "NEW", "", 0us);
-  publish_sensors(0, 10 * kSensorCount, 900);
-  run_for(1s);
-  faults.slow_cpus(cluster.list_replicas(0), 10us, 10s);
-  const Future<PublishResult> storm = publish_sensors(0, 10 * kSensorCount, 900);
-  run_for(20ms);
-  publish_rows("far_flow", {{0, 900.0, cluster.get_time()}});
-  run_for(110ms);
-  EXPECT_FALSE(storm->value.has_value());
-  run_for(1s);
-  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+class RankedStormTest : public FiringStormTest {
+ public:
+  /// Each sample of the storm satisfies a critical rule that is not due. The second one is `mw`.
+  void expect_trip_during_second_storm(Duration first_extra_work_time, double mw) {
+    define(R"(CREATE RULE sustained AS ON UPDATE TO flow WHERE NEW.mw > 10 DO ALSO SELECT
+        trigger_transaction(check_line(NEW.line), criticality => 15, pickup_delay => '1min');)");
+    define_minor_rules("UPDATE", "NEW", "", first_extra_work_time);
+    publish_sensors(0, 10 * kSensorCount, 900);
+    run_for(1s);
+    if (first_extra_work_time == Duration()) {
+      faults.slow_cpus(cluster.list_replicas(0), 10us, 10s);
+    }
+    const Future<PublishResult> storm = publish_sensors(0, 10 * kSensorCount, mw);
+    run_for(20ms);
+    publish_rows("far_flow", {{0, 900.0, cluster.get_time()}});
+    run_for(110ms);
+    EXPECT_FALSE(storm->value.has_value());
+    run_for(1s);
+    EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+  }
+};
+
+TEST_F(RankedStormTest, TripOvertakesAStormWhoseSamplesMatchACriticalRule) {
+  expect_trip_during_second_storm(10us, 900);
 }
 
-TEST_F(FiringStormTest, TripOvertakesAStormWhoseMinorMatchesVary) {
-  define(R"(CREATE RULE sustained AS ON UPDATE TO flow WHERE NEW.mw > 10 DO ALSO SELECT
-      trigger_transaction(check_line(NEW.line), criticality => 15, pickup_delay => '1min');)");
+TEST_F(RankedStormTest, TripOvertakesAStormAfterTheCpusSlowDown) {
+  expect_trip_during_second_storm(0us, 900);
+}
+
+TEST_F(RankedStormTest, TripOvertakesAStormWhoseMinorMatchesVary) {
+  expect_trip_during_second_storm(0us, kRuleCount - 2);
+}
+
+TEST_F(FiringStormTest, TripOfAStormSensorOvertakesAlthoughAMoreCriticalRuleIsPending) {
+  define_rule("sustained", "WHERE NEW.mw > 10",
+              "check_line(NEW.line), criticality => 15, pickup_delay => '1min'");
+  define_rule("severe", "WHERE NEW.mw > 1000",
+              "shed(0, 0, 1), criticality => 14, deadline => '100ms', repeat => 'once'");
   define_minor_rules("UPDATE", "NEW", "", 0us);
   publish_sensors(0, 10 * kSensorCount, 900);
   run_for(1s);
   faults.slow_cpus(cluster.list_replicas(0), 10us, 10s);
-  const Future<PublishResult> storm = publish_sensors(0, 10 * kSensorCount, kRuleCount - 2);
+  publish_sensors(1, (10 * kSensorCount) - 1, 900);
   run_for(20ms);
-  publish_rows("far_flow", {{0, 900.0, cluster.get_time()}});
-  run_for(110ms);
-  EXPECT_FALSE(storm->value.has_value());
+  publish_sensors(0, 1, 2000);
   run_for(1s);
   EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
 }
