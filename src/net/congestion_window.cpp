@@ -76,9 +76,9 @@ void CongestionWindow::update_limit(Duration elapsed) {
   } else if (queue_delay < kTargetDelay) {
     limit_bytes_ = std::max(limit_bytes_, compute_limit(kProbeGain * rate));
   } else if (limit_bytes_ <= min_limit_bytes) {
-    // This session's traffic cannot be the cause of the delay that remains.
+    // This session's traffic cannot be the cause of the delay that remains. That of another one on
+    // the link can, so the limit grows only by probing.
     base_round_trip_ = round_.min_round_trip;
-    limit_bytes_ = compute_limit(link_rate_);
   } else {
     limit_bytes_ = std::max(compute_limit(rate), min_limit_bytes);
   }
