@@ -10,5 +10,4 @@
   priority again while the unacknowledged ones take at most 32 KiB and 20 ms of the link (`AnswerOfACommitOvertakesAMoreCriticalResult`,
   `ManyMediumAnswersOfMinorWritesDoNotDelayCriticalOnes`; script `client_critical_result_hides_commit`).
 - **Cost:** Beyond that, a minor write's answer can wait behind more critical results, and then end as `outcome_unknown`.
-- **Still open:** An answer of over 32 KiB does so always (script `client_critical_result_hides_larger_commit`). The decision could travel
-  apart from the list of readings.
+- **Larger answers:** See [the next fix](client_critical_result_hides_larger_commit.md).

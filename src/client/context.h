@@ -45,12 +45,7 @@ class Context {
   std::optional<Error> encode_request(const Message& message, Bytes& request) {
     writer_.clear();
     encode_alternative<protocol::Request>(writer_, message);
-    bool is_restore = false;
-    if constexpr (std::is_same_v<Message, protocol::Define>) {
-      is_restore = message.is_restore;
-    }
-    return copy_request(
-        request, is_restore ? protocol::kMaxRestoreRequestBytes : protocol::kMaxRequestBytes);
+    return copy_request(request, protocol::get_max_request_bytes(message));
   }
 
   /// Makes the next run_deferred_callbacks() pass `result` to `callback`.

@@ -188,6 +188,11 @@ void TransactionTable::send_request(Entry& entry) {
                             .lifetime = entry.ticket.deadline + kExpiryDelay - now,
                             .is_urgent = true};
   if (options.lifetime > Duration::zero() && session_.send_request(request, options)) {
+    // Only a commit binds a later term.
+    if (entry.abridged_decision && entry.abridged_decision->status != Status::kCommitted &&
+        entry.sent_term != session_.get_leader_term()) {
+      entry.abridged_decision.reset();
+    }
     entry.sent_term = session_.get_leader_term();
     entry.sent_epoch = session_.get_epoch();
     entry.may_commit = entry.may_commit || (is_commit_request && !entry.ticket.is_read_only);
@@ -247,6 +252,10 @@ void TransactionTable::handle_answer(protocol::Term term, protocol::Answer& answ
   }
   if (answer.decision.status == Status::kRefused && found->second.statements.is_replaying()) {
     answer.decision.status = Status::kAborted;
+  }
+  if (answer.is_abridged) {
+    found->second.abridged_decision = std::make_unique<Decision>(std::move(answer.decision));
+    return;
   }
   const auto callback = std::move(found->second.callback);
   const auto statement_callback = std::move(found->second.statement_callback);
@@ -315,7 +324,9 @@ void TransactionTable::run_timers() {
 
 void TransactionTable::expire_entry(const Entry& entry) {
   const TransactionId id = entry.ticket.id;
-  if (entry.may_commit) {
+  if (entry.abridged_decision) {
+    finish_locally({id, *entry.abridged_decision});
+  } else if (entry.may_commit) {
     finish_locally(
         id, Status::kOutcomeUnknown,
         {Reason::kSiteUnreachable,
@@ -329,11 +340,14 @@ void TransactionTable::expire_entry(const Entry& entry) {
 }
 
 void TransactionTable::finish_locally(TransactionId id, Status status, Error error) {
-  auto node = entries_.extract(id);
+  finish_locally(make_result(id, status, std::move(error)));
+}
+
+void TransactionTable::finish_locally(TransactionResult result) {
+  auto node = entries_.extract(result.id);
   context_.release_operation();
-  context_.defer_callback(std::move(node.mapped().statement_callback), error);
-  context_.defer_callback(std::move(node.mapped().callback),
-                          make_result(id, status, std::move(error)));
+  context_.defer_callback(std::move(node.mapped().statement_callback), result.decision.error);
+  context_.defer_callback(std::move(node.mapped().callback), std::move(result));
 }
 
 std::vector<TransactionId> TransactionTable::list_ids() const {

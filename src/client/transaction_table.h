@@ -57,6 +57,8 @@ class TransactionTable {
     Epoch sent_epoch = 0;
     /// A request that can commit writes has been sent, and no later term has run a statement.
     bool may_commit = false;
+    /// Reported if the complete answer does not arrive.
+    std::unique_ptr<Decision> abridged_decision;
     Duration resend_interval{};
     MonotonicTime wake_time;
   };
@@ -75,6 +77,7 @@ class TransactionTable {
   void expire_entry(const Entry& entry);
   /// Erases the entry and defers its callbacks.
   void finish_locally(TransactionId id, Status status, Error error);
+  void finish_locally(TransactionResult result);
 
   Context& context_;
   SiteSession& session_;

@@ -38,6 +38,8 @@ struct HistoryMark {
   std::uint32_t incarnation = 0;
   std::uint32_t run = 0;
   std::uint64_t entry_count = 0;
+  /// state::ClockRecord::horizon at that point.
+  WallTime horizon;
 };
 
 /// Sent to every replica of the site on connection, and periodically. Answered by LeaderInfo.
@@ -169,6 +171,9 @@ struct StatementReply {
 struct Answer {
   TransactionId id;
   Decision decision;
+  /// `decision` has only the readings that expire first. The client reports it if the complete
+  /// answer does not arrive in time.
+  bool is_abridged = false;
 };
 
 /// Applies a DDL script atomically. Sent to kCatalogSite; answered by DefineReply.
@@ -192,6 +197,19 @@ struct DefineReply {
   std::vector<std::string> warnings;
   std::optional<Error> error;
 };
+
+/// The most bytes that the envelope of `request` may have.
+template <typename Message>
+std::size_t get_max_request_bytes(const Message& request) {
+  if constexpr (std::is_same_v<Message, Define>) {
+    return request.is_restore ? kMaxRestoreRequestBytes : kMaxRequestBytes;
+  } else if constexpr (std::is_same_v<Message, Execute>) {
+    // The text counts separately, so one INSERT can carry all that a transaction may write.
+    return kMaxRequestBytes + (request.text.size() < kMaxRequestBytes ? request.text.size() : 0);
+  } else {
+    return kMaxRequestBytes;
+  }
+}
 
 struct GetCatalog {
   RequestId request_id = 0;

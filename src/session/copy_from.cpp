@@ -1,5 +1,6 @@
 #include "session/copy_from.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <deque>
@@ -25,6 +26,17 @@ constexpr Duration kOverloadRetryDelay = std::chrono::milliseconds(50);
 
 bool is_shed(const Decision& decision) {
   return decision.status != Status::kOutcomeUnknown && decision.error.reason == Reason::kOverload;
+}
+
+/// True for a limit on the size of a transaction. Those of a site and of one row share its reason,
+/// but a part of the rows would exceed them too, after the other parts have committed.
+bool is_transaction_too_large(const Error& error) {
+  constexpr std::array kOtherLimits{"is out of memory for", "row of ", "hold_off_group exceeds",
+                                    "are nested more than"};
+  return error.reason == Reason::kLimitExceeded &&
+         std::ranges::none_of(kOtherLimits, [&](const char* text) {
+           return absl::StrContains(error.message, text);
+         });
 }
 
 template <typename T>
@@ -69,7 +81,7 @@ struct CopyLoader::Progress {
       result = loader.start_batch(batch, options).wait_for_result();
     }
     // The table's rules can trigger more children, or write more rows, than one transaction may.
-    if (result.decision.error.reason == Reason::kLimitExceeded && batch.lines.size() > 1 &&
+    if (is_transaction_too_large(result.decision.error) && batch.lines.size() > 1 &&
         !first_failure) {
       split_oldest_batch();
       return;

@@ -33,9 +33,7 @@ class ClientLink {
     // class, and all results while such answers take little of the link's time.
     const bool is_write = priority == kCompletionPriority;
     const bool is_large =
-        reply.size() > kMaxSmallResultBytes &&
-        (!is_write || reply.size() > node_.network.get_spare_bytes(peer, priority, kMaxAnswerDelay,
-                                                                   kMaxPromptAnswerBytes));
+        is_write ? !is_prompt_answer(peer, reply) : reply.size() > kMaxSmallResultBytes;
     SendOptions options = make_options(is_large ? criticality + (is_write ? 1 : 0) : priority);
     // A read-only transaction runs again for each copy of its request.
     options.deduplication_key = make_result_key(id, step);
@@ -48,6 +46,25 @@ class ClientLink {
       options.extension = LifetimeExtension::kAlways;
     }
     node_.network.send_message(peer, reply, options);
+  }
+
+  /// Sends the answer of a write, whose encoding is `encoded`. If it must wait behind more critical
+  /// results, an abridged one reports the decision in time.
+  void send_write_answer(PeerId peer, protocol::Answer answer, ByteView encoded,
+                         Criticality criticality) {
+    const bool is_prompt = is_prompt_answer(peer, encoded);
+    send_result(peer, encoded, answer.id, std::nullopt, criticality, kCompletionPriority);
+    std::vector<ReadingUse>& readings = answer.decision.readings;
+    if (is_prompt || readings.size() <= kAbridgedReadingCount) {
+      return;
+    }
+    std::ranges::partial_sort(readings, readings.begin() + kAbridgedReadingCount, {},
+                              &ReadingUse::expires_at);
+    readings.resize(kAbridgedReadingCount);
+    answer.is_abridged = true;
+    if (const ByteView abridged = encode_reply(answer); is_prompt_answer(peer, abridged)) {
+      send_result(peer, abridged, answer.id, kAbridgedAnswerStep, criticality, kCompletionPriority);
+    }
   }
 
   void send_batch(PeerId peer, const protocol::StreamBatch& batch, Priority priority) {
@@ -67,6 +84,16 @@ class ClientLink {
   static constexpr std::size_t kMaxSmallResultBytes = 4096;
   static constexpr std::size_t kMaxPromptAnswerBytes = std::size_t{32} << 10U;
   static constexpr Duration kMaxAnswerDelay = std::chrono::milliseconds(20);
+  static constexpr std::uint32_t kAbridgedReadingCount = 16;
+  /// Gives an abridged answer its own deduplication key.
+  static constexpr std::uint32_t kAbridgedAnswerStep = std::numeric_limits<std::uint32_t>::max();
+
+  /// True if the `answer` of a write may precede all results.
+  [[nodiscard]] bool is_prompt_answer(PeerId peer, ByteView answer) const {
+    return answer.size() <= kMaxSmallResultBytes ||
+           answer.size() <= node_.network.get_spare_bytes(peer, kCompletionPriority,
+                                                          kMaxAnswerDelay, kMaxPromptAnswerBytes);
+  }
 
   [[nodiscard]] std::uint64_t make_result_key(const TransactionId& id,
                                               std::optional<std::uint32_t> step) const {

@@ -4,7 +4,7 @@ namespace firmdb::shard {
 
 protocol::HistoryMark make_history_mark(const state::ShardState& state) {
   return {state.incarnations.get_incarnation(state.site), state.history.end.run,
-          state.history.end.entry_count};
+          state.history.end.entry_count, state.clock.horizon};
 }
 
 bool lacks_history(const state::ShardState& state,

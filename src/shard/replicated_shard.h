@@ -106,6 +106,9 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   void check_echo(SiteId site);
   /// Requires `leader_`.
   void check_client_history(const Connection& connection);
+  /// Logs, once in each run, that a neighbor or an operator accepts the log. Requires `leader_`.
+  void record_acceptance();
+  [[nodiscard]] bool is_log_accepted();
   void check_majority_restart();
   /// Call it before `machine_time_` becomes `now`.
   void check_suspension(Instant now);
@@ -169,6 +172,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   const bool has_accepted_files_ = should_clear_rollback_ || accepts_unverified_files_;
   /// `leader_` has appended a state::RollbackRecord.
   bool is_rollback_suspected_ = false;
+  /// The run for which `leader_` has appended an acceptance.
+  std::optional<state::RunId> accepted_run_;
   /// The latest term that the connected clients were told of.
   state::Term announced_term_{};
   /// The term of announce_election(), until this replica serves.

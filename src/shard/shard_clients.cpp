@@ -59,8 +59,8 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message, bool 
     return false;
   }
   protocol::Request& request = envelope->body;
-  if (const auto* define = std::get_if<protocol::Define>(&request);
-      message.size() > protocol::kMaxRequestBytes && (define == nullptr || !define->is_restore)) {
+  if (message.size() >
+      std::visit([](const auto& body) { return protocol::get_max_request_bytes(body); }, request)) {
     return false;
   }
   if (const auto* execute = std::get_if<protocol::Execute>(&request);

@@ -207,6 +207,8 @@ void ReplicatedShard::create_leader() {
   for (SiteId site = 0; site < node_.get_site_count(); ++site) {
     check_echo(site);
   }
+  accepted_run_.reset();
+  record_acceptance();
   for (const auto& [peer, connection] : connections_) {
     check_client_history(connection);
   }
@@ -256,6 +258,7 @@ void ReplicatedShard::handle_echo(SiteId site, const site::Heartbeat& heartbeat)
   }
   if (leader_) {
     check_echo(site);
+    record_acceptance();
   } else {
     std::erase(takeover_->awaited_sites, site);
   }
@@ -270,20 +273,40 @@ void ReplicatedShard::check_echo(SiteId site) {
   }
 }
 
-// The same invariant holds. Once a neighbor has confirmed this log, the whole cluster may have
-// returned to older files, and the client continues with it.
+bool ReplicatedShard::is_log_accepted() {
+  const auto has_echo = [&](SiteId site) { return router_.get_histories().has_echo(site); };
+  return has_accepted_files_ ||
+         std::ranges::any_of(node_.topology[node_.id.site].neighbors, has_echo);
+}
+
+void ReplicatedShard::record_acceptance() {
+  const state::SiteHistory& history = state_->history;
+  // Without an id, the record of the first branch is not applied yet.
+  if (history.branch.accepted_run == history.end.run || accepted_run_ == history.end.run ||
+      history.branch.id == 0 || is_rollback_suspected_ || !is_log_accepted()) {
+    return;
+  }
+  accepted_run_ = history.end.run;
+  state::BranchRecord record = history.branch;
+  record.accepted_run = history.end.run;
+  record.accepted_at = node_.get_steady_time() - site::kHorizonLag;
+  leader_->record_branch(record);
+}
+
+// The invariant of check_echo() holds. The whole cluster may have returned to older files, so an
+// acceptance covers the loss of every earlier point, and the client continues with this log. A
+// point that continues the accepted log never has an earlier horizon.
 void ReplicatedShard::check_client_history(const Connection& connection) {
-  if (!lacks_history(*state_, connection.history) || is_rollback_suspected_ ||
-      has_accepted_files_ || connection.history->incarnation != get_site_incarnation()) {
+  if (!lacks_history(*state_, connection.history) || is_rollback_suspected_ || is_log_accepted() ||
+      connection.history->incarnation != get_site_incarnation() ||
+      connection.history->horizon < state_->history.branch.accepted_at) {
     return;
   }
   const txn::CatalogCache& catalogs = programs_.get_catalogs();
   const program::Role* role =
       catalogs.has_reached(0) ? connection.find_role(*catalogs.get_latest()) : nullptr;
-  const std::vector<SiteId>& neighbors = node_.topology[node_.id.site].neighbors;
-  const auto has_echo = [&](SiteId site) { return router_.get_histories().has_echo(site); };
   if ((is_administrator(connection.identity) || (role != nullptr && role->can_write())) &&
-      !neighbors.empty() && std::ranges::none_of(neighbors, has_echo)) {
+      !node_.topology[node_.id.site].neighbors.empty()) {
     is_rollback_suspected_ = true;
     leader_->record_rollback({node_.id.site});
   }

@@ -107,8 +107,8 @@ bool TransactionService::repeat_answer(const Caller& caller, const TransactionId
           outcome ? std::move(outcome->decision) : outcomes.find_evicted_answer(id)) {
     protocol::Answer answer{id, std::move(*decision)};
     if (!confirmer_.try_hold_answer(caller.peer, answer)) {
-      link_.send_result(caller.peer, link_.encode_reply(answer), id, std::nullopt, criticality,
-                        kCompletionPriority);
+      const ByteView encoded = link_.encode_reply(answer);
+      link_.send_write_answer(caller.peer, std::move(answer), encoded, criticality);
     }
   }
   return true;
@@ -305,8 +305,12 @@ void TransactionService::on_decision(const txn::Transaction& transaction, Decisi
   if (must_remember) {
     unlogged_answers_.add_answer(info.id, client.role->name, answer);
   }
-  link_.send_result(client.peer, answer, info.id, std::nullopt, info.criticality,
-                    client.is_read_only ? info.criticality : kCompletionPriority);
+  if (client.is_read_only) {
+    link_.send_result(client.peer, answer, info.id, std::nullopt, info.criticality,
+                      info.criticality);
+  } else {
+    link_.send_write_answer(client.peer, std::move(reply), answer, info.criticality);
+  }
 }
 
 }  // namespace firmdb::shard

@@ -69,6 +69,11 @@ struct BranchRecord {
   bool is_confirmed = true;
   /// The ids of the latest confirmed branches up to this one, oldest first.
   std::vector<std::uint32_t> lineage;
+  /// The latest run whose log a neighbor or an operator has accepted. A record with the same `id`
+  /// renews this and `accepted_at`.
+  RunId accepted_run = 0;
+  /// At most the horizon of the entry that recorded `accepted_run`.
+  WallTime accepted_at;
 };
 
 /// No new run has the id 0. This resumes the current one, and so reverts a RollbackRecord.

@@ -58,6 +58,60 @@ TEST_F(CopyTest, RejectsAnOversizedRowOfSomeColumnsBeforeItLoadsAny) {
   EXPECT_EQ(load_text(65'505), 1);
 }
 
+TEST_F(CopyTest, WideInputWithinTheLimitsOfATransactionIsAtomic) {
+  constexpr int kRowCount = 1000;
+  start_cluster(make_test_config(1, 1));
+  std::string columns;
+  std::string fields;
+  for (int index = 0; index < 60; ++index) {
+    columns += fmt::format("c{} text, ", index);
+    fields += "\txxxxxxxxxxxx";
+  }
+  apply_definitions(fmt::format(
+      "CREATE TABLE plan (site int, id int, {}PRIMARY KEY (site, id)) WITH (site_column = site)",
+      columns));
+  const auto table = session::CatalogCache(get_client()).get_table("plan");
+  const auto load_rows = [&](int distinct_key_count) {
+    std::string data;
+    for (int index = 0; index < kRowCount; ++index) {
+      data += fmt::format("0\t{}{}\n", index % distinct_key_count, fields);
+    }
+    return session::CopyLoader(get_client(), *table, {}, data).insert_in_batches({.timeout = 50s});
+  };
+  EXPECT_THROW(load_rows(kRowCount - 1), session::SqlError);
+  ASSERT_EQ(query_integer("SELECT count(*) FROM plan"), 0);
+  EXPECT_EQ(load_rows(kRowCount), kRowCount);
+}
+
+TEST_F(CopyTest, IsNotSplitAtALimitThatItsPartsWouldExceedToo) {
+  auto config = make_test_config(2, 1);
+  config.engine.row_memory_limit_bytes = std::size_t{1} << 20U;
+  start_cluster(config);
+  apply_definitions(std::string(kItemTable) + R"(;
+      CREATE TABLE note (site int, id int, body text, PRIMARY KEY (site, id))
+        WITH (site_column = site);
+      CREATE PROCEDURE add_note(p_id int) LANGUAGE plpgsql AS $$ BEGIN
+        INSERT INTO note VALUES (0, p_id, repeat('x', 70000 * p_id));
+      END $$;
+      CREATE RULE added AS ON INSERT TO item
+        DO ALSO SELECT trigger_transaction(add_note(NEW.id), coupling => 'immediate'))");
+  const auto expect_error = [&](const char* name, const std::string& data, const char* message) {
+    const auto table = session::CatalogCache(get_client()).get_table(name);
+    session::CopyLoader loader(get_client(), *table, {}, data);
+    EXPECT_THAT([&] { loader.insert_in_batches({.timeout = 20s}); },
+                testing::ThrowsMessage<std::exception>(testing::HasSubstr(message)));
+    EXPECT_EQ(query_integer("SELECT count(*) FROM note WHERE site = 0"), 0);
+  };
+  expect_error("item", make_item_data(2), "row of");
+
+  const std::string body(60'000, 'x');
+  for (std::int64_t id = 0; id < 20; ++id) {
+    BlockingClient(get_client())
+        .execute_sql("INSERT INTO note VALUES (1, $1, $2)", {id, body}, {.timeout = 20s});
+  }
+  expect_error("note", "0\t100\tx\n1\t100\t" + body, "out of memory");
+}
+
 TEST_F(CopyTest, SplitsABatchWhoseRuleTriggersTooManyChildren) {
   constexpr int kRowCount = 600;
   start_cluster(make_test_config(1, 1));

@@ -119,6 +119,16 @@ TEST_F(NarrowSiteLinkTest, LargeHandoffEndsAfterItsDeadline) {
   EXPECT_NE(outcomes.front().decision.status, Status::kCommitted);
 }
 
+// The overdue handoff goes to three replicas, each in a session with its own window.
+TEST_F(NarrowSiteLinkTest, SessionsThatShareTheLinkDoNotProlongItsQueue) {
+  submit_call(1, "send_report", {std::string(400'000, 'x')}, {.timeout = 300ms});
+  shed_at_site_0(800ms);
+  for (const Decision& decision : shed_at_site_0(2s)) {
+    EXPECT_THAT(decision, is_committed());
+    EXPECT_LT(decision.decided_at - decision.timeline.started_at, 120ms);
+  }
+}
+
 TEST_F(NarrowSiteLinkTest, LargeReadArrivesBehindCriticalWork) {
   add_items(1, 1000, 900);
   const Submission query =
@@ -348,6 +358,34 @@ TEST_F(NarrowClientLinkTest, AnswerOfACommitOvertakesAMoreCriticalResult) {
       "UPDATE feeder SET load_kw = 1 WHERE site = 0 AND id = 0 RETURNING repeat('x', 8000)",
       {.timeout = 300ms, .criticality = 8});
   EXPECT_THAT(wait_for_answer(call), is_committed());
+}
+
+TEST_F(NarrowClientLinkTest, CommitWithManyReadingsIsReportedBesideAMoreCriticalResult) {
+  constexpr int kReadingCount = 1500;
+  define(R"(CREATE TABLE meter (site int, id int, sampled_at timestamptz, PRIMARY KEY (site, id))
+            WITH (site_column = site, time_column = sampled_at, valid_for = '60s'))");
+  std::vector<Row> rows;
+  rows.reserve(kReadingCount);
+  for (int id = 0; id < kReadingCount; ++id) {
+    rows.push_back({std::int64_t{0}, id, cluster.get_time() - (id * 1ms)});
+  }
+  ASSERT_EQ(publish_rows(*clients[0], "meter", rows).accepted_count, kReadingCount);
+  const auto run_update = [&] {
+    return wait_for_answer(submit_sql(*client,
+                                      "UPDATE feeder SET load_kw = (SELECT count(*) FROM meter "
+                                      "WHERE site = 0) WHERE site = 0 AND id = 0 RETURNING load_kw",
+                                      {.timeout = 500ms, .criticality = 8}));
+  };
+  EXPECT_THAT(run_update().readings, SizeIs(kReadingCount));
+
+  add_items(0, 75, 20'000);
+  submit_sql(*client, "SELECT * FROM item WHERE site = 0", {.timeout = 10s, .criticality = 10});
+  run_for(500ms);
+  const Decision decision = run_update();
+  ASSERT_THAT(decision, is_committed());
+  EXPECT_EQ(decision.result.rows, std::vector<Row>{{std::int64_t{kReadingCount}}});
+  ASSERT_THAT(decision.readings, SizeIs(16));
+  EXPECT_EQ(decision.readings[0].key, (Row{std::int64_t{0}, std::int64_t{kReadingCount - 1}}));
 }
 
 TEST_F(NarrowClientLinkTest, AnswersOfMinorWritesDoNotDelayCriticalOnes) {

@@ -273,6 +273,58 @@ TEST_F(UnverifiedFilesTest, ClientDoesNotStopAnIsolatedSiteOnItsCurrentFiles) {
   EXPECT_EQ(get_load(3, 0), 90);
 }
 
+/// The parameter says whether the stores recognize the files as copies.
+class IdleClientTest : public UnverifiedFilesTest, public testing::WithParamInterface<bool> {
+ public:
+  /// Site 3 still hears the clients of other sites.
+  void isolate_site() {
+    cluster.get_world().links.add_fault({[](const Host& sender, const Host& receiver) {
+      return sender.node && receiver.node && (sender.location == 3) != (receiver.location == 3);
+    }});
+  }
+
+  void publish_sample() {
+    publish_rows(*clients[0], "flow", {{std::int64_t{3}, 1, 1.0, cluster.get_time()}});
+    run_for(200ms);
+  }
+};
+
+TEST_P(IdleClientTest, DoesNotStopASiteThatANeighborHasConfirmedSince) {
+  std::vector<Images> images;
+  for (SiteId site = 0; site < 4; ++site) {
+    images.push_back(GetParam() ? copy_files(site) : get_images(site));
+  }
+  publish_sample();
+  run_for(3s);
+  for (SiteId site = 0; site < 4; ++site) {
+    for (Node* node : cluster.list_replicas(site)) {
+      faults.replace_disk(*node, images[site][node->get_id().replica], 10ms);
+    }
+  }
+  run_for(3s);
+  ASSERT_THAT(run_sql(3, "CALL shed(3, 0, 10)"), is_committed());
+  isolate_site();
+  start_site(3, get_images(3));
+  publish_sample();
+  EXPECT_THAT(list_roles(3), Each(Not("rolled_back")));
+  EXPECT_THAT(run_sql(3, "CALL shed(3, 0, 10)"), is_committed());
+}
+
+TEST_P(IdleClientTest, StopsASiteOnSnapshotsFromAfterAConfirmedStart) {
+  start_site(3, GetParam() ? copy_files(3) : get_images(3));
+  const Images snapshots = get_images(3);
+  publish_sample();
+  run_for(3s);
+  isolate_site();
+  clients[3]->get_process().pause();
+  start_site(3, snapshots);
+  ASSERT_THAT(list_roles(3), Contains("leader"));
+  publish_sample();
+  EXPECT_THAT(list_roles(3), Each("rolled_back"));
+}
+
+INSTANTIATE_TEST_SUITE_P(CopiesAndSnapshots, IdleClientTest, testing::Bool());
+
 /// The parameter is the number of branch changes that the first replica stores before the crash.
 class CrashAtBranchTest : public UnverifiedFilesTest, public testing::WithParamInterface<int> {};
 
