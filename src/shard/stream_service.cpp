@@ -83,12 +83,12 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
     contact_times_[caller.peer] = context_.node.now.monotonic;
     const auto [entry, is_new] = subscriptions_.try_emplace(key);
     Subscription& subscription = entry->second;
+    // A subscriber asks again when a live batch overtakes earlier ones, and so has a backlog too.
     subscription = {.kind = request.kind,
                     .role = caller.role.name,
                     .client_id = caller.client_id,
                     .next_sequence = std::get<std::uint64_t>(start),
                     .served_at = subscription.served_at,
-                    .is_catching_up = subscription.is_catching_up,
                     .repaired_at = subscription.repaired_at};
     if (!is_new) {
       grant_repair(caller.peer, subscription);
