@@ -7,7 +7,9 @@
 - **Fix:** Every replica summarizes the deletes that it frees as about 4,096 key intervals, each within one table and with its newest timestamp.
   A validation that the leader's record does not cover looks its ranges up there.
 - **Tests:** `engine.FalseAbortTest.*AfterAFailover`, `state.FreedDeletesTest.*`; script `history_unrelated_delete_after_failover`.
-- **Cost:** One B-tree operation for each freed row on every replica. A false conflict remains in those two cases for a key that lies between
+- **Cost:** One B-tree operation for each freed row on every replica. A false conflict remains in those two cases for a key range that has rows and lies between
   deleted keys of its own table, or shares its first 64 bytes with one. It also remains if the new leader loaded a checkpoint from after the
-  block's read, because a checkpoint has no deletes. The script `history_delete_between_keys_conflict` shows what remains.
-- **Not tried:** A validation could ignore freed deletes for a read that found no row, because such a row was inserted after the read. Its message does not say what the read found.
+  block's read, because a checkpoint has no deletes. The script `history_delete_around_range_conflict` shows what remains.
+- **Later:** A validation says whether its read found a row, and ignores the freed deletes if not. Such a row was inserted after the read and deleted before the
+  validation's timestamp, so the range is empty at both. That covers every `INSERT`
+  (`engine.FalseAbortTest.DeletesAroundAMissingKeyDoNotAbortABlockAfterAFailover`; script `history_delete_between_keys_conflict`), and costs a byte for each read.

@@ -483,7 +483,8 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
     is_valid = !read.failure && read.newest_write <= validated.read_at;
     // The version of a single key that has a row is newer than the key's deletes.
     const bool has_point_row = validated.range.is_point() && read.row_count > earlier_row_count;
-    if (is_valid && !read.continuation && !has_point_row) {
+    // A freed row that the read did not find is absent both then and at `request.timestamp`.
+    if (is_valid && !read.continuation && !has_point_row && !validated.is_empty) {
       is_valid =
           !delete_retention_.may_have_freed_delete(validated.range, validated.read_at, read.cost);
     }

@@ -188,6 +188,8 @@ struct ValidatedRead {
   program::KeyRange range;
   std::uint32_t row_limit = 0;
   Timestamp read_at{};
+  /// The read found no row.
+  bool is_empty = false;
 };
 
 /// Makes a validation one of a block's statement, which keeps the locks. It omits the reads whose

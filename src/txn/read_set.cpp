@@ -88,6 +88,7 @@ ReadSet ReadSet::copy_without_rows() const {
 
 void ReadSet::complete_entry(Entry& entry, Timestamp read_at) {
   entry.read_at = read_at;
+  entry.is_empty = entry.rows.empty() && entry.encoded_rows.empty();
   byte_count_ += entry.encoded_rows.size();
   for (const program::StoredRow& row : entry.rows) {
     byte_count_ += row.row.size();
@@ -194,7 +195,7 @@ std::optional<std::uint32_t> ReadSet::fill_validation(SiteId site, site::Validat
     if (byte_count > kMaxRequestBytes && !request.reads.empty()) {
       return index;
     }
-    request.reads.push_back({range, entry.request.row_limit, *entry.read_at});
+    request.reads.push_back({range, entry.request.row_limit, *entry.read_at, entry.is_empty});
   }
   return std::nullopt;
 }

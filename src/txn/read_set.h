@@ -28,6 +28,8 @@ class ReadSet {
     std::optional<MonotonicTime> requested_at;
     /// The term of the leader that granted `lock`, if that keeps writers away from the rows.
     std::optional<state::Term> lock_term;
+    /// The completed read found no row.
+    bool is_empty = false;
 
     /// Raises `execution.snapshot_age` to the time from `requested_at` to `now`.
     void raise_snapshot_age(program::ExecutionContext& execution, MonotonicTime now) const;

@@ -64,6 +64,27 @@ TEST_F(FalseAbortTest, DeleteOfAnotherRowDoesNotAbortABlockAfterAFailover) {
   EXPECT_THAT(commit_transaction(block), is_committed());
 }
 
+TEST_F(FalseAbortTest, DeletesAroundAMissingKeyDoNotAbortABlockAfterAFailover) {
+  const Submission block = begin_transaction(0, kLongBlock);
+  for (int id = 1001; id < 16'000; id += 2000) {
+    run_statement(block, fmt::format("INSERT INTO command VALUES (3, {})", id));
+  }
+  const auto run_loops = [&](int first, int end, const char* statement) {
+    for (; first < end; first += 1000) {
+      query_rows(3, fmt::format("DO $$ BEGIN FOR i IN {}..{} LOOP {}; END LOOP; END $$", first,
+                                first + 999, statement));
+    }
+  };
+  // These are more keys than a follower lists one by one. New rows make it free them.
+  run_loops(0, 8000, "INSERT INTO command VALUES (3, 2 * i)");
+  run_loops(0, 8000, "DELETE FROM command WHERE site = 3 AND id = 2 * i");
+  collect_deleted_rows();
+  run_loops(8000, 12'000, "INSERT INTO command VALUES (3, 2 * i)");
+  faults.kill_nodes({&get_leader(3)}, 10s);
+  run_for(1s);
+  EXPECT_THAT(commit_transaction(block), is_committed());
+}
+
 TEST_F(FalseAbortTest, FreedDeleteOfAReadRowAbortsABlockAfterAFailover) {
   query_rows(3, "INSERT INTO command VALUES (3, 7)");
   const Submission block = begin_transaction(0, kLongBlock);
