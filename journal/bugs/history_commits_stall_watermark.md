@@ -10,3 +10,4 @@
 - **Tests:** `engine.LostSiteWatermarkTest.UnacknowledgedCommitsDoNotStopTheWatermark`; script `history_commits_stall_watermark`.
 - **Cost:** In that state, blocks are collected once a second, and two heartbeats a second are longer. The floor still stops beyond 65,536 such blocks.
 - **Beyond 65,536:** I could not reproduce it. In the simulator, 66,000 such calls at 2,000 a second met admission control, and only 2,521 committed.
+  A second attempt with 67,000 calls on distinct rows held at most about 50,000 intents at the site before it was lost, and none of them committed.

@@ -13,7 +13,8 @@ inline constexpr std::uint32_t kMaxBranchGeneration = (1U << 11U) - 1;
 /// Set for the rest of a branch after its rollback record.
 inline constexpr BranchId kRolledBackBranchBit = 1U << 31U;
 
-/// That of a log whose stored branch is lost. Unlike 0, it matches only other such logs.
+/// That of a log whose stored branch is lost, or which has an earlier format. Unlike 0, it matches
+/// only other such logs.
 inline constexpr BranchId kLostBranch = kRolledBackBranchBit | (1U << kBranchRandomBits);
 
 /// Never returns 0.

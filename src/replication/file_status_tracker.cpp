@@ -86,6 +86,7 @@ std::strong_ordering FileStatusTracker::compare_generation() const {
 void FileStatusTracker::observe_applied_state(FileState state, bool is_leader) {
   const bool is_verified = state.status == FileStatus::kVerified;
   state.status = is_verified ? state.status : get_status();
+  state.branch = state.branch != 0 ? state.branch : context_.log.get_file_state().branch;
   state.next_branch = is_leader ? state.next_branch : context_.log.get_file_state().next_branch;
   store_state(std::move(state));
   if (is_verified) {

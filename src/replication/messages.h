@@ -19,8 +19,8 @@ struct Probe {
   MonotonicTime sent_at;
   /// The sender's wall clock minus its monotonic clock. A change reveals a clock step.
   Duration clock_base{};
-  /// The sender has restarted, and has no floor yet.
-  bool needs_floor = false;
+  /// The end of the sender's log, if it has restarted and has no floor yet.
+  std::optional<LogPosition> restart_position;
 };
 
 struct ProbeReply {
@@ -39,10 +39,12 @@ struct ProbeReply {
   Duration site_time_offset{};
   /// The sender knows that its disk lacks data, and is not caught up.
   bool has_discarded_data = false;
-  /// The sender's ReplacedProcesses, if `probe.needs_floor`.
+  /// The sender's ReplacedProcesses, if `probe` has a `restart_position`.
   std::vector<std::uint64_t> replaced_epochs;
   /// The sender would campaign, which offers its log for a copy, but cannot store its term.
   bool offers_log = false;
+  /// The sender is unverified, and its log would replace the entry at `probe.restart_position`.
+  bool is_unverified_fork = false;
 };
 
 /// A pre-vote asks about the term after the sender's and changes no durable state.

@@ -144,8 +144,12 @@ void ReplicaCore::handle_message(ReplicaIndex from, const Probe& probe) {
                    .has_discarded_data = is_foreign || context_.log.has_discarded_data()};
   reply.offers_log =
       reply.is_caught_up && !context_.log.is_term_durable() && election_.is_leader_silent();
-  if (probe.needs_floor) {
+  if (const std::optional<LogPosition>& position = probe.restart_position) {
+    const EntryLog& log = context_.log;
     reply.replaced_epochs = replaced_processes_.get_epochs();
+    reply.is_unverified_fork =
+        log.get_file_state().status != FileStatus::kVerified && reply.last_position > *position &&
+        position->index >= log.get_base_index() && !log.contains_position(*position);
   }
   context_.send_message(from, reply);
 }
@@ -169,6 +173,11 @@ void ReplicaCore::handle_message(ReplicaIndex from, const ProbeReply& reply) {
   }
   track_replacements(from, reply);
   const bool had_floor = recovery_.has_floor();
+  // Older copies elect a leader before they have stored a branch that separates them from this log.
+  if (!had_floor && reply.is_unverified_fork && !foreign_peers_[from] &&
+      context_.log.get_file_state().status == FileStatus::kVerified) {
+    return;
+  }
   home_link_.on_probe_reply(from, reply);
   recovery_.on_probe_reply(from, reply);
   if (!had_floor && recovery_.has_floor()) {

@@ -25,7 +25,9 @@ void SiteClock::send_probes(Instant now, bool is_urgent) {
     PeerClock& clock = peer_clocks_[peer];
     if (must_announce_step || context_.get_time() >= clock.next_probe) {
       announced_base_ = get_clock_base(now);
-      context_.send_message(peer, Probe{incarnation_, now.monotonic, announced_base_, is_urgent});
+      context_.send_message(
+          peer, Probe{incarnation_, now.monotonic, announced_base_,
+                      is_urgent ? std::optional(context_.log.get_last_position()) : std::nullopt});
       clock.next_probe = context_.get_time() +
                          (is_urgent ? options.min_election_timeout : options.clock_probe_interval);
       update_bounds(now, get_site_offset(now));

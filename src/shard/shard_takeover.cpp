@@ -96,6 +96,9 @@ void ReplicatedShard::on_leadership_gained(state::Term /*term*/) {
     if (!accepts_unverified_files_) {
       takeover_->echo_deadline = MonotonicTime::max();
     }
+  } else if (state_->history.branch.id == 0 && state_->clock.horizon != WallTime()) {
+    // Two upgrades of copies of one directory thus get different branches.
+    takeover_->new_branch = draw_branch(1);
   }
   advance_takeover();
 }
@@ -163,10 +166,13 @@ std::vector<state::Record> ReplicatedShard::take_takeover_records() {
     records.emplace_back(
         state::BranchRecord{draw_branch(0), false, state_->history.branch.lineage});
   }
-  // No neighbor can rule out that the whole cluster has returned to older copies.
-  if (!takeover_->is_waiting(node_.now.monotonic) &&
-      std::exchange(takeover_->has_unverified_files, false)) {
-    records.emplace_back(state::StreamRenumberRecord{draw_origins(node_.id.site, node_.now.wall)});
+  if (!takeover_->is_waiting(node_.now.monotonic) && takeover_->new_branch != 0 &&
+      takeover_->new_branch != state_->history.branch.id) {
+    // No neighbor can rule out that the whole cluster has returned to older copies.
+    if (std::exchange(takeover_->has_unverified_files, false)) {
+      records.emplace_back(
+          state::StreamRenumberRecord{draw_origins(node_.id.site, node_.now.wall)});
+    }
     records.emplace_back(make_confirmed_branch(state_->history.branch, takeover_->new_branch));
   }
   // The correction of that step may be unlogged, and the stored expiries then too late.
@@ -194,7 +200,8 @@ void ReplicatedShard::create_leader() {
   router_.set_own_term(term);
   leader_ = std::make_unique<Leader>(
       LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
-  // Two upgrades of copies of one directory thus get different branches.
+  // The replicas of a new site have no branch that could separate them, so this needs no
+  // announcement.
   if (state_->history.branch.id == 0) {
     leader_->record_branch(make_confirmed_branch({}, draw_branch(1)));
   }

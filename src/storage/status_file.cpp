@@ -93,7 +93,9 @@ void write_state_file(const path& target, const FileState& state) {
 
 FileState read_state(const path& directory) {
   if (!exists(directory / kFileName) && !exists(directory / kBranchFileName)) {
-    return {is_copy_of_earlier_format(directory) ? FileStatus::kUnverified : FileStatus::kVerified};
+    // An earlier release may have continued these files since its site was upgraded.
+    return {is_copy_of_earlier_format(directory) ? FileStatus::kUnverified : FileStatus::kVerified,
+            replication::kLostBranch};
   }
   const std::optional<FileState> state = read_state_file(directory / kFileName);
   if (state && state->branch != 0) {

@@ -366,6 +366,30 @@ TEST_F(UnverifiedFilesTest, WaitingSiteKeepsOffTheCurrentFilesThatReturnOneByOne
   EXPECT_EQ(get_load(3, 0), 90);
 }
 
+TEST_F(UnverifiedFilesTest, CopiesThatHaveNotStoredTheirBranchKeepOffTheCurrentFiles) {
+  const Images copies = copy_files(3);
+  ASSERT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());
+  faults.cut_power(cluster.list_replicas(3), 10ms);
+  const Images current_images = get_images(3);
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 10s);
+  start_site(3, copies);
+  start_site(3, get_images(3));
+  // The replicas stop while their writes of the file state are queued.
+  Images images = get_images(3);
+  for (DiskImage& image : images) {
+    image.file_state = copies[0].file_state;
+  }
+  images[0] = current_images[0];
+  start_site(3, images);
+  for (const std::size_t replica : {1, 2}) {
+    faults.replace_disk(*cluster.list_replicas(3)[replica], current_images[replica], 10ms);
+    run_for(2s);
+  }
+  run_for(2s);
+  EXPECT_THAT(list_roles(3), testing::UnorderedElementsAre("leader", "follower", "follower"));
+  EXPECT_EQ(get_load(3, 0), 90);
+}
+
 TEST_F(UnverifiedFilesTest, DiskOfAFailedStartDoesNotOverwriteTheCurrentFiles) {
   const Images snapshots = get_images(3);
   ASSERT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());

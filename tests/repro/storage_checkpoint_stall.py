@@ -4,14 +4,12 @@ Trigger: a table of 6,000,000 small rows is dropped, and its rows are collected.
 checkpoints.
 Expected: a checkpoint of this almost empty site does not block the shard's thread.
 Got: every checkpoint scans all free row slots in one step, and blocks it for longer than the election timeout.
-The measure is the CPU time of that thread during one transaction. On a busy machine, a transaction lasts for dozens of
-separate steps, so each sleep of the thread beyond the usual ones is credited with the CPU time of a short step.
+The measure is the CPU time of that thread during one transaction.
 Control: a table of 1,000 rows.
 """
 
 import concurrent.futures
 import os
-import re
 import time
 from pathlib import Path
 
@@ -20,19 +18,6 @@ from harness import Case, PromiseBroken, run_case
 BATCH_ROW_COUNT = 1000
 INSERT_BATCH = "INSERT INTO large SELECT 0, $1::int + id FROM offsets WHERE site = 0"
 MAX_STALL_SECONDS = 0.0125
-USUAL_SLEEP_COUNT = 8
-SHORT_STEP_SECONDS = 0.00025
-
-
-def read_thread_usage(pid: int) -> tuple[float, int]:
-    """Returns the CPU seconds of the main thread of `pid`, and how often it has slept."""
-    cpu_seconds = int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
-    status = Path(f"/proc/{pid}/status").read_text()
-    return cpu_seconds, int(re.findall(r"(?m)^voluntary_ctxt_switches:\s+(\d+)", status)[0])
-
-
-def estimate_stall_seconds(before: tuple[float, int], after: tuple[float, int]) -> float:
-    return after[0] - before[0] - SHORT_STEP_SECONDS * max(0, after[1] - before[1] - USUAL_SLEEP_COUNT)
 
 
 def check_checkpoint_stall(case: Case) -> str:
@@ -69,14 +54,15 @@ def check_checkpoint_stall(case: Case) -> str:
         execute_all(INSERT_BATCH, range(0, 40_000, BATCH_ROW_COUNT))
         client.apply_definitions("DROP TABLE large")
 
-    def read_usages() -> list[tuple[float, int]]:
-        return [read_thread_usage(process.pid) for process in cluster.processes.values()]
+    def read_cpu_seconds() -> list[float]:
+        paths = [Path(f"/proc/{process.pid}/schedstat") for process in cluster.processes.values()]
+        return [int(path.read_text().split()[0]) / 1e9 for path in paths]
 
     def count_elections() -> int:
         return sum(cluster.read_log(node).count("leadership_gained") for node in cluster.nodes)
 
     stalls, unknown_count, first_election_count = [], 0, count_elections()
-    previous_usages = read_usages()
+    previous_seconds = read_cpu_seconds()
     for _ in range(12_000):
         if len(stalls) == 3:
             break
@@ -87,10 +73,11 @@ def check_checkpoint_stall(case: Case) -> str:
         except case.firmdb.Error as error:
             unknown_count += isinstance(error, case.firmdb.OutcomeUnknownError)
             client.execute_sql("SELECT 1", criticality=15)
-        usages = read_usages()
-        if (stall := max(map(estimate_stall_seconds, previous_usages, usages))) > MAX_STALL_SECONDS:
+        seconds = read_cpu_seconds()
+        stall = max(after - before for before, after in zip(previous_seconds, seconds, strict=True))
+        if stall > MAX_STALL_SECONDS:
             stalls.append(round(stall * 1000))
-        previous_usages = usages
+        previous_seconds = seconds
     summary = (
         f"CPU ms of the stalls: {stalls}; {unknown_count} unknown outcomes; "
         f"{count_elections() - first_election_count} elections"

@@ -114,6 +114,7 @@ TEST_F(StatusFileTest, EarlierFormatIsUnverifiedIfItsFilesAreYoungerThanTheirCon
   remove_new_files();
   reopen_store();
   EXPECT_EQ(recovered_.file_state.status, FileStatus::kVerified);
+  EXPECT_EQ(recovered_.file_state.branch, replication::kLostBranch);
   store_.reset();
 
   remove_new_files();

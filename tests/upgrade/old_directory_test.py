@@ -116,6 +116,30 @@ class OldDirectoryTest(unittest.TestCase):
                     self.assertEqual(self.query_rows("SELECT site FROM t WHERE site = 0"), [(0,)])
                     self.wait_for_status_text("another incarnation")
 
+    def test_keeps_a_directory_from_before_the_upgrade_out_of_the_upgraded_site(self) -> None:
+        self.unpack_archive("format3-logs")
+        saved_directory = shutil.copytree(self.data / "node-0.1", self.directory / "saved")
+        launcher = self.start_nodes()
+        self.query_rows("INSERT INTO account VALUES (0, 9, 1) ON CONFLICT DO NOTHING")
+        branch_files = [self.data / f"node-0.{replica}" / "STATUS" for replica in (0, 2)]
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        # The fifth field is the first branch that has served.
+        while any(len(file.read_text().splitlines()[0].split()) < 5 for file in branch_files):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.01)
+        launcher.terminate()
+        launcher.wait()
+        shutil.rmtree(self.data / "node-0.1")
+        saved_directory.rename(self.data / "node-0.1")
+        nodes = self.enterContext(contextlib.ExitStack())
+        for site in range(3):
+            for replica in range(3):
+                self.start_node(nodes, f"--node={site}.{replica}")
+        self.assertEqual(
+            self.query_rows("SELECT id FROM account WHERE site = 0 AND id = 9"), [(9,)]
+        )
+        self.wait_for_status_text("separated their histories")
+
     def test_admits_a_site_that_is_added_at_the_upgrade(self) -> None:
         self.unpack_archive("format2-logs", site_count=4)
         self.run_command("credentials", "init").check_returncode()
