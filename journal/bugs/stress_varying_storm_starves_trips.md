@@ -5,7 +5,8 @@
 - **Cause:** A sample continued the storm, and so ranked lower, only if all its matching rules equaled those of the sensor's stored sample.
 - **Fix:** The rank ignores the matching rules of the sample's lowest criticality, unless it has no other. A new match of any other rule still overtakes.
   Storing a sample without a look at its episodes still needs all matches to be equal.
-- **Failed attempt:** Comparing only the highest criticality. A storm's sensor that newly matched a rule of 14 then waited with the storm, and missed that trip (`TripOfAStormSensorOvertakes*`).
+- **Regression of the first version,** which compared only the highest criticality: A storm's sensor that newly matched a rule of 14 then waited with the storm, and missed that trip (`TripOfAStormSensorOvertakes*`).
+  The model tester of the fix found it too, with `stress_storm_demotes_second_trip`.
 - **After a leader change:** The same tester noticed that `TripOvertakesAStormWhoseSamplesMatchACriticalRule` had been loosened to avoid a handover. Restored, it missed its trip,
   because a new leader does not know its predecessor's skips. A sample now also ranks lower if each of those compared rules is within its pickup delay, which the episodes record.
   Such a sample fires none of those rules. For a critical `once` rule that has fired, a new leader still needs one sample of each sensor to know the storm.

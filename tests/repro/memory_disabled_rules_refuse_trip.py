@@ -13,21 +13,7 @@ import time
 from datetime import UTC, datetime
 
 from harness import Case, expect_equal, run_case
-
-SENSOR_COUNT = 7000
-RULE_COUNT = 32
-BATCH_ROW_COUNT = 50
-TABLE = """CREATE TABLE {} (site int, id int, mw float8, sampled_at timestamptz, PRIMARY KEY (site, id))
-    WITH (site_column = site, time_column = sampled_at, valid_for = '2s');"""
-SCHEMA = """
-CREATE TABLE command (site int, id int, PRIMARY KEY (site, id)) WITH (site_column = site);
-CREATE PROCEDURE report_level() LANGUAGE plpgsql AS $$ BEGIN END $$;
-CREATE PROCEDURE trip_line(p_id int) LANGUAGE plpgsql AS $$ BEGIN INSERT INTO command VALUES (0, p_id); END $$;
-CREATE RULE trip AS ON UPDATE TO relay WHERE NEW.mw > 100
-DO ALSO SELECT trigger_transaction(trip_line(NEW.id), criticality => 7);
-"""
-RULE = """CREATE RULE level_{0} AS ON UPDATE TO flow WHERE NEW.mw > {0}
-DO ALSO SELECT trigger_transaction(report_level(), pickup_delay => '1min');"""
+from memory_dropped_rules_refuse_trip import BATCH_ROW_COUNT, RULE, RULE_COUNT, SCHEMA, SENSOR_COUNT, TABLE
 
 
 def check_trip(case: Case) -> None:

@@ -49,4 +49,5 @@ def check_trip(case: Case) -> None:
     expect_equal("commands", client.execute_sql("SELECT id FROM command").rows, [(1,)])
 
 
-run_case(check_trip)
+if __name__ == "__main__":
+    run_case(check_trip)
