@@ -135,6 +135,10 @@ struct SnapshotState {
   std::uint64_t last_arming_sequence = 0;
   /// An undecided transaction of the site arms or disarms a rule.
   bool is_arming_undecided = false;
+  /// The site's clock, and the one of the deadlines in its clients' transaction ids. After a
+  /// backward step, both differ from `timestamp`.
+  WallTime site_time;
+  WallTime steady_time;
 };
 
 struct NodeStatus {

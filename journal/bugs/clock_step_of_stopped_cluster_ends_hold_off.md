@@ -8,5 +8,7 @@
 - **Invariant:** Within one boot the monotonic clock never steps, so that difference changes only by a step that nobody has counted.
 - **Limit:** After a reboot nothing shows the step, [whatever the design](clock_limits.md).
 - **Failed attempt:** Logging only the leader's own clock. Another replica can win the election after the restart.
-- **Tests:** `engine.Steps/RestartWithoutRebootTest`; the script of this name.
+- **Follow-up:** The model tester for this fix showed that the step was dated without the logged backward steps, and so capped by too short a downtime.
+- **Tests:** `engine.Steps/RestartWithoutRebootTest`, `WrongClockTest.HoldOffOutlastsTheCorrectionOfABackwardStepDuringADowntime`; the script of this name, and
+  `clock_correction_at_restart_ends_hold_off`.
 - **Cost:** One message a second from each replica to each other one. One record for each machine in each term, and another for each 10 ms of drift.

@@ -5,13 +5,15 @@
   repeated the call, or if that site's clock was ahead. A rejected change with a future date blocked an administrator's later disarming, and any change
   with a future date postponed every `REVOKE`. A second `REVOKE` or `DROP ROLE` spread a rejected change.
 - **Cause:** [The earlier fix](rules_revoked_role_disarming_spreads.md) compared two sites' wall clocks, and kept only a role's latest change and latest loss.
-- **Fix:** Each site keeps a history of each rule's changes, with the step-free time at which it adopted them. It converts each loss to that
-  time once, when it learns of it and so has contact with other clocks. If a rule's latest change is dated after a loss, the site marks
+- **Fix:** Each site keeps a history of each rule's changes, with the step-free time at which it adopted them. A loss travels with its age,
+  so each site knows it in that time too. If a rule's latest change is dated after a loss, the site marks
   the latest one that it had before the loss as checked, and the others adopt that whatever its date. Each loss is an entry of its own, and
-  a new change is dated after the rejected ones too. Site 0 dates a loss by its neighbors' clocks if it is behind them.
+  a new change is dated after the rejected ones too.
 - **Invariant:** A site rejects a change only if its date is after the loss and no site has had it before the loss. Checks only add changes, so none undoes one.
 - **Downtime:** If a site finds at a restart that its clock has stepped back, the downtime is unknown. Its disarmings with a future date then count as
   older than each loss that it learns of later. A backward step that is shorter than the downtime is [not seen](clock_limits.md), so a disarming can look that much later.
+- **Failed attempt:** Converting a loss's date by the wall clocks at its arrival, and adding site 0's last backward step to it. The model tester for this fix
+  showed that a correction of all clocks during the split then spread a revoked role's change (script `rules_backward_step_spreads_revoked_arming`).
 - **Rejected:** Rejecting only armings, which brings back the first bug. Authorizing a series of equal changes by its first date, which
   lets a revoked role supersede an administrator's later change. Dating changes anew after each step, which lets a wrong step spread a rejected arming.
 - **Tests:** `engine.RevokedArmingTest`; scripts `rules_repeated_disarming_hides_valid_one`, `rules_clock_ahead_loses_valid_disarming`,

@@ -19,6 +19,9 @@ struct BackupHeader {
   /// Version 1 lacks these. It has a disarmed rule as disabled.
   std::vector<std::uint32_t> disarmed_rules;
   std::vector<SiteId> skipped_sites;
+  /// The greatest of each SnapshotState time at the snapshot. 0 if it is unknown.
+  WallTime site_time;
+  WallTime steady_time;
 };
 
 /// Returns what the backup lacks of its cluster.

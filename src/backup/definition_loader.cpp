@@ -20,11 +20,11 @@ DefinitionLoader::DefinitionLoader(Client& client, const BackupHeader& header)
       catalog_(
           session::get_or_throw(sql::compile_catalog(client::to_catalog_source(header.catalog)))) {}
 
-void DefinitionLoader::mark_sites_restored(int max_attempt_count) {
+void DefinitionLoader::send_marks(Timestamp timestamp, int max_attempt_count) {
   for (SiteId site = 0; site < client_.get_site_count(); ++site) {
     for (int attempt = 1;; ++attempt) {
       Future<std::optional<Error>> result;
-      client_.mark_restored(site, header_.timestamp, result.get_callback());
+      client_.mark_restored(site, timestamp, result.get_callback());
       const std::optional<Error> error = result.wait_for_result();
       if (!error) {
         break;
@@ -59,7 +59,9 @@ void DefinitionLoader::load_other_definitions() {
     // Each site counts the backup's period as one in which its disabled timer rules have fired. It
     // must compile the rules first, which can outlast a request.
     constexpr int kMaxAttemptCount = 10;
-    mark_sites_restored(kMaxAttemptCount);
+    send_marks(
+        header_.site_time != WallTime() ? to_timestamp(header_.site_time) : header_.timestamp,
+        kMaxAttemptCount);
   }
   load_rules(delayed_rules);
 }

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "backup/backup_file.h"
+#include "base/timestamp.h"
 #include "firmdb/blocking.h"
 #include "program/catalog.h"
 
@@ -16,13 +17,17 @@ class DefinitionLoader {
   DefinitionLoader(Client& client, const BackupHeader& header);
 
   [[nodiscard]] const program::Catalog& get_catalog() const { return *catalog_; }
-  /// Returns when every site has logged the restore, and knows the definitions so far.
-  void mark_sites_restored(int max_attempt_count = 1);
+  /// Returns when every site has logged the restore. Call it first.
+  void mark_sites_restored() {
+    send_marks(std::max(header_.timestamp, to_timestamp(header_.steady_time)), 1);
+  }
   void load_tables() { load_schema(CatalogDefinition::Kind::kTable); }
   /// Call it after the rows are loaded. Timer rules run from its last step on.
   void load_other_definitions();
 
  private:
+  /// Also waits until every site knows the definitions so far.
+  void send_marks(Timestamp timestamp, int max_attempt_count);
   void load_schema(CatalogDefinition::Kind kind);
   void load_rules(const std::vector<CatalogDefinition>& rules);
   void load_definitions(std::vector<CatalogDefinition> definitions);

@@ -112,6 +112,8 @@ Timestamp Snapshot::fetch_arming() {
     const std::vector<SnapshotState> states = describe_sites(Timestamp{});
     check_membership(states);
     for (std::size_t index = 0; index < states.size(); ++index) {
+      header_.site_time = std::max(header_.site_time, states[index].site_time);
+      header_.steady_time = std::max(header_.steady_time, states[index].steady_time);
       for (const SnapshotState::ArmingChange& change : states[index].arming_page) {
         auto& latest = arming_.try_emplace(change.rule_id, change).first->second;
         latest = std::ranges::max(latest, change, {}, get_order);

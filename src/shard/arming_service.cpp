@@ -65,8 +65,17 @@ void ArmingService::handle_announcement(SiteId sender, std::uint64_t last_sequen
   }
 }
 
+state::ArmingPage ArmingService::make_page(std::uint64_t after_sequence) const {
+  state::ArmingPage page = context_.state.arming.read_page(after_sequence);
+  if (page.revocations) {
+    page.sent_at = context_.node.now.wall;
+    page.local_sent_at = context_.log.get_step_free_time();
+  }
+  return page;
+}
+
 void ArmingService::handle_request(SiteId sender, const site::ArmingRequest& request) {
-  if (const state::ArmingPage page = context_.state.arming.read_page(request.after_sequence);
+  if (const state::ArmingPage page = make_page(request.after_sequence);
       page.last_sequence > page.after_sequence) {
     context_.send_completion(sender, page);
   }
@@ -84,18 +93,22 @@ bool ArmingService::adopt_revocations(const program::RevocationList& list) {
   return true;
 }
 
-// Invariant: a site converts each entry once, so no later step of any clock changes its verdicts.
-program::RevocationList ArmingService::localize_revocations(program::RevocationList list) const {
+// Invariant: a loss keeps its age from site to site, so no clock step changes a verdict.
+program::RevocationList ArmingService::localize_revocations(SiteId sender,
+                                                            const state::ArmingPage& page) const {
   const site::NodeContext& node = context_.node;
-  const Duration offset =
-      context_.log.get_step_free_time() - node.now.wall -
-      node.neighbor_clocks.measure_lead(node.now, node.steps.get_last_backward_step());
+  const WallTime sender_time =
+      node.neighbor_clocks.estimate_time(sender, node.now.monotonic).value_or(page.sent_at);
+  const Duration delay = std::max(sender_time - page.sent_at, Duration());
+  const Duration offset = context_.log.get_step_free_time() - delay - page.local_sent_at;
+  program::RevocationList list = *page.revocations;
   for (program::Revocation& entry : list.entries) {
     const auto known = absl::c_find_if(revocations_.entries, [&](const program::Revocation& other) {
       return other.version == entry.version;
     });
-    entry.local_effective_at = known != revocations_.entries.end() ? known->local_effective_at
-                                                                   : entry.effective_at + offset;
+    entry.local_effective_at = known != revocations_.entries.end()
+                                   ? known->local_effective_at
+                                   : entry.local_effective_at + offset;
   }
   return list;
 }
@@ -159,7 +172,7 @@ void ArmingService::check_suspect_rules() {
 
 void ArmingService::handle_page(SiteId sender, const state::ArmingPage& page) {
   adopt_revocations(context_.state.arming.get_revocations().list);
-  if (page.revocations && adopt_revocations(localize_revocations(*page.revocations))) {
+  if (page.revocations && adopt_revocations(localize_revocations(sender, page))) {
     context_.log.append_record(revocations_);
   }
   std::uint64_t& received_sequence = received_sequences_[sender];
@@ -178,7 +191,7 @@ void ArmingService::push_changes() {
   if (pushed_sequence_ == context_.state.arming.get_last_sequence()) {
     return;
   }
-  const state::ArmingPage page = context_.state.arming.read_page(pushed_sequence_);
+  const state::ArmingPage page = make_page(pushed_sequence_);
   pushed_sequence_ = page.last_sequence;
   for (const SiteId site : context_.router.get_contacts()) {
     context_.send_completion(site, page, kMaxCriticality);

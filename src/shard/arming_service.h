@@ -43,8 +43,10 @@ class ArmingService {
   void reply_when_applied(SiteId sender, const state::ArmingPage& page);
   /// Returns false unless `list` is newer than `revocations_`.
   bool adopt_revocations(const program::RevocationList& list);
-  /// Sets `local_effective_at` of the entries that another site has sent.
-  [[nodiscard]] program::RevocationList localize_revocations(program::RevocationList list) const;
+  [[nodiscard]] state::ArmingPage make_page(std::uint64_t after_sequence) const;
+  /// Returns the list of `page`, with each `local_effective_at` in this site's step-free time.
+  [[nodiscard]] program::RevocationList localize_revocations(SiteId sender,
+                                                             const state::ArmingPage& page) const;
   void adopt_changes(const state::ArmingPage& page);
   /// For each rule whose latest change the other sites reject by its date, logs which of its
   /// changes is the latest authorized one.

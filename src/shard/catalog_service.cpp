@@ -50,13 +50,9 @@ void record_revocations(site::LeaderContext& context, const sql::EncodedChange& 
   constexpr Duration kGracePeriod = 500ms;
   const state::ArmingStore& arming = context.state.arming;
   program::RevocationList list = arming.get_revocations().list;
-  const site::NodeContext& node = context.node;
-  // A date from a clock that is behind would reject changes from before the loss.
-  const Duration lag = std::max(
-      node.neighbor_clocks.measure_lead(node.now, node.steps.get_last_backward_step()), Duration());
   list.apply_changes(change.changed_rights,
                      {.version = change.version,
-                      .effective_at = node.now.wall + lag + kGracePeriod,
+                      .effective_at = context.node.now.wall + kGracePeriod,
                       .local_effective_at = context.log.get_step_free_time() + kGracePeriod});
   if (list.entries != arming.get_revocations().list.entries) {
     list.version = change.version;

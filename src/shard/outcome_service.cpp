@@ -1,6 +1,8 @@
 #include "shard/outcome_service.h"
 
+#include "base/timestamp.h"
 #include "program/key.h"
+#include "program/rule_index.h"
 #include "program/rule_set.h"
 #include "shard/id_fence.h"
 #include "shard/stream_access.h"
@@ -19,10 +21,19 @@ bool is_fenced(const site::LeaderContext& context, const TransactionId& id) {
 void skip_timer_periods(site::LeaderContext& context, const program::Catalog& catalog,
                         WallTime backup_time) {
   const program::Key key = program::make_table_prefix(program::kTimerTable);
+  program::RuleIndex index;
   for (const program::Rule* rule : catalog.rules->list_rules()) {
     if (rule->event == program::RuleEvent::kTimer && !rule->is_enabled) {
-      context.log.append_record(state::EpisodeRecord{key, rule->id, backup_time});
+      index.add_rule(*rule);
     }
+  }
+  // Episodes of the other sites' rules would slow every timer event here.
+  const std::array cells{program::to_datum(Value(std::int64_t{context.get_site()})),
+                         program::to_datum(Value(backup_time))};
+  std::vector<const program::Rule*> rules;
+  index.find_candidates(program::RuleEvent::kTimer, cells.data(), rules);
+  for (const program::Rule* rule : rules) {
+    context.log.append_record(state::EpisodeRecord{key, rule->id, backup_time});
   }
 }
 
@@ -108,13 +119,11 @@ void OutcomeService::handle_mark_restored(const Caller& caller,
                                           const protocol::MarkRestored& request) {
   protocol::Acknowledgement reply{request.request_id};
   if (caller.role.is_administrator) {
-    const WallTime now = context_.node.get_steady_time();
-    const WallTime backup_time =
-        context_.node.steps.to_steady_time(context_.log.to_site_time(request.backup_timestamp));
+    // The time is the old cluster's, whose ids can lead this site's clock by any amount.
+    const WallTime backup_time = to_time(request.backup_timestamp);
     context_.log.append_record(
-        state::RestoreRecord{std::max(now, std::min(backup_time, now) + kMaxTimeout)});
-    skip_timer_periods(context_, *caller.catalog,
-                       context_.node.steps.to_site_time(std::min(backup_time, now)));
+        state::RestoreRecord{std::max(context_.node.get_steady_time(), backup_time + kMaxTimeout)});
+    skip_timer_periods(context_, *caller.catalog, std::min(backup_time, context_.node.now.wall));
   } else {
     reply.error = caller.make_denial("restore a backup");
   }

@@ -190,7 +190,10 @@ void ReplicatedShard::create_leader() {
     // Otherwise a step during the downtime would count toward the hold-offs.
     const Duration step = node_.measure_unseen_step(state_->clock, state_->boot);
     if (step > kMinUnseenStep) {
-      node_.steps.add_forward_step(step, node_.now.wall);
+      // The tracker has not adopted the logged step offset yet.
+      const Duration missing_offset =
+          std::max(state_->clock.step_offset - node_.steps.get_offset(), Duration());
+      node_.steps.add_forward_step(step, node_.now.wall + missing_offset);
     }
   }
   node_.steps.adopt_log(node_.now, state_->clock.step_offset,

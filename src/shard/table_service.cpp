@@ -137,6 +137,8 @@ void TableService::handle_describe(const Caller& caller,
     }
   }
   reply.state.page_end = page.last_sequence;
+  reply.state.site_time = context_.node.now.wall;
+  reply.state.steady_time = context_.node.get_steady_time();
   context_.log.protect_timestamp(timestamp);
   // By then the state has every block that a participant can have voted on before this request.
   context_.log.run_after(context_.log.request_confirming_entry(),

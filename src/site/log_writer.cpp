@@ -1,6 +1,7 @@
 #include "site/log_writer.h"
 
 #include "base/assert.h"
+#include "base/timestamp.h"
 #include "state/entry_compression.h"
 
 namespace firmdb::site {
@@ -28,19 +29,6 @@ constexpr Duration kWriteOverhead = 600us;
 /// The first entries of a term settle transactions that the failover has already delayed.
 constexpr std::uint64_t kUnspacedEntryCount = 128;
 constexpr Duration kMaxConfirmingLatency = 8ms;
-
-Timestamp to_timestamp(WallTime time) {
-  return Timestamp{
-      static_cast<std::uint64_t>(std::chrono::nanoseconds(time.time_since_epoch()).count())};
-}
-
-WallTime to_time(Timestamp timestamp) {
-  constexpr std::uint64_t kTicksPerMicrosecond = 1000;
-  // The bound keeps the conversion back from overflowing.
-  constexpr std::uint64_t kMaxTicks = std::uint64_t{1} << 62U;
-  return WallTime(
-      Duration(std::min(static_cast<std::uint64_t>(timestamp), kMaxTicks) / kTicksPerMicrosecond));
-}
 
 Timestamp add_ticks(Timestamp timestamp, std::uint64_t tick_count) {
   return Timestamp{static_cast<std::uint64_t>(timestamp) + tick_count};

@@ -33,6 +33,14 @@ class NeighborClocks {
     }
     return find_lower_median(now, backward_step, get_lead);
   }
+  /// The present time of `site`, if it has recently been heard.
+  [[nodiscard]] std::optional<WallTime> estimate_time(SiteId site, MonotonicTime now) const {
+    const auto report = reports_.find(site);
+    if (report == reports_.end() || now - report->second.received_at >= kReportLifetime) {
+      return std::nullopt;
+    }
+    return report->second.site_time + (now - report->second.received_at);
+  }
   [[nodiscard]] bool has_recent_report(MonotonicTime now) const {
     return std::ranges::any_of(reports_, [&](const auto& entry) {
       return now - entry.second.received_at < kReportLifetime;

@@ -52,6 +52,9 @@ struct ArmingPage {
   std::optional<program::RevocationList> revocations;
   /// The changes of the same rules that have a `checked_version`.
   std::vector<program::CheckedChange> checked_changes;
+  /// With `revocations`: the sender's site time and step-free time when it sent the page.
+  WallTime sent_at;
+  WallTime local_sent_at;
 };
 
 class ArmingStore {

@@ -296,6 +296,30 @@ TEST_F(RevokedArmingTest, DisarmingSpreadsIfItsSitesClockIsCorrectedDuringADownt
   EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
 }
 
+TEST_F(RevokedArmingTest, BackwardStepOfAllClocksDoesNotSpreadARejectedChange) {
+  call_after_revoke("REVOKE ARM ON flow FROM dispatcher");
+  for (SiteId site = 0; site < 4; ++site) {
+    step_site(site, -10s);
+  }
+  run_until(faults.get_repair_time() + 1s);
+  EXPECT_EQ(query_rows(0, "SELECT is_armed FROM firmdb_rules WHERE site = 0"),
+            std::vector<Row>{{true}});
+}
+
+TEST_F(RevokedArmingTest, EarlierCorrectionAtIsolatedSiteZeroDoesNotPostponeARevoke) {
+  ClientProcess& dispatcher = connect_client(2, "dispatcher");
+  faults.isolate_sites({0}, Direction::kBoth, 30s);
+  for (SiteId site = 0; site < 4; ++site) {
+    step_site(site, -60s);
+  }
+  revoke();
+  run_for(1s);
+  expect_commit(dispatcher, kDisarm);
+  run_until(faults.get_repair_time() + 1s);
+  EXPECT_EQ(query_rows(0, "SELECT is_armed FROM firmdb_rules WHERE site = 0"),
+            std::vector<Row>{{true}});
+}
+
 TEST_F(RevokedArmingTest, DisarmingSpreadsFromASiteWhoseClockStaysAhead) {
   ClientProcess& dispatcher = isolate_client("dispatcher");
   step_site(2, 1500ms);

@@ -114,6 +114,48 @@ TEST_F(LostHistoryTest, RestoredSiteDoesNotDenyEarlierTransactions) {
   EXPECT_EQ(get_reason(later_id), Reason::kNoEffect);
 }
 
+TEST_F(LostHistoryTest, RestoredSiteDoesNotDenyATransactionOfAClusterWhoseClocksWereAhead) {
+  const auto step_clocks = [&](Duration step) {
+    for (Node* node : cluster.list_replicas(0)) {
+      node->get_process().step_wall_clock(step);
+    }
+    run_for(1s);
+  };
+  step_clocks(8h);
+  step_clocks(-8h);
+  const Submission submission = submit_sql(0, "CALL shed(0, 0, 1)", {8s});
+  const Timestamp timestamp = wait_for_answer(submission).timestamp;
+  replace_disks({});
+  ClientProcess& owner = connect_client(0, "admin");
+  EXPECT_FALSE(owner.run_request<std::optional<Error>>(&client::ClientCore::mark_restored,
+                                                       SiteId{0}, timestamp));
+  const auto outcome = std::get<Outcome>(
+      owner.run_request<Result<Outcome>>(&client::ClientCore::get_outcome, submission.id));
+  EXPECT_EQ(outcome.decision.error.reason, Reason::kNotRetained);
+}
+
+TEST_F(LostHistoryTest, RestoreLogsNoEpisodeOfAnotherSitesTimer) {
+  constexpr std::uint64_t kRuleCount = 200;
+  std::string script;
+  for (std::uint64_t index = 0; index < kRuleCount; ++index) {
+    script += fmt::format(
+        "CREATE RULE r{0} AS ON UPDATE TO firmdb_timer WHERE NEW.site = 1 DO ALSO SELECT "
+        "trigger_transaction(shed(1, 0, 1), repeat => '1 day');"
+        "ALTER TABLE firmdb_timer DISABLE RULE r{0};",
+        index);
+  }
+  define(script);
+  run_for(1s);
+  const auto count_logged_bytes = [&](SiteId site) {
+    const std::uint64_t previous_count = get_counter("log_bytes");
+    EXPECT_FALSE(clients[0]->run_request<std::optional<Error>>(&client::ClientCore::mark_restored,
+                                                               site, Timestamp{1}));
+    return get_counter("log_bytes") - previous_count;
+  };
+  EXPECT_LT(count_logged_bytes(0), 2 * kRuleCount);
+  EXPECT_GT(count_logged_bytes(1), 2 * kRuleCount);
+}
+
 TEST_F(LostHistoryTest, ClientThatReadsTheOldLeadersReplyLateUsesTheNewCluster) {
   ClientProcess& client = *clients[0];
   const NodeId leader = get_leader(0).get_id();

@@ -173,6 +173,26 @@ TEST_P(RestartWithoutRebootTest, HoldOffLastsItsDuration) {
   EXPECT_EQ(get_load(1, 0), kInitialLoad - 2);
 }
 
+TEST_F(WrongClockTest, HoldOffOutlastsTheCorrectionOfABackwardStepDuringADowntime) {
+  define_rule("overload", "WHERE NEW.mw >= 1000",
+              "shed(NEW.site, 0, 1), hold_off => '30min', "
+              "hold_off_group => 'north', hold_off_site => 1");
+  run_for(100ms);
+  publish_at(1, 0, {});
+  run_for(200ms);
+  step_sites({1}, -1h);
+  run_for(1s);
+  for (Node* node : cluster.list_replicas(1)) {
+    node->get_options().boot_id = fmt::format("machine {}", node->get_id().replica);
+  }
+  restart_with_step({}, {});
+  run_for(1s);
+  restart_with_step({1}, 1h);
+  EXPECT_EQ(publish_at(1, 1, {}).accepted_count, 1);
+  run_for(500ms);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Steps, RestartWithoutRebootTest, testing::Bool());
 
 /// The parameter is the sites whose clocks step forward while site 1 is down.
