@@ -3,14 +3,14 @@
 - **Found by:** the model tester for the fence. It was a regression of [that fix](rules_old_reset_overwrites_trip.md).
 - **How it showed:** A reset of criticality 3 had the breaker site's vote when its home paused. The trip of criticality 15 aborted with `deadline_missed`, and the reset with `superseded`.
 - **Cause:** The reset could commit up to 200 ms above that vote, doubled by each of its attempts, and the trip's vote waited until the clock had passed that bound.
-- **Fix:** A new fence advances the site's clock to the bound, so nothing waits. The bound is always 200 ms. An attempt that exceeds it no longer runs again: every
+- **Fix:** A new fence advances the site's clock to the bound, so nothing waits. The bound [no longer grows](rules_fences_accumulate_clock_lead.md). An attempt that exceeds it no longer runs again: every
   participant validates it, and one with a fence against it rejects it.
 - **Invariant:** Once a site has raised a fence, each covered attempt that writes there aborts or commits at or below the site's clock. One that has not voted is refused.
   One that has voted stays within its bound or needs this site's validation, which advanced the clock if it came first and is rejected otherwise.
   The entry with the fence has a ceiling above that clock, so this holds for later leaders too.
-- **Rejected:** Dropping the older firing's write at the participant would commit only a part of it. Validating every attempt would cost each remote trip a round trip.
+- **Rejected:** Dropping the older firing's write at the participant would commit only a part of it. Validating every attempt would cost each remote trip a round trip that its deadline may lack.
 - **Tests:** `engine.FenceTest.OlderFiring*`, which now check the first trip, and `AttemptThatExceedsItsLeadCommitsWithoutAFence`; script `rules_fenced_intent_blocks_trip`.
-- **Cost:** When a fence meets an undecided attempt, the site's timestamps lead real time by up to 200 ms. Until its next message reaches another site, a
+- **Cost:** When a fence meets an undecided attempt, the site's timestamps can lead real time by up to 150 ms. Until its next message reaches another site, a
   different client there can read a snapshot that lacks the site's latest commits.
 
 ## Limit

@@ -77,7 +77,7 @@ class FenceEnforcer {
   };
 
   static Timestamp get_max_timestamp(const PreparedAttempt& attempt) {
-    return state::add_lead(attempt.vote->logged.proposal, attempt.fence_subject.max_timestamp_lead);
+    return std::max(attempt.vote->logged.proposal, attempt.fence_subject.max_timestamp);
   }
 
   site::LeaderPort& port_;

@@ -104,6 +104,8 @@ class LogWriter {
   /// Ignores, and returns false for, a timestamp that no site can have assigned yet.
   bool observe_client_timestamp(Timestamp timestamp);
   [[nodiscard]] Timestamp get_clock() const { return clock_; }
+  /// The timestamp that corresponds to site time plus `lead`.
+  [[nodiscard]] Timestamp get_physical_timestamp(Duration lead = {}) const;
   /// The site time at which a recent `timestamp` was assigned.
   [[nodiscard]] WallTime to_site_time(Timestamp timestamp) const;
   /// Keeps the snapshot at `timestamp` readable for `duration`. Returns false if it is too old.
@@ -180,8 +182,6 @@ class LogWriter {
   void advance_oldest_readable();
   /// Adds a state::BootRecord for each replica's machine once, and whenever its clock has drifted.
   void record_clock_bases();
-  /// The timestamp that corresponds to site time plus `lead`.
-  [[nodiscard]] Timestamp get_physical_timestamp(Duration lead = {}) const;
   void update_timestamp_offset();
 
   NodeContext& node_;

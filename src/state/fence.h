@@ -43,8 +43,8 @@ struct FenceSubject {
   /// 0 for an attempt at its sensor's site, which aborts it directly.
   FamilyId family = 0;
   Criticality criticality = 0;
-  /// To commit more than this above its lowest proposal, it needs each participant's validation.
-  Duration max_timestamp_lead{};
+  /// To commit above both this and a participant's proposal, it needs that site's validation.
+  Timestamp max_timestamp{};
 };
 
 /// Follows the program::SiteWork of an attempt that can be fenced, or brings fences.
@@ -52,11 +52,6 @@ struct FenceWork {
   FenceSubject subject;
   std::vector<Fence> fences;
 };
-
-inline Timestamp add_lead(Timestamp timestamp, Duration lead) {
-  return Timestamp{static_cast<std::uint64_t>(timestamp) +
-                   static_cast<std::uint64_t>(std::chrono::nanoseconds(lead).count())};
-}
 
 /// This site no longer votes for the attempts that `fence` covers.
 struct FenceRecord {

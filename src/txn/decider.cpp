@@ -192,10 +192,8 @@ void Decider::handle_vote(SiteId participant, const site::YesVote& vote) {
   for (const Slot slot : state::SlotRange(slots)) {
     OpenBlock::SlotState& attempt = block->slots[slot];
     attempt.timestamp = std::max(attempt.timestamp, vote.proposal);
-    if (attempt.max_timestamp_lead != Duration()) {
-      attempt.max_timestamp = std::min(attempt.max_timestamp,
-                                       state::add_lead(vote.proposal, attempt.max_timestamp_lead));
-    }
+    attempt.max_timestamp =
+        std::min(attempt.max_timestamp, std::max(vote.proposal, attempt.fence_timestamp));
   }
   port_.log.observe_timestamp(vote.proposal);
   advance_voted_slots(*block, slots);
@@ -218,7 +216,7 @@ void Decider::advance_voted_slots(OpenBlock& block, SlotMask slots) {
   for (const Slot slot : state::SlotRange(slots)) {
     OpenBlock::SlotState& attempt = block.slots[slot];
     attempt.voted_at = get_time();
-    // A vote promises nothing beyond the lead, so each participant checks its fences again.
+    // A vote promises nothing beyond that limit, so each participant checks its fences again.
     block.unpromised |= attempt.timestamp > attempt.max_timestamp ? state::to_mask(slot) : 0;
   }
   block.needing_validation |= slots & block.unpromised;

@@ -45,8 +45,9 @@ Slot OpenBlock::add_slot(Transaction& owner, const AttemptPlan& plan,
   slots.push_back({&owner, slot_header.deadline, slot_header.recovery_lead, plan.control_point,
                    plan.timestamp});
   const Bytes fence_work = plan.fence_work ? encode_bytes(*plan.fence_work) : Bytes();
-  slots.back().max_timestamp_lead =
-      plan.fence_work ? plan.fence_work->subject.max_timestamp_lead : Duration();
+  if (plan.fence_work && plan.fence_work->subject.family != 0) {
+    slots.back().fence_timestamp = plan.fence_work->subject.max_timestamp;
+  }
   stages[static_cast<std::size_t>(SlotStage::kVoting)] |= mask;
   awaiting_parent |= slot_header.parent ? mask : 0;
   needing_validation |= plan.needs_validation ? mask : 0;

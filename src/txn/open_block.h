@@ -73,8 +73,9 @@ struct OpenBlock {
     MonotonicTime resend_at = MonotonicTime::max();
     /// From then on, the proposal is revoked if the links to both witnesses may be cut.
     MonotonicTime relayed_revocation_at = MonotonicTime::max();
-    /// That of state::FenceSubject, or 0, and the limit that it has given `timestamp` so far.
-    Duration max_timestamp_lead{};
+    /// state::FenceSubject::max_timestamp, if the attempt can be fenced.
+    Timestamp fence_timestamp{UINT64_MAX};
+    /// The highest `timestamp` that all votes so far allow without a validation.
     Timestamp max_timestamp{UINT64_MAX};
   };
 

@@ -55,8 +55,9 @@ class FenceTest : public SensorTest {
 
   /// Site 1 votes for the reset. Returns the transaction whose lock delays the vote of site 3.
   Submission start_reset_behind_lock() {
-    start_reset("CALL close_feeder(); CALL shed(3, 0, 1);");
-    Submission holder = begin_transaction(3, {.timeout = 5s, .criticality = 15});
+    // A less critical reset would need a validation for any timestamp above site 1's proposal.
+    start_reset("CALL close_feeder(); CALL shed(3, 0, 1);", ", criticality => 15");
+    Submission holder = begin_transaction(3, {.timeout = 2s, .criticality = 15});
     run_statement(holder, "SELECT load_kw FROM feeder WHERE site = 3 AND id = 0 FOR UPDATE");
     publish_voltage(500);
     run_for(2 * kRoundTrip);
@@ -71,6 +72,28 @@ class FenceTest : public SensorTest {
     publish_series({1300}, vote_delay);
     commit_transaction(holder);
     run_for(1500ms);
+  }
+
+  /// Each trip fences a reset that has the vote of site 0. Returns the highest lead of that site's
+  /// commit timestamps over real time.
+  Duration measure_clock_lead(int reset_criticality) {
+    define_procedure("close_pair()", "CALL shed(0, 0, 1); CALL shed(1, 0, 1);");
+    define_rule("low", "WHERE NEW.mw < 900",
+                fmt::format("close_pair(), site => 2, criticality => {}", reset_criticality));
+    define_rule("high", "WHERE NEW.mw > 1000",
+                "shed(0, 1, 1), criticality => 15, deadline => '20ms'");
+    Duration max_lead{};
+    for (int index = 0; index < 10; ++index) {
+      publish_series({850, 1300}, 10ms);
+      run_for(10ms);
+      const Decision decision = run_sql(0, "CALL shed(0, 2, 1)");
+      const auto timestamp =
+          std::chrono::nanoseconds(static_cast<std::int64_t>(decision.timestamp));
+      max_lead = std::max(max_lead, std::chrono::duration_cast<Duration>(timestamp) -
+                                        cluster.get_time().time_since_epoch());
+      run_for(30ms);
+    }
+    return max_lead;
   }
 
   void trip_without_reset_site(double mw = 1300) {
@@ -223,6 +246,16 @@ TEST_F(FenceTest, AttemptThatExceedsItsLeadCommitsWithoutAFence) {
   // The first attempt has waited for the voltage.
   EXPECT_EQ(get_only_outcome("reset_feeder").decision.timeline.attempt_count, 2);
   EXPECT_EQ(get_load(1, 0), 77);
+}
+
+TEST_F(FenceTest, ClockLeadDoesNotAccumulate) {
+  const Duration lead = measure_clock_lead(15);
+  EXPECT_GT(lead, 50ms);
+  EXPECT_LE(lead, 150ms);
+}
+
+TEST_F(FenceTest, MinorFiringWithSpareTimeDoesNotAdvanceTheClock) {
+  EXPECT_LE(measure_clock_lead(3), kMaxClockError);
 }
 
 }  // namespace
