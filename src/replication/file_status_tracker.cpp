@@ -41,11 +41,11 @@ void FileStatusTracker::follow_leader(ReplicaIndex leader) {
 
 // Invariant: a majority has stored a branch as the next one before any replica applies its record.
 // So it recognizes that replica after a crash, which the earlier branch's other disks do not.
-bool FileStatusTracker::is_branch_announced(BranchId next_branch) const {
+bool FileStatusTracker::is_branch_announced(BranchId next_branch, bool needs_all) const {
   const auto count = 1 + std::ranges::count_if(context_.peers, [&](ReplicaIndex peer) {
                        return has_branch(peer_states_[peer], next_branch);
                      });
-  const bool is_overdue = context_.get_time() >= announced_at_ + kAnnouncementTimeout;
+  const bool is_overdue = !needs_all && context_.get_time() >= announced_at_ + kAnnouncementTimeout;
   return has_branch(context_.log.get_reported_file_state(), next_branch) &&
          std::cmp_greater_equal(count,
                                 is_overdue ? context_.quorum_size : context_.peers.size() + 1);

@@ -62,8 +62,8 @@ bool Replica::take_majority_restart() { return core_->take_majority_restart(); }
 
 bool Replica::has_unverified_majority() const { return core_->has_unverified_majority(); }
 
-bool Replica::is_branch_announced(BranchId next_branch) const {
-  return core_->is_branch_announced(next_branch);
+bool Replica::is_branch_announced(BranchId next_branch, bool needs_all) const {
+  return core_->is_branch_announced(next_branch, needs_all);
 }
 
 Term Replica::get_applied_term() const { return core_->get_applied_term(); }

@@ -72,7 +72,8 @@ class Replica : public ReplicatedLog {
   /// True if a majority has FileStatus::kUnverified, so that the log may lack committed entries.
   [[nodiscard]] bool has_unverified_majority() const;
   /// True once the replicas have stored `next_branch`, that of StateMachine::get_file_state().
-  [[nodiscard]] bool is_branch_announced(BranchId next_branch) const;
+  /// Without `needs_all`, a majority suffices after a timeout.
+  [[nodiscard]] bool is_branch_announced(BranchId next_branch, bool needs_all) const;
 
   /// The median of the replicas' wall clocks. It is not monotonic: it may move within the range of
   /// the correct clocks.

@@ -48,8 +48,8 @@ class ReplicaCore {
   [[nodiscard]] bool has_unverified_majority() const {
     return file_statuses_.has_unverified_majority();
   }
-  [[nodiscard]] bool is_branch_announced(BranchId next_branch) const {
-    return file_statuses_.is_branch_announced(next_branch);
+  [[nodiscard]] bool is_branch_announced(BranchId next_branch, bool needs_all) const {
+    return file_statuses_.is_branch_announced(next_branch, needs_all);
   }
   [[nodiscard]] bool is_current_follower() const;
   [[nodiscard]] bool has_empty_log() const { return context_.log.get_last_index() == LogIndex{}; }

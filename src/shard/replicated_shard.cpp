@@ -232,6 +232,7 @@ void ReplicatedShard::record_identities(SiteId sender, const site::Envelope& env
   }
   if (std::holds_alternative<site::Heartbeat>(envelope.message)) {
     check_echo(sender);
+    record_acceptance();
   }
 }
 
@@ -287,6 +288,9 @@ MonotonicTime ReplicatedShard::poll(Instant now) {
       announce_term();
     }
     return std::min(replica_time, router_.send_heartbeats({}));
+  }
+  if (upgrade_branch_ != 0) [[unlikely]] {
+    record_upgrade_branch();
   }
   if (const std::optional<ReplicaIndex> successor = link_checker_.find_successor()) [[unlikely]] {
     replica_.transfer_leadership(successor, "cut_from_sites");

@@ -108,6 +108,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   void check_client_history(const Connection& connection);
   /// Logs, once in each run, that a neighbor or an operator accepts the log. Requires `leader_`.
   void record_acceptance();
+  /// Logs `upgrade_branch_` once every replica has stored it. Requires `leader_`.
+  void record_upgrade_branch();
   [[nodiscard]] bool is_log_accepted();
   void check_majority_restart();
   /// Call it before `machine_time_` becomes `now`.
@@ -174,6 +176,9 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   bool is_rollback_suspected_ = false;
   /// The run for which `leader_` has appended an acceptance.
   std::optional<state::RunId> accepted_run_;
+  /// What `leader_` announces while the log of an earlier format has no branch, or 0.
+  replication::BranchId upgrade_branch_ = 0;
+  bool is_upgrade_branch_appended_ = false;
   /// The latest term that the connected clients were told of.
   state::Term announced_term_{};
   /// The term of announce_election(), until this replica serves.

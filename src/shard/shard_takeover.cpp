@@ -96,9 +96,6 @@ void ReplicatedShard::on_leadership_gained(state::Term /*term*/) {
     if (!accepts_unverified_files_) {
       takeover_->echo_deadline = MonotonicTime::max();
     }
-  } else if (state_->history.branch.id == 0 && state_->clock.horizon != WallTime()) {
-    // Two upgrades of copies of one directory thus get different branches.
-    takeover_->new_branch = draw_branch(1);
   }
   advance_takeover();
 }
@@ -109,7 +106,7 @@ MonotonicTime ReplicatedShard::advance_takeover() {
     return MonotonicTime::max();
   }
   if (const replication::BranchId next_branch = get_next_branch();
-      next_branch != 0 && !replica_.is_branch_announced(next_branch)) {
+      next_branch != 0 && !replica_.is_branch_announced(next_branch, false)) {
     return MonotonicTime::max();  // The replica requests a poll for each heartbeat.
   }
   if (const std::vector<state::Record> records = take_takeover_records(); !records.empty()) {
@@ -166,13 +163,10 @@ std::vector<state::Record> ReplicatedShard::take_takeover_records() {
     records.emplace_back(
         state::BranchRecord{draw_branch(0), false, state_->history.branch.lineage});
   }
-  if (!takeover_->is_waiting(node_.now.monotonic) && takeover_->new_branch != 0 &&
-      takeover_->new_branch != state_->history.branch.id) {
-    // No neighbor can rule out that the whole cluster has returned to older copies.
-    if (std::exchange(takeover_->has_unverified_files, false)) {
-      records.emplace_back(
-          state::StreamRenumberRecord{draw_origins(node_.id.site, node_.now.wall)});
-    }
+  // No neighbor can rule out that the whole cluster has returned to older copies.
+  if (!takeover_->is_waiting(node_.now.monotonic) &&
+      std::exchange(takeover_->has_unverified_files, false)) {
+    records.emplace_back(state::StreamRenumberRecord{draw_origins(node_.id.site, node_.now.wall)});
     records.emplace_back(make_confirmed_branch(state_->history.branch, takeover_->new_branch));
   }
   // The correction of that step may be unlogged, and the stored expiries then too late.
@@ -203,10 +197,14 @@ void ReplicatedShard::create_leader() {
   router_.set_own_term(term);
   leader_ = std::make_unique<Leader>(
       LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
-  // The replicas of a new site have no branch that could separate them, so this needs no
-  // announcement.
-  if (state_->history.branch.id == 0) {
+  upgrade_branch_ = 0;
+  is_upgrade_branch_appended_ = false;
+  if (state_->history.branch.id == 0 && state_->clock.horizon == WallTime()) {
+    // The replicas of a new site have no branch that could separate them.
     leader_->record_branch(make_confirmed_branch({}, draw_branch(1)));
+  } else if (state_->history.branch.id == 0) {
+    // Two upgrades of copies of one directory thus get different branches.
+    upgrade_branch_ = draw_branch(1);
   }
   if (was_suspended_) {
     leader_->record_run(draw_run());
@@ -228,9 +226,17 @@ void ReplicatedShard::create_leader() {
   announce_term();
 }
 
+// The site serves meanwhile. A replica that is down would not recognize the branch at its return.
+void ReplicatedShard::record_upgrade_branch() {
+  if (!is_upgrade_branch_appended_ && replica_.is_branch_announced(upgrade_branch_, true)) {
+    is_upgrade_branch_appended_ = true;
+    leader_->record_branch(make_confirmed_branch({}, upgrade_branch_));
+  }
+}
+
 replication::BranchId ReplicatedShard::get_next_branch() const {
   if (!takeover_) {
-    return 0;
+    return state_->history.branch.id == 0 && !state_->history.rollback ? upgrade_branch_ : 0;
   }
   if (state_->history.rollback) {
     return should_clear_rollback_ ? state_->history.branch.id : 0;

@@ -287,27 +287,47 @@ class IdleClientTest : public UnverifiedFilesTest, public testing::WithParamInte
     publish_rows(*clients[0], "flow", {{std::int64_t{3}, 1, 1.0, cluster.get_time()}});
     run_for(200ms);
   }
+
+  /// All sites restart from before a sample. Site 3 is cut off for `cut_duration`.
+  void return_to_older_files(Duration cut_duration) {
+    std::vector<Images> images;
+    images.reserve(4);
+    for (SiteId site = 0; site < 4; ++site) {
+      images.push_back(GetParam() ? copy_files(site) : get_images(site));
+    }
+    publish_sample();
+    run_for(3s);
+    faults.cut_links(3, {0, 1, 2}, Direction::kBoth, cut_duration);
+    for (SiteId site = 0; site < 4; ++site) {
+      for (Node* node : cluster.list_replicas(site)) {
+        faults.replace_disk(*node, images[site][node->get_id().replica], 10ms);
+      }
+    }
+    run_for(3s);
+  }
+
+  void expect_isolated_restart_serves() {
+    ASSERT_THAT(run_sql(3, "CALL shed(3, 0, 10)"), is_committed());
+    isolate_site();
+    start_site(3, get_images(3));
+    publish_sample();
+    EXPECT_THAT(list_roles(3), Each(Not("rolled_back")));
+    EXPECT_THAT(run_sql(3, "CALL shed(3, 0, 10)"), is_committed());
+  }
 };
 
 TEST_P(IdleClientTest, DoesNotStopASiteThatANeighborHasConfirmedSince) {
-  std::vector<Images> images;
-  for (SiteId site = 0; site < 4; ++site) {
-    images.push_back(GetParam() ? copy_files(site) : get_images(site));
-  }
-  publish_sample();
-  run_for(3s);
-  for (SiteId site = 0; site < 4; ++site) {
-    for (Node* node : cluster.list_replicas(site)) {
-      faults.replace_disk(*node, images[site][node->get_id().replica], 10ms);
-    }
-  }
-  run_for(3s);
-  ASSERT_THAT(run_sql(3, "CALL shed(3, 0, 10)"), is_committed());
-  isolate_site();
-  start_site(3, get_images(3));
-  publish_sample();
-  EXPECT_THAT(list_roles(3), Each(Not("rolled_back")));
-  EXPECT_THAT(run_sql(3, "CALL shed(3, 0, 10)"), is_committed());
+  return_to_older_files({});
+  expect_isolated_restart_serves();
+}
+
+TEST_P(IdleClientTest, DoesNotStopASiteThatHasHeardItsNeighborsOnlyAfterItsStart) {
+  // This client would stop the site while it is cut off.
+  clients[3]->get_process().pause();
+  return_to_older_files(1500ms);
+  clients[3] = &connect_client(3, "admin");
+  run_for(200ms);
+  expect_isolated_restart_serves();
 }
 
 TEST_P(IdleClientTest, StopsASiteOnSnapshotsFromAfterAConfirmedStart) {

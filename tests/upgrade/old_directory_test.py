@@ -47,6 +47,18 @@ class OldDirectoryTest(unittest.TestCase):
             nodes.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill
         )
 
+    def read_branches(self, node: str) -> list[int]:
+        """Returns the branch, the next branch and those that have served, as `node` has stored them."""
+        file = self.data / f"node-{node}" / "STATUS"
+        words = file.read_text().splitlines()[0].split() if file.exists() else []
+        return [int(word) for word in words[2:]]
+
+    def wait_for_first_branch(self, nodes: list[str]) -> None:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while not all(self.read_branches(node)[2:] for node in nodes):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.01)
+
     def wait_for_status_text(self, text: str) -> None:
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while text not in (output := self.run_command("status").stdout):
@@ -121,12 +133,7 @@ class OldDirectoryTest(unittest.TestCase):
         saved_directory = shutil.copytree(self.data / "node-0.1", self.directory / "saved")
         launcher = self.start_nodes()
         self.query_rows("INSERT INTO account VALUES (0, 9, 1) ON CONFLICT DO NOTHING")
-        branch_files = [self.data / f"node-0.{replica}" / "STATUS" for replica in (0, 2)]
-        deadline = time.monotonic() + TIMEOUT_SECONDS
-        # The fifth field is the first branch that has served.
-        while any(len(file.read_text().splitlines()[0].split()) < 5 for file in branch_files):
-            self.assertLess(time.monotonic(), deadline)
-            time.sleep(0.01)
+        self.wait_for_first_branch(["0.0", "0.2"])
         launcher.terminate()
         launcher.wait()
         shutil.rmtree(self.data / "node-0.1")
@@ -139,6 +146,25 @@ class OldDirectoryTest(unittest.TestCase):
             self.query_rows("SELECT id FROM account WHERE site = 0 AND id = 9"), [(9,)]
         )
         self.wait_for_status_text("separated their histories")
+
+    def test_admits_a_replica_that_crashes_during_the_upgrade(self) -> None:
+        self.unpack_archive("format3-logs")
+        self.run_command("credentials", "init").check_returncode()
+        stacks = {f"0.{replica}": self.enterContext(contextlib.ExitStack()) for replica in range(3)}
+        for node, stack in stacks.items():
+            self.start_node(stack, f"--node={node}")
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        crashed_nodes: list[str] = []
+        while not crashed_nodes:
+            self.assertLess(time.monotonic(), deadline)
+            # The branch of an earlier format has the highest bit.
+            crashed_nodes = [
+                node for node in stacks if any(0 < id_ < 2**31 for id_ in self.read_branches(node))
+            ]
+        stacks[crashed_nodes[0]].close()
+        time.sleep(2)
+        self.start_node(stacks[crashed_nodes[0]], f"--node={crashed_nodes[0]}")
+        self.wait_for_first_branch(list(stacks))
 
     def test_admits_a_site_that_is_added_at_the_upgrade(self) -> None:
         self.unpack_archive("format2-logs", site_count=4)
