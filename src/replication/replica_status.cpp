@@ -1,6 +1,7 @@
 // ReplicaCore's status reporting.
 #include <fmt/format.h>
 
+#include "replication/branch_id.h"
 #include "replication/replica_core.h"
 
 namespace firmdb::replication {
@@ -40,11 +41,20 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
     return {"the replica has stopped: " + failed->cause};
   }
   std::vector<std::string> warnings;
-  if (has_foreign_disk() && std::is_gt(file_statuses_.compare_generation())) {
+  const BranchId branch = context_.log.get_file_state().branch;
+  if (has_foreign_disk() && (branch & kRolledBackBranchBit) != 0 && branch != kLostBranch) {
+    warnings.emplace_back(
+        "this directory is rolled back and another replica's is not, which has separated their "
+        "histories. Put the "
+        "current directories back, or to continue from this one with --clear-rollback, move the "
+        "other aside and start its node on an empty one");
+  } else if (has_foreign_disk() && std::is_gt(file_statuses_.compare_generation())) {
     warnings.emplace_back(
         "the other replicas' directories are from before a start of the site from copies. If the "
         "site continued from that start, this one has later commits; if that was a trial, theirs "
-        "have. Move the outdated directories aside, and start their nodes on empty ones");
+        "have. Move the outdated directories aside, and start their nodes on empty ones. If theirs "
+        "are rolled back instead, and you continue from them with --clear-rollback, move this "
+        "directory aside");
   } else if (has_foreign_disk()) {
     warnings.emplace_back(
         "the data directory belongs to another incarnation of this site than the other replicas', "

@@ -265,6 +265,19 @@ TEST_F(UnverifiedFilesTest, ClientThatHasSeenLaterCommitsStopsAnIsolatedSiteOnSn
   EXPECT_EQ(get_load(3, 0), kInitialLoad);
 }
 
+TEST_F(UnverifiedFilesTest, WarningsNameBothRemediesIfAReplicaHasMissedTheRollback) {
+  const Images snapshots = get_images(3);
+  ASSERT_THAT(run_sql(0, "CALL shed_pair(0, 10)"), is_committed());
+  start_site(3, snapshots);
+  ASSERT_THAT(list_roles(3), Each("rolled_back"));
+  Images images = get_images(3);
+  images[2] = snapshots[2];
+  start_site(3, images);
+  for (Node* node : cluster.list_replicas(3)) {
+    EXPECT_THAT(node->get_shard().get_status().warnings, Contains(HasSubstr("--clear-rollback")));
+  }
+}
+
 TEST_F(UnverifiedFilesTest, ClientDoesNotStopAnIsolatedSiteOnItsCurrentFiles) {
   ASSERT_THAT(run_sql(3, "CALL shed(3, 0, 10)"), is_committed());
   run_for(200ms);

@@ -22,14 +22,20 @@ SCHEMA = """
 CREATE TABLE asset (site int, id int, description text, PRIMARY KEY (site, id)) WITH (site_column = site);
 CREATE TABLE feeder (site int PRIMARY KEY, load_kw bigint NOT NULL) WITH (site_column = site);
 CREATE PROCEDURE shed_load() LANGUAGE plpgsql AS $$
-BEGIN UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 0; UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 1; END $$;
+BEGIN
+    UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 0;
+    UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 1;
+END $$;
 """
 
 
 def limit_link(source_port: int, mbps: int, has_burst: bool) -> None:
     for command in [
         "qdisc add dev lo root handle 1: htb",
-        f"class add dev lo parent 1: classid 1:1 htb rate {mbps if has_burst else 10000}mbit burst 32k cburst 32k quantum 1500",
+        (
+            "class add dev lo parent 1: classid 1:1 htb rate "
+            f"{mbps if has_burst else 10000}mbit burst 32k cburst 32k quantum 1500"
+        ),
         f"qdisc add dev lo parent 1:1 {'bfifo' if has_burst else f'tbf rate {mbps}mbit burst 3000'} limit 256k",
         f"filter add dev lo parent 1: protocol ip u32 match ip sport {source_port} 0xffff flowid 1:1",
     ]:
@@ -74,7 +80,10 @@ def check_critical_calls(case: Case) -> str:
     before = Counter(status for started_at, status in results if started_at < backup_start)
     # The manual allows a session one burst to learn the link.
     during = Counter(status for started_at, status in results if started_at > backup_start + 2)
-    summary = f"before: {dict(before)}; from 2 s into the {backup_seconds:.1f} s of {command[0]}: {dict(during)} {result.stderr}"
+    summary = (
+        f"before: {dict(before)}; from 2 s into the {backup_seconds:.1f} s of "
+        f"{command[0]}: {dict(during)} {result.stderr}"
+    )
     if before["committed"] < 0.95 * before.total():
         raise RuntimeError(f"the host is too busy: {summary}")
     if during["committed"] < 0.9 * during.total():

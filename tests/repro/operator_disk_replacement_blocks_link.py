@@ -21,7 +21,10 @@ SCHEMA = """
 CREATE TABLE asset (site int, id int, description text, PRIMARY KEY (site, id)) WITH (site_column = site);
 CREATE TABLE feeder (site int PRIMARY KEY, load_kw bigint NOT NULL) WITH (site_column = site);
 CREATE PROCEDURE shed_load() LANGUAGE plpgsql AS $$
-BEGIN UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 0; UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 1; END $$;
+BEGIN
+    UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 0;
+    UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 1;
+END $$;
 """
 
 
@@ -29,10 +32,16 @@ def limit_link(cluster: Cluster, mbps: int, has_burst: bool) -> None:
     ports = [[cluster.get_port(node) for node in cluster.nodes if sum(node) % 3 == location] for location in (0, 1)]
     for command in [
         "qdisc add dev lo root handle 1: htb",
-        f"class add dev lo parent 1: classid 1:1 htb rate {mbps if has_burst else 10000}mbit burst 32k cburst 32k quantum 1500",
+        (
+            "class add dev lo parent 1: classid 1:1 htb rate "
+            f"{mbps if has_burst else 10000}mbit burst 32k cburst 32k quantum 1500"
+        ),
         f"qdisc add dev lo parent 1:1 {'bfifo' if has_burst else f'tbf rate {mbps}mbit burst 3000'} limit 256k",
         *(
-            f"filter add dev lo parent 1: protocol ip u32 match ip sport {source} 0xffff match ip dport {target} 0xffff flowid 1:1"
+            (
+                f"filter add dev lo parent 1: protocol ip u32 match ip sport {source} 0xffff "
+                f"match ip dport {target} 0xffff flowid 1:1"
+            )
             for source in ports[0]
             for target in ports[1]
         ),
@@ -83,7 +92,10 @@ def check_critical_calls(case: Case) -> str:
     before = Counter(status for started_at, status in results if started_at < replaced_at)
     # The manual allows a session one burst to learn the link.
     during = Counter(status for started_at, status in results if started_at > replaced_at + 2)
-    summary = f"before: {dict(before)}; from 2 s into the {copy_seconds:.1f} s of the copy: {dict(during)}; caught up: {has_caught_up}"
+    summary = (
+        f"before: {dict(before)}; from 2 s into the {copy_seconds:.1f} s of the copy: "
+        f"{dict(during)}; caught up: {has_caught_up}"
+    )
     if before["committed"] < 0.95 * before.total():
         raise RuntimeError(f"the host is too busy: {summary}")
     if during["committed"] < 0.9 * during.total():

@@ -48,7 +48,7 @@ class OldDirectoryTest(unittest.TestCase):
         )
 
     def read_branches(self, node: str) -> list[int]:
-        """Returns the branch, the next branch and those that have served, as `node` has stored them."""
+        """Returns the stored branch of `node`, its next one, and those that have served."""
         file = self.data / f"node-{node}" / "STATUS"
         words = file.read_text().splitlines()[0].split() if file.exists() else []
         return [int(word) for word in words[2:]]
