@@ -1,8 +1,10 @@
 #include "txn/data_flow.h"
 
 #include <boost/hana/functional/overload.hpp>
+#include <cmath>
 
 #include "program/rule_set.h"
+#include "txn/write_comparison.h"
 
 namespace firmdb::txn {
 namespace {
@@ -192,7 +194,7 @@ class Tracer {
       }
     }
     value.node = cell.node;
-    read_cells_.try_emplace(cell.node, cell);
+    flow_.read_cells.try_emplace(cell.node, cell);
     return value;
   }
 
@@ -213,6 +215,9 @@ class Tracer {
     if (value.node == kNoNode && expression != nullptr) {
       value.node =
           value.constant ? flow_.graph.add_constant(*value.constant) : flow_.graph.add_input();
+    }
+    if (expression != nullptr) {
+      flow_.graph.set_input_type(value.node, expression->type);
     }
     return value;
   }
@@ -464,17 +469,17 @@ class Tracer {
   void add_write(Cell cell, Flow value, const Sources& selection, bool is_update = false) {
     value.control |= selection | branches_;
     const bool is_addition = is_update && intersects(value.addends, flow_.find_sources(cell));
-    if (is_addition && !read_cells_.contains(cell.node)) {
+    if (is_addition && !flow_.read_cells.contains(cell.node)) {
       // An earlier query has read the former value.
       for (const NodeId operand : flow_.graph.list_operands(value.node)) {
-        if (const auto read = read_cells_.find(operand);
-            read != read_cells_.end() && read->second.overlaps(cell)) {
+        if (const auto read = flow_.read_cells.find(operand);
+            read != flow_.read_cells.end() && read->second.overlaps(cell)) {
           cell.node = operand;
           break;
         }
       }
     }
-    flow_.writes.push_back({std::move(cell), std::move(value), is_addition});
+    flow_.writes.push_back({std::move(cell), std::move(value), is_addition, false, repeat_count_});
   }
 
   /// `old_row` starts with the stored cells. Returns the new row.
@@ -621,6 +626,10 @@ class Tracer {
     }
     Frame frame{std::vector<Flow>(code.slot_count), site, branches_, false,
                 !code.output_slots.empty()};
+    const NodeId null_node = flow_.graph.add_constant(Value());
+    for (std::size_t slot = program::kFirstParameterSlot; slot < code.slot_count; ++slot) {
+      frame.variables[slot].node = null_node;
+    }
     std::ranges::copy(arguments, frame.variables.begin() + program::kFirstParameterSlot);
     call_stack_.push_back(&code);
     trace_statements(code.body, frame);
@@ -669,9 +678,7 @@ class Tracer {
   void trace_branch(const program::StatementList& body, const Sources& condition, Frame& frame) {
     const Sources outer_branches = branches_;
     enter_branch(&body, condition);
-    const std::size_t first_index = frame.assigned_slots.size();
     trace_statements(body, frame);
-    forget_values(frame, first_index);
     branches_ = outer_branches;
   }
 
@@ -688,18 +695,67 @@ class Tracer {
   void trace_loop(const program::Block& block, Frame& frame, Header trace_header) {
     for (int pass = 0; pass < 2; ++pass) {
       frame.blocks[block.label] = get_node_bit(&block.body);
+      const std::size_t first_index = frame.assigned_slots.size();
       trace_branch(block.body, trace_header(), frame);
+      forget_values(frame, first_index);
     }
   }
 
+  void trace_range_loop(const program::RangeLoop& loop, Frame& frame) {
+    constexpr double kMaxRepeatCount = 64;
+    const auto evaluate_bound = [&](const program::Expression* bound) {
+      const NodeId node = trace_value(bound, {frame}).node;
+      return to_amount(flow_.graph.evaluate_node(node, {}).value_or(Value()));
+    };
+    const std::optional<double> first = evaluate_bound(loop.first);
+    const std::optional<double> last = evaluate_bound(loop.last);
+    Flow& counter = frame.variables[loop.slot] = trace_value(loop.first, {frame});
+    counter.merge(trace_value(loop.step, {frame}));
+    counter.node = flow_.graph.add_input();
+    const std::size_t outer_count = repeat_count_;
+    if (first && last) {
+      // Each of the two passes stands for half of the iterations.
+      const double count = std::ceil((std::abs(*last - *first) + 1) / 2);
+      repeat_count_ = static_cast<std::size_t>(
+          std::min(kMaxRepeatCount, count * static_cast<double>(outer_count)));
+    }
+    trace_loop(loop.block, frame, [&] { return trace_condition(loop.last, {frame}); });
+    repeat_count_ = outer_count;
+  }
+
+  /// Afterwards, the node of each variable that a branch assigns is a CASE over all branches.
   void trace_conditional(const program::Conditional& conditional, Frame& frame) {
+    const std::size_t first_index = frame.assigned_slots.size();
+    charge_steps(conditional.branches.size() * frame.variables.size() / kComparisonsPerStep);
+    std::vector<NodeId> initial_nodes;
+    std::ranges::transform(frame.variables, std::back_inserter(initial_nodes), &Flow::node);
+    // For each variable: the operands of that CASE.
+    std::vector<std::vector<NodeId>> operands(initial_nodes.size());
+    const auto finish_branch = [&](std::optional<NodeId> test) {
+      for (std::size_t slot = 0; slot < operands.size(); ++slot) {
+        if (test) {
+          operands[slot].push_back(*test);
+        }
+        operands[slot].push_back(std::exchange(frame.variables[slot].node, initial_nodes[slot]));
+      }
+    };
     Sources condition;
     for (const program::Branch& branch : conditional.branches) {
-      condition |= trace_condition(branch.condition, {frame});
+      const Flow test = trace_value(branch.condition, {frame});
+      condition |= test.get_sources();
       trace_branch(branch.body, condition, frame);
+      finish_branch(test.node);
     }
     if (!conditional.otherwise.empty()) {
       trace_branch(conditional.otherwise, condition, frame);
+    }
+    finish_branch(std::nullopt);
+    charge_steps((frame.assigned_slots.size() - first_index) / kComparisonsPerStep);
+    for (const program::Slot slot : std::span(frame.assigned_slots).subspan(first_index)) {
+      frame.variables[slot].node =
+          std::ranges::count(operands[slot], kNoNode) > 0
+              ? flow_.graph.add_input()
+              : flow_.graph.add_operation(Operation::kCase, Type(), operands[slot]);
     }
   }
 
@@ -727,12 +783,7 @@ class Tracer {
         [&](const program::WhileLoop& loop) {
           trace_loop(loop.block, frame, [&] { return trace_condition(loop.condition, scope); });
         },
-        [&](const program::RangeLoop& loop) {
-          Flow& counter = frame.variables[loop.slot] = trace_value(loop.first, scope);
-          counter.merge(trace_value(loop.step, scope));
-          counter.node = flow_.graph.add_input();
-          trace_loop(loop.block, frame, [&] { return trace_condition(loop.last, scope); });
-        },
+        [&](const program::RangeLoop& loop) { trace_range_loop(loop, frame); },
         [&](const program::QueryLoop& loop) {
           const QueryFlow result = trace_query(*loop.query, scope);
           assign_outputs(result, loop.targets, frame);
@@ -759,7 +810,7 @@ class Tracer {
   Sources branches_;
   std::vector<const program::Code*> call_stack_;
   absl::flat_hash_map<const void*, std::size_t> node_bits_;
-  absl::flat_hash_map<NodeId, Cell> read_cells_;
+  std::size_t repeat_count_ = 1;
   /// Those of now(), event_time() and transaction_id(). Their addresses are keys of `node_bits_`.
   std::array<NodeId, 3> clock_nodes_{};
   std::size_t bit_count_ = 0;

@@ -71,6 +71,8 @@ struct DataFlow {
     bool is_addition = false;
     /// It only names the row of an update or a delete.
     bool is_key = false;
+    /// How many iterations of loops with constant bounds it stands for.
+    std::size_t repeat_count = 1;
   };
   /// All calls of one procedure by one rule, or by trigger_transaction().
   struct Child {
@@ -91,6 +93,8 @@ struct DataFlow {
   /// Only for a child: its site, then its parameters.
   std::vector<Flow> parameters;
   ValueGraph graph;
+  /// The cell of each node that is read from a table.
+  std::map<NodeId, Cell> read_cells;
   /// The nodes of the readings' columns, and of their aggregates.
   std::set<NodeId> reading_nodes;
   /// Those of now(), event_time() and the times of samples.

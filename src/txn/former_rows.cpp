@@ -1,5 +1,7 @@
 #include "txn/former_rows.h"
 
+#include <cmath>
+
 #include "program/key.h"
 #include "txn/retried_call.h"
 
@@ -12,27 +14,85 @@ using program::WriteKind;
 /// Covers the difference between the clocks of two sites, or of a site and a publisher.
 constexpr Duration kClockMargin = std::chrono::milliseconds(100);
 
-/// The code of `call_count` transactions that may have written.
+/// The code of transactions that may have written.
 struct Writer {
   DataFlow flow;
-  std::size_t call_count = 1;
+  /// For each one: its site and arguments, or nothing if `flow` has them as constants.
+  std::vector<Row> calls{1};
 };
 
-/// Whether some of `addends` lead from one of `sums` to `value`.
-bool is_reachable_sum(std::set<double> sums, const std::vector<double>& addends, double value) {
-  constexpr std::size_t kMaxStepCount = 100'000;
-  std::size_t step_count = 0;
-  for (const double addend : addends) {
-    step_count += sums.size();
-    if (sums.contains(value) || step_count > kMaxStepCount) {
-      break;
+/// The values of a cell if all clocks have shown the earliest and the latest possible time.
+using ValueRange = std::pair<Value, Value>;
+
+bool is_in_range(const ValueRange& range, const Value& value) {
+  // The rounding of a sum of doubles depends on the order of the commits.
+  constexpr double kTolerance = 1e-9;
+  const auto* sum = std::get_if<double>(&range.first);
+  if (const auto* number = std::get_if<double>(&value); sum != nullptr && number != nullptr) {
+    return std::abs(*sum - *number) <=
+           kTolerance * std::max(1.0, std::min(std::abs(*sum), std::abs(*number)));
+  }
+  const auto* first = std::get_if<WallTime>(&range.first);
+  const auto* last = std::get_if<WallTime>(&range.second);
+  const auto* time = std::get_if<WallTime>(&value);
+  return first != nullptr && last != nullptr && time != nullptr ? *first <= *time && *time <= *last
+                                                                : range.first == value;
+}
+
+/// Collects the values that a cell can have after any subset of a sequence of writes.
+class ReachableValues {
+ public:
+  ReachableValues(const Value& initial, ValueRange clock) : clock_(std::move(clock)) {
+    add_range({initial, initial});
+  }
+
+  [[nodiscard]] bool has_value(const Value& value) const {
+    return std::ranges::any_of(ranges_,
+                               [&](const auto& entry) { return is_in_range(entry.second, value); });
+  }
+
+  /// `call` is one of Writer::calls.
+  void apply_write(const DataFlow& flow, const DataFlow::Write& write, const Row& call) {
+    Bindings bindings;
+    for (std::size_t index = 0; call.size() == flow.parameters.size() && index < call.size();
+         ++index) {
+      bindings[flow.parameters[index].node] = call[index];
     }
-    for (const double sum : std::vector(sums.begin(), sums.end())) {
-      sums.insert(sum + addend);
+    const auto evaluate = [&](const Value& former, const Value& time) {
+      for (const auto& [node, cell] : flow.read_cells) {
+        if (cell.overlaps(write.cell)) {
+          bindings[node] = former;
+        }
+      }
+      for (const NodeId node : flow.time_nodes) {
+        bindings[node] = time;
+      }
+      return flow.graph.evaluate_node(write.flow.node, bindings);
+    };
+    for (std::size_t pass = 0; pass < write.repeat_count && step_count_ < kMaxStepCount; ++pass) {
+      step_count_ += ranges_.size();
+      for (const auto& [encoding, range] : std::vector(ranges_.begin(), ranges_.end())) {
+        const std::optional<Value> first = evaluate(range.first, clock_.first);
+        const std::optional<Value> last = evaluate(range.second, clock_.second);
+        if (first && last) {
+          add_range({*first, *last});
+        }
+      }
     }
   }
-  return sums.contains(value);
-}
+
+ private:
+  static constexpr std::size_t kMaxStepCount = 10'000;
+
+  void add_range(const ValueRange& range) {
+    ranges_.emplace(encode_bytes(Row{range.first, range.second}), range);
+  }
+
+  ValueRange clock_;
+  /// By encoding.
+  std::map<Bytes, ValueRange> ranges_;
+  std::size_t step_count_ = 0;
+};
 
 /// Returns `present` less the difference from `former` to `committed`, or unchanged unless all are
 /// integers and nothing overflows.
@@ -160,25 +220,6 @@ class RowRestorer {
            });
   }
 
-  /// Whether `node` of `flow` can have had `value` between the episode's start and the recheck.
-  [[nodiscard]] bool is_generated_value(const DataFlow& flow, NodeId node,
-                                        const Value& value) const {
-    const auto [clock, offset] = flow.graph.split_offset(node);
-    if (const auto* text = std::get_if<std::string>(&value)) {
-      return clock == flow.transaction_id_node && parse_transaction_id(*text);
-    }
-    const auto* time = std::get_if<WallTime>(&value);
-    if (time == nullptr || !flow.time_nodes.contains(clock)) {
-      return false;
-    }
-    const auto is_after = [&](WallTime limit) {
-      return static_cast<double>(time->time_since_epoch().count()) - offset >=
-             static_cast<double>(limit.time_since_epoch().count());
-    };
-    return is_after(plan_.committed_root->episode_started_at - kClockMargin) &&
-           !is_after(now_ + kClockMargin);
-  }
-
   /// Whether the known writes of the children that may have written, and of a root that has fired
   /// after a hold-off, can have changed `committed` to `value`.
   bool is_written_by_family(const Cell& cell, const Value& committed, const Value& value) {
@@ -188,31 +229,28 @@ class RowRestorer {
         writers_->push_back({get_root_flow()});
       }
     }
-    std::set<double> sums;
-    const auto add_sum = [&](const Value& number) {
-      if (const std::optional<double> amount = to_amount(number)) {
-        sums.insert(*amount);
-      }
-    };
-    add_sum(committed);
-    std::vector<double> addends;
-    for (const auto& [flow, call_count] : *writers_) {
-      for (const DataFlow::Write& write : flow.writes) {
-        if (!write.cell.overlaps(cell)) {
-          continue;
-        }
-        if (write.flow.constant == value || is_generated_value(flow, write.flow.node, value)) {
-          return true;
-        }
-        add_sum(write.flow.constant.value_or(Value()));
-        if (const auto [base, addend] = flow.graph.split_offset(write.flow.node);
-            base != kNoNode && base == write.cell.node) {
-          addends.insert(addends.end(), call_count, addend);
+    ReachableValues values(
+        committed, {plan_.committed_root->episode_started_at - kClockMargin, now_ + kClockMargin});
+    const auto* text = std::get_if<std::string>(&value);
+    // An addition may follow any assignment.
+    for (const bool is_addition : {false, true}) {
+      for (const auto& [flow, calls] : *writers_) {
+        for (const DataFlow::Write& write : flow.writes) {
+          if (write.is_addition != is_addition || !write.cell.overlaps(cell)) {
+            continue;
+          }
+          if (write.flow.constant == value ||
+              (text != nullptr && parse_transaction_id(*text) &&
+               flow.graph.split_offset(write.flow.node).first == flow.transaction_id_node)) {
+            return true;
+          }
+          for (const Row& call : calls) {
+            values.apply_write(flow, write, call);
+          }
         }
       }
     }
-    const std::optional<double> amount = to_amount(value);
-    return amount && is_reachable_sum(std::move(sums), addends, *amount);
+    return values.has_value(value);
   }
 
   [[nodiscard]] std::vector<Writer> trace_siblings() const {
@@ -233,7 +271,7 @@ class RowRestorer {
     std::vector<Writer> writers;
     for (const auto& [procedure, argument_lists] : calls) {
       if (argument_lists.size() > kMaxTracedCallCount) {
-        writers.push_back({trace_child(*recheck_.catalog, procedure), argument_lists.size()});
+        writers.push_back({trace_child(*recheck_.catalog, procedure), argument_lists});
         continue;
       }
       for (const Row& arguments : argument_lists) {

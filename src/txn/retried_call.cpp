@@ -152,12 +152,19 @@ CallSelector::Proof CallSelector::prove_call(NodeId argument) const {
   Proof proof{.follows_reading = std::ranges::any_of(determinants, [&](const auto& entry) {
                 return parent_.reading_nodes.contains(entry.first);
               })};
+  const std::set<NodeId> factors = parent_.graph.list_factors(argument);
   std::set<int> directions;
   for (const auto& [determinant, debit] : debit_determinants_) {
-    if (const auto found = determinants.find(determinant); found != determinants.end()) {
-      proof.follows_debit = true;
-      proof.is_scaled_debit = proof.is_scaled_debit || (found->second.is_scaled && debit.is_scaled);
-      directions.insert(found->second.direction * debit.direction);
+    proof.is_scaled_debit =
+        proof.is_scaled_debit || (debit.is_scaled && factors.contains(determinant));
+    const auto found = determinants.find(determinant);
+    if (found == determinants.end()) {
+      continue;
+    }
+    proof.is_debit_monotonic = proof.is_debit_monotonic || debit.direction != 0;
+    directions.insert(found->second.direction * debit.direction);
+    if (debit.is_scaled && found->second.direction != 0) {
+      proof.origin = parent_.graph.evaluate_at_zero(argument, determinant);
     }
   }
   directions.erase(0);
@@ -174,9 +181,10 @@ CallSelector::Proof CallSelector::prove_argument(const DataFlow& child,
   Proof proof = prove(calls.call_nodes.front());
   for (const std::vector<NodeId>& nodes : std::span(calls.call_nodes).subspan(1)) {
     const Proof other = prove(nodes);
-    proof = {proof.follows_debit && other.follows_debit,
-             proof.direction == other.direction ? proof.direction : 0,
+    proof = {proof.direction == other.direction ? proof.direction : 0,
              proof.is_scaled_debit && other.is_scaled_debit,
+             proof.is_debit_monotonic && other.is_debit_monotonic,
+             proof.origin == other.origin ? proof.origin : std::nullopt,
              proof.follows_reading && other.follows_reading};
   }
   const Flow& parameter = child.parameters[index];
@@ -298,6 +306,12 @@ std::vector<CallSelector::Argument> CallSelector::list_changed_arguments(
         compare_amounts(present[index], committed[index]),
         compare_numbers(present[index], committed[index]),
         has_other_sign(present[index], committed[index]), child.flow.has_addition(parameter)});
+    const std::optional<double> origin = argument.proof.origin;
+    const std::optional<double> amount = to_amount(present[index]);
+    const std::optional<double> limit = to_amount(committed[index]);
+    if (origin && amount && limit) {
+      argument.order_from_origin = compare_amounts(*amount - *origin, *limit - *origin);
+    }
     const Flow& flow = argument.flow;
     argument.is_amount = index != 0 && std::ranges::none_of(child.flow.reads, is_searched) &&
                          (intersects(flow.data, parent_.measurements) || argument.is_added ||
@@ -328,7 +342,10 @@ AmountOrder CallSelector::compare_with_commit(const Argument& argument, const De
            : argument.is_reversed ? AmountOrder::kIncomparable
                                   : AmountOrder::kLarger;
   }
-  if (proof.follows_debit && !has_siblings_ && debit.order != AmountOrder::kEqual) {
+  if (argument.order_from_origin) {
+    return *argument.order_from_origin;
+  }
+  if (proof.is_debit_monotonic && !has_siblings_ && debit.order != AmountOrder::kEqual) {
     return argument.is_reversed ? AmountOrder::kIncomparable : debit.order;
   }
   if (proof.is_increment || (debit.flow.data.none() && proof.follows_reading &&

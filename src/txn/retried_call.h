@@ -41,12 +41,15 @@ class CallSelector {
 
   /// What the code proves about an argument, in all calls of its procedure.
   struct Proof {
-    /// It and a debit are functions of one value, without further inputs.
-    bool follows_debit = false;
-    /// 1 if that debit's magnitude rises with it, -1 if it falls, and 0 if that is unknown.
+    /// If it and a debit are functions of one value: 1 if the debit's magnitude rises with it, and
+    /// -1 if that falls. Otherwise 0.
     int direction = 0;
-    /// Their magnitudes rise together.
+    /// It is a multiple or a share of a debit.
     bool is_scaled_debit = false;
+    /// It is a function of a value with which a debit's magnitude only rises or only falls.
+    bool is_debit_monotonic = false;
+    /// It is monotonic, and the debit's magnitude rises with its distance from this number.
+    std::optional<double> origin;
     /// It is a function of one column of one reading, or of an aggregate of that column.
     bool follows_reading = false;
     /// The child adds a multiple of it to a column.
@@ -67,6 +70,8 @@ class CallSelector {
     /// The child adds it to a column.
     bool is_added = false;
     bool is_amount = false;
+    /// `order` of the distances from Proof::origin.
+    std::optional<AmountOrder> order_from_origin;
   };
 
   /// A procedure that is retried, and what it reads of the parent's writes.

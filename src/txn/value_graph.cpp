@@ -1,16 +1,26 @@
 #include "txn/value_graph.h"
 
 #include "base/codec.h"
+#include "program/operators.h"
 #include "txn/write_comparison.h"
 
 namespace firmdb::txn {
 
 using program::Operation;
 
+/// For one search or evaluation.
+constexpr int kMaxNodeCount = 64;
+
+struct ValueGraph::Evaluation {
+  const Bindings& bindings;
+  program::Execution execution;
+  int remaining_node_count = kMaxNodeCount;
+};
+
 struct ValueGraph::Search {
   NodeId base = kNoNode;
   /// Further nodes count as inputs, which only loses determinants.
-  int remaining_node_count = 64;
+  int remaining_node_count = kMaxNodeCount;
   std::size_t base_count = 0;
 };
 
@@ -133,6 +143,84 @@ std::pair<NodeId, double> ValueGraph::split_offset(NodeId node) const {
     }
   }
   return {node, 0};
+}
+
+std::set<NodeId> ValueGraph::list_factors(NodeId node) const {
+  using enum Operation;
+  std::set<NodeId> factors;
+  for (std::vector pending{node}; !pending.empty() && std::ssize(factors) < kMaxNodeCount;) {
+    const NodeId id = pending.back();
+    pending.pop_back();
+    const Node& factor = nodes_[id];
+    if (!factors.insert(id).second || factor.operands.empty()) {
+      continue;
+    }
+    if (factor.operation == kMultiply || factor.operation == kLeast) {
+      pending.insert(pending.end(), factor.operands.begin(), factor.operands.end());
+    } else if (factor.operation == kDivide || find_dependence(factor, 0, kNoNode).is_scaled) {
+      pending.push_back(factor.operands.front());
+    }
+  }
+  return factors;
+}
+
+program::Datum ValueGraph::evaluate_datum(NodeId node, Evaluation& evaluation) const {
+  using enum Operation;
+  if (const auto bound = evaluation.bindings.find(node); bound != evaluation.bindings.end()) {
+    return program::to_datum(bound->second);
+  }
+  const auto& [input, constant, operation, type, operands] = nodes_[node];
+  if (constant) {
+    return program::to_datum(*constant);
+  }
+  if (operands.empty() || --evaluation.remaining_node_count < 0) {
+    return program::make_unknown();
+  }
+  const program::Datum left = evaluate_datum(operands.front(), evaluation);
+  if (operation == kCase || operation == kCoalesce) {
+    const std::size_t stride = operation == kCase ? 2 : 1;
+    for (std::size_t index = 0; index + 1 < operands.size(); index += stride) {
+      const program::Datum test = index == 0 ? left : evaluate_datum(operands[index], evaluation);
+      if (!test.is_known() || (operation == kCoalesce && !test.is_null())) {
+        return test;
+      }
+      if (test.is_boolean(true)) {
+        return evaluate_datum(operands[index + 1], evaluation);
+      }
+    }
+    return evaluate_datum(operands.back(), evaluation);
+  }
+  const program::Datum right =
+      operands.size() == 1 ? left : evaluate_datum(operands.back(), evaluation);
+  if (!left.is_known() || !right.is_known() || operands.size() > 2 || operation < kAnd) {
+    return program::make_unknown();
+  }
+  if (operation == kAnd || operation == kOr) {
+    const bool dominant = operation == kOr;
+    return left.is_boolean(dominant) || (left.is_null() && !right.is_boolean(dominant)) ? left
+                                                                                        : right;
+  }
+  // A numeric has become another type in a Value, so its operators do not apply.
+  const bool is_supported = program::is_comparison(operation)
+                                ? left.kind == right.kind || left.is_null() || right.is_null()
+                                : operation <= kCast && type != program::kNumericType;
+  return is_supported ? program::apply_operator(evaluation.execution, operation, type, left, right)
+                      : program::make_unknown();
+}
+
+std::optional<Value> ValueGraph::evaluate_node(NodeId node, const Bindings& bindings) const {
+  Evaluation evaluation{bindings};
+  const program::Datum result = evaluate_datum(node, evaluation);
+  return result.is_known() ? std::optional(program::to_value(result)) : std::nullopt;
+}
+
+std::optional<double> ValueGraph::evaluate_at_zero(NodeId node, NodeId input) const {
+  const Type type = nodes_[input].type;
+  if (type != Type::kDouble && !program::is_integer_type(type)) {
+    return std::nullopt;
+  }
+  const Value zero = type == Type::kDouble ? Value(0.0) : Value(std::int64_t{0});
+  return to_amount(evaluate_node(node, {{input, zero}}).value_or(Value()));
 }
 
 }  // namespace firmdb::txn

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "program/expression.h"
 
@@ -23,10 +24,16 @@ struct Dependence {
 /// Each value of which another one is a function, without further inputs.
 using Determinants = std::map<NodeId, Dependence>;
 
+using Bindings = std::map<NodeId, Value>;
+
 class ValueGraph {
  public:
   /// Returns a new node, which equals no other.
   NodeId add_input() { return add_node({.input = nodes_.size()}); }
+  /// Has no effect unless `node` is an input.
+  void set_input_type(NodeId node, Type type) {
+    nodes_[node].type = nodes_[node].input != 0 ? type : nodes_[node].type;
+  }
   NodeId add_constant(Value value) { return add_node({.constant = std::move(value)}); }
   NodeId add_operation(program::Operation operation, Type type, std::vector<NodeId> operands);
 
@@ -37,6 +44,12 @@ class ValueGraph {
   [[nodiscard]] Determinants find_determinants(NodeId node, NodeId base = kNoNode) const;
   /// Splits `node` into another node, and the constant that is added to it, as to_amount() has it.
   [[nodiscard]] std::pair<NodeId, double> split_offset(NodeId node) const;
+  /// Returns `node`, and each node of which it is a multiple, a fraction or a capped value.
+  [[nodiscard]] std::set<NodeId> list_factors(NodeId node) const;
+  /// Returns nullopt if `node` needs an input that `bindings` lacks, is too large, or fails.
+  [[nodiscard]] std::optional<Value> evaluate_node(NodeId node, const Bindings& bindings) const;
+  /// Returns the amount of `node` if its determinant `input` is 0.
+  [[nodiscard]] std::optional<double> evaluate_at_zero(NodeId node, NodeId input) const;
 
  private:
   struct Node {
@@ -48,6 +61,7 @@ class ValueGraph {
     std::vector<NodeId> operands;
   };
   struct Search;
+  struct Evaluation;
 
   NodeId add_node(Node node);
   [[nodiscard]] NodeId skip_casts(NodeId node) const;
@@ -56,6 +70,8 @@ class ValueGraph {
   [[nodiscard]] Dependence find_dependence(const Node& node, std::size_t index, NodeId base) const;
   /// Returns nullopt for a value that depends on nothing but constants and the search's base.
   std::optional<Determinants> search_determinants(NodeId node, Search& search) const;
+
+  program::Datum evaluate_datum(NodeId node, Evaluation& evaluation) const;
 
   std::vector<Node> nodes_{1};
   /// By encoding.

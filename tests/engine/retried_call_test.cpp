@@ -46,6 +46,15 @@ CREATE TABLE pause (site integer PRIMARY KEY, ends_at timestamptz) WITH (site_co
 CREATE PROCEDURE extend_pause() LANGUAGE plpgsql AS $$ BEGIN
   UPDATE pause SET ends_at = now() + interval '2min' WHERE site = 0;
 END $$;
+CREATE PROCEDURE count_steps(p_mw integer) LANGUAGE plpgsql AS $$ BEGIN
+  FOR step IN 1..3 LOOP
+    UPDATE scheme SET stage = greatest(coalesce(stage, 0) - p_mw / 10, 0) WHERE site = 0 AND id = 3;
+  END LOOP;
+END $$;
+CREATE TABLE target (site integer PRIMARY KEY, mw float8) WITH (site_column = site);
+CREATE PROCEDURE lower_target(p_mw float8) LANGUAGE plpgsql AS $$ BEGIN
+  UPDATE target SET mw = mw - p_mw WHERE site = 0;
+END $$;
 CREATE PROCEDURE confirm_entry(p_at timestamptz, p_mw bigint) LANGUAGE plpgsql AS $$ BEGIN
   IF EXISTS (SELECT 1 FROM entry WHERE site = 0 AND at = p_at) THEN CALL send(1, p_mw); END IF;
 END $$;
@@ -141,6 +150,12 @@ std::vector<RetryCase> list_amount_cases() {
   constexpr const char* kSetpointLog =
       "INSERT INTO entry VALUES (0, event_time(), p_line, 900 - p_mw);";
   const std::string setpoint_order = make_body(kSetpointLog, "execute_entry(event_time())");
+  const std::string deviation =
+      make_body("UPDATE reserve SET mw = mw - abs(p_mw - 50) WHERE site = 0 AND id = 0;",
+                "send(1, 900 - (p_mw - 50))");
+  const std::string shares = std::string(kDebit) + R"(
+    SELECT count(*) INTO load FROM scheme WHERE site = 0;
+    FOR step IN 1..2 LOOP PERFORM trigger_transaction(send(step, p_mw / load)); END LOOP;)";
   const std::string order = make_body(kLog, "execute_entry(event_time())");
   return {
       {"SeparateArgumentOfDebit", make_body(kDebit, "send(1, p_blocks)"), {760, 3}, {{1, 2}}},
@@ -161,6 +176,14 @@ std::vector<RetryCase> list_amount_cases() {
                  "send(1, p_mw)"),
        {760, 3},
        {{1, 55}}},
+      {"SetpointOfLargerDeviation", deviation, {130, 3}, {{1, 895}}},
+      {"SetpointOfReversedDeviation", deviation, {20, 3}, {}},
+      {"AmountThatABranchLimits",
+       make_body(std::string(kDebit) + "IF p_mw > 100 THEN p_mw := 100; END IF;", "send(1, p_mw)"),
+       {60, 3},
+       {{1, 55}}},
+      {"SmallerShareOfDebit", shares, {40, 3}, {{1, 20}, {2, 20}}},
+      {"LargerShareOfDebit", shares, {80, 3}, {{1, 27}, {2, 27}}},
       {"DebitOfTwoInputs",
        make_body("UPDATE reserve SET mw = mw - p_mw * p_line WHERE site = 0 AND id = 0;",
                  "send(1, 900 - p_mw * p_line)"),
@@ -284,6 +307,17 @@ std::vector<RetryCase> list_block_cases() {
     UPDATE scheme SET stage = stage + 1 WHERE site = 0 AND id = 3;
     IF load = 0 THEN PERFORM trigger_transaction(send(3, 1));
     ELSE PERFORM trigger_transaction(send(5, 1)); END IF;)";
+  const std::string steps = make_body(R"(
+    IF (SELECT stage FROM scheme WHERE site = 0 AND id = 3) > 0 THEN RETURN; END IF;
+    UPDATE scheme SET stage = 20 WHERE site = 0 AND id = 3;
+    PERFORM trigger_transaction(count_steps(50));)",
+                                      "send(3, 1)");
+  const std::string fractions = make_body(R"(
+    IF EXISTS (SELECT 1 FROM target WHERE site = 0 AND mw > 0) THEN RETURN; END IF;
+    INSERT INTO target VALUES (0, 100);
+    PERFORM trigger_transaction(lower_target(25.9), coupling => 'sequential', criticality => 8);
+    PERFORM trigger_transaction(lower_target(10.1), coupling => 'sequential', criticality => 9);)",
+                                          "send(3, 1)");
   const std::string removal = make_body(R"(
     DELETE FROM scheme WHERE site = 0 AND id = 3 AND state = 'idle';
     IF NOT FOUND THEN RETURN; END IF;)",
@@ -296,6 +330,9 @@ std::vector<RetryCase> list_block_cases() {
       {"BlockInCounter", counter, {55, 3}, {}, "UPDATE scheme SET stage = 99"},
       {"CounterAtItsLimit", counter, {55, 3}, {{3, 1}}, "UPDATE scheme SET stage = 3"},
       {"CounterThatSelectsTheCall", staged, {55, 3}, {{3, 1}}, "UPDATE scheme SET stage = 2"},
+      {"ExpressionOfSibling", steps, {55, 3}, {{3, 1}}},
+      {"BlockInExpressionOfSibling", steps, {55, 3}, {}, "UPDATE scheme SET stage = 99"},
+      {"RoundedSumOfSiblings", fractions, {55, 3}, {{3, 1}}},
       {"TimeOfSibling", delay, {55, 3}, {{3, 1}}},
       {"BlockInTimeOfSibling",
        delay,
