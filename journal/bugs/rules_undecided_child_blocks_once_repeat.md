@@ -7,7 +7,9 @@
 - **Cause:** The [repeat after a restart](rules_once_firing_lost_in_restart.md) waited until no firing of the rule and sensor was open, including those of ended episodes.
 - **Fix:** It waits only for the firings of its own episode. Those are exactly the ones whose writes the episode counts, by the same comparison of times, so it still
   never repeats a write. It is then ordered behind the others as the first firing was.
-- **Found in the fix:** As a repeat, it could not supersede a more critical child, and was refused. It now has the rights of the firing that it replaces.
+- **Found in the fix:** As a repeat, it could not supersede a more critical child, and was refused. Against its own rule's ended episodes, it now has the rights of the firing that it replaces.
+- **Regression:** At first it had those rights against every rule, and a minor repeat aborted a trip of criticality 15 from the same sample (the model tester of the fix).
+  Test: `RepeatDoesNotSupersedeAMoreCriticalFiringOfAnotherRule`; script `rules_once_repeat_supersedes_trip`.
 - **Elsewhere:** A retry under `until_committed` counts its own episode's members. A renewal waits for every open firing, but an undecided writer
   holds the hold-off that the renewal needs.
 - **Limit:** After a failover, a waiting replacement counts as a repeat again. It can then be refused with `deadline_missed`, which is its outcome.

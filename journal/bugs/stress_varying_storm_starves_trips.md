@@ -11,4 +11,6 @@
   because a new leader does not know its predecessor's skips. A sample now also ranks lower if each of those compared rules is within its pickup delay, which the episodes record.
   Such a sample fires none of those rules. For a critical `once` rule that has fired, a new leader still needs one sample of each sensor to know the storm.
 - **Tests:** `engine.RankedStormTest.*`; script `stress_varying_storm_starves_trips`, which committed 12 of 14 trips in one run on a busy host.
+- **Open:** Such a storm still ranks above the new events of every lower criticality, so trips of 14 starve behind a pending rule of 15 (`stress_ranked_storm_starves_second_class`,
+  from the same tester). Ranking those samples by their minor firings would let them expire in the backlog, which restarts the pickup delay and so loses the trip of 15. I did not build it.
 - **Limits:** Varying matches of several minor criticalities still give a sample the full rank. That node accepted 1% of the storm's readings in that run, and 2% with constant values.

@@ -493,8 +493,8 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
   const state::Episode* episode = rule.repeat == RepeatPolicy::kUntilCommitted
                                       ? view_.find_episode(event.key, rule.id)
                                       : nullptr;
-  // The repeat of a `once` rule replaces its first firing, so it may supersede as that one could.
-  SensorFiring root{.is_repeat = is_repeat && rule.repeat != RepeatPolicy::kOnce};
+  SensorFiring root{.is_repeat = is_repeat,
+                    .replaces_first_firing = is_repeat && rule.repeat == RepeatPolicy::kOnce};
   std::optional<Error> error = make_root(rule, event, episode, RootKind::kFiring, root);
   state::Firing& firing = root.firing;
   if (episode != nullptr) {

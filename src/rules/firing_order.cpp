@@ -23,7 +23,7 @@ std::optional<state::Demand> make_root_demand(const SensorFiring& root, bool is_
                                               bool is_own_predecessor) {
   state::Demand demand{.is_superseded = true};
   // A repeat says nothing new about the sensor.
-  if (!is_episode_open && !root.is_repeat) {
+  if (!is_episode_open && (!root.is_repeat || (root.replaces_first_firing && is_own_predecessor))) {
     return demand;
   }
   demand.max_superseded_criticality = root.criticality;

@@ -22,6 +22,8 @@ struct SensorFiring {
   bool is_repeat = false;
   /// It bypasses the admission backlog, as a contingency and an inherited firing do.
   bool is_admitted = false;
+  /// The repeat of a `once` rule. It supersedes that rule's ended episodes as a first firing does.
+  bool replaces_first_firing = false;
 };
 
 class FiringOrder {

@@ -1,4 +1,6 @@
 // A `once` rule whose firing a restart of its site has aborted.
+#include <cmath>
+
 #include "tests/engine/sensor_fixture.h"
 
 namespace firmdb::sim {
@@ -78,6 +80,26 @@ TEST_F(InterruptedFiringTest, MoreCriticalChildOfAnEarlierEpisodeDoesNotBlockThe
   define("ALTER TABLE flow SET (valid_for = '10s');");
   run_second_episode_with_restart("extension => '9s', criticality => 15");
   EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+}
+
+TEST_F(InterruptedFiringTest, RepeatDoesNotSupersedeAMoreCriticalFiringOfAnotherRule) {
+  define("ALTER TABLE flow SET (valid_for = '10s');");
+  define_rule("report", "WHERE NEW.mw >= 100",
+              "shed(0, 0, 1), criticality => 3, deadline => '300ms', repeat => 'once'");
+  define_procedure("trip_line()",
+                   "SELECT mw INTO far_mw FROM far_flow WHERE site = 1; CALL shed(1, 0, 1);");
+  define_rule("trip", "WHERE NEW.mw >= 1000", "trip_line(), site => 1, criticality => 15");
+  define("ALTER TABLE far_flow SET (valid_for = '10s');");
+  publish_far_end(std::nan(""));
+  const Submission holder = begin_transaction(0, {1s, 15});
+  run_statement(holder, "SELECT load_kw FROM feeder WHERE site = 0 AND id = 0 FOR UPDATE");
+  publish_series({1100});
+  faults.kill_nodes(cluster.list_replicas(0), 100ms);
+  run_for(2s);
+  publish_series({500}, 500ms);
+  publish_far_end(1);
+  run_for(200ms);
+  EXPECT_THAT(get_only_outcome("trip_line").decision, is_committed());
 }
 
 }  // namespace
