@@ -12,11 +12,14 @@
 - **Invariant:** A site rejects a change only if its date is after the loss and no site has had it before the loss. Checks only add changes, so none undoes one.
 - **Downtime:** If a site finds at a restart that its clock has stepped back, the downtime is unknown. Its disarmings with a future date then count as
   older than each loss that it learns of later. A backward step that is shorter than the downtime is [not seen](clock_limits.md), so a disarming can look that much later.
+- **Open:** That rule also spreads a disarming from after the loss, which misses a trip (script `rules_restart_spreads_revoked_disarming`). Without it, a valid
+  disarming is lost, which trips a line under work. After a reboot the two have the same input. Without one, the `BootRecord` could give the downtime; that was not built.
 - **Failed attempt:** Converting a loss's date by the wall clocks at its arrival, and adding site 0's last backward step to it. The model tester for this fix
   showed that a correction of all clocks during the split then spread a revoked role's change (script `rules_backward_step_spreads_revoked_arming`).
 - **Rejected:** Rejecting only armings, which brings back the first bug. Authorizing a series of equal changes by its first date, which
   lets a revoked role supersede an administrator's later change. Dating changes anew after each step, which lets a wrong step spread a rejected arming.
 - **Tests:** `engine.RevokedArmingTest`; scripts `rules_repeated_disarming_hides_valid_one`, `rules_clock_ahead_loses_valid_disarming`,
-  `rules_rejected_future_change_blocks_disarming`, `rules_second_revoke_spreads_rejected_arming`, `rules_future_change_disables_revocations`.
+  `rules_rejected_future_change_blocks_disarming`, `rules_second_revoke_spreads_rejected_arming`, `rules_future_change_disables_revocations`,
+  `rules_catalog_site_behind_loses_valid_disarming`.
 - **Cost:** One record, and up to 32 changes in memory for each rule that was ever changed. A valid change with a future date spreads one log write
   after its site learns of the loss. A revoked role that alternates its calls over 30 times at a cut-off site evicts its own valid change.
