@@ -1,5 +1,7 @@
 #include "gateway/value_codec.h"
 
+#include <absl/strings/numbers.h>
+
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
@@ -225,6 +227,14 @@ Value decode_parameter(std::string_view bytes, Format format, Oid declared_oid, 
   const bool has_fixed_size = is_known && wire_type->size > 0;
   if (format == Format::kText && (oid == kDateOid || oid == kLocalTimestampOid)) {
     return parse_local_time(bytes, oid, zone);
+  }
+  if (format == Format::kText && declared_oid == 0 && inferred_type == Type::kDouble) {
+    // The parameter may be a numeric, which keeps the digits that a double would lose.
+    constexpr std::int64_t kMaxExactInteger = std::int64_t{1} << 53U;
+    if (std::int64_t integer = 0; absl::SimpleAtoi({bytes.data(), bytes.size()}, &integer) &&
+                                  (integer > kMaxExactInteger || integer < -kMaxExactInteger)) {
+      return integer;
+    }
   }
   if (format == Format::kText) {
     return parse_text(has_fixed_size ? wire_type->type : inferred_type, bytes, zone);

@@ -86,7 +86,9 @@ bool has_uniform_operator(Operation operation, Type type) {
 
 /// Applies an operator whose operands have one type, or returns nullptr.
 const Expression* try_make_uniform(Scope& scope, Operation operation, ExpressionList operands) {
-  if (operation <= kModulo && std::ranges::any_of(operands, &Expression::is_numeric)) {
+  // A sum or difference stays a bigint, because a client would see a numeric result as a double.
+  if ((operation <= kLessOrEqual || operation == kMultiply) &&
+      std::ranges::any_of(operands, &Expression::is_numeric)) {
     infer_number_parameters(scope, operands);
   }
   const Type left = operands[operands[0]->is_untyped ? 1 : 0]->type;

@@ -249,7 +249,6 @@ const Expression* resolve_untyped(Scope& scope, const Expression* expression) {
 }
 
 Type unify_types(Scope& scope, std::span<const Expression*> expressions) {
-  infer_number_parameters(scope, expressions);
   std::optional<Type> common;
   for (const Expression* expression : expressions) {
     if (!expression->is_untyped &&

@@ -40,6 +40,12 @@ TEST(ValueCodecTest, BinaryNumericTakesInferredType) {
   EXPECT_EQ(decode_numeric({0, 0, 0, 0}, Type::kInteger), Value(0));
 }
 
+TEST(ValueCodecTest, LargeIntegerTextKeepsItsDigits) {
+  EXPECT_EQ(decode_parameter("9007199254740993", Format::kText, 0, Type::kDouble),
+            Value(9'007'199'254'740'993));
+  EXPECT_EQ(decode_parameter("3", Format::kText, 0, Type::kDouble), Value(3.0));
+}
+
 TEST(ValueCodecTest, MalformedParametersAreRejected) {
   EXPECT_THROW(decode_parameter("abc", Format::kBinary, 0, Type::kInteger), SqlError);
   EXPECT_THROW(decode_parameter("abc", Format::kText, 0, Type::kInteger), SqlError);

@@ -64,6 +64,8 @@ TEST_F(NumericTest, ParameterHasTheTypeOfItsFirstUseInTheOrderOfPostgresql) {
       {"SELECT $1 IN (1, 2.5)", Type::kDouble},
       {"SELECT site FROM line GROUP BY site HAVING sum(used) >= $1", Type::kDouble},
       {"SELECT sum(used) * $1 FROM line", Type::kDouble},
+      {"SELECT coalesce(sum(used), $1) FROM line", Type::kBigint},
+      {"SELECT sum(used) - $1 FROM line", Type::kBigint},
       {"SELECT sum(rating) * $1 FROM line", Type::kBigint},
       // A parameter that is a whole output gives no type.
       {"SELECT $1 FROM line WHERE id = $1", Type::kInteger},
