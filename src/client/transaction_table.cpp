@@ -360,6 +360,7 @@ std::vector<TransactionId> TransactionTable::list_ids() const {
 }
 
 void TransactionTable::handle_history_loss() {
+  min_timestamp_ = {};
   for (const TransactionId id : list_ids()) {
     finish_locally(id, entries_.at(id).may_commit ? Status::kOutcomeUnknown : Status::kAborted,
                    {Reason::kLeaderChanged,

@@ -34,7 +34,9 @@ std::optional<Error> TableService::check_scan(const Caller& caller, const protoc
 
 std::optional<Error> TableService::retain_snapshot(Timestamp timestamp) {
   if (!context_.log.observe_client_timestamp(timestamp)) {
-    return Error{Reason::kInvalidRequest, "the scan's timestamp is in the future"};
+    return Error{Reason::kInvalidRequest,
+                 "the scan's timestamp is in the future: the clock of a site that the client has "
+                 "heard may be ahead"};
   }
   if (!context_.log.retain_snapshot(timestamp, protocol::kScanRetention)) {
     return Error{Reason::kConflict, "the scan's timestamp is no longer readable"};
@@ -53,8 +55,8 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
     return Handling::kDeferred;
   }
   if (request.timestamp == Timestamp{}) {
-    context_.log.observe_client_timestamp(request.min_timestamp);
-    request.timestamp = context_.log.assign_timestamp();
+    // retain_snapshot() rejects a `min_timestamp` that this site's clock cannot follow.
+    request.timestamp = std::max(context_.log.assign_timestamp(), request.min_timestamp);
   }
   const program::Table* table = caller.catalog->find_table(request.table);
   protocol::ScanReply reply{

@@ -69,6 +69,9 @@ void Execution::validate_statement(Transaction& transaction) {
       !(run.error && is_independent_of_rows(*run.error))) {
     for (const auto& [site, locks] : sites) {
       if (locks.last_read_at < run.statement_timestamp || locks.first_term != locks.last_term) {
+        if (!admission_.check_site(transaction, site, false)) {
+          return;
+        }
         run.validating_sites.push_back({.site = site,
                                         .is_reply_pending = true,
                                         .lock_check = {{read_count, locks.last_term}}});

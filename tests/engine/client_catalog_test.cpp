@@ -322,6 +322,20 @@ TEST_P(SubscriptionOrderTest, ReadHasTheCommitsThatPrecedeTheSubscription) {
   }
 }
 
+TEST_F(ClientCatalogTest, ScanFailsIfHomeCannotFollowTheClockOfASubscription) {
+  cluster.get_world().links.add_fault({.matches = [](const Host& sender, const Host& receiver) {
+    return sender.node && receiver.node && (sender.location == 3) != (receiver.location == 3);
+  }});
+  faults.step_clocks(cluster.list_nodes_at(3), 5s, 20s);
+  run_for(3s);
+  query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3");
+  follow_changes(*clients[0], {.site = 3});
+  const auto result = clients[0]->run_request<Result<ScanPage>>(&client::ClientCore::scan_table,
+                                                                ScanRequest{0, "feeder"});
+  ASSERT_TRUE(std::holds_alternative<Error>(result));
+  EXPECT_EQ(std::get<Error>(result).reason, Reason::kInvalidRequest);
+}
+
 INSTANTIATE_TEST_SUITE_P(Reads, SubscriptionOrderTest, testing::Bool());
 
 }  // namespace

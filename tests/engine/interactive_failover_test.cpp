@@ -135,6 +135,17 @@ TEST_F(LostLockTest, StatementDoesNotDependOnTheNoticeOfAPreemption) {
   expect_conflict(kSumQuery);
 }
 
+TEST_F(LostLockTest, StatementFailsAtOnceIfASiteWithItsLocksIsUnreachable) {
+  faults.isolate_sites({3}, Direction::kBoth, 20s);
+  run_for(2s);
+  const WallTime started_at = cluster.get_time();
+  const Result<ResultSet> result =
+      run_statement(transaction_, "SELECT load_kw FROM feeder WHERE site = 0 AND id = 0");
+  ASSERT_TRUE(std::holds_alternative<Error>(result)) << format_value(result);
+  EXPECT_EQ(std::get<Error>(result).reason, Reason::kSiteUnreachable);
+  EXPECT_LT(cluster.get_time() - started_at, 50ms);
+}
+
 TEST_F(LostLockTest, StatementsSucceedWhileTheRowsAreUnchanged) {
   replace_leader();
   const Result<ResultSet> result = run_statement(transaction_, kSumQuery);
