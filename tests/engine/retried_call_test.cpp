@@ -133,7 +133,6 @@ std::string make_body(std::string_view statements, std::string_view child) {
 
 std::vector<RetryCase> list_amount_cases() {
   constexpr const char* kDebit = "UPDATE reserve SET mw = mw - p_mw WHERE site = 0 AND id = 0;";
-  constexpr const char* kLog = "INSERT INTO entry VALUES (0, event_time(), p_line, p_mw);";
   constexpr const char* kSetpoint = "send(1, 300 * p_line - p_mw)";
   constexpr const char* kLineDebit =
       "UPDATE reserve SET mw = mw - 1 WHERE site = 0 AND id = p_line;";
@@ -147,16 +146,12 @@ std::vector<RetryCase> list_amount_cases() {
       UPDATE reserve SET mw = mw - 100 WHERE site = 0 AND id = 0;
       PERFORM trigger_transaction(add_relief(1, 100));
     END IF;)";
-  constexpr const char* kSetpointLog =
-      "INSERT INTO entry VALUES (0, event_time(), p_line, 900 - p_mw);";
-  const std::string setpoint_order = make_body(kSetpointLog, "execute_entry(event_time())");
   const std::string deviation =
       make_body("UPDATE reserve SET mw = mw - abs(p_mw - 50) WHERE site = 0 AND id = 0;",
                 "send(1, 900 - (p_mw - 50))");
   const std::string shares = std::string(kDebit) + R"(
     SELECT count(*) INTO load FROM scheme WHERE site = 0;
     FOR step IN 1..2 LOOP PERFORM trigger_transaction(send(step, p_mw / load)); END LOOP;)";
-  const std::string order = make_body(kLog, "execute_entry(event_time())");
   return {
       {"SeparateArgumentOfDebit", make_body(kDebit, "send(1, p_blocks)"), {760, 3}, {{1, 2}}},
       {"LineThatGrowsLikeDebit", make_body(kDebit, "send(p_line, p_mw)"), {57, 5}, {{5, 55}}},
@@ -201,7 +196,16 @@ std::vector<RetryCase> list_amount_cases() {
        {{5, 55}}},
       {"DebitInBranch", stages, {760, 3}, {{1, 100}}},
       {"DebitOfAnotherRow", make_body(kLineDebit, "send(p_line, 1)"), {55, 5}, {}},
-      {"DebitThatTheLineSelects", make_body(kTableDebit, "send(p_line, load)"), {55, 5}, {}},
+      {"DebitThatTheLineSelects", make_body(kTableDebit, "send(p_line, load)"), {55, 5}, {}}};
+}
+
+std::vector<RetryCase> list_order_cases() {
+  constexpr const char* kLog = "INSERT INTO entry VALUES (0, event_time(), p_line, p_mw);";
+  constexpr const char* kSetpointLog =
+      "INSERT INTO entry VALUES (0, event_time(), p_line, 900 - p_mw);";
+  const std::string setpoint_order = make_body(kSetpointLog, "execute_entry(event_time())");
+  const std::string order = make_body(kLog, "execute_entry(event_time())");
+  return {
       {"Log", make_body(kLog, "send(p_line, p_mw)"), {760, 5}, {{5, 760}}},
       {"LargerLedgerEntry", make_body(kLog, "add_relief(p_line, p_mw)"), {760, 5}, {{5, 55}}},
       {"SmallerLedgerEntry", make_body(kLog, "add_relief(p_line, p_mw)"), {45, 3}, {{3, 45}}},
@@ -350,6 +354,7 @@ std::vector<RetryCase> list_block_cases() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Amounts, RetriedCallTest, testing::ValuesIn(list_amount_cases()));
+INSTANTIATE_TEST_SUITE_P(Orders, RetriedCallTest, testing::ValuesIn(list_order_cases()));
 INSTANTIATE_TEST_SUITE_P(Queries, RetriedCallTest, testing::ValuesIn(list_query_cases()));
 INSTANTIATE_TEST_SUITE_P(Blocks, RetriedCallTest, testing::ValuesIn(list_block_cases()));
 
