@@ -115,7 +115,7 @@ std::optional<Error> reserve_retry_plan(site::MemoryLimit& limit, Transaction& t
 /// Returns state::FenceSubject::max_timestamp. A fence can advance a participant's clock to it, so
 /// it counts from site time and not from a clock that may lead already.
 Timestamp choose_max_timestamp(const site::LeaderContext& context, const Transaction& transaction,
-                               const program::WriteSet& writes) {
+                               const program::WriteSet& writes, bool has_children) {
   // Above the lead of a new leader's timestamps, and below what a site accepts from a client.
   constexpr Duration kMaxTimestampLead = std::chrono::milliseconds(150);
   Duration round_trip{};
@@ -124,16 +124,17 @@ Timestamp choose_max_timestamp(const site::LeaderContext& context, const Transac
       round_trip = std::max(round_trip, context.router.get_round_trip(part.site));
     }
   }
-  // Twice the time of its votes and a validation.
+  // Twice the time of its votes and a validation. Children need an unknown part of the rest.
   const Duration needed_time = 4 * (round_trip + (2 * context.log.get_latency()));
-  const bool prefers_validation = transaction.info.criticality < kMaxCriticality &&
+  const bool prefers_validation = !has_children && transaction.info.criticality < kMaxCriticality &&
                                   context.node.now.wall + needed_time < transaction.control_point;
   return prefers_validation ? Timestamp{} : context.log.get_physical_timestamp(kMaxTimestampLead);
 }
 
 std::optional<state::FenceWork> make_fence_work(const site::LeaderContext& context,
                                                 const Transaction& transaction,
-                                                const program::WriteSet& writes) {
+                                                const program::WriteSet& writes,
+                                                bool has_children) {
   const state::LinkExtension* link =
       transaction.episode ? &transaction.episode->extension : nullptr;
   if (link == nullptr || (link->family == 0 && link->fences.empty())) [[likely]] {
@@ -141,7 +142,8 @@ std::optional<state::FenceWork> make_fence_work(const site::LeaderContext& conte
   }
   return state::FenceWork{
       {link->family, transaction.get_family_criticality(),
-       link->family != 0 ? choose_max_timestamp(context, transaction, writes) : Timestamp{}},
+       link->family != 0 ? choose_max_timestamp(context, transaction, writes, has_children)
+                         : Timestamp{}},
       link->fences};
 }
 
@@ -275,7 +277,7 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
        .needs_validation = run != nullptr && !run->reads.empty(),
        .has_children = has_children,
        .is_predicted = transaction.is_predicted,
-       .fence_work = make_fence_work(context_, transaction, writes_)},
+       .fence_work = make_fence_work(context_, transaction, writes_, has_children)},
       witnesses, writes_);
   skipper_.watch_round(transaction);
   if (has_children && !is_blocked) {

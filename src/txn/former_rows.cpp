@@ -42,13 +42,15 @@ bool is_in_range(const ValueRange& range, const Value& value) {
 /// Collects the values that a cell can have after any subset of a sequence of writes.
 class ReachableValues {
  public:
-  ReachableValues(const Value& initial, ValueRange clock) : clock_(std::move(clock)) {
+  ReachableValues(const Value& initial, ValueRange clock)
+      : clock_(std::move(clock)), final_range_(initial, initial) {
     add_range({initial, initial});
   }
 
   [[nodiscard]] bool has_value(const Value& value) const {
-    return std::ranges::any_of(ranges_,
-                               [&](const auto& entry) { return is_in_range(entry.second, value); });
+    return is_in_range(final_range_, value) || std::ranges::any_of(ranges_, [&](const auto& entry) {
+             return is_in_range(entry.second, value);
+           });
   }
 
   /// `call` is one of Writer::calls.
@@ -69,13 +71,21 @@ class ReachableValues {
       }
       return flow.graph.evaluate_node(write.flow.node, bindings);
     };
+    const auto evaluate_range = [&](const ValueRange& range) {
+      const std::optional<Value> first = evaluate(range.first, clock_.first);
+      const std::optional<Value> last = evaluate(range.second, clock_.second);
+      return first && last ? std::optional(ValueRange(*first, *last)) : std::nullopt;
+    };
+    for (std::size_t pass = 0; pass < write.repeat_count && final_step_count_ < kMaxStepCount;
+         ++pass) {
+      ++final_step_count_;
+      final_range_ = evaluate_range(final_range_).value_or(final_range_);
+    }
     for (std::size_t pass = 0; pass < write.repeat_count && step_count_ < kMaxStepCount; ++pass) {
       step_count_ += ranges_.size();
       for (const auto& [encoding, range] : std::vector(ranges_.begin(), ranges_.end())) {
-        const std::optional<Value> first = evaluate(range.first, clock_.first);
-        const std::optional<Value> last = evaluate(range.second, clock_.second);
-        if (first && last) {
-          add_range({*first, *last});
+        if (const std::optional<ValueRange> written = evaluate_range(range)) {
+          add_range(*written);
         }
       }
     }
@@ -92,6 +102,9 @@ class ReachableValues {
   /// By encoding.
   std::map<Bytes, ValueRange> ranges_;
   std::size_t step_count_ = 0;
+  /// After all writes. That is the usual value, and the search of the subsets reaches it last.
+  ValueRange final_range_;
+  std::size_t final_step_count_ = 0;
 };
 
 /// Returns `present` less the difference from `former` to `committed`, or unchanged unless all are

@@ -254,6 +254,19 @@ TEST_F(FenceTest, ClockLeadDoesNotAccumulate) {
   EXPECT_LE(lead, 150ms);
 }
 
+TEST_F(FenceTest, MinorFiringDoesNotSpendTheTimeOfItsChildrenOnAValidation) {
+  define_procedure("close_pair()", R"(CALL shed(1, 0, 1); CALL shed(2, 0, 1);
+      PERFORM trigger_transaction(shed(3, 0, 1), coupling => 'sequential');)");
+  define_rule("low", "WHERE NEW.mw < 900",
+              "close_pair(), site => 2, criticality => 3, deadline => '250ms'");
+  publish_series({850}, 10ms);
+  run_for(300ms);
+  const Outcome outcome = get_only_outcome("close_pair");
+  ASSERT_THAT(outcome.decision, is_committed());
+  // The handoff, the votes and the witnesses' acceptance take two and a half round trips.
+  EXPECT_LT(outcome.decision.decided_at - outcome.info.event_time, 7 * kRoundTrip / 2);
+}
+
 TEST_F(FenceTest, MinorFiringWithSpareTimeDoesNotAdvanceTheClock) {
   EXPECT_LE(measure_clock_lead(3), kMaxClockError);
 }

@@ -271,6 +271,17 @@ std::vector<RetryCase> list_query_cases() {
       {"OrderWhoseSiblingHasEnded", orders, {60, 5}, {{5, 55}}}};
 }
 
+/// Each subset of the siblings has another sum.
+std::string make_body_with_many_siblings() {
+  std::string statements = R"(
+    IF EXISTS (SELECT 1 FROM target WHERE site = 0 AND mw > 0) THEN RETURN; END IF;
+    INSERT INTO target VALUES (0, 2000000);)";
+  for (int bit = 0; bit < 20; ++bit) {
+    statements += fmt::format("PERFORM trigger_transaction(lower_target({}));", 1 << bit);
+  }
+  return make_body(statements, "send(3, 1)");
+}
+
 std::vector<RetryCase> list_block_cases() {
   constexpr const char* kBlock = "UPDATE scheme SET state = 'blocked' WHERE site = 0 AND id <> 5";
   const std::string upsert = make_body(R"(
@@ -336,6 +347,7 @@ std::vector<RetryCase> list_block_cases() {
       {"CounterThatSelectsTheCall", staged, {55, 3}, {{3, 1}}, "UPDATE scheme SET stage = 2"},
       {"ExpressionOfSibling", steps, {55, 3}, {{3, 1}}},
       {"BlockInExpressionOfSibling", steps, {55, 3}, {}, "UPDATE scheme SET stage = 99"},
+      {"SumOfManySiblings", make_body_with_many_siblings(), {55, 3}, {{3, 1}}},
       {"RoundedSumOfSiblings", fractions, {55, 3}, {{3, 1}}},
       {"TimeOfSibling", delay, {55, 3}, {{3, 1}}},
       {"BlockInTimeOfSibling",
