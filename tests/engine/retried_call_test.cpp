@@ -271,6 +271,15 @@ std::vector<RetryCase> list_query_cases() {
       {"OrderWhoseSiblingHasEnded", orders, {60, 5}, {{5, 55}}}};
 }
 
+std::string make_body_with_fractions() {
+  return make_body(R"(
+    IF EXISTS (SELECT 1 FROM target WHERE site = 0 AND mw > 0) THEN RETURN; END IF;
+    INSERT INTO target VALUES (0, 100);
+    PERFORM trigger_transaction(lower_target(25.9), coupling => 'sequential', criticality => 8);
+    PERFORM trigger_transaction(lower_target(10.1), coupling => 'sequential', criticality => 9);)",
+                   "send(3, 1)");
+}
+
 /// Each subset of the siblings has another sum.
 std::string make_body_with_many_siblings() {
   std::string statements = R"(
@@ -327,12 +336,6 @@ std::vector<RetryCase> list_block_cases() {
     UPDATE scheme SET stage = 20 WHERE site = 0 AND id = 3;
     PERFORM trigger_transaction(count_steps(50));)",
                                       "send(3, 1)");
-  const std::string fractions = make_body(R"(
-    IF EXISTS (SELECT 1 FROM target WHERE site = 0 AND mw > 0) THEN RETURN; END IF;
-    INSERT INTO target VALUES (0, 100);
-    PERFORM trigger_transaction(lower_target(25.9), coupling => 'sequential', criticality => 8);
-    PERFORM trigger_transaction(lower_target(10.1), coupling => 'sequential', criticality => 9);)",
-                                          "send(3, 1)");
   const std::string removal = make_body(R"(
     DELETE FROM scheme WHERE site = 0 AND id = 3 AND state = 'idle';
     IF NOT FOUND THEN RETURN; END IF;)",
@@ -348,7 +351,7 @@ std::vector<RetryCase> list_block_cases() {
       {"ExpressionOfSibling", steps, {55, 3}, {{3, 1}}},
       {"BlockInExpressionOfSibling", steps, {55, 3}, {}, "UPDATE scheme SET stage = 99"},
       {"SumOfManySiblings", make_body_with_many_siblings(), {55, 3}, {{3, 1}}},
-      {"RoundedSumOfSiblings", fractions, {55, 3}, {{3, 1}}},
+      {"RoundedSumOfSiblings", make_body_with_fractions(), {55, 3}, {{3, 1}}},
       {"TimeOfSibling", delay, {55, 3}, {{3, 1}}},
       {"BlockInTimeOfSibling",
        delay,
