@@ -242,8 +242,13 @@ class Tracer {
       return {};
     }
     switch (expression->operation) {
-      case Operation::kConstant:
-        return {.constant = program::to_value(expression->constant)};
+      case Operation::kConstant: {
+        Flow value{.constant = program::to_value(expression->constant)};
+        if (expression->constant.kind == program::DatumKind::kNumeric) {
+          value.node = flow_.graph.add_numeric_constant(std::get<std::string>(*value.constant));
+        }
+        return value;
+      }
       case Operation::kVariable:
         return scope.frame.variables.at(expression->index);
       case Operation::kColumn:

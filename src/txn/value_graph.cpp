@@ -1,5 +1,7 @@
 #include "txn/value_graph.h"
 
+#include <absl/strings/numbers.h>
+
 #include "base/codec.h"
 #include "program/operators.h"
 #include "txn/write_comparison.h"
@@ -33,6 +35,13 @@ NodeId ValueGraph::add_node(Node node) {
   }
   nodes_.push_back(std::move(node));
   return id;
+}
+
+NodeId ValueGraph::add_numeric_constant(std::string digits) {
+  double value = 0;
+  return absl::SimpleAtod(digits, &value)
+             ? add_node({.constant = value, .digits = std::move(digits)})
+             : add_input();
 }
 
 NodeId ValueGraph::add_operation(Operation operation, Type type, std::vector<NodeId> operands) {
@@ -169,7 +178,11 @@ program::Datum ValueGraph::evaluate_datum(NodeId node, Evaluation& evaluation) c
   if (const auto bound = evaluation.bindings.find(node); bound != evaluation.bindings.end()) {
     return program::to_datum(bound->second);
   }
-  const auto& [input, constant, operation, type, operands] = nodes_[node];
+  const auto& [input, constant, operation, type, operands, digits] = nodes_[node];
+  if (!digits.empty()) {
+    return program::cast_datum(evaluation.execution, program::make_text(digits),
+                               program::kNumericType);
+  }
   if (constant) {
     return program::to_datum(*constant);
   }
@@ -200,10 +213,13 @@ program::Datum ValueGraph::evaluate_datum(NodeId node, Evaluation& evaluation) c
     return left.is_boolean(dominant) || (left.is_null() && !right.is_boolean(dominant)) ? left
                                                                                         : right;
   }
-  // A numeric has become another type in a Value, so its operators do not apply.
-  const bool is_supported = program::is_comparison(operation)
-                                ? left.kind == right.kind || left.is_null() || right.is_null()
-                                : operation <= kCast && type != program::kNumericType;
+  // A numeric that was bound as a Value has become text, so its operators do not apply.
+  const bool has_text =
+      left.kind == program::DatumKind::kText || right.kind == program::DatumKind::kText;
+  const bool is_supported =
+      program::is_comparison(operation)
+          ? left.kind == right.kind || left.is_null() || right.is_null()
+          : operation <= kCast && !(type == program::kNumericType && has_text);
   return is_supported ? program::apply_operator(evaluation.execution, operation, type, left, right)
                       : program::make_unknown();
 }

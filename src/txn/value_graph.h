@@ -35,6 +35,8 @@ class ValueGraph {
     nodes_[node].type = nodes_[node].input != 0 ? type : nodes_[node].type;
   }
   NodeId add_constant(Value value) { return add_node({.constant = std::move(value)}); }
+  /// `digits` is a constant of type numeric, which a Value has as text.
+  NodeId add_numeric_constant(std::string digits);
   NodeId add_operation(program::Operation operation, Type type, std::vector<NodeId> operands);
 
   /// Ignores the casts of `node` and of its operands.
@@ -59,6 +61,8 @@ class ValueGraph {
     program::Operation operation{};
     Type type{};
     std::vector<NodeId> operands;
+    /// The exact value of a numeric, whose `constant` is the nearest double.
+    std::string digits;
   };
   struct Search;
   struct Evaluation;

@@ -51,6 +51,9 @@ CREATE PROCEDURE count_steps(p_mw integer) LANGUAGE plpgsql AS $$ BEGIN
     UPDATE scheme SET stage = greatest(coalesce(stage, 0) - p_mw / 10, 0) WHERE site = 0 AND id = 3;
   END LOOP;
 END $$;
+CREATE PROCEDURE subtract_half(p_mw integer) LANGUAGE plpgsql AS $$ BEGIN
+  UPDATE scheme SET stage = stage - p_mw * 0.5 WHERE site = 0 AND id = 3;
+END $$;
 CREATE TABLE target (site integer PRIMARY KEY, mw float8) WITH (site_column = site);
 CREATE PROCEDURE lower_target(p_mw float8) LANGUAGE plpgsql AS $$ BEGIN
   UPDATE target SET mw = mw - p_mw WHERE site = 0;
@@ -177,6 +180,11 @@ std::vector<RetryCase> list_amount_cases() {
        make_body(std::string(kDebit) + "IF p_mw > 100 THEN p_mw := 100; END IF;", "send(1, p_mw)"),
        {60, 3},
        {{1, 55}}},
+      {"LargerDebitWithDecimalFactor",
+       make_body("UPDATE reserve SET mw = mw - p_mw * 1.1 WHERE site = 0 AND id = 0;",
+                 "send(1, p_mw)"),
+       {60, 3},
+       {{1, 55}}},
       {"SmallerShareOfDebit", shares, {40, 3}, {{1, 20}, {2, 20}}},
       {"LargerShareOfDebit", shares, {80, 3}, {{1, 27}, {2, 27}}},
       {"DebitOfTwoInputs",
@@ -271,6 +279,14 @@ std::vector<RetryCase> list_query_cases() {
       {"OrderWhoseSiblingHasEnded", orders, {60, 5}, {{5, 55}}}};
 }
 
+std::string make_body_with_decimal_sibling() {
+  return make_body(R"(
+    IF (SELECT stage FROM scheme WHERE site = 0 AND id = 3) > 0 THEN RETURN; END IF;
+    UPDATE scheme SET stage = 20 WHERE site = 0 AND id = 3;
+    PERFORM trigger_transaction(subtract_half(7));)",
+                   "send(3, 1)");
+}
+
 std::string make_body_with_fractions() {
   return make_body(R"(
     IF EXISTS (SELECT 1 FROM target WHERE site = 0 AND mw > 0) THEN RETURN; END IF;
@@ -350,6 +366,12 @@ std::vector<RetryCase> list_block_cases() {
       {"CounterThatSelectsTheCall", staged, {55, 3}, {{3, 1}}, "UPDATE scheme SET stage = 2"},
       {"ExpressionOfSibling", steps, {55, 3}, {{3, 1}}},
       {"BlockInExpressionOfSibling", steps, {55, 3}, {}, "UPDATE scheme SET stage = 99"},
+      {"DecimalFactorOfSibling", make_body_with_decimal_sibling(), {55, 3}, {{3, 1}}},
+      {"BlockBesideDecimalFactor",
+       make_body_with_decimal_sibling(),
+       {55, 3},
+       {},
+       "UPDATE scheme SET stage = 99"},
       {"SumOfManySiblings", make_body_with_many_siblings(), {55, 3}, {{3, 1}}},
       {"RoundedSumOfSiblings", make_body_with_fractions(), {55, 3}, {{3, 1}}},
       {"TimeOfSibling", delay, {55, 3}, {{3, 1}}},
