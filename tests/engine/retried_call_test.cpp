@@ -287,6 +287,14 @@ std::string make_body_with_decimal_sibling() {
                    "send(3, 1)");
 }
 
+std::string make_body_with_loop() {
+  return make_body(R"(
+    IF (SELECT stage FROM scheme WHERE site = 0 AND id = 3) > 0 THEN RETURN; END IF;
+    UPDATE scheme SET stage = 20 WHERE site = 0 AND id = 3;
+    PERFORM trigger_transaction(count_steps(50));)",
+                   "send(3, 1)");
+}
+
 std::string make_body_with_fractions() {
   return make_body(R"(
     IF EXISTS (SELECT 1 FROM target WHERE site = 0 AND mw > 0) THEN RETURN; END IF;
@@ -347,11 +355,6 @@ std::vector<RetryCase> list_block_cases() {
     UPDATE scheme SET stage = stage + 1 WHERE site = 0 AND id = 3;
     IF load = 0 THEN PERFORM trigger_transaction(send(3, 1));
     ELSE PERFORM trigger_transaction(send(5, 1)); END IF;)";
-  const std::string steps = make_body(R"(
-    IF (SELECT stage FROM scheme WHERE site = 0 AND id = 3) > 0 THEN RETURN; END IF;
-    UPDATE scheme SET stage = 20 WHERE site = 0 AND id = 3;
-    PERFORM trigger_transaction(count_steps(50));)",
-                                      "send(3, 1)");
   const std::string removal = make_body(R"(
     DELETE FROM scheme WHERE site = 0 AND id = 3 AND state = 'idle';
     IF NOT FOUND THEN RETURN; END IF;)",
@@ -364,8 +367,12 @@ std::vector<RetryCase> list_block_cases() {
       {"BlockInCounter", counter, {55, 3}, {}, "UPDATE scheme SET stage = 99"},
       {"CounterAtItsLimit", counter, {55, 3}, {{3, 1}}, "UPDATE scheme SET stage = 3"},
       {"CounterThatSelectsTheCall", staged, {55, 3}, {{3, 1}}, "UPDATE scheme SET stage = 2"},
-      {"ExpressionOfSibling", steps, {55, 3}, {{3, 1}}},
-      {"BlockInExpressionOfSibling", steps, {55, 3}, {}, "UPDATE scheme SET stage = 99"},
+      {"ExpressionOfSibling", make_body_with_loop(), {55, 3}, {{3, 1}}},
+      {"BlockInExpressionOfSibling",
+       make_body_with_loop(),
+       {55, 3},
+       {},
+       "UPDATE scheme SET stage = 99"},
       {"DecimalFactorOfSibling", make_body_with_decimal_sibling(), {55, 3}, {{3, 1}}},
       {"BlockBesideDecimalFactor",
        make_body_with_decimal_sibling(),
