@@ -10,6 +10,10 @@
 #include <cstdlib>
 #include <thread>
 
+// ThreadSanitizer does not intercept pthread_rwlock_clockwrlock(), with which a fork takes the
+// lock. NOLINTNEXTLINE(readability-identifier-naming): the sanitizer's runtime requires this name.
+extern "C" const char* __tsan_default_suppressions() { return "race:register_fork_handlers"; }
+
 namespace firmdb::net {
 namespace {
 
