@@ -37,12 +37,16 @@ TEST(OpenSslLifetimeTest, LibraryOutlastsStaticDestructors) {
 TEST(OpenSslLifetimeTest, ForkWaitsForTheHoldersOfTheLock) {
   std::atomic<bool> has_started = false;
   std::atomic<bool> has_finished = false;
+  std::atomic<bool> has_forked = false;
   const std::jthread holder([&] {
-    [[maybe_unused]] const OpenSslLock lock = lock_openssl();
+    OpenSslLock lock = lock_openssl();
     has_started = true;
     has_started.notify_one();
     std::this_thread::sleep_for(100ms);
     has_finished = true;
+    lock.unlock();
+    // ThreadSanitizer would report an ended thread that the child cannot join.
+    has_forked.wait(false);
   });
   has_started.wait(false);
   const auto start_time = std::chrono::steady_clock::now();
@@ -52,6 +56,8 @@ TEST(OpenSslLifetimeTest, ForkWaitsForTheHoldersOfTheLock) {
     [[maybe_unused]] const OpenSslLock lock = lock_openssl();
     ::_exit(has_finished ? 0 : 1);
   }
+  has_forked = true;
+  has_forked.notify_one();
   const bool has_timed_out = std::chrono::steady_clock::now() - start_time >= 1s;
   int status = 0;
   ASSERT_EQ(::waitpid(child, &status, 0), child);
