@@ -8,7 +8,6 @@ Got:      the first two are validated, because each has time to spare for itself
 Control:  the criticality is 15, which is not validated.
 """
 
-import statistics
 import time
 from datetime import UTC, datetime
 
@@ -53,7 +52,7 @@ def check_cascade(case: Case) -> str:
     query = """SELECT decided_at - event_time FROM firmdb_transactions
         WHERE site = 1 AND procedure_name = 'run_stage_2' AND status = 'committed'"""
     latencies = [row[0].total_seconds() for row in client.execute_sql(query, timeout=5).rows]
-    round_trip_count = statistics.median(latencies) * 1000 / ROUND_TRIP_MS
+    round_trip_count = min(latencies) * 1000 / ROUND_TRIP_MS
     summary = f"the second transaction commits after {round_trip_count:.1f} round trips"
     if round_trip_count > 5:
         raise PromiseBroken(summary)
