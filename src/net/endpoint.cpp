@@ -32,6 +32,7 @@ constexpr Duration kMaxPollInterval = std::chrono::microseconds(2500);
 constexpr double kMinSampledShortage = 0.02;
 
 constexpr Duration kMaxMaintenanceInterval = std::chrono::seconds(1);
+constexpr Duration kMaintenanceBatchInterval = std::chrono::milliseconds(10);
 constexpr unsigned long kTimerSlackNs = 10'000;
 /// A tenth of the normal CPU share. With SCHED_IDLE, a saturated node would never load a catalog.
 constexpr int kLowPriorityNiceIncrement = 10;
@@ -117,10 +118,11 @@ class Endpoint::Loop {
       }
     }
     if (const MonotonicTime now = context.now.monotonic; now >= maintenance_time_) {
-      transport.get_peers().maintain_peers(now);
-      maintenance_time_ =
-          context.refresh_now().monotonic +
-          std::min(context.options.transport.idle_timeout / 8, kMaxMaintenanceInterval);
+      const Duration interval =
+          transport.get_peers().maintain_peers(now)
+              ? std::min(context.options.transport.idle_timeout / 8, kMaxMaintenanceInterval)
+              : kMaintenanceBatchInterval;
+      maintenance_time_ = context.refresh_now().monotonic + interval;
     }
   }
 

@@ -10,6 +10,12 @@ constexpr Duration kHandshakeRetryDelay = std::chrono::milliseconds(100);
 /// This many peers can have a full window in the socket buffer, half of which is kernel overhead.
 constexpr std::size_t kFullWindowCount = 8;
 constexpr std::size_t kMinReceiveWindowBytes = std::size_t{64} << 10U;
+/// About 50 us of work.
+constexpr std::size_t kMaintenanceBatchSize = 128;
+/// A node's host name is looked up again once packets to it have had no answer for this long,
+constexpr Duration kLookupSilence = std::chrono::milliseconds(500);
+/// and while one of them was sent this recently.
+constexpr Duration kMaxLookupIdleTime = std::chrono::milliseconds(1500);
 
 }  // namespace
 
@@ -184,6 +190,7 @@ void PeerTable::open_session(Peer& peer, HandshakeResult& result) {
               .last_sent = now.monotonic,
               .connection = Connection(options, peer.queue, context_.counters, now.monotonic)});
   ++context_.counters.session_count;
+  add_client_expiry(*peer.session);
   // The acknowledgement gives the first round-trip sample.
   request_ack(peer, now.monotonic);
   context_.actor->on_connect(peer.id, result.identity.name, now);
@@ -225,6 +232,7 @@ void PeerTable::close_session(Peer& peer) {
     }
   }
   --context_.counters.session_count;
+  remove_client_expiry(*peer.session);
   if (is_node(id)) {
     peer.session->connection.restore_chunks();
     peer.session.reset();
@@ -244,14 +252,25 @@ void PeerTable::set_directory(const Directory& directory) {
   }
 }
 
-CertificateExpiry PeerTable::find_earliest_expiry() const {
-  CertificateExpiry earliest{.time = context_.options.credentials.expiry};
-  for (const auto& [id, peer] : peers_) {
-    if (!is_node(id) && peer->session && peer->session->keys.current->peer_expiry < earliest.time) {
-      earliest = {peer->session->keys.current->peer_expiry, peer->session->identity.name};
-    }
+void PeerTable::add_client_expiry(const Session& session) {
+  if (!session.identity.node) {
+    client_expiries_.emplace(session.keys.current->peer_expiry, session.identity.name);
   }
-  return earliest;
+}
+
+void PeerTable::remove_client_expiry(const Session& session) {
+  if (!session.identity.node) {
+    client_expiries_.erase(
+        client_expiries_.find({session.keys.current->peer_expiry, session.identity.name}));
+  }
+}
+
+CertificateExpiry PeerTable::find_earliest_expiry() const {
+  const auto earliest = client_expiries_.begin();
+  if (earliest != client_expiries_.end() && earliest->first < context_.options.credentials.expiry) {
+    return {earliest->first, earliest->second};
+  }
+  return {.time = context_.options.credentials.expiry};
 }
 
 bool PeerTable::is_expired(const Session& session, MonotonicTime now) const {
@@ -260,32 +279,56 @@ bool PeerTable::is_expired(const Session& session, MonotonicTime now) const {
          session.keys.current->has_reached(options.max_key_usage);
 }
 
-void PeerTable::maintain_peers(MonotonicTime now) {
+bool PeerTable::has_moved(const Peer& peer, MonotonicTime now) {
+  const Session& session = *peer.session;
+  if (!is_node(peer.id) || session.last_sent - session.last_received < kLookupSilence) {
+    return false;
+  }
+  const NodeId node = to_node_id(peer.id);
+  if (now - session.last_sent < kMaxLookupIdleTime) {
+    directory_.refresh_addresses(node);
+  }
+  return std::ranges::count(directory_.get_addresses(node), session.address) == 0;
+}
+
+void PeerTable::maintain_peer(Peer& peer, MonotonicTime now) {
+  Session* const session = peer.session.get();
+  if (session == nullptr) {
+    if (!peer.handshake && peer.queue.empty()) {
+      remove_peer(peer);
+    }
+    return;
+  }
+  if (is_expired(*session, now) || has_moved(peer, now)) {
+    close_session(peer);
+    return;
+  }
   const Duration idle_timeout = context_.options.transport.idle_timeout;
-  // Collected first, because on_disconnect may add peers.
-  std::vector<Peer*> idle_peers;
-  for (const auto& [id, peer] : peers_) {
-    Session* const session = peer->session.get();
-    if (session == nullptr || is_expired(*session, now)) {
-      idle_peers.push_back(peer.get());
-      continue;
-    }
-    renew_keys_if_due(*peer, now);
-    if (now - session->keys.renewed_at >= idle_timeout) {
-      discard_keys(session->keys.previous);
-    }
-    if (!context_.options.node &&
-        now - std::min(session->last_received, session->last_sent) >= idle_timeout / 4) {
-      request_ack(*peer, now);
+  renew_keys_if_due(peer, now);
+  if (now - session->keys.renewed_at >= idle_timeout) {
+    discard_keys(session->keys.previous);
+  }
+  if (!context_.options.node &&
+      now - std::min(session->last_received, session->last_sent) >= idle_timeout / 4) {
+    request_ack(peer, now);
+  }
+}
+
+bool PeerTable::maintain_peers(MonotonicTime now) {
+  if (unmaintained_peers_.empty()) {
+    for (const auto& [id, peer] : peers_) {
+      unmaintained_peers_.push_back(id);
     }
   }
-  for (Peer* peer : idle_peers) {
-    if (peer->session) {
-      close_session(*peer);
-    } else if (!peer->handshake && peer->queue.empty()) {
-      remove_peer(*peer);
+  for (std::size_t count = 0; count < kMaintenanceBatchSize && !unmaintained_peers_.empty();
+       ++count) {
+    Peer* const peer = find_peer(unmaintained_peers_.back());
+    unmaintained_peers_.pop_back();
+    if (peer != nullptr) {
+      maintain_peer(*peer, now);
     }
   }
+  return unmaintained_peers_.empty();
 }
 
 }  // namespace firmdb::net

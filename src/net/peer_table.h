@@ -4,6 +4,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "net/flush_schedule.h"
 #include "net/handshaker.h"
 #include "net/node_directory.h"
@@ -51,9 +53,9 @@ class PeerTable {
 
   [[nodiscard]] CertificateExpiry find_earliest_expiry() const;
   void set_directory(const Directory& directory);
-  /// Closes expired sessions, renews keys, sends keepalives and frees unused peers. Visits every
-  /// peer.
-  void maintain_peers(MonotonicTime now);
+  /// Closes expired sessions, renews keys, sends keepalives and frees unused peers. One call visits
+  /// a bounded number of peers, and returns true if that completes a pass over all of them.
+  bool maintain_peers(MonotonicTime now);
 
  private:
   Peer& add_peer(PeerId id);
@@ -70,6 +72,12 @@ class PeerTable {
   std::unique_ptr<SessionKeys> install_keys(Peer& peer, HandshakeResult& result);
   void send_final_flight(const SocketAddress& address, const SessionKeys& keys) const;
   [[nodiscard]] bool is_expired(const Session& session, MonotonicTime now) const;
+  /// Whether the node of a silent session has another address by now. Starts a lookup of its name.
+  bool has_moved(const Peer& peer, MonotonicTime now);
+  void maintain_peer(Peer& peer, MonotonicTime now);
+  /// These two ignore a session with a node.
+  void add_client_expiry(const Session& session);
+  void remove_client_expiry(const Session& session);
 
   void start_renewal(Peer& peer, MonotonicTime now);
   void send_renewal_request(const Session& session) const;
@@ -84,6 +92,10 @@ class PeerTable {
   const RecordHandler on_early_record_;
   absl::flat_hash_map<PeerId, std::unique_ptr<Peer>> peers_;
   absl::flat_hash_map<SessionId, Peer*> peers_by_session_;
+  /// Those that the current pass of maintain_peers() has not visited.
+  std::vector<PeerId> unmaintained_peers_;
+  /// When the certificate of each connected client expires, and its name.
+  std::multiset<std::pair<decltype(CertificateExpiry::time), std::string>> client_expiries_;
   std::uint64_t next_client_number_ = kFirstClientPeer;
   NodeDirectory directory_;
   Handshaker handshaker_;

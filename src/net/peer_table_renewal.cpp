@@ -72,7 +72,9 @@ void PeerTable::confirm_keys(Session& session, SessionKeys& keys) {
 void PeerTable::activate_next_keys(Session& session) {
   KeyRing& keys = session.keys;
   discard_keys(keys.previous);
+  remove_client_expiry(session);
   keys.previous = std::exchange(keys.current, std::move(keys.next));
+  add_client_expiry(session);
   keys.renewed_at = context_.now.monotonic;
   ++context_.counters.key_renewals;
 }

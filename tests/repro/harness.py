@@ -28,6 +28,7 @@ from typing import Any, NoReturn
 
 Node = tuple[int, int]
 CLONE_NEWNET = 0x40000000
+CLONE_NEWNS = 0x00020000
 PR_SET_PDEATHSIG = 1
 FIRST_PORT = 7400
 GATEWAY_PORT = 5433
@@ -59,6 +60,14 @@ def enter_network_namespace() -> None:
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
         raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNET) failed")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def replace_system_file(path: str, replacement: Path) -> None:
+    """Only this process and its children see the replacement. Call it before starting a thread."""
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS) != 0:
+        raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNS) failed")
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+    subprocess.run(["mount", "--bind", replacement, path], check=True)
 
 
 class Cluster:

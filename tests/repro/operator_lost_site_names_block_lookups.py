@@ -9,16 +9,14 @@ Control:  site 0 is lost, but its names still resolve.
 The name server is a mock on loopback, in private network and mount namespaces.
 """
 
-import ctypes
 import re
 import socket
 import subprocess
 import threading
 import time
 
-from harness import FIRST_PORT, Case, PromiseBroken, run_case, wait_until
+from harness import FIRST_PORT, Case, PromiseBroken, replace_system_file, run_case, wait_until
 
-CLONE_NEWNS = 0x20000
 TIMEOUT_SECONDS = 5
 ADDRESS_RECORD = b"\xc0\x0c\0\1\0\1\0\0\0\x3c\0\4\x7f\0\0\1"
 
@@ -35,12 +33,9 @@ def serve_names(server: socket.socket, is_zone_lost: threading.Event) -> None:
 
 
 def start_name_server(case: Case) -> threading.Event:
-    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS) != 0:
-        raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNS) failed")
-    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
     settings_file = case.root / "resolv.conf"
     settings_file.write_text("nameserver 127.0.0.1\n")
-    subprocess.run(["mount", "--bind", settings_file, "/etc/resolv.conf"], check=True)
+    replace_system_file("/etc/resolv.conf", settings_file)
     server, is_zone_lost = socket.socket(type=socket.SOCK_DGRAM), threading.Event()
     server.bind(("127.0.0.1", 53))
     threading.Thread(target=serve_names, args=(server, is_zone_lost), daemon=True).start()
