@@ -7,6 +7,6 @@
   one type, and a parameter that is compared with or multiplies `sum(bigint)` is numeric.
 - **Failed attempt:** Making it numeric in `+`, `-` and `coalesce` too turned those results into doubles, and the gateway rounded integer text above 2^53. The model tester for storage found
   that (script `gateway_sum_parameter_loses_digits`). A driver that sends the parameter as a binary double still needs `$1::bigint` for such values.
-- **Not changed:** A record field, `min` or `max` that holds `sum(bigint)` divides as the documented `bigint`. Changing that would change the results of stored procedures at an upgrade, and some would no longer compile. The script `sql_record_sum_divides_as_integer` shows it.
+- **Fixed later:** [Record fields, `min` and `max`](sql_record_sum_divides_as_integer.md), and [added parameters](gateway_sum_truncates_added_parameter.md).
 - **Tests:** `sql.NumericTest.ParameterHasTheTypeOfItsFirstUseInTheOrderOfPostgresql`; script `gateway_parameter_inferred_from_where_first`.
 - **Cost:** A statement that relied on the former order needs a cast, as it does in PostgreSQL.

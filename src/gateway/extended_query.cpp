@@ -71,6 +71,11 @@ void ExtendedQuery::handle_parse(MessageReader payload) {
   std::vector<Type>& types = prepared.description.parameter_types;
   prepared.declared_oids.resize(std::max(types.size(), prepared.declared_oids.size()));
   types.resize(prepared.declared_oids.size(), Type::kText);
+  for (const std::size_t index : prepared.description.numeric_parameters) {
+    if (prepared.declared_oids[index] == 0) {
+      prepared.declared_oids[index] = kNumericOid;
+    }
+  }
   statements_.insert(name, std::move(prepared), byte_count);
   stream_.write_message('1');
 }

@@ -139,6 +139,8 @@ struct Parameter {
   Type type = Type::kText;
   /// Nothing in the statement gives its type, so a number would be compared as text.
   bool rejects_other_types = false;
+  /// It takes its type from sum(bigint), so PostgreSQL describes it as a numeric.
+  bool is_sum_operand = false;
 };
 
 struct Code {

@@ -27,6 +27,8 @@ struct StatementDescription {
   bool are_parameter_types_final = false;
   /// The client has been told `columns`, so DDL may at most add to them.
   bool are_columns_known = false;
+  /// The indexes of the parameters that are described as numeric. They are passed as text.
+  std::vector<std::size_t> numeric_parameters;
 };
 
 class Session {

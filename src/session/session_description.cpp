@@ -2,6 +2,7 @@
 // that it was described with.
 #include <absl/cleanup/cleanup.h>
 
+#include "program/code.h"
 #include "program/schema_digest.h"
 #include "session/result_columns.h"
 #include "session/session.h"
@@ -67,8 +68,15 @@ StatementDescription Session::describe_statement(const sql::Statement& statement
   }
   CompiledQuery query;
   run_in_block([&] { query = compile_query(statement); });
-  return {query.program->parameter_types, query.program->result_columns,
-          get_schema_digest(query.catalog)};
+  StatementDescription description{query.program->parameter_types, query.program->result_columns,
+                                   get_schema_digest(query.catalog)};
+  for (std::size_t index = 0; index < description.parameter_types.size(); ++index) {
+    if (query.program->code->parameters[index].is_sum_operand) {
+      description.parameter_types[index] = Type::kText;
+      description.numeric_parameters.push_back(index);
+    }
+  }
+  return description;
 }
 
 void Session::check_description(const sql::Statement& statement, StatementDescription& description,

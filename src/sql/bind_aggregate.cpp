@@ -96,7 +96,10 @@ const Expression* try_bind_aggregate(Scope& scope, const Node& node) {
   }
   if (name == "min" || name == "max") {
     const Operation operation = name == "min" ? Operation::kLeast : Operation::kGreatest;
-    return add_aggregate(scope, input, {operation, {}, argument->type, argument});
+    Expression* const extremum =
+        add_aggregate(scope, input, {operation, {}, argument->type, argument});
+    extremum->is_numeric = argument->is_numeric;
+    return extremum;
   }
   if (!program::is_number_type(argument->type) && argument->type != Type::kInterval) {
     node.throw_error("function {}({}) does not exist", name,

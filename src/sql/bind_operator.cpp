@@ -86,7 +86,8 @@ bool has_uniform_operator(Operation operation, Type type) {
 
 /// Applies an operator whose operands have one type, or returns nullptr.
 const Expression* try_make_uniform(Scope& scope, Operation operation, ExpressionList operands) {
-  // A sum or difference stays a bigint, because a client would see a numeric result as a double.
+  mark_sum_parameters(scope, operands);
+  // A sum or difference stays a bigint until compile_statement() knows that no client sees it.
   if ((operation <= kLessOrEqual || operation == kMultiply) &&
       std::ranges::any_of(operands, &Expression::is_numeric)) {
     infer_number_parameters(scope, operands);
@@ -105,6 +106,10 @@ const Expression* try_make_uniform(Scope& scope, Operation operation, Expression
   if ((operation == kDivide || operation == kPower) &&
       (is_numeric(*operands[0]) || is_numeric(*operands[1]))) {
     common = get_wider_type(common, kNumericType);
+  }
+  if (scope.catalog.is_compiling_stored_definition && common == kNumericType &&
+      operation >= kBitAnd && operation <= kShiftRight) {
+    common = Type::kBigint;  // See coerce_expression().
   }
   if (!are_numbers || !has_uniform_operator(operation, common)) {
     return nullptr;
@@ -214,10 +219,12 @@ const Expression* bind_nullif(Scope& scope, const Node& node) {
   ExpressionList operands = {bind_expression(scope, node["lexpr"]),
                              bind_expression(scope, node["rexpr"])};
   unify_types(scope, operands);
-  const Type type = operands[0]->type;
-  return make_operation(scope, kCase, type,
-                        {make_operation(scope, kEqual, Type::kBoolean, operands),
-                         make_constant(scope, type, {}, node.get_position()), operands[0]});
+  const Type type = operands[operands[1]->is_numeric ? 1 : 0]->type;
+  Expression* const null = make_constant(scope, type, {}, node.get_position());
+  null->is_numeric = operands[1]->is_numeric;
+  return make_operation(
+      scope, kCase, type,
+      {make_operation(scope, kEqual, Type::kBoolean, operands), null, operands[0]});
 }
 
 }  // namespace

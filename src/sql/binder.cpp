@@ -104,7 +104,9 @@ const Expression* bind_reference(Scope& scope, const Node& node) {
   }
   const Field& field =
       variable->is_record ? get_record_field(*variable, name, node.get_position()) : *variable;
-  return make_variable(scope, field.type, field.slot, node.get_position());
+  Expression* const value = make_variable(scope, field.type, field.slot, node.get_position());
+  value->is_numeric = field.is_numeric;
+  return value;
 }
 
 /// Drivers send a time without an offset as a literal or parameter with a cast to `timestamp`, and

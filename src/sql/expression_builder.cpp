@@ -109,6 +109,7 @@ Expression* make_variable(Scope& scope, Type type, Slot slot, Position position)
   scope.used_slots.push_back(slot);
   Expression* const node = add_node(scope, Operation::kVariable, type, position);
   node->index = slot;
+  node->is_numeric = type == Type::kBigint && scope.sum_parameters.contains(slot);
   return node;
 }
 
@@ -208,7 +209,21 @@ bool is_untyped_parameter(const Expression& expression) {
   return expression.is_untyped && expression.operation == Operation::kVariable;
 }
 
+void mark_sum_parameters(Scope& scope, std::span<const Expression* const> operands) {
+  if (std::ranges::none_of(operands, &Expression::is_numeric) ||
+      std::ranges::count(operands, Type::kDouble, &Expression::type) > 0) {
+    return;
+  }
+  for (const Expression* operand : operands) {
+    if (is_untyped_parameter(*operand) &&
+        !scope.parameter_types[operand->index - program::kFirstParameterSlot]) {
+      scope.sum_parameters.insert(operand->index);
+    }
+  }
+}
+
 void infer_number_parameters(Scope& scope, std::span<const Expression*> operands) {
+  mark_sum_parameters(scope, operands);
   std::optional<Type> widest;
   for (const Expression* operand : operands) {
     if (!operand->is_untyped && is_number_type(operand->type)) {
@@ -232,7 +247,10 @@ const Expression* coerce_expression(Scope& scope, const Expression* expression, 
   if (source == type || (is_integer_type(source) && is_integer_type(type) && source < type)) {
     return expression;
   }
-  if (!can_cast(source, type, context)) {
+  // A stored definition may pass a quotient of sums, which was a bigint when it was accepted.
+  const bool is_former_integer = scope.catalog.is_compiling_stored_definition &&
+                                 source == kNumericType && type == Type::kBigint;
+  if (!can_cast(source, type, context) && !is_former_integer) {
     throw_error(expression->position, "expected type {}, but the expression has type {}",
                 program::get_type_name(type), program::get_type_name(source));
   }
@@ -249,6 +267,7 @@ const Expression* resolve_untyped(Scope& scope, const Expression* expression) {
 }
 
 Type unify_types(Scope& scope, std::span<const Expression*> expressions) {
+  mark_sum_parameters(scope, expressions);
   std::optional<Type> common;
   for (const Expression* expression : expressions) {
     if (!expression->is_untyped &&

@@ -37,6 +37,8 @@ Type get_wider_type(Type left, Type right);
 /// Whether the type of `expression` in PostgreSQL is numeric.
 bool is_numeric(const Expression& expression);
 bool is_untyped_parameter(const Expression& expression);
+/// Adds the untyped parameters among `operands` to Scope::sum_parameters if they belong there.
+void mark_sum_parameters(Scope& scope, std::span<const Expression* const> operands);
 /// Gives the untyped parameters among `operands` the widest number type that PostgreSQL has for
 /// the others. Does nothing if none is a number.
 void infer_number_parameters(Scope& scope, std::span<const Expression*> operands);

@@ -205,7 +205,8 @@ PlpgsqlCompiler::Targets PlpgsqlCompiler::parse_targets() {
       throw_error(position, "\"{}\" is not an assignable variable", name);
     }
     if (cursor_.accept_keyword(".")) {
-      targets.scalars.push_back(get_record_field(*variable, cursor_.take_identifier(), position));
+      targets.scalars.push_back(
+          records_.assign_field(*variable, cursor_.take_identifier(), position));
     } else if (!variable->is_record) {
       targets.scalars.push_back(*variable);
     } else if (targets.scalars.empty()) {

@@ -36,13 +36,24 @@ void RecordLayouts::assign_record(Scope& scope, Variable& record, CompiledQuery&
       continue;
     }
     SharedField& field = layout.fields[column.name];
-    match_field_type(scope, field.types, column, compiled.query->outputs[record.fields.size()]);
+    const Expression*& output = compiled.query->outputs[record.fields.size()];
+    match_field_type(scope, field.types, column, output);
     if (field.query_count++ == 0) {
       field.slot = allocate_slot(scope, position);
     }
     field.types.insert(column.type);
-    record.fields.push_back({column.name, column.type, field.slot});
+    record.fields.push_back({column.name, column.type, field.slot, output->is_numeric});
   }
+}
+
+const Field& RecordLayouts::assign_field(Variable& record, std::string_view name,
+                                         Position position) {
+  Field& field = record.fields[&get_record_field(record, name, position) - record.fields.data()];
+  if (std::exchange(field.is_numeric, false)) {
+    field.type = kNumericType;
+    layouts_[*record.layout_index].fields[field.name].types.insert(kNumericType);
+  }
+  return field;
 }
 
 void RecordLayouts::add_initializers(Scope& scope, const Variable& variable,

@@ -15,6 +15,10 @@ class RecordLayouts {
   void assign_record(Scope& scope, Variable& record, CompiledQuery& compiled,
                      std::size_t block_depth, Position position);
 
+  /// Returns the field `name` as the target of an assignment. One that holds sum(bigint) becomes a
+  /// numeric, so that it keeps a fraction.
+  const Field& assign_field(Variable& record, std::string_view name, Position position);
+
   /// Appends what makes `variable` unassigned, if it is a record that can be used in that state.
   /// Call it at the end of its block.
   void add_initializers(Scope& scope, const Variable& variable,

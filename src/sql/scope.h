@@ -22,6 +22,8 @@ struct Field {
   std::string name;
   Type type = Type::kText;
   Slot slot = 0;
+  /// Expression::is_numeric, for a field of a record.
+  bool is_numeric = false;
 };
 
 struct Variable : Field {
@@ -69,6 +71,8 @@ struct Scope {
   std::vector<std::optional<Type>> parameter_types;
   /// The parameters that are text only because nothing gives their type, and may be compared.
   absl::flat_hash_set<Slot> default_text_parameters;
+  /// The parameters that take their type from an operand with Expression::is_numeric.
+  absl::flat_hash_set<Slot> sum_parameters;
 
   /// Innermost last.
   std::deque<Variable> variables;

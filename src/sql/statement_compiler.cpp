@@ -22,7 +22,8 @@ void declare_parameters(Scope& scope, Program& compiled) {
     compiled.parameter_types.push_back(get_client_type(type.value_or(Type::kText)));
     const Slot slot = scope.code->slot_count++;
     scope.code->parameters.push_back({fmt::format("${}", slot), type.value_or(Type::kText),
-                                      scope.default_text_parameters.contains(slot)});
+                                      scope.default_text_parameters.contains(slot),
+                                      scope.sum_parameters.contains(slot)});
   }
 }
 
@@ -63,8 +64,9 @@ void compile_top_level_query(Scope& scope, const Node& statement, Program& compi
   declare_parameters(scope, compiled);
 }
 
-std::shared_ptr<const Program> build_program(const program::Catalog& catalog,
-                                             std::string_view text) {
+/// The sum operands among `parameters` are numeric. The other types are inferred.
+std::shared_ptr<const Program> build_program(const program::Catalog& catalog, std::string_view text,
+                                             std::span<const program::Parameter> parameters = {}) {
   check_token_count(text, 1);
   const ParseTree tree(std::string(text), 1);
   const Node statement = tree.get_root();
@@ -76,6 +78,13 @@ std::shared_ptr<const Program> build_program(const program::Catalog& catalog,
               .code = code.get(),
               .is_client_text = true,
               .infers_parameters = statement.get_type() != "DoStmt"};
+  for (const program::Parameter& parameter : parameters) {
+    if (parameter.is_sum_operand) {
+      scope.sum_parameters.insert(program::kFirstParameterSlot + scope.parameter_types.size());
+    }
+    scope.parameter_types.push_back(parameter.is_sum_operand ? std::optional(kNumericType)
+                                                             : std::nullopt);
+  }
   if (statement.get_type() == "DoStmt") {
     compile_routine_options(scope, statement["args"]);
   } else if (statement.get_type() == "CallStmt") {
@@ -92,6 +101,27 @@ std::shared_ptr<const Program> build_program(const program::Catalog& catalog,
   }
   compiled->write_template = compile_write_template(*compiled);
   return compiled;
+}
+
+/// Returns `compiled` with numeric parameters beside sum(bigint), as in PostgreSQL. They stay
+/// bigints, which reject a fraction, if a result column would become a double and lose digits.
+std::shared_ptr<const Program> widen_sum_parameters(const program::Catalog& catalog,
+                                                    std::string_view text,
+                                                    std::shared_ptr<const Program> compiled) {
+  const std::vector<program::Parameter>& parameters = compiled->code->parameters;
+  if (std::ranges::none_of(parameters, [](const program::Parameter& parameter) {
+        return parameter.is_sum_operand && parameter.type == Type::kBigint;
+      })) {
+    return compiled;
+  }
+  const Compiled<Program> result =
+      catch_compile_error([&] { return build_program(catalog, text, parameters); });
+  const auto* widened = std::get_if<0>(&result);
+  return widened != nullptr &&
+                 std::ranges::equal((*widened)->result_columns, compiled->result_columns, {},
+                                    &ResultColumn::type, &ResultColumn::type)
+             ? *widened
+             : compiled;
 }
 
 const Query& get_plain_insert(const Program& compiled) {
@@ -124,7 +154,8 @@ std::size_t count_published_columns(const Query& insert) {
 }  // namespace
 
 Compiled<Program> compile_statement(const program::Catalog& catalog, std::string_view statement) {
-  return catch_compile_error([&] { return build_program(catalog, statement); });
+  return catch_compile_error(
+      [&] { return widen_sum_parameters(catalog, statement, build_program(catalog, statement)); });
 }
 
 std::variant<InsertRows, Error> evaluate_insert_rows(const program::Catalog& catalog,

@@ -96,3 +96,50 @@ class NumericTest(ComparisonTestCase):
                 )
             calls.append(f"CALL compute_{index}(100::smallint, -12345, 9007199254740993, NULL)")
         self.assert_same_results(calls)
+
+    def test_values_derived_from_sum_of_bigint(self) -> None:
+        totals = "(SELECT sum(i::bigint) AS total FROM operand GROUP BY id % 3) AS totals"
+        self.assert_same_results(
+            f"SELECT ({value} / 7)::text FROM {totals}"
+            for value in ("min(total)", "max(total)", "sum(total)", "nullif(5, max(total))")
+        )
+        statements = (
+            "t := r.total / 7",
+            "t := sqrt(abs(r.total))",
+            "SELECT max(r.total + id) / 7 INTO t FROM operand",
+            "FOR i IN 1..2 LOOP r.total := r.total / 7; END LOOP; t := r.total",
+            "IF r.total IS NULL THEN r.total := 0.5; END IF; t := r.total / 7",
+            "SELECT 2.5 INTO r.total; t := r.total",
+            "FOR r IN SELECT sum(id::bigint) AS total FROM operand LOOP t := r.total / 7; END LOOP",
+        )
+        for index, statement in enumerate(statements):
+            for connection in (self.postgres, self.firmdb):
+                connection.execute(
+                    f"""CREATE PROCEDURE divide_{index}(OUT t text) LANGUAGE plpgsql AS $$
+                    DECLARE r record; BEGIN
+                        SELECT sum(i::bigint) AS total INTO r FROM operand; {statement};
+                    END $$"""
+                )
+        self.assert_same_results(f"CALL divide_{index}(NULL)" for index in range(len(statements)))
+
+    def test_undeclared_parameter_beside_sum_of_bigint(self) -> None:
+        def run_prepared(connection, expression, value):
+            query = f"SELECT ({expression})::text FROM operand WHERE id = 1"
+            connection.pgconn.prepare(b"", query.encode())
+            parameter_type = connection.pgconn.describe_prepared(b"").param_type(0)
+            return parameter_type, connection.pgconn.exec_prepared(b"", [value]).get_value(0, 0)
+
+        expressions = [
+            *(f"sum(b) {operator} $1" for operator in ("+", "-", "*", "/", "%", "=", "<")),
+            *(f"{name}($1, sum(b))" for name in ("coalesce", "least", "nullif", "mod")),
+            "CASE WHEN count(*) = 0 THEN sum(b) ELSE $1 END",
+            "sum(b) IS DISTINCT FROM $1",
+            "sum(b) IN ($1, 1)",
+            "$1 IN (SELECT sum(b) FROM operand WHERE id = 1)",
+        ]
+        for expression in expressions:
+            for value in (b"2.5", b"9007199254740993"):
+                with self.subTest(expression=expression, value=value):
+                    expected = run_prepared(self.postgres, expression, value)
+                    self.assertIsNotNone(expected[0])
+                    self.assertEqual(run_prepared(self.firmdb, expression, value), expected)

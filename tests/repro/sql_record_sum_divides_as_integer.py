@@ -2,7 +2,7 @@
 
 Trigger:  a procedure selects a sum of 18 into a record, and divides that field by 4.
 Expected: 4.5.
-Got:      4, because the field is a plain bigint.
+Got:      4, because the field was a plain bigint.
 Control:  the query divides the sum.
 """
 

@@ -77,6 +77,33 @@ TEST_F(NumericTest, ParameterHasTheTypeOfItsFirstUseInTheOrderOfPostgresql) {
   }
 }
 
+TEST_F(NumericTest, ParameterBesideSumKeepsItsFractionOrIsRejected) {
+  EXPECT_EQ(database.run_query("UPDATE line SET used = 11"), "");
+  EXPECT_EQ(database.run_query("SELECT sum(used) - $1 >= 9 FROM line", {2.5}), "f");
+  EXPECT_EQ(database.run_query("SELECT least(sum(used), $1) * 1.0 FROM line", {2.5}), "2.5");
+  EXPECT_EQ(database.run_query("SELECT sum(used) + $1, $1 / 2 FROM line", {1}), "12|0.5");
+  // The result column is a bigint, so that it keeps all digits.
+  EXPECT_EQ(database.run_query("SELECT sum(used) + $1 FROM line", {9'007'199'254'740'992}),
+            "9007199254741003");
+  EXPECT_THAT(database.run_query("SELECT sum(used) + $1 FROM line", {2.5}),
+              HasSubstr("value 2.5 for \"$1\" is not of type bigint"));
+}
+
+TEST_F(NumericTest, StoredProcedureThatUsesAQuotientOfSumsAsAnIntegerCompiles) {
+  const std::string script = R"(CREATE PROCEDURE share(OUT result bigint) LANGUAGE plpgsql AS $$
+      DECLARE r record; BEGIN
+        SELECT sum(rating::bigint) AS total INTO r FROM line;
+        SELECT (r.total / 4) & 15 INTO result FROM line LIMIT r.total / 50;
+      END $$)";
+  EXPECT_THAT(database.apply_script(script).message, HasSubstr("operator does not exist"));
+
+  program::CatalogSource source = database.catalog->source;
+  source.definitions.push_back(
+      {program::DefinitionKind::kProcedure, source.next_id++, "share", script});
+  database.catalog = std::get<0>(compile_catalog(source));
+  EXPECT_EQ(database.run_query("CALL share(NULL)"), "9");
+}
+
 TEST_F(NumericTest, CheckConstraintAdmitsItsBound) {
   EXPECT_EQ(database.run_query("UPDATE line SET used = used + 115 WHERE site = 0 AND id = 1"), "");
   EXPECT_THAT(database.run_query("UPDATE line SET used = used + 1 WHERE site = 0 AND id = 1"),
