@@ -2,9 +2,9 @@ if(NOT TARGET firmdb_python)
   return()
 endif()
 
-# create-archive.sh wrote format 2 with commit 5550092, and format 3 with commit 825fe29. Its
+# create-archive.sh wrote format 2 with commit 5550092, 3 with 825fe29, and 4 with 974354f. Its
 # CHECKPOINT_LOG_BYTES was 4096 for `checkpoints` and 33554432 for `logs`.
-foreach(format format2 format3)
+foreach(format format2 format3 format4)
   foreach(name checkpoints logs)
     firmdb_add_python_test(upgrade.from_${format}_${name} upgrade
                            FIRMDB_DATA_ARCHIVE=archives/${format}-${name}.tar.xz)
