@@ -57,8 +57,8 @@ TrafficReport measure_traffic(Cluster& cluster, const Clients& clients) {
   for (int round = 0; round < kCallsPerSecond; ++round) {
     for (ClientProcess* client : clients) {
       const SiteId home = client->get_home();
-      const SiteId neighbor =
-          cluster.get_random().draw_element(cluster.get_world().topology[home].neighbors);
+      const SiteId neighbor = get_site(cluster.get_random().draw_element(
+          cluster.get_world().topology[get_first_shard(home)].neighbors));
       answers.push_back(client->start_request<TransactionResult>(
           &ClientCore::call_procedure, client->create_ticket({80ms}), "add_load",
           Row{std::int64_t{home}, std::int64_t{neighbor}}));

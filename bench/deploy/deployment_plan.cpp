@@ -31,13 +31,13 @@ void validate_layout(const config::ClusterConfig& config, const config::ClusterC
   }
   const Topology topology = config::derive_topology(config);
   const Topology expected_topology = config::derive_topology(expected);
-  for (std::size_t site = 0; site < topology.size(); ++site) {
-    if (topology[site].replica_locations != expected_topology[site].replica_locations) {
+  for (const ShardId shard : topology.list_shards()) {
+    if (topology[shard].replica_locations != expected_topology[shard].replica_locations) {
       throw std::runtime_error(
           fmt::format("the workload needs the replicas of site {} at the locations [{}], but the "
                       "cluster file has [{}]",
-                      site, fmt::join(expected_topology[site].replica_locations, ", "),
-                      fmt::join(topology[site].replica_locations, ", ")));
+                      get_site(shard), fmt::join(expected_topology[shard].replica_locations, ", "),
+                      fmt::join(topology[shard].replica_locations, ", ")));
     }
   }
 }

@@ -33,7 +33,8 @@ Audit::Audit(const History& recorded_history, const FaultLog& fault_log,
       TransactionRecord& record = get_record(info.id);
       if (entry.record.decision.status == Status::kOutcomeUnknown &&
           info.id.get_home() != subscription.site) {
-        findings.expect(txn::get_firing_source(info.id) == subscription.site, "P4.one_outcome",
+        findings.expect(get_site(txn::get_firing_source(info.id)) == subscription.site,
+                        "P4.one_outcome",
                         "{} is reported as unknown by a site that did not fire it", info.id);
         record.handoff_notice = record.handoff_notice != nullptr ? record.handoff_notice : &entry;
         continue;

@@ -52,7 +52,8 @@ void check_overdue_locks(const Audit& audit, const std::vector<OverdueLock>& ove
     const auto has_path = [&](SiteId site) {
       return audit.faults.has_path(overdue.node.site, site, window);
     };
-    std::vector<SiteId> deciders = overdue.lock.witnesses;
+    std::vector<SiteId> deciders;
+    std::ranges::transform(overdue.lock.witnesses, std::back_inserter(deciders), get_site);
     deciders.push_back(overdue.lock.transaction.get_home());
     const WallTime limit =
         find_checked_deadline(audit, overdue) + kAnswerGrace + audit.options.max_clock_offset;

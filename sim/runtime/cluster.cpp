@@ -6,19 +6,20 @@
 namespace firmdb::sim {
 namespace {
 
-SiteTopology make_site_topology(const ClusterOptions& options, SiteId site) {
+ShardTopology make_site_topology(const ClusterOptions& options, SiteId site) {
   std::vector<SiteId> sites(options.site_count);
   std::iota(sites.begin(), sites.end(), SiteId{0});
   std::ranges::sort(sites, {}, [&](SiteId other) {
     return std::tuple(other != site, options.links.get_round_trip(site, other), other);
   });
-  SiteTopology topology;
+  ShardTopology topology;
   for (ReplicaIndex replica = 0; replica < options.replica_count; ++replica) {
     topology.replica_locations.push_back(
         options.placement == Placement::kSameSite ? site : sites.at(replica));
   }
   sites.resize(std::min(sites.size(), options.neighbor_count + 1));
-  topology.neighbors.assign(sites.begin() + 1, sites.end());
+  std::transform(sites.begin() + 1, sites.end(), std::back_inserter(topology.neighbors),
+                 get_first_shard);
   return topology;
 }
 

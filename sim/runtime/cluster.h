@@ -17,7 +17,7 @@ struct ClusterOptions {
   ReplicaIndex replica_count = 3;
   /// kNearestSites requires site_count >= replica_count.
   Placement placement = Placement::kSameSite;
-  /// Length of SiteTopology::neighbors, if there are that many other sites.
+  /// Length of ShardTopology::neighbors, if there are that many other sites.
   std::size_t neighbor_count = 4;
   LinkOptions links;
   Duration sync_delay = 500us;

@@ -26,9 +26,10 @@ Node::Node(World& world, shard::ShardOptions options, Duration sync_delay)
     : world_(world),
       options_(std::move(options)),
       process_(world.scheduler, world.random),
-      endpoint_(world, process_,
-                {world.topology[get_id().site].replica_locations[get_id().replica], get_id()},
-                "node"),
+      endpoint_(
+          world, process_,
+          {world.topology[get_id().get_shard()].replica_locations[get_id().replica], get_id()},
+          "node"),
       disk_(process_, world.random, sync_delay) {}
 
 void Node::start() {

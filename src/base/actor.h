@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "base/bytes.h"
-#include "firmdb/types.h"
+#include "base/shard_id.h"
 
 namespace firmdb {
 
@@ -28,8 +28,14 @@ struct NodeId {
   SiteId site = 0;
   ReplicaIndex replica = 0;
 
+  [[nodiscard]] constexpr ShardId get_shard() const { return get_first_shard(site); }
+
   auto operator<=>(const NodeId&) const = default;
 };
+
+constexpr NodeId make_node_id(ShardId shard, ReplicaIndex replica) {
+  return {get_site(shard), replica};
+}
 
 /// A node, or one client connection. A runtime numbers its client connections from
 /// kFirstClientPeer and never reuses a number.

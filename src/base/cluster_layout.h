@@ -14,10 +14,10 @@ struct ClusterLayout {
   bool operator==(const ClusterLayout&) const = default;
 };
 
-inline ClusterLayout compute_layout(std::span<const SiteTopology> sites) {
+inline ClusterLayout compute_layout(std::span<const ShardTopology> sites) {
   constexpr std::uint64_t kMultiplier = 0x9e37'79b9'7f4a'7c15;
   ClusterLayout layout{static_cast<std::uint32_t>(sites.size())};
-  for (const SiteTopology& site : sites) {
+  for (const ShardTopology& site : sites) {
     layout.digest = (layout.digest + site.replica_locations.size()) * kMultiplier;
   }
   return layout;

@@ -6,6 +6,8 @@
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 
+#include <algorithm>
+#include <array>
 #include <limits>
 #include <optional>
 #include <type_traits>
@@ -16,6 +18,44 @@
 #include "firmdb/value.h"
 
 namespace firmdb {
+
+template <std::uint64_t Tag, typename T>
+struct Tagged {
+  static constexpr std::uint64_t kTag = Tag;
+  using Type = T;
+};
+
+/// A variant that is encoded with the tag of its alternative instead of the index, so that
+/// alternatives can be added and removed in any position. `Entries` are instances of Tagged.
+template <typename... Entries>
+struct TaggedVariant : std::variant<typename Entries::Type...> {
+  using Variant = std::variant<typename Entries::Type...>;
+  using Variant::Variant;
+
+  static constexpr std::array kTags{Entries::kTag...};
+  static constexpr std::size_t kNoIndex = kTags.size();
+  /// A tag is one byte.
+  static constexpr std::size_t kTagCount = 128;
+  static constexpr auto kIndexes = [] {
+    std::array<std::uint8_t, kTagCount> indexes{};
+    indexes.fill(kNoIndex);
+    for (std::size_t index = 0; index < kTags.size(); ++index) {
+      indexes.at(kTags[index]) = static_cast<std::uint8_t>(index);
+    }
+    return indexes;
+  }();
+  static_assert(std::ranges::count(kIndexes, kNoIndex) == kTagCount - kTags.size(),
+                "a tag repeats");
+
+  /// True if `encoded` starts with the tag of an alternative.
+  static bool has_known_tag(ByteView encoded) {
+    return !encoded.empty() && find_index(static_cast<std::uint8_t>(encoded.front())) != kNoIndex;
+  }
+  static constexpr std::size_t find_index(std::uint64_t tag) {
+    return tag < kTagCount ? kIndexes[tag] : kNoIndex;
+  }
+};
+
 namespace codec_detail {
 
 template <typename T, template <typename...> class Template>
@@ -28,6 +68,22 @@ concept Fixed64 = std::is_same_v<T, double> || std::is_same_v<T, Timestamp> ||
                   kIsInstance<T, std::chrono::time_point>;
 template <typename T>
 concept Text = std::is_same_v<T, Bytes> || std::is_same_v<T, ByteView>;
+/// Gives a std::variant the interface of a TaggedVariant whose tags are the indexes.
+template <typename T>
+struct Alternatives {
+  using Variant = T;
+  static constexpr std::uint64_t get_tag(std::size_t index) { return index; }
+  static constexpr std::size_t find_index(std::uint64_t tag) { return tag; }
+};
+template <typename... Entries>
+struct Alternatives<TaggedVariant<Entries...>> : TaggedVariant<Entries...> {
+  static constexpr std::uint64_t get_tag(std::size_t index) { return Alternatives::kTags[index]; }
+};
+template <typename T>
+concept AnyVariant = kIsInstance<T, std::variant> || kIsInstance<T, TaggedVariant>;
+template <typename T>
+using VariantOf = typename Alternatives<std::remove_const_t<T>>::Variant;
+
 template <typename T>
 concept Sequence = requires(T sequence) { sequence.emplace_back(); };
 
@@ -47,9 +103,9 @@ void assign_checked(ByteReader& reader, T& value, Wide wide) {
 /// Like std::visit, which for a variant of many alternatives makes calls that cannot be inlined.
 template <typename Visitor, typename Variant>
 void visit_alternative(Visitor&& visitor, Variant& value) {
-  boost::mp11::mp_with_index<std::variant_size_v<Variant>>(value.index(), [&](auto index) {
-    std::forward<Visitor>(visitor)(*std::get_if<index>(&value));
-  });
+  boost::mp11::mp_with_index<std::variant_size_v<codec_detail::VariantOf<Variant>>>(
+      value.index(),
+      [&](auto index) { std::forward<Visitor>(visitor)(*std::get_if<index>(&value)); });
 }
 
 template <typename T>
@@ -77,8 +133,8 @@ void encode_to(ByteWriter& writer, const T& value) {
     if (value) {
       encode_to(writer, *value);
     }
-  } else if constexpr (kIsInstance<T, std::variant>) {
-    writer.write_varint(value.index());
+  } else if constexpr (codec_detail::AnyVariant<T>) {
+    writer.write_varint(codec_detail::Alternatives<T>::get_tag(value.index()));
     std::visit([&](const auto& alternative) { encode_to(writer, alternative); }, value);
   } else if constexpr (!std::is_empty_v<T>) {
     boost::pfr::for_each_field(value, [&](const auto& field) { encode_to(writer, field); });
@@ -124,13 +180,14 @@ void decode_from(ByteReader& reader, T& value) {
     if (reader.read_byte() != 0) {
       decode_from(reader, value.emplace());
     }
-  } else if constexpr (kIsInstance<T, std::variant>) {
-    const std::uint64_t index = reader.read_varint();
-    if (index >= std::variant_size_v<T>) {
+  } else if constexpr (codec_detail::AnyVariant<T>) {
+    constexpr std::size_t kCount = std::variant_size_v<codec_detail::VariantOf<T>>;
+    const std::size_t index = codec_detail::Alternatives<T>::find_index(reader.read_varint());
+    if (index >= kCount) {
       reader.set_failed();
       return;
     }
-    boost::mp11::mp_with_index<std::variant_size_v<T>>(
+    boost::mp11::mp_with_index<kCount>(
         index, [&](auto constant) { decode_from(reader, value.template emplace<constant>()); });
   } else if constexpr (std::is_same_v<T, ResultSet>) {
     auto& [columns, rows, affected_row_count, skipped_sites] = value;
@@ -150,9 +207,9 @@ void decode_from(ByteReader& reader, T& value) {
 /// Encodes `value` as the matching alternative of `Variant` without constructing the variant.
 template <typename Variant, typename T>
 void encode_alternative(ByteWriter& writer, const T& value) {
-  constexpr std::size_t kIndex = boost::mp11::mp_find<Variant, T>::value;
-  static_assert(kIndex < std::variant_size_v<Variant>);
-  writer.write_varint(kIndex);
+  constexpr std::size_t kIndex = boost::mp11::mp_find<codec_detail::VariantOf<Variant>, T>::value;
+  static_assert(kIndex < std::variant_size_v<codec_detail::VariantOf<Variant>>);
+  writer.write_varint(codec_detail::Alternatives<Variant>::get_tag(kIndex));
   encode_to(writer, value);
 }
 

@@ -8,16 +8,15 @@
 
 namespace firmdb {
 
-struct SiteTopology {
-  /// The site at which each replica of this site's shard is located: 1, 3 or 5 entries.
+struct ShardTopology {
+  /// The site at which each replica of this shard is located: 1, 3 or 5 entries.
   std::vector<SiteId> replica_locations;
-  /// Sites to keep sessions with before any transaction needs them, nearest first. The witnesses
-  /// are chosen among these and the sites in use, so it has at least two entries if possible.
-  std::vector<SiteId> neighbors;
+  /// Shards to keep sessions with before any transaction needs them, nearest first. The witnesses
+  /// are chosen among these and the shards in use, so it has at least two entries if possible.
+  std::vector<ShardId> neighbors;
 };
 
-/// Indexed by SiteId.
-using Topology = std::vector<SiteTopology>;
+using Topology = ShardVector<ShardTopology>;
 
 enum class SchedulingPolicy : std::uint8_t { kCriticality, kEarliestDeadline, kFifo };
 

@@ -23,7 +23,7 @@ Context::Context(CoreOptions options, Network& network)
 SiteSession& Context::use_session(SiteId site) {
   SessionEntry*& entry = active_sessions_[site];
   if (entry == nullptr) {
-    SiteSession session(site, options_.topology[site].replica_locations.size(),
+    SiteSession session(site, options_.topology[get_first_shard(site)].replica_locations.size(),
                         options_.acting_role, options_.acting_role_id, options_.random_seed,
                         network_);
     entry = &sessions_.try_emplace(site, SessionEntry{std::move(session)}).first->second;

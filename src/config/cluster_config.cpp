@@ -87,16 +87,18 @@ std::vector<SiteId> list_nearest_sites(const ClusterConfig& config, SiteId origi
 Topology derive_topology(const ClusterConfig& config) {
   Topology topology;
   for (const SiteConfig& site : config.sites) {
-    SiteTopology entry{.neighbors = site.neighbors};
+    ShardTopology entry;
     for (const ReplicaConfig& replica : site.replicas) {
       entry.replica_locations.push_back(replica.location);
     }
-    if (entry.neighbors.empty()) {
-      const auto nearest = list_nearest_sites(config, static_cast<SiteId>(topology.size()));
-      const bool is_full_mesh = config.sites.size() <= kMaxFullMeshSiteCount;
-      entry.neighbors.assign(
-          nearest.begin(), is_full_mesh ? nearest.end() : nearest.begin() + kDefaultNeighborCount);
+    std::vector<SiteId> neighbors = site.neighbors;
+    if (neighbors.empty()) {
+      neighbors = list_nearest_sites(config, static_cast<SiteId>(topology.size()));
+      if (config.sites.size() > kMaxFullMeshSiteCount) {
+        neighbors.resize(kDefaultNeighborCount);
+      }
     }
+    std::ranges::transform(neighbors, std::back_inserter(entry.neighbors), get_first_shard);
     topology.push_back(std::move(entry));
   }
   connect_neighbor_graph(topology);

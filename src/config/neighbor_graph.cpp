@@ -18,9 +18,9 @@ void connect_neighbor_graph(Topology& topology) {
     return;
   }
   Graph graph(site_count);
-  for (std::size_t site = 0; site < site_count; ++site) {
-    for (const SiteId neighbor : topology[site].neighbors) {
-      boost::add_edge(site, neighbor, graph);
+  for (const ShardId shard : topology.list_shards()) {
+    for (const ShardId neighbor : topology[shard].neighbors) {
+      boost::add_edge(get_site(shard), get_site(neighbor), graph);
     }
   }
   boost::biconnected_components(graph, boost::get(boost::edge_bundle, graph));
@@ -29,12 +29,12 @@ void connect_neighbor_graph(Topology& topology) {
     site_components[boost::source(edge, graph)].insert(graph[edge]);
     site_components[boost::target(edge, graph)].insert(graph[edge]);
   }
-  for (std::size_t site = 0; site < site_count; ++site) {
+  for (SiteId site = 0; site < site_count; ++site) {
     const auto successor = static_cast<SiteId>((site + 1) % site_count);
     if (std::ranges::none_of(site_components[site], [&](std::size_t component) {
           return site_components[successor].contains(component);
         })) {
-      topology[site].neighbors.push_back(successor);
+      topology[get_first_shard(site)].neighbors.push_back(get_first_shard(successor));
     }
   }
 }

@@ -91,9 +91,9 @@ struct ItemLoader {
   }
 
   bool operator()(const format2::HandoffItem& item) const {
-    shard.handoff_channels[item.site] = {.sent_count = item.sent_count,
-                                         .received_prefix = item.received_prefix,
-                                         .received_sequences = item.received_sequences};
+    shard.handoff_channels[item.shard] = {.sent_count = item.sent_count,
+                                          .received_prefix = item.received_prefix,
+                                          .received_sequences = item.received_sequences};
     return true;
   }
 

@@ -144,8 +144,8 @@ state::BlockRecord convert_attempt(const format2::AttemptRecord& attempt, ByteWr
                              .completion = completion};
   state::BlockRecord result{.header = convert_header(header),
                             .slots = encode_temporary(slot, buffer)};
-  for (const SiteId site : attempt.participants) {
-    result.participants.push_back({site, kSlotMask});
+  for (const ShardId participant : attempt.participants) {
+    result.participants.push_back({participant, kSlotMask});
   }
   return result;
 }

@@ -26,11 +26,11 @@ state::BlockRecord convert_attempt(const format2::AttemptRecord& attempt, ByteWr
 template <typename Mapped, typename Predicate>
 void erase_blocks(state::BlockMap<Mapped>& blocks, Predicate is_needed) {
   constexpr state::Term kMaxTerm{std::numeric_limits<std::uint32_t>::max()};
-  state::SiteList homes;
+  state::ShardList homes;
   for (const auto& [home, ids] : blocks.get_keys()) {
     homes.push_back(home);
   }
-  for (const SiteId home : homes) {
+  for (const ShardId home : homes) {
     blocks.drop_closed({.floor = {.home = home, .term = kMaxTerm}}, is_needed);
   }
 }

@@ -100,7 +100,7 @@ class RecordReplay {
     absl::btree_set<state::BlockId> witnessed_ids;
     for (const format2::AttemptId& attempt : record.attempts) {
       const state::BlockId id = convert_id(attempt);
-      if (id.home == shard_.site) {
+      if (id.home == shard_.shard) {
         converted.blocks.push_back(id);
       } else {
         witnessed_ids.insert(id);

@@ -35,7 +35,7 @@ void settle_member(state::ShardState& shard, const state::EpisodeLink& link, boo
 }
 
 void unlink_if_remote(state::ShardState& shard, state::Firing& firing) {
-  if (firing.episode && firing.id.get_home() != shard.site) {
+  if (firing.episode && get_home_shard(firing.id) != shard.shard) {
     settle_member(shard, *firing.episode, true);
     firing.episode.reset();
   }

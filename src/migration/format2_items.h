@@ -56,7 +56,7 @@ struct EpisodesItem {
 };
 
 struct HandoffItem {
-  SiteId site = 0;
+  ShardId shard{};
   std::uint64_t sent_count = 0;
   std::uint64_t received_prefix = 0;
   std::vector<std::uint64_t> received_sequences;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/shard_id.h"
 #include "firmdb/outcome.h"
 #include "program/catalog_source.h"
 
@@ -17,7 +18,7 @@ namespace firmdb::migration::format2 {
 inline constexpr char kCompressedTag = 127;
 
 struct AttemptId {
-  SiteId home = 0;
+  ShardId home{};
   std::uint32_t term = 0;
   std::uint64_t sequence = 0;
 };
@@ -29,7 +30,7 @@ struct AttemptHeader {
   Duration recovery_lead{};
   Criticality criticality = 0;
   std::uint64_t parent_sequence = 0;
-  std::vector<SiteId> witnesses;
+  std::vector<ShardId> witnesses;
 };
 
 struct RowOperation {
@@ -146,7 +147,7 @@ struct ResolveRecord {
 
 struct AttemptRecord {
   AttemptHeader header;
-  std::vector<SiteId> participants;
+  std::vector<ShardId> participants;
   Completion completion;
 };
 
@@ -163,7 +164,7 @@ struct BallotRecord {
   /// A state::BallotStep.
   std::uint8_t step = 0;
   DeciderState input;
-  SiteId partner = 0;
+  ShardId partner{};
 };
 
 struct FinishRecord {
@@ -181,7 +182,7 @@ struct ForgetRecord {
 };
 
 struct HandoffRecord {
-  SiteId source = 0;
+  ShardId source{};
   Firing firing;
 };
 

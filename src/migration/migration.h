@@ -19,6 +19,10 @@ inline bool is_format2(ByteView bytes) {
   return !bytes.starts_with(state::kPlainTag) && !bytes.starts_with(state::kCompressedTag);
 }
 
+/// The state::RetiredLoader functions for data formats 3 and 4, whose other tags are still current.
+void apply_retired_record(state::ShardState& shard, ByteReader& reader);
+void load_retired_item(state::ShardState& shard, ByteReader& reader);
+
 /// Every call between two reset() calls must pass the same ShardState.
 class Migration {
  public:

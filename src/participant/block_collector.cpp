@@ -11,7 +11,7 @@ constexpr Duration kMaxRecordDelay = std::chrono::milliseconds(500);
 
 }  // namespace
 
-void BlockCollector::handle_watermark(SiteId sender, const state::Watermark& watermark) {
+void BlockCollector::handle_watermark(ShardId sender, const state::Watermark& watermark) {
   if (watermark.floor.home == sender && std::ranges::is_sorted(watermark.exceptions)) {
     announced_.merge(watermark);
   }
@@ -32,7 +32,7 @@ MonotonicTime BlockCollector::poll() {
     }
     return next_collection_at_;
   }
-  absl::btree_set<SiteId> homes;
+  absl::btree_set<ShardId> homes;
   for (const auto* keys : {&voted_blocks.get_keys(), &state_.witnessed_blocks.get_keys()}) {
     for (const auto& [home, ids] : *keys) {
       if (std::ranges::any_of(ids,
@@ -45,7 +45,7 @@ MonotonicTime BlockCollector::poll() {
     }
   }
   state::WatermarkRecord record;
-  for (const SiteId home : homes) {
+  for (const ShardId home : homes) {
     record.watermarks.push_back(announced_.by_home.at(home));
   }
   if (!homes.empty()) {

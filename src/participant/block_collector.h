@@ -10,7 +10,7 @@ class BlockCollector {
  public:
   BlockCollector(site::LeaderPort& port, state::ShardState& state) : port_(port), state_(state) {}
 
-  void handle_watermark(SiteId sender, const state::Watermark& watermark);
+  void handle_watermark(ShardId sender, const state::Watermark& watermark);
   /// Returns when to call it again.
   MonotonicTime poll();
 

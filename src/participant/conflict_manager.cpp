@@ -157,7 +157,7 @@ void ConflictManager::handle_unlock(const site::Unlock& message) {
   release_attempt(message.attempt);
 }
 
-void ConflictManager::release_locks_before_term(SiteId home, state::Term term) {
+void ConflictManager::release_locks_before_term(ShardId home, state::Term term) {
   const auto& holders = locks_.get_holders();
   auto holder = holders.lower_bound({{home}});
   while (holder != holders.end() && holder->first.block < BlockId{home, term}) {

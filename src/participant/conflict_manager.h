@@ -80,7 +80,7 @@ class ConflictManager {
   void release_attempt(AttemptId attempt);
   void release_slots(const BlockId& block, SlotMask slots);
   void handle_unlock(const site::Unlock& message);
-  void release_locks_before_term(SiteId home, state::Term term);
+  void release_locks_before_term(ShardId home, state::Term term);
 
   /// Schedules `retry` when release_attempt() is next called for any of `blockers`.
   WaitHandle wait_for(const AttemptHeader& waiter, const Blockers& blockers, Preemption preemption,

@@ -55,9 +55,9 @@ MonotonicTime DelayedWriteMonitor::find_preemption_time(const PreparedAttempt& b
                             header.deadline <= committed.deadline + kAnswerGrace)) {
     return MonotonicTime::max();
   }
-  const SiteId home = header.get_home();
+  const ShardId home = header.get_home();
   const Duration round_trip =
-      home == port_.get_site() ? Duration() : port_.router.get_round_trip(home);
+      home == port_.get_shard() ? Duration() : port_.router.get_round_trip(home);
   const MonotonicTime overdue_at = blocker.vote->voted_at + (2 * round_trip) + kProcessingTime;
   const MonotonicTime needed_at =
       port_.node.to_monotonic(committed.deadline) - round_trip - kProcessingTime;

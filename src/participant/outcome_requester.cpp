@@ -40,7 +40,7 @@ OutcomeRequester::OutcomeRequester(site::LeaderPort& port, IntentIndex& intents,
                                    const state::WatermarkTable& watermarks)
     : port_(port), intents_(intents), watermarks_(watermarks) {
   // Home does not resend an abort that the previous leader failed to log.
-  absl::btree_map<SiteId, site::Inquire> inquiries;
+  absl::btree_map<ShardId, site::Inquire> inquiries;
   visit_open_votes(intents_, [&](const PreparedVote& vote) {
     watch_vote(vote);
     const BlockId& id = vote.logged.header.id;
@@ -69,8 +69,8 @@ WallTime OutcomeRequester::get_min_recovery_time(const state::BlockHeader& heade
 }
 
 Duration OutcomeRequester::get_home_silence(const PreparedVote& vote) const {
-  const SiteId home = vote.logged.header.id.home;
-  if (home == port_.get_site()) {
+  const ShardId home = vote.logged.header.id.home;
+  if (home == port_.get_shard()) {
     return {};
   }
   const Duration silence = port_.router.get_silence(home);
@@ -127,7 +127,7 @@ void OutcomeRequester::request_recovery(PreparedVote& vote, SlotMask slots) {
   }
   const state::BlockHeader& header = vote.logged.header;
   port_.send_recovery(header.id.home, site::Inquire{{{header.id, slots}}});
-  if (header.id.home == port_.get_site()) {
+  if (header.id.home == port_.get_shard()) {
     return;
   }
   site::Recover request{header, slots, WallTime::max(), WallTime::min()};
@@ -136,7 +136,7 @@ void OutcomeRequester::request_recovery(PreparedVote& vote, SlotMask slots) {
     request.deadline = std::min(request.deadline, attempt.header.deadline);
     request.recovery_time = std::max(request.recovery_time, attempt.recovery_time);
   }
-  for (const SiteId witness : header.witnesses) {
+  for (const ShardId witness : header.witnesses) {
     port_.send_recovery(witness, request);
   }
 }
@@ -165,20 +165,20 @@ void OutcomeRequester::handle_timer(PreparedVote& vote, Duration step_offset) {
   timers_.add_timer(now.monotonic + delay, {vote.logged.get_id(), step_offset});
 }
 
-void OutcomeRequester::handle_site_event(const site::SiteEvent& event) {
+void OutcomeRequester::handle_shard_event(const site::ShardEvent& event) {
   site::Inquire inquiry;
   visit_open_votes(intents_, [&](PreparedVote& vote) {
     const state::BlockHeader& header = vote.logged.header;
-    if (header.id.home == event.site && event.is_reachable) {
+    if (header.id.home == event.shard && event.is_reachable) {
       inquiry.blocks.push_back({header.id, vote.undecided_slots});
-    } else if (header.id.home == event.site) {
+    } else if (header.id.home == event.shard) {
       request_recovery(vote, vote.undecided_slots);
-    } else if (event.is_reachable && std::ranges::count(header.witnesses, event.site) > 0) {
+    } else if (event.is_reachable && std::ranges::count(header.witnesses, event.shard) > 0) {
       request_recovery(vote, select_due_slots(vote));
     }
   });
   if (!inquiry.blocks.empty()) {
-    port_.send_recovery(event.site, std::move(inquiry));
+    port_.send_recovery(event.shard, std::move(inquiry));
   }
 }
 

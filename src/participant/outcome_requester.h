@@ -19,7 +19,7 @@ class OutcomeRequester {
   WallTime get_min_recovery_time(const state::BlockHeader& header);
   /// Starts the one timer of `vote`.
   void watch_vote(const PreparedVote& vote);
-  void handle_site_event(const site::SiteEvent& event);
+  void handle_shard_event(const site::ShardEvent& event);
 
   /// Returns when to call it again.
   MonotonicTime poll();

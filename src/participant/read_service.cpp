@@ -22,8 +22,8 @@ bool is_locking(const site::Read& request) {
 }
 
 /// Such a read has the size limits for each range, and a reply whenever a range is complete.
-bool is_local_snapshot(const site::Read& request, SiteId site) {
-  return request.header.get_home() == site && !is_locking(request);
+bool is_local_snapshot(const site::Read& request, ShardId shard) {
+  return request.header.get_home() == shard && !is_locking(request);
 }
 
 std::optional<site::ShareBounds> narrow_interval(std::uint32_t guard_index,
@@ -241,7 +241,7 @@ bool ReadService::scan_system_table(PendingRead& pending, const site::ReadItem& 
 std::size_t ReadService::read_items(PendingRead& pending, RangeRead& read,
                                     std::vector<site::ReadResult>& results) {
   const std::vector<site::ReadItem>& items = pending.request.items;
-  const bool has_limits_per_range = is_local_snapshot(pending.request, context_.get_site());
+  const bool has_limits_per_range = is_local_snapshot(pending.request, context_.get_shard());
   std::size_t index = pending.next_index;
   results.reserve(items.size() - index);
   while (index < items.size() && !read.failure && read.cost < read.max_cost) {
@@ -363,7 +363,7 @@ void ReadService::continue_read(const std::shared_ptr<PendingRead>& pending) {
   if (pending->paused_read->is_page_end()) {
     send_rows(pending->request, *pending->paused_read, std::exchange(pending->results, {}));
   } else if (pending->results.size() > 1 &&
-             is_local_snapshot(pending->request, context_.get_site())) {
+             is_local_snapshot(pending->request, context_.get_shard())) {
     std::vector<site::ReadResult> complete_results = std::exchange(pending->results, {});
     pending->results.push_back(std::move(complete_results.back()));
     complete_results.pop_back();
@@ -393,7 +393,7 @@ void ReadService::send_rows(const site::Read& request, const RangeRead& read,
     context_.log.retain_snapshot(request.snapshot,
                                  std::min(header.deadline - now.wall, kPageRetention));
     sent_pages_.add_page(header.id, reply.results.back().index, now.monotonic);
-  } else if (!is_locking(request) && header.get_home() != context_.get_site() &&
+  } else if (!is_locking(request) && header.get_home() != context_.get_shard() &&
              count_row_bytes(reply) > kMaxPromptReplyBytes) [[unlikely]] {
     // Home repeats the request until the reply has arrived, and a rejection would restart it.
     context_.log.retain_snapshot(request.snapshot, kReplyRetention);

@@ -18,7 +18,7 @@ Voter::Voter(const Dependencies& dependencies)
 
 void Voter::handle_prepare(site::Prepare request) {
   const state::BlockHeader& header = request.header;
-  if (header.id.home == port_.get_site()) {
+  if (header.id.home == port_.get_shard()) {
     // Its attempts have just had their turn in the queue.
     serve_prepare(std::move(request), false);
   } else if (conflicts_.has_capacity(header.criticality)) {
@@ -281,9 +281,9 @@ void Voter::acknowledge_slots(const state::BlockSlots& slots) {
   acknowledge_at_ = std::min(acknowledge_at_, port_.node.now.monotonic + kAcknowledgementDelay);
 }
 
-void Voter::handle_site_event(const site::SiteEvent& event) {
-  requester_.handle_site_event(event);
-  conflicts_.release_locks_before_term(event.site, event.term);
+void Voter::handle_shard_event(const site::ShardEvent& event) {
+  requester_.handle_shard_event(event);
+  conflicts_.release_locks_before_term(event.shard, event.term);
 }
 
 MonotonicTime Voter::poll() {

@@ -31,7 +31,7 @@ class Voter {
   void handle_prepare(site::Prepare request);
   void prefetch_resolve(const site::Resolve& message, PrefetchStage stage) const;
   void handle_resolve(const site::Resolve& message);
-  void handle_site_event(const site::SiteEvent& event);
+  void handle_shard_event(const site::ShardEvent& event);
 
   void on_vote_logged(const state::VoteRecord& record);
   void on_resolution_logged(const state::ResolveRecord& record);
@@ -70,7 +70,7 @@ class Voter {
   DelayedWriteMonitor delayed_writes_{port_, intents_, conflicts_};
   ActiveRequests<AttemptId, WaitingSlot> waiting_slots_;
   /// Logged outcomes to acknowledge, by home site.
-  absl::btree_map<SiteId, site::Resolved> acknowledgements_;
+  absl::btree_map<ShardId, site::Resolved> acknowledgements_;
   MonotonicTime acknowledge_at_ = MonotonicTime::max();
 };
 

@@ -53,7 +53,7 @@ void Witness::append_step(const state::BallotRecord& record) {
   }
 }
 
-void Witness::handle_ballot(SiteId sender, const site::BallotMessage& message) {
+void Witness::handle_ballot(ShardId sender, const site::BallotMessage& message) {
   if (message.request.is_commit_proposal()) {
     accept_proposal(sender, message);
     return;
@@ -68,7 +68,7 @@ void Witness::handle_ballot(SiteId sender, const site::BallotMessage& message) {
 }
 
 // Invariant (P2): no slot's commit is accepted after its deadline.
-void Witness::accept_proposal(SiteId sender, const site::BallotMessage& proposal) {
+void Witness::accept_proposal(ShardId sender, const site::BallotMessage& proposal) {
   state::BallotRecord record{proposal.request, sender};
   state::BallotRequest& request = record.request;
   std::optional<state::CommitValue>& commit = request.input.accepted->commit;
@@ -88,7 +88,7 @@ void Witness::accept_proposal(SiteId sender, const site::BallotMessage& proposal
   }
 }
 
-SlotMask Witness::observe_reply(SiteId sender, const state::BallotRequest& reply) {
+SlotMask Witness::observe_reply(ShardId sender, const state::BallotRequest& reply) {
   SlotMask useful_slots = 0;
   update_recoveries({reply.block, reply.slots}, [&](const BlockSlots& slots, Recovery& recovery) {
     if (recovery.partner == sender) {
@@ -103,7 +103,7 @@ SlotMask Witness::observe_reply(SiteId sender, const state::BallotRequest& reply
   return useful_slots;
 }
 
-MonotonicTime Witness::find_deferral_end(SiteId home, const Recovery& recovery) const {
+MonotonicTime Witness::find_deferral_end(ShardId home, const Recovery& recovery) const {
   const Duration home_round_trip = port_.router.get_round_trip(home);
   const Duration log_time = port_.log.get_latency();
   const MonotonicTime limit = port_.node.to_monotonic(recovery.deadline + kAnswerGrace);
@@ -114,7 +114,7 @@ MonotonicTime Witness::find_deferral_end(SiteId home, const Recovery& recovery) 
   // The acceptance must reach home in time for its messages to the participants, and before the
   // ballot that home would run with the partner instead.
   Duration remaining_time = 5 * port_.router.get_round_trip(*recovery.partner) / 4;
-  for (const SiteId requester : recovery.requesters) {
+  for (const ShardId requester : recovery.requesters) {
     remaining_time =
         std::max(remaining_time, (home_round_trip + port_.router.get_round_trip(requester)) / 2);
   }
@@ -143,11 +143,11 @@ SlotMask Witness::defer_revocation(const state::BallotRequest& revocation) {
   return deferred_slots;
 }
 
-void Witness::handle_recover(SiteId sender, const site::Recover& request) {
+void Witness::handle_recover(ShardId sender, const site::Recover& request) {
   const state::BlockHeader& header = request.header;
-  const SiteId own_site = port_.get_site();
-  if (header.witnesses.size() != 2 || std::ranges::count(header.witnesses, own_site) != 1 ||
-      header.id.home == own_site) {
+  const ShardId own_shard = port_.get_shard();
+  if (header.witnesses.size() != 2 || std::ranges::count(header.witnesses, own_shard) != 1 ||
+      header.id.home == own_shard) {
     return;
   }
   if (watermarks_.is_closed(header.id)) {
@@ -181,7 +181,7 @@ Witness::Recovery Witness::start_recovery(const site::Recover& request, bool has
   const Instant now = port_.node.now;
   Recovery recovery{.deadline = request.deadline, .expires_at = now.monotonic + kRecoveryLifetime};
   timers_.add_timer(recovery.expires_at, header.id);
-  if (header.witnesses.front() != port_.get_site()) {
+  if (header.witnesses.front() != port_.get_shard()) {
     return recovery;
   }
   recovery.partner = header.witnesses.back();
@@ -250,10 +250,10 @@ void Witness::send_ballot(const BlockSlots& slots, Recovery& recovery,
                                            kMaxCriticality, step, decider}});
 }
 
-void Witness::resend_to_site(SiteId site) {
+void Witness::resend_to_shard(ShardId shard) {
   // The copies of a recovery's result for home's followers are limited, and a new leader without
   // one would first log a promise and then need a round trip.
-  if (const auto ids = blocks_.get_keys().find(site); ids != blocks_.get_keys().end()) {
+  if (const auto ids = blocks_.get_keys().find(shard); ids != blocks_.get_keys().end()) {
     for (const state::BlockId& id : ids->second) {
       for (const auto& [slots, decider] : list_states({id, state::kAllSlots})) {
         if (decider.is_chosen || decider.has_accepted_abort()) {
@@ -264,7 +264,7 @@ void Witness::resend_to_site(SiteId site) {
   }
   for (auto& [id, recoveries] : recoveries_) {
     for (auto& [slots, recovery] : recoveries.groups) {
-      if (recovery.partner == site && !recovery.is_awaiting_proposal) {
+      if (recovery.partner == shard && !recovery.is_awaiting_proposal) {
         run_ballot({id, slots}, recovery);
       }
     }
@@ -283,7 +283,7 @@ bool Witness::finish_recovery(const BlockSlots& slots, const Recovery& recovery,
   if (!(recovery.partner ? decider.is_chosen : decider.has_accepted_abort())) {
     return false;
   }
-  for (const SiteId requester : recovery.requesters) {
+  for (const ShardId requester : recovery.requesters) {
     port_.send_recovery(requester,
                         site::Resolve{{slots.block, slots.slots, decider.get_commit_timestamp()},
                                       recovery.deadline});

@@ -19,13 +19,13 @@ class Witness {
   Witness(site::LeaderPort& port, const Blocks& blocks, const state::WatermarkTable& watermarks)
       : port_(port), blocks_(blocks), watermarks_(watermarks) {}
 
-  void handle_ballot(SiteId sender, const site::BallotMessage& message);
-  void handle_recover(SiteId sender, const site::Recover& request);
+  void handle_ballot(ShardId sender, const site::BallotMessage& message);
+  void handle_recover(ShardId sender, const site::Recover& request);
   void on_ballot_logged(const state::BallotRecord& record, state::SlotMask slots,
                         const state::DeciderState& decider);
   /// Acts on a step that the entry which started the term has logged.
   void resume_ballot(const state::BallotRecord& record);
-  void resend_to_site(SiteId site);
+  void resend_to_shard(ShardId shard);
 
   /// Returns when to call it again.
   MonotonicTime poll();
@@ -35,8 +35,8 @@ class Witness {
   struct Recovery {
     WallTime deadline;
     /// The second witness, if this site is the first.
-    std::optional<SiteId> partner;
-    state::SiteList requesters;
+    std::optional<ShardId> partner;
+    state::ShardList requesters;
     state::Ballot highest_ballot = 0;
     state::Ballot sent_ballot = 0;
     MonotonicTime next_ballot_at;
@@ -57,11 +57,11 @@ class Witness {
   template <typename Updater>
   void update_recoveries(const state::BlockSlots& slots, Updater update);
   [[nodiscard]] state::BlockBallots::List list_states(const state::BlockSlots& slots) const;
-  void accept_proposal(SiteId sender, const site::BallotMessage& proposal);
+  void accept_proposal(ShardId sender, const site::BallotMessage& proposal);
   /// Returns the slots of a partner's reply that this site can use.
-  state::SlotMask observe_reply(SiteId sender, const state::BallotRequest& reply);
+  state::SlotMask observe_reply(ShardId sender, const state::BallotRequest& reply);
   /// Until when a revocation may wait for the reply of `recovery.partner`, which must be set.
-  [[nodiscard]] MonotonicTime find_deferral_end(SiteId home, const Recovery& recovery) const;
+  [[nodiscard]] MonotonicTime find_deferral_end(ShardId home, const Recovery& recovery) const;
   /// Returns the slots of `revocation` that wait for the partner's reply to a ballot in flight.
   state::SlotMask defer_revocation(const state::BallotRequest& revocation);
   void append_step(const state::BallotRecord& record);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/shard_id.h"
 #include "firmdb/value.h"
 
 namespace firmdb::program {
@@ -56,6 +57,8 @@ struct ReadRequest {
   std::uint64_t page_columns = 0;
   /// If `site` does not answer, the program runs again without this read.
   bool is_optional = false;
+
+  [[nodiscard]] ShardId get_shard() const { return get_first_shard(site); }
 
   bool operator==(const ReadRequest&) const = default;
 };

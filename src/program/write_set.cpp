@@ -135,7 +135,7 @@ void encode_write_set(SortedRows rows, std::span<SiteTerm> terms, bool is_uncond
         first_term, terms.end(), [&](const SiteTerm& term) { return term.row->site != site; });
     const std::uint32_t begin = get_offset();
     encode_work({first_row, last_row}, {first_term, last_term}, is_unconditional, writer);
-    writes.parts.push_back({site, begin, get_offset()});
+    writes.parts.push_back({get_first_shard(site), begin, get_offset()});
     first_row = last_row;
     first_term = last_term;
   }

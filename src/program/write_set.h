@@ -11,13 +11,13 @@ namespace firmdb::program {
 /// Reuse one for many attempts, so that it does not allocate.
 struct WriteSet {
   struct Part {
-    SiteId site = 0;
-    /// The range of `bytes` that holds the site's encoded SiteWork.
+    ShardId shard{};
+    /// The range of `bytes` that holds the shard's encoded SiteWork.
     std::uint32_t begin = 0;
     std::uint32_t end = 0;
   };
 
-  /// In site order.
+  /// In shard order.
   absl::InlinedVector<Part, 8> parts;
   ByteWriter bytes;
   ByteWriter scratch;

@@ -26,6 +26,7 @@ using RequestId = std::uint64_t;
 
 /// The site that orders catalog changes. Every other site keeps a full copy.
 inline constexpr SiteId kCatalogSite = 0;
+inline constexpr ShardId kCatalogShard = get_first_shard(kCatalogSite);
 inline constexpr std::size_t kMaxPublishRows = 512;
 /// Leaves time for a reply when a table's valid_for is shorter than a round trip.
 inline constexpr Duration kMinPublishTimeout = std::chrono::milliseconds(200);

@@ -516,12 +516,13 @@ void EpisodeTracker::submit_root(const Rule& rule, SensorFiring root, std::optio
   context_.node.metrics.increment(site::Counter::kRuleFirings);
   ++context_.node.rule_statistics[rule.id].firing_count;
   context_.log.append_record(firing);
-  context_.node.work_count += firing.id.get_home() != context_.get_site() ? kWorkPerHandoff : 0;
+  context_.node.work_count +=
+      get_home_shard(firing.id) != context_.get_shard() ? kWorkPerHandoff : 0;
   if (firing.episode) {
     order_.submit_firing(std::move(root), std::move(error));
   } else if (error) {
     coordinator_.end_firing(firing, Status::kAborted, std::move(*error));
-  } else if (firing.id.get_home() == context_.get_site()) {
+  } else if (get_home_shard(firing.id) == context_.get_shard()) {
     coordinator_.get_admission().admit_firing(std::move(firing), root.criticality, root.deadline);
   }
 }

@@ -2,10 +2,10 @@
 
 namespace firmdb::rules {
 
-std::optional<TransactionInfo> decode_remote_info(SiteId home, const TransactionId& id,
+std::optional<TransactionInfo> decode_remote_info(ShardId home, const TransactionId& id,
                                                   ByteView description) {
   auto decoded = decode_bytes<state::Description>(description);
-  if (!decoded || decoded->info.id != id || id.is_from_client() || id.get_home() != home) {
+  if (!decoded || decoded->info.id != id || id.is_from_client() || get_home_shard(id) != home) {
     return std::nullopt;
   }
   return std::move(decoded->info);
@@ -29,9 +29,9 @@ void ExpectedFiringMonitor::watch_firing(const state::ExpectedFiring& firing) {
 void ExpectedFiringMonitor::refuse_firing(const state::ExpectedFiring& firing) {
   site::NodeContext& node = context_.node;
   const std::optional<state::Contingency>& contingency = firing.contingency;
-  const auto info = decode_remote_info(node.id.site, firing.id, firing.description);
-  if (!info || (contingency &&
-                !decode_remote_info(node.id.site, contingency->id, contingency->description))) {
+  const auto info = decode_remote_info(node.id.get_shard(), firing.id, firing.description);
+  if (!info || (contingency && !decode_remote_info(node.id.get_shard(), contingency->id,
+                                                   contingency->description))) {
     node.metrics.increment(site::Counter::kMalformedMessages);
     return;
   }

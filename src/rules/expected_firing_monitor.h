@@ -8,7 +8,7 @@ namespace firmdb::rules {
 
 /// Returns nullopt unless `description` is the encoded Description of firing `id`, whose home is
 /// `home`.
-std::optional<TransactionInfo> decode_remote_info(SiteId home, const TransactionId& id,
+std::optional<TransactionInfo> decode_remote_info(ShardId home, const TransactionId& id,
                                                   ByteView description);
 
 class ExpectedFiringMonitor {

@@ -133,7 +133,7 @@ bool FiringOrder::is_episode_open(const state::Firing& firing) const {
 
 void FiringOrder::add_overdue_member(const state::Firing& firing, bool is_open,
                                      state::Demand demand) {
-  const state::FamilyId family = firing.compute_family_id(context_.get_site());
+  const state::FamilyId family = firing.compute_family_id(context_.get_shard());
   if (demand.is_superseded) {
     fences_.raise_fences(std::array{state::Fence{family, demand.max_superseded_criticality}});
   }
@@ -249,7 +249,7 @@ void FiringOrder::start_root(Family& family, SensorFiring root) {
     fences_.raise_fences(family.demand.fences);
     link.extension.fences = family.demand.fences;
   }
-  if (root.firing.id.get_home() != context_.get_site()) {
+  if (get_home_shard(root.firing.id) != context_.get_shard()) {
     // Otherwise on_firing_logged() hands it over.
     if (const state::Firing* logged = context_.state.firings.find(root.firing.id)) {
       handoffs_.dispatch_firing(*logged, family.demand);
@@ -269,7 +269,7 @@ void FiringOrder::start_waiter(Family& family) {
 
 void FiringOrder::end_waiter(Family& family, Status status, Error error) {
   SensorFiring& root = family.waiter->root;
-  if (root.firing.id.get_home() != context_.get_site()) {
+  if (get_home_shard(root.firing.id) != context_.get_shard()) {
     // Only its home can record its outcome.
     family.demand.merge({.is_superseded = true});
     start_waiter(family);
@@ -381,7 +381,7 @@ void FiringOrder::on_firing_ended(const state::Firing& firing) {
   Families& families = sensor->second;
   Family* family = find_family(families, firing);
   family->members.erase(std::ranges::find(family->members, firing.id));
-  if (firing.id.get_home() != context_.get_site() && handoffs_.is_awaited(firing.id)) {
+  if (get_home_shard(firing.id) != context_.get_shard() && handoffs_.is_awaited(firing.id)) {
     add_overdue_member(firing, family->is_episode_open, family->demand);
   }
   if (!family->members.empty()) {
@@ -406,8 +406,8 @@ void FiringOrder::on_firing_ended(const state::Firing& firing) {
 
 bool FiringOrder::is_unreachable(const Family& family) const {
   return !family.waiter && std::ranges::all_of(family.members, [&](const TransactionId& id) {
-    if (id.get_home() != context_.get_site()) {
-      return !context_.router.is_reachable(id.get_home());
+    if (get_home_shard(id) != context_.get_shard()) {
+      return !context_.router.is_reachable(get_home_shard(id));
     }
     // It has proposed commit, so its timestamp precedes that of any later firing.
     const txn::Transaction* member = coordinator_.find_transaction(id);
@@ -445,7 +445,7 @@ void FiringOrder::mark_unordered(std::span<const Family> earlier, Family& family
       if (member == nullptr || !other.precedes(family)) {
         continue;
       }
-      const state::FamilyId other_id = member->compute_family_id(context_.get_site());
+      const state::FamilyId other_id = member->compute_family_id(context_.get_shard());
       if (other.demand.is_superseded) {
         fences_.raise_fences(
             std::array{state::Fence{other_id, other.demand.max_superseded_criticality}});

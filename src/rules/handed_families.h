@@ -17,7 +17,7 @@ class HandedFamilies {
   };
 
   /// Replaces the source's link in `firing` by the one that its descendants here share.
-  static void relink_firing(state::Firing& firing, SiteId source) {
+  static void relink_firing(state::Firing& firing, ShardId source) {
     const state::FamilyId family = firing.compute_family_id(source);
     state::EpisodeLink& link = *firing.episode;
     if (link.is_counted() && link.is_root()) {

@@ -28,7 +28,8 @@ HandoffService::HandoffService(site::LeaderContext& context, txn::Coordinator& c
     if (firing.episode && firing.episode->is_handed_over() && !is_unknown) {
       incoming_.add_member(firing);
     }
-    if (firing.id.get_home() != context_.get_site() && (!firing.is_sensor_root() || is_unknown)) {
+    if (get_home_shard(firing.id) != context_.get_shard() &&
+        (!firing.is_sensor_root() || is_unknown)) {
       dispatch_firing(firing, {});
     }
   });
@@ -47,7 +48,7 @@ Criticality HandoffService::get_criticality(const state::Firing& firing) const {
 }
 
 void HandoffService::dispatch_firing(const state::Firing& firing, const state::Demand& demand) {
-  if (firing.id.get_home() != context_.get_site()) {
+  if (get_home_shard(firing.id) != context_.get_shard()) {
     outgoing_[firing.id] = {demand};
     overdue_handoffs_.watch_handoff(firing);
     start_handoff(firing);
@@ -62,7 +63,7 @@ void HandoffService::dispatch_firing(const state::Firing& firing, const state::D
 }
 
 void HandoffService::impose_demand(const TransactionId& id, const state::Demand& demand) {
-  if (id.get_home() == context_.get_site()) {
+  if (get_home_shard(id) == context_.get_shard()) {
     coordinator_.impose_demand(id, demand);
   } else if (const auto entry = outgoing_.find(id);
              entry != outgoing_.end() && entry->second.demand.merge(demand)) {
@@ -120,7 +121,7 @@ void HandoffService::send_result(const TransactionId& id) {
   context_.send_completion(txn::get_firing_source(id), std::move(message));
 }
 
-void HandoffService::handle_release(SiteId sender, const site::HandoffRelease& message) {
+void HandoffService::handle_release(ShardId sender, const site::HandoffRelease& message) {
   const state::HandedFamily* family = context_.state.handed_families.find(message.id);
   if (family != nullptr && family->has_ended() && txn::get_firing_source(message.id) == sender) {
     context_.log.append_record(state::HandoffReleaseRecord{message.id});
@@ -133,13 +134,13 @@ site::Handoff HandoffService::make_handoff(const state::Firing& firing) const {
 }
 
 bool HandoffService::has_spare_capacity(const site::Handoff& message) const {
-  const SiteId home = message.firing.id.get_home();
-  return home >= context_.node.get_site_count() ||
+  const ShardId home = get_home_shard(message.firing.id);
+  return !context_.node.topology.contains(home) ||
          get_priority(message) >= context_.router.get_link_level(home);
 }
 
 void HandoffService::send_firing(const state::Firing& firing) {
-  const SiteId home = firing.id.get_home();
+  const ShardId home = get_home_shard(firing.id);
   const WallTime deadline = firing.decode_info().deadline;
   // Until its outcome is due, a relay may reach a site that is not reachable directly.
   const bool is_overdue =
@@ -156,7 +157,7 @@ void HandoffService::send_firing(const state::Firing& firing) {
 void HandoffService::start_handoff(const state::Firing& firing) {
   send_firing(firing);
   const Duration reply_time =
-      context_.router.get_round_trip(firing.id.get_home()) + (2 * context_.log.get_latency());
+      context_.router.get_round_trip(get_home_shard(firing.id)) + (2 * context_.log.get_latency());
   const Duration time_left = firing.decode_info().deadline - context_.node.now.wall;
   const Duration delay =
       time_left + kAnswerGrace > Duration() ? std::max(time_left / 3, reply_time) : kResendInterval;
@@ -165,15 +166,15 @@ void HandoffService::start_handoff(const state::Firing& firing) {
       firing.id);
 }
 
-void HandoffService::resend_to_site(SiteId site) {
+void HandoffService::resend_to_shard(ShardId shard) {
   context_.state.firings.visit_all([&](const state::Firing& firing) {
-    if (firing.id.get_home() == site && outgoing_.contains(firing.id)) {
+    if (get_home_shard(firing.id) == shard && outgoing_.contains(firing.id)) {
       send_firing(firing);
     }
   });
 }
 
-void HandoffService::handle_handoff(SiteId source, site::Handoff& message) {
+void HandoffService::handle_handoff(ShardId source, site::Handoff& message) {
   const state::Firing& firing = message.firing;
   const Duration lead =
       context_.node.measure_clock_lead(message.sent_at, context_.router.get_round_trip(source));
@@ -183,7 +184,7 @@ void HandoffService::handle_handoff(SiteId source, site::Handoff& message) {
   };
   const auto is_valid = [&](const TransactionId& id, ByteView encoded) {
     const std::optional<TransactionInfo> info =
-        decode_remote_info(context_.get_site(), id, encoded);
+        decode_remote_info(context_.get_shard(), id, encoded);
     return info && txn::get_firing_source(id) == source && is_plausible(info->deadline) &&
            is_plausible(info->event_time);
   };
@@ -236,7 +237,7 @@ void HandoffService::supersede_family(const txn::Transaction& member) {
   }
 }
 
-void HandoffService::confirm_handoff(SiteId source, const TransactionId& id,
+void HandoffService::confirm_handoff(ShardId source, const TransactionId& id,
                                      const state::Demand& demand) {
   HandedFamilies::Family* family = incoming_.find_family(id);
   if (family == nullptr) {
@@ -252,8 +253,8 @@ void HandoffService::confirm_handoff(SiteId source, const TransactionId& id,
   context_.send_completion(source, std::move(message));
 }
 
-void HandoffService::handle_logged(SiteId sender, const site::HandoffLogged& message) {
-  if (message.id.get_home() != sender) {
+void HandoffService::handle_logged(ShardId sender, const site::HandoffLogged& message) {
+  if (get_home_shard(message.id) != sender) {
     return;
   }
   overdue_handoffs_.confirm_handoff(message.id);
@@ -291,10 +292,10 @@ void HandoffService::log_result(const site::HandoffLogged& message) {
 
 // A former leader may lack the firing because it has never applied it.
 void HandoffService::release_result(const TransactionId& id, std::uint64_t sequence) {
-  const auto channel = context_.state.handoff_channels.find(id.get_home());
+  const auto channel = context_.state.handoff_channels.find(get_home_shard(id));
   if (channel != context_.state.handoff_channels.end() && sequence < channel->second.sent_count &&
       context_.state.firings.find(id) == nullptr) {
-    context_.send_completion(id.get_home(), site::HandoffRelease{id});
+    context_.send_completion(get_home_shard(id), site::HandoffRelease{id});
   }
 }
 
@@ -322,7 +323,7 @@ void HandoffService::handle_timer(const TransactionId& id) {
     // The router notices a cut in only this direction later.
     const site::Handoff message = make_handoff(firing);
     if (has_spare_capacity(message)) {
-      context_.router.relay_message(id.get_home(), message, get_priority(message),
+      context_.router.relay_message(get_home_shard(id), message, get_priority(message),
                                     compute_deduplication_key(message, context_.scratch));
     }
   } else if (stage == Stage::kUnanswered) {

@@ -26,14 +26,14 @@ class HandoffService {
   void on_firing_ended(const state::Firing& firing);
   void on_handoff_discarded(const TransactionId& id);
 
-  void resend_to_site(SiteId site);
+  void resend_to_shard(ShardId shard);
   /// A participant has a fence against `member`, so its family here is superseded.
   void supersede_family(const txn::Transaction& member);
   /// Whether `id` has another home, which has not reported its result.
   [[nodiscard]] bool is_awaited(const TransactionId& id) const { return outgoing_.contains(id); }
-  void handle_handoff(SiteId source, site::Handoff& message);
-  void handle_logged(SiteId sender, const site::HandoffLogged& message);
-  void handle_release(SiteId sender, const site::HandoffRelease& message);
+  void handle_handoff(ShardId source, site::Handoff& message);
+  void handle_logged(ShardId sender, const site::HandoffLogged& message);
+  void handle_release(ShardId sender, const site::HandoffRelease& message);
   /// Returns when to call it again.
   MonotonicTime poll();
 
@@ -58,7 +58,7 @@ class HandoffService {
   void start_handoff(const state::Firing& firing);
   void handle_timer(const TransactionId& id);
   void impose_on_family(HandedFamilies::Family& family, const state::Demand& demand);
-  void confirm_handoff(SiteId source, const TransactionId& id, const state::Demand& demand);
+  void confirm_handoff(ShardId source, const TransactionId& id, const state::Demand& demand);
   /// Reports on a firing that was handed to this site, and of which no member is running.
   void send_result(const TransactionId& id);
   /// Sends the result until its source has logged it.

@@ -18,7 +18,7 @@ void OverdueHandoffMonitor::watch_handoff(const state::Firing& firing) {
   if (time_left > -kMaxReportDelay &&
       start_times_.try_emplace(firing.id, port_.node.now.monotonic).second) {
     const Duration reply_time =
-        port_.router.get_round_trip(firing.id.get_home()) + (2 * port_.log.get_latency());
+        port_.router.get_round_trip(get_home_shard(firing.id)) + (2 * port_.log.get_latency());
     timers_.add_timer(port_.node.now.monotonic + std::max(time_left, reply_time), firing.id);
   }
 }
@@ -27,9 +27,9 @@ MonotonicTime OverdueHandoffMonitor::poll() {
   timers_.run_due_timers(port_.node.now.monotonic, [&](const TransactionId& id) {
     const auto entry = start_times_.extract(id);
     // A home that is heard is only slow, and is about to answer itself.
-    if (entry &&
-        (port_.router.needs_relay(id.get_home(), false) ||
-         port_.router.get_silence(id.get_home()) >= port_.node.now.monotonic - entry.mapped())) {
+    if (entry && (port_.router.needs_relay(get_home_shard(id), false) ||
+                  port_.router.get_silence(get_home_shard(id)) >=
+                      port_.node.now.monotonic - entry.mapped())) {
       port_.log.append_record(state::HandoffOverdueRecord{id, port_.node.now.wall});
       port_.log.expedite_entry(port_.node.now.wall);
     }

@@ -106,7 +106,7 @@ bool ReadingIngest::correct_sample_time(const program::Table& table, ValidRow& r
         Error{Reason::kDataError,
               fmt::format("the clock of site {} is {} us behind the publisher's, by which the "
                           "sample has expired",
-                          context_.get_site(), lag.count())},
+                          context_.get_shard(), lag.count())},
         reply);
   }
   return check_sample_time(table, sampled_at, reply);

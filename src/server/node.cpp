@@ -37,7 +37,7 @@ std::unique_ptr<storage::FileLogStore> open_log_store(const config::ClusterConfi
       .wake_event_loop = [&endpoint] { endpoint.wake(); },
       .watch_descriptor = std::bind_front(&net::Endpoint::watch_descriptor, &endpoint),
       .initial_spare_bytes = config.process.preallocated_log_bytes,
-      .verify_old_data = std::bind_front(shard::verify_old_data, node.site, config.engine),
+      .verify_old_data = std::bind_front(shard::verify_old_data, node.get_shard(), config.engine),
   });
   if (const auto* message = std::get_if<std::string>(&result)) {
     throw std::runtime_error(*message);

@@ -23,27 +23,28 @@ bool ArmingConfirmer::try_hold_answer(PeerId peer, protocol::Answer& answer) {
   }
   held.decision = std::move(answer.decision);
   held.page = arming_.make_direct_page(answer.id, *rules);
-  for (SiteId site = 0; site < context_.node.get_site_count(); ++site) {
-    if (site != context_.get_site()) {
-      held.awaited_sites.push_back(site);
+  for (const ShardId shard : context_.node.topology.list_shards()) {
+    if (shard != context_.get_shard()) {
+      held.awaited_shards.push_back(shard);
     }
   }
   return true;
 }
 
-void ArmingConfirmer::handle_reply(SiteId sender, const site::ArmingReply& reply) {
+void ArmingConfirmer::handle_reply(ShardId sender, const site::ArmingReply& reply) {
   const auto entry = answers_.find(reply.transaction);
-  if (entry != answers_.end() && std::erase(entry->second.awaited_sites, sender) > 0 &&
+  if (entry != answers_.end() && std::erase(entry->second.awaited_shards, sender) > 0 &&
       !reply.has_same_state) {
-    entry->second.differing_sites.push_back(sender);
+    entry->second.differing_shards.push_back(sender);
   }
 }
 
 void ArmingConfirmer::send_answer(const TransactionId& id, HeldAnswer& held) {
-  std::vector<SiteId>& sites = held.awaited_sites;
-  sites.insert(sites.end(), held.differing_sites.begin(), held.differing_sites.end());
-  if (!sites.empty()) {
-    absl::c_sort(sites);
+  std::vector<ShardId>& shards = held.awaited_shards;
+  shards.insert(shards.end(), held.differing_shards.begin(), held.differing_shards.end());
+  if (!shards.empty()) {
+    absl::btree_set<SiteId> sites;
+    absl::c_transform(shards, std::inserter(sites, sites.end()), get_site);
     held.decision.error.message =
         fmt::format("these sites have not confirmed that they armed or disarmed the rules: {}",
                     fmt::join(sites, ", "));
@@ -61,15 +62,16 @@ MonotonicTime ArmingConfirmer::poll() {
     auto& [id, held] = entry;
     if (held.resend_at <= now.monotonic) {
       held.resend_at = now.monotonic + kResendInterval;
-      for (const SiteId site : held.awaited_sites) {
-        context_.router.prepare_contact(site);
-        context_.send_completion(site, held.page, kMaxCriticality);
+      for (const ShardId shard : held.awaited_shards) {
+        context_.router.prepare_contact(shard);
+        context_.send_completion(shard, held.page, kMaxCriticality);
       }
     }
     const WallTime deadline = context_.node.get_deadline(id);
     if (now.wall < deadline &&
         absl::c_any_of(
-            held.awaited_sites, [&](SiteId site) { return context_.router.is_reachable(site); })) {
+            held.awaited_shards,
+            [&](ShardId shard) { return context_.router.is_reachable(shard); })) {
       next_time = std::min({next_time, held.resend_at, context_.node.to_monotonic(deadline)});
       return false;
     }

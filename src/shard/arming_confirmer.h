@@ -15,7 +15,7 @@ class ArmingConfirmer {
 
   /// Takes `answer`, which is logged, and returns true if its transaction has changed a rule.
   bool try_hold_answer(PeerId peer, protocol::Answer& answer);
-  void handle_reply(SiteId sender, const site::ArmingReply& reply);
+  void handle_reply(ShardId sender, const site::ArmingReply& reply);
   /// Returns when to call it again.
   MonotonicTime poll();
 
@@ -24,9 +24,9 @@ class ArmingConfirmer {
     PeerId peer{};
     Decision decision;
     state::ArmingPage page;
-    std::vector<SiteId> awaited_sites;
+    std::vector<ShardId> awaited_shards;
     /// The sites that have replied with another state.
-    std::vector<SiteId> differing_sites;
+    std::vector<ShardId> differing_shards;
     MonotonicTime resend_at;
   };
 

@@ -11,15 +11,15 @@ constexpr Duration kBypassInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kMaxCheckedChangeCount = 256;
 
 /// The neighbors of `center`, and the sites that have it as a neighbor.
-std::vector<SiteId> list_adjacent_sites(const Topology& topology, SiteId center) {
-  std::vector<SiteId> sites = topology[center].neighbors;
-  for (std::size_t site = 0; site < topology.size(); ++site) {
-    if (absl::c_linear_search(topology[site].neighbors, center) &&
-        !absl::c_linear_search(topology[center].neighbors, site)) {
-      sites.push_back(static_cast<SiteId>(site));
+std::vector<ShardId> list_adjacent_shards(const Topology& topology, ShardId center) {
+  std::vector<ShardId> shards = topology[center].neighbors;
+  for (const ShardId shard : topology.list_shards()) {
+    if (absl::c_linear_search(topology[shard].neighbors, center) &&
+        !absl::c_linear_search(topology[center].neighbors, shard)) {
+      shards.push_back(shard);
     }
   }
-  return sites;
+  return shards;
 }
 
 }  // namespace
@@ -33,7 +33,7 @@ state::ArmingPage ArmingService::make_direct_page(const TransactionId& transacti
   return page;
 }
 
-void ArmingService::reply_when_applied(SiteId sender, const state::ArmingPage& page) {
+void ArmingService::reply_when_applied(ShardId sender, const state::ArmingPage& page) {
   std::vector<std::pair<std::uint32_t, bool>> states;
   states.reserve(page.changes.size());
   for (const program::ArmingChange& change : page.changes) {
@@ -51,7 +51,7 @@ void ArmingService::reply_when_applied(SiteId sender, const state::ArmingPage& p
       });
 }
 
-void ArmingService::handle_announcement(SiteId sender, std::uint64_t last_sequence) {
+void ArmingService::handle_announcement(ShardId sender, std::uint64_t last_sequence) {
   if (last_sequence == 0 && received_sequences_.empty()) [[likely]] {
     return;
   }
@@ -74,7 +74,7 @@ state::ArmingPage ArmingService::make_page(std::uint64_t after_sequence) const {
   return page;
 }
 
-void ArmingService::handle_request(SiteId sender, const site::ArmingRequest& request) {
+void ArmingService::handle_request(ShardId sender, const site::ArmingRequest& request) {
   if (const state::ArmingPage page = make_page(request.after_sequence);
       page.last_sequence > page.after_sequence) {
     context_.send_completion(sender, page);
@@ -94,7 +94,7 @@ bool ArmingService::adopt_revocations(const program::RevocationList& list) {
 }
 
 // Invariant: a loss keeps its age from site to site, so no clock step changes a verdict.
-program::RevocationList ArmingService::localize_revocations(SiteId sender,
+program::RevocationList ArmingService::localize_revocations(ShardId sender,
                                                             const state::ArmingPage& page) const {
   const site::NodeContext& node = context_.node;
   const WallTime sender_time =
@@ -170,7 +170,7 @@ void ArmingService::check_suspect_rules() {
   }
 }
 
-void ArmingService::handle_page(SiteId sender, const state::ArmingPage& page) {
+void ArmingService::handle_page(ShardId sender, const state::ArmingPage& page) {
   adopt_revocations(context_.state.arming.get_revocations().list);
   if (page.revocations && adopt_revocations(localize_revocations(sender, page))) {
     context_.log.append_record(revocations_);
@@ -193,8 +193,8 @@ void ArmingService::push_changes() {
   }
   const state::ArmingPage page = make_page(pushed_sequence_);
   pushed_sequence_ = page.last_sequence;
-  for (const SiteId site : context_.router.get_contacts()) {
-    context_.send_completion(site, page, kMaxCriticality);
+  for (const ShardId shard : context_.router.get_contacts()) {
+    context_.send_completion(shard, page, kMaxCriticality);
   }
 }
 
@@ -205,12 +205,12 @@ void ArmingService::bypass_silent_neighbors() {
   }
   next_bypass_at_ = now + kBypassInterval;
   const Topology& topology = context_.node.topology;
-  for (const SiteId neighbor : list_adjacent_sites(topology, context_.get_site())) {
+  for (const ShardId neighbor : list_adjacent_shards(topology, context_.get_shard())) {
     // The router tracks the silence only of a site that this one needs.
     context_.router.prepare_contact(neighbor);
     if (!context_.router.is_reachable(neighbor)) {
-      for (const SiteId site : list_adjacent_sites(topology, neighbor)) {
-        context_.router.prepare_contact(site);
+      for (const ShardId shard : list_adjacent_shards(topology, neighbor)) {
+        context_.router.prepare_contact(shard);
       }
     }
   }

@@ -20,14 +20,14 @@ class ArmingService {
                                                    const std::vector<std::uint32_t>& rules) const;
 
   /// Requests the changes of `sender` up to `last_sequence` that this term has not received.
-  void handle_announcement(SiteId sender, std::uint64_t last_sequence);
+  void handle_announcement(ShardId sender, std::uint64_t last_sequence);
   /// True if this site has, or has appended, the changes of `sender` up to `last_sequence`.
-  [[nodiscard]] bool has_received(SiteId sender, std::uint64_t last_sequence) const {
+  [[nodiscard]] bool has_received(ShardId sender, std::uint64_t last_sequence) const {
     const auto received = received_sequences_.find(sender);
     return last_sequence <= (received != received_sequences_.end() ? received->second : 0);
   }
-  void handle_request(SiteId sender, const site::ArmingRequest& request);
-  void handle_page(SiteId sender, const state::ArmingPage& page);
+  void handle_request(ShardId sender, const site::ArmingRequest& request);
+  void handle_page(ShardId sender, const state::ArmingPage& page);
 
   /// Call it after applying entries, and with each heartbeat.
   void poll() {
@@ -40,12 +40,12 @@ class ArmingService {
   }
 
  private:
-  void reply_when_applied(SiteId sender, const state::ArmingPage& page);
+  void reply_when_applied(ShardId sender, const state::ArmingPage& page);
   /// Returns false unless `list` is newer than `revocations_`.
   bool adopt_revocations(const program::RevocationList& list);
   [[nodiscard]] state::ArmingPage make_page(std::uint64_t after_sequence) const;
   /// Returns the list of `page`, with each `local_effective_at` in this site's step-free time.
-  [[nodiscard]] program::RevocationList localize_revocations(SiteId sender,
+  [[nodiscard]] program::RevocationList localize_revocations(ShardId sender,
                                                              const state::ArmingPage& page) const;
   void adopt_changes(const state::ArmingPage& page);
   /// For each rule whose latest change the other sites reject by its date, logs which of its
@@ -66,7 +66,7 @@ class ArmingService {
   bool has_rejection_ = false;
   /// Invariant: each change of a site up to this sequence is applied, appended, superseded or
   /// rejected here.
-  absl::flat_hash_map<SiteId, std::uint64_t> received_sequences_;
+  absl::flat_hash_map<ShardId, std::uint64_t> received_sequences_;
   MonotonicTime next_bypass_at_;
 };
 

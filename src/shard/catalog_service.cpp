@@ -64,14 +64,14 @@ void record_revocations(site::LeaderContext& context, const sql::EncodedChange& 
 
 std::vector<std::string> CatalogService::list_deadline_warnings(
     const sql::EncodedChange& change) const {
-  const state::SiteList& witnesses = context_.router.get_witnesses();
+  const state::ShardList& witnesses = context_.router.get_witnesses();
   const txn::CommitTiming timing = txn::estimate_timing(
       context_, witnesses.empty() ? Duration() : context_.router.get_round_trip(witnesses.front()),
       witnesses);
   const Duration min_deadline =
       timing.vote_time +
       std::max(timing.control_lead,
-               txn::estimate_failover_lead(timing, {context_, context_.get_site()}));
+               txn::estimate_failover_lead(timing, {context_, context_.get_shard()}));
   std::vector<std::string> warnings;
   for (const auto& [deadline, name] : change.shortest_deadlines) {
     if (deadline < min_deadline) {
@@ -105,7 +105,7 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
                      protocol::DefineReply{.request_id = request.request_id, .error = error});
     return Handling::kDone;
   };
-  if (context_.get_site() != protocol::kCatalogSite) {
+  if (context_.get_shard() != protocol::kCatalogShard) {
     return fail({Reason::kInvalidRequest,
                  fmt::format("DDL must be sent to site {}", protocol::kCatalogSite)});
   }
@@ -252,18 +252,18 @@ void CatalogService::require_role_version(program::CatalogVersion version) {
   }
 }
 
-void CatalogService::handle_announcement(SiteId sender, program::CatalogVersion version) {
+void CatalogService::handle_announcement(ShardId sender, program::CatalogVersion version) {
   if (version > appended_version_ && context_.node.now.monotonic >= next_request_at_) {
     request_chunk(sender);
   }
 }
 
-void CatalogService::request_chunk(SiteId site) {
+void CatalogService::request_chunk(ShardId shard) {
   next_request_at_ = context_.node.now.monotonic + kRequestInterval;
-  context_.send_completion(site, site::CatalogRequest{appended_end_});
+  context_.send_completion(shard, site::CatalogRequest{appended_end_});
 }
 
-void CatalogService::handle_request(SiteId sender, const site::CatalogRequest& request) {
+void CatalogService::handle_request(ShardId sender, const site::CatalogRequest& request) {
   if (const auto chunk = context_.state.catalog.read_chunk(request.end)) {
     context_.router.send_message(sender, *chunk,
                                  {.lifetime = 2s,
@@ -272,7 +272,7 @@ void CatalogService::handle_request(SiteId sender, const site::CatalogRequest& r
   }
 }
 
-void CatalogService::handle_chunk(SiteId sender, const state::CatalogChunk& chunk) {
+void CatalogService::handle_chunk(ShardId sender, const state::CatalogChunk& chunk) {
   const bool starts_newer_log =
       chunk.position.offset == 0 && chunk.position.base_version > appended_end_.base_version;
   if (chunk.position != appended_end_ && !starts_newer_log) {

@@ -32,9 +32,9 @@ class CatalogService {
   void require_role_version(program::CatalogVersion version);
 
   /// Requests the catalog from `sender` if its `version` is newer.
-  void handle_announcement(SiteId sender, program::CatalogVersion version);
-  void handle_request(SiteId sender, const site::CatalogRequest& request);
-  void handle_chunk(SiteId sender, const state::CatalogChunk& chunk);
+  void handle_announcement(ShardId sender, program::CatalogVersion version);
+  void handle_request(ShardId sender, const site::CatalogRequest& request);
+  void handle_chunk(ShardId sender, const state::CatalogChunk& chunk);
 
  private:
   using ChangePointer = std::shared_ptr<const sql::EncodedChange>;
@@ -58,7 +58,7 @@ class CatalogService {
   void append_change(const ChangePointer& change, const state::ScriptRecord& script,
                      std::size_t offset);
   void append_chunk(const state::CatalogChunk& chunk);
-  void request_chunk(SiteId site);
+  void request_chunk(ShardId shard);
 
   site::LeaderContext& context_;
   ClientLink& link_;

@@ -149,8 +149,8 @@ std::optional<Error> CursorService::acknowledge_sequence(const Caller& caller,
                                                          std::uint64_t sequence) {
   const auto found = cursors_.find(name);
   if (found == cursors_.end()) {
-    return Error{Reason::kInvalidRequest,
-                 fmt::format("cursor \"{}\" does not exist at site {}", name, context_.get_site())};
+    return Error{Reason::kInvalidRequest, fmt::format("cursor \"{}\" does not exist at site {}",
+                                                      name, context_.get_shard())};
   }
   state::Cursor& cursor = found->second;
   if (cursor.role != caller.role.name) {

@@ -3,14 +3,14 @@
 namespace firmdb::shard {
 
 protocol::HistoryMark make_history_mark(const state::ShardState& state) {
-  return {state.incarnations.get_incarnation(state.site), state.history.end.run,
+  return {state.incarnations.get_incarnation(state.shard), state.history.end.run,
           state.history.end.entry_count, state.clock.horizon};
 }
 
 bool lacks_history(const state::ShardState& state,
                    const std::optional<protocol::HistoryMark>& mark) {
   return mark && ((mark->incarnation != 0 &&
-                   mark->incarnation != state.incarnations.get_incarnation(state.site)) ||
+                   mark->incarnation != state.incarnations.get_incarnation(state.shard)) ||
                   !state.history.contains({mark->run, mark->entry_count}));
 }
 

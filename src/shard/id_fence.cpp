@@ -38,7 +38,7 @@ bool has_fence_quota(const site::LeaderContext& context, const program::Role& ro
 void fence_unusable_id(site::LeaderContext& context, const Caller& caller,
                        const protocol::GetOutcome& request) {
   const TransactionId& id = request.id;
-  if (!id.is_from_client() || id.get_home() != context.get_site() ||
+  if (!id.is_from_client() || get_home_shard(id) != context.get_shard() ||
       id.get_client_deadline() <= context.node.get_steady_time() - site::kHorizonLag) {
     return;
   }

@@ -56,15 +56,15 @@ Leader::Leader(const LeaderDependencies& dependencies, state::Term term)
             return catalogs.has_reached(0) ? catalogs.get_latest().get() : nullptr;
           }),
       catalog_service_(context_, link_, programs_) {
-  record_incarnation({context_.get_site(), state::make_incarnation(context_.node.now.wall)});
+  record_incarnation({context_.get_shard(), state::make_incarnation(context_.node.now.wall)});
   adopt_compiled_catalog();
 }
 
 void Leader::record_incarnation(const state::IncarnationRecord& record) {
   // A record with 0 withdraws kUpgradedIncarnation.
-  if (context_.state.incarnations.get_incarnation(record.site) ==
+  if (context_.state.incarnations.get_incarnation(record.shard) ==
           (record.incarnation != 0 ? 0 : state::kUpgradedIncarnation) &&
-      appended_incarnations_.get_incarnation(record.site) == 0) {
+      appended_incarnations_.get_incarnation(record.shard) == 0) {
     appended_incarnations_.apply_record(record);
     context_.log.append_record(record);
   }
@@ -73,12 +73,12 @@ void Leader::record_incarnation(const state::IncarnationRecord& record) {
 void Leader::record_peer_point(const state::PeerPointRecord& record) {
   context_.log.set_peer_point(record);
   // A successor trusts only the run that the log names.
-  if (record.point.run != context_.state.history.get_peer_point(record.site).run) {
+  if (record.point.run != context_.state.history.get_peer_point(record.shard).run) {
     context_.log.request_entry();
   }
 }
 
-void Leader::queue_site_message(SiteId sender, site::Message&& message) {
+void Leader::queue_site_message(ShardId sender, site::Message&& message) {
   queued_messages_.emplace_back(sender, std::move(message));
   if (queued_messages_.size() == kMaxQueuedMessages) {
     handle_queued_messages();
@@ -100,7 +100,7 @@ void Leader::handle_queued_messages() {
       prefetch_site_message(message, stage);
     }
   }
-  prefetch_votes(intents_, queued_messages_, &std::pair<SiteId, site::Message>::second);
+  prefetch_votes(intents_, queued_messages_, &std::pair<ShardId, site::Message>::second);
   for (auto& [sender, message] : queued_messages_) {
     handle_site_message(sender, message);
   }
@@ -124,7 +124,7 @@ std::size_t Leader::apply_next_entry() {
   return records.size();
 }
 
-void Leader::handle_rejection(SiteId sender, const site::Rejection& rejection) {
+void Leader::handle_rejection(ShardId sender, const site::Rejection& rejection) {
   txn::Execution& execution = coordinator_.get_execution();
   if (const txn::Transaction* member = rejection.cause == site::Cause::kSuperseded
                                            ? execution.find_attempt(rejection.attempt)
@@ -134,7 +134,7 @@ void Leader::handle_rejection(SiteId sender, const site::Rejection& rejection) {
   execution.handle_rejection(sender, rejection);
 }
 
-void Leader::handle_site_message(SiteId sender, site::Message& message) {
+void Leader::handle_site_message(ShardId sender, site::Message& message) {
   txn::Decider& decider = coordinator_.get_decider();
   txn::Execution& execution = coordinator_.get_execution();
   visit_alternative(
@@ -165,7 +165,7 @@ void Leader::handle_site_message(SiteId sender, site::Message& message) {
           [&](site::Inquire& body) { decider.handle_inquiry(sender, body); },
           [&](site::Unlock& body) { conflicts_.handle_unlock(body); },
           [&](site::BallotMessage& body) {
-            if (body.request.block.home == context_.get_site()) {
+            if (body.request.block.home == context_.get_shard()) {
               decider.handle_report(sender, body.request);
             } else {
               witness_.handle_ballot(sender, body);
@@ -186,7 +186,7 @@ void Leader::handle_site_message(SiteId sender, site::Message& message) {
 
 void Leader::on_ballot_logged(const state::BallotRecord& record, state::SlotMask slots,
                               const state::DeciderState& decider) {
-  if (record.request.block.home == context_.get_site()) {
+  if (record.request.block.home == context_.get_shard()) {
     coordinator_.get_decider().on_ballot_logged(record, slots);
   } else {
     witness_.on_ballot_logged(record, slots, decider);
@@ -218,13 +218,13 @@ void Leader::handle_clock_step(Duration step) {
   }
 }
 
-void Leader::handle_site_events() {
-  for (const site::SiteEvent& event : context_.router.take_events()) {
-    voter_.handle_site_event(event);
+void Leader::handle_shard_events() {
+  for (const site::ShardEvent& event : context_.router.take_events()) {
+    voter_.handle_shard_event(event);
     if (event.is_reachable) {
-      witness_.resend_to_site(event.site);
-      coordinator_.resend_to_site(event.site);
-      handoffs_.resend_to_site(event.site);
+      witness_.resend_to_shard(event.shard);
+      coordinator_.resend_to_shard(event.shard);
+      handoffs_.resend_to_shard(event.shard);
     }
   }
 }
@@ -233,7 +233,7 @@ void Leader::deliver_local_messages() {
   std::swap(delivered_messages_, context_.router.get_local_messages());
   prefetch_votes(intents_, delivered_messages_, std::identity());
   for (site::Message& message : delivered_messages_) {
-    handle_site_message(context_.get_site(), message);
+    handle_site_message(context_.get_shard(), message);
   }
   delivered_messages_.clear();
 }
@@ -288,7 +288,7 @@ void Leader::send_long_watermark() {
   }
   long_watermark_at_ = context_.node.now.monotonic + kInterval;
   const state::Watermark watermark = coordinator_.get_decider().make_watermark();
-  collector_.handle_watermark(context_.get_site(), watermark);
+  collector_.handle_watermark(context_.get_shard(), watermark);
   context_.router.send_to_contacts(
       watermark, {.lifetime = kInterval, .extension = LifetimeExtension::kOnceStarted});
 }
@@ -305,7 +305,7 @@ MonotonicTime Leader::send_heartbeats() {
   if (watermark.exceptions.size() == kMaxExceptionCount) {
     send_long_watermark();
   }
-  collector_.handle_watermark(context_.get_site(), watermark);
+  collector_.handle_watermark(context_.get_shard(), watermark);
   return context_.router.send_heartbeats(
       {.clock = context_.log.get_clock(),
        .site_time = now.wall,
@@ -321,7 +321,7 @@ MonotonicTime Leader::poll() {
   catalog_service_.update_role_version(catalog_);
   update_policy();
   const MonotonicTime heartbeat_at = send_heartbeats();
-  handle_site_events();
+  handle_shard_events();
   arming_.poll();
   const MonotonicTime retry_at = retry_deferred_requests();
   const MonotonicTime ingest_at = publishes_.poll();

@@ -38,7 +38,7 @@ class Leader final : public state::StateObserver {
   Leader(const LeaderDependencies& dependencies, state::Term term);
 
   /// The message is handled with a batch of others, at the latest in the next poll.
-  void queue_site_message(SiteId sender, site::Message&& message);
+  void queue_site_message(ShardId sender, site::Message&& message);
   /// Call before the first poll. An encoded `entry` must be in the entry that started the term.
   void handle_buffered_message(site::FailoverBuffer::Entry entry);
   /// Appends `record` unless the log has one for its site.
@@ -124,10 +124,10 @@ class Leader final : public state::StateObserver {
 
   // leader.cpp
   void prefetch_site_message(const site::Message& message, PrefetchStage stage) const;
-  void handle_rejection(SiteId sender, const site::Rejection& rejection);
-  void handle_site_message(SiteId sender, site::Message& message);
+  void handle_rejection(ShardId sender, const site::Rejection& rejection);
+  void handle_site_message(ShardId sender, site::Message& message);
   void handle_queued_messages();
-  void handle_site_events();
+  void handle_shard_events();
   void deliver_local_messages();
   [[nodiscard]] MonotonicTime get_next_task_time() const;
   void run_tasks();
@@ -188,7 +188,7 @@ class Leader final : public state::StateObserver {
   std::uint64_t seen_completion_count_ = 0;
   std::vector<site::Message> delivered_messages_;
   state::IncarnationTable appended_incarnations_;
-  std::vector<std::pair<SiteId, site::Message>> queued_messages_;
+  std::vector<std::pair<ShardId, site::Message>> queued_messages_;
 };
 
 }  // namespace firmdb::shard

@@ -19,19 +19,19 @@ constexpr Duration kClockReportInterval = 1s;
 
 }  // namespace
 
-void LinkChecker::record_contact(SiteId site, MonotonicTime now) {
-  contacts_.resize(std::max<std::size_t>(contacts_.size(), site + 1));
-  contacts_[site].heard_at = now;
+void LinkChecker::record_contact(ShardId shard, MonotonicTime now) {
+  contacts_.extend_to(shard);
+  contacts_[shard].heard_at = now;
 }
 
-void LinkChecker::record_envelope(SiteId site, const site::Envelope& envelope) {
+void LinkChecker::record_envelope(ShardId shard, const site::Envelope& envelope) {
   if (envelope.term == state::Term{}) {
     return;
   }
-  contacts_[site].leader_heard_at = node_.now.monotonic;
+  contacts_[shard].leader_heard_at = node_.now.monotonic;
   if (const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope.message);
       heartbeat != nullptr && heartbeat->kind == site::HeartbeatKind::kRegular) {
-    Contact& contact = contacts_[site];
+    Contact& contact = contacts_[shard];
     contact.reported_at = node_.now.monotonic;
     contact.reached_at.clear();
     for (const std::uint16_t silence_ms : heartbeat->replica_silences_ms) {
@@ -40,37 +40,38 @@ void LinkChecker::record_envelope(SiteId site, const site::Envelope& envelope) {
   }
 }
 
-Duration LinkChecker::get_reported_silence(SiteId site, ReplicaIndex replica) const {
-  const Contact contact = get_contact(site);
+Duration LinkChecker::get_reported_silence(ShardId shard, ReplicaIndex replica) const {
+  const Contact contact = get_contact(shard);
   const MonotonicTime now = node_.now.monotonic;
   return contact.reported_at > now - kMaxSkew && replica < contact.reached_at.size()
              ? now - contact.reached_at[replica]
              : Duration();
 }
 
-Duration LinkChecker::get_leader_silence(SiteId site) const {
+Duration LinkChecker::get_leader_silence(ShardId shard) const {
   const MonotonicTime now = node_.now.monotonic;
-  return now - std::max(get_contact(site).leader_heard_at, now - kMaxSilence);
+  return now - std::max(get_contact(shard).leader_heard_at, now - kMaxSilence);
 }
 
-std::vector<SiteId> LinkChecker::list_silent_neighbors() const {
+std::vector<ShardId> LinkChecker::list_silent_neighbors() const {
   const MonotonicTime threshold = node_.now.monotonic - kMaxNormalSilence;
-  std::vector<SiteId> sites;
+  std::vector<ShardId> shards;
   if (started_at_ && *started_at_ < threshold) {
-    std::ranges::copy_if(get_neighbors(), std::back_inserter(sites),
-                         [&](SiteId site) { return get_contact(site).heard_at < threshold; });
+    std::ranges::copy_if(get_neighbors(), std::back_inserter(shards),
+                         [&](ShardId shard) { return get_contact(shard).heard_at < threshold; });
   }
-  return sites;
+  return shards;
 }
 
 void LinkChecker::send_message(ReplicaIndex replica, const LinkCheck& message) const {
-  node_.network.send_message(to_peer_id({node_.id.site, replica}), encode_bytes(message),
+  node_.network.send_message(to_peer_id(make_node_id(node_.id.get_shard(), replica)),
+                             encode_bytes(message),
                              {.priority = kControlPriority, .is_urgent = true});
 }
 
 void LinkChecker::send_clock_reports() {
   next_report_at_ = node_.now.monotonic + kClockReportInterval;
-  const std::size_t replica_count = node_.topology[node_.id.site].replica_locations.size();
+  const std::size_t replica_count = node_.get_own_topology().replica_locations.size();
   for (std::size_t replica = 0; replica < replica_count && !node_.boot_id.empty(); ++replica) {
     if (replica != node_.id.replica) {
       send_message(static_cast<ReplicaIndex>(replica),
@@ -93,8 +94,8 @@ bool LinkChecker::handle_message(NodeId sender, ByteView message, bool is_leadin
         now.time_since_epoch() - std::clamp(report->uptime, Duration(), Duration::max() / 4)};
   } else if (!decoded->silences) {
     auto& silences = decoded->silences.emplace();
-    for (const SiteId site : get_neighbors()) {
-      silences.push_back({site, get_leader_silence(site)});
+    for (const ShardId shard : get_neighbors()) {
+      silences.push_back({shard, get_leader_silence(shard)});
     }
     send_message(sender.replica, *decoded);
   } else if (is_leading && has_better_links(sender.replica, *decoded->silences)) {
@@ -109,18 +110,18 @@ bool LinkChecker::handle_message(NodeId sender, ByteView message, bool is_leadin
 bool LinkChecker::has_better_links(ReplicaIndex follower,
                                    const std::vector<NeighborSilence>& silences) const {
   Duration longest_outage{};
-  for (const SiteId site : get_neighbors()) {
-    longest_outage = std::max(longest_outage, router_.get_outage(site));
+  for (const ShardId shard : get_neighbors()) {
+    longest_outage = std::max(longest_outage, router_.get_outage(shard));
   }
   bool is_better = false;
-  for (const auto& [site, incoming_silence] : silences) {
-    const Duration silence = std::max(incoming_silence, get_reported_silence(site, follower));
-    if (!router_.is_reachable(site)) {
+  for (const auto& [shard, incoming_silence] : silences) {
+    const Duration silence = std::max(incoming_silence, get_reported_silence(shard, follower));
+    if (!router_.is_reachable(shard)) {
       // A former leader has heard a site that has failed later than its followers did.
       // A site is also unreachable while the clocks differ, which no handover changes.
-      const Duration own_silence =
-          std::min(std::max(get_leader_silence(site), get_reported_silence(site, node_.id.replica)),
-                   router_.get_outage(site));
+      const Duration own_silence = std::min(
+          std::max(get_leader_silence(shard), get_reported_silence(shard, node_.id.replica)),
+          router_.get_outage(shard));
       is_better = is_better || silence < std::min(kMaxRecentSilence, own_silence - kMaxSkew);
     } else if (silence > std::min(longest_outage - kMaxSkew, kMaxRecentSilence)) {
       // The same fault may have cut the follower from this site.
@@ -137,10 +138,10 @@ std::optional<ReplicaIndex> LinkChecker::find_successor() {
   }
   next_check_at_ = now + kCheckInterval;
   if (std::ranges::all_of(get_neighbors(),
-                          [&](SiteId site) { return router_.is_reachable(site); })) {
+                          [&](ShardId shard) { return router_.is_reachable(shard); })) {
     return std::nullopt;
   }
-  const std::vector<SiteId>& locations = node_.topology[node_.id.site].replica_locations;
+  const std::vector<SiteId>& locations = node_.get_own_topology().replica_locations;
   for (std::size_t offset = 1; offset < locations.size(); ++offset) {
     const auto replica = static_cast<ReplicaIndex>((node_.id.replica + offset) % locations.size());
     if (locations[replica] != locations[node_.id.replica]) {

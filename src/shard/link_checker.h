@@ -9,7 +9,7 @@ namespace firmdb::shard {
 
 /// How long a replica has not heard the leader of a neighbor.
 struct NeighborSilence {
-  SiteId site = 0;
+  ShardId shard{};
   Duration silence{};
 };
 
@@ -40,16 +40,16 @@ class LinkChecker {
       send_clock_reports();
     }
   }
-  /// Call it for each new session with, and each message from, a replica of `site`.
-  void record_contact(SiteId site, MonotonicTime now);
+  /// Call it for each new session with, and each message from, a replica of `shard`.
+  void record_contact(ShardId shard, MonotonicTime now);
   /// Call it after record_contact() for an envelope that the router has accepted.
-  void record_envelope(SiteId site, const site::Envelope& envelope);
+  void record_envelope(ShardId shard, const site::Envelope& envelope);
   /// Handles a message of Channel::kLinkCheck. Returns false if it is malformed.
   bool handle_message(NodeId sender, ByteView message, bool is_leading);
   /// For a leader. Returns the follower to hand over to, if there is one.
   std::optional<ReplicaIndex> find_successor();
   /// For a follower: the neighbors that it has not heard for several of their probe intervals.
-  [[nodiscard]] std::vector<SiteId> list_silent_neighbors() const;
+  [[nodiscard]] std::vector<ShardId> list_silent_neighbors() const;
 
  private:
   struct Contact {
@@ -66,15 +66,15 @@ class LinkChecker {
     MonotonicTime last_at;
   };
 
-  [[nodiscard]] const std::vector<SiteId>& get_neighbors() const {
-    return node_.topology[node_.id.site].neighbors;
+  [[nodiscard]] const std::vector<ShardId>& get_neighbors() const {
+    return node_.get_own_topology().neighbors;
   }
-  [[nodiscard]] Contact get_contact(SiteId site) const {
-    return site < contacts_.size() ? contacts_[site] : Contact();
+  [[nodiscard]] Contact get_contact(ShardId shard) const {
+    return contacts_.contains(shard) ? contacts_[shard] : Contact();
   }
-  [[nodiscard]] Duration get_leader_silence(SiteId site) const;
-  /// How long the leader of `site` has not heard `replica`; 0 without a recent report.
-  [[nodiscard]] Duration get_reported_silence(SiteId site, ReplicaIndex replica) const;
+  [[nodiscard]] Duration get_leader_silence(ShardId shard) const;
+  /// How long the leader of `shard` has not heard `replica`; 0 without a recent report.
+  [[nodiscard]] Duration get_reported_silence(ShardId shard, ReplicaIndex replica) const;
   [[nodiscard]] bool has_better_links(ReplicaIndex follower,
                                       const std::vector<NeighborSilence>& silences) const;
   void send_message(ReplicaIndex replica, const LinkCheck& message) const;
@@ -84,7 +84,7 @@ class LinkChecker {
   site::NodeContext& node_;
   const site::SiteRouter& router_;
   /// Indexed by site.
-  std::vector<Contact> contacts_;
+  ShardVector<Contact> contacts_;
   std::optional<MonotonicTime> started_at_;
   std::array<std::optional<Evidence>, kMaxReplicaCount> evidence_;
   MonotonicTime next_check_at_;

@@ -48,7 +48,7 @@ Decision OutcomeService::explain_missing_outcome(const TransactionId& id, WallTi
   if (std::optional<Decision> decision = outcomes.find_evicted_status(id)) {
     return std::move(*decision);
   }
-  if (!id.is_from_client() || id.get_home() != context_.get_site() ||
+  if (!id.is_from_client() || get_home_shard(id) != context_.get_shard() ||
       id.get_client_deadline() <= outcomes.newest_evicted_deadline) {
     return {.error = {Reason::kNotRetained,
                       "the site retains no outcome with this id: it is older than "

@@ -45,11 +45,11 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
             options.replication.get_local_failover_time()},
       background_(background),
       extend_status_(std::move(options.extend_status)),
-      state_(std::make_unique<state::ShardState>(node_.id.site, node_.options)),
+      state_(std::make_unique<state::ShardState>(node_.id.get_shard(), node_.options)),
       programs_(background, options.compiler, node_.now),
       replica_(node_.id,
-               static_cast<ReplicaIndex>(node_.topology[node_.id.site].replica_locations.size()),
-               make_replica_options(options, node_.topology[node_.id.site].replica_locations),
+               static_cast<ReplicaIndex>(node_.get_own_topology().replica_locations.size()),
+               make_replica_options(options, node_.get_own_topology().replica_locations),
                options.random_seed, network, log_store, *this),
       random_seed_(options.random_seed),
       should_clear_rollback_(options.should_clear_rollback),
@@ -74,15 +74,15 @@ void ReplicatedShard::update_topology(Topology topology) {
       node_.topology.end());
   node_.topology = std::move(topology);
   replica_.set_preferred_leader(
-      find_preferred_leader(node_.id, node_.topology[node_.id.site].replica_locations));
+      find_preferred_leader(node_.id, node_.get_own_topology().replica_locations));
   router_.adopt_topology();
 }
 
 void ReplicatedShard::complete_topology() {
   while (node_.topology.size() < router_.get_started_site_count()) [[unlikely]] {
-    const auto site = static_cast<SiteId>(node_.topology.size());
+    const SiteId site = node_.get_site_count();
     node_.topology.push_back({.replica_locations = std::vector(
-                                  node_.topology[node_.id.site].replica_locations.size(), site)});
+                                  node_.get_own_topology().replica_locations.size(), site)});
     router_.adopt_topology();
   }
 }
@@ -125,7 +125,7 @@ void ReplicatedShard::on_message(PeerId peer, ByteView message, Instant now) {
     is_valid = channel == Channel::kClient
                    ? handle_client_message(peer, message)
                    : channel == Channel::kForwarded && forward_client_request(peer, message);
-  } else if (const NodeId sender = to_node_id(peer); sender.site != node_.id.site) {
+  } else if (const NodeId sender = to_node_id(peer); sender.get_shard() != node_.id.get_shard()) {
     is_valid = channel == Channel::kSite && handle_site_message(sender, message);
   } else if (channel == Channel::kForwarded) {
     is_valid = handle_forwarded_message(sender, message);
@@ -141,31 +141,31 @@ void ReplicatedShard::on_message(PeerId peer, ByteView message, Instant now) {
 
 bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
   std::optional<site::Envelope> envelope = decode_bytes<site::Envelope>(message);
-  if (!envelope || sender.site >= node_.get_site_count()) {
+  if (!envelope || !node_.topology.contains(sender.get_shard())) {
     return false;
   }
-  link_checker_.record_contact(sender.site, node_.now.monotonic);
+  link_checker_.record_contact(sender.get_shard(), node_.now.monotonic);
   if (state_->history.rollback) {
     return true;
   }
-  if (!router_.accept_envelope(sender.site, *envelope)) {
-    answer_rejected_envelope(sender.site, *envelope);
+  if (!router_.accept_envelope(sender.get_shard(), *envelope)) {
+    answer_rejected_envelope(sender.get_shard(), *envelope);
     return true;
   }
-  link_checker_.record_envelope(sender.site, *envelope);
-  observe_clock(sender.site, *envelope);
+  link_checker_.record_envelope(sender.get_shard(), *envelope);
+  observe_clock(sender.get_shard(), *envelope);
   complete_topology();
   if (const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope->message);
       heartbeat != nullptr && heartbeat->kind != site::HeartbeatKind::kRegular) {
     // A new site on empty disks has no incarnation at first, and its empty echo confirms nothing.
-    const state::Incarnation expected = state_->incarnations.get_incarnation(sender.site);
+    const state::Incarnation expected = state_->incarnations.get_incarnation(sender.get_shard());
     if (expected == 0 || envelope->sender_incarnation == expected) {
-      handle_echo(sender.site, *heartbeat);
+      handle_echo(sender.get_shard(), *heartbeat);
     }
     return true;
   }
   if (leader_) {
-    record_identities(sender.site, *envelope);
+    record_identities(sender.get_shard(), *envelope);
   }
   bool is_for_leader = router_.observe_envelope(sender, *envelope);
   if (const auto* relayed = std::get_if<site::Relayed>(&envelope->message)) {
@@ -177,21 +177,22 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
     sender = source;
     is_for_leader = leader_ != nullptr;
     if (is_for_leader) {
-      record_identities(sender.site, *envelope);
+      record_identities(sender.get_shard(), *envelope);
     }
   }
   if (is_for_leader) {
-    leader_->queue_site_message(sender.site, std::move(envelope->message));
+    leader_->queue_site_message(sender.get_shard(), std::move(envelope->message));
   } else if (!leader_ && has_joined_run_) {
     // Before that, the applied state may lack the records that reject the message.
-    failover_buffer_.add_entry({sender.site, std::move(envelope->message),
-                                node_.now.monotonic + (kBufferedFailoverCount *
-                                                       router_.get_failover_time(node_.id.site))});
+    failover_buffer_.add_entry(
+        {sender.get_shard(), std::move(envelope->message),
+         node_.now.monotonic +
+             (kBufferedFailoverCount * router_.get_failover_time(node_.id.get_shard()))});
   }
   return true;
 }
 
-void ReplicatedShard::observe_clock(SiteId sender, const site::Envelope& envelope) {
+void ReplicatedShard::observe_clock(ShardId sender, const site::Envelope& envelope) {
   const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope.message);
   if (heartbeat == nullptr || heartbeat->site_time <= WallTime()) {
     return;
@@ -210,20 +211,22 @@ void ReplicatedShard::observe_clock(SiteId sender, const site::Envelope& envelop
   }
 }
 
-void ReplicatedShard::record_identities(SiteId sender, const site::Envelope& envelope) {
+void ReplicatedShard::record_identities(ShardId sender, const site::Envelope& envelope) {
   if (envelope.sender_incarnation != 0) {
     leader_->record_incarnation({sender, envelope.sender_incarnation});
   }
   for (const state::IncarnationRecord& record : envelope.other_incarnations) {
-    if (record.incarnation != 0 && record.site < node_.get_site_count()) {
+    if (record.incarnation != 0 && node_.topology.contains(record.shard)) {
       leader_->record_incarnation(record);
     }
     // The sender was upgraded before these sites existed, so they have no data of format 2.
-    const bool names_added_sites = record.incarnation == 0 && record.site > node_.id.site;
-    for (SiteId site = record.site; names_added_sites && site < node_.get_site_count(); ++site) {
-      if (state_->incarnations.get_incarnation(site) == state::kUpgradedIncarnation &&
-          state_->history.get_peer_point(site).entry_count == 0) {
-        leader_->record_incarnation({site, 0});
+    const bool names_added_sites = record.incarnation == 0 && record.shard > node_.id.get_shard();
+    for (SiteId site = get_site(record.shard); names_added_sites && site < node_.get_site_count();
+         ++site) {
+      const ShardId shard = get_first_shard(site);
+      if (state_->incarnations.get_incarnation(shard) == state::kUpgradedIncarnation &&
+          state_->history.get_peer_point(shard).entry_count == 0) {
+        leader_->record_incarnation({shard, 0});
       }
     }
   }
@@ -359,7 +362,7 @@ void ReplicatedShard::finish_restore() { loader_.finish_restore(*state_); }
 
 void ReplicatedShard::begin_restore() {
   loader_.reset();
-  state_ = std::make_unique<state::ShardState>(node_.id.site, node_.options);
+  state_ = std::make_unique<state::ShardState>(node_.id.get_shard(), node_.options);
   attach_state();
 }
 

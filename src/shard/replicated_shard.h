@@ -45,7 +45,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   /// What precedes the creation of `leader_` in a term whose first entry is applied.
   struct Takeover {
     /// The neighbors that have sent no echo.
-    std::vector<SiteId> awaited_sites;
+    std::vector<ShardId> awaited_shards;
     MonotonicTime echo_deadline;
     MonotonicTime next_request_at;
     bool has_unapplied_entry = false;
@@ -56,13 +56,13 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
     replication::BranchId new_branch = 0;
 
     [[nodiscard]] bool is_waiting(MonotonicTime now) const {
-      return !awaited_sites.empty() && now < echo_deadline;
+      return !awaited_shards.empty() && now < echo_deadline;
     }
   };
 
   void apply_entry(ByteView entry) override;
   [[nodiscard]] replication::SiteIncarnation get_site_incarnation() const override {
-    return state_->incarnations.get_incarnation(node_.id.site);
+    return state_->incarnations.get_incarnation(node_.id.get_shard());
   }
   [[nodiscard]] bool has_pending_work() const override;
   [[nodiscard]] bool has_cut_link() const override { return router_.has_cut_link(); }
@@ -82,9 +82,9 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   void set_time(Instant now);
   void update_continuity();
   bool handle_site_message(NodeId sender, ByteView message);
-  void observe_clock(SiteId sender, const site::Envelope& envelope);
+  void observe_clock(ShardId sender, const site::Envelope& envelope);
   /// Logs what an accepted `envelope` says about the sites' identities. Requires `leader_`.
-  void record_identities(SiteId sender, const site::Envelope& envelope);
+  void record_identities(ShardId sender, const site::Envelope& envelope);
   void attach_state();
   /// Adds the sites that have run but that the cluster file lacks, which are then unreachable.
   void complete_topology();
@@ -100,10 +100,10 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   /// The branch that the takeover is about to log, or 0.
   [[nodiscard]] replication::BranchId get_next_branch() const;
   [[nodiscard]] replication::FileState get_file_state() const override;
-  void answer_rejected_envelope(SiteId sender, const site::Envelope& envelope);
-  void handle_echo(SiteId site, const site::Heartbeat& heartbeat);
+  void answer_rejected_envelope(ShardId sender, const site::Envelope& envelope);
+  void handle_echo(ShardId shard, const site::Heartbeat& heartbeat);
   /// Requires `leader_`.
-  void check_echo(SiteId site);
+  void check_echo(ShardId shard);
   /// Requires `leader_`.
   void check_client_history(const Connection& connection);
   /// Logs, once in each run, that a neighbor or an operator accepts the log. Requires `leader_`.

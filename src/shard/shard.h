@@ -40,7 +40,7 @@ struct HeldLock {
   TransactionId transaction;
   WallTime deadline;
   /// The deciding sites other than the transaction's home: none or two.
-  std::vector<SiteId> witnesses;
+  std::vector<ShardId> witnesses;
 };
 
 class Shard : public Actor {

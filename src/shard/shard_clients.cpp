@@ -15,13 +15,13 @@ void ReplicatedShard::on_connect(PeerId peer, std::string_view identity, Instant
   if (!is_node(peer)) {
     connections_[peer] = {std::string(identity)};
   } else {
-    link_checker_.record_contact(to_node_id(peer).site, now.monotonic);
+    link_checker_.record_contact(to_node_id(peer).get_shard(), now.monotonic);
   }
 }
 
 void ReplicatedShard::on_disconnect(PeerId peer, Instant /*now*/) {
   if (is_node(peer)) {
-    router_.on_session_closed(to_node_id(peer).site);
+    router_.on_session_closed(to_node_id(peer).get_shard());
   } else if (connections_.erase(peer) > 0 && leader_) {
     leader_->remove_client(peer);
   }
@@ -33,7 +33,7 @@ bool ReplicatedShard::forward_client_request(PeerId peer, ByteView message) {
   return connection != connections_.end() &&
          forwarder_.forward_request(peer, connection->second, message,
                                     leader != node_.id.replica
-                                        ? std::optional(NodeId{node_.id.site, leader})
+                                        ? std::optional(make_node_id(node_.id.get_shard(), leader))
                                         : std::nullopt);
 }
 
@@ -116,7 +116,7 @@ void ReplicatedShard::announce_election() {
       node_.steps.is_continuous() &&
       node_.steps.get_offset() <= state_->clock.step_offset + node_.options.max_clock_error;
   if (has_steady_time && !has_pending_work() &&
-      router_.get_replica_round_trip(node_.id.site) > Duration()) {
+      router_.get_replica_round_trip(node_.id.get_shard()) > Duration()) {
     elected_term_ = replica_.get_term();
     announce_term();
   }
@@ -194,9 +194,9 @@ void ReplicatedShard::handle_transfer(PeerId peer, const Connection& connection,
   if (!is_administrator(connection.role) ||
       (catalogs.has_reached(0) && connection.find_role(*catalogs.get_latest()) == nullptr)) {
     reply.error = {Reason::kPermissionDenied, "only an administrator may transfer leadership"};
-  } else if (request.target >= node_.topology[node_.id.site].replica_locations.size()) {
+  } else if (request.target >= node_.get_own_topology().replica_locations.size()) {
     reply.error = {Reason::kInvalidRequest,
-                   fmt::format("site {} has no replica {}", node_.id.site, *request.target)};
+                   fmt::format("site {} has no replica {}", node_.id.get_shard(), *request.target)};
   } else {
     replica_.transfer_leadership(request.target);
   }

@@ -15,7 +15,7 @@ std::vector<std::string> list_rule_warnings(const site::NodeContext& node,
   for (const std::uint32_t id : node.infeasible_rules) {
     if (const program::Rule* rule = catalog.rules->find_rule(id)) {
       warnings.push_back(
-          fmt::format("rule {} at site {}: {}", rule->name, node.id.site,
+          fmt::format("rule {} at site {}: {}", rule->name, node.id.get_shard(),
                       site::describe_min_deadline(node.rule_statistics.at(id).min_deadline)));
     }
     if (warnings.size() == kMaxWarningCount) {
@@ -57,22 +57,22 @@ protocol::StatusReply ReplicatedShard::get_status() const {
     status.warnings.push_back(fmt::format(
         "site {} has stopped serving: it was started from older copies of its files, which lack "
         "commits that {} has seen",
-        node_.id.site,
-        rollback->reporter == node_.id.site ? "a client"
-                                            : fmt::format("site {}", rollback->reporter)));
+        node_.id.get_shard(),
+        rollback->reporter == node_.id.get_shard() ? "a client"
+                                                   : fmt::format("site {}", rollback->reporter)));
   }
   if (takeover_ && takeover_->echo_deadline == MonotonicTime::max()) {
     status.warnings.push_back(fmt::format(
         "most replicas of site {} have new or copied files, so it does not serve until these sites "
         "confirm that no commit is missing: {}; see \"A site on older copies\" in "
         "docs/operations.md",
-        node_.id.site, fmt::join(takeover_->awaited_sites, ", ")));
+        node_.id.get_shard(), fmt::join(takeover_->awaited_shards, ", ")));
   }
-  if (const std::vector<SiteId> sites = link_checker_.list_silent_neighbors();
-      !leader_ && !sites.empty()) {
+  if (const std::vector<ShardId> shards = link_checker_.list_silent_neighbors();
+      !leader_ && !shards.empty()) {
     status.warnings.push_back(
         fmt::format("this replica hears nothing from site {}, and could not reach it as the leader",
-                    fmt::join(sites, ", ")));
+                    fmt::join(shards, ", ")));
   }
   if (configured_site_count_ < node_.topology.size()) {
     status.warnings.push_back(fmt::format(
@@ -129,7 +129,7 @@ std::vector<HeldLock> ReplicatedShard::list_locks() const {
   leader_->get_intents().get_blocks().visit_all([&](const participant::IntentIndex::Block& block) {
     participant::IntentIndex::visit_undecided(
         block, [&](const participant::PreparedAttempt& attempt) {
-          const state::SiteList& witnesses = attempt.vote->logged.header.witnesses;
+          const state::ShardList& witnesses = attempt.vote->logged.header.witnesses;
           locks.push_back({attempt.header.transaction,
                            attempt.header.deadline,
                            {witnesses.begin(), witnesses.end()}});

@@ -72,7 +72,7 @@ Bytes ReplicatedShard::make_first_entry() {
   if ((!has_joined_run_ || needs_new_run_) && !replica_.has_empty_log()) {
     new_run = draw_run();
   }
-  return failover_buffer_.encode_records(node_.id.site, node_.now.monotonic,
+  return failover_buffer_.encode_records(node_.id.get_shard(), node_.now.monotonic,
                                          !node_.steps.is_continuous() && !replica_.has_empty_log(),
                                          new_run);
 }
@@ -86,7 +86,7 @@ void ReplicatedShard::on_leadership_gained(state::Term /*term*/) {
   complete_topology();
   takeover_ = Takeover{.echo_deadline = node_.now.monotonic + kEchoTimeout};
   if (state_->history.is_run_unverified) {
-    takeover_->awaited_sites = node_.topology[node_.id.site].neighbors;
+    takeover_->awaited_shards = node_.get_own_topology().neighbors;
     takeover_->has_unverified_files =
         !state_->history.branch.is_confirmed ||
         (state_->clock.horizon != WallTime() && replica_.has_unverified_majority());
@@ -130,8 +130,8 @@ MonotonicTime ReplicatedShard::advance_takeover() {
   }
   if (now >= takeover_->next_request_at) {
     takeover_->next_request_at = now + kEchoRequestInterval;
-    for (const SiteId site : takeover_->awaited_sites) {
-      router_.send_echo(site, site::HeartbeatKind::kEchoRequest);
+    for (const ShardId shard : takeover_->awaited_shards) {
+      router_.send_echo(shard, site::HeartbeatKind::kEchoRequest);
     }
   }
   return takeover_->next_request_at;
@@ -147,16 +147,17 @@ std::vector<state::Record> ReplicatedShard::take_takeover_records() {
   }
   should_clear_rollback_ = false;
   const bool is_upgraded = lacks_incarnation(*state_);
-  for (SiteId site = 0; site < node_.get_site_count(); ++site) {
+  for (const ShardId shard : node_.topology.list_shards()) {
     if (is_upgraded) {
-      records.emplace_back(state::IncarnationRecord{site, state::kUpgradedIncarnation});
+      records.emplace_back(state::IncarnationRecord{shard, state::kUpgradedIncarnation});
     } else if (state_->history.is_run_unverified &&
-               router_.get_histories().has_unknown_echo(site)) {
-      return {state::RollbackRecord{site}};
+               router_.get_histories().has_unknown_echo(shard)) {
+      return {state::RollbackRecord{shard}};
     }
   }
   if (is_added_at_upgrade_ && get_site_incarnation() == 0) {
-    records.emplace_back(state::IncarnationRecord{node_.id.site, state::kUpgradedIncarnation});
+    records.emplace_back(
+        state::IncarnationRecord{node_.id.get_shard(), state::kUpgradedIncarnation});
   }
   // The elections of a waiting site raise its terms above those of the files that it may lack.
   if (takeover_->has_unverified_files && state_->history.branch.is_confirmed) {
@@ -166,7 +167,8 @@ std::vector<state::Record> ReplicatedShard::take_takeover_records() {
   // No neighbor can rule out that the whole cluster has returned to older copies.
   if (!takeover_->is_waiting(node_.now.monotonic) &&
       std::exchange(takeover_->has_unverified_files, false)) {
-    records.emplace_back(state::StreamRenumberRecord{draw_origins(node_.id.site, node_.now.wall)});
+    records.emplace_back(
+        state::StreamRenumberRecord{draw_origins(node_.id.get_shard(), node_.now.wall)});
     records.emplace_back(make_confirmed_branch(state_->history.branch, takeover_->new_branch));
   }
   // The correction of that step may be unlogged, and the stored expiries then too late.
@@ -212,8 +214,8 @@ void ReplicatedShard::create_leader() {
   for (const state::PeerPointRecord& record : router_.get_histories().begin_term()) {
     leader_->record_peer_point(record);
   }
-  for (SiteId site = 0; site < node_.get_site_count(); ++site) {
-    check_echo(site);
+  for (const ShardId shard : node_.topology.list_shards()) {
+    check_echo(shard);
   }
   accepted_run_.reset();
   record_acceptance();
@@ -256,7 +258,7 @@ replication::FileState ReplicatedShard::get_file_state() const {
 
 // The sender has had more runs since the last contact than a message names. The echo lets it name
 // the point that this site knows, or shows it that it is rolled back.
-void ReplicatedShard::answer_rejected_envelope(SiteId sender, const site::Envelope& envelope) {
+void ReplicatedShard::answer_rejected_envelope(ShardId sender, const site::Envelope& envelope) {
   const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope.message);
   if (leader_ && heartbeat != nullptr && heartbeat->kind == site::HeartbeatKind::kRegular &&
       envelope.sender_incarnation == state_->incarnations.get_incarnation(sender)) {
@@ -264,35 +266,34 @@ void ReplicatedShard::answer_rejected_envelope(SiteId sender, const site::Envelo
   }
 }
 
-void ReplicatedShard::handle_echo(SiteId site, const site::Heartbeat& heartbeat) {
+void ReplicatedShard::handle_echo(ShardId shard, const site::Heartbeat& heartbeat) {
   if (!leader_ && !takeover_) {
     return;
   }
-  router_.get_histories().observe_echo(site, heartbeat.echo);
+  router_.get_histories().observe_echo(shard, heartbeat.echo);
   if (heartbeat.kind == site::HeartbeatKind::kEchoRequest) {
-    router_.send_echo(site, site::HeartbeatKind::kEchoReply);
+    router_.send_echo(shard, site::HeartbeatKind::kEchoReply);
   }
   if (leader_) {
-    check_echo(site);
+    check_echo(shard);
     record_acceptance();
   } else {
-    std::erase(takeover_->awaited_sites, site);
+    std::erase(takeover_->awaited_shards, shard);
   }
 }
 
 // Invariant: the record commits only after a rollback. A leader has applied every point of its own
 // and earlier terms. Any other point was committed in a later term, before this record existed.
-void ReplicatedShard::check_echo(SiteId site) {
-  if (!is_rollback_suspected_ && router_.get_histories().has_unknown_echo(site)) [[unlikely]] {
+void ReplicatedShard::check_echo(ShardId shard) {
+  if (!is_rollback_suspected_ && router_.get_histories().has_unknown_echo(shard)) [[unlikely]] {
     is_rollback_suspected_ = true;
-    leader_->record_rollback({site});
+    leader_->record_rollback({shard});
   }
 }
 
 bool ReplicatedShard::is_log_accepted() {
-  const auto has_echo = [&](SiteId site) { return router_.get_histories().has_echo(site); };
-  return has_accepted_files_ ||
-         std::ranges::any_of(node_.topology[node_.id.site].neighbors, has_echo);
+  const auto has_echo = [&](ShardId shard) { return router_.get_histories().has_echo(shard); };
+  return has_accepted_files_ || std::ranges::any_of(node_.get_own_topology().neighbors, has_echo);
 }
 
 void ReplicatedShard::record_acceptance() {
@@ -322,9 +323,9 @@ void ReplicatedShard::check_client_history(const Connection& connection) {
   const program::Role* role =
       catalogs.has_reached(0) ? connection.find_role(*catalogs.get_latest()) : nullptr;
   if ((is_administrator(connection.identity) || (role != nullptr && role->can_write())) &&
-      !node_.topology[node_.id.site].neighbors.empty()) {
+      !node_.get_own_topology().neighbors.empty()) {
     is_rollback_suspected_ = true;
-    leader_->record_rollback({node_.id.site});
+    leader_->record_rollback({node_.id.get_shard()});
   }
 }
 

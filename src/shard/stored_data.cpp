@@ -16,8 +16,9 @@ namespace {
 }  // namespace
 
 bool StateLoader::restore_chunk(state::ShardState& state, ByteView chunk) {
-  return migration::is_format2(chunk) ? migration_.restore_chunk(state, chunk)
-                                      : state::restore_chunk(state, chunk);
+  return migration::is_format2(chunk)
+             ? migration_.restore_chunk(state, chunk)
+             : state::restore_chunk(state, chunk, migration::load_retired_item);
 }
 
 void StateLoader::finish_restore(state::ShardState& state) {
@@ -35,11 +36,11 @@ std::optional<std::size_t> StateLoader::apply_entry(state::ShardState& state, By
     return std::nullopt;
   }
   state::StateObserver follower;
-  state.apply_records(*records, follower);
+  state.apply_records(*records, follower, migration::apply_retired_record);
   return records->size();
 }
 
-state::Incarnation verify_old_data(SiteId site, const EngineOptions& options,
+state::Incarnation verify_old_data(ShardId shard, const EngineOptions& options,
                                    const replication::StoredData& data) {
   const auto check_decoded = [](bool is_decoded) {
     if (!is_decoded) {
@@ -47,7 +48,7 @@ state::Incarnation verify_old_data(SiteId site, const EngineOptions& options,
                      "take a backup to restore into a new cluster");
     }
   };
-  const auto state = std::make_unique<state::ShardState>(site, options);
+  const auto state = std::make_unique<state::ShardState>(shard, options);
   StateLoader loader;
   data.read_checkpoint_chunks(
       [&](ByteView chunk) { check_decoded(loader.restore_chunk(*state, chunk)); });
@@ -63,12 +64,12 @@ state::Incarnation verify_old_data(SiteId site, const EngineOptions& options,
   // If these entries are uncommitted, a site that replaced them treats this disk as foreign. That
   // is safe, and needs a failover during the site's very first log write.
   return lacks_incarnation(*state) ? state::kUpgradedIncarnation
-                                   : state->incarnations.get_incarnation(site);
+                                   : state->incarnations.get_incarnation(shard);
 }
 
 // A leader logs the incarnation in its first entry with a horizon, except in data format 2.
 bool lacks_incarnation(const state::ShardState& state) {
-  return state.incarnations.get_incarnation(state.site) == 0 && state.clock.horizon != WallTime();
+  return state.incarnations.get_incarnation(state.shard) == 0 && state.clock.horizon != WallTime();
 }
 
 }  // namespace firmdb::shard

@@ -23,8 +23,8 @@ class StateLoader {
 };
 
 /// Replays `data` of an earlier format and compiles its catalog. Throws std::runtime_error if this
-/// build could not serve it. Returns the incarnation of `site` that it has or will get, or 0.
-state::Incarnation verify_old_data(SiteId site, const EngineOptions& options,
+/// build could not serve it. Returns the incarnation of `shard` that it has or will get, or 0.
+state::Incarnation verify_old_data(ShardId shard, const EngineOptions& options,
                                    const replication::StoredData& data);
 
 /// True if `state` is of data format 2, and so is to get state::kUpgradedIncarnation.

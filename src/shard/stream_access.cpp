@@ -80,9 +80,9 @@ Bytes get_access_key(const state::ShardState& state, StreamKind kind, std::uint6
   return encode_bytes(start != starts.end() ? start->second.find_procedure_id(sequence) : 0) + name;
 }
 
-state::StreamOriginRecord draw_origins(SiteId site, WallTime time) {
+state::StreamOriginRecord draw_origins(ShardId shard, WallTime time) {
   const auto microseconds = static_cast<std::uint64_t>(time.time_since_epoch().count());
-  std::seed_seq seed{std::uint64_t{site}, microseconds, microseconds >> 32U};
+  std::seed_seq seed{std::uint64_t{to_number(shard)}, microseconds, microseconds >> 32U};
   std::mt19937_64 generator(seed);
   const auto draw_origin = [&] { return (std::uint64_t{1} << 62U) + (generator() >> 3U); };
   return {draw_origin(), draw_origin()};

@@ -50,6 +50,6 @@ void send_confirmed_reply(site::LogWriter& log, ClientLink& link, PeerId peer, R
 
 /// Returns origins in [2^62, 2^62 + 2^61), so that sequence numbers fit a signed 64-bit integer. A
 /// stream of n records accepts a number of another stream with a probability of n / 2^61.
-state::StreamOriginRecord draw_origins(SiteId site, WallTime time);
+state::StreamOriginRecord draw_origins(ShardId shard, WallTime time);
 
 }  // namespace firmdb::shard

@@ -41,7 +41,7 @@ StreamService::StreamService(site::LeaderContext& context, ClientLink& link,
                              const txn::CatalogCache& catalogs)
     : context_(context), link_(link), catalogs_(catalogs) {
   if (!context.state.changes.is_numbered() || !context.state.outcomes.records.is_numbered()) {
-    context.log.append_record(draw_origins(context.get_site(), context.node.now.wall));
+    context.log.append_record(draw_origins(context.get_shard(), context.node.now.wall));
   }
 }
 

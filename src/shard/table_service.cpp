@@ -147,7 +147,7 @@ void TableService::handle_describe(const Caller& caller,
                          [this, peer = caller.peer, reply = std::move(reply)]() mutable {
                            reply.state.catalog_version = context_.state.catalog.get_version();
                            reply.state.site_count = context_.node.get_site_count();
-                           reply.state.incarnations = context_.state.incarnations.by_site;
+                           reply.state.incarnations = context_.state.incarnations.by_shard;
                            reply.state.last_arming_sequence =
                                context_.state.arming.get_last_sequence();
                            reply.state.is_arming_undecided = is_arming_undecided();

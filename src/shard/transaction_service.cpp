@@ -52,7 +52,7 @@ void send_large_reply(site::LeaderContext& context, const txn::Transaction& tran
 
 Handling TransactionService::handle_execute(const Caller& caller, protocol::Execute& request) {
   const TransactionId& id = request.id;
-  if (!id.is_from_client() || id.get_home() != context_.get_site() ||
+  if (!id.is_from_client() || get_home_shard(id) != context_.get_shard() ||
       !context_.node.is_plausible_deadline(context_.node.get_deadline(id)) ||
       request.criticality > kMaxCriticality) {
     context_.node.metrics.increment(site::Counter::kMalformedMessages);

@@ -23,7 +23,7 @@ void FailoverBuffer::add_entry(Entry entry) {
   entries_.push_back(std::move(entry));
 }
 
-Bytes FailoverBuffer::encode_records(SiteId own_site, MonotonicTime now, bool has_time_gap,
+Bytes FailoverBuffer::encode_records(ShardId own_shard, MonotonicTime now, bool has_time_gap,
                                      std::optional<state::RunRecord> new_run) {
   ByteWriter records;
   if (new_run) {
@@ -38,7 +38,7 @@ Bytes FailoverBuffer::encode_records(SiteId own_site, MonotonicTime now, bool ha
     const auto* ballot = std::get_if<BallotMessage>(&entry.message);
     entry.is_encoded =
         entry.expires_at > now &&
-        (resolve != nullptr || (ballot != nullptr && ballot->request.block.home != own_site &&
+        (resolve != nullptr || (ballot != nullptr && ballot->request.block.home != own_shard &&
                                 !ballot->request.is_commit_proposal()));
     if (entry.is_encoded && resolve != nullptr) {
       encode_alternative<state::Record>(records, resolve->resolution);

@@ -13,7 +13,7 @@ class FailoverBuffer {
   static constexpr std::size_t kCapacity = 1024;
 
   struct Entry {
-    SiteId sender = 0;
+    ShardId sender{};
     Message message;
     MonotonicTime expires_at;
     /// The message's record is in the latest result of encode_records().
@@ -22,10 +22,10 @@ class FailoverBuffer {
 
   /// Ignores a message that is no part of recovery. Beyond kCapacity, drops the oldest entry.
   void add_entry(Entry entry);
-  /// Returns a log entry with the decisions, and the ballot steps for `own_site` as a witness,
+  /// Returns a log entry with the decisions, and the ballot steps for `own_shard` as a witness,
   /// whose records do not depend on the state. With `has_time_gap`, it starts with a TimeGapRecord.
   /// It is empty if there are no records.
-  Bytes encode_records(SiteId own_site, MonotonicTime now, bool has_time_gap = false,
+  Bytes encode_records(ShardId own_shard, MonotonicTime now, bool has_time_gap = false,
                        std::optional<state::RunRecord> new_run = {});
   /// Empties the buffer. Returns the entries that expire after `now`, in arrival order.
   std::deque<Entry> take_entries(MonotonicTime now);

@@ -14,32 +14,31 @@ constinit const state::SiteHistory HistoryTracker::kEmptyHistory;
 
 std::vector<state::PeerPointRecord> HistoryTracker::begin_term() {
   std::vector<state::PeerPointRecord> records;
-  for (std::size_t index = 0; index < peers_.size(); ++index) {
-    const auto site = static_cast<SiteId>(index);
-    const state::HistoryPoint logged = history_->get_peer_point(site);
-    state::HistoryPoint& heard = peers_[site].heard;
+  for (const ShardId shard : peers_.list_shards()) {
+    const state::HistoryPoint logged = history_->get_peer_point(shard);
+    state::HistoryPoint& heard = peers_[shard].heard;
     // A follower may have accepted that run before it applied the point that contradicts it.
     if (logged.entry_count != 0 && heard.run != logged.run) {
       heard = logged;
     } else if (heard.entry_count > logged.entry_count) {
-      records.push_back({site, heard});
+      records.push_back({shard, heard});
     }
   }
   return records;
 }
 
-state::HistoryPoint HistoryTracker::get_peer_point(SiteId site) const {
-  return std::ranges::max(history_->get_peer_point(site), peers_[site].heard, {},
+state::HistoryPoint HistoryTracker::get_peer_point(ShardId shard) const {
+  return std::ranges::max(history_->get_peer_point(shard), peers_[shard].heard, {},
                           &state::HistoryPoint::entry_count);
 }
 
-state::HistoryPoint HistoryTracker::make_echo(SiteId site) const {
-  const state::HistoryPoint logged = history_->get_peer_point(site);
-  return peers_[site].heard.includes(logged) ? peers_[site].heard : logged;
+state::HistoryPoint HistoryTracker::make_echo(ShardId shard) const {
+  const state::HistoryPoint logged = history_->get_peer_point(shard);
+  return peers_[shard].heard.includes(logged) ? peers_[shard].heard : logged;
 }
 
-state::HistoryPoints HistoryTracker::list_ancestors(SiteId site) const {
-  const state::HistoryPoint& echo = peers_[site].echo;
+state::HistoryPoints HistoryTracker::list_ancestors(ShardId shard) const {
+  const state::HistoryPoint& echo = peers_[shard].echo;
   if (echo.run == history_->end.run) {
     return {};
   }
@@ -52,16 +51,16 @@ state::HistoryPoints HistoryTracker::list_ancestors(SiteId site) const {
   return ancestors;
 }
 
-bool HistoryTracker::accept_point(SiteId site, const state::HistoryPoint& point,
+bool HistoryTracker::accept_point(ShardId shard, const state::HistoryPoint& point,
                                   const state::HistoryPoints& ancestors) {
-  const state::HistoryPoint known = get_peer_point(site);
+  const state::HistoryPoint known = get_peer_point(shard);
   const bool is_same_history = point.run == known.run || known.entry_count == 0 ||
                                std::ranges::any_of(ancestors, [&](const auto& ancestor) {
                                  return ancestor.includes(known);
                                });
   if (is_same_history && point.entry_count > known.entry_count) {
-    peers_[site].heard = point;
-    peers_[site].has_new_point = true;
+    peers_[shard].heard = point;
+    peers_[shard].has_new_point = true;
   }
   return is_same_history;
 }

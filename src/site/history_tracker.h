@@ -8,7 +8,7 @@ namespace firmdb::site {
 
 class HistoryTracker {
  public:
-  /// Every `site` argument must be below `site_count`.
+  /// Every `shard` argument must be below `site_count`.
   void set_site_count(std::size_t site_count) { peers_.resize(site_count); }
   /// `history` is part of the applied state, and must stay valid until the next call.
   void set_history(const state::SiteHistory& history) { history_ = &history; }
@@ -16,28 +16,28 @@ class HistoryTracker {
   std::vector<state::PeerPointRecord> begin_term();
 
   [[nodiscard]] state::HistoryPoint get_own_point() const { return history_->end; }
-  /// The newest point of `site` that this replica has heard or applied.
-  [[nodiscard]] state::HistoryPoint get_peer_point(SiteId site) const;
-  /// The same, but of a logged run, because an echo tells `site` to omit its ancestors.
-  [[nodiscard]] state::HistoryPoint make_echo(SiteId site) const;
-  /// Own points of earlier runs; none if `site` is known to have accepted the current run.
-  [[nodiscard]] state::HistoryPoints list_ancestors(SiteId site) const;
+  /// The newest point of `shard` that this replica has heard or applied.
+  [[nodiscard]] state::HistoryPoint get_peer_point(ShardId shard) const;
+  /// The same, but of a logged run, because an echo tells `shard` to omit its ancestors.
+  [[nodiscard]] state::HistoryPoint make_echo(ShardId shard) const;
+  /// Own points of earlier runs; none if `shard` is known to have accepted the current run.
+  [[nodiscard]] state::HistoryPoints list_ancestors(ShardId shard) const;
 
-  /// Adopts `point` from a leader of `site`. Returns false if it is of another run than
+  /// Adopts `point` from a leader of `shard`. Returns false if it is of another run than
   /// get_peer_point(), and none of `ancestors` includes that.
-  bool accept_point(SiteId site, const state::HistoryPoint& point,
+  bool accept_point(ShardId shard, const state::HistoryPoint& point,
                     const state::HistoryPoints& ancestors);
   /// Returns get_peer_point() if accept_point() has advanced it since the last call.
-  std::optional<state::HistoryPoint> take_new_point(SiteId site) {
-    return std::exchange(peers_[site].has_new_point, false) ? std::optional(get_peer_point(site))
-                                                            : std::nullopt;
+  std::optional<state::HistoryPoint> take_new_point(ShardId shard) {
+    return std::exchange(peers_[shard].has_new_point, false) ? std::optional(get_peer_point(shard))
+                                                             : std::nullopt;
   }
-  /// `echo` is the newest point of this site that the leader of `site` knows.
-  void observe_echo(SiteId site, const state::HistoryPoint& echo) { peers_[site].echo = echo; }
-  [[nodiscard]] bool has_echo(SiteId site) const { return peers_[site].echo.entry_count != 0; }
-  /// True if the applied log lacks the echo of `site`. A leader is then deposed or rolled back.
-  [[nodiscard]] bool has_unknown_echo(SiteId site) const {
-    return !history_->contains(peers_[site].echo);
+  /// `echo` is the newest point of this site that the leader of `shard` knows.
+  void observe_echo(ShardId shard, const state::HistoryPoint& echo) { peers_[shard].echo = echo; }
+  [[nodiscard]] bool has_echo(ShardId shard) const { return peers_[shard].echo.entry_count != 0; }
+  /// True if the applied log lacks the echo of `shard`. A leader is then deposed or rolled back.
+  [[nodiscard]] bool has_unknown_echo(ShardId shard) const {
+    return !history_->contains(peers_[shard].echo);
   }
 
  private:
@@ -50,7 +50,7 @@ class HistoryTracker {
   static constinit const state::SiteHistory kEmptyHistory;
 
   const state::SiteHistory* history_ = &kEmptyHistory;
-  std::vector<Peer> peers_;
+  ShardVector<Peer> peers_;
 };
 
 }  // namespace firmdb::site

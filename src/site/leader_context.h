@@ -13,7 +13,7 @@ struct LeaderContext : LeaderPort {
   BackgroundExecutor& background;
   sched::RunQueue queue;
   sched::LoadController load{node.shares_cpus};
-  MemoryLimit memory_limit{node.options, state.site, state.rows};
+  MemoryLimit memory_limit{node.options, node.id.site, state.rows};
   /// For encode_temporary().
   ByteWriter scratch;
 };

@@ -126,8 +126,8 @@ void LogWriter::start_run(const state::RunRecord& record) {
 
 void LogWriter::set_peer_point(const state::PeerPointRecord& record) {
   const auto found =
-      std::ranges::lower_bound(peer_points_, record.site, {}, &state::PeerPointRecord::site);
-  if (found != peer_points_.end() && found->site == record.site) {
+      std::ranges::lower_bound(peer_points_, record.shard, {}, &state::PeerPointRecord::shard);
+  if (found != peer_points_.end() && found->shard == record.shard) {
     *found = record;
   } else {
     peer_points_.insert(found, record);

@@ -19,7 +19,7 @@ using state::BlockId;
 using state::SlotMask;
 
 struct PartnerRoundTrip {
-  SiteId partner = 0;
+  ShardId partner{};
   Duration round_trip{};
 };
 
@@ -45,7 +45,7 @@ struct Heartbeat {
   WallTime site_time;
   program::CatalogVersion catalog_version = 0;
   /// The witness with which the receiver needs an open session to recover the sender's attempts.
-  std::optional<SiteId> recovery_partner;
+  std::optional<ShardId> recovery_partner;
   /// To the receiver's `recovery_partner`, if the sender hears that site.
   std::optional<PartnerRoundTrip> partner_round_trip;
   /// The sender's NodeContext::replica_round_trip.
@@ -55,7 +55,7 @@ struct Heartbeat {
   /// The sender's state::ArmingStore::get_last_sequence().
   std::uint64_t arming_sequence = 0;
   /// The sites to which the sender cannot relay, because a direction of its link is silent.
-  state::SiteList silent_sites;
+  state::ShardList silent_shards;
   /// The newest point of the receiver's history that the sender knows.
   state::HistoryPoint echo;
   HeartbeatKind kind = HeartbeatKind::kRegular;

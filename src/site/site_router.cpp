@@ -33,7 +33,7 @@ bool survives_site_loss(const std::vector<SiteId>& locations) {
 
 void SiteRouter::adopt_topology() {
   peers_.resize(node_.topology.size(), Peer{.round_trip = kUnmeasuredRoundTrip});
-  peers_[node_.id.site].round_trip = {};
+  peers_[node_.id.get_shard()].round_trip = {};
   histories_.set_site_count(peers_.size());
   next_heartbeat_at_ = {};
 }
@@ -46,28 +46,29 @@ void SiteRouter::set_own_term(state::Term term) {
   unrelayed_messages_.clear();
   last_event_at_ = node_.now.monotonic;
   events_.clear();
-  for (const SiteId site : contacts_) {
-    Peer& peer = peers_[site];
+  for (const ShardId shard : contacts_) {
+    Peer& peer = peers_[shard];
     peer.is_reachable = true;
     peer.admission_level = 0;
     peer.reported_silence = {};
-    peer.silent_sites.clear();
+    peer.silent_shards.clear();
     peer.last_heard_at = node_.now.monotonic;
     peer.last_exchange_at = std::max(peer.last_exchange_at, node_.now.monotonic);
     peer.next_probe_at = {};
   }
 }
 
-void SiteRouter::transmit_envelope(SiteId site, const SendOptions& options,
+void SiteRouter::transmit_envelope(ShardId shard, const SendOptions& options,
                                    bool is_for_all_replicas) {
-  const Peer& peer = peers_[site];
+  const Peer& peer = peers_[shard];
   if (peer.term != state::Term{} && !is_for_all_replicas) {
-    node_.network.send_message(to_peer_id({site, peer.leader}), envelope_.get_view(), options);
+    node_.network.send_message(to_peer_id(make_node_id(shard, peer.leader)), envelope_.get_view(),
+                               options);
     return;
   }
-  const std::size_t replica_count = node_.topology[site].replica_locations.size();
+  const std::size_t replica_count = node_.topology[shard].replica_locations.size();
   for (std::size_t replica = 0; replica < replica_count; ++replica) {
-    node_.network.send_message(to_peer_id({site, static_cast<ReplicaIndex>(replica)}),
+    node_.network.send_message(to_peer_id(make_node_id(shard, static_cast<ReplicaIndex>(replica))),
                                envelope_.get_view(), options);
   }
 }
@@ -81,111 +82,111 @@ std::uint64_t SiteRouter::qualify_key(std::uint64_t deduplication_key) const {
              : extend_key(deduplication_key, static_cast<std::uint64_t>(own_term_));
 }
 
-void SiteRouter::send_envelope(SiteId site, SendOptions options, bool is_for_all_replicas,
+void SiteRouter::send_envelope(ShardId shard, SendOptions options, bool is_for_all_replicas,
                                bool is_completion) {
-  mark_needed(site, is_completion ? kCompletionActiveTime : kContactLifetime);
+  mark_needed(shard, is_completion ? kCompletionActiveTime : kContactLifetime);
   options.deduplication_key = qualify_key(options.deduplication_key);
   const std::size_t budget = node_.policy.redundancy_budget;
   const bool is_near_deadline = is_for_all_replicas;
   // Delay brings more transactions near their deadlines, and their copies would add to its cause.
   is_for_all_replicas =
       is_for_all_replicas &&
-      broadcast_count_++ < (peers_[site].path_delay.is_congested(node_.now.monotonic)
+      broadcast_count_++ < (peers_[shard].path_delay.is_congested(node_.now.monotonic)
                                 ? kMaxCongestedBroadcastCount
                                 : budget);
   // Followers get a message only near its deadline, which reserves no time for a linger.
   options.is_urgent = options.is_urgent || is_for_all_replicas;
   options.is_redundant = options.is_redundant && redundant_count_++ < budget;
-  transmit_envelope(site, options, is_for_all_replicas);
+  transmit_envelope(shard, options, is_for_all_replicas);
   if (is_completion) {
-    protect_envelope(site, options, is_near_deadline, is_for_all_replicas);
+    protect_envelope(shard, options, is_near_deadline, is_for_all_replicas);
   }
 }
 
-bool SiteRouter::prepare_contact(SiteId site) {
-  if (site != node_.id.site && site < peers_.size()) {
-    mark_needed(site, kContactLifetime);
+bool SiteRouter::prepare_contact(ShardId shard) {
+  if (shard != node_.id.get_shard() && peers_.contains(shard)) {
+    mark_needed(shard, kContactLifetime);
   }
-  return prepare_standby_contact(site);
+  return prepare_standby_contact(shard);
 }
 
-bool SiteRouter::prepare_standby_contact(SiteId site) {
-  if (site == node_.id.site || site >= peers_.size()) {
-    return site == node_.id.site;
+bool SiteRouter::prepare_standby_contact(ShardId shard) {
+  if (shard == node_.id.get_shard() || !peers_.contains(shard)) {
+    return shard == node_.id.get_shard();
   }
-  mark_needed(site, Duration());
-  return peers_[site].term != state::Term{};
+  mark_needed(shard, Duration());
+  return peers_[shard].term != state::Term{};
 }
 
-void SiteRouter::on_session_closed(SiteId site) {
-  if (site < peers_.size() && peers_[site].is_contact) {
-    peers_[site].next_probe_at = {};
+void SiteRouter::on_session_closed(ShardId shard) {
+  if (peers_.contains(shard) && peers_[shard].is_contact) {
+    peers_[shard].next_probe_at = {};
     next_heartbeat_at_ = std::min(next_heartbeat_at_, node_.now.monotonic + kHeartbeatInterval);
   }
 }
 
-void SiteRouter::mark_needed(SiteId site, Duration active_time) {
-  Peer& peer = peers_[site];
+void SiteRouter::mark_needed(ShardId shard, Duration active_time) {
+  Peer& peer = peers_[shard];
   peer.needed_until = std::max(peer.needed_until, node_.now.monotonic + active_time);
   peer.sessions_needed_until = node_.now.monotonic + kContactLifetime;
-  add_contact(site);
+  add_contact(shard);
 }
 
-void SiteRouter::add_contact(SiteId site) {
-  Peer& peer = peers_[site];
+void SiteRouter::add_contact(ShardId shard) {
+  Peer& peer = peers_[shard];
   if (!peer.is_contact) {
     peer.is_contact = true;
     peer.last_heard_at = node_.now.monotonic;
     peer.last_exchange_at = node_.now.monotonic + kHandshakeAllowance;
-    contacts_.push_back(site);
+    contacts_.push_back(shard);
     next_heartbeat_at_ = {};
   }
 }
 
 // A replica that is catching up knows no incarnation yet, but every leader has its predecessors'.
-bool SiteRouter::check_incarnations(SiteId sender, const Envelope& envelope) {
-  const state::Incarnation own = get_incarnation(node_.id.site);
+bool SiteRouter::check_incarnations(ShardId sender, const Envelope& envelope) {
+  const state::Incarnation own = get_incarnation(node_.id.get_shard());
   const state::Incarnation expected = get_incarnation(sender);
   const bool is_for_other =
       envelope.receiver_incarnation != 0 && envelope.receiver_incarnation != own;
   const bool is_from_other = expected != 0 && envelope.sender_incarnation != expected &&
                              (envelope.sender_incarnation != 0 || envelope.term != state::Term{});
-  for (const auto& [site, incarnation] : envelope.other_incarnations) {
-    if (incarnation != 0 && get_incarnation(site) != 0 && get_incarnation(site) != incarnation) {
-      conflict_times_[{sender, site}] = node_.now.monotonic;
+  for (const auto& [shard, incarnation] : envelope.other_incarnations) {
+    if (incarnation != 0 && get_incarnation(shard) != 0 && get_incarnation(shard) != incarnation) {
+      conflict_times_[{sender, shard}] = node_.now.monotonic;
       return false;
     }
   }
   if ((is_for_other && own != 0) || (is_from_other && envelope.sender_incarnation != 0)) {
-    conflict_times_[{sender, is_for_other && own != 0 ? node_.id.site : sender}] =
+    conflict_times_[{sender, is_for_other && own != 0 ? node_.id.get_shard() : sender}] =
         node_.now.monotonic;
   }
   return !is_for_other && !is_from_other;
 }
 
 // A site that was added at the upgrade has gaps in its table, but only added sites follow it.
-std::optional<SiteId> SiteRouter::find_first_added_site() const {
+std::optional<ShardId> SiteRouter::find_first_added_site() const {
   SiteId site = 0;
-  while (get_incarnation(site) == state::kUpgradedIncarnation) {
+  while (get_incarnation(get_first_shard(site)) == state::kUpgradedIncarnation) {
     ++site;
   }
-  return site > node_.id.site ? std::optional(site) : std::nullopt;
+  return site > node_.id.site ? std::optional(get_first_shard(site)) : std::nullopt;
 }
 
 // Without `receiver_incarnation`, a successor on empty disks would take the echo for a rollback.
-state::HistoryPoint SiteRouter::make_echo(SiteId site) const {
-  return get_incarnation(site) != 0 ? histories_.make_echo(site) : state::HistoryPoint{};
+state::HistoryPoint SiteRouter::make_echo(ShardId shard) const {
+  return get_incarnation(shard) != 0 ? histories_.make_echo(shard) : state::HistoryPoint{};
 }
 
-void SiteRouter::send_echo(SiteId site, HeartbeatKind kind) {
-  encode_envelope(site, Heartbeat{.site_time = node_.now.wall,
-                                  .echo = make_echo(site),
-                                  .kind = kind,
-                                  .forward_step = node_.steps.get_last_forward_step()});
-  transmit_envelope(site, {kControlPriority, kSilenceTimeout, true}, true);
+void SiteRouter::send_echo(ShardId shard, HeartbeatKind kind) {
+  encode_envelope(shard, Heartbeat{.site_time = node_.now.wall,
+                                   .echo = make_echo(shard),
+                                   .kind = kind,
+                                   .forward_step = node_.steps.get_last_forward_step()});
+  transmit_envelope(shard, {kControlPriority, kSilenceTimeout, true}, true);
 }
 
-bool SiteRouter::accept_envelope(SiteId sender, const Envelope& envelope) {
+bool SiteRouter::accept_envelope(ShardId sender, const Envelope& envelope) {
   if (!check_incarnations(sender, envelope)) {
     return false;
   }
@@ -209,7 +210,7 @@ bool SiteRouter::accept_envelope(SiteId sender, const Envelope& envelope) {
 }
 
 bool SiteRouter::observe_envelope(NodeId sender, const Envelope& envelope) {
-  Peer& peer = peers_[sender.site];
+  Peer& peer = peers_[sender.get_shard()];
   const auto* heartbeat = std::get_if<Heartbeat>(&envelope.message);
   const bool is_leading = own_term_ != state::Term{};
   if (sender.replica < kMaxReplicaCount) {
@@ -222,7 +223,7 @@ bool SiteRouter::observe_envelope(NodeId sender, const Envelope& envelope) {
     if (heartbeat->is_needed || !is_leading) {
       peer.requested_until = node_.now.monotonic + (2 * kProbeInterval);
     }
-    add_contact(sender.site);
+    add_contact(sender.get_shard());
   }
   if (!observe_term(sender, envelope.term)) {
     return false;
@@ -236,16 +237,16 @@ bool SiteRouter::observe_envelope(NodeId sender, const Envelope& envelope) {
       peer.round_trips = heartbeat->round_trips;
     }
   }
-  return is_leading && (heartbeat == nullptr || observe_heartbeat(sender.site, *heartbeat));
+  return is_leading && (heartbeat == nullptr || observe_heartbeat(sender.get_shard(), *heartbeat));
 }
 
 bool SiteRouter::observe_term(NodeId sender, state::Term term) {
-  Peer& peer = peers_[sender.site];
+  Peer& peer = peers_[sender.get_shard()];
   if (term == state::Term{} || term < peer.term) {
     return false;
   }
   if (term > peer.term && own_term_ != state::Term{}) {
-    events_.push_back({sender.site, true, term});
+    events_.push_back({sender.get_shard(), true, term});
   }
   peer.term = term;
   if (std::exchange(peer.leader, sender.replica) != sender.replica) {
@@ -254,8 +255,8 @@ bool SiteRouter::observe_term(NodeId sender, state::Term term) {
   return true;
 }
 
-bool SiteRouter::observe_heartbeat(SiteId site, const Heartbeat& heartbeat) {
-  Peer& peer = peers_[site];
+bool SiteRouter::observe_heartbeat(ShardId shard, const Heartbeat& heartbeat) {
+  Peer& peer = peers_[shard];
   const WallTime site_time =
       std::clamp(heartbeat.site_time, WallTime(), WallTime(Duration::max() / 2));
   peer.clock_offset = site_time + (peer.round_trip / 2) - node_.now.wall;
@@ -270,20 +271,20 @@ bool SiteRouter::observe_heartbeat(SiteId site, const Heartbeat& heartbeat) {
   }
   const Duration silence = std::clamp(heartbeat.silence, Duration(), kContactLifetime);
   peer.last_exchange_at = node_.now.monotonic - silence;
-  const Duration link_silence = exclude_own_stall(site, silence);
+  const Duration link_silence = exclude_own_stall(shard, silence);
   peer.reported_silence = link_silence >= kMaxLiveSilence ? link_silence : Duration();
-  peer.silent_sites = heartbeat.silent_sites;
+  peer.silent_shards = heartbeat.silent_shards;
   peer.admission_level = heartbeat.admission_level;
   peer.replica_round_trip = std::clamp(heartbeat.replica_round_trip, Duration(), kProbeInterval);
   if (heartbeat.recovery_partner) {
     prepare_standby_contact(*heartbeat.recovery_partner);
   }
-  update_reachability(site);
+  update_reachability(shard);
   return true;
 }
 
-void SiteRouter::update_reachability(SiteId site) {
-  Peer& peer = peers_[site];
+void SiteRouter::update_reachability(ShardId shard) {
+  Peer& peer = peers_[shard];
   if (node_.now.monotonic >= peer.needed_until) {
     // Its leader has not been asked for heartbeats. Only one of its followers may need this site.
     peer.last_exchange_at = std::max(peer.last_exchange_at, node_.now.monotonic);
@@ -291,7 +292,7 @@ void SiteRouter::update_reachability(SiteId site) {
   const bool is_responding =
       node_.now.monotonic - peer.last_exchange_at < kSilenceTimeout + (2 * peer.round_trip);
   if (std::exchange(peer.is_reachable, is_responding) != is_responding) {
-    events_.push_back({site, is_responding, peer.term});
+    events_.push_back({shard, is_responding, peer.term});
   }
 }
 
@@ -302,14 +303,14 @@ MonotonicTime SiteRouter::send_heartbeats(Heartbeat own) {
   }
   announced_level_ = own.admission_level = node_.policy.remote_level;
   broadcast_count_ = redundant_count_ = early_relay_count_ = 0;
-  for (const SiteId site : node_.topology[node_.id.site].neighbors) {
-    mark_needed(site, kContactLifetime);
+  for (const ShardId shard : node_.get_own_topology().neighbors) {
+    mark_needed(shard, kContactLifetime);
   }
-  for (const SiteId site : witnesses_) {
-    mark_needed(site, kContactLifetime);
+  for (const ShardId shard : witnesses_) {
+    mark_needed(shard, kContactLifetime);
   }
-  std::erase_if(contacts_, [&](SiteId site) {
-    Peer& peer = peers_[site];
+  std::erase_if(contacts_, [&](ShardId shard) {
+    Peer& peer = peers_[shard];
     peer.is_contact = now < std::max(peer.sessions_needed_until, peer.sessions_requested_until);
     if (!peer.is_contact) {
       peer = {.round_trip = peer.round_trip};
@@ -317,11 +318,11 @@ MonotonicTime SiteRouter::send_heartbeats(Heartbeat own) {
     return !peer.is_contact;
   });
   if (own_term_ != state::Term{}) {
-    own.silent_sites = list_silent_sites();
+    own.silent_shards = list_silent_shards();
   }
   own.round_trips = list_round_trips();
-  for (const SiteId site : contacts_) {
-    send_heartbeat(site, own);
+  for (const ShardId shard : contacts_) {
+    send_heartbeat(shard, own);
   }
   select_witnesses();
   update_relayed_round_trips(own);
@@ -329,17 +330,19 @@ MonotonicTime SiteRouter::send_heartbeats(Heartbeat own) {
   return next_heartbeat_at_;
 }
 
-void SiteRouter::send_heartbeat(SiteId site, Heartbeat& own) {
+void SiteRouter::send_heartbeat(ShardId shard, Heartbeat& own) {
   const MonotonicTime now = node_.now.monotonic;
-  Peer& peer = peers_[site];
-  if (const auto round_trip = node_.network.get_round_trip(to_peer_id({site, peer.leader}))) {
+  Peer& peer = peers_[shard];
+  if (const auto round_trip =
+          node_.network.get_round_trip(to_peer_id(make_node_id(shard, peer.leader)))) {
     peer.round_trip = *round_trip;
     peer.path_delay.add_round_trip(*round_trip, now);
   }
-  peer.link_level = std::min(
-      node_.network.get_min_prompt_priority(to_peer_id({site, peer.leader}), sched::kMaxQueueDelay),
-      node_.policy.top_criticality);
-  peer.inquiry_lead = (2 * get_failover_time(site)) + (3 * peer.round_trip / 2) - kAnswerGrace;
+  peer.link_level =
+      std::min(node_.network.get_min_prompt_priority(to_peer_id(make_node_id(shard, peer.leader)),
+                                                     sched::kMaxQueueDelay),
+               node_.policy.top_criticality);
+  peer.inquiry_lead = (2 * get_failover_time(shard)) + (3 * peer.round_trip / 2) - kAnswerGrace;
   own.is_needed = now < peer.needed_until;
   own.needs_sessions = now < peer.sessions_needed_until;
   const bool is_active = own.is_needed || now < peer.requested_until;
@@ -347,9 +350,9 @@ void SiteRouter::send_heartbeat(SiteId site, Heartbeat& own) {
     peer.last_standby_at = now;
     peer.admission_level = 0;
   }
-  own.recovery_partner = find_recovery_partner(site);
+  own.recovery_partner = find_recovery_partner(shard);
   own.partner_round_trip.reset();
-  if (const std::optional<SiteId> partner = peer.recovery_partner;
+  if (const std::optional<ShardId> partner = peer.recovery_partner;
       partner && has_heard_recently(*partner)) {
     own.partner_round_trip = {*partner, get_round_trip(*partner)};
   }
@@ -357,63 +360,63 @@ void SiteRouter::send_heartbeat(SiteId site, Heartbeat& own) {
   own.silence = now - std::max(peer.last_heard_at, peer.last_standby_at);
   own.replica_silences_ms.clear();
   for (const MonotonicTime heard_at :
-       std::span(peer.replica_heard_at).first(node_.topology[site].replica_locations.size())) {
+       std::span(peer.replica_heard_at).first(node_.topology[shard].replica_locations.size())) {
     own.replica_silences_ms.push_back(
         static_cast<std::uint16_t>(std::min(now - heard_at, kContactLifetime) / 1ms));
   }
-  own.echo = make_echo(site);
-  encode_envelope(site, own);
+  own.echo = make_echo(shard);
+  encode_envelope(shard, own);
   const bool is_leading = own_term_ != state::Term{};
   if (now >= peer.next_probe_at) {
     peer.next_probe_at = now + kProbeInterval;
-    transmit_envelope(site, {kControlPriority, kSilenceTimeout, true}, true);
+    transmit_envelope(shard, {kControlPriority, kSilenceTimeout, true}, true);
   } else if (is_leading && is_active) {
     // The site may have a new leader that has no session with this one. A lasting silence is normal
     // for a leader that is not asked for heartbeats.
     const bool is_reply_expected = own.is_needed || own.silence < kProbeInterval;
-    transmit_envelope(site, {kControlPriority},
+    transmit_envelope(shard, {kControlPriority},
                       is_reply_expected && own.silence > 2 * kHeartbeatInterval);
   }
   if (is_leading) {
-    update_reachability(site);
+    update_reachability(shard);
   }
 }
 
-std::optional<SiteId> SiteRouter::find_recovery_partner(SiteId site) const {
+std::optional<ShardId> SiteRouter::find_recovery_partner(ShardId shard) const {
   if (witnesses_.empty()) {
     return std::nullopt;
   }
-  if (site == witnesses_.front()) {
+  if (shard == witnesses_.front()) {
     return witnesses_.back();
   }
-  const bool is_neighbor = std::ranges::count(node_.topology[node_.id.site].neighbors, site) > 0;
+  const bool is_neighbor = std::ranges::count(node_.get_own_topology().neighbors, shard) > 0;
   return is_neighbor ? std::optional(witnesses_.front()) : std::nullopt;
 }
 
 void SiteRouter::select_witnesses() {
   witnesses_.clear();
-  if (contacts_.size() < 2 || survives_site_loss(node_.topology[node_.id.site].replica_locations)) {
+  if (contacts_.size() < 2 || survives_site_loss(node_.get_own_topology().replica_locations)) {
     return;
   }
   // A witness is announced to the neighbors, which contact it. If any contact could become one,
   // sites with similar round trips would form a full mesh.
-  const std::vector<SiteId>& neighbors = node_.topology[node_.id.site].neighbors;
-  std::ranges::partial_sort(contacts_, contacts_.begin() + 2, {}, [&](SiteId site) {
-    return std::tuple(!peers_[site].is_reachable, std::ranges::count(neighbors, site) == 0,
-                      !has_heard_recently(site), peers_[site].round_trip, site);
+  const std::vector<ShardId>& neighbors = node_.get_own_topology().neighbors;
+  std::ranges::partial_sort(contacts_, contacts_.begin() + 2, {}, [&](ShardId shard) {
+    return std::tuple(!peers_[shard].is_reachable, std::ranges::count(neighbors, shard) == 0,
+                      !has_heard_recently(shard), peers_[shard].round_trip, shard);
   });
   witnesses_.assign(contacts_.begin(), contacts_.begin() + 2);
 }
 
-Duration SiteRouter::get_round_trip(SiteId site) const {
-  return site < peers_.size() ? peers_[site].round_trip : kUnmeasuredRoundTrip;
+Duration SiteRouter::get_round_trip(ShardId shard) const {
+  return peers_.contains(shard) ? peers_[shard].round_trip : kUnmeasuredRoundTrip;
 }
 
-Duration SiteRouter::get_min_round_trip(SiteId site) const {
-  return std::min(peers_[site].round_trip, peers_[site].path_delay.get_min_round_trip());
+Duration SiteRouter::get_min_round_trip(ShardId shard) const {
+  return std::min(peers_[shard].round_trip, peers_[shard].path_delay.get_min_round_trip());
 }
 
-Duration SiteRouter::get_witness_round_trip(SiteId first, SiteId second) const {
+Duration SiteRouter::get_witness_round_trip(ShardId first, ShardId second) const {
   const Duration bound = get_round_trip(first) + get_round_trip(second);
   // Among equally near sites the second witness changes often, and its own report is then newer.
   for (const auto& [reporter, partner] : {std::pair(first, second), std::pair(second, first)}) {
@@ -427,66 +430,67 @@ Duration SiteRouter::get_witness_round_trip(SiteId first, SiteId second) const {
   return bound;
 }
 
-Duration SiteRouter::get_replica_round_trip(SiteId site) const {
-  const std::vector<SiteId>& locations = node_.topology[site].replica_locations;
+Duration SiteRouter::get_replica_round_trip(ShardId shard) const {
+  const std::vector<SiteId>& locations = node_.topology[shard].replica_locations;
   if (std::ranges::count(locations, locations.front()) == std::ssize(locations)) {
     return {};
   }
-  return peers_[site].replica_round_trip.value_or(node_.replica_round_trip);
+  return peers_[shard].replica_round_trip.value_or(node_.replica_round_trip);
 }
 
 // The last heartbeat and the pre-vote request take half a round trip each, and the vote and the
 // first entry one each. A second failed replica can be the successor.
-Duration SiteRouter::get_failover_time(SiteId site) const {
-  const auto max_failed_count = std::ssize(node_.topology[site].replica_locations) / 2;
-  return max_failed_count * (node_.local_failover_time + (3 * get_replica_round_trip(site)));
+Duration SiteRouter::get_failover_time(ShardId shard) const {
+  const auto max_failed_count = std::ssize(node_.topology[shard].replica_locations) / 2;
+  return max_failed_count * (node_.local_failover_time + (3 * get_replica_round_trip(shard)));
 }
 
-bool SiteRouter::is_reachable(SiteId site) const {
-  return site < peers_.size() && peers_[site].is_reachable;
+bool SiteRouter::is_reachable(ShardId shard) const {
+  return peers_.contains(shard) && peers_[shard].is_reachable;
 }
 
-Duration SiteRouter::get_silence(SiteId site) const {
-  return site < peers_.size() ? node_.now.monotonic - peers_[site].last_heard_at : Duration::max();
+Duration SiteRouter::get_silence(ShardId shard) const {
+  return peers_.contains(shard) ? node_.now.monotonic - peers_[shard].last_heard_at
+                                : Duration::max();
 }
 
-bool SiteRouter::has_heard_recently(SiteId site) const {
-  return get_silence(site) < kMaxLiveSilence;
+bool SiteRouter::has_heard_recently(ShardId shard) const {
+  return get_silence(shard) < kMaxLiveSilence;
 }
 
 sched::AdmissionLevel SiteRouter::get_max_admission_level() const {
   sched::AdmissionLevel level = 0;
-  for (const SiteId site : contacts_) {
-    if (peers_[site].is_reachable) {
-      level = std::max(level, peers_[site].admission_level);
+  for (const ShardId shard : contacts_) {
+    if (peers_[shard].is_reachable) {
+      level = std::max(level, peers_[shard].admission_level);
     }
   }
   return level;
 }
 
-Duration SiteRouter::get_outage(SiteId site) const {
-  const Peer& peer = peers_[site];
+Duration SiteRouter::get_outage(ShardId shard) const {
+  const Peer& peer = peers_[shard];
   return peer.is_reachable ? Duration() : node_.now.monotonic - peer.last_exchange_at;
 }
 
 void SiteRouter::describe_peers(protocol::StatusReply& status) const {
-  for (const SiteId site : contacts_) {
-    const Peer& peer = peers_[site];
+  for (const ShardId shard : contacts_) {
+    const Peer& peer = peers_[shard];
     if (!peer.is_reachable) {
-      status.unreachable_sites.push_back(site);
+      status.unreachable_sites.push_back(get_site(shard));
     }
     if (peer.clock_wrong_since && peer.last_heard_at - *peer.clock_wrong_since > kProbeInterval) {
       status.warnings.push_back(
           fmt::format("the clock of site {} is {} this site's by more than 2 x max_clock_error",
-                      site, peer.clock_offset > Duration() ? "ahead of" : "behind"));
+                      shard, peer.clock_offset > Duration() ? "ahead of" : "behind"));
     }
   }
-  for (const auto& [sites, time] : conflict_times_) {
+  for (const auto& [shards, time] : conflict_times_) {
     if (node_.now.monotonic - time < 3 * kProbeInterval) {
       status.warnings.push_back(fmt::format(
           "site {} is ignored: it and this site know different incarnations of site {}, "
           "which has started on empty disks",
-          sites.first, sites.second));
+          shards.first, shards.second));
     }
   }
   std::ranges::sort(status.unreachable_sites);

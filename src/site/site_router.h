@@ -19,8 +19,8 @@ namespace firmdb::site {
 /// The part of kAnswerGrace that a failover may take. The rest is for the answer.
 inline constexpr Duration kFailoverGrace = kAnswerGrace - std::chrono::milliseconds(5);
 
-struct SiteEvent {
-  SiteId site = 0;
+struct ShardEvent {
+  ShardId shard{};
   /// False: the site fell silent. True: it has a new leader or responds again, and may have missed
   /// any earlier message.
   bool is_reachable = false;
@@ -45,24 +45,24 @@ class SiteRouter {
   /// leader. That and `options.is_redundant` apply only within the redundancy budget. A message of
   /// kCompletionPriority is also relayed through other sites if the link may be cut.
   template <typename Body>
-  void send_message(SiteId site, Body&& body, const SendOptions& options,
+  void send_message(ShardId shard, Body&& body, const SendOptions& options,
                     bool is_for_all_replicas = false) {
-    route_message(site, std::forward<Body>(body), options, is_for_all_replicas,
+    route_message(shard, std::forward<Body>(body), options, is_for_all_replicas,
                   options.priority == kCompletionPriority);
   }
   /// The same, but the message is relayed at any priority.
   template <typename Body>
-  void send_completion(SiteId site, Body&& body, const SendOptions& options,
+  void send_completion(ShardId shard, Body&& body, const SendOptions& options,
                        bool is_for_all_replicas) {
-    route_message(site, std::forward<Body>(body), options, is_for_all_replicas, true);
+    route_message(shard, std::forward<Body>(body), options, is_for_all_replicas, true);
   }
 
   /// Unlike send_message(), this keeps no contact alive.
   template <typename Body>
   void send_to_contacts(const Body& body, const SendOptions& options) {
-    for (const SiteId site : contacts_) {
-      encode_envelope(site, body);
-      transmit_envelope(site, options, false);
+    for (const ShardId shard : contacts_) {
+      encode_envelope(shard, body);
+      transmit_envelope(shard, options, false);
     }
   }
 
@@ -72,37 +72,37 @@ class SiteRouter {
   }
   /// Sends `body` to another site only through third sites, although the link seems to work.
   template <typename Body>
-  void relay_message(SiteId site, const Body& body, Priority priority = kCompletionPriority,
+  void relay_message(ShardId shard, const Body& body, Priority priority = kCompletionPriority,
                      std::uint64_t deduplication_key = kContentKey) {
-    if (site < peers_.size()) {
-      encode_envelope(site, body);
-      relay_envelope(site, priority, qualify_key(deduplication_key));
+    if (peers_.contains(shard)) {
+      encode_envelope(shard, body);
+      relay_envelope(shard, priority, qualify_key(deduplication_key));
     }
   }
   /// True if the budget of this heartbeat interval allows another relay on weak evidence of a cut.
   bool consume_relay_budget();
-  /// Sends a heartbeat with only an echo to every replica of `site`.
-  void send_echo(SiteId site, HeartbeatKind kind);
+  /// Sends a heartbeat with only an echo to every replica of `shard`.
+  void send_echo(ShardId shard, HeartbeatKind kind);
   /// Forwards `relayed`, or returns its envelope if that is a new one for this site.
   std::optional<Envelope> handle_relayed(NodeId sender, const Relayed& relayed);
 
   /// Relays the recent messages near their deadlines whose link has since fallen silent. A leader
   /// calls it at the end of each poll. Returns when to call it again.
   MonotonicTime poll_relays();
-  /// True if a message to `site` is relayed, because its link may be cut.
-  [[nodiscard]] bool needs_relay(SiteId site, bool is_near_deadline) const;
+  /// True if a message to `shard` is relayed, because its link may be cut.
+  [[nodiscard]] bool needs_relay(ShardId shard, bool is_near_deadline) const;
 
   /// The messages that this site sent to itself. The caller consumes them.
   std::vector<Message>& get_local_messages() { return local_messages_; }
 
-  /// Reopens the sessions with the replicas of `site`, which a failover may need at any time.
-  void on_session_closed(SiteId site);
+  /// Reopens the sessions with the replicas of `shard`, which a failover may need at any time.
+  void on_session_closed(ShardId shard);
   /// Returns false if `envelope` names another incarnation of a site or comes from a history that
   /// lacks a known point, and so must have no effect.
-  bool accept_envelope(SiteId sender, const Envelope& envelope);
+  bool accept_envelope(ShardId sender, const Envelope& envelope);
   /// One more than the highest site that is known to have run. An outdated topology has fewer.
   [[nodiscard]] std::uint16_t get_started_site_count() const {
-    const std::size_t logged_count = incarnations_ != nullptr ? incarnations_->by_site.size() : 0;
+    const std::size_t logged_count = incarnations_ != nullptr ? incarnations_->by_shard.size() : 0;
     return std::max(static_cast<std::uint16_t>(logged_count), heard_site_count_);
   }
   /// Notes a message from a replica of a known site. Returns true if a leader should handle it.
@@ -113,59 +113,59 @@ class SiteRouter {
   }
   /// Sends the due heartbeats, with the site-wide fields of `own`. Returns when to call it again.
   MonotonicTime send_heartbeats(Heartbeat own);
-  std::vector<SiteEvent> take_events() { return std::exchange(events_, {}); }
+  std::vector<ShardEvent> take_events() { return std::exchange(events_, {}); }
 
-  [[nodiscard]] Duration get_round_trip(SiteId site) const;
+  [[nodiscard]] Duration get_round_trip(ShardId shard) const;
   /// The round trip without the queueing of the last second.
-  [[nodiscard]] Duration get_min_round_trip(SiteId site) const;
+  [[nodiscard]] Duration get_min_round_trip(ShardId shard) const;
   /// Between two witnesses: at most the path through this site, and less if `first` reports that.
-  [[nodiscard]] Duration get_witness_round_trip(SiteId first, SiteId second) const;
-  /// The round trip to `site` through the slowest relay that a message uses if their link is cut.
+  [[nodiscard]] Duration get_witness_round_trip(ShardId first, ShardId second) const;
+  /// The round trip to `shard` through the slowest relay that a message uses if their link is cut.
   /// It is at least get_round_trip().
-  [[nodiscard]] Duration get_relayed_round_trip(SiteId site) const;
+  [[nodiscard]] Duration get_relayed_round_trip(ShardId shard) const;
   /// The same between the two sites of get_witnesses(); 0 if it is unknown.
   [[nodiscard]] Duration get_relayed_witness_round_trip() const {
     return relayed_witness_round_trip_;
   }
-  /// The longest round trip between two replicas of `site`; 0 if they share one location.
-  [[nodiscard]] Duration get_replica_round_trip(SiteId site) const;
-  /// From the failure of the leader of `site` until its successor serves; 0 with one replica.
-  [[nodiscard]] Duration get_failover_time(SiteId site) const;
-  /// True if a new leader of `site` could be too late to ask for a decision with this `deadline`.
-  [[nodiscard]] bool is_deadline_near(SiteId site, WallTime deadline) const {
-    return site < peers_.size() && deadline < node_.now.wall + peers_[site].inquiry_lead;
+  /// The longest round trip between two replicas of `shard`; 0 if they share one location.
+  [[nodiscard]] Duration get_replica_round_trip(ShardId shard) const;
+  /// From the failure of the leader of `shard` until its successor serves; 0 with one replica.
+  [[nodiscard]] Duration get_failover_time(ShardId shard) const;
+  /// True if a new leader of `shard` could be too late to ask for a decision with this `deadline`.
+  [[nodiscard]] bool is_deadline_near(ShardId shard, WallTime deadline) const {
+    return peers_.contains(shard) && deadline < node_.now.wall + peers_[shard].inquiry_lead;
   }
-  [[nodiscard]] bool is_reachable(SiteId site) const;
+  [[nodiscard]] bool is_reachable(ShardId shard) const;
   /// True if a site is unreachable from this node, but not from all of its contacts.
   [[nodiscard]] bool has_cut_link() const;
   /// The sites with which this one exchanges heartbeats.
-  [[nodiscard]] const std::vector<SiteId>& get_contacts() const { return contacts_; }
-  /// Makes `site` a contact. Returns false if it has not responded yet, so that a message to it
+  [[nodiscard]] const std::vector<ShardId>& get_contacts() const { return contacts_; }
+  /// Makes `shard` a contact. Returns false if it has not responded yet, so that a message to it
   /// may first need a handshake.
-  bool prepare_contact(SiteId site);
+  bool prepare_contact(ShardId shard);
   /// The same for a site that only recovery needs. It costs one heartbeat a second instead of 50,
   /// but the site's silence means nothing.
-  bool prepare_standby_contact(SiteId site);
-  /// If false, a message to `site` may go to a former leader.
-  [[nodiscard]] bool has_heard_recently(SiteId site) const;
+  bool prepare_standby_contact(ShardId shard);
+  /// If false, a message to `shard` may go to a former leader.
+  [[nodiscard]] bool has_heard_recently(ShardId shard) const;
   /// The silence at which has_heard_recently() becomes false.
   static constexpr Duration kMaxLiveSilence = std::chrono::milliseconds(25);
-  /// The time since the last message from the leader of `site`.
-  [[nodiscard]] Duration get_silence(SiteId site) const;
+  /// The time since the last message from the leader of `shard`.
+  [[nodiscard]] Duration get_silence(ShardId shard) const;
   /// How long an unreachable site has been silent; 0 for a reachable one.
-  [[nodiscard]] Duration get_outage(SiteId site) const;
-  /// The lowest criticality that both `site` and the link to it serve promptly.
-  [[nodiscard]] sched::AdmissionLevel get_admission_level(SiteId site) const {
-    return std::max(peers_[site].admission_level, peers_[site].link_level);
+  [[nodiscard]] Duration get_outage(ShardId shard) const;
+  /// The lowest criticality that both `shard` and the link to it serve promptly.
+  [[nodiscard]] sched::AdmissionLevel get_admission_level(ShardId shard) const {
+    return std::max(peers_[shard].admission_level, peers_[shard].link_level);
   }
   /// The same for the link alone.
-  [[nodiscard]] sched::AdmissionLevel get_link_level(SiteId site) const {
-    return peers_[site].link_level;
+  [[nodiscard]] sched::AdmissionLevel get_link_level(ShardId shard) const {
+    return peers_[shard].link_level;
   }
   [[nodiscard]] sched::AdmissionLevel get_max_admission_level() const;
   /// The two nearest neighbors, or other contacts in place of unreachable ones; none if this shard
   /// survives losing any one site.
-  [[nodiscard]] const state::SiteList& get_witnesses() const { return witnesses_; }
+  [[nodiscard]] const state::ShardList& get_witnesses() const { return witnesses_; }
   void describe_peers(protocol::StatusReply& status) const;
 
  private:
@@ -173,7 +173,7 @@ class SiteRouter {
 
   /// A message near its deadline that has been sent only on the direct link.
   struct UnrelayedMessage {
-    SiteId destination = 0;
+    ShardId destination{};
     MonotonicTime sent_at;
     Priority priority = 0;
     std::uint64_t deduplication_key = 0;
@@ -194,7 +194,7 @@ class SiteRouter {
     Duration relayed_round_trip{};
     /// These three are from its latest heartbeat.
     std::vector<PartnerRoundTrip> round_trips;
-    std::optional<SiteId> recovery_partner;
+    std::optional<ShardId> recovery_partner;
     std::optional<PartnerRoundTrip> partner_round_trip;
     /// For is_deadline_near().
     Duration inquiry_lead = kFailoverGrace;
@@ -215,57 +215,57 @@ class SiteRouter {
     /// For how long it has not heard this site, if that suggests a cut link; otherwise 0.
     Duration reported_silence{};
     /// From its latest heartbeat.
-    state::SiteList silent_sites;
+    state::ShardList silent_shards;
     /// Since when the site's clock has differed from this site's by more than their error bounds.
     std::optional<MonotonicTime> clock_wrong_since;
     Duration clock_offset{};
   };
 
   /// The source, its term and Relayed::sequence.
-  using RelayedId = std::tuple<SiteId, state::Term, std::uint64_t>;
+  using RelayedId = std::tuple<ShardId, state::Term, std::uint64_t>;
 
-  [[nodiscard]] state::Incarnation get_incarnation(SiteId site) const {
-    return incarnations_ != nullptr ? incarnations_->get_incarnation(site) : 0;
+  [[nodiscard]] state::Incarnation get_incarnation(ShardId shard) const {
+    return incarnations_ != nullptr ? incarnations_->get_incarnation(shard) : 0;
   }
 
-  bool check_incarnations(SiteId sender, const Envelope& envelope);
+  bool check_incarnations(ShardId sender, const Envelope& envelope);
   /// For a site with kUpgradedIncarnation: from which site on none has had data of format 2.
-  [[nodiscard]] std::optional<SiteId> find_first_added_site() const;
-  [[nodiscard]] state::HistoryPoint make_echo(SiteId site) const;
+  [[nodiscard]] std::optional<ShardId> find_first_added_site() const;
+  [[nodiscard]] state::HistoryPoint make_echo(ShardId shard) const;
 
   template <typename Body>
-  [[nodiscard]] state::IncarnationRecords list_other_incarnations(SiteId receiver,
+  [[nodiscard]] state::IncarnationRecords list_other_incarnations(ShardId receiver,
                                                                   const Body& body) const {
     state::IncarnationRecords records;
-    const auto add_site = [&](SiteId site) {
-      if (site != node_.id.site && site != receiver && get_incarnation(site) != 0) {
-        records.push_back({site, get_incarnation(site)});
+    const auto add_shard = [&](ShardId shard) {
+      if (shard != node_.id.get_shard() && shard != receiver && get_incarnation(shard) != 0) {
+        records.push_back({shard, get_incarnation(shard)});
       }
     };
     // A receiver that has sent an echo has compared the incarnation of site 0 before.
     if (std::is_same_v<Body, Heartbeat> || !histories_.has_echo(receiver)) {
-      add_site(0);
+      add_shard(ShardId{0});
     }
     if constexpr (std::is_same_v<Body, Heartbeat>) {
-      if (const std::optional<SiteId> site = find_first_added_site()) [[unlikely]] {
-        records.push_back({*site, 0});
+      if (const std::optional<ShardId> shard = find_first_added_site()) [[unlikely]] {
+        records.push_back({*shard, 0});
       }
     }
     // A witness may store a block without any message from its home.
     if constexpr (std::is_same_v<Body, Recover>) {
-      add_site(body.header.id.home);
+      add_shard(body.header.id.home);
     } else if constexpr (std::is_same_v<Body, BallotMessage>) {
-      add_site(body.request.block.home);
+      add_shard(body.request.block.home);
     }
     return records;
   }
 
   template <typename Body>
-  void encode_envelope(SiteId receiver, const Body& body) {
+  void encode_envelope(ShardId receiver, const Body& body) {
     envelope_.clear();
     encode_to(envelope_, Channel::kSite);
     encode_to(envelope_, own_term_);
-    encode_to(envelope_, get_incarnation(node_.id.site));
+    encode_to(envelope_, get_incarnation(node_.id.get_shard()));
     encode_to(envelope_, get_incarnation(receiver));
     encode_to(envelope_, list_other_incarnations(receiver, body));
     encode_to(envelope_, histories_.get_own_point());
@@ -276,62 +276,62 @@ class SiteRouter {
   }
 
   template <typename Body>
-  void route_message(SiteId site, Body&& body, const SendOptions& options, bool is_for_all_replicas,
-                     bool is_completion) {
-    if (site == node_.id.site) {
+  void route_message(ShardId shard, Body&& body, const SendOptions& options,
+                     bool is_for_all_replicas, bool is_completion) {
+    if (shard == node_.id.get_shard()) {
       local_messages_.emplace_back(std::forward<Body>(body));
-    } else if (site < peers_.size()) {
-      encode_envelope(site, body);
-      send_envelope(site, options, is_for_all_replicas, is_completion);
+    } else if (peers_.contains(shard)) {
+      encode_envelope(shard, body);
+      send_envelope(shard, options, is_for_all_replicas, is_completion);
     }
   }
 
   /// Returns the transport's key for `envelope_`, whose header differs between copies.
   [[nodiscard]] std::uint64_t qualify_key(std::uint64_t deduplication_key) const;
-  void transmit_envelope(SiteId site, const SendOptions& options, bool is_for_all_replicas);
-  void send_envelope(SiteId site, SendOptions options, bool is_for_all_replicas,
+  void transmit_envelope(ShardId shard, const SendOptions& options, bool is_for_all_replicas);
+  void send_envelope(ShardId shard, SendOptions options, bool is_for_all_replicas,
                      bool is_completion);
   /// The contact is active for at least `active_time`, and then on standby.
-  void mark_needed(SiteId site, Duration active_time);
-  void add_contact(SiteId site);
+  void mark_needed(ShardId shard, Duration active_time);
+  void add_contact(ShardId shard);
   /// Returns false unless `sender` leads the latest known term of its site.
   bool observe_term(NodeId sender, state::Term term);
-  bool observe_heartbeat(SiteId site, const Heartbeat& heartbeat);
-  void update_reachability(SiteId site);
-  void send_heartbeat(SiteId site, Heartbeat& own);
-  [[nodiscard]] std::optional<SiteId> find_recovery_partner(SiteId site) const;
+  bool observe_heartbeat(ShardId shard, const Heartbeat& heartbeat);
+  void update_reachability(ShardId shard);
+  void send_heartbeat(ShardId shard, Heartbeat& own);
+  [[nodiscard]] std::optional<ShardId> find_recovery_partner(ShardId shard) const;
   void select_witnesses();
 
   // site_router_relay.cpp
   /// Relays `envelope_` now, or keeps it for poll_relays().
-  void protect_envelope(SiteId site, const SendOptions& options, bool is_near_deadline,
+  void protect_envelope(ShardId shard, const SendOptions& options, bool is_near_deadline,
                         bool was_sent_to_followers);
-  /// Sends `envelope_` to the replicas of `site` that do not lead.
-  void copy_to_followers(SiteId site, Priority priority, std::uint64_t deduplication_key);
-  /// Returns the `silence` that `site` reports, or 0 if a stall of this node explains it.
-  Duration exclude_own_stall(SiteId site, Duration silence);
+  /// Sends `envelope_` to the replicas of `shard` that do not lead.
+  void copy_to_followers(ShardId shard, Priority priority, std::uint64_t deduplication_key);
+  /// Returns the `silence` that `shard` reports, or 0 if a stall of this node explains it.
+  Duration exclude_own_stall(ShardId shard, Duration silence);
   void detect_own_stall();
-  [[nodiscard]] state::SiteList list_silent_sites() const;
+  [[nodiscard]] state::ShardList list_silent_shards() const;
   [[nodiscard]] std::vector<PartnerRoundTrip> list_round_trips() const;
   void update_relayed_round_trips(const Heartbeat& own);
-  [[nodiscard]] state::SiteList select_relays(SiteId destination) const;
+  [[nodiscard]] state::ShardList select_relays(ShardId destination) const;
   /// Overwrites `envelope_`.
-  void relay_envelope(SiteId destination, Priority priority, std::uint64_t deduplication_key);
+  void relay_envelope(ShardId destination, Priority priority, std::uint64_t deduplication_key);
   /// Fills in the other fields of `relayed`, and sends `envelope_` in it.
-  void send_to_relays(const state::SiteList& relays, SiteId destination, Relayed relayed);
+  void send_to_relays(const state::ShardList& relays, ShardId destination, Relayed relayed);
   void forward_relayed(const Relayed& relayed);
 
   NodeContext& node_;
   const state::IncarnationTable* incarnations_ = nullptr;
   /// When check_incarnations() last found a conflict, by sender and the site that it concerns.
-  absl::btree_map<std::pair<SiteId, SiteId>, MonotonicTime> conflict_times_;
+  absl::btree_map<std::pair<ShardId, ShardId>, MonotonicTime> conflict_times_;
   HistoryTracker histories_;
   std::uint16_t heard_site_count_ = 0;
   state::Term own_term_{};
-  std::vector<Peer> peers_;
-  std::vector<SiteId> contacts_;
-  std::vector<SiteEvent> events_;
-  state::SiteList witnesses_;
+  ShardVector<Peer> peers_;
+  std::vector<ShardId> contacts_;
+  std::vector<ShardEvent> events_;
+  state::ShardList witnesses_;
   Duration relayed_witness_round_trip_{};
   MonotonicTime next_heartbeat_at_;
   /// Since the last heartbeat.

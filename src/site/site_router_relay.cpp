@@ -28,8 +28,8 @@ constexpr Duration kMaxReservedRoundTrip = std::chrono::milliseconds(32);
 constexpr Duration kMaxReportedRoundTrip = std::chrono::seconds(1);
 
 std::optional<Duration> find_round_trip(const std::vector<PartnerRoundTrip>& round_trips,
-                                        SiteId site) {
-  const auto found = std::ranges::find(round_trips, site, &PartnerRoundTrip::partner);
+                                        ShardId shard) {
+  const auto found = std::ranges::find(round_trips, shard, &PartnerRoundTrip::partner);
   if (found == round_trips.end()) {
     return std::nullopt;
   }
@@ -39,14 +39,14 @@ std::optional<Duration> find_round_trip(const std::vector<PartnerRoundTrip>& rou
 /// One site's links.
 struct LinkReport {
   const std::vector<PartnerRoundTrip>& round_trips;
-  const state::SiteList& silent_sites;
+  const state::ShardList& silent_shards;
 };
 
 /// The round trip between two sites through the slowest of their kMaxRelayCount best relays, or
 /// through the best that works if that is slower. Returns 0 without a relay within
 /// kMaxReservedRoundTrip.
 Duration compute_relayed_round_trip(const LinkReport& first, const LinkReport& second) {
-  absl::InlinedVector<std::pair<Duration, SiteId>, kMaxRoundTripCount> paths;
+  absl::InlinedVector<std::pair<Duration, ShardId>, kMaxRoundTripCount> paths;
   for (const auto& [relay, first_leg] : first.round_trips) {
     if (const std::optional<Duration> second_leg = find_round_trip(second.round_trips, relay)) {
       paths.emplace_back(std::clamp(first_leg, Duration(), kMaxReportedRoundTrip) + *second_leg,
@@ -62,8 +62,8 @@ Duration compute_relayed_round_trip(const LinkReport& first, const LinkReport& s
   }
   std::ranges::sort(paths);
   const auto working = std::ranges::find_if(paths, [&](const auto& path) {
-    return !absl::c_linear_search(first.silent_sites, path.second) &&
-           !absl::c_linear_search(second.silent_sites, path.second);
+    return !absl::c_linear_search(first.silent_shards, path.second) &&
+           !absl::c_linear_search(second.silent_shards, path.second);
   });
   return std::max(paths[std::min(paths.size(), kMaxRelayCount) - 1].first,
                   working != paths.end() ? working->first : Duration());
@@ -79,45 +79,46 @@ SendOptions make_relay_options(const Relayed& relayed) {
 
 }  // namespace
 
-bool SiteRouter::needs_relay(SiteId site, bool is_near_deadline) const {
-  return std::max(get_silence(site), peers_[site].reported_silence) >=
+bool SiteRouter::needs_relay(ShardId shard, bool is_near_deadline) const {
+  return std::max(get_silence(shard), peers_[shard].reported_silence) >=
          (is_near_deadline ? kMaxBusySilence : kMaxLiveSilence);
 }
 
 // A silent link can also mean a failed leader, whose successor needs the message just as soon.
-void SiteRouter::copy_to_followers(SiteId site, Priority priority,
+void SiteRouter::copy_to_followers(ShardId shard, Priority priority,
                                    std::uint64_t deduplication_key) {
   const SendOptions options =
       make_relay_options({.priority = priority, .deduplication_key = deduplication_key});
-  for (std::size_t index = 0; index < node_.topology[site].replica_locations.size(); ++index) {
-    if (const auto replica = static_cast<ReplicaIndex>(index); replica != peers_[site].leader) {
-      node_.network.send_message(to_peer_id({site, replica}), envelope_.get_view(), options);
+  for (std::size_t index = 0; index < node_.topology[shard].replica_locations.size(); ++index) {
+    if (const auto replica = static_cast<ReplicaIndex>(index); replica != peers_[shard].leader) {
+      node_.network.send_message(to_peer_id(make_node_id(shard, replica)), envelope_.get_view(),
+                                 options);
     }
   }
 }
 
-void SiteRouter::protect_envelope(SiteId site, const SendOptions& options, bool is_near_deadline,
+void SiteRouter::protect_envelope(ShardId shard, const SendOptions& options, bool is_near_deadline,
                                   bool was_sent_to_followers) {
   // A cut is detected only after it has lost messages, and near a deadline a retry is too late.
   const bool is_speculative =
       is_near_deadline &&
       broadcast_count_ <= node_.policy.redundancy_budget / kSpeculativeRelayDivisor;
   const bool is_suspected =
-      is_near_deadline && !is_speculative && needs_relay(site, true) && consume_relay_budget();
+      is_near_deadline && !is_speculative && needs_relay(shard, true) && consume_relay_budget();
   if (is_suspected && !was_sent_to_followers) {
-    copy_to_followers(site, options.priority, options.deduplication_key);
+    copy_to_followers(shard, options.priority, options.deduplication_key);
   }
-  if (is_speculative || is_suspected || needs_relay(site, false)) {
-    relay_envelope(site, options.priority, options.deduplication_key);
+  if (is_speculative || is_suspected || needs_relay(shard, false)) {
+    relay_envelope(shard, options.priority, options.deduplication_key);
   } else if (is_near_deadline && envelope_.size() <= kMaxUnrelayedBytes) {
     if (unrelayed_messages_.size() == kMaxUnrelayedCount) {
       unrelayed_messages_.pop_front();
     }
-    unrelayed_messages_.push_back({site, node_.now.monotonic, options.priority,
+    unrelayed_messages_.push_back({shard, node_.now.monotonic, options.priority,
                                    options.deduplication_key, was_sent_to_followers,
                                    Bytes(envelope_.get_view())});
     next_relay_check_at_ =
-        std::min(next_relay_check_at_, std::max(peers_[site].last_heard_at + kMaxBusySilence,
+        std::min(next_relay_check_at_, std::max(peers_[shard].last_heard_at + kMaxBusySilence,
                                                 node_.now.monotonic + kMaxBusySilence / 5));
   }
 }
@@ -169,31 +170,31 @@ void SiteRouter::detect_own_stall() {
   }
 }
 
-Duration SiteRouter::exclude_own_stall(SiteId site, Duration silence) {
+Duration SiteRouter::exclude_own_stall(ShardId shard, Duration silence) {
   detect_own_stall();
   const bool is_explained =
-      node_.now.monotonic - stall_end_ < peers_[site].round_trip + kMaxReportDelay &&
+      node_.now.monotonic - stall_end_ < peers_[shard].round_trip + kMaxReportDelay &&
       silence < stall_duration_ + kMaxReportDelay;
   return is_explained ? Duration() : silence;
 }
 
-state::SiteList SiteRouter::list_silent_sites() const {
-  state::SiteList sites;
-  for (const SiteId site : contacts_) {
-    const Peer& peer = peers_[site];
-    if (node_.now.monotonic < peer.needed_until && sites.size() < kMaxSilentSiteCount &&
-        needs_relay(site, false)) {
-      sites.push_back(site);
+state::ShardList SiteRouter::list_silent_shards() const {
+  state::ShardList shards;
+  for (const ShardId shard : contacts_) {
+    const Peer& peer = peers_[shard];
+    if (node_.now.monotonic < peer.needed_until && shards.size() < kMaxSilentSiteCount &&
+        needs_relay(shard, false)) {
+      shards.push_back(shard);
     }
   }
-  return sites;
+  return shards;
 }
 
 std::vector<PartnerRoundTrip> SiteRouter::list_round_trips() const {
   std::vector<PartnerRoundTrip> round_trips;
-  for (const SiteId site : contacts_) {
-    if (peers_[site].term != state::Term{}) {
-      round_trips.push_back({site, get_min_round_trip(site)});
+  for (const ShardId shard : contacts_) {
+    if (peers_[shard].term != state::Term{}) {
+      round_trips.push_back({shard, get_min_round_trip(shard)});
     }
   }
   std::ranges::sort(round_trips, {}, [](const PartnerRoundTrip& entry) {
@@ -208,12 +209,12 @@ void SiteRouter::update_relayed_round_trips(const Heartbeat& own) {
   if (peers_.size() <= 3) {
     return;
   }
-  const auto get_report = [&](SiteId site) {
-    return LinkReport{peers_[site].round_trips, peers_[site].silent_sites};
+  const auto get_report = [&](ShardId shard) {
+    return LinkReport{peers_[shard].round_trips, peers_[shard].silent_shards};
   };
-  for (const SiteId site : contacts_) {
-    peers_[site].relayed_round_trip =
-        compute_relayed_round_trip({own.round_trips, own.silent_sites}, get_report(site));
+  for (const ShardId shard : contacts_) {
+    peers_[shard].relayed_round_trip =
+        compute_relayed_round_trip({own.round_trips, own.silent_shards}, get_report(shard));
   }
   relayed_witness_round_trip_ = witnesses_.empty()
                                     ? Duration()
@@ -221,48 +222,50 @@ void SiteRouter::update_relayed_round_trips(const Heartbeat& own) {
                                                                  get_report(witnesses_.back()));
 }
 
-Duration SiteRouter::get_relayed_round_trip(SiteId site) const {
-  return std::max(get_round_trip(site),
-                  site < peers_.size() ? peers_[site].relayed_round_trip : Duration());
+Duration SiteRouter::get_relayed_round_trip(ShardId shard) const {
+  return std::max(get_round_trip(shard),
+                  peers_.contains(shard) ? peers_[shard].relayed_round_trip : Duration());
 }
 
-state::SiteList SiteRouter::select_relays(SiteId destination) const {
-  state::SiteList relays;
-  for (const SiteId site : contacts_) {
-    const Peer& peer = peers_[site];
-    if (site != destination && peer.term != state::Term{} && !needs_relay(site, false) &&
-        !absl::c_linear_search(peer.silent_sites, destination)) {
-      relays.push_back(site);
+state::ShardList SiteRouter::select_relays(ShardId destination) const {
+  state::ShardList relays;
+  for (const ShardId shard : contacts_) {
+    const Peer& peer = peers_[shard];
+    if (shard != destination && peer.term != state::Term{} && !needs_relay(shard, false) &&
+        !absl::c_linear_search(peer.silent_shards, destination)) {
+      relays.push_back(shard);
     }
   }
-  const std::vector<SiteId>& neighbors = node_.topology[destination].neighbors;
+  const std::vector<ShardId>& neighbors = node_.topology[destination].neighbors;
   const std::size_t count = std::min(relays.size(), kMaxRelayCount);
-  std::ranges::partial_sort(relays, relays.begin() + count, {}, [&](SiteId site) {
-    std::optional<Duration> second_leg = find_round_trip(peers_[site].round_trips, destination);
+  std::ranges::partial_sort(relays, relays.begin() + count, {}, [&](ShardId shard) {
+    std::optional<Duration> second_leg = find_round_trip(peers_[shard].round_trips, destination);
     if (!second_leg) {
-      second_leg = find_round_trip(peers_[destination].round_trips, site);
+      second_leg = find_round_trip(peers_[destination].round_trips, shard);
     }
     // Without a reported round trip, only the destination's neighbors have sessions with it.
-    return std::tuple(!second_leg, !second_leg && !absl::c_linear_search(neighbors, site),
-                      get_min_round_trip(site) + second_leg.value_or(Duration()), site);
+    return std::tuple(!second_leg, !second_leg && !absl::c_linear_search(neighbors, shard),
+                      get_min_round_trip(shard) + second_leg.value_or(Duration()), shard);
   });
   relays.resize(count);
   return relays;
 }
 
 bool SiteRouter::has_cut_link() const {
-  return std::ranges::any_of(
-      contacts_, [&](SiteId site) { return !is_reachable(site) && !select_relays(site).empty(); });
+  return std::ranges::any_of(contacts_, [&](ShardId shard) {
+    return !is_reachable(shard) && !select_relays(shard).empty();
+  });
 }
 
-void SiteRouter::relay_envelope(SiteId destination, Priority priority,
+void SiteRouter::relay_envelope(ShardId destination, Priority priority,
                                 std::uint64_t deduplication_key) {
-  const std::uint64_t key = extend_key(extend_key(deduplication_key, node_.id.site), destination);
+  const std::uint64_t key = extend_key(
+      extend_key(deduplication_key, to_number(node_.id.get_shard())), to_number(destination));
   send_to_relays(select_relays(destination), destination,
                  {.priority = priority, .deduplication_key = deduplication_key == 0 ? 0 : key});
 }
 
-void SiteRouter::send_to_relays(const state::SiteList& relays, SiteId destination,
+void SiteRouter::send_to_relays(const state::ShardList& relays, ShardId destination,
                                 Relayed relayed) {
   if (relays.empty() || envelope_.size() > kMaxRelayedBytes) {
     return;
@@ -270,11 +273,11 @@ void SiteRouter::send_to_relays(const state::SiteList& relays, SiteId destinatio
   node_.metrics.increment(Counter::kRelayedMessages);
   const Bytes envelope(envelope_.get_view());
   relayed.source = node_.id;
-  relayed.destination = {destination, peers_[destination].leader};
+  relayed.destination = make_node_id(destination, peers_[destination].leader);
   relayed.sequence = ++relayed_count_;
   relayed.silence = get_silence(destination);
   relayed.envelope = envelope;
-  for (const SiteId relay : relays) {
+  for (const ShardId relay : relays) {
     encode_envelope(relay, relayed);
     transmit_envelope(relay, make_relay_options(relayed), false);
   }
@@ -289,33 +292,35 @@ void SiteRouter::send_to_relays(const state::SiteList& relays, SiteId destinatio
 
 void SiteRouter::forward_relayed(const Relayed& relayed) {
   NodeId leader = relayed.destination;
-  if (const Peer& peer = peers_[leader.site]; peer.is_contact && peer.term != state::Term{}) {
+  if (const Peer& peer = peers_[leader.get_shard()];
+      peer.is_contact && peer.term != state::Term{}) {
     leader.replica = peer.leader;
   }
-  encode_envelope(leader.site, relayed);
+  encode_envelope(leader.get_shard(), relayed);
   node_.network.send_message(to_peer_id(leader), envelope_.get_view(), make_relay_options(relayed));
 }
 
 std::optional<Envelope> SiteRouter::handle_relayed(NodeId sender, const Relayed& relayed) {
-  const SiteId source = relayed.source.site;
+  const ShardId source = relayed.source.get_shard();
   const auto is_known_node = [&](NodeId node) {
-    return node.site < peers_.size() &&
-           node.replica < node_.topology[node.site].replica_locations.size();
+    return peers_.contains(node.get_shard()) &&
+           node.replica < node_.topology[node.get_shard()].replica_locations.size();
   };
-  if (relayed.destination.site != node_.id.site) {
+  if (relayed.destination.get_shard() != node_.id.get_shard()) {
     if (sender == relayed.source && is_known_node(relayed.destination)) {
       forward_relayed(relayed);
     }
     return std::nullopt;
   }
   std::optional<Envelope> envelope = decode_bytes<Envelope>(relayed.envelope);
-  if (!envelope || !is_known_node(relayed.source) || source == node_.id.site) {
+  if (!envelope || !is_known_node(relayed.source) || source == node_.id.get_shard()) {
     node_.metrics.increment(Counter::kMalformedMessages);
     return std::nullopt;
   }
   // Each copy of a request would otherwise cause its own copies of the reply.
   const RelayedId id{source, envelope->term, relayed.sequence};
-  const std::size_t index = (relayed.sequence + (std::size_t{source} * 97)) % relayed_ids_.size();
+  const std::size_t index =
+      (relayed.sequence + (std::size_t{to_number(source)} * 97)) % relayed_ids_.size();
   if (!accept_envelope(source, *envelope) || std::exchange(relayed_ids_[index], id) == id ||
       !observe_term(relayed.source, envelope->term)) {
     return std::nullopt;

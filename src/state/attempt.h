@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "base/shard_id.h"
 #include "program/site_work.h"
 #include "replication/state_machine.h"
 #include "state/slot_mask.h"
@@ -14,10 +15,10 @@ namespace firmdb::state {
 
 using program::RowOperation;
 using replication::Term;
-using SiteList = absl::InlinedVector<SiteId, 8>;
+using ShardList = absl::InlinedVector<ShardId, 8>;
 
 struct BlockId {
-  SiteId home = 0;
+  ShardId home{};
   /// The term of the home leader that started the block.
   Term term{};
   /// From 1.
@@ -27,7 +28,7 @@ struct BlockId {
 
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const BlockId& id) {
-    const auto leader = (static_cast<std::uint64_t>(id.term) << kSiteBits) | id.home;
+    const auto leader = (static_cast<std::uint64_t>(id.term) << kSiteBits) | to_number(id.home);
     return Hash::combine(std::move(hash), leader, id.sequence);
   }
 };
@@ -59,7 +60,7 @@ struct BlockHeader {
   BlockId id;
   Criticality criticality = 0;
   /// None or two.
-  SiteList witnesses;
+  ShardList witnesses;
 };
 
 /// What conflicts between attempts are decided by.
@@ -71,7 +72,7 @@ struct AttemptHeader {
   /// Set if the parent was undecided when this attempt started.
   std::optional<TransactionId> parent;
 
-  [[nodiscard]] SiteId get_home() const { return id.block.home; }
+  [[nodiscard]] ShardId get_home() const { return id.block.home; }
 };
 
 /// What a participant learns of a slot. An encoded program::SiteWork follows it, after its size.

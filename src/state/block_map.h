@@ -20,7 +20,7 @@ class BlockMap : public StableMap<BlockId, Mapped> {
     return Base::insert(id);
   }
 
-  [[nodiscard]] const absl::btree_map<SiteId, std::vector<BlockId>>& get_keys() const {
+  [[nodiscard]] const absl::btree_map<ShardId, std::vector<BlockId>>& get_keys() const {
     return keys_;
   }
 
@@ -55,7 +55,7 @@ class BlockMap : public StableMap<BlockId, Mapped> {
   using Base::erase;
   using Base::insert;
 
-  absl::btree_map<SiteId, std::vector<BlockId>> keys_;
+  absl::btree_map<ShardId, std::vector<BlockId>> keys_;
 };
 
 }  // namespace firmdb::state

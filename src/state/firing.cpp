@@ -60,7 +60,7 @@ void decode_from(ByteReader& reader, std::optional<EpisodeLink>& link) {
   }
 }
 
-FamilyId Firing::compute_family_id(SiteId source) const {
+FamilyId Firing::compute_family_id(ShardId source) const {
   if (episode->is_handed_over()) {
     return episode->extension.family;
   }
@@ -68,7 +68,9 @@ FamilyId Firing::compute_family_id(SiteId source) const {
   encode_to(writer, episode->key);
   encode_to(writer, lineage.root_rule);
   encode_to(writer, decode_info().event_time);
-  return XXH3_64bits_withSeed(writer.get_view().data(), writer.get_view().size(), source) | 1U;
+  return XXH3_64bits_withSeed(writer.get_view().data(), writer.get_view().size(),
+                              to_number(source)) |
+         1U;
 }
 
 bool Demand::merge(const Demand& other) {

@@ -252,7 +252,7 @@ struct Firing {
     return episode && episode->extension.is_result_unknown;
   }
   /// Requires `episode`. Unless that is handed over, the sensor is at `source`.
-  [[nodiscard]] FamilyId compute_family_id(SiteId source) const;
+  [[nodiscard]] FamilyId compute_family_id(ShardId source) const;
   /// Requires `contingency`, and removes it.
   Firing take_contingency();
   [[nodiscard]] Duration get_contingency_reserve() const {

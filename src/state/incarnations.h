@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "base/shard_id.h"
 #include "state/attempt.h"
 
 namespace firmdb::state {
@@ -15,7 +16,7 @@ using Incarnation = std::uint32_t;
 
 /// The first record of a site is final.
 struct IncarnationRecord {
-  SiteId site = 0;
+  ShardId shard{};
   Incarnation incarnation = 0;
 };
 
@@ -33,15 +34,15 @@ inline Incarnation make_incarnation(WallTime first_start_time) {
 
 /// This site's incarnation, and that of each site that it has heard.
 struct IncarnationTable {
-  std::vector<Incarnation> by_site;
+  ShardVector<Incarnation> by_shard;
 
-  [[nodiscard]] Incarnation get_incarnation(SiteId site) const {
-    return site < by_site.size() ? by_site[site] : 0;
+  [[nodiscard]] Incarnation get_incarnation(ShardId shard) const {
+    return by_shard.contains(shard) ? by_shard[shard] : 0;
   }
   void apply_record(const IncarnationRecord& record) {
-    if (get_incarnation(record.site) == 0) {
-      by_site.resize(std::max(by_site.size(), std::size_t{record.site} + 1));
-      by_site[record.site] = record.incarnation;
+    if (get_incarnation(record.shard) == 0) {
+      by_shard.extend_to(record.shard);
+      by_shard[record.shard] = record.incarnation;
     }
   }
 };

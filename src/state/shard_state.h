@@ -66,15 +66,21 @@ class StateObserver {
                                  ByteView /*outcome*/) {}
 };
 
+struct ShardState;
+/// Consumes one record or snapshot item whose tag only earlier data formats have, and applies its
+/// translation. Sets `reader` to failed if the tag is unknown.
+using RetiredLoader = void (*)(ShardState& state, ByteReader& reader);
+
 struct ShardState {
-  ShardState(SiteId own_site, const EngineOptions& options)
-      : site(own_site),
+  ShardState(ShardId own_shard, const EngineOptions& options)
+      : shard(own_shard),
         changes(options.change_retention_bytes),
         outcomes(options.outcome_retention_bytes) {}
   ShardState(const ShardState&) = delete;
   ShardState& operator=(const ShardState&) = delete;
 
-  void apply_records(ByteView encoded, StateObserver& observer);
+  void apply_records(ByteView encoded, StateObserver& observer,
+                     RetiredLoader apply_retired = nullptr);
   void apply_catalog_chunk(CatalogChunk chunk);
   /// Adds the episodes of a row from a snapshot.
   void load_episodes(ByteView key, RowEpisodes row);
@@ -85,7 +91,7 @@ struct ShardState {
   void set_stream_origins(const StreamOriginRecord& origins);
   void renumber_streams(const StreamOriginRecord& origins);
 
-  const SiteId site;
+  const ShardId shard;
   IncarnationTable incarnations;
   SiteHistory history;
   ClockRecord clock;
@@ -114,7 +120,7 @@ struct ShardState {
   /// Not replicated: the next slot for collect_episodes().
   std::size_t episode_cursor = 0;
   HandedFamilyMap handed_families;
-  absl::btree_map<SiteId, HandoffChannel> handoff_channels;
+  absl::btree_map<ShardId, HandoffChannel> handoff_channels;
   OutcomeStore outcomes;
   EventStore events;
   CursorMap cursors;

@@ -25,18 +25,8 @@ void SiteHistory::apply_record(const RunRecord& record) {
 }
 
 void SiteHistory::apply_record(const PeerPointRecord& record) {
-  peer_points.resize(std::max(peer_points.size(), std::size_t{record.site} + 1));
-  peer_points[record.site] = record.point;
-}
-
-SiteHistory Format3History::convert_history() const {
-  SiteHistory history{
-      .end = end.convert_point(), .evicted_entry_count = evicted_entry_count, .rollback = rollback};
-  std::ranges::transform(run_ends, std::back_inserter(history.run_ends),
-                         &Format3Point::convert_point);
-  std::ranges::transform(peer_points, std::back_inserter(history.peer_points),
-                         &Format3Point::convert_point);
-  return history;
+  peer_points.extend_to(record.shard);
+  peer_points[record.shard] = record.point;
 }
 
 }  // namespace firmdb::state

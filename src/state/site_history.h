@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/shard_id.h"
 #include "state/attempt.h"
 
 namespace firmdb::state {
@@ -37,28 +38,15 @@ struct RunRecord {
   RunId run = 0;
 };
 
-/// The entries up to the one with this record may depend on `point` of `site`.
+/// The entries up to the one with this record may depend on `point` of `shard`.
 struct PeerPointRecord {
-  SiteId site = 0;
+  ShardId shard{};
   HistoryPoint point;
-};
-
-/// A HistoryPoint as format 3 has it. This and the other such structs are only read.
-struct Format3Point {
-  RunId run = 0;
-  std::uint64_t entry_count = 0;
-
-  [[nodiscard]] HistoryPoint convert_point() const { return {run, entry_count}; }
-};
-
-struct Format3PeerPointRecord {
-  SiteId site = 0;
-  Format3Point point;
 };
 
 /// A peer knows a point that this site's log lacks.
 struct RollbackRecord {
-  SiteId reporter = 0;
+  ShardId reporter{};
 };
 
 /// Names the history from here on, which other copies of the earlier log may not share.
@@ -89,7 +77,7 @@ struct SiteHistory {
   /// The `entry_count` of the last point that was evicted from `run_ends`.
   std::uint64_t evicted_entry_count = 0;
   /// By site.
-  std::vector<HistoryPoint> peer_points;
+  ShardVector<HistoryPoint> peer_points;
   std::optional<RollbackRecord> rollback;
   /// The term of `end` before its last change.
   Term previous_term{};
@@ -104,21 +92,11 @@ struct SiteHistory {
   }
   /// Also true for a `point` whose run is evicted.
   [[nodiscard]] bool contains(const HistoryPoint& point) const;
-  [[nodiscard]] HistoryPoint get_peer_point(SiteId site) const {
-    return site < peer_points.size() ? peer_points[site] : HistoryPoint{};
+  [[nodiscard]] HistoryPoint get_peer_point(ShardId shard) const {
+    return peer_points.contains(shard) ? peer_points[shard] : HistoryPoint{};
   }
   void apply_record(const RunRecord& record);
   void apply_record(const PeerPointRecord& record);
-};
-
-struct Format3History {
-  Format3Point end;
-  std::vector<Format3Point> run_ends;
-  std::uint64_t evicted_entry_count = 0;
-  std::vector<Format3Point> peer_points;
-  std::optional<RollbackRecord> rollback;
-
-  [[nodiscard]] SiteHistory convert_history() const;
 };
 
 }  // namespace firmdb::state

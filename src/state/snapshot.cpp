@@ -26,7 +26,6 @@ struct ItemLoader {
     state.rows.expire_readings(item.newest_expired_version);
   }
   void operator()(IncarnationTable& item) const { state.incarnations = std::move(item); }
-  void operator()(const Format3History& item) const { state.history = item.convert_history(); }
   void operator()(SiteHistory& item) const { state.history = std::move(item); }
   void operator()(CatalogChunk& item) const { state.apply_catalog_chunk(std::move(item)); }
   void operator()(const StreamOriginRecord& item) const { state.set_stream_origins(item); }
@@ -54,19 +53,10 @@ struct ItemLoader {
   void operator()(MapItem<program::Key, RowEpisodes>& item) const {
     state.load_episodes(item.key, std::move(item.value));
   }
-  void operator()(Format3EpisodesItem& item) const {
-    RowEpisodes row;
-    for (Format3Episode& episode : item.value) {
-      row.episodes.push_back({episode.rule, episode.started_at, episode.last_fired_at,
-                              episode.unsettled_count, episode.needs_retry,
-                              std::move(episode.committed_positions), episode.kind});
-    }
-    state.load_episodes(item.key, std::move(row));
-  }
   void operator()(MapItem<TransactionId, HandedFamily>& item) const {
     state.handed_families.find_or_insert(item.key) = std::move(item.value);
   }
-  void operator()(MapItem<SiteId, HandoffChannel>& item) const {
+  void operator()(MapItem<ShardId, HandoffChannel>& item) const {
     state.handoff_channels[item.key] = std::move(item.value);
   }
   void operator()(const TombstoneItem& item) const {
@@ -241,8 +231,8 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
     add_item(record);
   }
   add_catalog(state.catalog);
-  for (const auto& [site, channel] : state.handoff_channels) {
-    save_entry(site, channel);
+  for (const auto& [shard, channel] : state.handoff_channels) {
+    save_entry(shard, channel);
   }
   for (const auto& [name, cursor] : state.cursors) {
     save_entry(name, cursor);
@@ -311,12 +301,16 @@ bool SnapshotWriter::write_chunk(ByteWriter& chunk) {
   return false;
 }
 
-bool restore_chunk(ShardState& state, ByteView chunk) {
+bool restore_chunk(ShardState& state, ByteView chunk, RetiredLoader load_retired) {
   ByteReader reader(chunk);
   if (reader.read_byte() != kPlainTag) {
     return false;
   }
   while (!reader.is_at_end()) {
+    if (load_retired != nullptr && !AnyItem::has_known_tag(reader.get_remaining())) {
+      load_retired(state, reader);
+      continue;
+    }
     AnyItem item;
     decode_from(reader, item);
     if (!reader.has_failed()) {

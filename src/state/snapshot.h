@@ -43,6 +43,7 @@ class SnapshotWriter {
 };
 
 /// Loads one chunk into a new `state`. Returns false if `chunk` is malformed.
-[[nodiscard]] bool restore_chunk(ShardState& state, ByteView chunk);
+[[nodiscard]] bool restore_chunk(ShardState& state, ByteView chunk,
+                                 RetiredLoader load_retired = nullptr);
 
 }  // namespace firmdb::state

@@ -40,28 +40,43 @@ struct BatchItem {
   RuleChangeBatch batch;
 };
 
-/// An Episode as format 3 has it. Such an item is only read.
-struct Format3Episode {
-  std::uint32_t rule = 0;
-  WallTime started_at;
-  WallTime last_fired_at;
-  std::uint32_t unsettled_count = 0;
-  bool needs_retry = false;
-  Positions committed_positions;
-  EpisodeKind kind = EpisodeKind::kLive;
-};
-using Format3EpisodesItem = MapItem<program::Key, std::vector<Format3Episode>>;
-
 using RowItem = MapItem<program::Key, StoredVersion>;
-using AnyItem = std::variant<
-    ClockItem, CatalogChunk, RowItem, MapItem<BlockId, VotedBlock>, MapItem<BlockId, HomeBlock>,
-    MapItem<BlockId, WitnessedBlock>, Watermark, MapItem<TransactionId, Firing>,
-    Format3EpisodesItem, MapItem<SiteId, HandoffChannel>, TombstoneItem, BlockItem, OwnerRecord,
-    StreamOriginRecord, UnorderedRecord, EventPolicy, MapItem<EventLogKind, EventTotals>,
-    EventBlockItem, BatchItem, MapItem<std::string, Cursor>, StoredArming,
-    MapItem<TransactionId, ExpectedFiring>, TimeGapItem, IncarnationTable, Format3History,
-    ScriptRecord, RoleVersionRecord, RestoreRecord, StatusBlock, MapItem<program::Key, RowEpisodes>,
-    MapItem<TransactionId, HandedFamily>, MapItem<std::string, ProcedureStart>, SiteHistory,
-    StoredRevocations, MapItem<std::uint32_t, ArmingHistory>, FenceRecord, BootRecord>;
+/// A new item takes a tag from the range of its role; see state/records.h.
+using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                                //
+                              Tagged<1, CatalogChunk>,                             //
+                              Tagged<2, RowItem>,                                  //
+                              Tagged<3, MapItem<BlockId, VotedBlock>>,             //
+                              Tagged<4, MapItem<BlockId, HomeBlock>>,              //
+                              Tagged<5, MapItem<BlockId, WitnessedBlock>>,         //
+                              Tagged<6, Watermark>,                                //
+                              Tagged<7, MapItem<TransactionId, Firing>>,           //
+                              Tagged<9, MapItem<ShardId, HandoffChannel>>,         //
+                              Tagged<10, TombstoneItem>,                           //
+                              Tagged<11, BlockItem>,                               //
+                              Tagged<12, OwnerRecord>,                             //
+                              Tagged<13, StreamOriginRecord>,                      //
+                              Tagged<14, UnorderedRecord>,                         //
+                              Tagged<15, EventPolicy>,                             //
+                              Tagged<16, MapItem<EventLogKind, EventTotals>>,      //
+                              Tagged<17, EventBlockItem>,                          //
+                              Tagged<18, BatchItem>,                               //
+                              Tagged<19, MapItem<std::string, Cursor>>,            //
+                              Tagged<20, StoredArming>,                            //
+                              Tagged<21, MapItem<TransactionId, ExpectedFiring>>,  //
+                              Tagged<22, TimeGapItem>,                             //
+                              Tagged<23, IncarnationTable>,                        //
+                              Tagged<25, ScriptRecord>,                            //
+                              Tagged<26, RoleVersionRecord>,                       //
+                              Tagged<27, RestoreRecord>,                           //
+                              Tagged<28, StatusBlock>,                             //
+                              Tagged<29, MapItem<program::Key, RowEpisodes>>,      //
+                              Tagged<30, MapItem<TransactionId, HandedFamily>>,    //
+                              Tagged<31, MapItem<std::string, ProcedureStart>>,    //
+                              Tagged<32, SiteHistory>,                             //
+                              Tagged<33, StoredRevocations>,                       //
+                              Tagged<34, MapItem<std::uint32_t, ArmingHistory>>,   //
+                              Tagged<35, FenceRecord>,                             //
+                              Tagged<36, BootRecord>                               //
+                              >;
 
 }  // namespace firmdb::state::snapshot_items

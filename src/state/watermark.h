@@ -26,7 +26,7 @@ struct Watermark {
 };
 
 struct WatermarkTable {
-  absl::btree_map<SiteId, Watermark> by_home;
+  absl::btree_map<ShardId, Watermark> by_home;
 
   [[nodiscard]] bool is_closed(const BlockId& block) const {
     const auto found = by_home.find(block.home);

@@ -15,7 +15,7 @@ namespace {
 using std::filesystem::path;
 
 /// Raise it whenever an earlier build could not read a log entry or a snapshot of this one.
-constexpr int kFormatVersion = 4;
+constexpr int kFormatVersion = 5;
 constexpr int kOldestFormatVersion = 2;
 constexpr const char* kIdentityFileName = "IDENTITY";
 constexpr const char* kIncarnationPrefix = "incarnation ";

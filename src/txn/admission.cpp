@@ -154,18 +154,18 @@ bool Admission::try_refuse_overdue_root(Transaction& transaction) {
   return true;
 }
 
-bool Admission::check_site(Transaction& transaction, SiteId site, bool is_sheddable) {
+bool Admission::check_shard(Transaction& transaction, ShardId shard, bool is_sheddable) {
   // A transaction with much time left may outlast a short silence.
   constexpr Duration kMaxToleratedOutage = std::chrono::seconds(1);
   const Duration time_left = transaction.info.deadline - context_.node.now.wall;
-  if (context_.router.get_outage(site) >
+  if (context_.router.get_outage(shard) >
       std::clamp(time_left / 2, Duration(), kMaxToleratedOutage)) {
     coordinator_.refuse_transaction(
-        transaction, {Reason::kSiteUnreachable, fmt::format("site {} is unreachable", site)});
+        transaction, {Reason::kSiteUnreachable, fmt::format("site {} is unreachable", shard)});
     return false;
   }
   if (is_sheddable &&
-      transaction.attempt.header.criticality < context_.router.get_admission_level(site)) {
+      transaction.attempt.header.criticality < context_.router.get_admission_level(shard)) {
     coordinator_.refuse_transaction(transaction, {Reason::kOverload});
     return false;
   }

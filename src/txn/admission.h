@@ -27,8 +27,8 @@ class Admission {
   void submit_transaction(Transaction& transaction);
   /// Queues the next run of an admitted transaction.
   void enqueue_transaction(Transaction& transaction);
-  /// Returns false after refusing a transaction that `site` cannot serve now.
-  bool check_site(Transaction& transaction, SiteId site, bool is_sheddable);
+  /// Returns false after refusing a transaction that `shard` cannot serve now.
+  bool check_shard(Transaction& transaction, ShardId shard, bool is_sheddable);
   bool try_refuse_overdue_root(Transaction& transaction);
 
   /// Logs and counts the refusal of the rule's firing `id`, which has not started.

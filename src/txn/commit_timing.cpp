@@ -5,7 +5,7 @@
 namespace firmdb::txn {
 
 CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
-                             const state::SiteList& witnesses, Duration relayed_round_trip) {
+                             const state::ShardList& witnesses, Duration relayed_round_trip) {
   const Duration log_time = port.log.get_latency();
   const Duration clock_error = port.node.options.max_clock_error;
   const Duration release_lead = (round_trip / 2) + log_time + clock_error - kAnswerGrace;
@@ -55,12 +55,13 @@ Duration estimate_child_lead(const site::LeaderPort& port,
                              const program::WriteSet& writes, Duration decide_time) {
   Duration child_time{};
   for (const program::Trigger& trigger : triggers) {
-    const SiteId home =
-        trigger.is_shadow ? port.get_site() : trigger.site.value_or(port.get_site());
+    const ShardId home = trigger.is_shadow
+                             ? port.get_shard()
+                             : get_first_shard(trigger.site.value_or(port.get_site()));
     // A participant expects the child, and refuses it on time without a handoff.
     const bool needs_handoff =
-        home != port.get_site() &&
-        std::ranges::count(writes.parts, home, &program::WriteSet::Part::site) == 0;
+        home != port.get_shard() &&
+        std::ranges::count(writes.parts, home, &program::WriteSet::Part::shard) == 0;
     // The outcome, a handoff and a contingency each take one log write, and one more is a margin.
     const int write_count = 2 + (needs_handoff ? 1 : 0) + (trigger.contingency ? 1 : 0);
     const Duration handoff_time =
@@ -70,23 +71,23 @@ Duration estimate_child_lead(const site::LeaderPort& port,
   return decide_time + child_time - kAnswerGrace + port.node.options.max_clock_error;
 }
 
-Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& shards) {
+Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& delays) {
   // Home's leader fails just before the decision is logged, or earlier, and its successor logs it.
-  const Duration decide_time = std::max(timing.decide_time, shards.write_time);
-  const Duration release_time = (timing.vote_time + shards.replica_round_trip) / 2;
+  const Duration decide_time = std::max(timing.decide_time, delays.write_time);
+  const Duration release_time = (timing.vote_time + delays.replica_round_trip) / 2;
   const Duration takeover_time =
-      shards.reserved_time > Duration() ? timing.takeover_time : Duration();
-  const Duration answer_time = shards.replica_round_trip + protocol::kAnswerMargin;
-  const Duration sync_time = shards.write_time - shards.replica_round_trip;
-  return decide_time + shards.reserved_time + takeover_time + sync_time +
+      delays.reserved_time > Duration() ? timing.takeover_time : Duration();
+  const Duration answer_time = delays.replica_round_trip + protocol::kAnswerMargin;
+  const Duration sync_time = delays.write_time - delays.replica_round_trip;
+  return decide_time + delays.reserved_time + takeover_time + sync_time +
          std::max(release_time, answer_time) - kAnswerGrace;
 }
 
-Duration compute_fault_reserve(Duration usable_time, const ShardDelays& shards) {
+Duration compute_fault_reserve(Duration usable_time, const ShardDelays& delays) {
   constexpr Duration kUnreservedTime = std::chrono::milliseconds(40);
   constexpr int kReserveDivisor = 4;
   return std::clamp((usable_time - kUnreservedTime) / kReserveDivisor, Duration(),
-                    2 * shards.failover_time);
+                    2 * delays.failover_time);
 }
 
 }  // namespace firmdb::txn

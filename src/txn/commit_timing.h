@@ -28,7 +28,7 @@ struct CommitTiming {
 /// `round_trip` is the longest to any participant, and `relayed_round_trip` the longest if its link
 /// is cut.
 CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
-                             const state::SiteList& witnesses, Duration relayed_round_trip = {});
+                             const state::ShardList& witnesses, Duration relayed_round_trip = {});
 
 /// The control lead with which every child in `triggers` has a recorded outcome within kAnswerGrace
 /// after its parent's deadline. `decide_time` is CommitTiming::decide_time.
@@ -37,12 +37,12 @@ Duration estimate_child_lead(const site::LeaderPort& port,
                              const program::WriteSet& writes, Duration decide_time);
 
 /// The control lead with which the answer and the lock release come within kAnswerGrace after the
-/// transaction's deadline, although one of the leaders of `shards` fails.
-Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& shards);
+/// transaction's deadline, although one of the leaders of `delays` fails.
+Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& delays);
 
 /// The further control lead, for a second fault or a slow leader, of a transaction that has
 /// `usable_time` from its event to its control point. It is 0 if that is little more than a commit
 /// takes.
-Duration compute_fault_reserve(Duration usable_time, const ShardDelays& shards);
+Duration compute_fault_reserve(Duration usable_time, const ShardDelays& delays);
 
 }  // namespace firmdb::txn

@@ -26,7 +26,7 @@ Coordinator::Coordinator(site::LeaderContext& context, const CatalogCache& catal
       execution_({context, catalogs, firings, *this, admission_, decider_}) {
   decider_.inherit_blocks();
   context_.state.firings.visit_all([&](const state::Firing& firing) {
-    if (firing.id.get_home() == context_.get_site()) {
+    if (get_home_shard(firing.id) == context_.get_shard()) {
       context_.node.metrics.increment(Counter::kInheritedFirings);
       if (!firing.is_sensor_root()) {
         on_firing_logged(firing);
@@ -90,7 +90,7 @@ void Coordinator::start_firing(const state::Firing& firing, const state::Demand&
 }
 
 void Coordinator::end_firing(const state::Firing& firing, Status status, Error error) {
-  FIRMDB_ASSERT(firing.id.get_home() == context_.get_site());
+  FIRMDB_ASSERT(get_home_shard(firing.id) == context_.get_shard());
   finish_transaction(add_firing(firing, firing.decode_info()), status, std::move(error));
 }
 
@@ -377,10 +377,10 @@ void Coordinator::on_catalog_compiled(const program::Catalog& latest) {
   }
 }
 
-void Coordinator::resend_to_site(SiteId site) {
-  decider_.resend_to_site(site);
+void Coordinator::resend_to_shard(ShardId shard) {
+  decider_.resend_to_shard(shard);
   transactions_.visit_all(
-      [&](Transaction& transaction) { execution_.resend_to_site(transaction, site); });
+      [&](Transaction& transaction) { execution_.resend_to_shard(transaction, shard); });
 }
 
 // Each of these can start work that a later one must see.

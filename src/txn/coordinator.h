@@ -71,7 +71,7 @@ class Coordinator final : private DeciderListener {
   void discard_predicted_children(Transaction& check);
   site::ChildPredictor& get_predictor(const Transaction& check);
 
-  void resend_to_site(SiteId site);
+  void resend_to_shard(ShardId shard);
   void on_firing_logged(const state::Firing& firing);
   void prefetch_transaction(const TransactionId& id) const {
     transactions_.prefetch(id, PrefetchStage::kBucket);

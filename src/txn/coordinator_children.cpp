@@ -6,7 +6,7 @@ namespace firmdb::txn {
 
 WallTime Coordinator::get_infeasible_deadline() const {
   const Duration lead = estimate_failover_lead(estimate_timing(context_, {}, {}),
-                                               ShardDelays(context_, context_.get_site()));
+                                               ShardDelays(context_, context_.get_shard()));
   return get_time() + std::max(lead, Duration());
 }
 
@@ -29,7 +29,7 @@ void Coordinator::start_children(Transaction& parent, ParentStep step) {
   const bool has_started_children = step != ParentStep::kPrepared && !run.early_children.empty();
   for (std::size_t index = 0; index < run.completion.children.size(); ++index) {
     const state::Firing& firing = run.completion.children[index];
-    if (firing.id.get_home() != context_.get_site()) {
+    if (get_home_shard(firing.id) != context_.get_shard()) {
       continue;
     }
     if (Transaction* child = has_started_children ? transactions_.find(firing.id) : nullptr) {

@@ -8,8 +8,10 @@ namespace {
 bool has_read_written_row(const ReadSet& reads, const WrittenRows& rows) {
   return std::ranges::any_of(reads.get_entries(), [&](const auto& entry) {
     const program::ReadRequest& request = entry->request;
-    const auto row = std::ranges::lower_bound(rows, std::pair(request.site, request.range.begin));
-    return row != rows.end() && row->first == request.site && request.range.contains(row->second);
+    const auto row =
+        std::ranges::lower_bound(rows, std::pair(request.get_shard(), request.range.begin));
+    return row != rows.end() && row->first == request.get_shard() &&
+           request.range.contains(row->second);
   });
 }
 

@@ -41,7 +41,7 @@ void Coordinator::start_predicted_children(Transaction& check, std::vector<state
   for (std::size_t index = 0; index < firings.size(); ++index) {
     state::Firing& firing = firings[index];
     TransactionInfo& info = run.child_infos[index];
-    if (firing.id.get_home() == context_.get_site() && info.coupling == Coupling::kParallel &&
+    if (get_home_shard(firing.id) == context_.get_shard() && info.coupling == Coupling::kParallel &&
         !firing.contingency && info.criticality >= check.info.criticality) {
       context_.node.metrics.increment(site::Counter::kPredictedChildren);
       Transaction& child = add_firing(firing, std::move(info));

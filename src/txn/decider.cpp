@@ -47,8 +47,8 @@ void Decider::inherit_blocks() {
 void Decider::inherit_block(const state::HomeBlock& logged) {
   OpenBlock& block = add_block(logged.block.header);
   block.is_sealed = block.is_logged = true;
-  for (const auto& [site, slots] : logged.block.participants) {
-    block.participants.push_back({.site = site, .prepare = {.slots = slots}});
+  for (const auto& [shard, slots] : logged.block.participants) {
+    block.participants.push_back({.shard = shard, .prepare = {.slots = slots}});
   }
   const SlotMask all_slots = state::make_leading_mask(logged.offsets.size());
   SlotMask unproposed_slots = 0;
@@ -77,14 +77,14 @@ void Decider::inherit_block(const state::HomeBlock& logged) {
 }
 
 AttemptId Decider::add_attempt(Transaction& owner, const AttemptPlan& plan,
-                               const state::SiteList& witnesses, const program::WriteSet& writes) {
+                               const state::ShardList& witnesses, const program::WriteSet& writes) {
   auto open = std::ranges::find_if(unsealed_blocks_, [&](const OpenBlock* block) {
     return block->header.criticality == plan.criticality && block->header.witnesses == witnesses;
   });
   if (open == unsealed_blocks_.end()) {
     open = unsealed_blocks_.insert(
         open,
-        &add_block({{port_.get_site(), port_.term, ++block_count_}, plan.criticality, witnesses}));
+        &add_block({{port_.get_shard(), port_.term, ++block_count_}, plan.criticality, witnesses}));
   }
   OpenBlock& block = **open;
   const AttemptId id{block.header.id, block.add_slot(owner, plan, writes, scratch_)};
@@ -109,7 +109,7 @@ void Decider::seal_block(OpenBlock& block) {
   block.is_sealed = true;
   state::BlockRecord record{block.header, {}, block.home_slots};
   for (Participant& participant : block.participants) {
-    record.participants.push_back({participant.site, participant.prepare.slots});
+    record.participants.push_back({participant.shard, participant.prepare.slots});
     participant.prepare.clock = port_.log.get_clock();
     participant.prepare.role_version = port_.node.role_version;
     send_prepare(block, participant);
@@ -133,7 +133,7 @@ void Decider::send_prepare(const OpenBlock& block, const Participant& participan
     control_point = std::min(control_point, block.slots[slot].control_point);
   }
   if (slots != 0) {
-    port_.send_request(participant.site, participant.prepare, block.header.criticality, deadline,
+    port_.send_request(participant.shard, participant.prepare, block.header.criticality, deadline,
                        control_point);
     // A resent prepare includes the dropped slots, whose abort may have been lost with it.
     send_resolve(block, participant, block.dropped, std::nullopt, std::nullopt);
@@ -145,24 +145,24 @@ Transaction* Decider::find_owner(const AttemptId& id) const {
   return block != nullptr && id.slot < block->slots.size() ? block->slots[id.slot].owner : nullptr;
 }
 
-state::SiteList Decider::list_participants(const AttemptId& id) const {
-  state::SiteList sites;
+state::ShardList Decider::list_participants(const AttemptId& id) const {
+  state::ShardList shards;
   for (const Participant& participant : find_block(id.block)->participants) {
     if ((participant.prepare.slots & state::to_mask(id.slot)) != 0) {
-      sites.push_back(participant.site);
+      shards.push_back(participant.shard);
     }
   }
-  return sites;
+  return shards;
 }
 
-state::SiteList Decider::list_missing_voters(const AttemptId& id) const {
-  state::SiteList sites;
+state::ShardList Decider::list_missing_voters(const AttemptId& id) const {
+  state::ShardList shards;
   for (const Participant& participant : find_block(id.block)->participants) {
     if ((participant.unvoted_slots & state::to_mask(id.slot)) != 0) {
-      sites.push_back(participant.site);
+      shards.push_back(participant.shard);
     }
   }
-  return sites;
+  return shards;
 }
 
 bool Decider::can_drop_attempt(const AttemptId& id) const {
@@ -170,7 +170,7 @@ bool Decider::can_drop_attempt(const AttemptId& id) const {
   return block != nullptr && (block->get_unproposed_slots() & state::to_mask(id.slot)) != 0;
 }
 
-void Decider::handle_vote(SiteId participant, const site::YesVote& vote) {
+void Decider::handle_vote(ShardId participant, const site::YesVote& vote) {
   if (vote.block.term != port_.term) {
     // A deposed leader sent the prepare, and may never send the abort.
     handle_inquiry(participant, {{{vote.block, vote.slots}}});
@@ -261,17 +261,17 @@ void Decider::on_block_logged(const BlockId& id) {
   mark_ready(block, 0);
 }
 
-void Decider::resend_to_site(SiteId site) {
+void Decider::resend_to_shard(ShardId shard) {
   for (const auto& [id, block] : blocks_) {
     if (const Participant* participant =
-            block->is_sealed ? block->find_participant(site) : nullptr) {
+            block->is_sealed ? block->find_participant(shard) : nullptr) {
       send_prepare(*block, *participant);
       resend_outcomes(*block, *participant);
     }
-    if (std::ranges::count(block->header.witnesses, site) > 0) {
-      send_proposals(*block, block->get_slots(SlotStage::kProposed), site);
+    if (std::ranges::count(block->header.witnesses, shard) > 0) {
+      send_proposals(*block, block->get_slots(SlotStage::kProposed), shard);
       for (const auto& [group, revocation] : block->revocations.groups) {
-        send_revocation(*block, group, site);
+        send_revocation(*block, group, shard);
       }
     }
   }
@@ -298,13 +298,13 @@ void Decider::handle_timer(OpenBlock& block) {
         MonotonicTime& resend_at = block.slots[slot].resend_at;
         return resend_at <= now && (resend_at = now + kResendInterval) > now;
       });
-  for (const SiteId witness : block.header.witnesses) {
+  for (const ShardId witness : block.header.witnesses) {
     send_proposals(block, unanswered_slots, witness);
   }
   if (block.resend_at <= now) {
     block.resend_at = now + (kResendInterval * std::min(++block.resend_count, kMaxBackoffFactor));
     for (Participant& participant : block.participants) {
-      if (port_.router.is_reachable(participant.site)) {
+      if (port_.router.is_reachable(participant.shard)) {
         send_prepare(block, participant);
         resend_outcomes(block, participant);
       } else {

@@ -47,11 +47,11 @@ class Decider {
   void inherit_blocks();
 
   AttemptId add_attempt(Transaction& owner, const AttemptPlan& plan,
-                        const state::SiteList& witnesses, const program::WriteSet& writes);
+                        const state::ShardList& witnesses, const program::WriteSet& writes);
   /// Returns nullptr for an unknown attempt, and once its owner has been told the outcome.
   [[nodiscard]] Transaction* find_owner(const AttemptId& id) const;
-  [[nodiscard]] state::SiteList list_participants(const AttemptId& id) const;
-  [[nodiscard]] state::SiteList list_missing_voters(const AttemptId& id) const;
+  [[nodiscard]] state::ShardList list_participants(const AttemptId& id) const;
+  [[nodiscard]] state::ShardList list_missing_voters(const AttemptId& id) const;
   /// True until the attempt is proposed.
   [[nodiscard]] bool can_drop_attempt(const AttemptId& id) const;
   /// Aborts such an attempt without telling its owner.
@@ -61,11 +61,11 @@ class Decider {
   /// The attempt is valid at the timestamp of on_validation_due().
   void confirm_attempt(const AttemptId& id);
 
-  void handle_vote(SiteId participant, const site::YesVote& vote);
-  void handle_report(SiteId witness, const state::BallotRequest& report);
-  void handle_resolved(SiteId participant, const site::Resolved& message);
-  void handle_inquiry(SiteId participant, const site::Inquire& inquiry);
-  void resend_to_site(SiteId site);
+  void handle_vote(ShardId participant, const site::YesVote& vote);
+  void handle_report(ShardId witness, const state::BallotRequest& report);
+  void handle_resolved(ShardId participant, const site::Resolved& message);
+  void handle_inquiry(ShardId participant, const site::Inquire& inquiry);
+  void resend_to_shard(ShardId shard);
 
   void on_block_logged(const BlockId& id);
   void on_ballot_logged(const state::BallotRecord& record, SlotMask slots);
@@ -107,28 +107,29 @@ class Decider {
   /// Sets SlotState::control_point and SlotState::relayed_revocation_at of a proposed slot.
   void plan_revocation(OpenBlock& block, Slot slot) const;
   [[nodiscard]] bool is_revocation_due(const OpenBlock& block, Slot slot) const;
-  void send_proposals(const OpenBlock& block, SlotMask slots, SiteId witness);
+  void send_proposals(const OpenBlock& block, SlotMask slots, ShardId witness);
   void accept_commit(OpenBlock& block, SlotMask slots);
 
   // decider_revocation.cpp: the ballots above 0.
   void revoke_slots(OpenBlock& block, SlotMask slots);
   void start_revocations();
   void send_first_revocations(OpenBlock& block, SlotMask group, Revocation& revocation);
-  void send_revocation(const OpenBlock& block, SlotMask group, SiteId witness);
-  void start_ballot(const OpenBlock& block, SlotMask group, Revocation& revocation, SiteId witness);
-  void send_join(OpenBlock& block, SlotMask group, Revocation& revocation, SiteId witness);
+  void send_revocation(const OpenBlock& block, SlotMask group, ShardId witness);
+  void start_ballot(const OpenBlock& block, SlotMask group, Revocation& revocation,
+                    ShardId witness);
+  void send_join(OpenBlock& block, SlotMask group, Revocation& revocation, ShardId witness);
   void schedule_join(OpenBlock& block, SlotMask group, Revocation& revocation);
   void schedule_retry(OpenBlock& block, Revocation& revocation);
   void retry_revocation(OpenBlock& block, SlotMask group, Revocation& revocation);
   /// Reports the firings that are undecided after their deadlines. Returns when to call it again.
   MonotonicTime report_unknown_outcomes(OpenBlock& block);
-  void handle_recovery_report(OpenBlock& block, SlotMask slots, SiteId witness,
+  void handle_recovery_report(OpenBlock& block, SlotMask slots, ShardId witness,
                               const state::DeciderState& other);
   /// Returns true if `other` proves that abort is chosen.
-  bool advance_revocation(OpenBlock& block, SlotMask group, Revocation& revocation, SiteId witness,
+  bool advance_revocation(OpenBlock& block, SlotMask group, Revocation& revocation, ShardId witness,
                           const state::DeciderState& other);
   void append_step(const OpenBlock& block, SlotMask slots, state::BallotStep step,
-                   const state::DeciderState& input, SiteId partner);
+                   const state::DeciderState& input, ShardId partner);
 
   // decider_outcome.cpp: from a chosen outcome to forgetting.
   void drop_slots(OpenBlock& block, SlotMask slots);
@@ -137,7 +138,7 @@ class Decider {
   void notify_aborts(OpenBlock& block, SlotMask slots);
   /// Near the deadline, sends the participants an outcome that does not depend on home's log.
   void announce_outcome(const OpenBlock& block, SlotMask slots, const state::DeciderState& proof);
-  void learn_outcome(OpenBlock& block, SlotMask slots, state::DeciderState proof, SiteId witness);
+  void learn_outcome(OpenBlock& block, SlotMask slots, state::DeciderState proof, ShardId witness);
   void send_resolve(const OpenBlock& block, const Participant& participant, SlotMask slots,
                     std::optional<Timestamp> commit_timestamp, std::optional<Criticality> urgency);
   void resend_outcomes(const OpenBlock& block, const Participant& participant);

@@ -16,7 +16,7 @@ void Decider::plan_revocation(OpenBlock& block, Slot slot) const {
   Duration round_trip{};
   for (const Participant& participant : block.participants) {
     if ((participant.prepare.slots & state::to_mask(slot)) != 0) {
-      round_trip = std::max(round_trip, port_.router.get_round_trip(participant.site));
+      round_trip = std::max(round_trip, port_.router.get_round_trip(participant.shard));
     }
   }
   const CommitTiming timing = estimate_timing(port_, round_trip, block.header.witnesses);
@@ -36,8 +36,9 @@ bool Decider::is_revocation_due(const OpenBlock& block, Slot slot) const {
   const OpenBlock::SlotState& attempt = block.slots[slot];
   return attempt.control_point <= get_time() ||
          (attempt.relayed_revocation_at <= port_.node.now.monotonic &&
-          std::ranges::all_of(block.header.witnesses,
-                              [&](SiteId site) { return port_.router.needs_relay(site, true); }));
+          std::ranges::all_of(block.header.witnesses, [&](ShardId shard) {
+            return port_.router.needs_relay(shard, true);
+          }));
 }
 
 void Decider::propose_ready_slots(OpenBlock& block) {
@@ -63,7 +64,7 @@ void Decider::propose_ready_slots(OpenBlock& block) {
     block.slots[slot].timestamp = std::min(timestamp, block.slots[slot].max_timestamp);
   }
   block.set_stage(slots, SlotStage::kProposed);
-  const state::SiteList& witnesses = block.header.witnesses;
+  const state::ShardList& witnesses = block.header.witnesses;
   if (witnesses.empty()) {
     accept_commit(block, slots);
     return;
@@ -95,7 +96,7 @@ void Decider::propose_ready_slots(OpenBlock& block) {
   arm_timer(block, std::min(resend_at, port_.node.to_monotonic(revocation_time)));
 }
 
-void Decider::send_proposals(const OpenBlock& block, SlotMask slots, SiteId witness) {
+void Decider::send_proposals(const OpenBlock& block, SlotMask slots, ShardId witness) {
   for (SlotMask group = 0; (slots &= ~group) != 0;) {
     group = block.select_by_timestamp(slots);
     const OpenBlock::SlotState& first = block.slots[state::get_first_slot(group)];
@@ -118,7 +119,7 @@ void Decider::send_proposals(const OpenBlock& block, SlotMask slots, SiteId witn
   }
 }
 
-void Decider::handle_report(SiteId witness, const state::BallotRequest& report) {
+void Decider::handle_report(ShardId witness, const state::BallotRequest& report) {
   OpenBlock* block = find_block(report.block);
   if (block == nullptr || !block->is_sealed ||
       std::ranges::count(block->header.witnesses, witness) == 0) {

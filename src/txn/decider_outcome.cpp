@@ -19,9 +19,9 @@ void Decider::send_resolve(const OpenBlock& block, const Participant& participan
   slots &= participant.prepare.slots;
   if (slots != 0) {
     const WallTime deadline = block.get_earliest_deadline(slots);
-    port_.send_completion(participant.site,
+    port_.send_completion(participant.shard,
                           site::Resolve{{block.header.id, slots, commit_timestamp}, deadline},
-                          urgency, port_.router.is_deadline_near(participant.site, deadline));
+                          urgency, port_.router.is_deadline_near(participant.shard, deadline));
   }
 }
 
@@ -49,7 +49,7 @@ void Decider::drop_slots(OpenBlock& block, SlotMask slots) {
        .slots = slots,
        .step = state::BallotStep::kLearn,
        .input = {.accepted = state::Acceptance{state::kRevokeBallot}, .is_chosen = true}},
-      port_.get_site()});
+      port_.get_shard()});
   for (const Participant& participant : block.participants) {
     send_resolve(block, participant, slots, std::nullopt, std::nullopt);
   }
@@ -80,14 +80,14 @@ void Decider::announce_outcome(const OpenBlock& block, SlotMask slots,
   for (const Participant& participant : block.participants) {
     const SlotMask own_slots = slots & participant.prepare.slots;
     if (own_slots != 0 &&
-        port_.router.is_deadline_near(participant.site, block.get_earliest_deadline(own_slots))) {
+        port_.router.is_deadline_near(participant.shard, block.get_earliest_deadline(own_slots))) {
       send_resolve(block, participant, own_slots, proof.get_commit_timestamp(), kMaxCriticality);
     }
   }
 }
 
 void Decider::learn_outcome(OpenBlock& block, SlotMask slots, state::DeciderState proof,
-                            SiteId witness) {
+                            ShardId witness) {
   if (slots == 0) {
     return;
   }
@@ -163,7 +163,7 @@ void Decider::waive_abort_acknowledgements(OpenBlock& block, Participant& partic
   forget_if_settled(block);
 }
 
-void Decider::handle_resolved(SiteId participant, const site::Resolved& message) {
+void Decider::handle_resolved(ShardId participant, const site::Resolved& message) {
   for (const auto& [id, slots] : message.blocks) {
     OpenBlock* block = find_block(id);
     if (Participant* sender = block != nullptr ? block->find_participant(participant) : nullptr) {
@@ -181,10 +181,10 @@ void Decider::forget_if_settled(OpenBlock& block) {
   }
 }
 
-void Decider::handle_inquiry(SiteId participant, const site::Inquire& inquiry) {
-  const BlockId next_block{port_.get_site(), port_.term, block_count_ + 1};
+void Decider::handle_inquiry(ShardId participant, const site::Inquire& inquiry) {
+  const BlockId next_block{port_.get_shard(), port_.term, block_count_ + 1};
   for (const auto& [id, slots] : inquiry.blocks) {
-    if (id.home != port_.get_site() || id >= next_block) {
+    if (id.home != port_.get_shard() || id >= next_block) {
       continue;
     }
     const OpenBlock* block = find_block(id);
@@ -211,7 +211,7 @@ void Decider::handle_inquiry(SiteId participant, const site::Inquire& inquiry) {
 // Invariant: `blocks_` has every block that the log has not forgotten. A block of an earlier term
 // that it lacks was never logged, so this also closes those that this leader never saw.
 state::Watermark Decider::make_watermark(std::size_t max_exception_count) const {
-  state::Watermark watermark{{port_.get_site(), port_.term, block_count_ + 1}};
+  state::Watermark watermark{{port_.get_shard(), port_.term, block_count_ + 1}};
   for (const auto& [id, block] : blocks_) {
     if (port_.node.now.monotonic - block->created_at < kMaxFloorAge ||
         watermark.exceptions.size() == max_exception_count) {

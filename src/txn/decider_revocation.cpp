@@ -13,7 +13,7 @@ constexpr state::DeciderState kRevoked{.accepted = state::Acceptance{state::kRev
 }  // namespace
 
 void Decider::append_step(const OpenBlock& block, SlotMask slots, BallotStep step,
-                          const state::DeciderState& input, SiteId partner) {
+                          const state::DeciderState& input, ShardId partner) {
   const WallTime deadline = block.get_earliest_deadline(slots);
   port_.log.append_record(state::BallotRecord{
       {block.header.id, slots, deadline, block.header.criticality, step, input}, partner});
@@ -48,12 +48,12 @@ void Decider::start_revocations() {
     if (block->header.witnesses.empty()) {
       // Invariant: without witnesses, only the leader that started an attempt can commit it.
       announce_outcome(*block, slots, kRevoked);
-      learn_outcome(*block, slots, kRevoked, port_.get_site());
+      learn_outcome(*block, slots, kRevoked, port_.get_shard());
       continue;
     }
     block->revocations.update_groups(slots, [&](SlotMask group, Revocation& revocation) {
       if (get_logged_state(*block, group).promised == state::kCommitBallot) {
-        append_step(*block, group, BallotStep::kAccept, kRevoked, port_.get_site());
+        append_step(*block, group, BallotStep::kAccept, kRevoked, port_.get_shard());
       } else {
         send_first_revocations(*block, group, revocation);
       }
@@ -75,7 +75,7 @@ void Decider::send_first_revocations(OpenBlock& block, SlotMask group, Revocatio
   revocation.reply_due_at = port_.node.now.monotonic +
                             (5 * port_.router.get_round_trip(block.header.witnesses.front()) / 4) +
                             (2 * port_.log.get_latency()) + 1ms;
-  for (const SiteId witness : block.header.witnesses) {
+  for (const ShardId witness : block.header.witnesses) {
     send_revocation(block, group, witness);
   }
   if (block.is_in_stage(group, SlotStage::kRecovering)) {
@@ -85,7 +85,7 @@ void Decider::send_first_revocations(OpenBlock& block, SlotMask group, Revocatio
 
 // Invariant: a revocation follows a logged promise, so no later leader accepts commit. None is sent
 // in SlotStage::kLearned, whose record may choose commit.
-void Decider::send_revocation(const OpenBlock& block, SlotMask group, SiteId witness) {
+void Decider::send_revocation(const OpenBlock& block, SlotMask group, ShardId witness) {
   if (get_logged_state(block, group).promised == state::kCommitBallot) {
     return;
   }
@@ -103,13 +103,13 @@ void Decider::send_revocation(const OpenBlock& block, SlotMask group, SiteId wit
 }
 
 void Decider::start_ballot(const OpenBlock& block, SlotMask group, Revocation& revocation,
-                           SiteId witness) {
+                           ShardId witness) {
   port_.node.metrics.increment(site::Counter::kHomeBallots, std::popcount(group));
   revocation.partner = witness;
   append_step(block, group, BallotStep::kStart, {revocation.highest_ballot}, witness);
 }
 
-void Decider::send_join(OpenBlock& block, SlotMask group, Revocation& revocation, SiteId witness) {
+void Decider::send_join(OpenBlock& block, SlotMask group, Revocation& revocation, ShardId witness) {
   block.set_stage(group, SlotStage::kRecovering);
   port_.send_recovery(
       witness,
@@ -133,9 +133,9 @@ void Decider::on_ballot_logged(const state::BallotRecord& record, SlotMask slots
   });
 }
 
-void Decider::handle_recovery_report(OpenBlock& block, SlotMask slots, SiteId witness,
+void Decider::handle_recovery_report(OpenBlock& block, SlotMask slots, ShardId witness,
                                      const state::DeciderState& other) {
-  const SiteId second_witness = block.header.witnesses.back();
+  const ShardId second_witness = block.header.witnesses.back();
   if ((other.is_chosen && other.accepted) ||
       (witness == second_witness && other.has_accepted_abort())) {
     const SlotMask unproposed_slots = slots & block.get_unproposed_slots();
@@ -166,7 +166,7 @@ void Decider::handle_recovery_report(OpenBlock& block, SlotMask slots, SiteId wi
 }
 
 bool Decider::advance_revocation(OpenBlock& block, SlotMask group, Revocation& revocation,
-                                 SiteId witness, const state::DeciderState& other) {
+                                 ShardId witness, const state::DeciderState& other) {
   const state::Ballot ballot = other.accepted.value_or(state::Acceptance()).ballot;
   const state::Ballot promised = get_logged_state(block, group).promised;
   if (ballot == state::kOverrideBallot && block.is_in_stage(group, SlotStage::kRevoking)) {
@@ -189,7 +189,7 @@ bool Decider::advance_revocation(OpenBlock& block, SlotMask group, Revocation& r
 // Sending the ballot invalidates the first witness's reply to the revocation. It therefore waits
 // until that reply is overdue, but not beyond the last time at which it can itself end in time.
 void Decider::schedule_join(OpenBlock& block, SlotMask group, Revocation& revocation) {
-  const SiteId witness = block.header.witnesses.back();
+  const ShardId witness = block.header.witnesses.back();
   const MonotonicTime now = port_.node.now.monotonic;
   const MonotonicTime answer_at = port_.node.to_monotonic(block.get_earliest_deadline(group) +
                                                           kAnswerGrace - protocol::kAnswerMargin);
@@ -210,7 +210,7 @@ void Decider::schedule_join(OpenBlock& block, SlotMask group, Revocation& revoca
   Duration release_time{};
   for (const Participant& participant : block.participants) {
     if ((participant.prepare.slots & group) != 0) {
-      release_time = std::max(release_time, port_.router.get_round_trip(participant.site) / 2);
+      release_time = std::max(release_time, port_.router.get_round_trip(participant.shard) / 2);
     }
   }
   const MonotonicTime latest_for_release =
@@ -234,25 +234,25 @@ void Decider::schedule_retry(OpenBlock& block, Revocation& revocation) {
 }
 
 void Decider::retry_revocation(OpenBlock& block, SlotMask group, Revocation& revocation) {
-  const state::SiteList& witnesses = block.header.witnesses;
-  state::SiteList sites;
-  std::ranges::copy_if(witnesses, std::back_inserter(sites),
-                       [&](SiteId site) { return port_.router.is_reachable(site); });
-  if (sites.empty()) {
+  const state::ShardList& witnesses = block.header.witnesses;
+  state::ShardList shards;
+  std::ranges::copy_if(witnesses, std::back_inserter(shards),
+                       [&](ShardId shard) { return port_.router.is_reachable(shard); });
+  if (shards.empty()) {
     // A relay may still reach one.
-    sites = witnesses;
+    shards = witnesses;
   }
   ++revocation.retry_count;
   schedule_retry(block, revocation);
-  for (const SiteId site : sites) {
+  for (const ShardId shard : shards) {
     const bool is_revoking = block.is_in_stage(group, SlotStage::kRevoking);
-    if (is_revoking && site == witnesses.back() &&
+    if (is_revoking && shard == witnesses.back() &&
         get_logged_state(block, group).promised > state::kOverrideBallot) {
-      send_join(block, group, revocation, site);
+      send_join(block, group, revocation, shard);
     } else if (is_revoking) {
-      send_revocation(block, group, site);
-    } else if (site != revocation.partner || sites.size() == 1) {
-      start_ballot(block, group, revocation, site);
+      send_revocation(block, group, shard);
+    } else if (shard != revocation.partner || shards.size() == 1) {
+      start_ballot(block, group, revocation, shard);
       return;
     }
   }
@@ -267,7 +267,7 @@ MonotonicTime Decider::report_unknown_outcomes(OpenBlock& block) {
   }
   // A witness that is heard may still answer. The rest of kAnswerGrace is for the log and the
   // stream.
-  const bool is_answer_likely = std::ranges::any_of(block.header.witnesses, [&](SiteId witness) {
+  const bool is_answer_likely = std::ranges::any_of(block.header.witnesses, [&](ShardId witness) {
     return port_.router.has_heard_recently(witness);
   });
   const Duration delay = is_answer_likely ? kAnswerGrace / 2 : Duration();

@@ -50,20 +50,21 @@ bool awaits_only_readings(const Transaction& check) {
 }
 
 /// False also if the options only name the site at which the firing runs.
-bool has_effective_options(const state::Lineage& lineage, SiteId site) {
+bool has_effective_options(const state::Lineage& lineage, ShardId shard) {
   if (lineage.options.empty()) {
     return false;
   }
   const program::FiringOptions options = lineage.decode_options();
-  return options.is_shadow || options.hold_off || options.error || options.requested_site != site;
+  return options.is_shadow || options.hold_off || options.error ||
+         options.requested_site != get_site(shard);
 }
 
-bool is_hold_off_site(const state::Lineage& lineage, SiteId site) {
+bool is_hold_off_site(const state::Lineage& lineage, ShardId shard) {
   if (lineage.options.empty()) {
     return false;
   }
   const std::optional<program::HoldOff> hold_off = lineage.decode_options().hold_off;
-  return hold_off && hold_off->site == site;
+  return hold_off && get_first_shard(hold_off->site) == shard;
 }
 
 }  // namespace
@@ -92,7 +93,7 @@ Transaction* Execution::find_attempt(const AttemptId& id) const {
     return decider_.find_owner(id);
   }
   const auto found = readers_.find(id.block.sequence);
-  const bool is_own = id.block.term == context_.term && id.block.home == context_.get_site();
+  const bool is_own = id.block.term == context_.term && id.block.home == context_.get_shard();
   return is_own && found != readers_.end() ? found->second : nullptr;
 }
 
@@ -110,9 +111,9 @@ void Execution::begin_attempt(Transaction& transaction) {
 }
 
 void Execution::release_locks(const Attempt& attempt) {
-  for (const SiteId site : attempt.run->reads.list_locked_sites()) {
+  for (const ShardId shard : attempt.run->reads.list_locked_shards()) {
     const WallTime deadline = attempt.header.deadline;
-    context_.send_release(site, site::Unlock{*attempt.run->reader, deadline}, deadline);
+    context_.send_release(shard, site::Unlock{*attempt.run->reader, deadline}, deadline);
   }
 }
 
@@ -260,8 +261,8 @@ void Execution::run_transaction(Transaction& transaction) {
 
 bool Execution::try_run_template(Transaction& transaction) {
   if (transaction.program == nullptr || !transaction.program->can_write ||
-      has_effective_options(transaction.lineage, context_.get_site()) || transaction.is_recheck() ||
-      (transaction.client && transaction.client->is_read_only) ||
+      has_effective_options(transaction.lineage, context_.get_shard()) ||
+      transaction.is_recheck() || (transaction.client && transaction.client->is_read_only) ||
       !program::run_write_template(*transaction.program, transaction.info.arguments,
                                    make_execution_context(transaction),
                                    !transaction.attempt.header.parent, writes_) ||
@@ -278,7 +279,7 @@ void Execution::run_interpreter(Transaction& transaction) {
   Run& run = attempt.get_run();
   const bool is_first_run = !run.reader;
   if (is_first_run) {
-    run.reader = attempt.header.id = {{context_.get_site(), context_.term, ++reader_count_}};
+    run.reader = attempt.header.id = {{context_.get_shard(), context_.term, ++reader_count_}};
     run.snapshot = attempt.timestamp;
     run.has_outdated_catalog = transaction.catalog != catalogs_.get_latest();
     if (transaction.lineage.is_shadow() || transaction.probe || transaction.is_recheck())
@@ -362,8 +363,8 @@ void Execution::request_rows(Transaction& transaction, bool is_first_round) {
   if (!skipper_.begin_round(transaction)) {
     return;
   }
-  for (const SiteId site : reads.list_pending_sites()) {
-    if (!admission_.check_site(transaction, site, transaction.info.depth == 0)) {
+  for (const ShardId shard : reads.list_pending_shards()) {
+    if (!admission_.check_shard(transaction, shard, transaction.info.depth == 0)) {
       return;
     }
   }
@@ -377,7 +378,7 @@ void Execution::request_rows(Transaction& transaction, bool is_first_round) {
 bool Execution::should_predict_children(const Transaction& check) {
   const bool is_retry = check.episode && !check.episode->is_first_run();
   if (!check.ticket.is_rule_root || check.probe || is_retry || check.program->can_write ||
-      check.program->is_read_only || has_effective_options(check.lineage, context_.get_site())) {
+      check.program->is_read_only || has_effective_options(check.lineage, context_.get_shard())) {
     return false;
   }
   const site::ChildPredictor& predictor = coordinator_.get_predictor(check);
@@ -387,7 +388,7 @@ bool Execution::should_predict_children(const Transaction& check) {
           : context_.node.policy.admission_level == 0 &&
                 predictor.is_urgent(check.info.criticality, context_.node.now.monotonic);
   return is_needed && predictor.is_accurate() && awaits_only_readings(check) &&
-         check.attempt.run->reads.list_locked_sites().empty();
+         check.attempt.run->reads.list_locked_shards().empty();
 }
 
 void Execution::predict_children(Transaction& check) {
@@ -406,7 +407,7 @@ void Execution::predict_children(Transaction& check) {
   coordinator_.start_predicted_children(check, std::move(firings));
 }
 
-void Execution::handle_read_reply(SiteId sender, site::ReadReply& reply) {
+void Execution::handle_read_reply(ShardId sender, site::ReadReply& reply) {
   Transaction* transaction = find_attempt(reply.attempt);
   if (transaction == nullptr || transaction->stage != Stage::kReading) {
     return;
@@ -431,7 +432,7 @@ void Execution::handle_read_reply(SiteId sender, site::ReadReply& reply) {
       attempt.run->expiry_lead,
       context_.node.measure_clock_lead(
           reply.site_time, context_.router.get_round_trip(sender) + context_.log.get_latency()));
-  if (attempt.run->reads.list_pending_sites().empty()) {
+  if (attempt.run->reads.list_pending_shards().empty()) {
     admission_.enqueue_transaction(*transaction);
   }
 }
@@ -454,7 +455,7 @@ void Execution::await_sample(Transaction& transaction, Error error,
   send_requests(transaction, std::nullopt, false);
 }
 
-void Execution::handle_rejection(SiteId sender, const site::Rejection& rejection) {
+void Execution::handle_rejection(ShardId sender, const site::Rejection& rejection) {
   const AttemptId& id = rejection.attempt;
   Transaction* transaction = find_attempt(id);
   if (transaction == nullptr && id.has_slot() && rejection.cause == site::Cause::kConflict) {
@@ -501,7 +502,7 @@ void Execution::handle_rejection(SiteId sender, const site::Rejection& rejection
     case site::Cause::kMemoryLimit:
       coordinator_.abort_transaction(
           *transaction,
-          site::MemoryLimit::make_error(sender, transaction->attempt.header.criticality));
+          site::MemoryLimit::make_error(get_site(sender), transaction->attempt.header.criticality));
       break;
     case site::Cause::kSnapshotBelowFence:
     case site::Cause::kPredictionBlocked:

@@ -38,20 +38,20 @@ class Execution {
   void run_transaction(Transaction& transaction);
   /// Releases the attempt's locks. Replies to its reads are ignored from now on.
   void end_reads(Attempt& attempt);
-  void handle_read_reply(SiteId sender, site::ReadReply& reply);
-  void handle_rejection(SiteId sender, const site::Rejection& rejection);
+  void handle_read_reply(ShardId sender, site::ReadReply& reply);
+  void handle_rejection(ShardId sender, const site::Rejection& rejection);
 
   // execution_validation.cpp
   /// Validates an executed attempt at `attempt.timestamp` if that is needed, and then concludes it.
   void validate_attempt(Transaction& transaction, bool are_guards_promised);
-  void handle_validated(SiteId sender, const site::Validated& reply);
+  void handle_validated(ShardId sender, const site::Validated& reply);
 
   // execution_timers.cpp
   void set_initial_control_point(Transaction& transaction);
   /// Makes the attempt's requests follow a rise of Transaction::get_criticality().
   void raise_attempt(Transaction& transaction);
-  void resend_to_site(Transaction& transaction, SiteId site) {
-    send_requests(transaction, site, true);
+  void resend_to_shard(Transaction& transaction, ShardId shard) {
+    send_requests(transaction, shard, true);
   }
   /// Returns when to call it again.
   MonotonicTime poll();
@@ -91,7 +91,7 @@ class Execution {
   void begin_commit(Transaction& transaction, const program::Effects& effects);
   /// Sets the control point, and `recovery_lead`.
   bool plan_commit(Transaction& transaction, const program::Effects& effects,
-                   const state::SiteList& witnesses, WallTime data_deadline,
+                   const state::ShardList& witnesses, WallTime data_deadline,
                    Duration& recovery_lead);
   bool check_freshness(Transaction& transaction, const program::Effects& effects,
                        Duration needed_time, WallTime data_deadline);
@@ -105,7 +105,8 @@ class Execution {
   void validate_statement(Transaction& transaction);
   void conclude_statement(Transaction& transaction);
   void begin_validation(Transaction& transaction);
-  void send_validations(Transaction& transaction, std::optional<SiteId> only_site, bool is_resend);
+  void send_validations(Transaction& transaction, std::optional<ShardId> only_shard,
+                        bool is_resend);
   void fail_guard(Transaction& transaction, std::uint32_t guard_index, Timestamp timestamp);
   void conclude_attempt(Transaction& transaction);
 
@@ -113,13 +114,13 @@ class Execution {
   void set_control_point(Transaction& transaction, WallTime deadline, Duration lead);
   /// Takes effect at the end of the poll, by when most transactions need no timer of their own.
   void arm_timer(Transaction& transaction);
-  [[nodiscard]] Duration estimate_max_round_time(const state::SiteList& awaited_sites) const;
-  /// `parent` has a slot, and starts a round of requests to `awaited_sites`.
-  void watch_early_children(Transaction& parent, const state::SiteList& awaited_sites);
+  [[nodiscard]] Duration estimate_max_round_time(const state::ShardList& awaited_shards) const;
+  /// `parent` has a slot, and starts a round of requests to `awaited_shards`.
+  void watch_early_children(Transaction& parent, const state::ShardList& awaited_shards);
   void handle_overdue_attempt(const AttemptId& id);
   void handle_timer(Transaction& transaction);
-  /// Sends the current stage's unanswered requests, to `only_site` if that is set.
-  void send_requests(Transaction& transaction, std::optional<SiteId> only_site, bool is_resend);
+  /// Sends the current stage's unanswered requests, to `only_shard` if that is set.
+  void send_requests(Transaction& transaction, std::optional<ShardId> only_shard, bool is_resend);
 
   [[nodiscard]] WallTime get_time() const { return context_.node.now.wall; }
 

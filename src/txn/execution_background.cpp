@@ -51,7 +51,7 @@ struct Execution::BackgroundRun final : program::ReadSource {
   const std::vector<program::StoredRow>* read_rows(const program::ReadRequest& request) override {
     const auto [entry, is_new] = reads.find_or_add(request, locks_all_reads);
     paged_scans->request_count += is_new ? 1 : 0;
-    if (is_new && read_local_rows && request.site == info.id.get_home() &&
+    if (is_new && read_local_rows && request.get_shard() == get_home_shard(info.id) &&
         paged_scans->scan_count == 0) {
       read_local_rows(*entry);
     }
@@ -188,7 +188,7 @@ void Execution::finish_background_run(BackgroundRun& run, int criticality) {
       attempt.effects = std::move(run.effects);
       attempt.local_miss_count = 0;
     } else if (attempt.local_miss_count < kMaxLocalMisses &&
-               std::ranges::count(attempt.reads.list_pending_sites(), context_.get_site()) > 0) {
+               std::ranges::count(attempt.reads.list_pending_shards(), context_.get_shard()) > 0) {
       ++attempt.local_miss_count;
     }
     attempt.background_result = std::move(run.result);

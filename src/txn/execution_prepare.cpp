@@ -41,15 +41,15 @@ struct ControlLeads {
 ControlLeads estimate_control_leads(const site::LeaderContext& context,
                                     const std::vector<program::Trigger>& triggers,
                                     const program::WriteSet& writes, const CommitTiming& timing,
-                                    const ShardDelays& shards) {
+                                    const ShardDelays& delays) {
   const Duration child_lead = estimate_child_lead(context, triggers, writes, timing.decide_time);
   ControlLeads leads{std::max(timing.control_lead, child_lead),
-                     estimate_failover_lead(timing, shards)};
+                     estimate_failover_lead(timing, delays)};
   if (!triggers.empty()) {
     // `child_lead` allows for one failover within a site.
     leads.failover_lead = std::max(leads.failover_lead,
-                                   child_lead + shards.reserved_time -
-                                       (shards.spans_sites() ? Duration() : site::kFailoverGrace));
+                                   child_lead + delays.reserved_time -
+                                       (delays.spans_sites() ? Duration() : site::kFailoverGrace));
   }
   return leads;
 }
@@ -120,8 +120,8 @@ Timestamp choose_max_timestamp(const site::LeaderContext& context, const Transac
   constexpr Duration kMaxTimestampLead = std::chrono::milliseconds(150);
   Duration round_trip{};
   for (const program::WriteSet::Part& part : writes.parts) {
-    if (part.site != context.get_site()) {
-      round_trip = std::max(round_trip, context.router.get_round_trip(part.site));
+    if (part.shard != context.get_shard()) {
+      round_trip = std::max(round_trip, context.router.get_round_trip(part.shard));
     }
   }
   // Twice the time of its votes and a validation. Children need an unknown part of the rest.
@@ -168,7 +168,7 @@ void Execution::commit_effects(Transaction& transaction) {
     WrittenRows& rows = attempt.run->written_rows;
     rows.clear();
     for (const program::Write& write : effects.writes) {
-      rows.emplace_back(write.site, write.key);
+      rows.emplace_back(get_first_shard(write.site), write.key);
     }
   }
   program::split_effects(effects, attempt.run->reads.empty() && !attempt.header.parent, writes_);
@@ -224,7 +224,7 @@ bool Execution::prepare_rule_effects(Transaction& transaction) {
 }
 
 void Execution::begin_commit(Transaction& transaction, const program::Effects& effects) {
-  static const state::SiteList kNoWitnesses;
+  static const state::ShardList kNoWitnesses;
   Attempt& attempt = transaction.attempt;
   transaction.timeline.executed = get_time() - transaction.timeline.started_at;
   if ((transaction.is_episode_member() || effects.owns_hold_off) &&
@@ -233,8 +233,8 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
   }
   const bool is_local =
       writes_.parts.empty() ||
-      (writes_.parts.size() == 1 && writes_.parts.front().site == context_.get_site());
-  const state::SiteList& witnesses = is_local ? kNoWitnesses : context_.router.get_witnesses();
+      (writes_.parts.size() == 1 && writes_.parts.front().shard == context_.get_shard());
+  const state::ShardList& witnesses = is_local ? kNoWitnesses : context_.router.get_witnesses();
   const WallTime data_deadline = find_earliest_expiry(effects.readings) -
                                  attempt.get_expiry_lead() - context_.node.options.max_clock_error;
   Duration recovery_lead{};
@@ -257,7 +257,7 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
   const Run* run = attempt.run.get();
   const bool has_children = run != nullptr && !run->completion.children.empty();
   const std::vector<state::ExpectedFiring> remote_children =
-      has_children ? list_remote_children(*run, context_.get_site())
+      has_children ? list_remote_children(*run, context_.get_shard())
                    : std::vector<state::ExpectedFiring>();
   const bool is_blocked = transaction.parent_state != ParentState::kLogged;
   context_.node.charge_writes(writes_.parts.size(), writes_.bytes.size());
@@ -287,34 +287,34 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
 }
 
 bool Execution::plan_commit(Transaction& transaction, const program::Effects& effects,
-                            const state::SiteList& witnesses, WallTime data_deadline,
+                            const state::ShardList& witnesses, WallTime data_deadline,
                             Duration& recovery_lead) {
   Attempt& attempt = transaction.attempt;
   const TransactionInfo& info = transaction.info;
   Duration round_trip{};
   Duration min_round_trip{};
   Duration relayed_round_trip{};
-  ShardDelays shards(context_, context_.get_site());
+  ShardDelays delays(context_, context_.get_shard());
   for (const program::WriteSet::Part& part : writes_.parts) {
-    if (part.site == context_.get_site()) {
+    if (part.shard == context_.get_shard()) {
       continue;
     }
-    if (!admission_.check_site(transaction, part.site, true)) {
+    if (!admission_.check_shard(transaction, part.shard, true)) {
       return false;
     }
-    round_trip = std::max(round_trip, context_.router.get_round_trip(part.site));
-    min_round_trip = std::max(min_round_trip, context_.router.get_min_round_trip(part.site));
+    round_trip = std::max(round_trip, context_.router.get_round_trip(part.shard));
+    min_round_trip = std::max(min_round_trip, context_.router.get_min_round_trip(part.shard));
     relayed_round_trip =
-        std::max(relayed_round_trip, context_.router.get_relayed_round_trip(part.site));
-    shards.add_site(context_, part.site);
+        std::max(relayed_round_trip, context_.router.get_relayed_round_trip(part.shard));
+    delays.add_shard(context_, part.shard);
   }
   for (const program::Trigger& trigger : effects.triggers) {
     if (trigger.site && !trigger.is_shadow) {
-      shards.add_site(context_, *trigger.site);
+      delays.add_shard(context_, get_first_shard(*trigger.site));
     }
   }
   if (transaction.is_declared_read_only()) {
-    shards.ignore_failovers();
+    delays.ignore_failovers();
   }
   const WallTime deadline =
       effects.inline_deadline
@@ -323,17 +323,17 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
   const CommitTiming timing = estimate_timing(context_, round_trip, witnesses, relayed_round_trip);
 
   const ControlLeads leads =
-      estimate_control_leads(context_, effects.triggers, writes_, timing, shards);
+      estimate_control_leads(context_, effects.triggers, writes_, timing, delays);
   WallTime control_point =
       std::min(deadline - leads.attempt_lead, info.deadline - leads.failover_lead);
   control_point -=
-      compute_fault_reserve(control_point - (2 * timing.vote_time) - info.event_time, shards);
+      compute_fault_reserve(control_point - (2 * timing.vote_time) - info.event_time, delays);
   const Duration data_lead = std::max(leads.attempt_lead, leads.failover_lead);
   // A participant whose shard spans sites votes after a round trip to a follower.
   const Duration vote_time =
       round_trip + (writes_.parts.empty()
                         ? Duration()
-                        : std::min(shards.replica_round_trip, context_.log.get_latency()));
+                        : std::min(delays.replica_round_trip, context_.log.get_latency()));
   const Duration needed_time = vote_time + data_lead;
   const Duration min_deadline =
       get_time() + vote_time + (deadline - control_point) - info.event_time;

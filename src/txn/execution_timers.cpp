@@ -22,17 +22,17 @@ WallTime get_round_start(const Timeline& timeline) {
 
 void Execution::set_initial_control_point(Transaction& transaction) {
   const CommitTiming timing = estimate_timing(context_, {}, {});
-  ShardDelays shards(context_, context_.get_site());
+  ShardDelays delays(context_, context_.get_shard());
   if (transaction.is_declared_read_only()) {
-    shards.ignore_failovers();
+    delays.ignore_failovers();
   }
   const Duration reserve = transaction.get_contingency_reserve();
   const WallTime deadline = transaction.info.deadline - reserve;
   const Duration lead =
-      std::max(timing.control_lead, estimate_failover_lead(timing, shards) - reserve);
+      std::max(timing.control_lead, estimate_failover_lead(timing, delays) - reserve);
   set_control_point(
       transaction, deadline,
-      lead + compute_fault_reserve(deadline - lead - transaction.info.event_time, shards));
+      lead + compute_fault_reserve(deadline - lead - transaction.info.event_time, delays));
 }
 
 void Execution::set_control_point(Transaction& transaction, WallTime deadline, Duration lead) {
@@ -54,7 +54,7 @@ void Execution::arm_timer(Transaction& transaction) {
   }
 }
 
-void Execution::send_requests(Transaction& transaction, std::optional<SiteId> only_site,
+void Execution::send_requests(Transaction& transaction, std::optional<ShardId> only_shard,
                               bool is_resend) {
   const Attempt& attempt = transaction.attempt;
   const state::AttemptHeader& header = attempt.header;
@@ -63,35 +63,35 @@ void Execution::send_requests(Transaction& transaction, std::optional<SiteId> on
   }
   if (transaction.stage == Stage::kReading) {
     const Run& run = *attempt.run;
-    const bool has_locks = !run.reads.list_locked_sites().empty();
-    for (const SiteId site : run.reads.list_pending_sites()) {
-      if (only_site.value_or(site) == site) {
+    const bool has_locks = !run.reads.list_locked_shards().empty();
+    for (const ShardId shard : run.reads.list_pending_shards()) {
+      if (only_shard.value_or(shard) == shard) {
         site::Read request{header,
                            run.snapshot,
-                           run.reads.list_pending_items(site),
+                           run.reads.list_pending_items(shard),
                            has_locks,
                            transaction.catalog->source.version,
                            run.reads.has_optional_entry(),
                            transaction.is_predicted};
         // Home has raised them before the attempt.
-        if (transaction.episode && site != context_.get_site()) {
+        if (transaction.episode && shard != context_.get_shard()) {
           request.fences = transaction.episode->extension.fences;
         }
-        context_.send_request(site, std::move(request), header.criticality, header.deadline);
+        context_.send_request(shard, std::move(request), header.criticality, header.deadline);
       }
     }
   } else if (transaction.stage == Stage::kAwaitingSample) {
     const program::AwaitedReading& reading = *attempt.run->awaited_reading;
-    if (only_site.value_or(reading.site) == reading.site) {
-      context_.send_request(reading.site,
+    if (only_shard.value_or(get_first_shard(reading.site)) == get_first_shard(reading.site)) {
+      context_.send_request(get_first_shard(reading.site),
                             site::AwaitReading{header.id, reading.key, reading.stored_expiry,
                                                transaction.control_point},
                             header.criticality, header.deadline);
     }
   } else if (transaction.stage == Stage::kValidating) {
-    send_validations(transaction, only_site, is_resend);
+    send_validations(transaction, only_shard, is_resend);
   }
-  if (!only_site) {
+  if (!only_shard) {
     Duration interval = kResendInterval;
     if (transaction.stage == Stage::kValidating) {
       const Duration elapsed =
@@ -103,20 +103,20 @@ void Execution::send_requests(Transaction& transaction, std::optional<SiteId> on
   }
 }
 
-Duration Execution::estimate_max_round_time(const state::SiteList& awaited_sites) const {
+Duration Execution::estimate_max_round_time(const state::ShardList& awaited_shards) const {
   Duration round_trip{};
-  for (const SiteId site : awaited_sites) {
-    if (site != context_.get_site()) {
-      round_trip = std::max(round_trip, context_.router.get_round_trip(site));
+  for (const ShardId shard : awaited_shards) {
+    if (shard != context_.get_shard()) {
+      round_trip = std::max(round_trip, context_.router.get_round_trip(shard));
     }
   }
   return (2 * (round_trip + context_.log.get_latency())) + context_.node.policy.batch_interval +
          kRoundMargin;
 }
 
-void Execution::watch_early_children(Transaction& parent, const state::SiteList& awaited_sites) {
+void Execution::watch_early_children(Transaction& parent, const state::ShardList& awaited_shards) {
   MonotonicTime& overdue_at = parent.attempt.run->overdue_at;
-  overdue_at = context_.node.now.monotonic + estimate_max_round_time(awaited_sites);
+  overdue_at = context_.node.now.monotonic + estimate_max_round_time(awaited_shards);
   overdue_timers_.add_timer(overdue_at, parent.attempt.header.id);
 }
 

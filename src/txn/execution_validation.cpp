@@ -16,10 +16,10 @@ struct GuardEvaluation {
 };
 
 /// Requires the share bounds of every participant.
-GuardEvaluation evaluate_guards(const std::vector<ValidatingSite>& sites) {
+GuardEvaluation evaluate_guards(const std::vector<ValidatingShard>& shards) {
   absl::btree_map<std::uint32_t, participant::Interval> sums;
-  for (const ValidatingSite& site : sites) {
-    for (const site::ShareBounds& share : site.share_bounds) {
+  for (const ValidatingShard& shard : shards) {
+    for (const site::ShareBounds& share : shard.share_bounds) {
       sums[share.guard_index].low += share.low;
       sums[share.guard_index].high += share.high;
     }
@@ -33,7 +33,7 @@ GuardEvaluation evaluate_guards(const std::vector<ValidatingSite>& sites) {
 }
 
 /// The locked reads of a block at one site.
-struct SiteLocks {
+struct ShardLocks {
   Timestamp last_read_at{};
   state::Term first_term{};
   state::Term last_term{};
@@ -51,12 +51,13 @@ bool is_independent_of_rows(const Error& error) {
 // the lock when its clock passes that timestamp. A site shows that by its last read or a LockCheck.
 void Execution::validate_statement(Transaction& transaction) {
   Run& run = *transaction.attempt.run;
-  absl::btree_map<SiteId, SiteLocks> sites;
+  absl::btree_map<ShardId, ShardLocks> shards;
   std::uint32_t read_count = 0;
   for (const auto& entry : run.reads.get_entries()) {
     if (entry->lock_term) {
-      SiteLocks& locks =
-          sites.try_emplace(entry->request.site, SiteLocks{.first_term = *entry->lock_term})
+      ShardLocks& locks =
+          shards
+              .try_emplace(entry->request.get_shard(), ShardLocks{.first_term = *entry->lock_term})
               .first->second;
       locks = {std::max(locks.last_read_at, *entry->read_at),
                std::min(locks.first_term, *entry->lock_term),
@@ -67,18 +68,18 @@ void Execution::validate_statement(Transaction& transaction) {
   }
   if (std::exchange(run.locked_read_count, read_count) != read_count &&
       !(run.error && is_independent_of_rows(*run.error))) {
-    for (const auto& [site, locks] : sites) {
+    for (const auto& [shard, locks] : shards) {
       if (locks.last_read_at < run.statement_timestamp || locks.first_term != locks.last_term) {
-        if (!admission_.check_site(transaction, site, false)) {
+        if (!admission_.check_shard(transaction, shard, false)) {
           return;
         }
-        run.validating_sites.push_back({.site = site,
-                                        .is_reply_pending = true,
-                                        .lock_check = {{read_count, locks.last_term}}});
+        run.validating_shards.push_back({.shard = shard,
+                                         .is_reply_pending = true,
+                                         .lock_check = {{read_count, locks.last_term}}});
       }
     }
   }
-  if (run.validating_sites.empty()) {
+  if (run.validating_shards.empty()) {
     conclude_statement(transaction);
   } else {
     begin_validation(transaction);
@@ -87,7 +88,7 @@ void Execution::validate_statement(Transaction& transaction) {
 
 void Execution::conclude_statement(Transaction& transaction) {
   Run& run = *transaction.attempt.run;
-  run.validating_sites.clear();
+  run.validating_shards.clear();
   if (run.error) {
     coordinator_.abort_transaction(transaction, *std::exchange(run.error, std::nullopt));
   } else {
@@ -99,7 +100,7 @@ void Execution::finish_reader(Transaction& transaction) {
   transaction.stage = Stage::kExecuted;
   Attempt& attempt = transaction.attempt;
   if (attempt.run && get_time() - context_.log.to_site_time(attempt.timestamp) > kMaxValidatedAge &&
-      !attempt.run->reads.list_sites_to_validate(attempt.timestamp).empty()) {
+      !attempt.run->reads.list_shards_to_validate(attempt.timestamp).empty()) {
     // Every read is validated at the new one.
     attempt.timestamp = context_.log.assign_timestamp();
   }
@@ -111,32 +112,33 @@ void Execution::finish_reader(Transaction& transaction) {
 void Execution::validate_attempt(Transaction& transaction, bool are_guards_promised) {
   Attempt& attempt = transaction.attempt;
   Run& run = attempt.get_run();
-  const state::SiteList read_sites = run.reads.list_sites_to_validate(attempt.timestamp);
-  if (read_sites.empty() && are_guards_promised) {
+  const state::ShardList read_shards = run.reads.list_shards_to_validate(attempt.timestamp);
+  if (read_shards.empty() && are_guards_promised) {
     conclude_attempt(transaction);
     return;
   }
   // Every participant learns the timestamp, so that validations wait only for earlier ones.
-  for (const SiteId site : attempt.header.id.has_slot()
-                               ? decider_.list_participants(attempt.header.id)
-                               : state::SiteList()) {
-    run.validating_sites.push_back({site, !are_guards_promised, true, !are_guards_promised});
+  for (const ShardId shard : attempt.header.id.has_slot()
+                                 ? decider_.list_participants(attempt.header.id)
+                                 : state::ShardList()) {
+    run.validating_shards.push_back({shard, !are_guards_promised, true, !are_guards_promised});
   }
-  for (const SiteId site : read_sites) {
-    const auto found = std::ranges::find(run.validating_sites, site, &ValidatingSite::site);
-    (found != run.validating_sites.end() ? *found
-                                         : run.validating_sites.emplace_back(ValidatingSite{site}))
+  for (const ShardId shard : read_shards) {
+    const auto found = std::ranges::find(run.validating_shards, shard, &ValidatingShard::shard);
+    (found != run.validating_shards.end()
+         ? *found
+         : run.validating_shards.emplace_back(ValidatingShard{shard}))
         .is_reply_pending = true;
   }
   if (attempt.header.id.has_slot() && !run.early_children.empty()) {
-    state::SiteList sites = decider_.list_participants(attempt.header.id);
-    sites.insert(sites.end(), read_sites.begin(), read_sites.end());
-    watch_early_children(transaction, sites);
+    state::ShardList shards = decider_.list_participants(attempt.header.id);
+    shards.insert(shards.end(), read_shards.begin(), read_shards.end());
+    watch_early_children(transaction, shards);
   }
   // The other sites have read at the timestamp, so their locks could only cause a deadlock.
-  for (const SiteId site : run.reads.list_locked_sites()) {
-    if (std::ranges::count(run.validating_sites, site, &ValidatingSite::site) == 0) {
-      context_.send_completion(site, site::Unlock{*run.reader, attempt.header.deadline});
+  for (const ShardId shard : run.reads.list_locked_shards()) {
+    if (std::ranges::count(run.validating_shards, shard, &ValidatingShard::shard) == 0) {
+      context_.send_completion(shard, site::Unlock{*run.reader, attempt.header.deadline});
     }
   }
   begin_validation(transaction);
@@ -149,74 +151,74 @@ void Execution::begin_validation(Transaction& transaction) {
   send_requests(transaction, std::nullopt, false);
 }
 
-void Execution::send_validations(Transaction& transaction, std::optional<SiteId> only_site,
+void Execution::send_validations(Transaction& transaction, std::optional<ShardId> only_shard,
                                  bool is_resend) {
   // A longer request would delay more critical work by more than its release of locks saves.
   constexpr std::size_t kMaxCompletionReadCount = 32;
   const Attempt& attempt = transaction.attempt;
-  for (ValidatingSite& site : attempt.run->validating_sites) {
-    if (only_site.value_or(site.site) == site.site &&
-        (site.is_reply_pending || site.is_participant)) {
+  for (ValidatingShard& shard : attempt.run->validating_shards) {
+    if (only_shard.value_or(shard.shard) == shard.shard &&
+        (shard.is_reply_pending || shard.is_participant)) {
       site::Validate request{
           .header = attempt.header,
           .reader = attempt.run->reader,
-          .timestamp = site.lock_check ? attempt.run->statement_timestamp : attempt.timestamp,
+          .timestamp = shard.lock_check ? attempt.run->statement_timestamp : attempt.timestamp,
           .should_preempt = is_resend,
-          .first_read = site.first_read,
-          .lock_check = site.lock_check};
-      site.next_read = attempt.run->reads.fill_validation(site.site, request);
-      request.needs_bounds = site.needs_bounds && !site.next_read;
+          .first_read = shard.first_read,
+          .lock_check = shard.lock_check};
+      shard.next_read = attempt.run->reads.fill_validation(shard.shard, request);
+      request.needs_bounds = shard.needs_bounds && !shard.next_read;
       if (request.reads.size() > kMaxCompletionReadCount) {
-        context_.send_payload(site.site, std::move(request), attempt.header.criticality,
+        context_.send_payload(shard.shard, std::move(request), attempt.header.criticality,
                               attempt.header.deadline);
       } else {
-        context_.send_completion(site.site, std::move(request), attempt.header.criticality);
+        context_.send_completion(shard.shard, std::move(request), attempt.header.criticality);
       }
     }
   }
 }
 
-void Execution::handle_validated(SiteId sender, const site::Validated& reply) {
+void Execution::handle_validated(ShardId sender, const site::Validated& reply) {
   Transaction* transaction = find_attempt(reply.attempt);
   if (transaction == nullptr || transaction->stage != Stage::kValidating) {
     return;
   }
-  std::vector<ValidatingSite>& sites = transaction->attempt.run->validating_sites;
-  const auto site = std::ranges::find(sites, sender, &ValidatingSite::site);
-  if (site == sites.end() || reply.first_read != site->first_read ||
-      reply.lock_check != site->lock_check) {
+  std::vector<ValidatingShard>& shards = transaction->attempt.run->validating_shards;
+  const auto shard = std::ranges::find(shards, sender, &ValidatingShard::shard);
+  if (shard == shards.end() || reply.first_read != shard->first_read ||
+      reply.lock_check != shard->lock_check) {
     return;
   }
-  if (site->lock_check && reply.term != site->lock_check->term) {
+  if (shard->lock_check && reply.term != shard->lock_check->term) {
     // This leader has none of the omitted locks, so it must validate their rows.
-    if (site->is_reply_pending && reply.term > site->lock_check->term) {
-      site->lock_check->term = reply.term;
-      site->first_read = 0;
+    if (shard->is_reply_pending && reply.term > shard->lock_check->term) {
+      shard->lock_check->term = reply.term;
+      shard->first_read = 0;
       send_validations(*transaction, sender, false);
     }
     return;
   }
-  if (site->next_read) {
-    site->first_read = *site->next_read;
+  if (shard->next_read) {
+    shard->first_read = *shard->next_read;
     send_validations(*transaction, sender, false);
     return;
   }
-  if (std::exchange(site->is_reply_pending, false)) {
-    site->share_bounds = reply.shares;
+  if (std::exchange(shard->is_reply_pending, false)) {
+    shard->share_bounds = reply.shares;
   }
   // Replies may be reordered, and each of them is true.
-  for (std::size_t index = 0; index < std::min(reply.shares.size(), site->share_bounds.size());
+  for (std::size_t index = 0; index < std::min(reply.shares.size(), shard->share_bounds.size());
        ++index) {
-    site::ShareBounds& bounds = site->share_bounds[index];
+    site::ShareBounds& bounds = shard->share_bounds[index];
     bounds.low = std::max(bounds.low, reply.shares[index].low);
     bounds.high = std::min(bounds.high, reply.shares[index].high);
   }
-  if (std::ranges::any_of(sites, &ValidatingSite::is_reply_pending)) {
+  if (std::ranges::any_of(shards, &ValidatingShard::is_reply_pending)) {
     return;
   }
-  if (site->lock_check) {
+  if (shard->lock_check) {
     conclude_statement(*transaction);
-  } else if (const GuardEvaluation guards = evaluate_guards(sites); guards.failed_index) {
+  } else if (const GuardEvaluation guards = evaluate_guards(shards); guards.failed_index) {
     fail_guard(*transaction, *guards.failed_index, transaction->attempt.timestamp);
   } else if (guards.do_all_hold) {
     conclude_attempt(*transaction);

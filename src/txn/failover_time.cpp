@@ -9,13 +9,13 @@ constexpr Duration kElectionWriteTime = std::chrono::milliseconds(4);
 
 }  // namespace
 
-void ShardDelays::add_site(const site::LeaderPort& port, SiteId site) {
-  if (site >= port.node.get_site_count()) {
+void ShardDelays::add_shard(const site::LeaderPort& port, ShardId shard) {
+  if (!port.node.topology.contains(shard)) {
     return;
   }
-  const Duration round_trip = port.router.get_replica_round_trip(site);
+  const Duration round_trip = port.router.get_replica_round_trip(shard);
   replica_round_trip = std::max(replica_round_trip, round_trip);
-  if (const Duration election_time = port.router.get_failover_time(site);
+  if (const Duration election_time = port.router.get_failover_time(shard);
       election_time > Duration()) {
     // An election writes the term and then the first entry, and each can wait for a running sync.
     const Duration extra_time =
@@ -28,12 +28,13 @@ void ShardDelays::add_site(const site::LeaderPort& port, SiteId site) {
 }
 
 Duration estimate_min_timeout(const site::NodeContext& node, const site::SiteRouter& router) {
-  const Duration round_trip = router.get_replica_round_trip(node.id.site);
+  const Duration round_trip = router.get_replica_round_trip(node.id.get_shard());
   // The lost request, the new leader's announcement, the repeated request and its refusal take two
   // round trips.
-  return std::max((router.get_failover_time(node.id.site) * node.options.reserved_failover_count) +
-                      (2 * round_trip) - site::kFailoverGrace,
-                  Duration());
+  return std::max(
+      (router.get_failover_time(node.id.get_shard()) * node.options.reserved_failover_count) +
+          (2 * round_trip) - site::kFailoverGrace,
+      Duration());
 }
 
 }  // namespace firmdb::txn

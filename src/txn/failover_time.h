@@ -16,9 +16,9 @@ struct ShardDelays {
   /// A log write, also if the leader's nearest replicas have failed.
   Duration write_time{};
 
-  ShardDelays(const site::LeaderPort& port, SiteId site) { add_site(port, site); }
-  /// Ignores a `site` that is not in the topology.
-  void add_site(const site::LeaderPort& port, SiteId site);
+  ShardDelays(const site::LeaderPort& port, ShardId shard) { add_shard(port, shard); }
+  /// Ignores a `shard` that is not in the topology.
+  void add_shard(const site::LeaderPort& port, ShardId shard);
   /// For a transaction whose client can answer by itself if a leader fails.
   void ignore_failovers() { failover_time = reserved_time = {}; }
   [[nodiscard]] bool spans_sites() const { return replica_round_trip > Duration(); }

@@ -37,11 +37,11 @@ std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
   });
 }
 
-std::vector<state::ExpectedFiring> list_remote_children(const Run& run, SiteId own_site) {
+std::vector<state::ExpectedFiring> list_remote_children(const Run& run, ShardId own_shard) {
   std::vector<state::ExpectedFiring> children;
   for (std::size_t index = 0; index < run.completion.children.size(); ++index) {
     const state::Firing& child = run.completion.children[index];
-    if (child.id.get_home() == own_site) {
+    if (get_home_shard(child.id) == own_shard) {
       continue;
     }
     children.push_back(
@@ -50,32 +50,33 @@ std::vector<state::ExpectedFiring> list_remote_children(const Run& run, SiteId o
   return children;
 }
 
-TransactionId FiringFactory::allocate_id(SiteId home) {
+TransactionId FiringFactory::allocate_id(ShardId home) {
   const auto leader =
-      (static_cast<std::uint64_t>(context_.term) << kSiteBits) | context_.get_site();
-  return {(leader << kSiteBits) | home, ++id_count_};
+      (static_cast<std::uint64_t>(context_.term) << kSiteBits) | to_number(context_.get_shard());
+  return {(leader << kSiteBits) | to_number(home), ++id_count_};
 }
 
 // A child stays here, where it gets its outcome on time, if its site has fallen silent or the link
 // has no room for its handoff.
-SiteId FiringFactory::select_home(const FiringOrigin& origin, SiteId requested_site,
-                                  WallTime deadline, Criticality criticality) {
+ShardId FiringFactory::select_home(const FiringOrigin& origin, ShardId requested_shard,
+                                   WallTime deadline, Criticality criticality) {
   constexpr Duration kFailoverTime = std::chrono::milliseconds(100);
   if (origin.has_failed) {
-    return context_.get_site();
+    return context_.get_shard();
   }
   // A participant logs the child with its vote, and so answers it whatever the state of the link.
-  if (std::ranges::count(origin.participants, requested_site, &program::WriteSet::Part::site) > 0) {
-    return requested_site;
+  if (std::ranges::count(origin.participants, requested_shard, &program::WriteSet::Part::shard) >
+      0) {
+    return requested_shard;
   }
-  if (requested_site == context_.get_site() || !context_.router.is_reachable(requested_site) ||
-      criticality < context_.router.get_link_level(requested_site)) {
-    return context_.get_site();
+  if (requested_shard == context_.get_shard() || !context_.router.is_reachable(requested_shard) ||
+      criticality < context_.router.get_link_level(requested_shard)) {
+    return context_.get_shard();
   }
-  context_.router.prepare_contact(requested_site);
-  const bool is_ready = context_.router.has_heard_recently(requested_site);
-  return is_ready || deadline - context_.node.now.wall > kFailoverTime ? requested_site
-                                                                       : context_.get_site();
+  context_.router.prepare_contact(requested_shard);
+  const bool is_ready = context_.router.has_heard_recently(requested_shard);
+  return is_ready || deadline - context_.node.now.wall > kFailoverTime ? requested_shard
+                                                                       : context_.get_shard();
 }
 
 state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Trigger&& trigger,
@@ -84,11 +85,13 @@ state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Tr
   const SiteId site = trigger.site.value_or(origin.default_site.value_or(context_.get_site()));
   const Criticality criticality = trigger.criticality.value_or(origin.criticality);
   // Another site could not tell that it is in shadow mode if its handoff were lost.
-  const SiteId home =
-      trigger.is_shadow ? context_.get_site() : select_home(origin, site, deadline, criticality);
+  const ShardId home = trigger.is_shadow
+                           ? context_.get_shard()
+                           : select_home(origin, get_first_shard(site), deadline, criticality);
   state::Description description{
-      {.id = origin.predicted_id && origin.predicted_id->get_home() == home ? *origin.predicted_id
-                                                                            : allocate_id(home),
+      {.id = origin.predicted_id && get_home_shard(*origin.predicted_id) == home
+                 ? *origin.predicted_id
+                 : allocate_id(home),
        .deadline = deadline,
        .event_time = origin.event_time,
        .criticality = criticality,
@@ -112,9 +115,9 @@ state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Tr
   }
   // A firing that its home does not expect names that site too, for rules::OverdueHandoffMonitor.
   const bool is_unexpected =
-      home != context_.get_site() &&
-      std::ranges::count(origin.participants, home, &program::WriteSet::Part::site) == 0;
-  if (home != site || is_unexpected || trigger.error) [[unlikely]] {
+      home != context_.get_shard() &&
+      std::ranges::count(origin.participants, home, &program::WriteSet::Part::shard) == 0;
+  if (home != get_first_shard(site) || is_unexpected || trigger.error) [[unlikely]] {
     program::FiringOptions options = firing.lineage.decode_options();
     options.requested_site = site;
     options.error = std::move(trigger.error);

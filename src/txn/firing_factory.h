@@ -35,13 +35,13 @@ std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
                                                     const program::Trigger& trigger, WallTime now);
 
 /// The site whose leader fired the triggered transaction `id`.
-inline SiteId get_firing_source(const TransactionId& id) {
-  return static_cast<SiteId>((id.origin >> kSiteBits) % kMaxSiteCount);
+inline ShardId get_firing_source(const TransactionId& id) {
+  return static_cast<ShardId>((id.origin >> kSiteBits) % kMaxSiteCount);
 }
 
-/// The children of `run` with another home than `own_site`. program::kMaxTriggerBytes keeps their
+/// The children of `run` with another home than `own_shard`. program::kMaxTriggerBytes keeps their
 /// encoding below 1 MiB, so a vote with them and the largest write set fits in a log entry.
-std::vector<state::ExpectedFiring> list_remote_children(const Run& run, SiteId own_site);
+std::vector<state::ExpectedFiring> list_remote_children(const Run& run, ShardId own_shard);
 
 class FiringFactory {
  public:
@@ -57,10 +57,10 @@ class FiringFactory {
       std::span<const program::WriteSet::Part> participants = {});
 
  private:
-  TransactionId allocate_id(SiteId home);
+  TransactionId allocate_id(ShardId home);
   FiringOrigin make_child_origin(const Transaction& parent, WallTime data_deadline);
-  SiteId select_home(const FiringOrigin& origin, SiteId requested_site, WallTime deadline,
-                     Criticality criticality);
+  ShardId select_home(const FiringOrigin& origin, ShardId requested_shard, WallTime deadline,
+                      Criticality criticality);
 
   site::LeaderContext& context_;
   std::uint64_t id_count_ = 0;

@@ -19,11 +19,11 @@ void append_bytes(Bytes& buffer, ByteView bytes) {
   prefetch_bytes(buffer.data() + buffer.size(), 2 * bytes.size());
 }
 
-/// Replaces the contents of `scratch` by the slot's header for participant `site`.
-void encode_parent_header(const AttemptPlan& plan, SiteId site, ByteWriter& scratch) {
+/// Replaces the contents of `scratch` by the slot's header for participant `shard`.
+void encode_parent_header(const AttemptPlan& plan, ShardId shard, ByteWriter& scratch) {
   ByteWriter children;
   for (const state::ExpectedFiring& child : plan.remote_children) {
-    if (child.id.get_home() == site) {
+    if (get_home_shard(child.id) == shard) {
       encode_to(children, child);
     }
   }
@@ -61,10 +61,10 @@ Slot OpenBlock::add_slot(Transaction& owner, const AttemptPlan& plan,
   byte_count += scratch.size() + writes.bytes.size();
   const std::size_t header_bytes = encode_temporary(slot_header, scratch).size();
   for (const program::WriteSet::Part& part : writes.parts) {
-    Participant* participant = find_participant(part.site);
+    Participant* participant = find_participant(part.shard);
     if (participant == nullptr) {
       participant = &participants.emplace_back(Participant{
-          .site = part.site, .prepare = {.header = header, .deadline = slot_header.deadline}});
+          .shard = part.shard, .prepare = {.header = header, .deadline = slot_header.deadline}});
     }
     site::Prepare& prepare = participant->prepare;
     participant->unvoted_slots |= mask;
@@ -74,7 +74,7 @@ Slot OpenBlock::add_slot(Transaction& owner, const AttemptPlan& plan,
     if (plan.remote_children.empty()) {
       scratch.truncate(header_bytes);
     } else {
-      encode_parent_header(plan, part.site, scratch);
+      encode_parent_header(plan, part.shard, scratch);
       byte_count += scratch.size();
     }
     scratch.write_varint(writes.get_work(part).size() + fence_work.size());
@@ -116,8 +116,8 @@ SlotMask OpenBlock::select_by_timestamp(SlotMask mask) const {
   return state::select_slots(mask, [&](Slot slot) { return slots[slot].timestamp == timestamp; });
 }
 
-OpenBlock::Participant* OpenBlock::find_participant(SiteId site) {
-  const auto found = std::ranges::find(participants, site, &Participant::site);
+OpenBlock::Participant* OpenBlock::find_participant(ShardId shard) {
+  const auto found = std::ranges::find(participants, shard, &Participant::shard);
   return found == participants.end() ? nullptr : &*found;
 }
 

@@ -80,7 +80,7 @@ struct OpenBlock {
   };
 
   struct Participant {
-    SiteId site = 0;
+    ShardId shard{};
     SlotMask unvoted_slots = 0;
     /// Chosen, but not known to be logged there.
     SlotMask unacknowledged_slots = 0;
@@ -92,7 +92,7 @@ struct OpenBlock {
   struct Revocation {
     state::Ballot highest_ballot = state::kOverrideBallot;
     /// The witness of the latest ballot above kOverrideBallot whose promise home has appended.
-    std::optional<SiteId> partner;
+    std::optional<ShardId> partner;
     unsigned retry_count = 0;
     MonotonicTime retry_at = MonotonicTime::max();
     /// When the first witness's reply to the first revocation is overdue.
@@ -121,7 +121,7 @@ struct OpenBlock {
   [[nodiscard]] WallTime get_earliest_deadline(SlotMask mask) const;
   /// The members of `mask` that have the timestamp of its first.
   [[nodiscard]] SlotMask select_by_timestamp(SlotMask mask) const;
-  Participant* find_participant(SiteId site);
+  Participant* find_participant(ShardId shard);
   [[nodiscard]] bool is_settled() const;
 
   state::BlockHeader header;

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxUnindexedEntries = 32;
 constexpr std::uint64_t kReleasedPageColumns = 2;
 
 std::size_t hash_request(const program::ReadRequest& request) {
-  return absl::HashOf(request.site, request.range.begin);
+  return absl::HashOf(request.get_shard(), request.range.begin);
 }
 
 }  // namespace
@@ -106,10 +106,10 @@ void ReadSet::release_entry(Entry& entry, ByteView next_key) {
   }
 }
 
-void ReadSet::add_reply(SiteId site, site::ReadReply& reply) {
+void ReadSet::add_reply(ShardId shard, site::ReadReply& reply) {
   for (site::ReadResult& result : reply.results) {
     Entry* entry = result.index < entries_.size() ? entries_[result.index].get() : nullptr;
-    if (entry != nullptr && entry->request.site == site && entry->is_pending()) {
+    if (entry != nullptr && entry->request.get_shard() == shard && entry->is_pending()) {
       entry->rows = std::move(result.rows);
       entry->encoded_rows = std::move(result.encoded_rows);
       complete_entry(*entry, reply.read_at);
@@ -121,53 +121,56 @@ void ReadSet::add_reply(SiteId site, site::ReadReply& reply) {
   }
 }
 
-bool ReadSet::try_cancel_site(SiteId site) {
+bool ReadSet::try_cancel_shard(ShardId shard) {
   if (std::ranges::any_of(entries_, [&](const auto& entry) {
-        return entry->request.site == site && (entry->read_at || !entry->request.is_optional);
+        return entry->request.get_shard() == shard &&
+               (entry->read_at || !entry->request.is_optional);
       })) {
     return false;
   }
   for (const auto& entry : entries_) {
-    entry->is_cancelled |= entry->request.site == site;
+    entry->is_cancelled |= entry->request.get_shard() == shard;
   }
   return true;
 }
 
 template <typename Predicate>
-state::SiteList ReadSet::list_sites(Predicate is_included) const {
-  state::SiteList sites;
+state::ShardList ReadSet::list_shards(Predicate is_included) const {
+  state::ShardList shards;
   for (const auto& entry : entries_) {
-    if (is_included(*entry) && std::ranges::find(sites, entry->request.site) == sites.end()) {
-      sites.push_back(entry->request.site);
+    if (is_included(*entry) &&
+        std::ranges::find(shards, entry->request.get_shard()) == shards.end()) {
+      shards.push_back(entry->request.get_shard());
     }
   }
-  return sites;
+  return shards;
 }
 
-state::SiteList ReadSet::list_optional_sites() const {
-  return list_sites(
+state::ShardList ReadSet::list_optional_sites() const {
+  return list_shards(
       [](const Entry& entry) { return entry.request.is_optional && !entry.is_cancelled; });
 }
 
-state::SiteList ReadSet::list_pending_sites() const {
-  return list_sites([](const Entry& entry) { return entry.is_pending(); });
+state::ShardList ReadSet::list_pending_shards() const {
+  return list_shards([](const Entry& entry) { return entry.is_pending(); });
 }
 
-state::SiteList ReadSet::list_sites_to_validate(Timestamp timestamp) const {
-  return list_sites([&](const Entry& entry) {
+state::ShardList ReadSet::list_shards_to_validate(Timestamp timestamp) const {
+  return list_shards([&](const Entry& entry) {
     return entry.read_at != timestamp && !entry.is_cancelled &&
            !participant::is_system_key(entry.request.range.begin);
   });
 }
 
-state::SiteList ReadSet::list_locked_sites() const {
-  return list_sites([](const Entry& entry) { return entry.lock != site::LockMode::kNone; });
+state::ShardList ReadSet::list_locked_shards() const {
+  return list_shards([](const Entry& entry) { return entry.lock != site::LockMode::kNone; });
 }
 
-std::vector<site::ReadItem> ReadSet::list_pending_items(SiteId site) const {
+std::vector<site::ReadItem> ReadSet::list_pending_items(ShardId shard) const {
   std::vector<site::ReadItem> items;
   for (std::uint32_t index = 0; index < entries_.size(); ++index) {
-    if (const Entry& entry = *entries_[index]; entry.request.site == site && entry.is_pending()) {
+    if (const Entry& entry = *entries_[index];
+        entry.request.get_shard() == shard && entry.is_pending()) {
       items.reserve(4);
       items.push_back({index, entry.request.range, entry.request.row_limit, entry.lock,
                        entry.request.page_columns});
@@ -176,14 +179,15 @@ std::vector<site::ReadItem> ReadSet::list_pending_items(SiteId site) const {
   return items;
 }
 
-std::optional<std::uint32_t> ReadSet::fill_validation(SiteId site, site::Validate& request) const {
+std::optional<std::uint32_t> ReadSet::fill_validation(ShardId shard,
+                                                      site::Validate& request) const {
   // The varints and the timestamp of an encoded ValidatedRead.
   constexpr std::size_t kMaxFixedFieldBytes = 4 * kMaxVarintBytes;
   constexpr std::size_t kMaxRequestBytes = kMaxMessageBytes / 4;
   std::size_t byte_count = 0;
   for (std::uint32_t index = request.first_read; index < entries_.size(); ++index) {
     const Entry& entry = *entries_[index];
-    if (entry.request.site != site || !entry.read_at) {
+    if (entry.request.get_shard() != shard || !entry.read_at) {
       continue;
     }
     if (const auto& check = request.lock_check;
@@ -202,7 +206,7 @@ std::optional<std::uint32_t> ReadSet::fill_validation(SiteId site, site::Validat
 
 void AttemptReadSource::read_local_rows(ReadSet::Entry& entry) {
   const program::ReadRequest& request = entry.request;
-  if (entry.lock != site::LockMode::kNone || request.site != context_.get_site() ||
+  if (entry.lock != site::LockMode::kNone || request.get_shard() != context_.get_shard() ||
       reads_.is_full() || participant::is_system_key(request.range.begin)) {
     return;
   }

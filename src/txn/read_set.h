@@ -46,11 +46,11 @@ class ReadSet {
   /// Frees the rows of `entry`, which end before `next_key` if that is not empty. The entry is
   /// still validated, but answers no request any more.
   void release_entry(Entry& entry, ByteView next_key);
-  /// Stores the rows that `site` returned for entries that lack them.
-  void add_reply(SiteId site, site::ReadReply& reply);
-  /// Cancels the entries of `site`. Returns false, without any effect, unless all of them are
+  /// Stores the rows that `shard` returned for entries that lack them.
+  void add_reply(ShardId shard, site::ReadReply& reply);
+  /// Cancels the entries of `shard`. Returns false, without any effect, unless all of them are
   /// optional and lack their rows.
-  bool try_cancel_site(SiteId site);
+  bool try_cancel_shard(ShardId shard);
 
   /// The rows that a run read a round trip ago have left the cache.
   void prefetch_rows() const;
@@ -62,21 +62,21 @@ class ReadSet {
   /// If true, no more rows may be read.
   [[nodiscard]] bool is_full() const { return byte_count_ > kMaxBytes; }
   [[nodiscard]] bool has_optional_entry() const { return has_optional_entry_; }
-  [[nodiscard]] state::SiteList list_optional_sites() const;
+  [[nodiscard]] state::ShardList list_optional_sites() const;
   /// The sites of the entries that lack their rows.
-  [[nodiscard]] state::SiteList list_pending_sites() const;
-  [[nodiscard]] std::vector<site::ReadItem> list_pending_items(SiteId site) const;
+  [[nodiscard]] state::ShardList list_pending_shards() const;
+  [[nodiscard]] std::vector<site::ReadItem> list_pending_items(ShardId shard) const;
   /// The sites of the entries that were read at another timestamp than `timestamp`.
-  [[nodiscard]] state::SiteList list_sites_to_validate(Timestamp timestamp) const;
-  /// Fills `request.reads` with the completed reads of `site` from `request.first_read` on. Returns
-  /// the index of the first one that does not fit in the request, if there is one. With
+  [[nodiscard]] state::ShardList list_shards_to_validate(Timestamp timestamp) const;
+  /// Fills `request.reads` with the completed reads of `shard` from `request.first_read` on.
+  /// Returns the index of the first one that does not fit in the request, if there is one. With
   /// `request.lock_check`, these are only the reads that another term has locked.
-  std::optional<std::uint32_t> fill_validation(SiteId site, site::Validate& request) const;
-  [[nodiscard]] state::SiteList list_locked_sites() const;
+  std::optional<std::uint32_t> fill_validation(ShardId shard, site::Validate& request) const;
+  [[nodiscard]] state::ShardList list_locked_shards() const;
 
  private:
   template <typename Predicate>
-  state::SiteList list_sites(Predicate is_included) const;
+  state::ShardList list_shards(Predicate is_included) const;
   Entry* find_entry(const program::ReadRequest& request);
 
   std::vector<std::unique_ptr<Entry>> entries_;

@@ -30,10 +30,10 @@ void SiteSkipper::record_requests(Transaction& transaction) {
                                     is_batched ? policy.batch_interval : Duration()};
 }
 
-void SiteSkipper::record_wait(Transaction& transaction, SiteId site) {
+void SiteSkipper::record_wait(Transaction& transaction, ShardId shard) {
   if (has_optional_reads(transaction) &&
-      std::ranges::count(transaction.attempt.run->round.waiting_sites, site) == 0) {
-    transaction.attempt.run->round.waiting_sites.push_back(site);
+      std::ranges::count(transaction.attempt.run->round.waiting_shards, shard) == 0) {
+    transaction.attempt.run->round.waiting_shards.push_back(shard);
   }
 }
 
@@ -43,80 +43,82 @@ void SiteSkipper::schedule_check(Transaction& transaction, MonotonicTime time) {
   timers_.add_timer(time, run.reader->block.sequence);
 }
 
-state::SiteList SiteSkipper::list_awaited_sites(const Transaction& transaction) const {
+state::ShardList SiteSkipper::list_awaited_shards(const Transaction& transaction) const {
   const Run& run = *transaction.attempt.run;
-  state::SiteList sites;
+  state::ShardList shards;
   if (transaction.stage == Stage::kReading) {
-    sites = run.reads.list_pending_sites();
+    shards = run.reads.list_pending_shards();
   } else if (transaction.stage == Stage::kValidating) {
-    for (const ValidatingSite& site : run.validating_sites) {
-      if (site.is_reply_pending) {
-        sites.push_back(site.site);
+    for (const ValidatingShard& shard : run.validating_shards) {
+      if (shard.is_reply_pending) {
+        shards.push_back(shard.shard);
       }
     }
   } else if (transaction.stage == Stage::kDeciding && coordinator_.can_abort(transaction)) {
-    sites = decider_.list_missing_voters(transaction.attempt.header.id);
+    shards = decider_.list_missing_voters(transaction.attempt.header.id);
   }
-  state::SiteList optional_sites = run.reads.list_optional_sites();
+  state::ShardList optional_sites = run.reads.list_optional_sites();
   std::ranges::sort(optional_sites);
-  const auto is_required = [&](SiteId site) {
-    return site == context_.get_site() || !std::ranges::binary_search(optional_sites, site);
+  const auto is_required = [&](ShardId shard) {
+    return shard == context_.get_shard() || !std::ranges::binary_search(optional_sites, shard);
   };
-  sites.erase(std::ranges::remove_if(sites, is_required).begin(), sites.end());
-  return sites;
+  shards.erase(std::ranges::remove_if(shards, is_required).begin(), shards.end());
+  return shards;
 }
 
-MonotonicTime SiteSkipper::find_timeout(const RequestRound& round, SiteId site) {
+MonotonicTime SiteSkipper::find_timeout(const RequestRound& round, ShardId shard) {
   site::SiteRouter& router = context_.router;
   const MonotonicTime now = context_.node.now.monotonic;
   // This also keeps the heartbeats going, by which a skipped site becomes reachable again.
-  const bool has_responded = router.prepare_contact(site);
-  if (!router.is_reachable(site)) {
+  const bool has_responded = router.prepare_contact(shard);
+  if (!router.is_reachable(shard)) {
     return now;
   }
-  if (std::ranges::count(round.waiting_sites, site) > 0) {
+  if (std::ranges::count(round.waiting_shards, shard) > 0) {
     return MonotonicTime::max();
   }
   // The time that other transactions have waited for a silent site counts too.
-  MonotonicTime& first_request_at = first_request_times_[site];
-  if (first_request_at <= now - router.get_silence(site)) {
+  MonotonicTime& first_request_at = first_request_times_[shard];
+  if (first_request_at <= now - router.get_silence(shard)) {
     first_request_at = now;
   }
-  const Duration round_trip = router.get_round_trip(site);
+  const Duration round_trip = router.get_round_trip(shard);
   const Duration answer_time =
       (has_responded ? 3 * round_trip / 2 : kFirstContactRoundTrips * round_trip) +
-      router.get_replica_round_trip(site) + (2 * context_.log.get_latency()) + kAnswerMargin;
+      router.get_replica_round_trip(shard) + (2 * context_.log.get_latency()) + kAnswerMargin;
   return std::min(round.started_at, first_request_at) +
          std::max(round.send_delay + answer_time, round.time_left / kWaitTimeDivisor);
 }
 
-bool SiteSkipper::check_sites(Transaction& transaction) {
+bool SiteSkipper::check_shards(Transaction& transaction) {
   const MonotonicTime now = context_.node.now.monotonic;
   Run& run = *transaction.attempt.run;
   std::vector<SiteId>& skipped_sites = transaction.skipped_sites;
   MonotonicTime check_at = MonotonicTime::max();
-  std::optional<SiteId> used_site;
-  for (const SiteId site : list_awaited_sites(transaction)) {
-    if (const MonotonicTime timeout = find_timeout(run.round, site); timeout > now) {
+  std::optional<ShardId> used_shard;
+  for (const ShardId shard : list_awaited_shards(transaction)) {
+    if (const MonotonicTime timeout = find_timeout(run.round, shard); timeout > now) {
       check_at = std::min({check_at, timeout, now + kMaxCheckInterval});
       continue;
     }
     // Invariant: no effect of the attempt depends on a row of a site that it skips.
-    const bool is_unused =
-        transaction.stage == Stage::kReading && !run.paged_scans && run.reads.try_cancel_site(site);
+    const bool is_unused = transaction.stage == Stage::kReading && !run.paged_scans &&
+                           run.reads.try_cancel_shard(shard);
     // An interactive transaction cannot run again.
     if (is_unused || !transaction.is_interactive()) {
-      skipped_sites.insert(std::ranges::lower_bound(skipped_sites, site), site);
-      used_site = is_unused ? used_site : site;
+      skipped_sites.insert(std::ranges::lower_bound(skipped_sites, get_site(shard)),
+                           get_site(shard));
+      used_shard = is_unused ? used_shard : shard;
       context_.node.metrics.increment(site::Counter::kSkippedSites);
     }
   }
-  if (used_site) {
+  if (used_shard) {
     coordinator_.restart_transaction(
-        transaction, {Reason::kSiteUnreachable, fmt::format("site {} did not answer", *used_site)});
+        transaction,
+        {Reason::kSiteUnreachable, fmt::format("site {} did not answer", *used_shard)});
     return false;
   }
-  if (transaction.stage == Stage::kReading && run.reads.list_pending_sites().empty()) {
+  if (transaction.stage == Stage::kReading && run.reads.list_pending_shards().empty()) {
     coordinator_.get_admission().enqueue_transaction(transaction);
     return false;
   }
@@ -136,7 +138,7 @@ MonotonicTime SiteSkipper::poll() {
     Transaction& transaction = *found->second;
     if (MonotonicTime& check_at = transaction.attempt.run->round.check_at; check_at <= now) {
       check_at = MonotonicTime::max();
-      check_sites(transaction);
+      check_shards(transaction);
     }
   });
   return timers_.get_next_time();

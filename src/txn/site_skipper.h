@@ -25,7 +25,7 @@ class SiteSkipper {
       return true;
     }
     record_requests(transaction);
-    return check_sites(transaction);
+    return check_shards(transaction);
   }
 
   /// Call it when `transaction` starts to wait for votes or validations.
@@ -36,8 +36,8 @@ class SiteSkipper {
     }
   }
 
-  /// From now on, the current round skips `site` only if it becomes unreachable.
-  static void record_wait(Transaction& transaction, SiteId site);
+  /// From now on, the current round skips `shard` only if it becomes unreachable.
+  static void record_wait(Transaction& transaction, ShardId shard);
 
   /// Returns when to call it again.
   MonotonicTime poll();
@@ -50,18 +50,18 @@ class SiteSkipper {
   void record_requests(Transaction& transaction);
   void schedule_check(Transaction& transaction, MonotonicTime time);
   /// The other sites with optional reads whose answers `transaction` waits for.
-  [[nodiscard]] state::SiteList list_awaited_sites(const Transaction& transaction) const;
-  /// When `round` stops waiting for `site`.
-  MonotonicTime find_timeout(const RequestRound& round, SiteId site);
+  [[nodiscard]] state::ShardList list_awaited_shards(const Transaction& transaction) const;
+  /// When `round` stops waiting for `shard`.
+  MonotonicTime find_timeout(const RequestRound& round, ShardId shard);
   /// Skips the sites that have timed out. Returns false if it has queued or ended `transaction`.
-  bool check_sites(Transaction& transaction);
+  bool check_shards(Transaction& transaction);
 
   site::LeaderContext& context_;
   Coordinator& coordinator_;
   const Decider& decider_;
   const Readers& readers_;
   /// For each site, the earliest optional request that no message from the site has followed.
-  absl::flat_hash_map<SiteId, MonotonicTime> first_request_times_;
+  absl::flat_hash_map<ShardId, MonotonicTime> first_request_times_;
   /// Keys of `readers_`.
   sched::TimerQueue<std::uint64_t> timers_;
 };

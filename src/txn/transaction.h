@@ -40,8 +40,8 @@ enum class ParentState : std::uint8_t {
   kCommitAppended,
 };
 
-struct ValidatingSite {
-  SiteId site = 0;
+struct ValidatingShard {
+  ShardId shard{};
   bool is_reply_pending = false;
   bool is_participant = false;
   bool needs_bounds = false;
@@ -62,7 +62,7 @@ struct RequestRound {
   /// When to look for sites that have not answered.
   MonotonicTime check_at = MonotonicTime::max();
   /// The sites that have reported a wait for another transaction.
-  state::SiteList waiting_sites;
+  state::ShardList waiting_shards;
 };
 
 struct PredictedChild {
@@ -70,7 +70,7 @@ struct PredictedChild {
   state::Firing firing;
 };
 
-using WrittenRows = std::vector<std::pair<SiteId, program::Key>>;
+using WrittenRows = std::vector<std::pair<ShardId, program::Key>>;
 
 /// What an attempt has only if it is interpreted, is validated or ends without the Decider.
 struct Run {
@@ -111,7 +111,7 @@ struct Run {
   /// The program's error, reported once the reads that led to it are validated.
   std::optional<Error> error;
   std::optional<program::AwaitedReading> awaited_reading;
-  std::vector<ValidatingSite> validating_sites;
+  std::vector<ValidatingShard> validating_shards;
   /// For a block's latest statement that locked rows: site::LockCheck::read_count, and the
   /// timestamp at which all those rows are current.
   std::uint32_t locked_read_count = 0;

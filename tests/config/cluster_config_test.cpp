@@ -54,10 +54,10 @@ void expect_full_file_values(const ClusterConfig& config) {
   EXPECT_EQ(config.get_replica({0, 2}).address, (Address{"d", 7002}));
 
   const Topology topology = derive_topology(config);
-  EXPECT_THAT(topology[0].replica_locations, ElementsAre(0, 2, 0));
-  EXPECT_THAT(topology[0].neighbors, ElementsAre(2, 1));
-  EXPECT_THAT(topology[1].neighbors, ElementsAre(2, 0));
-  EXPECT_THAT(topology[2].neighbors, ElementsAre(0, 1));
+  EXPECT_THAT(topology[ShardId{0}].replica_locations, ElementsAre(0, 2, 0));
+  EXPECT_THAT(topology[ShardId{0}].neighbors, ElementsAre(ShardId{2}, ShardId{1}));
+  EXPECT_THAT(topology[ShardId{1}].neighbors, ElementsAre(ShardId{2}, ShardId{0}));
+  EXPECT_THAT(topology[ShardId{2}].neighbors, ElementsAre(ShardId{0}, ShardId{1}));
 }
 
 TEST(ClusterConfigTest, ReadsEveryKindOfKey) { expect_full_file_values(parse_text(kFullFile)); }
@@ -72,16 +72,18 @@ TEST(ClusterConfigTest, NearestSitesPlacementBreaksTiesToTheLowerIndex) {
       [network]
       rtt_grid = { columns = 4, base_ms = 2, column_ms = 2.6, row_ms = 2.6 }
       loss_ratio = 0.00001)");
-  EXPECT_THAT(derive_topology(config)[5].replica_locations, ElementsAre(5, 1, 4, 6, 9));
+  EXPECT_THAT(derive_topology(config)[ShardId{5}].replica_locations, ElementsAre(5, 1, 4, 6, 9));
   EXPECT_EQ(config.get_replica({11, 4}).address, (Address{"127.0.0.1", 9059}));
   EXPECT_DOUBLE_EQ(config.network->rtt_ms[0][11], 15);
   EXPECT_EQ(parse_text(format_cluster_config(config)).network, config.network);
 }
 
 TEST(ClusterConfigTest, NeighborCountDoesNotGrowWithTheCluster) {
-  EXPECT_THAT(derive_topology(make_local_config({16}))[3].neighbors, SizeIs(15));
-  EXPECT_THAT(derive_topology(make_local_config({96}))[50].neighbors,
-              ElementsAre(49, 51, 48, 52, 47, 53, 46, 54, 45, 55, 44, 56));
+  EXPECT_THAT(derive_topology(make_local_config({16}))[ShardId{3}].neighbors, SizeIs(15));
+  EXPECT_THAT(
+      derive_topology(make_local_config({96}))[ShardId{50}].neighbors,
+      ElementsAre(ShardId{49}, ShardId{51}, ShardId{48}, ShardId{52}, ShardId{47}, ShardId{53},
+                  ShardId{46}, ShardId{54}, ShardId{45}, ShardId{55}, ShardId{44}, ShardId{56}));
 }
 
 TEST(ClusterConfigTest, NeighborsConnectAllSitesWithAnyOneDown) {
@@ -97,7 +99,8 @@ TEST(ClusterConfigTest, NeighborsConnectAllSitesWithAnyOneDown) {
     std::set<SiteId> reached{static_cast<SiteId>((lost_site + 1) % 8)};
     for (int step = 0; step < 64; ++step) {
       const auto site = static_cast<SiteId>(step % 8);
-      for (const SiteId neighbor : topology[site].neighbors) {
+      for (const ShardId shard : topology[get_first_shard(site)].neighbors) {
+        const SiteId neighbor = get_site(shard);
         if (site != lost_site && neighbor != lost_site &&
             (reached.contains(site) || reached.contains(neighbor))) {
           reached.insert({site, neighbor});

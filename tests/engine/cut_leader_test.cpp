@@ -269,7 +269,7 @@ TEST_F(CutSpreadLeaderTest, SiteCommitsWithoutItsHomeReplicaAndItsLinkToTheLeade
 
 TEST_F(CutSpreadLeaderTest, LeadershipFollowsAReloadedLocation) {
   Topology topology = cluster.get_world().topology;
-  std::swap(topology[0].replica_locations[0], topology[0].replica_locations[1]);
+  std::swap(topology[ShardId{0}].replica_locations[0], topology[ShardId{0}].replica_locations[1]);
   for (ReplicaIndex replica = 0; replica < 3; ++replica) {
     cluster.get_node({0, replica}).get_shard().update_topology(topology);
   }

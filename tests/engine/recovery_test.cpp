@@ -312,7 +312,8 @@ TEST_F(RecoveryTest, SilentWitnessIsReplacedBeforeItIsUnreachable) {
   run_for(50ms);
   submit_write(50ms);
   run_until_sent<site::YesVote>(3);
-  EXPECT_THAT(get_leader(3).get_shard().list_locks().at(0).witnesses, testing::ElementsAre(2, 3));
+  EXPECT_THAT(get_leader(3).get_shard().list_locks().at(0).witnesses,
+              testing::ElementsAre(ShardId{2}, ShardId{3}));
 }
 
 class ThreeSiteRecoveryTest : public EngineTest {

@@ -179,8 +179,9 @@ TEST_F(RemainingSiteTest, WitnessIgnoresTheSuccessorOfAHomeThatItNeverHeard) {
                                    witness.get_process().read_clocks());
     run_for(100ms);
   };
-  deliver(8,
-          {.sender_incarnation = 80, .other_incarnations = {{7, 70}}, .message = site::Inquire{}});
+  deliver(8, {.sender_incarnation = 80,
+              .other_incarnations = {{ShardId{7}, 70}},
+              .message = site::Inquire{}});
   deliver(7, {.sender_incarnation = 71, .message = site::Inquire{}});
   EXPECT_THAT(get_status(3).warnings, Contains(HasSubstr("site 7 is ignored")));
 }

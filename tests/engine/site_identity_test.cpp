@@ -249,7 +249,7 @@ class OutdatedTopologyTest : public SiteIdentityTest {
       node->crash();
     }
     topology.pop_back();
-    std::erase(topology[home].neighbors, 9);
+    std::erase(topology[get_first_shard(home)].neighbors, ShardId{9});
     for (Node* node : cluster.list_replicas(home)) {
       node->start();
     }

@@ -98,7 +98,7 @@ class ShardFuzzer {
   }
 
   static void restore_snapshot(ByteView chunk) {
-    state::ShardState state(0, {});
+    state::ShardState state(ShardId{0}, {});
     if (state::restore_chunk(state, chunk)) {
       state::SnapshotWriter writer(state);
       for (ByteWriter output; !writer.write_chunk(output); output.clear()) {

@@ -41,7 +41,7 @@ void count_pending_work(const MigratedState& shard, Counts& counts) {
   });
   counts["witnessed attempts"] += static_cast<int>(shard->witnessed_blocks.size());
   shard->firings.visit_all([&](const state::Firing& firing) {
-    counts["handoffs"] += static_cast<int>(firing.id.get_home() != shard->site);
+    counts["handoffs"] += static_cast<int>(get_home_shard(firing.id) != shard->shard);
     counts["roots"] += static_cast<int>(firing.is_sensor_root());
     counts["children of roots"] += static_cast<int>(firing.episode && !firing.is_sensor_root());
     counts["repeated roots"] +=

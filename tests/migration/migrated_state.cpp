@@ -43,7 +43,7 @@ void add_home_blocks(Description& description, state::ShardState& shard) {
 
 void MigratedState::restore_snapshot(const std::vector<Bytes>& chunks) {
   migration_.reset();
-  shard_ = std::make_unique<state::ShardState>(site_, EngineOptions());
+  shard_ = std::make_unique<state::ShardState>(get_first_shard(site_), EngineOptions());
   for (const Bytes& chunk : chunks) {
     ASSERT_TRUE(is_format2(chunk) ? migration_.restore_chunk(*shard_, chunk)
                                   : state::restore_chunk(*shard_, chunk));

@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr SiteId kSite = 1;
+constexpr ShardId kShard = get_first_shard(kSite);
 constexpr std::uint32_t kRule = 70;
 constexpr WallTime kTime{100s};
 
@@ -20,10 +21,10 @@ TransactionId make_id(std::uint64_t sequence, SiteId home = kSite) {
 }
 
 format2::AttemptHeader make_header(std::uint64_t sequence, SiteId home = kSite) {
-  return {.id = {home, 1, sequence},
+  return {.id = {get_first_shard(home), 1, sequence},
           .transaction = make_id(sequence, home),
           .deadline = kTime + 1s,
-          .witnesses = {2, 3}};
+          .witnesses = {ShardId{2}, ShardId{3}}};
 }
 
 class TranscriptTest : public testing::Test {
@@ -90,7 +91,7 @@ TEST_F(TranscriptTest, RecoveryChoosesCommitAfterARevocation) {
   fire_root(1);
   const format2::AttemptHeader header = make_header(1);
   const format2::CommitValue value{Timestamp{50}, kTime + 5ms};
-  apply_record(format2::AttemptRecord{header, {kSite, 2}});
+  apply_record(format2::AttemptRecord{header, {kShard, ShardId{2}}});
   apply_record(format2::BallotRecord{.attempt = header.id, .input = {.accepted = {{1}}}});
   apply_record(format2::CommitRecord{header.id, value});
   EXPECT_FALSE(shard_->outcomes.find_outcome(header.transaction));
@@ -105,7 +106,7 @@ TEST_F(TranscriptTest, RecoveryChoosesCommitAfterARevocation) {
 }
 
 TEST_F(TranscriptTest, ForgetsAttemptsAtHomeAndAtAWitness) {
-  apply_record(format2::AttemptRecord{make_header(1), {kSite}});
+  apply_record(format2::AttemptRecord{make_header(1), {kShard}});
   for (const std::uint64_t sequence : {2, 3}) {
     apply_record(format2::BallotRecord{.attempt = make_header(sequence, 0).id,
                                        .input = {.accepted = {{0, {{Timestamp{5}}}}}}});
@@ -156,7 +157,7 @@ TEST(ChunkTest, RejectsMalformedChunks) {
   const format2::Vote vote{make_header(1), Timestamp{5}, true, work};
   const Bytes valid = encode_bytes(format2::Item(format2::VoteItem{vote}));
   const auto restore_chunk = [](const Bytes& chunk) {
-    state::ShardState shard(kSite, EngineOptions());
+    state::ShardState shard(kShard, EngineOptions());
     return Migration().restore_chunk(shard, chunk);
   };
   EXPECT_TRUE(restore_chunk(valid));

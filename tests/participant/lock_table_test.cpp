@@ -9,7 +9,7 @@ using enum site::LockMode;
 
 struct Locks : testing::Test {
   LockTable table;
-  AttemptHeader holder{{{0, state::Term{1}, 1}}, {0, 1}};
+  AttemptHeader holder{{{ShardId{0}, state::Term{1}, 1}}, {0, 1}};
 
   [[nodiscard]] bool has_conflict(ByteView begin, ByteView end, LockMode mode) const {
     Blockers conflicts;

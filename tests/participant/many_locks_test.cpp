@@ -10,7 +10,7 @@ namespace firmdb::participant {
 namespace {
 
 AttemptHeader make_holder(std::uint64_t number) {
-  return {{{0, state::Term{1}, number}}, {0, number}};
+  return {{{ShardId{0}, state::Term{1}, number}}, {0, number}};
 }
 
 bool do_overlap(const program::KeyRange& left, const program::KeyRange& right) {

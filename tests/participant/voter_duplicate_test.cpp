@@ -42,7 +42,7 @@ TEST_F(VoterDuplicateTest, APrepareIsIgnoredBeforeAndAfterItsBlockIsClosed) {
 
 TEST_F(VoterDuplicateTest, ALaterTermOfHomeClosesABlockThatNeverArrived) {
   abort_slots(1, 0b1);
-  log_watermark({{1, state::Term{2}, 1}});
+  log_watermark({{ShardId{1}, state::Term{2}, 1}});
   EXPECT_EQ(prepare_block(7, slots), Lines{});
 }
 

@@ -46,7 +46,7 @@ struct VoterTest : site::TranscriptTest {
     for (state::TestSlot& slot : slots) {
       slot.deadline = slot.deadline == WallTime() ? node.now.wall + 10s : slot.deadline;
     }
-    roles->voter.handle_prepare({{make_block_id(sequence), 0, {2, 3}},
+    roles->voter.handle_prepare({{make_block_id(sequence), 0, {ShardId{2}, ShardId{3}}},
                                  state::make_leading_mask(slots.size()),
                                  slots.front().deadline,
                                  make_timestamp(100 * sequence),
@@ -72,7 +72,7 @@ struct VoterTest : site::TranscriptTest {
 
   /// Delivers home's `watermark`, and applies its record.
   void log_watermark(const state::Watermark& watermark) {
-    roles->collector.handle_watermark(1, watermark);
+    roles->collector.handle_watermark(ShardId{1}, watermark);
     for (int count = 0; count < 100; ++count) {
       advance_time(10ms);
       apply_log();

@@ -12,13 +12,13 @@ using site::Lines;
 using state::Acceptance;
 using state::SlotMask;
 
-constexpr SiteId kHome = 1;
-constexpr SiteId kPartner = 2;
-constexpr SiteId kParticipant = 3;
+constexpr ShardId kHome{1};
+constexpr ShardId kPartner{2};
+constexpr ShardId kParticipant{3};
 const state::CommitValue kCommit{site::make_timestamp(7)};
 
 struct WitnessTest : site::TranscriptTest {
-  Lines send_step(SiteId sender, state::BallotStep step, SlotMask slots,
+  Lines send_step(ShardId sender, state::BallotStep step, SlotMask slots,
                   const state::DeciderState& input) {
     witness.handle_ballot(sender, {{make_block_id(1), slots, deadline, 0, step, input}});
     return run_poll();
@@ -51,13 +51,13 @@ struct WitnessTest : site::TranscriptTest {
     witness.on_ballot_logged(record, slots, decider);
   }
 
-  state::SiteList witnesses{0, kPartner};
+  state::ShardList witnesses{ShardId{0}, kPartner};
   const WallTime deadline = node.now.wall + 100ms;
   Witness witness{*port, state.witnessed_blocks, state.watermarks};
 };
 
 struct SecondWitnessTest : WitnessTest {
-  SecondWitnessTest() { witnesses = {kPartner, 0}; }
+  SecondWitnessTest() { witnesses = {kPartner, ShardId{0}}; }
 };
 
 TEST_F(WitnessTest, AcceptsEachSlotOnlyBeforeItsOwnDeadline) {
@@ -69,7 +69,7 @@ TEST_F(WitnessTest, AcceptsEachSlotOnlyBeforeItsOwnDeadline) {
 }
 
 TEST_F(WitnessTest, RejectsAProposalAgainstAPromiseThatIsAppendedButNotApplied) {
-  silent_site = kHome;
+  silent_site = get_site(kHome);
   advance_time(30ms);
   EXPECT_EQ(request_recovery(0b01), Lines{"log: Start b1{0}"});
   EXPECT_EQ(propose_commit(0b11), Lines{"log: Accept b1{0,1} ballot 0 commit@7"});
@@ -80,7 +80,7 @@ TEST_F(WitnessTest, RejectsAProposalAgainstAPromiseThatIsAppendedButNotApplied) 
 TEST_F(WitnessTest, RecoversEachSlotOfARequestFromItsOwnState) {
   propose_commit(0b001);
   apply_log();
-  silent_site = kHome;
+  silent_site = get_site(kHome);
   advance_time(30ms);
   EXPECT_EQ(request_recovery(0b011), (Lines{"to 2: Join b1{0} promised 2 ballot 0 commit@7",
                                             "log: Start b1{0}", "log: Start b1{1}"}));
@@ -128,8 +128,8 @@ TEST_F(WitnessTest, DoesNotDeferARevocationThatWouldThenEndTooLate) {
 }
 
 TEST_F(WitnessTest, RelaysItsReplyToARevocationAlthoughItHearsHome) {
-  for (const SiteId site : {kHome, kPartner, kParticipant}) {
-    router.prepare_contact(site);
+  for (const ShardId shard : {kHome, kPartner, kParticipant}) {
+    router.prepare_contact(shard);
   }
   // No relays remain for links that seem to work.
   node.policy.redundancy_budget = 16;

@@ -27,7 +27,7 @@ TEST(WriteSetTest, EncodesOneSiteWorkForEachSite) {
         {{{{1, 2, 1}, {0, 4, 2}}, -8, false, 0}, {{{1, 0, 0}}, 7, true, 1}}}}};
   ASSERT_EQ(writes.parts.size(), expected.size());
   for (std::size_t index = 0; index < expected.size(); ++index) {
-    EXPECT_EQ(writes.parts[index].site, expected[index].first);
+    EXPECT_EQ(writes.parts[index].shard, get_first_shard(expected[index].first));
     EXPECT_EQ(writes.get_work(writes.parts[index]), encode_bytes(expected[index].second));
   }
 }

@@ -134,7 +134,8 @@ TEST_F(ChecksTest, FaultsOfSeveralLeadersDoNotExcuseALock) {
 
 TEST_F(ChecksTest, FrozenHomeDoesNotExcuseALockThatHasWitnesses) {
   faults.add_record({"pause", kStartTime, kStartTime + 1s, {}, {0}});
-  const OverdueLock overdue{{1, 0}, {TransactionId{}, kStartTime, {1, 2}}, kStartTime + 21ms};
+  const OverdueLock overdue{
+      {1, 0}, {TransactionId{}, kStartTime, {ShardId{1}, ShardId{2}}}, kStartTime + 21ms};
   EXPECT_THAT(list_failed_checks({overdue}), Contains("P2.locks_released"));
 }
 
@@ -174,7 +175,7 @@ TEST_F(ChecksTest, ALaterClockStepExcusesNoReadBeforeTheLoad) {
 TEST_F(ChecksTest, DetectsALateHandoffNoticeWithoutAFault) {
   for (const Subscription& subscription : std::deque(history.subscriptions)) {
     for (auto entry : subscription.outcomes.entries) {
-      const SiteId source = txn::get_firing_source(entry.record.info.id);
+      const SiteId source = get_site(txn::get_firing_source(entry.record.info.id));
       if (entry.record.info.parent && source != subscription.site) {
         entry.record.decision = Decision{};
         entry.received_at += 10s;

@@ -16,15 +16,15 @@ class FailoverBufferTest : public testing::Test {
   static constexpr MonotonicTime kNow{1s};
 
   void add_proposal(SiteId home, state::Ballot ballot, Duration lifetime = 1ms) {
-    const BallotMessage proposal{{.block = {.home = home},
+    const BallotMessage proposal{{.block = {.home = get_first_shard(home)},
                                   .slots = 1,
                                   .step = state::BallotStep::kAccept,
                                   .input = {.accepted = state::Acceptance{ballot}}}};
-    buffer_.add_entry({0, proposal, kNow + lifetime});
+    buffer_.add_entry({ShardId{0}, proposal, kNow + lifetime});
   }
 
   std::vector<state::Record> list_records() {
-    const Bytes entry = buffer_.encode_records(kOwnSite, kNow);
+    const Bytes entry = buffer_.encode_records(get_first_shard(kOwnSite), kNow);
     std::vector<state::Record> records;
     Bytes buffer;
     for (ByteReader reader(entry.empty() ? ByteView()
@@ -40,7 +40,7 @@ class FailoverBufferTest : public testing::Test {
 
 TEST_F(FailoverBufferTest, RaisesTheClockCeilingToTheLatestCommitTimestamp) {
   for (const Timestamp timestamp : {Timestamp{9}, Timestamp{7}}) {
-    buffer_.add_entry({0, Resolve{{.commit_timestamp = timestamp}}, kNow + 1ms});
+    buffer_.add_entry({ShardId{0}, Resolve{{.commit_timestamp = timestamp}}, kNow + 1ms});
   }
   const std::vector<state::Record> records = list_records();
   ASSERT_EQ(records.size(), 3);

@@ -12,7 +12,7 @@ struct LeaderPortTest : testing::Test, LeaderFixture {
   LeaderPortTest() { node.policy.top_criticality = kTop; }
 
   SendOptions send_request(Criticality criticality, Duration time_to_control_point) {
-    port->send_request(1, Inquire{}, criticality, node.now.wall + 1s,
+    port->send_request(ShardId{1}, Inquire{}, criticality, node.now.wall + 1s,
                        node.now.wall + time_to_control_point);
     return network.last_options;
   }

@@ -15,7 +15,7 @@ class RelayTest : public testing::Test, public Network {
   RelayTest() {
     router.set_own_term(state::Term{1});
     for (const SiteId site : {1, 2, 3, 4, 5}) {
-      router.prepare_contact(site);
+      router.prepare_contact(get_first_shard(site));
       receive_heartbeat(site);
     }
   }
@@ -36,7 +36,7 @@ class RelayTest : public testing::Test, public Network {
 
   /// Sends a message to site 5, and returns the relays that got a copy.
   std::vector<SiteId> list_relays(Priority priority, bool is_for_all_replicas = false) {
-    router.send_message(5, Inquire{}, {priority}, is_for_all_replicas);
+    router.send_message(ShardId{5}, Inquire{}, {priority}, is_for_all_replicas);
     return std::exchange(relay_receivers, {});
   }
 
@@ -99,7 +99,7 @@ TEST_F(RelayTest, ReportedSilenceRelaysNoNewWork) {
 
 TEST_F(RelayTest, SiteThatDoesNotReachTheDestinationIsNoRelay) {
   receive_heartbeat(5, {.silence = 30ms});
-  receive_heartbeat(1, {.silent_sites = {5}});
+  receive_heartbeat(1, {.silent_shards = {ShardId{5}}});
   receive_heartbeat(2, {.silence = 30ms});
   EXPECT_THAT(list_relays(kCompletionPriority), ElementsAre(3, 4));
 }

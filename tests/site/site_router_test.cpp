@@ -32,12 +32,13 @@ class LinearNetwork final : public Network {
 TEST(SiteRouterTest, PrefersTheNearestNeighborsToNearerContactsAsWitnesses) {
   LinearNetwork network;
   NodeContext node{.topology = Topology(6, {.replica_locations = {0}}), .network = network};
-  node.topology[0] = {.replica_locations = {0}, .neighbors = {5, 4, 3}};
+  node.topology[ShardId{0}] = {.replica_locations = {0},
+                               .neighbors = {ShardId{5}, ShardId{4}, ShardId{3}}};
   SiteRouter router(node);
-  router.prepare_contact(1);
-  router.prepare_contact(2);
+  router.prepare_contact(ShardId{1});
+  router.prepare_contact(ShardId{2});
   router.send_heartbeats({});
-  EXPECT_THAT(router.get_witnesses(), testing::ElementsAre(3, 4));
+  EXPECT_THAT(router.get_witnesses(), testing::ElementsAre(ShardId{3}, ShardId{4}));
 }
 
 TEST(SiteRouterTest, CountsTheSilenceOfASiteOnlyWhileItAsksForHeartbeats) {
@@ -52,13 +53,13 @@ TEST(SiteRouterTest, CountsTheSilenceOfASiteOnlyWhileItAsksForHeartbeats) {
   // A former leader of site 1 keeps its contacts, which the new leader does not have.
   router.observe_envelope({1, 0}, {.message = Heartbeat{.is_needed = true}});
   advance_time(1000);
-  EXPECT_TRUE(router.is_reachable(1));
+  EXPECT_TRUE(router.is_reachable(ShardId{1}));
 
-  router.prepare_contact(1);
+  router.prepare_contact(ShardId{1});
   advance_time(60);
-  EXPECT_TRUE(router.is_reachable(1));
+  EXPECT_TRUE(router.is_reachable(ShardId{1}));
   advance_time(60);
-  EXPECT_FALSE(router.is_reachable(1));
+  EXPECT_FALSE(router.is_reachable(ShardId{1}));
 }
 
 TEST(SiteRouterTest, SearchesForTheLeaderOfASilentSiteOnlyIfItNeedsThatSite) {
@@ -76,7 +77,7 @@ TEST(SiteRouterTest, SearchesForTheLeaderOfASilentSiteOnlyIfItNeedsThatSite) {
                           {.term = state::Term{1}, .message = Heartbeat{.is_needed = true}});
   EXPECT_EQ(count_heartbeats_after(1500ms), 3);
   EXPECT_EQ(count_heartbeats_after(20ms), 1);
-  router.prepare_contact(1);
+  router.prepare_contact(ShardId{1});
   EXPECT_EQ(count_heartbeats_after(20ms), 3);
 }
 
@@ -93,14 +94,14 @@ TEST(SiteRouterTest, KeepsAnotherHomesWitnessOnStandbyExceptDuringRecovery) {
     }
     return network.message_count;
   };
-  router.prepare_standby_contact(1);
+  router.prepare_standby_contact(ShardId{1});
   EXPECT_EQ(count_heartbeats_during(3s), 3);
 
-  router.send_message(1, Heartbeat{}, {kCompletionPriority});
+  router.send_message(ShardId{1}, Heartbeat{}, {kCompletionPriority});
   EXPECT_EQ(count_heartbeats_during(60ms), 3);
-  EXPECT_TRUE(router.is_reachable(1));
+  EXPECT_TRUE(router.is_reachable(ShardId{1}));
   EXPECT_EQ(count_heartbeats_during(60ms), 3);
-  EXPECT_FALSE(router.is_reachable(1));
+  EXPECT_FALSE(router.is_reachable(ShardId{1}));
 
   count_heartbeats_during(880ms);
   EXPECT_EQ(count_heartbeats_during(3s), 3);
@@ -109,31 +110,31 @@ TEST(SiteRouterTest, KeepsAnotherHomesWitnessOnStandbyExceptDuringRecovery) {
 TEST(SiteRouterTest, UsesAWitnessReportOnlyForItsPartnerAndWhileItIsHeard) {
   LinearNetwork network;
   NodeContext node{.topology = Topology(10, {.replica_locations = {0}}), .network = network};
-  node.topology[0].neighbors = {7, 8, 9};
+  node.topology[ShardId{0}].neighbors = {ShardId{7}, ShardId{8}, ShardId{9}};
   SiteRouter router(node);
   router.set_own_term(state::Term{1});
   router.send_heartbeats({});
   const auto report_round_trip = [&](Duration round_trip) {
     router.observe_envelope(
-        {7, 0},
-        {.term = state::Term{1}, .message = Heartbeat{.partner_round_trip = {{8, round_trip}}}});
+        {7, 0}, {.term = state::Term{1},
+                 .message = Heartbeat{.partner_round_trip = {{ShardId{8}, round_trip}}}});
   };
-  EXPECT_EQ(router.get_witness_round_trip(7, 8), 15ms);
+  EXPECT_EQ(router.get_witness_round_trip(ShardId{7}, ShardId{8}), 15ms);
   report_round_trip(30ms);
-  EXPECT_EQ(router.get_witness_round_trip(7, 8), 15ms);
+  EXPECT_EQ(router.get_witness_round_trip(ShardId{7}, ShardId{8}), 15ms);
   report_round_trip(4ms);
-  EXPECT_EQ(router.get_witness_round_trip(7, 8), 5ms);
-  EXPECT_EQ(router.get_witness_round_trip(8, 7), 5ms);
-  EXPECT_EQ(router.get_witness_round_trip(7, 9), 16ms);
+  EXPECT_EQ(router.get_witness_round_trip(ShardId{7}, ShardId{8}), 5ms);
+  EXPECT_EQ(router.get_witness_round_trip(ShardId{8}, ShardId{7}), 5ms);
+  EXPECT_EQ(router.get_witness_round_trip(ShardId{7}, ShardId{9}), 16ms);
   node.now.monotonic += SiteRouter::kMaxLiveSilence;
-  EXPECT_EQ(router.get_witness_round_trip(7, 8), 15ms);
+  EXPECT_EQ(router.get_witness_round_trip(ShardId{7}, ShardId{8}), 15ms);
 }
 
 class QueueingPathTest : public testing::Test {
  protected:
   QueueingPathTest() {
     router_.set_own_term(state::Term{1});
-    router_.prepare_contact(1);
+    router_.prepare_contact(ShardId{1});
     router_.observe_envelope({1, 0}, {.term = state::Term{1}, .message = Heartbeat{}});
     run_for(100ms, 0ms);
   }
@@ -150,7 +151,7 @@ class QueueingPathTest : public testing::Test {
   int count_broadcasts() {
     network_.message_count = 0;
     for (int index = 0; index < 100; ++index) {
-      router_.send_message(1, Inquire{}, {}, true);
+      router_.send_message(ShardId{1}, Inquire{}, {}, true);
     }
     return (network_.message_count - 100) / 2;
   }
@@ -175,15 +176,15 @@ TEST_F(QueueingPathTest, ANarrowLinkRaisesTheAdmissionLevelUpToTheTopClass) {
        {std::pair<Priority, int>(5, 5), {kControlPriority, 9}, {0, 0}}) {
     network_.min_prompt_priority = priority;
     run_for(20ms, 0ms);
-    EXPECT_EQ(router_.get_admission_level(1), level);
+    EXPECT_EQ(router_.get_admission_level(ShardId{1}), level);
   }
 }
 
 TEST_F(QueueingPathTest, TreatsALastingDelayAsALongerRoute) {
   run_for(900ms, 20ms);
-  EXPECT_EQ(router_.get_min_round_trip(1), 1ms);
+  EXPECT_EQ(router_.get_min_round_trip(ShardId{1}), 1ms);
   run_for(1300ms, 20ms);
-  EXPECT_EQ(router_.get_min_round_trip(1), 21ms);
+  EXPECT_EQ(router_.get_min_round_trip(ShardId{1}), 21ms);
   EXPECT_EQ(count_broadcasts(), 100);
 }
 

@@ -1,1 +1,1 @@
-firmdb_add_test(state firmdb_state)
+firmdb_add_test(state firmdb_migration)

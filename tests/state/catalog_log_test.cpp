@@ -17,7 +17,7 @@ class CatalogLogTest : public testing::Test {
   }
 
   void restore_from_snapshot() {
-    auto restored = std::make_unique<ShardState>(0, EngineOptions());
+    auto restored = std::make_unique<ShardState>(ShardId{0}, EngineOptions());
     bool is_last = false;
     for (SnapshotWriter writer(*state); !is_last;) {
       ByteWriter chunk;
@@ -30,7 +30,7 @@ class CatalogLogTest : public testing::Test {
 
   [[nodiscard]] Bytes get_changes() const { return Bytes(state->catalog.share_changes(0)); }
 
-  std::unique_ptr<ShardState> state = std::make_unique<ShardState>(0, EngineOptions());
+  std::unique_ptr<ShardState> state = std::make_unique<ShardState>(ShardId{0}, EngineOptions());
 };
 
 TEST_F(CatalogLogTest, NewLeaderReplacesAnUnfinishedVersion) {

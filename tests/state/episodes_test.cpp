@@ -2,9 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "migration/migration.h"
+#include "migration/retired_records.h"
 #include "state/entry_compression.h"
 #include "state/snapshot.h"
-#include "state/snapshot_items.h"
 #include "tests/state/state_fixture.h"
 
 namespace firmdb::state {
@@ -30,10 +31,10 @@ TEST(EpisodeSnapshot, LoadsAnEpisodeOfFormat3ThatNeedsARetry) {
   ByteWriter chunk;
   chunk.write_varint(kPlainTag);
   chunk.write_varint(8);
-  encode_to(chunk, snapshot_items::Format3EpisodesItem{
+  encode_to(chunk, migration::Format3EpisodesItem{
                        "k", {{.rule = kRule, .needs_retry = true, .committed_positions = {1}}}});
   StateFixture restored;
-  ASSERT_TRUE(restore_chunk(restored.state, chunk.get_view()));
+  ASSERT_TRUE(restore_chunk(restored.state, chunk.get_view(), migration::load_retired_item));
   const Episode& episode = *restored.state.episodes.find("k")->find_episode(kRule);
   EXPECT_EQ(episode.committed_positions, Positions{1});
   EXPECT_FALSE(episode.is_satisfied());
@@ -87,7 +88,7 @@ TEST(EpisodeSnapshot, KeepsRetriesAndTheResultsOfHandoffs) {
   ByteWriter chunk;
   ASSERT_TRUE(SnapshotWriter(source.state).write_chunk(chunk));
   StateFixture restored;
-  ASSERT_TRUE(restore_chunk(restored.state, chunk.get_view()));
+  ASSERT_TRUE(restore_chunk(restored.state, chunk.get_view(), migration::load_retired_item));
   EXPECT_EQ(restored.state.episodes.find("k")->find_episode(kRule)->retry, episode.retry);
   EXPECT_EQ(restored.state.handed_families.find(id)->progress.retry, episode.retry);
 

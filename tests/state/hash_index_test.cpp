@@ -18,7 +18,7 @@ TEST(HashIndex, AgreesWithAnOrderedMapWhileItGrows) {
   std::map<BlockId, int> expected;
   std::mt19937 random(1);
   for (int step = 0; step < 100'000; ++step) {
-    const BlockId id{static_cast<SiteId>(random() % 3), Term{1}, random() % 10'000};
+    const BlockId id{static_cast<ShardId>(random() % 3), Term{1}, random() % 10'000};
     Payload* found = map.find(id);
     ASSERT_EQ(found != nullptr, expected.contains(id));
     if (found == nullptr) {

@@ -92,12 +92,12 @@ TEST(Snapshot, CapturesTheStateAtItsStartWhileEntriesAreApplied) {
 
 TEST(Snapshot, KeepsTheFirstIncarnationOfASite) {
   StateFixture source;
-  source.apply_record(IncarnationRecord{2, 70});
-  source.apply_record(IncarnationRecord{2, 80});
+  source.apply_record(IncarnationRecord{ShardId{2}, 70});
+  source.apply_record(IncarnationRecord{ShardId{2}, 80});
   StateFixture restored;
   ASSERT_NO_FATAL_FAILURE(copy_through_snapshot(source, restored));
-  EXPECT_EQ(restored.state.incarnations.get_incarnation(1), 0);
-  EXPECT_EQ(restored.state.incarnations.get_incarnation(2), 70);
+  EXPECT_EQ(restored.state.incarnations.get_incarnation(ShardId{1}), 0);
+  EXPECT_EQ(restored.state.incarnations.get_incarnation(ShardId{2}), 70);
 }
 
 TEST(Snapshot, KeepsTheNumberingOfStreams) {

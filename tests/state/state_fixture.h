@@ -46,9 +46,9 @@ inline Bytes encode_slots(const std::vector<TestSlot>& slots) {
 }
 
 struct StateFixture {
-  ShardState state{0, EngineOptions()};
+  ShardState state{ShardId{0}, EngineOptions()};
 
-  static BlockId make_block_id(std::uint64_t sequence) { return {1, Term{1}, sequence}; }
+  static BlockId make_block_id(std::uint64_t sequence) { return {ShardId{1}, Term{1}, sequence}; }
 
   template <typename Body>
   void apply_record(const Body& body) {

@@ -7,7 +7,7 @@
 namespace firmdb::state {
 namespace {
 
-constexpr SiteId kHome = 1;
+constexpr ShardId kHome{1};
 constexpr std::uint64_t kBlockCount = 12;
 
 /// The blocks of three terms, in ascending order of `index`.
@@ -33,7 +33,7 @@ TEST(Watermark, ClosesEarlierTermsExceptForItsExceptions) {
   EXPECT_TRUE(table.is_closed({kHome, Term{2}, 2}));
   EXPECT_FALSE(table.is_closed({kHome, Term{1}, 7}));
   EXPECT_FALSE(table.is_closed({kHome, Term{2}, 3}));
-  EXPECT_FALSE(table.is_closed({0, Term{1}, 1}));
+  EXPECT_FALSE(table.is_closed({ShardId{0}, Term{1}, 1}));
 }
 
 TEST(Watermark, MergeClosesExactlyTheBlocksThatAnyInputCloses) {

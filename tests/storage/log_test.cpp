@@ -242,14 +242,14 @@ TEST_F(FormatVersionTest, KeepsVersion2IfRecoveryFails) {
 
 TEST_F(FormatVersionTest, RefusesVersion1) {
   test_support::write_file(identity_path_, format_identity(1));
-  EXPECT_THAT(try_reopen(), HasSubstr("data format 1, but this build opens only formats 2 to 4"));
+  EXPECT_THAT(try_reopen(), HasSubstr("data format 1, but this build opens only formats 2 to 5"));
   EXPECT_EQ(test_support::read_file(identity_path_), format_identity(1));
 }
 
 TEST_F(FormatVersionTest, RefusesALaterVersion) {
-  test_support::write_file(identity_path_, format_identity(5));
-  EXPECT_THAT(try_reopen(), testing::AllOf(HasSubstr("format 5"), HasSubstr("format 4")));
-  EXPECT_EQ(test_support::read_file(identity_path_), format_identity(5));
+  test_support::write_file(identity_path_, format_identity(6));
+  EXPECT_THAT(try_reopen(), testing::AllOf(HasSubstr("format 6"), HasSubstr("format 5")));
+  EXPECT_EQ(test_support::read_file(identity_path_), format_identity(6));
 }
 
 }  // namespace

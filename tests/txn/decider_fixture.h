@@ -18,13 +18,13 @@ struct DeciderTest : site::TranscriptTest, DeciderListener {
   static constexpr Duration kRevocationTime = 70ms;
   static constexpr Duration kDeadline = 90ms;
 
-  static BlockId make_id(std::uint64_t sequence) { return {0, state::Term{1}, sequence}; }
+  static BlockId make_id(std::uint64_t sequence) { return {ShardId{0}, state::Term{1}, sequence}; }
   static state::CommitValue make_commit(std::uint64_t timestamp) {
     return {make_timestamp(timestamp)};
   }
 
   /// Transactions are numbered from 0. `extra_time` delays all time limits of this one.
-  AttemptId add_attempt(const state::SiteList& sites, Duration extra_time = {},
+  AttemptId add_attempt(const std::vector<SiteId>& sites, Duration extra_time = {},
                         AttemptPlan plan = {}) {
     const WallTime start = node.now.wall + extra_time;
     Transaction& owner = owners.emplace_back();
@@ -34,7 +34,7 @@ struct DeciderTest : site::TranscriptTest, DeciderListener {
     plan.control_point = start + kControlPoint;
     program::WriteSet writes;
     for (const SiteId site : sites) {
-      writes.parts.push_back({site});
+      writes.parts.push_back({get_first_shard(site)});
     }
     return decider->add_attempt(owner, plan, witnesses, writes);
   }
@@ -46,7 +46,8 @@ struct DeciderTest : site::TranscriptTest, DeciderListener {
 
   Lines receive_vote(SiteId site, SlotMask slots, std::uint64_t proposal,
                      SlotMask promised_slots = state::kAllSlots) {
-    decider->handle_vote(site, {block, slots, promised_slots, make_timestamp(proposal)});
+    decider->handle_vote(get_first_shard(site),
+                         {block, slots, promised_slots, make_timestamp(proposal)});
     return run_poll();
   }
 
@@ -60,7 +61,8 @@ struct DeciderTest : site::TranscriptTest, DeciderListener {
   }
 
   Lines receive_report(SiteId witness, SlotMask slots, const state::DeciderState& input) {
-    decider->handle_report(witness, {block, slots, {}, 0, state::BallotStep::kLearn, input});
+    decider->handle_report(get_first_shard(witness),
+                           {block, slots, {}, 0, state::BallotStep::kLearn, input});
     return run_poll();
   }
 
@@ -69,12 +71,12 @@ struct DeciderTest : site::TranscriptTest, DeciderListener {
   }
 
   Lines receive_inquiry(const BlockId& id, SlotMask slots) {
-    decider->handle_inquiry(3, {{{id, slots}}});
+    decider->handle_inquiry(ShardId{3}, {{{id, slots}}});
     return run_poll();
   }
 
   void receive_acknowledgement(SiteId site, SlotMask slots) {
-    decider->handle_resolved(site, {{{block, slots}}});
+    decider->handle_resolved(get_first_shard(site), {{{block, slots}}});
   }
 
   /// The unapplied entries are lost.
@@ -124,7 +126,7 @@ struct DeciderTest : site::TranscriptTest, DeciderListener {
     decider->on_slots_chosen(id, slots, chosen);
   }
 
-  state::SiteList witnesses{1, 2};
+  state::ShardList witnesses{ShardId{1}, ShardId{2}};
   /// The block that the received messages name.
   BlockId block = make_id(1);
   std::deque<Transaction> owners;

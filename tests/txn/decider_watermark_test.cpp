@@ -48,7 +48,8 @@ TEST_F(DeciderWatermarkTest, AnOldOpenBlockIsAnExceptionInThisTermAndTheNext) {
   replace_leader();
   EXPECT_FALSE(is_closed(make_id(1)));
   advance_time(1s);
-  EXPECT_EQ(decider->make_watermark(), (state::Watermark{{0, state::Term{2}, 1}, {make_id(1)}}));
+  EXPECT_EQ(decider->make_watermark(),
+            (state::Watermark{{ShardId{0}, state::Term{2}, 1}, {make_id(1)}}));
 }
 
 TEST_F(DeciderWatermarkTest, AnInquiryIsAnsweredOnlyWithFinalOutcomes) {
@@ -62,7 +63,7 @@ TEST_F(DeciderWatermarkTest, AnInquiryIsAnsweredOnlyWithFinalOutcomes) {
   EXPECT_EQ(receive_inquiry(block, 0b111), Lines{"to 3: Resolve b1{2} abort"});
   apply_log();
   EXPECT_EQ(receive_inquiry(block, 0b011), Lines{"to 3: Resolve b1{0} commit@10"});
-  EXPECT_EQ(receive_inquiry({0, state::Term{2}, 1}, 0b1), Lines{})
+  EXPECT_EQ(receive_inquiry({ShardId{0}, state::Term{2}, 1}, 0b1), Lines{})
       << "a deposed leader does not know the blocks of its successor";
 }
 

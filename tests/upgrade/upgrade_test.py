@@ -205,7 +205,7 @@ class UpgradeTest(ArchiveTestCase):
         self.start_nodes()
         self.wait_until(self.check_settled)
         identities = [path.read_text() for path in self.directory.glob("data/*/IDENTITY")]
-        self.assertEqual([text.split(",")[0] for text in identities], ["FirmDB format 4"] * 9)
+        self.assertEqual([text.split(",")[0] for text in identities], ["FirmDB format 5"] * 9)
         streams = self.read_streams()
 
         for replica in range(3):

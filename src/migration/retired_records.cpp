@@ -1,0 +1,60 @@
+#include "migration/retired_records.h"
+
+#include "migration/conversion.h"
+#include "migration/migration.h"
+
+namespace firmdb::migration {
+namespace {
+
+void load_retired(state::ShardState& shard, const Format3PeerPointRecord& record) {
+  apply_record(shard, state::PeerPointRecord{record.shard, record.point.convert_point()});
+}
+
+void load_retired(state::ShardState& shard, const Format3ArmingRecord& record) {
+  state::ArmingCheckRecord converted;
+  for (const program::ArmingChange& change : record.changes) {
+    converted.authorized_changes.push_back({change});
+  }
+  apply_record(shard, converted);
+}
+
+void load_retired(state::ShardState& shard, Format3EpisodesItem& item) {
+  state::RowEpisodes row;
+  for (Format3Episode& episode : item.value) {
+    row.episodes.push_back({episode.rule, episode.started_at, episode.last_fired_at,
+                            episode.unsettled_count, episode.needs_retry,
+                            std::move(episode.committed_positions), episode.kind});
+  }
+  shard.load_episodes(item.key, std::move(row));
+}
+
+void load_retired(state::ShardState& shard, const Format3History& item) {
+  shard.history = {.end = item.end.convert_point(),
+                   .evicted_entry_count = item.evicted_entry_count,
+                   .rollback = item.rollback};
+  std::ranges::transform(item.run_ends, std::back_inserter(shard.history.run_ends),
+                         &Format3Point::convert_point);
+  std::ranges::transform(item.peer_points, std::back_inserter(shard.history.peer_points),
+                         &Format3Point::convert_point);
+}
+
+template <typename Retired>
+void load_next(state::ShardState& shard, ByteReader& reader) {
+  Retired retired;
+  decode_from(reader, retired);
+  if (!reader.has_failed()) {
+    visit_alternative([&](auto& body) { load_retired(shard, body); }, retired);
+  }
+}
+
+}  // namespace
+
+void apply_retired_record(state::ShardState& shard, ByteReader& reader) {
+  load_next<RetiredRecord>(shard, reader);
+}
+
+void load_retired_item(state::ShardState& shard, ByteReader& reader) {
+  load_next<RetiredItem>(shard, reader);
+}
+
+}  // namespace firmdb::migration

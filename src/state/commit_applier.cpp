@@ -1,0 +1,188 @@
+#include "state/apply_context.h"
+
+namespace firmdb::state {
+namespace {
+
+constexpr std::size_t kTypicalSlotCount = 16;
+constexpr std::string_view kUnknownOutcomeMessage = "no witness has answered;
+
+    void
+    complete_commits(ApplyContext & context, const HomeBlock& block, SlotMask slots,
+                     const CommitValue& value, const CommitRecord* record) {
+  // Every later leader must order the children after a commit that recovery chose.
+  context.state.clock.ceiling = std::max(context.state.clock.ceiling, value.timestamp);
+  absl::InlinedVector<HomeSlot, kTypicalSlotCount> committed;
+  for (const Slot index : SlotRange(slots)) {
+    context.state.firings.prefetch(committed.emplace_back(block.decode_slot(index)).transaction,
+                                   PrefetchStage::kBucket);
+  }
+  for (const HomeSlot& slot : committed) {
+    context.state.firings.prefetch(slot.transaction, PrefetchStage::kNode);
+  }
+  for (const HomeSlot& slot : committed) {
+    if (const Firing* firing = context.state.firings.find(slot.transaction)) {
+      prefetch_elements(firing->description);
+      context.observer.prefetch_outcome(*firing);
+    }
+  }
+  for (const HomeSlot& slot : committed) {
+    Verdict verdict{Status::kCommitted, {}, value.timestamp, value.decided_at, slot.timeline};
+    if (record != nullptr) {
+      verdict.timeline.voted = record->voted_at - slot.timeline.started_at;
+      verdict.timeline.proposed = record->proposed_at - slot.timeline.started_at;
+    }
+    Completion completion;
+    if (ByteReader reader(slot.completion); !reader.is_at_end()) {
+      decode_from(reader, completion);
+    }
+    finish_transaction(context, slot.transaction, verdict, completion, FiringResult::kWritten);
+  }
+}
+
+/// Calls `update(DeciderState&)` for the slots that are not chosen, and then completes them or
+/// calls `notify`. `commit_record` is nullptr for a step of recovery.
+template <typename Updater, typename Notifier>
+void update_home_slots(ApplyContext& context, const BlockId& id, SlotMask slots,
+                       const CommitRecord* commit_record, Updater update, Notifier notify) {
+  HomeBlock* block = context.state.home_blocks.find_for_update(id);
+  if (block == nullptr) {
+    return;
+  }
+  block->ballots.add_slots(slots);
+  block->ballots.update_groups(slots, [&](SlotMask group, DeciderState& decider) {
+    if (decider.is_chosen) {
+      return;
+    }
+    update(decider);
+    decider.is_chosen |= block->block.header.witnesses.empty() && decider.accepted;
+    if (!decider.is_chosen) {
+      notify(group, decider);
+      return;
+    }
+    context.observer.on_slots_chosen(id, group, decider);
+    if (decider.accepted->commit) {
+      complete_commits(context, *block, group, *decider.accepted->commit, commit_record);
+    }
+  });
+}
+
+}  // namespace
+
+void apply_record(ApplyContext& context, const VoteRecord& record) {
+  if (const SlotMask parent_slots = context.state.votes.apply_vote(record); parent_slots != 0) {
+    for (ExpectedFiring& child :
+         context.state.votes.list_children({record.header.id, parent_slots})) {
+      ExpectedFiring& stored = context.state.expected_firings.find_or_insert(child.id);
+      stored = std::move(child);
+      context.observer.on_firing_expected(stored);
+    }
+  }
+  context.observer.on_vote_logged(record);
+}
+
+void apply_record(ApplyContext& context, const ResolveRecord& record) {
+  if (!record.commit_timestamp && context.state.expected_firings.size() > 0) {
+    for (const ExpectedFiring& child :
+         context.state.votes.list_children({record.block, record.slots})) {
+      erase_key(context.state.expected_firings, child.id);
+    }
+  }
+  context.state.votes.apply_resolution(record);
+  context.observer.on_resolution_logged(record);
+}
+
+void apply_record(ApplyContext& context, const ApplyRecord& record) {
+  context.observer.on_writes_applied(context.state.votes.apply_writes(record));
+}
+
+void apply_record(ApplyContext& context, const WatermarkRecord& record) {
+  for (const Watermark& added : record.watermarks) {
+    context.state.watermarks.merge(added);
+    const Watermark& watermark = context.state.watermarks.by_home[added.floor.home];
+    context.state.votes.get_map().drop_closed(
+        watermark, [](const VotedBlock& block) { return !block.votes.empty(); });
+    context.state.witnessed_blocks.drop_closed(watermark,
+                                               [](const WitnessedBlock&) { return false; });
+  }
+}
+
+void apply_record(ApplyContext& context, const BlockRecord& record) {
+  HomeBlock& block = context.state.home_blocks.insert(record.header.id);
+  block.block = {record.header, record.participants, Bytes(record.slots)};
+  block.offsets.reserve(kTypicalSlotCount);
+  for (ByteReader reader(record.slots); !reader.is_at_end();) {
+    block.offsets.push_back(record.slots.size() - reader.get_remaining().size());
+    HomeSlot slot;
+    decode_from(reader, slot);
+  }
+  context.observer.on_block_logged(record.header.id);
+}
+
+void apply_record(ApplyContext& context, const CommitRecord& record) {
+  update_home_slots(
+      context, record.block, record.slots, &record,
+      [&](DeciderState& decider) {
+        if (decider.promised == kCommitBallot) {
+          decider = {.accepted = Acceptance{kCommitBallot, record.value}, .is_chosen = true};
+        }
+      },
+      [](SlotMask, const DeciderState&) {});
+}
+
+void apply_record(ApplyContext& context, const BallotRecord& record) {
+  const BallotRequest& request = record.request;
+  const auto notify = [&](SlotMask slots, const DeciderState& decider) {
+    context.observer.on_ballot_logged(record, slots, decider);
+  };
+  if (request.block.home == context.state.shard) {
+    update_home_slots(
+        context, request.block, request.slots, nullptr,
+        [&](DeciderState& decider) {
+          apply_ballot_step(decider, request.step, request.input, true);
+        },
+        notify);
+    return;
+  }
+  // Invariant: a witness that has dropped its state of a block never votes on it again.
+  if (context.state.watermarks.is_closed(request.block)) {
+    return;
+  }
+  // Invariant: a slot accepts only against every promise that precedes this record in the log.
+  BlockBallots& ballots = context.state.witnessed_blocks.find_or_insert(request.block).ballots;
+  ballots.add_slots(request.slots);
+  ballots.update_groups(request.slots, [&](SlotMask slots, DeciderState& decider) {
+    apply_ballot_step(decider, request.step, request.input, record.partner == request.block.home);
+    notify(slots, decider);
+  });
+}
+
+void apply_record(ApplyContext& context, const ForgetRecord& record) {
+  for (const BlockId& id : record.blocks) {
+    erase_key(context.state.home_blocks, id);
+    context.observer.on_block_forgotten(id);
+  }
+}
+
+void apply_record(ApplyContext& context, const UnknownOutcomeRecord& record) {
+  HomeBlock* block = context.state.home_blocks.find_for_update(record.block);
+  if (block == nullptr) {
+    return;
+  }
+  for (const Slot index : SlotRange(record.slots & ~block->unknown_slots)) {
+    const HomeSlot slot = block->decode_slot(index);
+    const Firing* firing = context.state.firings.find(slot.transaction);
+    if (firing != nullptr && !block->ballots.get_value(index).is_chosen) {
+      const Error error{Reason::kInProgress, std::string(kUnknownOutcomeMessage)};
+      context.state.outcomes.add_outcome(
+          firing->id, firing->description,
+          {Status::kOutcomeUnknown, error, {}, record.reported_at, slot.timeline}, {});
+    }
+  }
+  block->unknown_slots |= record.slots;
+}
+
+void apply_record(ApplyContext& context, const FenceRecord& record) {
+  context.state.fences.apply_record(record);
+}
+
+}  // namespace firmdb::state

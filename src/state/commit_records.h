@@ -1,0 +1,136 @@
+// The log records of the commit protocol, at homes, participants and witnesses.
+#pragma once
+
+#include "base/codec.h"
+#include "state/decider.h"
+#include "state/fence.h"
+#include "state/firing.h"
+#include "state/watermark.h"
+
+namespace firmdb::state {
+
+/// A participant's yes votes for slots of one block.
+template <typename Text>
+struct BasicVote {
+  BlockHeader header;
+  /// The slots in `work`.
+  SlotMask slots = 0;
+  /// Not empty.
+  SlotMask yes_slots = 0;
+  /// The site keeps every guard share of these slots at 0 or more.
+  SlotMask promised_slots = 0;
+  Timestamp proposal{};
+  /// For each slot: a SlotHeader, and the size and bytes of a program::SiteWork.
+  Text work;
+
+  /// A vote is named after its first yes slot.
+  [[nodiscard]] AttemptId get_id() const { return {header.id, get_first_slot(yes_slots)}; }
+};
+using VoteRecord = BasicVote<ByteView>;
+
+/// A participant learned the outcome of slots.
+struct ResolveRecord {
+  BlockId block;
+  SlotMask slots = 0;
+  /// nullopt: abort.
+  std::optional<Timestamp> commit_timestamp;
+};
+
+/// Applies committed writes to their rows and to the change stream, in this order.
+struct ApplyRecord {
+  /// See encode_applied_write().
+  ByteView writes;
+};
+
+/// Drops the tombstones and witness state of closed blocks.
+struct WatermarkRecord {
+  std::vector<Watermark> watermarks;
+};
+
+/// What home logs of a slot.
+struct HomeSlot {
+  TransactionId transaction;
+  WallTime deadline;
+  /// Without `voted` and `proposed`.
+  Timeline timeline;
+  /// The Completion of a commit, encoded. Empty if that is empty.
+  ByteView completion;
+};
+
+struct ShardSlots {
+  ShardId shard{};
+  SlotMask slots = 0;
+};
+
+/// Home started a block of attempts that write.
+template <typename Text>
+struct BasicBlock {
+  BlockHeader header;
+  absl::InlinedVector<ShardSlots, 8> participants;
+  /// An encoded HomeSlot for each slot, from slot 0.
+  Text slots;
+};
+using BlockRecord = BasicBlock<ByteView>;
+
+/// Home accepts commit in ballot 0.
+struct CommitRecord {
+  BlockId block;
+  SlotMask slots = 0;
+  CommitValue value;
+  WallTime voted_at;
+  WallTime proposed_at;
+};
+
+/// One step of a decider for each of `slots`.
+struct BallotRequest {
+  BlockId block;
+  SlotMask slots = 0;
+  /// The earliest deadline of `slots`, and the criticality: the urgency of the reply.
+  WallTime deadline;
+  Criticality criticality = 0;
+  BallotStep step = BallotStep::kAccept;
+  DeciderState input;
+
+  [[nodiscard]] bool is_commit_proposal() const {
+    return step == BallotStep::kAccept && input.accepted && input.accepted->ballot == kCommitBallot;
+  }
+};
+
+struct BallotRecord {
+  BallotRequest request;
+  /// The other decider of this step.
+  ShardId partner{};
+};
+
+/// Home drops blocks whose outcomes every participant has logged.
+struct ForgetRecord {
+  std::vector<BlockId> blocks;
+};
+
+/// Reports on the outcome stream that the firings in `slots` are undecided after their deadlines.
+struct UnknownOutcomeRecord {
+  BlockId block;
+  SlotMask slots = 0;
+  WallTime reported_at;
+};
+
+/// New tags: 66 to 77.
+using CommitRecords =
+    TaggedVariant<Tagged<4, VoteRecord>, Tagged<5, ResolveRecord>, Tagged<6, ApplyRecord>,
+                  Tagged<7, WatermarkRecord>, Tagged<8, BlockRecord>, Tagged<9, CommitRecord>,
+                  Tagged<10, BallotRecord>, Tagged<12, ForgetRecord>,
+                  Tagged<25, UnknownOutcomeRecord>, Tagged<46, FenceRecord>>;
+
+struct ApplyContext;
+void apply_record(ApplyContext& context, const VoteRecord& record);
+void apply_record(ApplyContext& context, const ResolveRecord& record);
+void apply_record(ApplyContext& context, const ApplyRecord& record);
+void apply_record(ApplyContext& context, const WatermarkRecord& record);
+void apply_record(ApplyContext& context, const BlockRecord& record);
+void apply_record(ApplyContext& context, const CommitRecord& record);
+void apply_record(ApplyContext& context, const BallotRecord& record);
+void apply_record(ApplyContext& context, const ForgetRecord& record);
+void apply_record(ApplyContext& context, const UnknownOutcomeRecord& record);
+void apply_record(ApplyContext& context, const FenceRecord& record);
+
+}  // namespace firmdb::state

@@ -1,0 +1,43 @@
+// The log records of rules' episodes.
+#pragma once
+
+#include "base/codec.h"
+#include "state/firing.h"
+
+namespace firmdb::state {
+
+struct EpisodeRecord {
+  ByteView key;
+  std::uint32_t rule = 0;
+  /// The rule fired at this event time, which starts an episode if none is open. nullopt ends it.
+  std::optional<WallTime> fired_at;
+  /// With kPending, the rule did not fire: its `pickup_delay` starts at that time, or starts again.
+  EpisodeKind kind = EpisodeKind::kLive;
+};
+
+/// Follows an EpisodeRecord that starts a pickup delay.
+struct PickupRecord {
+  ByteView key;
+  std::uint32_t rule = 0;
+  /// Episode::definition_hash.
+  std::uint32_t definition_hash = 0;
+};
+
+/// A rule with OLD has skipped a sample, because its previous firing has no outcome.
+struct SkippedSampleRecord {
+  ByteView key;
+  std::uint32_t rule = 0;
+  /// Episode::skipped_sample.
+  ByteView sample;
+};
+
+/// New tags: 56 to 65.
+using EpisodeRecords = TaggedVariant<Tagged<2, EpisodeRecord>, Tagged<41, PickupRecord>,
+                                     Tagged<42, SkippedSampleRecord>>;
+
+struct ApplyContext;
+void apply_record(ApplyContext& context, const EpisodeRecord& record);
+void apply_record(ApplyContext& context, const PickupRecord& record);
+void apply_record(ApplyContext& context, const SkippedSampleRecord& record);
+
+}  // namespace firmdb::state

@@ -1,0 +1,137 @@
+// The log records of transactions' starts, outcomes and handoffs.
+#pragma once
+
+#include "base/codec.h"
+#include "program/arming_rights.h"
+#include "state/firing.h"
+
+namespace firmdb::state {
+
+/// The first five fields of a Decision.
+struct Verdict {
+  Status status = Status::kAborted;
+  Error error;
+  Timestamp timestamp{};
+  WallTime decided_at;
+  Timeline timeline;
+
+  /// A firing that is held off has not failed, because another has acted for it.
+  [[nodiscard]] bool has_failed() const {
+    return status != Status::kCommitted && error.reason != Reason::kHeldOff;
+  }
+};
+
+/// The verdict of a firing that is refused before it starts.
+inline Verdict make_overload_verdict(WallTime refused_at) {
+  return {Status::kRefused, {Reason::kOverload}, {}, refused_at, {.started_at = refused_at}};
+}
+
+/// What home records with a transaction's verdict.
+struct Completion {
+  /// An encoded Description for a client transaction; a firing has its own.
+  Bytes description;
+  /// The encoded `readings` and `result` of the Decision, or empty if there are none.
+  Bytes output;
+  std::vector<Firing> children;
+  /// In shadow mode: the result of program::extract_shadow_writes().
+  std::string shadow_writes;
+  /// An encoded UsedSamples, which makes the firing an event, or empty.
+  Bytes samples;
+  std::vector<program::ArmingChange> arming_changes;
+
+  /// Whether a commit must be logged even if it writes no row.
+  [[nodiscard]] bool has_effects() const { return !children.empty() || !arming_changes.empty(); }
+};
+
+/// Ends a transaction that has no undecided attempt.
+struct FinishRecord {
+  TransactionId id;
+  Verdict verdict;
+  Completion completion;
+};
+
+/// This site takes over a firing from the home of its parent.
+struct HandoffRecord {
+  ShardId source{};
+  Firing firing;
+};
+
+/// The home of firing `id` has logged it.
+struct HandoffDoneRecord {
+  TransactionId id;
+};
+
+/// Ends the wait of an episode and a sensor for firing `id`, which has another home. A
+/// HandoffDoneRecord alone implies FiringResult::kWritten.
+struct HandoffResultRecord {
+  TransactionId id;
+  FiringResult result = FiringResult::kWritten;
+};
+
+/// The same for an episode's root, whose children have their own results.
+struct HandoffProgressRecord {
+  TransactionId id;
+  /// HandedFamily::progress.
+  Episode progress;
+};
+
+/// The result of firing `id`, which has another home, is overdue. Its sensor stops waiting for it,
+/// and its episode does not repeat it until the result arrives.
+struct HandoffUnknownRecord {
+  TransactionId id;
+  /// For a root whose home has reported that it awaits a descendant: HandedFamily::progress.
+  std::optional<Episode> progress;
+};
+
+/// Reports on this site's outcome stream that the home of firing `id` has not confirmed its handoff
+/// by its deadline.
+struct HandoffOverdueRecord {
+  TransactionId id;
+  WallTime reported_at;
+};
+
+/// The source of firing `id` has logged its result, so its HandedFamily is dropped.
+struct HandoffReleaseRecord {
+  TransactionId id;
+};
+
+/// Refuses the ExpectedFiring `id` and its contingency, unless it has been handed over.
+struct RefusalRecord {
+  TransactionId id;
+  WallTime refused_at;
+};
+
+/// Firing `id` starts although an earlier firing of its sensor has no outcome.
+struct UnorderedRecord {
+  TransactionId id;
+};
+
+/// Precedes the first record of a client's transaction.
+struct OwnerRecord {
+  TransactionId id;
+  std::string role;
+};
+
+/// New tags: 78 to 93.
+using FiringRecords =
+    TaggedVariant<Tagged<3, Firing>, Tagged<11, FinishRecord>, Tagged<13, HandoffRecord>,
+                  Tagged<14, HandoffDoneRecord>, Tagged<15, HandoffResultRecord>,
+                  Tagged<16, UnorderedRecord>, Tagged<17, OwnerRecord>, Tagged<24, RefusalRecord>,
+                  Tagged<34, HandoffProgressRecord>, Tagged<35, HandoffUnknownRecord>,
+                  Tagged<36, HandoffReleaseRecord>, Tagged<44, HandoffOverdueRecord>>;
+
+struct ApplyContext;
+void apply_record(ApplyContext& context, Firing& firing);
+void apply_record(ApplyContext& context, FinishRecord& record);
+void apply_record(ApplyContext& context, HandoffRecord& record);
+void apply_record(ApplyContext& context, const HandoffDoneRecord& record);
+void apply_record(ApplyContext& context, const HandoffResultRecord& record);
+void apply_record(ApplyContext& context, const UnorderedRecord& record);
+void apply_record(ApplyContext& context, OwnerRecord& record);
+void apply_record(ApplyContext& context, const RefusalRecord& record);
+void apply_record(ApplyContext& context, const HandoffProgressRecord& record);
+void apply_record(ApplyContext& context, const HandoffUnknownRecord& record);
+void apply_record(ApplyContext& context, const HandoffReleaseRecord& record);
+void apply_record(ApplyContext& context, const HandoffOverdueRecord& record);
+
+}  // namespace firmdb::state

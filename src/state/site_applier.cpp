@@ -1,0 +1,68 @@
+#include "state/apply_context.h"
+
+namespace firmdb::state {
+
+void apply_record(ApplyContext& context, const ClockRecord& record) {
+  ClockRecord& clock = context.state.clock;
+  if (context.state.history.is_run_unverified && record.step_offset > clock.step_offset)
+      [[unlikely]] {
+    context.state.arming.forget_disarming_ages(record.horizon - record.step_offset);
+  }
+  // Only a serving leader advances the horizon.
+  context.state.history.is_run_unverified &= record.horizon <= clock.horizon;
+  clock.horizon = std::max(clock.horizon, record.horizon);
+  clock.ceiling = std::max(clock.ceiling, record.ceiling);
+  clock.oldest_readable = std::max(clock.oldest_readable, record.oldest_readable);
+  clock.step_offset = std::max(clock.step_offset, record.step_offset);
+  clock.forward_offset = std::max(clock.forward_offset, record.forward_offset);
+  clock.eviction_time = std::max(clock.eviction_time, record.eviction_time);
+
+  // The horizon trails the entry's steady time by less than this.
+  context.state.votes.stamp_hold_offs(clock.horizon + (2 * kAnswerGrace) - clock.forward_offset);
+  context.state.arming.stamp_adoptions(clock.horizon + kAnswerGrace - clock.forward_offset);
+  context.state.outcomes.drop_expired(clock.horizon);
+  context.state.rows.collect_garbage(clock.oldest_readable);
+  context.state.collect_episodes(kCollectedEpisodeSlots);
+  context.state.events.run_maintenance(
+      std::min(clock.eviction_time, clock.horizon - clock.step_offset));
+}
+
+void apply_record(ApplyContext& context, const IncarnationRecord& record) {
+  IncarnationTable& table = context.state.incarnations;
+  // 0 withdraws the expectation that the site has been upgraded.
+  if (record.incarnation == 0 && table.get_incarnation(record.shard) == kUpgradedIncarnation) {
+    table.by_shard[record.shard] = 0;
+  } else {
+    table.apply_record(record);
+  }
+}
+
+void apply_record(ApplyContext& context, const RunRecord& record) {
+  context.state.history.apply_record(record);
+}
+
+void apply_record(ApplyContext& context, const RollbackRecord& record) {
+  context.state.history.rollback = record;
+}
+
+void apply_record(ApplyContext& context, const RestoreRecord& record) {
+  context.state.outcomes.apply_record(record);
+}
+
+void apply_record(ApplyContext& context, const RetentionRecord& record) {
+  context.state.retention = record;
+}
+
+void apply_record(ApplyContext& context, const PeerPointRecord& record) {
+  context.state.history.apply_record(record);
+}
+
+void apply_record(ApplyContext& context, const BranchRecord& record) {
+  context.state.history.branch = record;
+}
+
+void apply_record(ApplyContext& context, const BootRecord& record) {
+  context.state.boot.apply_record(record);
+}
+
+}  // namespace firmdb::state
