@@ -4,11 +4,11 @@ namespace firmdb::state {
 namespace {
 
 constexpr std::size_t kTypicalSlotCount = 16;
-constexpr std::string_view kUnknownOutcomeMessage = "no witness has answered;
+constexpr std::string_view kUnknownOutcomeMessage =
+    "no witness has answered; another record will have the outcome";
 
-    void
-    complete_commits(ApplyContext & context, const HomeBlock& block, SlotMask slots,
-                     const CommitValue& value, const CommitRecord* record) {
+void complete_commits(ApplyContext& context, const HomeBlock& block, SlotMask slots,
+                      const CommitValue& value, const CommitRecord* record) {
   // Every later leader must order the children after a commit that recovery chose.
   context.state.clock.ceiling = std::max(context.state.clock.ceiling, value.timestamp);
   absl::InlinedVector<HomeSlot, kTypicalSlotCount> committed;

@@ -6,12 +6,13 @@ namespace {
 
 constexpr std::string_view kUnorderedMessage =
     "started while an earlier firing of its sensor was unreachable or undecided";
-constexpr std::string_view kNoHandoffMessage = "no handoff arrived in time;
-    constexpr std::string_view kOverdueHandoffMessage = "its site has not confirmed the handoff;
+constexpr std::string_view kNoHandoffMessage =
+    "no handoff arrived in time; the parent may not have committed";
+constexpr std::string_view kOverdueHandoffMessage =
+    "its site has not confirmed the handoff; that site's stream will have the outcome";
 
-    /// No outcome in shadow mode is a commit, so that no client acts on one.
-    void
-    mark_shadow_verdict(Verdict & verdict, const Completion& completion) {
+/// No outcome in shadow mode is a commit, so that no client acts on one.
+void mark_shadow_verdict(Verdict& verdict, const Completion& completion) {
   if (std::exchange(verdict.status, Status::kAborted) != Status::kCommitted) {
     std::string& message = verdict.error.message;
     message.insert(0, message.empty() ? "in shadow mode" : "in shadow mode: ");
