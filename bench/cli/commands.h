@@ -116,6 +116,9 @@ class Reporter {
 
 /// The source of the first run's trace, and its workload without variants or scaling.
 std::pair<checker::TraceSource, Workload> load_trace_source(const RunArguments& arguments);
+/// A TOML inline table: a phase of even load, with the class weights of the busiest in `workload`.
+std::string format_even_phase(const Workload& workload, std::uint32_t start_ms,
+                              std::uint32_t rate_per_s);
 /// Writes the JSON report of `runs`, unless `path` is empty.
 void write_report(const std::filesystem::path& path, const std::vector<Json>& runs);
 

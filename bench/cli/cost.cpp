@@ -14,27 +14,28 @@ constexpr std::uint32_t kWarmupMs = 1500;
 constexpr std::uint32_t kSettlingMs = 1000;
 constexpr LoadLevels kLevels{.low_phase = 0, .high_phase = 2};
 
-/// The overrides that replace the schedule of `workload` by the two levels, with even load and the
-/// class weights of its busiest phase.
+/// The overrides that replace the schedule of `workload` by the two levels.
 std::vector<std::string> make_level_overrides(const Workload& workload,
                                               const CostArguments& arguments) {
-  const Phase& busiest = *std::ranges::max_element(workload.phases, {}, &Phase::end_rate_per_s);
-  const auto format_phase = [&](std::uint32_t start_ms, std::uint32_t rate_per_s) {
-    return fmt::format(
-        "{{start_ms = {0}, rate_per_s = [{1}, {1}], batch_interval_ms = 0, class_weights = [{2}], "
-        "hot_sites = [], hot_ratio = 0, check_rate_multiplier = 1, calm = false}}",
-        start_ms, rate_per_s, fmt::join(busiest.class_weights, ", "));
-  };
   const auto [low_rate, high_rate] = arguments.rates_per_s;
   const std::uint32_t level_ms = arguments.level_seconds * 1000;
   return {fmt::format("warmup_ms={}", kWarmupMs),
           fmt::format("duration_ms={}", 2 * level_ms + kSettlingMs), "faults=[]",
-          fmt::format("phases=[{}, {}, {}]", format_phase(0, low_rate),
-                      format_phase(level_ms, high_rate),
-                      format_phase(level_ms + kSettlingMs, high_rate))};
+          fmt::format("phases=[{}, {}, {}]", format_even_phase(workload, 0, low_rate),
+                      format_even_phase(workload, level_ms, high_rate),
+                      format_even_phase(workload, level_ms + kSettlingMs, high_rate))};
 }
 
 }  // namespace
+
+std::string format_even_phase(const Workload& workload, std::uint32_t start_ms,
+                              std::uint32_t rate_per_s) {
+  const Phase& busiest = *std::ranges::max_element(workload.phases, {}, &Phase::end_rate_per_s);
+  return fmt::format(
+      "{{start_ms = {0}, rate_per_s = [{1}, {1}], batch_interval_ms = 0, class_weights = [{2}], "
+      "hot_sites = [], hot_ratio = 0, check_rate_multiplier = 1, calm = false}}",
+      start_ms, rate_per_s, fmt::join(busiest.class_weights, ", "));
+}
 
 int execute_cost(const CostArguments& arguments, std::ostream& log) {
   if (arguments.rates_per_s.first >= arguments.rates_per_s.second) {

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "bench/cli/commands.h"
-#include "bench/workload/variants.h"
+#include "bench/cli/workload_options.h"
 
 namespace firmdb::bench {
 namespace {
@@ -58,41 +58,10 @@ void add_clock_tolerance_option(CLI::App& command, std::optional<double>& tolera
       ->check(CLI::Range(0.0, 1000.0));
 }
 
-void add_trace_options(CLI::App& command, RunArguments& arguments) {
-  command.add_option("--seed", arguments.seed, "Seed of the first run");
-  command.add_option("--storm-scale", arguments.storm_scale, "Multiply the storm phases' rates")
-      ->check(CLI::Range(0.0, 1e6));
-}
-
 void add_output_options(CLI::App& command, OutputArguments& output) {
   command.add_option("--report", output.report_file, "Write the report as JSON");
   command.add_option("--history", output.history_file, "Write the history as JSONL");
   add_clock_tolerance_option(command, output.clock_tolerance_ms);
-}
-
-void add_workload_options(CLI::App& command, RunArguments& arguments) {
-  command.add_option("FILE", arguments.workload_file, "Workload file")->required();
-  command
-      .add_option("--set", arguments.overrides, "Override a workload field: path.to.field=value")
-      ->allow_extra_args(false);
-  command
-      .add_option("--variant", arguments.variants, "Change the kind of actions; may be repeated")
-      ->check(CLI::IsMember(list_variant_names()))
-      ->allow_extra_args(false);
-  std::map<std::string, Coupling> couplings;
-  for (const Coupling coupling :
-       {Coupling::kParallel, Coupling::kSequential, Coupling::kImmediate, Coupling::kDeferred}) {
-    couplings.emplace(to_string(coupling), coupling);
-  }
-  SchemaOptions& schema = arguments.options.schema;
-  command
-      .add_option_function<std::string>(
-          "--coupling",
-          [&schema, couplings](const std::string& name) { schema.coupling = couplings.at(name); },
-          "Coupling of all actions (default: parallel)")
-      ->check(CLI::IsMember(couplings));
-  command.add_flag("--inherit-criticality", schema.inherits_criticality,
-                   "Give all fired work one criticality instead of deriving it from the reading");
 }
 
 std::vector<CLI::Option*> add_local_cluster_options(CLI::App& command,
@@ -306,8 +275,7 @@ int run_program(int argument_count, char** arguments) {
   add_workload_options(*program.add_subcommand("schema", "Print a workload's SQL"), run_arguments);
   std::optional<int> exit_code;
   add_deployment_commands(program, exit_code);
-  try {
-    program.parse(argument_count, arguments);
+  return parse_and_run(program, argument_count, arguments, [&] {
     if (exit_code) {
       return *exit_code;
     }
@@ -329,12 +297,7 @@ int run_program(int argument_count, char** arguments) {
         checker::regenerate_workload(load_trace_source(run_arguments).first),
         run_arguments.options.schema);
     return EXIT_SUCCESS;
-  } catch (const CLI::ParseError& error) {
-    return program.exit(error) == 0 ? EXIT_SUCCESS : kExitNotRun;
-  } catch (const std::exception& error) {
-    std::cout << "NOT RUN: " << error.what() << '\n';
-    return kExitNotRun;
-  }
+  });
 }
 
 }  // namespace

@@ -112,7 +112,7 @@ void SiteDriver::run_on_io_thread(const std::function<void()>& task) const {
 }
 
 bool SiteDriver::wait_until(const std::function<bool()>& condition, Duration deadline) const {
-  for (bool holds = false;; std::this_thread::sleep_for(kPollInterval)) {
+  for (bool holds = false;; context_.clock.sleep_for(kPollInterval)) {
     run_on_io_thread([&] { holds = condition(); });
     if (holds || context_.clock.get_time() > deadline) {
       return holds;
@@ -173,7 +173,7 @@ std::optional<TransactionId> SiteDriver::probe_all_keys() {
     } else if (now >= conclusive_at) {
       return std::nullopt;
     } else {
-      std::this_thread::sleep_for(kPollInterval);
+      context_.clock.sleep_for(kPollInterval);
     }
   }
   return last_probe;

@@ -10,9 +10,7 @@ namespace {
 
 config::ClusterConfig make_config(const Workload& workload, const TestClusterOptions& options) {
   config::ClusterConfig config = make_workload_config(workload);
-  read_overridden_toml("", "--engine", options.engine_overrides, [&](config::TomlTable& table) {
-    config.engine = config::read_engine_options(table);
-  });
+  config.engine = read_engine_overrides(options.engine_overrides);
   read_overridden_toml(
       "", "--replication", options.replication_overrides,
       [&](config::TomlTable& table) { config.replication = config::read_replica_options(table); });
@@ -23,6 +21,14 @@ config::ClusterConfig make_config(const Workload& workload, const TestClusterOpt
 }
 
 }  // namespace
+
+EngineOptions read_engine_overrides(const std::vector<std::string>& overrides) {
+  EngineOptions engine;
+  read_overridden_toml("", "--engine", overrides, [&](config::TomlTable& table) {
+    engine = config::read_engine_options(table);
+  });
+  return engine;
+}
 
 config::ClusterConfig make_workload_config(const Workload& workload) {
   return config::make_local_config(

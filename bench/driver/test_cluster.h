@@ -21,6 +21,8 @@ struct TestClusterOptions {
   std::filesystem::path executable;
 };
 
+/// Applies "key=value" entries to the defaults. Throws std::runtime_error.
+EngineOptions read_engine_overrides(const std::vector<std::string>& overrides);
 /// The workload's sites, replicas, placement and network, on loopback with every port 0.
 config::ClusterConfig make_workload_config(const Workload& workload);
 

@@ -63,6 +63,7 @@ class ClientProcess {
   StreamId create_stream_id() { return core_->create_stream_id(); }
 
   [[nodiscard]] SiteId get_home() const { return endpoint_.get_host().location; }
+  [[nodiscard]] const client::ClientCore& get_core() const { return *core_; }
   Process& get_process() { return process_; }
   Endpoint& get_endpoint() { return endpoint_; }
 

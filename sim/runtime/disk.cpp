@@ -54,6 +54,7 @@ WriteSequence Disk::write_term(replication::Term term) {
 }
 
 WriteSequence Disk::append_entry(LogPosition position, ByteView payload) {
+  appended_bytes_ += payload.size();
   return queue_write([position, payload = Bytes(payload)](DiskImage& image) mutable {
     const auto index = static_cast<std::uint64_t>(position.index);
     if (image.entries.empty() || index < image.first_index) {

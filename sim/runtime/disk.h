@@ -50,6 +50,8 @@ class Disk final : public replication::LogStore {
   }
   /// The time until the sync in progress completes, or 0 if there is none.
   [[nodiscard]] Duration get_remaining_sync_time() const;
+  /// The payload of all entries that were ever appended.
+  [[nodiscard]] std::uint64_t get_appended_bytes() const { return appended_bytes_; }
   [[nodiscard]] const DiskImage& get_image() const { return image_; }
   /// Requires a stopped process.
   void set_image(DiskImage image) { image_ = std::move(image); }
@@ -104,6 +106,7 @@ class Disk final : public replication::LogStore {
   Random& random_;
   Duration sync_delay_;
   MonotonicTime stalled_until_;
+  std::uint64_t appended_bytes_ = 0;
   DiskImage image_;
   VolatileState state_;
 };

@@ -8,6 +8,9 @@ Duration LinkOptions::get_round_trip(SiteId from, SiteId to) const {
   if (from == to) {
     return local_round_trip;
   }
+  if (!round_trips.empty()) {
+    return round_trips[from][to];
+  }
   const int step_count = std::abs(from % column_count - to % column_count) +
                          std::abs(from / column_count - to / column_count);
   return base_round_trip + step_count * step_round_trip;

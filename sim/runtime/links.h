@@ -25,6 +25,8 @@ struct LinkOptions {
   Duration base_round_trip = 6ms;
   Duration step_round_trip = 2ms;
   Duration local_round_trip = 200us;
+  /// If not empty, replaces the grid. Indexed by two different sites.
+  std::vector<std::vector<Duration>> round_trips;
   /// Mean of the exponential extra delay between sites, which is capped at four times the mean.
   Duration mean_jitter{};
   /// Applies between sites.

@@ -89,6 +89,9 @@ void Process::run_iteration() {
     return;
   }
   const Instant now = read_clocks();
+  if (iteration_observer_) {
+    iteration_observer_(true);
+  }
   current_events_.swap(pending_events_);
   for (const Event& event : current_events_) {
     event(*actor_, now);
@@ -96,6 +99,9 @@ void Process::run_iteration() {
   current_events_.clear();
   const MonotonicTime poll_time =
       std::clamp(actor_->poll(now), now.monotonic, now.monotonic + kMaxPollInterval);
+  if (iteration_observer_) {
+    iteration_observer_(false);
+  }
 
   busy_until_ = get_busy_time() + kIterationCost;
   charged_work_count_ = work_counter_();

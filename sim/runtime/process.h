@@ -39,6 +39,11 @@ class Process final : public BackgroundExecutor {
   void submit_work(std::function<void()> work, std::function<void()> completion) override;
   void set_extra_background_delay(Duration delay) { extra_background_delay_ = delay; }
 
+  /// `observer` is called before and after each loop iteration. It may be null.
+  void set_iteration_observer(std::function<void(bool is_start)> observer) {
+    iteration_observer_ = std::move(observer);
+  }
+
   void step_wall_clock(Duration step) { wall_offset_ += step; }
   /// Adds `cost`, which may be negative, to the CPU time of one unit of work (initially 1 us).
   void add_work_cost(Duration cost) { work_cost_ += cost; }
@@ -57,6 +62,7 @@ class Process final : public BackgroundExecutor {
   Random& random_;
   Actor* actor_ = nullptr;
   WorkCounter work_counter_;
+  std::function<void(bool is_start)> iteration_observer_;
   std::uint64_t charged_work_count_ = 0;
   Duration work_cost_ = 1us;
   std::uint64_t stop_count_ = 0;
