@@ -42,6 +42,7 @@ class ShardVector : public std::vector<T> {
   /// In ascending order.
   [[nodiscard]] std::vector<ShardId> list_shards() const {
     std::vector<ShardId> shards;
+    shards.reserve(this->size());
     for (std::size_t index = 0; index < this->size(); ++index) {
       shards.push_back(static_cast<ShardId>(index));
     }

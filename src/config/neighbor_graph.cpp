@@ -13,7 +13,7 @@ namespace firmdb::config {
 void connect_neighbor_graph(Topology& topology) {
   using Graph = boost::adjacency_list<boost::setS, boost::vecS, boost::undirectedS,
                                       boost::no_property, std::size_t>;
-  const std::size_t site_count = topology.size();
+  const auto site_count = static_cast<SiteId>(topology.size());
   if (site_count < 2) {
     return;
   }

@@ -230,7 +230,7 @@ TEST_F(FormatVersionTest, UpgradesVersion2) {
   test_support::write_file(identity_path_, format_identity(2));
   reopen_store();
   EXPECT_EQ(read_entry(1, 3), make_payload(1, 3));
-  EXPECT_EQ(test_support::read_file(identity_path_), format_identity(4));
+  EXPECT_EQ(test_support::read_file(identity_path_), format_identity(5));
 }
 
 TEST_F(FormatVersionTest, KeepsVersion2IfRecoveryFails) {

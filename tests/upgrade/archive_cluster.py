@@ -1,5 +1,6 @@
 """The cluster and the workload's constants, shared by the writer of an archive and its test."""
 
+import ctypes
 import ipaddress
 import os
 import shutil
@@ -44,11 +45,25 @@ def write_cluster_file(
     return path
 
 
+def update_birth_time(status_file: Path) -> None:
+    """A status file names its own birth time, which unpacking has changed."""
+    status, _, branches = status_file.read_text().splitlines()[0].split(" ", 2)
+    birth_time = subprocess.check_output(["stat", "--printf=%.9W", status_file], text=True)
+    line = f"{status} {birth_time if float(birth_time) else 'unknown'} {branches}"
+    compute_hash = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    compute_hash.restype = ctypes.c_uint64
+    checksum = compute_hash(line.encode(), ctypes.c_size_t(len(line)))
+    status_file.write_text(f"{line}\n{checksum:016x}\n")
+
+
 def unpack_data(archive: str, directory: Path) -> None:
     """Leaves the files like those of a cluster that has just stopped, and not like a copy."""
     shutil.unpack_archive(archive, directory)
     for segment in directory.rglob("*.segment"):
         segment.touch()
+    for name in ("STATUS", "BRANCH"):
+        for status_file in directory.rglob(name):
+            update_birth_time(status_file)
 
 
 def start_cluster(executable: str, cluster_file: Path) -> subprocess.Popen[str]:

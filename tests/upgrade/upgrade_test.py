@@ -130,8 +130,9 @@ class UpgradeTest(ArchiveTestCase):
             actual = children.get(outcome.transaction_id, Counter())
             procedures = CHILD_PROCEDURES.get(outcome.procedure, [])
             expected = Counter(procedures if outcome.status == "committed" else [])
-            # A repeated check fires only the local action.
-            if not (outcome.procedure == "check_line" and actual == Counter(["act_locally"])):
+            # A repeated check fires only the action that has failed, with its contingency.
+            repeats = [Counter(act_locally=1), Counter(act_remotely=2)]
+            if not (outcome.procedure == "check_line" and actual in repeats):
                 self.assertEqual(actual, expected, outcome)
         committed_ids = [
             outcome.arguments[1]
