@@ -110,3 +110,23 @@ A stored sample far in the future can be replaced by an earlier one, and that ru
 backward steps the duplicate carried a larger offset, so the reading became 1 s younger (seed 52002926 of `protection_schemes`,
 `P3.one_reading_version`). A sample with the stored timestamp is now ignored in that case too.
 In seed 53001754, the duplicate of an older sample did the same. So only a sample that is not in the future itself replaces a later one.
+
+## A delay that looked like a step
+
+In one overloaded run with heavy steal and no clock fault, a leader counted two steps, and committed a firing whose event time matched no sample.
+
+A probe measures a peer's clock at the midpoint of its round trip, so a queue in one direction biases it by half of the wait. Probes that took longer than the
+*typical* round trip were rejected, but a lasting queue raises that. After 2 s the last good measurement expired, and a biased one replaced it.
+Both peers then agree, because the queue is the leader's own. With replies delayed by 40 ms, site time fell by 20 ms at once, and rose again when the delay ended:
+two steps, as observed. A backward step shifts the event times of open firings (`Coordinator::rebase_transaction`), which explains the checker's report.
+The run itself was not repeated; `DelayedProbeTest` reproduces the steps.
+
+| Option | Result |
+|---|---|
+| Follow only the steps that a peer announces | Not built. A suspended machine's monotonic clock stops, and no one announces that. |
+| Move site time only to the edge of a probe's error interval | Not built. Replicas that are 30 ms apart could then no longer outvote a clock that is wrong by 14 ms. |
+| Judge a probe by the least round trip, unless it contradicts the estimate whatever its delays were | Chosen. The error under 25 s of that delay falls from 20 ms to under 0.2 ms. |
+| Also limit each move that no contradiction forces to `max_clock_error` | Chosen. It covers a replica that has never had a prompt reply: its largest jump falls from 20 ms to 2 ms. |
+
+The least round trip grows by 1 ms a second, so that a longer route is accepted in the end. A queue that delays *every* probe by 40 ms for over 38 s is therefore taken for
+a route, and site time then drifts by half of it. A real step during a delay is followed as before, with the delay's error.

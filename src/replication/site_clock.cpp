@@ -38,7 +38,8 @@ void SiteClock::send_probes(Instant now, bool is_urgent) {
 void SiteClock::on_probe(ReplicaIndex peer, const Probe& probe) {
   PeerClock& clock = peer_clocks_[peer];
   if (clock.sample && has_stepped(clock.sample->peer_clock_base, probe.clock_base)) {
-    clock = {.has_replied = true};
+    clock.sample.reset();
+    clock.next_probe = {};
   }
 }
 
@@ -57,12 +58,13 @@ bool SiteClock::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply, Insta
   const Duration offset = get_clock_base({sent_at + error, reply.wall_time});
   PeerClock& clock = peer_clocks_[peer];
   record_sample(clock, {offset, error, reply.clock_base, context_.get_time()},
-                context_.get_round_trip(peer));
+                context_.get_round_trip(peer), get_site_offset(now));
   if (!std::exchange(clock.has_replied, true) && !clock.sample) {
     // A delayed reply can complete the recovery while site time is still only the local clock. Its
     // error interval corrects a wrong local clock and leaves a correct one unchanged.
-    clock.sample = {std::clamp(get_site_offset(now), offset - error, offset + error), 2 * error,
-                    reply.clock_base, context_.get_time()};
+    const Duration estimate = std::clamp(get_site_offset(now), offset - error, offset + error);
+    clock.sample = {estimate, 2 * error, reply.clock_base, context_.get_time(),
+                    estimate != get_site_offset(now)};
   }
   // After a start, the previous site time is only the local clock, which must not count twice.
   const Duration reported_offset = offset + reply.site_time_offset;
@@ -72,25 +74,41 @@ bool SiteClock::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply, Insta
   return true;
 }
 
-void SiteClock::record_sample(PeerClock& clock, const Sample& sample, Duration round_trip) {
-  const bool is_precise = sample.error <= round_trip / 2 + context_.options.max_clock_error / 2;
-  if (clock.sample) {
-    const Duration age = sample.measured_at - clock.sample->measured_at;
-    const Duration aged_error = clock.sample->error + age / kDriftDivisor;
-    const bool is_contradicted =
-        has_stepped(clock.sample->peer_clock_base, sample.peer_clock_base) ||
-        std::chrono::abs(sample.offset - clock.sample->offset) > sample.error + aged_error;
-    if (!is_contradicted && (!is_precise || aged_error < sample.error)) {
-      return;
-    }
+void SiteClock::record_sample(PeerClock& clock, Sample sample, Duration round_trip,
+                              Duration site_offset) {
+  const Duration max_clock_error = context_.options.max_clock_error;
+  const RunningTime now = sample.measured_at;
+  const Duration min_error =
+      std::min(sample.error, clock.min_error.value_or(sample.error) +
+                                 ((now - clock.min_error_at) / kDriftDivisor / 2));
+  if (min_error == sample.error) {
+    clock.min_error = min_error;
+    clock.min_error_at = now;
   }
-  if (is_precise) {
-    clock.sample = sample;
-  } else {
+  const Sample known = clock.sample.value_or(Sample{site_offset, {}, sample.peer_clock_base, now});
+  const Duration known_error = known.error + ((now - known.measured_at) / kDriftDivisor);
+  const Duration change = sample.offset - known.offset;
+  sample.is_correction = has_stepped(known.peer_clock_base, sample.peer_clock_base) ||
+                         std::chrono::abs(change) > sample.error + known_error;
+  // The typical round trip includes a lasting queue, so only a correction may be that imprecise.
+  const bool is_precise =
+      sample.error <= (sample.is_correction ? round_trip / 2 : min_error) + (max_clock_error / 2);
+  if (!is_precise && (sample.is_correction || !clock.sample)) {
     clock.sample.reset();
-    clock.next_probe =
-        std::min(clock.next_probe, context_.get_time() + context_.options.min_election_timeout);
+    if (sample.is_correction || !clock.has_replied) {
+      clock.next_probe = std::min(clock.next_probe, now + context_.options.min_election_timeout);
+    }
+    return;
   }
+  if (!sample.is_correction && clock.sample && (!is_precise || known_error < sample.error)) {
+    return;
+  }
+  if (!sample.is_correction && !known.is_correction) {
+    const Duration remainder = change - std::clamp(change, -max_clock_error, max_clock_error);
+    sample.offset -= remainder;
+    sample.error += std::chrono::abs(remainder);
+  }
+  clock.sample = sample;
 }
 
 Duration SiteClock::get_site_offset(Instant now) const {

@@ -3,6 +3,9 @@
 // A peer's clock is kept as an offset from the local monotonic clock, so a step of the local wall
 // clock changes only one input of the median. A peer without a recent measurement counts as the
 // previous site time, and one that has never replied as the site time of a caught-up peer.
+//
+// Invariant: a delay is no evidence about a clock. Unless a measurement contradicts what is known
+// whatever its two delays were, it moves site time by at most max_clock_error, which is no step.
 #pragma once
 
 #include "replication/context.h"
@@ -34,14 +37,19 @@ class SiteClock {
     Duration error{};
     Duration peer_clock_base{};
     RunningTime measured_at;
+    /// It has contradicted the previous estimate, so that some clock is wrong or has stepped.
+    bool is_correction = false;
   };
   struct PeerClock {
     std::optional<Sample> sample;
     RunningTime next_probe;
     bool has_replied = false;
+    /// The least error of any measurement. It grows with its age, because a route can change.
+    std::optional<Duration> min_error;
+    RunningTime min_error_at;
   };
 
-  void record_sample(PeerClock& clock, const Sample& sample, Duration round_trip);
+  void record_sample(PeerClock& clock, Sample sample, Duration round_trip, Duration site_offset);
   [[nodiscard]] Duration get_site_offset(Instant now) const;
   /// A peer that has never replied counts as `unheard_offset`.
   void update_bounds(Instant now, Duration unheard_offset);
