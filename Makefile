@@ -3,7 +3,7 @@ BUILD_DIR ?= build
 FUZZ_SECONDS ?= 60
 SANITIZERS ?= address,undefined thread
 
-.PHONY: build demo test test-faults test-known-issues lint fuzz sanitize model-check compare profile package test-package install clean help
+.PHONY: build demo demo-connectors test test-faults test-known-issues lint fuzz sanitize model-check compare profile package test-package install clean help
 .NOTPARALLEL:
 
 build: ## Build the optimized programs in build/bin/
@@ -14,6 +14,11 @@ demo: ## Run a storm on a cluster sized to this machine
 	@scripts/install-packages.sh build
 	@scripts/build.sh $(BUILD_DIR) 'firmdb firmdb-bench' -DFIRMDB_BUILD_TESTS=OFF
 	@scripts/demo.sh $(BUILD_DIR)/bin bench/workloads
+
+demo-connectors: ## Run simulated phasor units through to MQTT commands; DEMO_ARGS=--help lists options
+	@scripts/install-packages.sh build connectors
+	@scripts/build.sh $(BUILD_DIR) firmdb -DFIRMDB_BUILD_TESTS=OFF
+	@examples/connectors/run_demo.py --firmdb $(BUILD_DIR)/bin/firmdb $(DEMO_ARGS)
 
 test: ## Run the tests; CTEST_ARGS='-R regex' selects some
 	@scripts/install-packages.sh build test
@@ -71,4 +76,4 @@ clean: ## Delete the build output
 	rm -rf $(BUILD_DIR) dist
 
 help: ## List the targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-14s%s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-19s%s\n", $$1, $$2 }' Makefile

@@ -16,6 +16,7 @@ void add_sql_command(CLI::App& app);
 void add_explain_command(CLI::App& app);
 void add_gateway_command(CLI::App& app);
 void add_dashboard_command(CLI::App& app);
+void add_connect_command(CLI::App& app);
 void add_credentials_command(CLI::App& app);
 void add_transfer_leadership_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
@@ -23,10 +24,12 @@ void add_restore_command(CLI::App& app);
 
 /// In the order of --help.
 inline constexpr std::array kCommandFactories = {
-    add_up_command,        add_node_command,        add_status_command,
-    add_sql_command,       add_explain_command,     add_gateway_command,
-    add_dashboard_command, add_credentials_command, add_transfer_leadership_command,
-    add_backup_command,    add_restore_command,
+    add_up_command,          add_node_command,
+    add_status_command,      add_sql_command,
+    add_explain_command,     add_gateway_command,
+    add_dashboard_command,   add_connect_command,
+    add_credentials_command, add_transfer_leadership_command,
+    add_backup_command,      add_restore_command,
 };
 
 }  // namespace firmdb::cli

@@ -58,8 +58,7 @@ Dashboard::Dashboard(const DashboardOptions& options)
 
 HttpResponse Dashboard::handle_request(std::string_view path, std::string_view authorization) {
   if (path == "/metrics") {
-    return {200, format_prometheus_metrics(monitor_.get_reports()),
-            "text/plain; version=0.0.4; charset=utf-8"};
+    return {200, format_prometheus_metrics(monitor_.get_reports()), kPrometheusContentType};
   }
   if (path == "/api/state") {
     return {200, monitor_.get_state(), kJsonType};

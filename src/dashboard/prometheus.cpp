@@ -3,9 +3,8 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <array>
 #include <map>
+#include <set>
 
 #include "dashboard/metric_help.h"
 
@@ -14,8 +13,7 @@ namespace {
 
 using Metric = NodeStatus::Metric;
 
-constexpr std::array<std::string_view, 2> kHistograms{"firmdb_commit_slack_seconds",
-                                                      "firmdb_reading_age_seconds"};
+constexpr std::string_view kBucketSuffix = "_bucket";
 
 std::vector<Metric> list_node_metrics(const launcher::NodeReport& report) {
   const auto* status = std::get_if<NodeStatus>(&report.status);
@@ -35,46 +33,58 @@ std::vector<Metric> list_node_metrics(const launcher::NodeReport& report) {
   return metrics;
 }
 
-/// Returns the name and the type of the family that contains the sample `name`.
-std::pair<std::string_view, std::string_view> identify_family(std::string_view name) {
-  for (const std::string_view histogram : kHistograms) {
-    if (name.starts_with(histogram)) {
-      return {histogram, "histogram"};
-    }
-  }
-  return {name, name.ends_with("_total") ? "counter" : "gauge"};
-}
-
-std::string format_sample(NodeId node, const Metric& metric) {
-  std::string labels = fmt::format(R"(site="{}",replica="{}")", node.site, node.replica);
+std::string format_sample(const Metric& metric) {
+  std::vector<std::string> labels;
+  labels.reserve(metric.labels.size());
   for (const auto& [name, value] : metric.labels) {
-    labels += fmt::format(
-        R"(,{}="{}")", name,
-        absl::StrReplaceAll(value, {{"\\", R"(\\)"}, {"\"", R"(\")"}, {"\n", R"(\n)"}}));
+    labels.push_back(fmt::format(
+        R"({}="{}")", name,
+        absl::StrReplaceAll(value, {{"\\", R"(\\)"}, {"\"", R"(\")"}, {"\n", R"(\n)"}})));
   }
-  return fmt::format("{}{{{}}} {}\n", metric.name, labels, metric.value);
+  return fmt::format("{}{{{}}} {}\n", metric.name, fmt::join(labels, ","), metric.value);
 }
 
 }  // namespace
 
-std::string format_prometheus_metrics(const std::vector<launcher::NodeReport>& reports) {
-  std::map<std::string, std::string> family_texts;
-  for (const launcher::NodeReport& report : reports) {
-    for (const Metric& metric : list_node_metrics(report)) {
-      const auto [family, type] = identify_family(metric.name);
-      std::string& text = family_texts[std::string(family)];
-      if (text.empty()) {
-        text =
-            fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", family, get_metric_help(family), type);
-      }
-      text += format_sample(report.node, metric);
+std::string format_samples(const std::vector<Metric>& samples,
+                           std::string_view (*get_help)(std::string_view family)) {
+  const auto remove_suffix = [](std::string_view name) { return name.substr(0, name.rfind('_')); };
+  std::set<std::string_view> histograms;
+  for (const Metric& metric : samples) {
+    if (metric.name.ends_with(kBucketSuffix)) {
+      histograms.insert(remove_suffix(metric.name));
     }
+  }
+  std::map<std::string_view, std::string> family_texts;
+  for (const Metric& metric : samples) {
+    const bool is_histogram = histograms.contains(remove_suffix(metric.name));
+    const std::string_view family = is_histogram ? remove_suffix(metric.name) : metric.name;
+    std::string& text = family_texts[family];
+    if (text.empty()) {
+      const char* scalar_type = family.ends_with("_total") ? "counter" : "gauge";
+      text = fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", family, get_help(family),
+                         is_histogram ? "histogram" : scalar_type);
+    }
+    text += format_sample(metric);
   }
   std::string document;
   for (const auto& [family, text] : family_texts) {
     document += text;
   }
   return document;
+}
+
+std::string format_prometheus_metrics(const std::vector<launcher::NodeReport>& reports) {
+  std::vector<Metric> samples;
+  for (const launcher::NodeReport& report : reports) {
+    for (Metric& metric : list_node_metrics(report)) {
+      metric.labels.insert(metric.labels.begin(),
+                           {{"site", fmt::to_string(report.node.site)},
+                            {"replica", fmt::to_string(report.node.replica)}});
+      samples.push_back(std::move(metric));
+    }
+  }
+  return format_samples(samples, get_metric_help);
 }
 
 }  // namespace firmdb::dashboard

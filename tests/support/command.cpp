@@ -21,9 +21,14 @@ bool wait_until(const std::function<bool()>& condition, Duration timeout) {
 std::filesystem::path get_firmdb_program() { return FIRMDB_PROGRAM; }
 
 CommandResult run_firmdb(std::vector<std::string> arguments) {
+  return run_program(get_firmdb_program(), std::move(arguments));
+}
+
+CommandResult run_program(const std::filesystem::path& executable,
+                          std::vector<std::string> arguments) {
   const TemporaryDirectory directory;
   const std::filesystem::path output_file = directory.get_path() / "output";
-  launcher::ChildProcess process({get_firmdb_program(), std::move(arguments), output_file});
+  launcher::ChildProcess process({executable, std::move(arguments), output_file});
   const bool has_exited = process.wait_for_exit(std::chrono::steady_clock::now() + kTestTimeout);
   return {has_exited ? process.get_exit_code().value_or(-1) : -1, read_file(output_file)};
 }

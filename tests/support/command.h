@@ -27,5 +27,7 @@ struct CommandResult {
 
 std::filesystem::path get_firmdb_program();
 CommandResult run_firmdb(std::vector<std::string> arguments);
+CommandResult run_program(const std::filesystem::path& executable,
+                          std::vector<std::string> arguments);
 
 }  // namespace firmdb::test_support

@@ -1,0 +1,1 @@
+firmdb_add_library(connect firmdb_client)

@@ -1,0 +1,1 @@
+firmdb_add_library(connect_c37118 firmdb_connect)

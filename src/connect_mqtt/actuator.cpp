@@ -1,0 +1,186 @@
+#include "connect_mqtt/actuator.h"
+
+#include <fmt/format.h>
+#include <boost/asio/post.hpp>
+
+#include "firmdb/blocking.h"
+
+namespace firmdb::connect::mqtt {
+namespace {
+
+/// Each acknowledgement is one log write at the site.
+constexpr auto kAcknowledgementInterval = std::chrono::milliseconds(20);
+constexpr auto kFinalAcknowledgementTimeout = std::chrono::seconds(2);
+/// Beyond this many, further changes wait at the site.
+constexpr std::size_t kMaxPendingCommands = 16'384;
+
+std::vector<std::string> list_peer_filters(const Mapping& mapping, Duration standby_delay) {
+  std::vector<std::string> topic_filters;
+  for (const CommandMapping& command : mapping.commands) {
+    if (standby_delay > Duration()) {
+      topic_filters.push_back(command.topic_filter);
+    }
+  }
+  return topic_filters;
+}
+
+}  // namespace
+
+struct Actuator::Mailbox {
+  void post_task(std::function<void()> task) {
+    if (const std::lock_guard lock(mutex); io_context != nullptr) {
+      boost::asio::post(*io_context, std::move(task));
+    }
+  }
+
+  std::mutex mutex;
+  boost::asio::io_context* io_context = nullptr;
+};
+
+Actuator::Actuator(boost::asio::io_context& io_context, const Mapping& mapping,
+                   Duration standby_delay, const ConnectorContext& context, TableLookup find_table)
+    : mapping_(mapping),
+      context_(context),
+      find_table_(std::move(find_table)),
+      mailbox_(std::make_shared<Mailbox>()),
+      queue_(mapping, context.client.get_home_site(), standby_delay, context.metrics),
+      send_timer_(io_context),
+      acknowledgement_timer_(io_context),
+      connection_(
+          io_context, "commands", mapping.broker, list_peer_filters(mapping, standby_delay),
+          context.metrics,
+          {.on_message =
+               [this](std::size_t, const Message& message) {
+                 mailbox_->post_task([this, message] { queue_.handle_peer_message(message); });
+               },
+           .on_reply =
+               [this](std::uint64_t sequence, int reason_code) {
+                 queue_.handle_reply(sequence, reason_code);
+                 mailbox_->post_task([this] { send_publications(); });
+               },
+           .on_ready = [this] { send_publications(); },
+           .on_closed = [this] { queue_.requeue_publications(); }}) {
+  mailbox_->io_context = &io_context;
+  follow_cursor();
+  acknowledge_periodically();
+}
+
+Actuator::~Actuator() {
+  {
+    const std::lock_guard lock(mailbox_->mutex);
+    mailbox_->io_context = nullptr;
+  }
+  if (stream_) {
+    context_.client.cancel_stream(*stream_);
+  }
+  if (const auto sequence = queue_.get_finished_sequence(); sequence > acknowledged_sequence_) {
+    const Future<std::optional<Error>> result;
+    context_.client.acknowledge_cursor(context_.client.get_home_site(), mapping_.cursor, *sequence,
+                                       result.get_callback());
+    std::ignore = result.is_ready(kFinalAcknowledgementTimeout);
+  }
+}
+
+void Actuator::follow_cursor() {
+  const auto bind_handler = [this](const auto& handler) {
+    return [this, handler, mailbox = mailbox_,
+            number = subscription_number_](const auto&... arguments) {
+      mailbox->post_task([this, handler, number, arguments...] {
+        if (number == subscription_number_) {
+          handler(arguments...);
+        }
+      });
+    };
+  };
+  const std::string name = "cursor " + mapping_.cursor;
+  stream_ = context_.client.follow_changes(
+      {.cursor = mapping_.cursor},
+      {.on_record = bind_handler([this](std::uint64_t sequence, const Change& change) {
+         handle_change(sequence, change);
+       }),
+       .on_gap = bind_handler([this](std::uint64_t first_sequence, std::uint64_t missed_count) {
+         queue_.add_gap(first_sequence, missed_count);
+         send_publications();
+       }),
+       .on_live = bind_handler([this, name](std::uint64_t) {
+         context_.metrics.get_counter("is_connected", "device", name) = 1;
+         context_.metrics.write_log(name, "following the site's changes");
+       }),
+       .on_silence = bind_handler([this, name] {
+         context_.metrics.get_counter("is_connected", "device", name) = 0;
+         context_.metrics.report_error(name, "connection", "the site is silent");
+       }),
+       .on_error = bind_handler([name](const Error& error) {
+         throw std::runtime_error(fmt::format("cannot follow {}: {}", name, error.message));
+       })});
+}
+
+void Actuator::handle_change(std::uint64_t sequence, const Change& change) {
+  TablePointer table;
+  try {
+    // This waits for the site only after DDL.
+    table = queue_.find_command(change) != nullptr ? find_table_(change.table) : nullptr;
+  } catch (const std::exception& error) {
+    context_.metrics.report_error("table " + change.table, "catalog", error.what());
+  }
+  queue_.add_change(sequence, change, table.get(), context_.client.get_site_time());
+  if (queue_.get_pending_count() >= kMaxPendingCommands) {
+    context_.client.cancel_stream(*std::exchange(stream_, std::nullopt));
+    ++subscription_number_;
+    context_.metrics.report_error(
+        "cursor " + mapping_.cursor, "backlog",
+        fmt::format("{} commands wait for the broker; later ones wait at the site",
+                    kMaxPendingCommands));
+  }
+  send_publications();
+}
+
+void Actuator::send_publications() {
+  while (connection_.can_publish()) {
+    const WallTime now = context_.client.get_site_time();
+    if (const auto publication = queue_.take_publication(now)) {
+      connection_.publish_message(publication->sequence, publication->message,
+                                  publication->time_left);
+      continue;
+    }
+    if (const std::optional<WallTime> send_time = queue_.get_next_send_time()) {
+      send_timer_.expires_after(*send_time - now);
+      send_timer_.async_wait([this](const boost::system::error_code& error) {
+        if (!error) {
+          send_publications();
+        }
+      });
+    }
+    return;
+  }
+}
+
+void Actuator::acknowledge_periodically() {
+  // Without a broker, this logs each missed command when it expires.
+  queue_.expire_commands(context_.client.get_site_time());
+  if (!stream_ && acknowledged_sequence_ == queue_.get_last_sequence()) {
+    follow_cursor();
+  }
+  const std::optional<std::uint64_t> sequence = queue_.get_finished_sequence();
+  if (sequence > acknowledged_sequence_ && !std::exchange(is_acknowledging_, true)) {
+    const auto handle_result = [this, sequence](const std::optional<Error>& error) {
+      is_acknowledging_ = false;
+      if (error) {
+        context_.metrics.report_error("cursor " + mapping_.cursor, "acknowledgement",
+                                      error->message);
+      } else {
+        acknowledged_sequence_ = sequence;
+      }
+    };
+    context_.client.acknowledge_cursor(
+        context_.client.get_home_site(), mapping_.cursor, *sequence,
+        [mailbox = mailbox_, handle_result](std::optional<Error>&& error) {
+          mailbox->post_task(std::bind_front(handle_result, std::move(error)));
+        });
+  }
+  acknowledgement_timer_.expires_after(kAcknowledgementInterval);
+  acknowledgement_timer_.async_wait(
+      [this](boost::system::error_code) { acknowledge_periodically(); });
+}
+
+}  // namespace firmdb::connect::mqtt

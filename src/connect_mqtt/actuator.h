@@ -1,0 +1,45 @@
+// Follows the cursor at the client's home site, sends its commands, and acknowledges them. It runs
+// on the thread of its io_context, which must stop before it is destroyed.
+#pragma once
+
+#include "connect/batch_publisher.h"
+#include "connect_mqtt/broker_connection.h"
+#include "connect_mqtt/command_queue.h"
+
+namespace firmdb::connect::mqtt {
+
+class Actuator {
+ public:
+  /// The references must outlive the actuator. A handler on `io_context` throws std::runtime_error
+  /// if the site ends the subscription.
+  Actuator(boost::asio::io_context& io_context, const Mapping& mapping, Duration standby_delay,
+           const ConnectorContext& context, TableLookup find_table);
+  /// Waits briefly for the acknowledgement of the finished commands.
+  ~Actuator();
+
+ private:
+  /// Lets the client's callbacks reach the actuator while it exists.
+  struct Mailbox;
+
+  void follow_cursor();
+  void handle_change(std::uint64_t sequence, const Change& change);
+  void send_publications();
+  void acknowledge_periodically();
+
+  const Mapping& mapping_;
+  ConnectorContext context_;
+  TableLookup find_table_;
+  std::shared_ptr<Mailbox> mailbox_;
+  CommandQueue queue_;
+  boost::asio::steady_timer send_timer_;
+  boost::asio::steady_timer acknowledgement_timer_;
+  /// nullopt while too many commands are pending.
+  std::optional<StreamId> stream_;
+  /// Records of an earlier subscription are ignored.
+  std::uint64_t subscription_number_ = 0;
+  std::optional<std::uint64_t> acknowledged_sequence_;
+  bool is_acknowledging_ = false;
+  BrokerConnection connection_;
+};
+
+}  // namespace firmdb::connect::mqtt

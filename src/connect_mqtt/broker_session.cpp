@@ -1,0 +1,197 @@
+#include "connect_mqtt/broker_session.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+#include <mosquitto.h>
+#include <mqtt_protocol.h>
+
+namespace firmdb::connect::mqtt {
+namespace {
+
+/// The library's minimum. It notices a silent broker after twice this time.
+constexpr int kKeepAliveSeconds = 5;
+constexpr auto kConnectTimeout = std::chrono::seconds(5);
+constexpr int kLoopTimeoutMs = 50;
+constexpr int kAtLeastOnce = 1;
+/// The library's default limit on unanswered publications, beyond which it would queue them.
+constexpr std::uint16_t kMaxWindowSize = 20;
+
+std::string describe_result(int result) {
+  return result == MOSQ_ERR_ERRNO        ? std::generic_category().message(errno)
+         : result >= MQTT_RC_UNSPECIFIED ? mosquitto_reason_string(result)
+         : result == MOSQ_ERR_KEEPALIVE  ? "the broker does not respond"
+                                         : mosquitto_strerror(result);
+}
+
+void check_result(int result, std::string_view operation) {
+  if (result != MOSQ_ERR_SUCCESS) {
+    throw std::runtime_error(fmt::format("cannot {}: {}", operation, describe_result(result)));
+  }
+}
+
+const char* get_optional_text(const std::string& text) {
+  return text.empty() ? nullptr : text.c_str();
+}
+
+mosquitto* create_handle(BrokerSession* session) {
+  static const int result = mosquitto_lib_init();
+  check_result(result, "initialize libmosquitto");
+  mosquitto* handle = mosquitto_new(nullptr, true, session);
+  check_result(handle == nullptr ? MOSQ_ERR_ERRNO : MOSQ_ERR_SUCCESS, "create an MQTT client");
+  return handle;
+}
+
+}  // namespace
+
+BrokerSession::BrokerSession(const BrokerOptions& options, std::vector<std::string> topic_filters,
+                             Handlers handlers)
+    : topic_filters_(std::move(topic_filters)),
+      handlers_(std::move(handlers)),
+      handle_(create_handle(this), mosquitto_destroy) {
+  mosquitto* const handle = handle_.get();
+  mosquitto_int_option(handle, MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5);
+  mosquitto_int_option(handle, MOSQ_OPT_TCP_NODELAY, 1);
+  check_result(mosquitto_username_pw_set(handle, get_optional_text(options.username),
+                                         get_optional_text(options.password)),
+               "set the credentials");
+  if (!options.ca_file.empty()) {
+    // Without a callback, OpenSSL would ask the terminal for the password of an encrypted key.
+    check_result(mosquitto_tls_set(handle, options.ca_file.c_str(), nullptr,
+                                   get_optional_text(options.certificate_file),
+                                   get_optional_text(options.key_file),
+                                   [](char*, int, int, void*) { return 0; }),
+                 "read the TLS files");
+  }
+  set_callbacks();
+  mosquitto_threaded_set(handle, true);
+  thread_ = std::thread([this, options] { run_loop(options); });
+}
+
+BrokerSession::~BrokerSession() {
+  is_closed_ = true;
+  thread_.join();
+}
+
+// mosquitto.h pairs mosquitto_connect_async() with the library's own thread. In 2.0.11, that thread
+// ends without a callback after a TLS error, and reconnects with a call that can block for minutes.
+void BrokerSession::run_loop(const BrokerOptions& options) {
+  const auto deadline = std::chrono::steady_clock::now() + kConnectTimeout;
+  int result =
+      mosquitto_connect_async(handle_.get(), options.host.c_str(), options.port, kKeepAliveSeconds);
+  while (result == MOSQ_ERR_SUCCESS && !is_closed_) {
+    const bool is_overdue = window_size_ == 0 && std::chrono::steady_clock::now() > deadline;
+    result = is_overdue ? MOSQ_ERR_KEEPALIVE : mosquitto_loop(handle_.get(), kLoopTimeoutMs, 1);
+  }
+  close_session(describe_result(result));
+  mosquitto_disconnect(handle_.get());
+  mosquitto_loop_write(handle_.get(), 1);
+}
+
+void BrokerSession::set_callbacks() {
+  static constexpr auto kGetSession = [](void* data) { return static_cast<BrokerSession*>(data); };
+  mosquitto* const handle = handle_.get();
+  mosquitto_log_callback_set(handle, [](mosquitto*, void* data, int level, const char* text) {
+    if (level == MOSQ_LOG_ERR && kGetSession(data)->first_logged_error_.empty()) {
+      kGetSession(data)->first_logged_error_ = fmt::format(" ({})", text);
+    }
+  });
+  mosquitto_connect_v5_callback_set(handle, [](mosquitto*, void* data, int reason_code, int,
+                                               const mosquitto_property* properties) {
+    std::uint16_t window_size = kMaxWindowSize;
+    mosquitto_property_read_int16(properties, MQTT_PROP_RECEIVE_MAXIMUM, &window_size, false);
+    kGetSession(data)->handle_connection_reply(reason_code, std::min(window_size, kMaxWindowSize));
+  });
+  mosquitto_disconnect_callback_set(handle, [](mosquitto*, void* data, int result) {
+    kGetSession(data)->close_session(describe_result(result));
+  });
+  mosquitto_subscribe_callback_set(
+      handle, [](mosquitto*, void* data, int message_id, int count, const int* reason_codes) {
+        kGetSession(data)->handle_subscription_reply(
+            message_id, count > 0 ? *reason_codes : MQTT_RC_UNSPECIFIED);
+      });
+  mosquitto_publish_v5_callback_set(handle, [](mosquitto*, void* data, int message_id,
+                                               int reason_code, const mosquitto_property*) {
+    if (!kGetSession(data)->is_closed_) {
+      kGetSession(data)->handlers_.on_reply(message_id, reason_code);
+    }
+  });
+  mosquitto_message_callback_set(
+      handle, [](mosquitto*, void* data, const mosquitto_message* received) {
+        const BrokerSession& session = *kGetSession(data);
+        const auto* payload = static_cast<const char*>(received->payload);
+        const Message message{received->topic, {payload, payload + received->payloadlen}};
+        for (std::size_t index = 0; index < session.topic_filters_.size(); ++index) {
+          bool is_match = false;
+          mosquitto_topic_matches_sub(session.topic_filters_[index].c_str(), received->topic,
+                                      &is_match);
+          if (is_match && !session.is_closed_) {
+            session.handlers_.on_message(index, message);
+          }
+        }
+      });
+}
+
+void BrokerSession::handle_connection_reply(int reason_code, std::size_t window_size) {
+  if (reason_code != MQTT_RC_SUCCESS) {
+    close_session(
+        fmt::format("the broker refused the connection: {}", mosquitto_reason_string(reason_code)));
+    return;
+  }
+  window_size_ = window_size;
+  for (std::size_t index = 0; index < topic_filters_.size(); ++index) {
+    int message_id = 0;
+    const int result = mosquitto_subscribe_v5(
+        handle_.get(), &message_id, topic_filters_[index].c_str(), kAtLeastOnce,
+        MQTT_SUB_OPT_NO_LOCAL | MQTT_SUB_OPT_SEND_RETAIN_NEVER, nullptr);
+    if (result != MOSQ_ERR_SUCCESS) {
+      close_session("cannot subscribe: " + describe_result(result));
+      return;
+    }
+    subscriptions_[message_id] = index;
+  }
+  if (subscriptions_.empty() && !is_closed_) {
+    handlers_.on_ready(window_size_);
+  }
+}
+
+void BrokerSession::handle_subscription_reply(int message_id, int reason_code) {
+  const auto subscription = subscriptions_.extract(message_id);
+  if (subscription.empty() || is_closed_) {
+    return;
+  }
+  if (reason_code >= MQTT_RC_UNSPECIFIED) {
+    handlers_.on_refused_subscription(topic_filters_[subscription.mapped()],
+                                      mosquitto_reason_string(reason_code));
+  }
+  if (subscriptions_.empty()) {
+    handlers_.on_ready(window_size_);
+  }
+}
+
+void BrokerSession::close_session(const std::string& cause) {
+  if (!is_closed_.exchange(true)) {
+    handlers_.on_closed(cause + first_logged_error_);
+  }
+}
+
+int BrokerSession::publish_message(const Message& message, std::optional<Duration> time_left) {
+  mosquitto_property* properties = nullptr;
+  const absl::Cleanup free_properties = [&] { mosquitto_property_free_all(&properties); };
+  if (time_left) {
+    const auto seconds = std::chrono::ceil<std::chrono::seconds>(*time_left).count();
+    check_result(
+        mosquitto_property_add_int32(&properties, MQTT_PROP_MESSAGE_EXPIRY_INTERVAL, seconds),
+        "set the message expiry");
+  }
+  int message_id = 0;
+  const int result = mosquitto_publish_v5(handle_.get(), &message_id, message.topic.c_str(),
+                                          static_cast<int>(message.payload.size()),
+                                          message.payload.data(), kAtLeastOnce, false, properties);
+  if (result == MOSQ_ERR_OVERSIZE_PACKET) {
+    return 0;
+  }
+  check_result(result, "publish");
+  return message_id;
+}
+
+}  // namespace firmdb::connect::mqtt

@@ -1,0 +1,88 @@
+// The actuator's logic, without I/O: changes and the broker's replies go in, messages and the
+// cursor's position come out. Times are site time. Not thread-safe.
+//
+// Invariants: no command is published at or after its deadline. The cursor passes a command only
+// after the broker has accepted it from some process, or has answered this one's report of it.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <set>
+
+#include "connect/metrics.h"
+#include "connect_mqtt/message.h"
+
+namespace firmdb::connect::mqtt {
+
+/// The PUBACK reason codes of MQTT 5. Those from 0x80 are refusals.
+inline constexpr int kPublishSuccess = 0;
+inline constexpr int kNoMatchingSubscribers = 0x10;
+
+class CommandQueue {
+ public:
+  struct Publication {
+    std::uint64_t sequence = 0;
+    Message message;
+    /// nullopt for a report.
+    std::optional<Duration> time_left;
+  };
+
+  /// A standby holds each command for `standby_delay`, or half of its time left if that is shorter.
+  /// The references must outlive the queue.
+  CommandQueue(const Mapping& mapping, SiteId site, Duration standby_delay, Metrics& metrics)
+      : mapping_(mapping), site_(site), standby_delay_(standby_delay), metrics_(metrics) {}
+
+  /// Returns nullptr if `change` is no command.
+  [[nodiscard]] const CommandMapping* find_command(const Change& change) const;
+  /// These two take the stream's records in order. `table` is the present definition of
+  /// `change.table`, or nullptr if that is unknown.
+  void add_change(std::uint64_t sequence, const Change& change, const program::Table* table,
+                  WallTime now);
+  void add_gap(std::uint64_t first_sequence, std::uint64_t missed_count);
+  /// The broker has delivered another process's command.
+  void handle_peer_message(const Message& message);
+
+  /// At the head of the queue, drops the commands that a peer has sent, and reports expired ones.
+  void expire_commands(WallTime now);
+  /// Returns the next due command, or else the next report. The caller publishes it at once.
+  std::optional<Publication> take_publication(WallTime now);
+  void handle_reply(std::uint64_t sequence, int reason_code);
+  /// The connection was lost, so the publications without a reply are queued again.
+  void requeue_publications();
+
+  /// When a standby's next command is due.
+  [[nodiscard]] std::optional<WallTime> get_next_send_time() const;
+  /// The last sequence number up to which every record is finished.
+  [[nodiscard]] std::optional<std::uint64_t> get_finished_sequence() const;
+  [[nodiscard]] std::optional<std::uint64_t> get_last_sequence() const { return last_sequence_; }
+  [[nodiscard]] std::size_t get_pending_count() const { return entries_.size(); }
+
+ private:
+  struct Entry {
+    Message message;
+    WallTime send_time;
+    WallTime deadline;
+    bool is_report = false;
+  };
+
+  void report_command(std::uint64_t sequence, std::string_view reason, std::string_view detail);
+  void queue_report(std::uint64_t sequence, std::string_view reason, nlohmann::json report);
+
+  const Mapping& mapping_;
+  SiteId site_;
+  Duration standby_delay_;
+  Metrics& metrics_;
+  /// Of the records that were added.
+  std::uint64_t first_sequence_ = UINT64_MAX;
+  std::optional<std::uint64_t> last_sequence_;
+  /// Unfinished records, by sequence number. A gap has its first number.
+  std::map<std::uint64_t, Entry> entries_;
+  std::set<std::uint64_t> unsent_commands_;
+  std::set<std::uint64_t> unsent_reports_;
+  /// Hashes of the latest peer messages, which can arrive before their changes.
+  absl::flat_hash_set<std::size_t> peer_hashes_;
+  std::deque<std::size_t> peer_hash_order_;
+};
+
+}  // namespace firmdb::connect::mqtt

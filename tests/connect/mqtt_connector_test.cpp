@@ -1,0 +1,285 @@
+// Runs `firmdb connect mqtt` between a cluster and a mosquitto on the loopback interface.
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <pwd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "connect_mqtt/broker_session.h"
+#include "tests/connect/connector_fixture.h"
+
+namespace firmdb::connect::mqtt {
+namespace {
+
+using Json = nlohmann::json;
+using test_support::wait_until;
+using test_support::write_file;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+/// Publishes readings, and records the commands and reports.
+class Device {
+ public:
+  explicit Device(const BrokerOptions& broker)
+      : session_(broker, {"breaker/#", "firmdb/#"},
+                 {.on_ready = [this](std::size_t) { is_ready_ = true; },
+                  .on_refused_subscription = [](const std::string&, const char*) {},
+                  .on_message =
+                      [this](std::size_t, const Message& message) {
+                        const Json object = Json::parse(message.payload);
+                        const std::lock_guard lock(mutex_);
+                        events_.push_back(fmt::format("{} {}", object.value("reason", "sent"),
+                                                      object.at("row").at("step").dump()));
+                      },
+                  .on_reply = [](int, int) {},
+                  .on_closed = [](const std::string&) {}}) {
+    EXPECT_TRUE(wait_until([this] { return is_ready_.load(); }));
+  }
+
+  void publish_message(const Message& message) { session_.publish_message(message, std::nullopt); }
+
+  /// Returns the events so far, such as "sent 1" and "expired 2", once they include `event`.
+  std::vector<std::string> wait_for_event(const std::string& event) {
+    EXPECT_TRUE(wait_until([&] {
+      const std::lock_guard lock(mutex_);
+      return std::ranges::count(events_, event) > 0;
+    })) << event;
+    const std::lock_guard lock(mutex_);
+    return events_;
+  }
+
+ private:
+  std::atomic<bool> is_ready_ = false;
+  std::mutex mutex_;
+  std::vector<std::string> events_;
+  BrokerSession session_;
+};
+
+class MqttConnectorTest : public ConnectorFixture {
+ protected:
+  /// Also connects the device, to a listener without TLS or passwords.
+  void start_broker(const std::string& extra_listeners = "") {
+    device_.reset();
+    const std::string file = get_directory() / "mosquitto.conf";
+    passwd entry{};
+    passwd* user = nullptr;
+    std::array<char, 4096> buffer{};
+    ::getpwuid_r(::geteuid(), &entry, buffer.data(), buffer.size(), &user);
+    write_file(file,
+               fmt::format("user {}\nper_listener_settings true\nlistener {} 127.0.0.1\n"
+                           "allow_anonymous true\nmax_queued_messages 0\nset_tcp_nodelay true\n{}",
+                           user != nullptr ? user->pw_name : "nobody", port_, extra_listeners));
+    start_program("broker", "/usr/sbin/mosquitto", {"-c", file});
+    wait_for_output("broker", "running");
+    device_.emplace(BrokerOptions{"127.0.0.1", port_});
+  }
+
+  [[nodiscard]] std::string make_mapping(const std::string& entries) const {
+    return fmt::format("cursor = 'bay'\n[broker]\nhost = '127.0.0.1'\nport = {}\n{}", port_,
+                       entries);
+  }
+
+  void start_actuator(const std::string& name, std::vector<std::string> arguments = {}) {
+    start_connector(name, "mqtt", make_mapping(kBreakerCommand), std::move(arguments));
+    wait_for_output(name, "following");
+    wait_for_output(name, "connected");
+  }
+
+  void commit_command(int step, Duration timeout = kMaxTimeout) {
+    ASSERT_TRUE(wait_until([&] {
+      return resolve_outcome(BlockingClient(get_client())
+                                 .execute_sql("INSERT INTO command VALUES (0, $1, $2)",
+                                              {std::to_string(step), step}, {.timeout = timeout}))
+                 .status == Status::kCommitted;
+    }));
+  }
+
+  void commit_expired_command(int step) {
+    constexpr Duration kTimeout = std::chrono::milliseconds(500);
+    commit_command(step, kTimeout);
+    std::this_thread::sleep_for(2 * kTimeout);
+  }
+
+  void wait_for_acknowledgement() {
+    ASSERT_TRUE(wait_for_integer("SELECT lag_records FROM firmdb_cursors", 0));
+  }
+
+  /// `command` is split at spaces, and each @ becomes the test's directory.
+  void run_tool(const std::string& command) {
+    const auto result =
+        test_support::run_program("/usr/bin/env", absl::StrSplit(expand_directory(command), ' '));
+    ASSERT_EQ(result.exit_code, 0) << result.output;
+  }
+
+  std::string expand_directory(const std::string& text) {
+    return absl::StrReplaceAll(text, {{"@", get_directory().string() + "/"}});
+  }
+
+  std::uint16_t port_ = ports_.allocate_port();
+  std::optional<Device> device_;
+};
+
+TEST_F(MqttConnectorTest, PublishesReadingsBesideMalformedAndRetainedOnes) {
+  start_broker();
+  const auto make_payload = [&](double age_seconds) {
+    const std::chrono::duration<double> now = get_client().get_site_time().time_since_epoch();
+    return Json{{"power", {{"w", 1500}}}, {"label", "a"}, {"time", now.count() - age_seconds}}
+        .dump();
+  };
+  run_tool(fmt::format("mosquitto_pub -h 127.0.0.1 -p {} -q 1 -r -t meter/1 -m {}", port_,
+                       make_payload(1)));
+  start_connector("connector", "mqtt", make_mapping(kMeterReading + kBreakerCommand));
+  wait_for_output("connector", "readings: connected");
+  device_->publish_message({"meter/2", "{\"power\":"});
+  device_->publish_message({"meter/3", make_payload(3600)});
+  device_->publish_message({"meter/4", make_payload(1)});
+  EXPECT_TRUE(wait_for_integer("SELECT count(*) FROM meter WHERE kw = 1.5 AND id >= 4", 1));
+  EXPECT_EQ(query_integer("SELECT count(*) FROM meter"), 1);
+  EXPECT_THAT(read_output("connector"),
+              HasSubstr("meter/+: message error 1: topic meter/2: column kw"));
+  EXPECT_THAT(read_output("connector"), HasSubstr("meter/+: timestamp error 1: a sample's age"));
+}
+
+TEST_F(MqttConnectorTest, AfterACrashSendsLiveCommandsAndReportsExpiredOnes) {
+  start_broker();
+  start_actuator("actuator");
+  commit_command(1);
+  device_->wait_for_event("sent 1");
+  wait_for_acknowledgement();
+  programs_.erase("actuator");
+  commit_expired_command(2);
+  commit_statement("INSERT INTO note VALUES (0, 1)");
+  commit_command(3);
+  start_actuator("actuator");
+  device_->wait_for_event("expired 2");
+  commit_command(4);
+  EXPECT_THAT(device_->wait_for_event("sent 4"),
+              ::testing::UnorderedElementsAre("sent 1", "expired 2", "sent 3", "sent 4"));
+}
+
+TEST_F(MqttConnectorTest, CommandThatExpiresWithoutABrokerIsNeverSent) {
+  start_broker();
+  start_actuator("actuator");
+  programs_.erase("broker");
+  wait_for_output("actuator", "connection error");
+  commit_expired_command(1);
+  commit_command(2);
+  wait_for_output("actuator", R"("reason":"expired")");
+  EXPECT_TRUE(wait_for_integer("SELECT lag_records FROM firmdb_cursors", 2));
+  // The device subscribes before the actuator reconnects.
+  programs_.at("actuator").send_signal(SIGSTOP);
+  start_broker();
+  programs_.at("actuator").send_signal(SIGCONT);
+  EXPECT_THAT(device_->wait_for_event("expired 1"), ElementsAre("sent 2", "expired 1"));
+  wait_for_acknowledgement();
+}
+
+TEST_F(MqttConnectorTest, StandbySendsOnlyWhatThePrimaryHasNot) {
+  start_broker();
+  start_actuator("primary");
+  start_actuator("standby", {"--standby", "--standby-delay-ms=30000"});
+  commit_command(1);
+  device_->wait_for_event("sent 1");
+  wait_for_acknowledgement();
+  programs_.erase("primary");
+  // Half of this timeout is the standby's delay.
+  commit_command(2, std::chrono::seconds(6));
+  EXPECT_THAT(device_->wait_for_event("sent 2"), ElementsAre("sent 1", "sent 2"));
+  wait_for_acknowledgement();
+}
+
+TEST_F(MqttConnectorTest, UsesTlsCredentialsAndReportsRefusals) {
+  for (const char* name : {"broker", "client"}) {
+    run_tool(
+        fmt::format("openssl req -x509 -newkey ed25519 -nodes -subj /CN={0} -addext "
+                    "subjectAltName=IP:127.0.0.1 -keyout @{0}.key -out @{0}.pem",
+                    name));
+  }
+  run_tool("mosquitto_passwd -b -c @passwords relay secret");
+  write_file(get_directory() / "acl", "user relay\ntopic breaker/1/set\ntopic firmdb/#\n");
+  const std::uint16_t tls_port = ports_.allocate_port();
+  start_broker(expand_directory(fmt::format(
+      "listener {} 127.0.0.1\ncertfile @broker.pem\nkeyfile @broker.key\ncafile @client.pem\n"
+      "require_certificate true\npassword_file @passwords\nacl_file @acl\n",
+      tls_port)));
+  const auto start_tls_connector = [&](const std::string& ca_file, const std::string& password) {
+    write_file(get_directory() / "password", password + "\r\n");
+    start_connector("actuator", "mqtt",
+                    fmt::format(R"(cursor = "bay"
+        [broker]
+        host = "127.0.0.1"
+        port = {}
+        ca_file = "{}"
+        certificate_file = "client.pem"
+        key_file = "client.key"
+        username = "relay"
+        password_file = "password"
+        {})",
+                                tls_port, ca_file, kBreakerCommand));
+  };
+  start_tls_connector("client.pem", "secret");
+  wait_for_output("actuator", "certificate verify failed");
+  start_tls_connector("broker.pem", "wrong");
+  wait_for_output("actuator", "the broker refused the connection: Not authorized");
+  start_tls_connector("broker.pem", "secret");
+  wait_for_output("actuator", "following");
+  commit_command(1);
+  commit_command(2);
+  EXPECT_THAT(device_->wait_for_event("refused 2"), ElementsAre("sent 1", "refused 2"));
+
+  launcher::ChildProcess& actuator = programs_.at("actuator");
+  actuator.send_signal(SIGTERM);
+  ASSERT_TRUE(wait_until([&] { return actuator.has_exited(); }));
+  EXPECT_EQ(actuator.get_exit_code(), 0);
+}
+
+TEST_F(MqttConnectorTest, ResendsACommandThatTheBrokerDidNotAnswer) {
+  start_broker();
+  start_actuator("actuator");
+  programs_.at("broker").send_signal(SIGSTOP);
+  commit_command(1);
+  ASSERT_TRUE(wait_for_integer("SELECT lag_records FROM firmdb_cursors", 1));
+  programs_.at("actuator").send_signal(SIGSTOP);
+  start_broker();
+  programs_.at("actuator").send_signal(SIGCONT);
+  EXPECT_THAT(device_->wait_for_event("sent 1"), ElementsAre("sent 1"));
+  wait_for_acknowledgement();
+}
+
+TEST_F(MqttConnectorTest, SendsABacklogBeyondItsQueueOnceAndInOrder) {
+  constexpr int kBatchSize = 1'000;
+  constexpr int kCommandCount = 17 * kBatchSize;
+  start_broker();
+  programs_.at("broker").send_signal(SIGSTOP);
+  start_connector("actuator", "mqtt", make_mapping(kBreakerCommand + "grace_ms = 600000"));
+  wait_for_output("actuator", "following");
+  for (int first = 1; first < kCommandCount; first += kBatchSize) {
+    commit_statement(
+        fmt::format("DO $$ BEGIN FOR n IN {}..{} LOOP INSERT INTO command "
+                    "VALUES (0, (100000 + n)::text, n); END LOOP; END $$",
+                    first, first + kBatchSize - 1));
+  }
+  wait_for_output("actuator", "backlog error");
+  programs_.at("actuator").send_signal(SIGSTOP);
+  start_broker();
+  programs_.at("actuator").send_signal(SIGCONT);
+  const auto events = device_->wait_for_event(fmt::format("sent {}", kCommandCount));
+  ASSERT_EQ(events.size(), kCommandCount);
+  for (int index = 0; index < kCommandCount; ++index) {
+    ASSERT_EQ(events[index], fmt::format("sent {}", index + 1));
+  }
+}
+
+TEST_F(MqttConnectorTest, ExitsIfTheSiteRefusesTheCursor) {
+  start_broker();
+  start_connector("actuator", "mqtt",
+                  absl::StrReplaceAll(make_mapping(kBreakerCommand), {{"bay", "bay 1"}}));
+  launcher::ChildProcess& actuator = programs_.at("actuator");
+  ASSERT_TRUE(wait_until([&] { return actuator.has_exited(); }));
+  EXPECT_EQ(actuator.get_exit_code(), 1);
+  EXPECT_THAT(read_output("actuator"), HasSubstr("cannot follow cursor bay 1: "));
+}
+
+}  // namespace
+}  // namespace firmdb::connect::mqtt
