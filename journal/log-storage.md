@@ -87,3 +87,18 @@ containers, but `io_submit` may block on the file system's journal, which would 
 
 Part of the nodes' gain only moves: kernel workers now run the sync, on the CPU that takes the disk's interrupts, and use
 0.6 to 0.75 of it. The thread remains for what can block or take long: a new segment, over 512 KiB, and emulated delays.
+
+## A submission that blocks
+
+Samples of `/proc/PID/stack` found an event loop asleep inside `io_uring_enter`, once for 7 ms. If a direct write completes before its
+submission returns, Linux runs the completion, and with it the `RWF_DSYNC` flush, in the submitter. `handoff_cost` now counts the
+submissions during which its thread slept. Five alternating runs of 19,200 writes, on a machine with a load average of 30:
+
+| Submission | Blocked submissions | Process's CPU time for a write, us |
+|---|---|---|
+| Direct | 3, 3, 5, 4, 6 | 29, 33, 23, 31, 44 |
+| With two no-ops, so that the block layer's plug holds the write until the submission ends | 1, 2, 15, 2, 2 | 28, 34, 33, 40, 51 |
+| `IOSQE_ASYNC` (chosen) | 0, 0, 0, 0, 0 | 43, 44, 40, 52, 68 |
+
+I had expected the plug to close the race for free. I did not find out what those submissions waited for. The flag is the documented way, and costs
+11 to 24 us and one or two context switches for each write, about 0.7 cores at the storm's 45,000 writes a second. A stall of 7 ms is most of an election timeout, so I took it.

@@ -1,12 +1,13 @@
 // Measures the whole machine's CPU time for one durable 4 KiB write that an event loop starts and
 // awaits. 24 loops each start one every 1.5 ms.
-// Usage: handoff_cost DIRECTORY inline|thread|io_uring|aio
+// Usage: handoff_cost DIRECTORY inline|thread|io_uring|io_uring_async|io_uring_plugged|aio
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -27,6 +28,13 @@ constexpr int kLoopCount = 24;
 constexpr int kWriteCount = 800;
 constexpr std::size_t kWriteBytes = 4096;
 alignas(kWriteBytes) std::array<char, kWriteCount * kWriteBytes> zeros;
+std::atomic<int> blocked_submission_count = 0;
+
+long read_sleep_count() {
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
+}
 
 class Writer {
  public:
@@ -34,7 +42,7 @@ class Writer {
       : method_(method), file_(::open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT, 0600)) {
     FIRMDB_ASSERT(file_ >= 0);
     FIRMDB_ASSERT(::write(file_, zeros.data(), zeros.size()) > 0 && ::fsync(file_) == 0);
-    FIRMDB_ASSERT(io_uring_queue_init(2, &ring_, 0) == 0);
+    FIRMDB_ASSERT(io_uring_queue_init(4, &ring_, 0) == 0);
     FIRMDB_ASSERT(::syscall(SYS_io_setup, 2, &aio_context_) == 0);
   }
 
@@ -45,7 +53,7 @@ class Writer {
       requested_offset_ = offset;
       requested_offset_.notify_one();
       wait_for_event();
-    } else if (method_ == "io_uring") {
+    } else if (method_.starts_with("io_uring")) {
       write_with_ring(offset);
     } else {
       write_with_aio(offset);
@@ -66,8 +74,17 @@ class Writer {
   }
 
   void write_with_ring(off_t offset) {
-    io_uring_prep_writev2(io_uring_get_sqe(&ring_), file_, &data_, 1, offset, RWF_DSYNC);
+    io_uring_sqe* const request = io_uring_get_sqe(&ring_);
+    io_uring_prep_writev2(request, file_, &data_, 1, offset, RWF_DSYNC);
+    io_uring_sqe_set_flags(request, method_ == "io_uring_async" ? IOSQE_ASYNC : 0);
+    for (int count = 0; method_ == "io_uring_plugged" && count < 2; ++count) {
+      io_uring_sqe* const filler = io_uring_get_sqe(&ring_);
+      io_uring_prep_nop(filler);
+      io_uring_sqe_set_flags(filler, IOSQE_CQE_SKIP_SUCCESS);
+    }
+    const long initial_sleep_count = read_sleep_count();
     io_uring_submit(&ring_);
+    blocked_submission_count += read_sleep_count() > initial_sleep_count ? 1 : 0;
     io_uring_cqe* completion = nullptr;
     while (io_uring_peek_cqe(&ring_, &completion) != 0) {
       wait_until_readable(ring_.ring_fd);
@@ -156,9 +173,11 @@ int main(int argc, char** argv) {
   loops.clear();
   const auto [final_busy_s, final_switch_count] = read_machine_counters();
   constexpr double kTotalCount = kLoopCount * kWriteCount;
-  fmt::print("{:9} machine {:.0f} us, process {:.0f} us, {:.1f} switches, latency {:.0f} us\n",
-             argv[2], (final_busy_s - busy_s) * 1e6 / kTotalCount,
-             static_cast<double>(std::clock() - process_start) / kTotalCount,
-             (final_switch_count - switch_count) / kTotalCount,
-             static_cast<double>(total_latency_ns) / 1e3 / kTotalCount);
+  fmt::print(
+      "{:9} machine {:.0f} us, process {:.0f} us, {:.1f} switches, latency {:.0f} us, "
+      "{} blocked submissions\n",
+      argv[2], (final_busy_s - busy_s) * 1e6 / kTotalCount,
+      static_cast<double>(std::clock() - process_start) / kTotalCount,
+      (final_switch_count - switch_count) / kTotalCount,
+      static_cast<double>(total_latency_ns) / 1e3 / kTotalCount, blocked_submission_count.load());
 }

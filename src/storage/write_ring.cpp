@@ -28,6 +28,9 @@ bool WriteRing::start_write(const File& file, std::uint64_t offset, ByteView byt
   }
   ::io_uring_prep_write(request, file.get_descriptor(), bytes.data(), bytes.size(), offset);
   request->rw_flags = RWF_DSYNC;
+  // Otherwise the submitter starts the write, and runs its flush too if the device has completed
+  // the write by then: journal/log-storage.md.
+  ::io_uring_sqe_set_flags(request, IOSQE_ASYNC);
   is_writing_ = ::io_uring_submit(&ring_) == 1;
   return is_writing_;
 }
