@@ -16,7 +16,7 @@ Only the last option was built. The others were rejected on paper.
 |---|---|
 | TCP with TLS | A 200 ms minimum retransmission timeout, and one loss blocks every priority. |
 | QUIC (ngtcp2) | OpenSSL 3.0 has no QUIC interface, so it needs a second TLS library. A stream for each message is per-message state; QUIC datagrams need our own reliability layer anyway, and slow start throttles the first round trips of a storm. |
-| DTLS 1.2 with a reliability layer | Chosen. Records are independent, and the cryptography stays in OpenSSL. |
+| DTLS 1.2 with a reliability layer | Chosen. Records are independent, and the cryptography stays in OpenSSL. Its record layer was [replaced](record-layer.md) later. |
 
 The layer acknowledges chunks, which are runs of messages of one priority. Acknowledging messages
 would cost state for each. Acknowledging whole datagrams would make a retransmission or a redundant
@@ -60,7 +60,7 @@ Milliseconds of each second left for a saturated Actor at the design load, in th
 The first variant raised the tail and caused 450 to 930 spurious retransmissions a second, probably
 because the thread sometimes waited for a CPU. Heartbeats would wait with it. In the chosen variant,
 the loop uses the thread only above 75% load, and sends a batch itself if the thread has not started
-on the previous one. Encryption stays on the loop: one `SSL` object cannot be used by two threads.
+on the previous one. Encryption stays on the loop.
 
 The transport and the generator still take about half of a core at that load, twice the sum above.
 

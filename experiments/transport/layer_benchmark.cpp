@@ -54,25 +54,17 @@ void measure_connection(std::size_t batch_size) {
   });
 }
 
-void measure_records(const DtlsContext& context, std::size_t datagram_bytes) {
-  DtlsSession initiator(context, 4000);
-  DtlsSession challenger(context, 4000);
-  DtlsSession responder(context, 4000);
-  initiator.continue_handshake({});
-  challenger.verify_cookie(initiator.take_output().at(0), "address");
-  initiator.continue_handshake(challenger.take_output().at(0));
-  responder.verify_cookie(initiator.take_output().at(0), "address");
-  responder.continue_handshake({});
-  initiator.continue_handshake(responder.take_output().at(0));
-  responder.continue_handshake(initiator.take_output().at(0));
-  initiator.continue_handshake(responder.take_output().at(0));
+void measure_records(std::size_t datagram_bytes) {
+  RecordCipher cipher({}, {}, TransportOptions().max_key_usage);
   Bytes plaintext(to_packet_bytes(datagram_bytes), 'x');
-  Bytes record(plaintext.size() + kRecordOverheadBytes, '\0');
-  print_cost(fmt::format("DTLS record, {} bytes", datagram_bytes), [&] {
-    initiator.encrypt_record(plaintext, record);
-    FIRMDB_ASSERT(responder.decrypt_record(record, plaintext) == plaintext.size());
+  Bytes datagram(datagram_bytes, '\0');
+  print_cost(fmt::format("record, {} bytes", datagram_bytes), [&] {
+    cipher.encrypt_record({}, plaintext, datagram);
+    FIRMDB_ASSERT(cipher.decrypt_record(datagram, plaintext).status == RecordStatus::kAccepted);
     return 1;
   });
+  print_cost(fmt::format("copy, {} bytes", datagram_bytes),
+             [&] { return datagram.copy(plaintext.data(), plaintext.size()) > 0 ? 1 : 0; });
 }
 
 void measure_socket(std::size_t datagram_bytes) {
@@ -93,14 +85,13 @@ void measure_socket(std::size_t datagram_bytes) {
 
 int main() {
   using namespace firmdb::net;
-  const DtlsContext context(TemporaryAuthority().issue_credentials({}));
   print_cost("monotonic clock", [] { return read_monotonic_clock() < kNever ? 1 : 0; });
   for (const std::size_t batch_size : {1, 18, 100}) {
     measure_connection(batch_size);
   }
   for (const std::size_t datagram_bytes :
        {std::size_t{100}, kBaseDatagramBytes, kMaxDatagramBytes}) {
-    measure_records(context, datagram_bytes);
+    measure_records(datagram_bytes);
     measure_socket(datagram_bytes);
   }
 }

@@ -9,7 +9,7 @@ namespace {
 
 constexpr net::ConnectionOptions kConnectionOptions{.max_packet_bytes = 1351,
                                                     .receive_window_bytes = 256 << 10};
-/// IP, UDP, the envelope and the DTLS record.
+/// An upper bound on IP, UDP and the record's header and tag.
 constexpr std::size_t kHeaderBytes = 77;
 constexpr Duration kMaxQueueDelay = 128ms;
 /// After an idle period, the bytes of this much time pass at once.

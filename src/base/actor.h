@@ -101,6 +101,21 @@ struct SendOptions {
   std::uint64_t deduplication_key = 0;
 };
 
+/// The wire versions from `min` to `max`. The default is what this build supports.
+struct WireVersions {
+  std::uint8_t min = 7;
+  std::uint8_t max = 7;
+};
+
+/// What the handshake of a session has negotiated.
+struct SessionVersion {
+  /// The highest wire version that both ends support.
+  std::uint8_t version = WireVersions().max;
+  std::uint8_t peer_max_version = WireVersions().max;
+
+  bool operator==(const SessionVersion&) const = default;
+};
+
 /// Authenticated message delivery. Protocols must stay safe if messages are lost, delayed,
 /// reordered or duplicated. A session with a node is opened by the first send to it.
 class Network {
@@ -112,6 +127,10 @@ class Network {
   virtual void send_message(PeerId peer, ByteView message, const SendOptions& options) = 0;
   /// Typical round trip, robust to a pause of either end; nullopt before the first measurement.
   [[nodiscard]] virtual std::optional<Duration> get_round_trip(PeerId peer) const = 0;
+  /// nullopt without a session. It can change only between on_disconnect() and on_connect().
+  [[nodiscard]] virtual std::optional<SessionVersion> get_session_version(PeerId /*peer*/) const {
+    return SessionVersion();
+  }
   /// Bytes queued for `peer` or sent and unacknowledged.
   [[nodiscard]] virtual std::size_t get_backlog_bytes(PeerId peer) const = 0;
   /// The lowest priority whose queued bytes the link to `peer` can carry within `max_delay`, after

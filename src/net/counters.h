@@ -17,8 +17,13 @@ struct EndpointCounters {
   std::uint64_t datagrams_received = 0;
   /// Malformed, not authentic, or for an unknown session.
   std::uint64_t datagrams_rejected = 0;
+  /// Received before, or overtaken by more records than the ReplayWindow holds.
+  std::uint64_t datagrams_duplicated = 0;
   std::uint64_t datagrams_dropped_by_kernel = 0;
   std::uint64_t datagrams_dropped_by_emulation = 0;
+  /// Datagrams that the kernel refused to send.
+  std::uint64_t send_errors = 0;
+  std::uint64_t send_buffer_overflows = 0;
   std::uint64_t bytes_sent = 0;
   std::uint64_t bytes_received = 0;
   std::uint64_t retransmissions = 0;

@@ -1,5 +1,6 @@
 #include "net/dtls.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <openssl/err.h>
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
@@ -12,42 +13,25 @@ namespace {
 /// OpenSSL treats a timer as expired 15 ms early.
 constexpr unsigned kFirstTimeoutUs = 45'000;
 constexpr unsigned kMaxTimeoutUs = 200'000;
+/// Both are from the ranges for private use: RFC 8446, section 11, and RFC 5705, section 4.
+constexpr unsigned kVersionExtensionType = 0xFFDB;
+constexpr std::string_view kExporterLabel = "EXPERIMENTAL firmdb records";
 
 DtlsSession& get_session(BIO* bio) { return *static_cast<DtlsSession*>(BIO_get_data(bio)); }
 
-/// Returns the size of the encrypted data or alert record that starts `record`, or 0. OpenSSL sees
-/// nothing else after the handshake, so forged records cannot change its state or stay in its
-/// buffers.
-std::size_t measure_protected_record(ByteView record) {
-  if (record.size() <= kRecordOverheadBytes) {
-    return 0;
-  }
-  const auto read_uint16 = [&](std::size_t offset) {
-    return static_cast<std::uint8_t>(record[offset]) * std::size_t{256} +
-           static_cast<std::uint8_t>(record[offset + 1]);
-  };
-  constexpr std::size_t kVersionOffset = 1;
-  constexpr std::size_t kEpochOffset = 3;
-  constexpr std::size_t kLengthOffset = 11;
-  const std::size_t size = DTLS1_RT_HEADER_LENGTH + read_uint16(kLengthOffset);
-  const bool is_valid = (record[0] == SSL3_RT_APPLICATION_DATA || record[0] == SSL3_RT_ALERT) &&
-                        read_uint16(kVersionOffset) == DTLS1_2_VERSION &&
-                        read_uint16(kEpochOffset) == 1 && size > kRecordOverheadBytes &&
-                        size <= record.size();
-  return is_valid ? size : 0;
-}
-
 }  // namespace
 
-DtlsContext::DtlsContext(const Credentials& credentials)
+DtlsContext::DtlsContext(const Credentials& credentials, WireVersions versions)
     : bio_method_(BIO_meth_new(BIO_TYPE_SOURCE_SINK, "firmdb datagram")),
-      context_(SSL_CTX_new(DTLS_method())) {
+      context_(SSL_CTX_new(DTLS_method())),
+      versions_{versions.min, versions.max} {
   SSL_CTX* const context = context_.get();
   check_openssl_call(bio_method_ && context_ &&
                          SSL_CTX_set_min_proto_version(context, DTLS1_2_VERSION) == 1 &&
                          SSL_CTX_set_max_proto_version(context, DTLS1_2_VERSION) == 1 &&
                          SSL_CTX_set_cipher_list(context, "ECDHE-ECDSA-AES128-GCM-SHA256") == 1 &&
                          SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1 &&
+                         DtlsSession::add_version_extension(*context) &&
                          RAND_bytes(cookie_key_.data(), cookie_key_.size()) == 1,
                      "configure DTLS");
   check_openssl_call(
@@ -89,6 +73,27 @@ void DtlsSession::install_callbacks(SSL_CTX& context, BIO_METHOD& method) {
   });
 }
 
+// The Finished messages cover both hellos, so nobody can force a lower version.
+bool DtlsSession::add_version_extension(SSL_CTX& context) {
+  const auto write_versions = [](SSL* ssl, unsigned, unsigned, const unsigned char** bytes,
+                                 std::size_t* size, X509*, std::size_t, int*, void*) {
+    const auto& versions = get_session(SSL_get_rbio(ssl)).context_.versions_;
+    *bytes = versions.data();
+    *size = versions.size();
+    return 1;
+  };
+  const auto read_versions = [](SSL* ssl, unsigned, unsigned, const unsigned char* bytes,
+                                std::size_t size, X509*, std::size_t, int*, void*) {
+    if (size >= 2) {
+      get_session(SSL_get_rbio(ssl)).peer_versions_ = {bytes[0], bytes[1]};
+    }
+    return 1;
+  };
+  return SSL_CTX_add_custom_ext(&context, kVersionExtensionType,
+                                SSL_EXT_CLIENT_HELLO | SSL_EXT_TLS1_2_SERVER_HELLO, write_versions,
+                                nullptr, nullptr, read_versions, nullptr) == 1;
+}
+
 DtlsSession::DtlsSession(const DtlsContext& context, std::size_t max_flight_bytes)
     : context_(context),
       ssl_(SSL_new(context.context_.get())),
@@ -111,10 +116,7 @@ int DtlsSession::read_input(std::span<char> buffer) {
 }
 
 void DtlsSession::write_output(ByteView bytes) {
-  if (!record_output_.empty()) {
-    FIRMDB_ASSERT(bytes.size() == record_output_.size());
-    bytes.copy(record_output_.data(), bytes.size());
-  } else if (!output_.empty() && output_.back().size() + bytes.size() <= max_flight_bytes_) {
+  if (!output_.empty() && output_.back().size() + bytes.size() <= max_flight_bytes_) {
     output_.back().append(bytes);
   } else {
     output_.emplace_back(bytes);
@@ -174,37 +176,22 @@ WallTime DtlsSession::get_peer_expiry() const {
   return find_expiry(*SSL_get0_verified_chain(ssl_.get()));
 }
 
-std::size_t DtlsSession::encrypt_record(ByteView plaintext, std::span<char> record) {
-  const std::size_t record_size = plaintext.size() + kRecordOverheadBytes;
-  FIRMDB_ASSERT(record_size <= record.size());
-  record_output_ = record.first(record_size);
-  const int result = SSL_write(ssl_.get(), plaintext.data(), static_cast<int>(plaintext.size()));
-  record_output_ = {};
-  if (result <= 0) {
-    ERR_clear_error();
-    return 0;
+std::unique_ptr<RecordCipher> DtlsSession::create_cipher(const KeyUsage& max_usage) {
+  FIRMDB_ASSERT(!std::exchange(has_cipher_, true));
+  if (SSL_get_extms_support(ssl_.get()) != 1) {
+    return nullptr;
   }
-  return record_size;
-}
-
-std::size_t DtlsSession::decrypt_record(ByteView record, std::span<char> plaintext) {
-  input_ = record.substr(0, measure_protected_record(record));
-  if (input_.empty()) {
-    return 0;
-  }
-  const int result = SSL_read(ssl_.get(), plaintext.data(), static_cast<int>(plaintext.size()));
-  input_ = {};
-  if (result > 0) {
-    return result;
-  }
-  is_closed_ = (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
-  ERR_clear_error();
-  return 0;
-}
-
-void DtlsSession::write_close_alert() {
-  SSL_shutdown(ssl_.get());
-  ERR_clear_error();
+  // The initiator sends with the first.
+  std::array<RecordSecret, 2> secrets;
+  static_assert(std::has_unique_object_representations_v<RecordSecret>);
+  const absl::Cleanup erase_secrets = [&] { OPENSSL_cleanse(secrets.data(), sizeof secrets); };
+  check_openssl_call(
+      SSL_export_keying_material(ssl_.get(), reinterpret_cast<unsigned char*>(secrets.data()),
+                                 sizeof secrets, kExporterLabel.data(), kExporterLabel.size(),
+                                 nullptr, 0, 0) == 1,
+      "export the keys of a handshake");
+  const std::size_t own_index = SSL_is_server(ssl_.get()) == 1 ? 1 : 0;
+  return std::make_unique<RecordCipher>(secrets[own_index], secrets[1 - own_index], max_usage);
 }
 
 }  // namespace firmdb::net

@@ -1,7 +1,8 @@
-// DTLS 1.2 with mutual certificates, over memory instead of a socket.
+// The DTLS 1.2 handshake with mutual certificates, over memory instead of a socket. It also
+// exchanges the ends' wire versions, and yields the keys of a RecordCipher.
 //
 // Threading: a DtlsContext is thread-safe and must outlive its sessions. One thread at a time uses
-// a DtlsSession. Failure: the constructors throw std::runtime_error; the rest return values.
+// a DtlsSession. Failure: the constructors and create_cipher() throw std::runtime_error.
 #pragma once
 
 #include <array>
@@ -9,16 +10,13 @@
 #include <vector>
 
 #include "net/credentials.h"
-#include "net/openssl.h"
+#include "net/record_cipher.h"
 
 namespace firmdb::net {
 
-/// The record header, the explicit nonce and the AES-GCM tag.
-inline constexpr std::size_t kRecordOverheadBytes = 13 + 8 + 16;
-
 class DtlsContext {
  public:
-  explicit DtlsContext(const Credentials& credentials);
+  explicit DtlsContext(const Credentials& credentials, WireVersions versions = {});
 
   /// The identity in this end's certificate.
   [[nodiscard]] std::optional<Identity> get_identity() const;
@@ -29,6 +27,8 @@ class DtlsContext {
   OpenSslPointer<BIO_METHOD> bio_method_;
   OpenSslPointer<SSL_CTX> context_;
   std::array<unsigned char, 32> cookie_key_{};
+  /// The body of the hello extension.
+  std::array<unsigned char, 2> versions_;
 };
 
 enum class HandshakeState : std::uint8_t { kInProgress, kComplete, kFailed };
@@ -49,7 +49,7 @@ class DtlsSession {
   [[nodiscard]] std::string_view get_server_name() const;
   /// An empty `datagram` starts the handshake, or retransmits if the timeout has passed.
   HandshakeState continue_handshake(ByteView datagram);
-  /// Returns the datagrams that the handshake or write_close_alert() has produced.
+  /// Returns the datagrams that the handshake has produced.
   std::vector<Bytes> take_output() { return std::exchange(output_, {}); }
   /// Call it on the thread that saw kFailed.
   [[nodiscard]] std::string describe_failure() const;
@@ -57,20 +57,17 @@ class DtlsSession {
   [[nodiscard]] std::optional<Identity> get_peer_identity() const;
   /// When the peer's certificate or its authority expires. Requires a complete handshake.
   [[nodiscard]] WallTime get_peer_expiry() const;
-
-  /// Writes one record, kRecordOverheadBytes longer than `plaintext`. Returns its size, or 0.
-  std::size_t encrypt_record(ByteView plaintext, std::span<char> record);
-  /// Returns the plaintext's size, or 0 for a forged or replayed record and for an alert.
-  /// Ignores padding after the record.
-  std::size_t decrypt_record(ByteView record, std::span<char> plaintext);
-  void write_close_alert();
-  /// True after the peer's authenticated close or fatal alert.
-  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  /// From the peer's hello, which only a complete handshake has authenticated.
+  [[nodiscard]] std::optional<WireVersions> get_peer_versions() const { return peer_versions_; }
+  /// Requires a complete handshake, and may be called once. Returns null if that lacked the
+  /// extended master secret, without which two sessions can be made to share keys (RFC 7627).
+  std::unique_ptr<RecordCipher> create_cipher(const KeyUsage& max_usage);
 
  private:
   friend class DtlsContext;
 
   static void install_callbacks(SSL_CTX& context, BIO_METHOD& method);
+  static bool add_version_extension(SSL_CTX& context);
   int read_input(std::span<char> buffer);
   void write_output(ByteView bytes);
 
@@ -79,10 +76,9 @@ class DtlsSession {
   std::size_t max_flight_bytes_;
   std::array<unsigned char, SHA256_DIGEST_LENGTH> cookie_{};
   ByteView input_;
-  /// If not empty, receives the next record in place of output_.
-  std::span<char> record_output_;
   std::vector<Bytes> output_;
-  bool is_closed_ = false;
+  std::optional<WireVersions> peer_versions_;
+  bool has_cipher_ = false;
 };
 
 }  // namespace firmdb::net

@@ -76,11 +76,13 @@ class Endpoint::Loop {
   int get_epoll_descriptor() {
     if (!epoll_) {
       epoll_.emplace(::epoll_create1(EPOLL_CLOEXEC), "create an epoll instance");
+      const auto [client_socket, node_socket] = context.socket.get_descriptors();
       for (const int descriptor :
-           {context.socket.get_descriptor(), context.poller.get_wake_descriptor()}) {
+           {client_socket, node_socket, context.poller.get_wake_descriptor()}) {
         epoll_event event{.events = EPOLLIN};
-        check_system_call(::epoll_ctl(epoll_->get(), EPOLL_CTL_ADD, descriptor, &event) == 0,
-                          "add to an epoll instance");
+        check_system_call(
+            descriptor < 0 || ::epoll_ctl(epoll_->get(), EPOLL_CTL_ADD, descriptor, &event) == 0,
+            "add to an epoll instance");
       }
     }
     return epoll_->get();
@@ -106,14 +108,23 @@ class Endpoint::Loop {
     }
   }
 
+  // Clients get one batch in each iteration, and more only while no node's datagram waits.
   void drain_socket(Actor& actor) {
     const MonotonicTime end_time = context.refresh_now().monotonic + kMaxDrainTime;
     for (int count = 0; count < kMaxReceiveBatchCount; ++count) {
       const MonotonicTime start = context.now.monotonic;
       send_overdue_heartbeats(actor);
-      const bool has_more = transport.receive_datagrams();
+      bool has_more = transport.receive_datagrams(Origin::kNode);
+      if (count == 0 || !has_more) {
+        has_more = transport.receive_datagrams(Origin::kClient) || has_more;
+      }
       const MonotonicTime now = context.refresh_now().monotonic;
-      if ((now - start < kMaxInputAge && !has_more) || (count > 0 && now >= end_time)) {
+      if (now - start < kMaxInputAge && !has_more) {
+        break;
+      }
+      if (count > 0 && now >= end_time) {
+        transport.receive_datagrams(Origin::kNode);
+        context.refresh_now();
         break;
       }
     }
@@ -154,8 +165,8 @@ void Endpoint::run(Actor& actor) {
   ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
   LoadMonitor load(read_monotonic_clock());
   IterationPacer& pacer = loop_->pacer;
-  const auto wait_until = [&](MonotonicTime deadline, int socket) {
-    if (const auto blocked_time = context.poller.wait_until(deadline, socket)) {
+  const auto wait_until = [&](MonotonicTime deadline, std::span<const int> sockets) {
+    if (const auto blocked_time = context.poller.wait_until(deadline, sockets)) {
       load.add_blocked_time(*blocked_time);
       ++context.counters.wakeups;
     }
@@ -177,9 +188,9 @@ void Endpoint::run(Actor& actor) {
     if (loop_->is_paced && deadline > now && paced_start > now &&
         (deadline <= paced_start || context.counters.datagrams_received > received_count + 1)) {
       loop_->transport.flush_peers(paced_start - IterationPacer::kMinInterval);
-      start = wait_until(paced_start, -1);
+      start = wait_until(paced_start, {});
     } else {
-      start = wait_until(deadline, context.socket.get_descriptor());
+      start = wait_until(deadline, context.socket.get_descriptors());
     }
   }
   loop_->transport.set_busy(false);
@@ -249,6 +260,11 @@ std::optional<Duration> Endpoint::get_round_trip(PeerId peer) const {
   const Peer* found = loop_->transport.get_peers().find_peer(peer);
   return found != nullptr && found->session ? found->session->connection.get_round_trip()
                                             : std::nullopt;
+}
+
+std::optional<SessionVersion> Endpoint::get_session_version(PeerId peer) const {
+  const Peer* found = loop_->transport.get_peers().find_peer(peer);
+  return found != nullptr && found->session ? std::optional(found->session->version) : std::nullopt;
 }
 
 double Endpoint::get_cpu_shortage() const {

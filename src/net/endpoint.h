@@ -1,4 +1,4 @@
-// An event loop that drives one Actor over one UDP socket, with a DTLS session for each peer.
+// An event loop that drives one Actor over one UDP port, with an encrypted session for each peer.
 //
 // Threading: the thread that calls run() is the loop thread. Methods marked "any thread" are
 // thread-safe. Call the others on the loop thread, or while run() is not running.
@@ -62,6 +62,7 @@ class Endpoint final : public Network, public BackgroundExecutor {
 
   void send_message(PeerId peer, ByteView message, const SendOptions& options) override;
   [[nodiscard]] std::optional<Duration> get_round_trip(PeerId peer) const override;
+  [[nodiscard]] std::optional<SessionVersion> get_session_version(PeerId peer) const override;
   [[nodiscard]] std::size_t get_backlog_bytes(PeerId peer) const override;
   [[nodiscard]] Priority get_min_prompt_priority(PeerId peer, Duration max_delay) const override;
   [[nodiscard]] std::size_t get_spare_bytes(PeerId peer, Priority priority, Duration max_delay,

@@ -47,11 +47,8 @@ void Handshaker::start_handshake(SessionId id, const SocketAddress& address, Nod
     if (renewed_id) {
       dtls->set_server_name(fmt::format("{}{}", kRenewalPrefix, fmt::underlying(*renewed_id)));
     }
-    add_handshake({.id = id,
-                   .address = address,
-                   .callee = callee,
-                   .renewed_id = renewed_id,
-                   .dtls = std::move(dtls)});
+    add_handshake({.id = id, .address = address, .callee = callee, .renewed_id = renewed_id},
+                  std::move(dtls));
   });
 }
 
@@ -103,10 +100,8 @@ void Handshaker::accept_handshake(const SocketAddress& source, Envelope envelope
       context_.send_datagram(source, DatagramType::kHandshakeResponse, envelope.session, challenge);
     }
   } else if (handshakes_.size() < kMaxHandshakeCount) {
-    add_handshake({.id = envelope.session,
-                   .address = source,
-                   .location = envelope.location,
-                   .dtls = std::move(dtls)});
+    add_handshake({.id = envelope.session, .address = source, .location = envelope.location},
+                  std::move(dtls));
   }
 }
 
@@ -120,7 +115,7 @@ const Handshaker::Handshake* Handshaker::find_preferred_handshake(
   return found == handshakes_.end() ? nullptr : &found->second;
 }
 
-void Handshaker::add_handshake(HandshakeResult result) {
+void Handshaker::add_handshake(HandshakeResult result, std::unique_ptr<DtlsSession> dtls) {
   if (!result.renewed_id && result.callee > context_.options.node) {
     std::erase_if(handshakes_, [&](const auto& entry) {
       return entry.second.result.address == result.address && !entry.second.result.callee;
@@ -128,24 +123,20 @@ void Handshaker::add_handshake(HandshakeResult result) {
   }
   const SessionId id = result.id;
   Handshake& handshake = handshakes_[id];
-  handshake = {.result = std::move(result), .last_received = read_monotonic_clock()};
+  handshake = {.result = std::move(result),
+               .dtls = std::move(dtls),
+               .last_received = read_monotonic_clock()};
   advance_handshake(handshake, {});
   start_timer(id);
 }
 
 void Handshaker::advance_handshake(Handshake& handshake, ByteView body) {
   HandshakeResult& result = handshake.result;
-  const HandshakeState state = result.dtls->continue_handshake(body);
-  std::vector<Bytes> flight = result.dtls->take_output();
+  const HandshakeState state = handshake.dtls->continue_handshake(body);
+  std::vector<Bytes> flight = handshake.dtls->take_output();
   if (state == HandshakeState::kComplete) {
-    const std::optional<Identity> identity = result.dtls->get_peer_identity();
-    const std::size_t configured_bytes = context_.options.transport.max_datagram_bytes;
-    result.identity = identity.value_or(Identity());
-    result.renewed_id = parse_renewed_id(result.dtls->get_server_name());
     result.final_flight = std::move(flight);
-    result.max_datagram_bytes =
-        configured_bytes > 0 ? configured_bytes : find_max_datagram_bytes(result.address);
-    finish_handshake(handshake, identity ? "" : "the certificate names neither a node nor a role");
+    finish_handshake(handshake, complete_result(handshake));
     return;
   }
   if (!flight.empty()) {
@@ -153,8 +144,31 @@ void Handshaker::advance_handshake(Handshake& handshake, ByteView body) {
     send_flight(handshake);
   }
   if (state == HandshakeState::kFailed) {
-    finish_handshake(handshake, result.dtls->describe_failure());
+    finish_handshake(handshake, handshake.dtls->describe_failure());
   }
+}
+
+std::string Handshaker::complete_result(Handshake& handshake) const {
+  HandshakeResult& result = handshake.result;
+  DtlsSession& dtls = *handshake.dtls;
+  const TransportOptions& options = context_.options.transport;
+  const std::optional<Identity> identity = dtls.get_peer_identity();
+  const std::optional<WireVersions> versions = dtls.get_peer_versions();
+  result.renewed_id = parse_renewed_id(dtls.get_server_name());
+  if (!identity) {
+    return "the certificate names neither a node nor a role";
+  }
+  if (!versions) {
+    return "the peer's hello has no wire versions";
+  }
+  result.identity = *identity;
+  result.peer_versions = *versions;
+  result.peer_expiry = dtls.get_peer_expiry();
+  result.max_datagram_bytes = options.max_datagram_bytes > 0
+                                  ? options.max_datagram_bytes
+                                  : find_max_datagram_bytes(result.address);
+  result.cipher = dtls.create_cipher(options.max_key_usage);
+  return result.cipher ? "" : "the peer did not use the extended master secret";
 }
 
 void Handshaker::start_timer(SessionId id) {
@@ -181,10 +195,7 @@ void Handshaker::start_timer(SessionId id) {
 void Handshaker::finish_handshake(Handshake& handshake, std::string error) {
   const auto result = std::make_shared<HandshakeResult>(std::move(handshake.result));
   remove_handshake(result->id);
-  if (!error.empty()) {
-    result->error = std::move(error);
-    result->dtls.reset();
-  }
+  result->error = std::move(error);
   context_.poller.post_function([this, result] { on_result_(*result); });
 }
 

@@ -19,9 +19,11 @@ struct HandshakeResult {
   std::optional<SessionId> renewed_id;
   SiteId location = 0;
   /// Null after a failure, whose cause is in `error`.
-  std::unique_ptr<DtlsSession> dtls;
+  std::unique_ptr<RecordCipher> cipher;
   std::string error;
   Identity identity;
+  WallTime peer_expiry;
+  WireVersions peer_versions;
   std::size_t max_datagram_bytes = 0;
   /// The responder's last flight. Sending it accepts the session.
   std::vector<Bytes> final_flight;
@@ -45,6 +47,7 @@ class Handshaker {
 
   struct Handshake {
     HandshakeResult result;
+    std::unique_ptr<DtlsSession> dtls;
     std::vector<Bytes> last_flight;
     MonotonicTime last_received;
   };
@@ -52,8 +55,10 @@ class Handshaker {
   void handle_datagram(const SocketAddress& source, Envelope envelope, ByteView body);
   void accept_handshake(const SocketAddress& source, Envelope envelope, ByteView body);
   [[nodiscard]] const Handshake* find_preferred_handshake(const SocketAddress& address) const;
-  void add_handshake(HandshakeResult result);
+  void add_handshake(HandshakeResult result, std::unique_ptr<DtlsSession> dtls);
   void advance_handshake(Handshake& handshake, ByteView body);
+  /// Fills the result of a complete handshake. Returns an error, or an empty string.
+  std::string complete_result(Handshake& handshake) const;
   void start_timer(SessionId id);
   /// An empty `error` means success. Destroys `handshake`.
   void finish_handshake(Handshake& handshake, std::string error);

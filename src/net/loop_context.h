@@ -12,13 +12,21 @@ struct LoopContext {
   explicit LoopContext(EndpointOptions endpoint_options)
       : options(std::move(endpoint_options)),
         clocks{options.emulation, options.node},
-        dtls(options.credentials),
-        socket(options.node ? std::optional(options.listen_address) : std::nullopt, counters) {}
+        dtls(options.credentials, options.transport.wire_versions),
+        socket(options.node ? std::optional(options.listen_address) : std::nullopt, counters,
+               options.node ? ReceiveQueues::kByOrigin : ReceiveQueues::kShared) {}
+
+  [[nodiscard]] Envelope make_envelope(DatagramType type, SessionId session) const {
+    return {.type = type,
+            .origin = options.node ? Origin::kNode : Origin::kClient,
+            .location = options.location,
+            .session = session};
+  }
 
   /// Sends at once. Any thread.
   void send_datagram(const SocketAddress& destination, DatagramType type, SessionId session,
                      ByteView body) const {
-    socket.send_datagram(destination, {kWireVersion, type, options.location, session}, body);
+    socket.send_datagram(destination, make_envelope(type, session), body);
   }
 
   Instant refresh_now() {

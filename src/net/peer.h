@@ -9,12 +9,13 @@ namespace firmdb::net {
 
 /// The plaintext that fits a UDP payload of `datagram_bytes`.
 constexpr std::size_t to_packet_bytes(std::size_t datagram_bytes) {
-  return datagram_bytes - sizeof(Envelope) - kRecordOverheadBytes;
+  return datagram_bytes - kRecordOverheadBytes;
 }
 
 struct Session {
   SocketAddress address;
   Identity identity;
+  SessionVersion version;
   bool is_remote;
   bool is_initiator;
   KeyRing keys;
@@ -26,7 +27,7 @@ struct Session {
 };
 
 struct EarlyRecord {
-  Bytes record;
+  Bytes datagram;
   MonotonicTime arrived_at;
 };
 

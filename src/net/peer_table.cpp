@@ -17,6 +17,18 @@ constexpr Duration kLookupSilence = std::chrono::milliseconds(500);
 /// and while one of them was sent this recently.
 constexpr Duration kMaxLookupIdleTime = std::chrono::milliseconds(1500);
 
+std::optional<SessionVersion> negotiate_version(WireVersions own, WireVersions peer) {
+  const std::uint8_t version = std::min(own.max, peer.max);
+  return version >= std::max(own.min, peer.min) ? std::optional(SessionVersion{version, peer.max})
+                                                : std::nullopt;
+}
+
+std::string describe_version_conflict(WireVersions own, WireVersions peer) {
+  return fmt::format(
+      "the peer supports wire versions {} to {}, and this process {} to {}: upgrade {}", peer.min,
+      peer.max, own.min, own.max, peer.max < own.min ? "the peer" : "this process");
+}
+
 }  // namespace
 
 PeerTable::PeerTable(LoopContext& context, FlushSchedule& schedule, RecordHandler on_early_record)
@@ -29,11 +41,7 @@ PeerTable::PeerTable(LoopContext& context, FlushSchedule& schedule, RecordHandle
 PeerTable::~PeerTable() {
   for (const auto& [id, peer] : peers_) {
     if (const Session* session = peer->session.get()) {
-      const SessionKeys& keys = *session->keys.current;
-      keys.dtls->write_close_alert();
-      for (const Bytes& alert : keys.dtls->take_output()) {
-        context_.send_datagram(session->address, DatagramType::kData, keys.id, alert);
-      }
+      send_notice(*session, kCloseNotice);
     }
   }
 }
@@ -98,7 +106,20 @@ void PeerTable::receive_handshake(const SocketAddress& source, const Envelope& e
   if (keys == nullptr) {
     handshaker_.receive_datagram(source, envelope, body);
   } else if (peer->session->address == source) {
-    send_final_flight(source, *keys);
+    send_final_flight(source, keys->id, keys->final_flight);
+  }
+}
+
+// Versions 1 to 6 start with their version and a DatagramType, too.
+void PeerTable::report_old_version(const ReceivedDatagram& datagram) {
+  ByteReader reader(datagram.bytes);
+  const std::uint8_t version = reader.read_byte();
+  const auto type = static_cast<DatagramType>(reader.read_byte());
+  if (version > 0 && version < kEnvelopeVersion && type == DatagramType::kHandshakeRequest &&
+      !reader.has_failed()) {
+    context_.report_error(fmt::format(
+        "handshake with {} failed: {}", to_string(datagram.source),
+        describe_version_conflict(context_.options.transport.wire_versions, {version, version})));
   }
 }
 
@@ -121,7 +142,8 @@ void PeerTable::handle_result(HandshakeResult& result) {
   if (result.callee && (caller == nullptr || !finish_call(*caller, result.id, early_records))) {
     return;
   }
-  if (const std::string error = result.dtls ? find_refusal(result) : result.error; !error.empty()) {
+  if (const std::string error = result.cipher ? find_refusal(result) : result.error;
+      !error.empty()) {
     if (result.callee && !result.renewed_id) {
       ++caller->failed_handshake_count;
       caller->next_handshake_time = read_monotonic_clock() + kHandshakeRetryDelay;
@@ -150,6 +172,12 @@ std::string PeerTable::find_refusal(const HandshakeResult& result) {
   if (result.callee && node != result.callee) {
     return fmt::format("expected {}, but the certificate is that of {}",
                        make_node_identity(*result.callee).name, name);
+  }
+  if (const WireVersions versions = context_.options.transport.wire_versions;
+      !negotiate_version(versions, result.peer_versions)) {
+    // The initiator needs it to authenticate this end's versions, and then refuses too.
+    send_final_flight(result.address, result.id, result.final_flight);
+    return describe_version_conflict(versions, result.peer_versions);
   }
   if (peers_by_session_.contains(result.id)) {
     return "the session id is in use";
@@ -180,15 +208,16 @@ void PeerTable::open_session(Peer& peer, HandshakeResult& result) {
   const ConnectionOptions options{to_packet_bytes(result.max_datagram_bytes),
                                   static_cast<std::uint32_t>(window_bytes),
                                   to_packet_bytes(kBaseDatagramBytes)};
-  peer.session = std::make_unique<Session>(
-      Session{.address = result.address,
-              .identity = result.identity,
-              .is_remote = result.location != context_.options.location,
-              .is_initiator = result.callee.has_value(),
-              .keys = {.current = install_keys(peer, result)},
-              .last_received = now.monotonic,
-              .last_sent = now.monotonic,
-              .connection = Connection(options, peer.queue, context_.counters, now.monotonic)});
+  peer.session = std::make_unique<Session>(Session{
+      .address = result.address,
+      .identity = result.identity,
+      .version = *negotiate_version(context_.options.transport.wire_versions, result.peer_versions),
+      .is_remote = result.location != context_.options.location,
+      .is_initiator = result.callee.has_value(),
+      .keys = {.current = install_keys(peer, result)},
+      .last_received = now.monotonic,
+      .last_sent = now.monotonic,
+      .connection = Connection(options, peer.queue, context_.counters, now.monotonic)});
   ++context_.counters.session_count;
   add_client_expiry(*peer.session);
   // The acknowledgement gives the first round-trip sample.
@@ -199,18 +228,29 @@ void PeerTable::open_session(Peer& peer, HandshakeResult& result) {
 std::unique_ptr<SessionKeys> PeerTable::install_keys(Peer& peer, HandshakeResult& result) {
   auto keys =
       std::make_unique<SessionKeys>(SessionKeys{.id = result.id,
-                                                .dtls = std::move(result.dtls),
-                                                .final_flight = std::move(result.final_flight)});
-  keys->peer_expiry = keys->dtls->get_peer_expiry();
+                                                .cipher = std::move(result.cipher),
+                                                .final_flight = std::move(result.final_flight),
+                                                .peer_expiry = result.peer_expiry});
   peers_by_session_[result.id] = &peer;
   ++context_.counters.handshakes_completed;
-  send_final_flight(result.address, *keys);
+  send_final_flight(result.address, keys->id, keys->final_flight);
   return keys;
 }
 
-void PeerTable::send_final_flight(const SocketAddress& address, const SessionKeys& keys) const {
-  for (const Bytes& body : keys.final_flight) {
-    context_.send_datagram(address, DatagramType::kHandshakeResponse, keys.id, body);
+void PeerTable::send_final_flight(const SocketAddress& address, SessionId id,
+                                  std::span<const Bytes> flight) const {
+  for (const Bytes& body : flight) {
+    context_.send_datagram(address, DatagramType::kHandshakeResponse, id, body);
+  }
+}
+
+void PeerTable::send_notice(const Session& session, ByteView notice) const {
+  const SessionKeys& keys = *session.keys.current;
+  Bytes datagram(notice.size() + kRecordOverheadBytes, '\0');
+  if (keys.cipher->encrypt_record(context_.make_envelope(DatagramType::kData, keys.id), notice,
+                                  datagram) > 0) {
+    context_.send_datagram(session.address, DatagramType::kData, keys.id,
+                           ByteView(datagram).substr(sizeof(Envelope)));
   }
 }
 
@@ -276,7 +316,7 @@ CertificateExpiry PeerTable::find_earliest_expiry() const {
 bool PeerTable::is_expired(const Session& session, MonotonicTime now) const {
   const TransportOptions& options = context_.options.transport;
   return now - session.last_received >= options.idle_timeout ||
-         session.keys.current->has_reached(options.max_key_usage);
+         session.keys.current->cipher->has_reached(options.max_key_usage);
 }
 
 bool PeerTable::has_moved(const Peer& peer, MonotonicTime now) {

@@ -17,7 +17,7 @@ class PeerTable {
   using RecordHandler = std::function<void(Peer&, const EarlyRecord&)>;
 
   PeerTable(LoopContext& context, FlushSchedule& schedule, RecordHandler on_early_record);
-  /// Sends a close alert on each session.
+  /// Sends a close notice on each session.
   ~PeerTable();
 
   [[nodiscard]] Peer* find_peer(PeerId id) const {
@@ -37,14 +37,16 @@ class PeerTable {
   void start_handshake(Peer& peer, MonotonicTime now);
   void cancel_handshake(Peer& peer);
   void receive_handshake(const SocketAddress& source, const Envelope& envelope, ByteView body);
+  /// Reports the handshake request of a build whose envelope this one cannot parse.
+  void report_old_version(const ReceivedDatagram& datagram);
   void close_session(Peer& peer);
   /// Sends a packet that the peer acknowledges at once. Requires a session, as the next two do.
   void request_ack(Peer& peer, MonotonicTime now);
 
   void renew_keys_if_due(Peer& peer, MonotonicTime now) {
     const SessionKeys& keys = *peer.session->keys.current;
-    if (keys.is_renewal_requested || keys.has_reached(context_.options.transport.renewal_key_usage))
-        [[unlikely]] {
+    if (keys.is_renewal_requested ||
+        keys.cipher->has_reached(context_.options.transport.renewal_key_usage)) [[unlikely]] {
       start_renewal(peer, now);
     }
   }
@@ -70,7 +72,10 @@ class PeerTable {
   SessionId add_session_id(Peer& peer);
   /// Registers the keys of `result` and sends its final flight.
   std::unique_ptr<SessionKeys> install_keys(Peer& peer, HandshakeResult& result);
-  void send_final_flight(const SocketAddress& address, const SessionKeys& keys) const;
+  void send_final_flight(const SocketAddress& address, SessionId id,
+                         std::span<const Bytes> flight) const;
+  /// Sends kRenewalRequest or kCloseNotice at once.
+  void send_notice(const Session& session, ByteView notice) const;
   [[nodiscard]] bool is_expired(const Session& session, MonotonicTime now) const;
   /// Whether the node of a silent session has another address by now. Starts a lookup of its name.
   bool has_moved(const Peer& peer, MonotonicTime now);
@@ -80,7 +85,6 @@ class PeerTable {
   void remove_client_expiry(const Session& session);
 
   void start_renewal(Peer& peer, MonotonicTime now);
-  void send_renewal_request(const Session& session) const;
   [[nodiscard]] std::string find_renewal_refusal(const HandshakeResult& result) const;
   void finish_renewal(HandshakeResult& result);
   void activate_next_keys(Session& session);

@@ -17,7 +17,7 @@ void PeerTable::start_renewal(Peer& peer, MonotonicTime now) {
   }
   keys.next_renewal_time = now + kRenewalRetryInterval;
   if (!session.is_initiator) {
-    send_renewal_request(session);
+    send_notice(session, kRenewalRequest);
   } else if (keys.is_confirmed) {
     const SessionId id = add_session_id(peer);
     session.renewal_id = id;
@@ -25,15 +25,6 @@ void PeerTable::start_renewal(Peer& peer, MonotonicTime now) {
   } else {
     // The responder may still send with the previous keys, which another renewal would discard.
     request_ack(peer, now);
-  }
-}
-
-void PeerTable::send_renewal_request(const Session& session) const {
-  SessionKeys& keys = *session.keys.current;
-  std::array<char, kRenewalRequest.size() + kRecordOverheadBytes> record{};
-  if (const std::size_t size =
-          keys.encrypt_record(kRenewalRequest, record, context_.options.transport.max_key_usage)) {
-    context_.send_datagram(session.address, DatagramType::kData, keys.id, {record.data(), size});
   }
 }
 

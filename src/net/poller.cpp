@@ -53,14 +53,17 @@ void Poller::watch_descriptor(int descriptor, std::function<void()> on_readable)
 
 void Poller::unwatch_descriptor(int descriptor) { handlers_.erase(descriptor); }
 
-std::optional<Duration> Poller::wait_until(MonotonicTime deadline, int socket) {
+std::optional<Duration> Poller::wait_until(MonotonicTime deadline, std::span<const int> sockets) {
   const MonotonicTime now = read_monotonic_clock();
   is_blocked_ = deadline > now;
   const bool may_block = deadline > now && !is_signaled_;
   int event_count = 0;
   if (may_block || (!handlers_.empty() && now - last_poll_time_ >= kBusyPollInterval)) {
     last_poll_time_ = now;
-    requests_.assign({{event_.get(), POLLIN, 0}, {socket, POLLIN, 0}});
+    requests_.assign({{event_.get(), POLLIN, 0}});
+    for (const int socket : sockets) {
+      requests_.push_back({socket, POLLIN, 0});
+    }
     for (const auto& [descriptor, handler] : handlers_) {
       requests_.push_back({descriptor, POLLIN, 0});
     }

@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/actor.h"
@@ -27,9 +28,10 @@ class Poller {
   void watch_descriptor(int descriptor, std::function<void()> on_readable);
   void unwatch_descriptor(int descriptor);
 
-  /// Returns at `deadline`, on a wake-up, or when `socket` (ignored if -1) or a watched descriptor
-  /// is readable. Calls the handlers of the readable ones. Returns how long it blocked, if it did.
-  std::optional<Duration> wait_until(MonotonicTime deadline, int socket);
+  /// Returns at `deadline`, on a wake-up, or when one of `sockets` (ignored if -1) or a watched
+  /// descriptor is readable. Calls the handlers of the readable ones. Returns how long it blocked,
+  /// if it did.
+  std::optional<Duration> wait_until(MonotonicTime deadline, std::span<const int> sockets);
 
   /// For a caller that blocks elsewhere. Between these two calls, a wake-up makes
   /// get_wake_descriptor() readable. The first returns false if one is already pending.

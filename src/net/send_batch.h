@@ -7,8 +7,7 @@
 #include <array>
 #include <span>
 
-#include "net/socket_address.h"
-#include "net/wire.h"
+#include "net/socket_group.h"
 
 namespace firmdb::net {
 
@@ -25,10 +24,12 @@ class SendBatch {
                     std::size_t max_run_bytes);
 
   /// Empties the batch. A datagram that the kernel refuses is lost.
-  void send_datagrams(int socket);
+  void send_datagrams(const SocketGroup& sockets);
 
  private:
   static constexpr std::size_t kMaxRunCount = 32;
+  /// The kernel's UDP_MAX_SEGMENTS.
+  static constexpr std::size_t kMaxSegmentCount = 64;
   /// Below the largest UDP payload, and small enough to stay in the CPU cache.
   static constexpr std::size_t kBufferBytes = 65'000;
 
@@ -41,14 +42,13 @@ class SendBatch {
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> control{};
 
     msghdr make_header();
+    void send_separately(const SocketGroup& sockets) const;
   };
 
   std::unique_ptr<char[]> buffer_ = std::make_unique_for_overwrite<char[]>(kBufferBytes);
   std::array<Run, kMaxRunCount> runs_;
   std::size_t run_count_ = 0;
   std::size_t byte_count_ = 0;
-  /// The kernel's limit. It becomes 1 if a route does not support segmentation.
-  std::size_t max_segment_count_ = 64;
 };
 
 }  // namespace firmdb::net

@@ -39,7 +39,7 @@ void SendRing::submit_batch() {
     return;
   }
   if (!is_offloaded_ && sent_count_ == submitted_count_) {
-    get_open_batch().send_datagrams(socket_);
+    get_open_batch().send_datagrams(sockets_);
     return;
   }
   const MonotonicTime now = submitted_at_[submitted_count_ % kBatchCount] = read_monotonic_clock();
@@ -70,7 +70,7 @@ void SendRing::poll_batches() {
 void SendRing::send_submitted_batches() {
   while (sent_count_ != submitted_count_ && !is_sending_.exchange(true)) {
     if (sent_count_ != submitted_count_) {
-      batches_[sent_count_ % kBatchCount].send_datagrams(socket_);
+      batches_[sent_count_ % kBatchCount].send_datagrams(sockets_);
       ++sent_count_;
       sent_count_.notify_one();
     }

@@ -11,7 +11,7 @@ namespace firmdb::net {
 
 class SendRing {
  public:
-  explicit SendRing(int socket) : socket_(socket) {}
+  explicit SendRing(const SocketGroup& sockets) : sockets_(sockets) {}
   /// Sends the submitted batches.
   ~SendRing();
 
@@ -33,7 +33,7 @@ class SendRing {
   /// Either thread. Returns at once if the other is sending, which then sends these batches too.
   void send_submitted_batches();
 
-  const int socket_;
+  const SocketGroup& sockets_;
   bool is_offloaded_ = false;
   std::array<SendBatch, kBatchCount> batches_;
   std::array<MonotonicTime, kBatchCount> submitted_at_{};

@@ -1,35 +1,17 @@
 // The keys of a session, which a renewal replaces while its Connection continues. Loop thread only.
 #pragma once
 
-#include "net/dtls.h"
-#include "net/endpoint_options.h"
-#include "net/wire.h"
+#include "net/record_cipher.h"
 
 namespace firmdb::net {
 
 /// The result of one handshake.
 struct SessionKeys {
-  [[nodiscard]] bool has_reached(const KeyUsage& limit) const {
-    return usage.sent_record_count >= limit.sent_record_count ||
-           usage.rejected_record_count >= limit.rejected_record_count;
-  }
-
-  /// Counts the record. Returns its size, or 0 if the keys have reached `limit` or encryption
-  /// fails.
-  std::size_t encrypt_record(ByteView plaintext, std::span<char> record, const KeyUsage& limit) {
-    if (has_reached(limit)) [[unlikely]] {
-      return 0;
-    }
-    ++usage.sent_record_count;
-    return dtls->encrypt_record(plaintext, record);
-  }
-
   SessionId id{};
-  std::unique_ptr<DtlsSession> dtls;
+  std::unique_ptr<RecordCipher> cipher;
   /// Kept for retransmission until the initiator's first record proves that it arrived.
   std::vector<Bytes> final_flight;
   WallTime peer_expiry;
-  KeyUsage usage;
   /// The peer has sent a record with these keys.
   bool is_confirmed = false;
   bool is_renewal_requested = false;

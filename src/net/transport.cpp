@@ -13,12 +13,12 @@ Transport::Transport(LoopContext& context)
     : context_(context),
       peers_(context, schedule_,
              [this](Peer& peer, const EarlyRecord& early) {
-               handle_record(peer, *peer.session->keys.current, early.record, early.arrived_at);
+               handle_record(peer, *peer.session->keys.current, early.datagram, early.arrived_at);
              }),
       linger_policy_(context.options.transport) {
-  if (context.options.emulation) {
-    delay_queue_.emplace(*context.options.emulation, context.options.location,
-                         std::random_device()());
+  while (context.options.emulation && delay_queues_.size() < kOriginCount) {
+    delay_queues_.emplace_back(*context.options.emulation, context.options.location,
+                               std::random_device()());
   }
 }
 
@@ -47,22 +47,25 @@ void Transport::send_message(PeerId id, ByteView message, SendOptions options, M
                           options.is_urgent ? now : linger_policy_.join_interval(linger, now));
 }
 
-bool Transport::receive_datagrams() {
-  const std::span<const ReceivedDatagram> batch = context_.socket.receive_batch();
+bool Transport::receive_datagrams(Origin origin) {
+  DelayQueue* const delay_queue =
+      delay_queues_.empty() ? nullptr : &delay_queues_[static_cast<std::size_t>(origin)];
+  const std::span<const ReceivedDatagram> batch = context_.socket.receive_batch(origin);
   for (const ReceivedDatagram& datagram : batch) {
     const std::optional<Envelope> envelope = parse_envelope(datagram.bytes);
     if (!envelope) {
+      peers_.report_old_version(datagram);
       ++context_.counters.datagrams_rejected;
-    } else if (!delay_queue_) {
+    } else if (delay_queue == nullptr) {
       handle_datagram(datagram);
-    } else if (!delay_queue_->push_datagram(datagram, envelope->location)) {
+    } else if (!delay_queue->push_datagram(datagram, envelope->location)) {
       ++context_.counters.datagrams_dropped_by_emulation;
     }
   }
-  if (delay_queue_) {
+  if (delay_queue != nullptr) {
     const MonotonicTime now = read_monotonic_clock();
     std::size_t count = 0;
-    while (const auto datagram = delay_queue_->pop_due_datagram(now)) {
+    while (const auto datagram = delay_queue->pop_due_datagram(now)) {
       handle_datagram(*datagram);
       if (++count == UdpSocket::kBatchSize) {
         return true;
@@ -74,9 +77,8 @@ bool Transport::receive_datagrams() {
 
 void Transport::handle_datagram(const ReceivedDatagram& datagram) {
   const Envelope envelope = *parse_envelope(datagram.bytes);
-  const ByteView body = datagram.bytes.substr(sizeof envelope);
   if (envelope.type < DatagramType::kData) {
-    peers_.receive_handshake(datagram.source, envelope, body);
+    peers_.receive_handshake(datagram.source, envelope, datagram.bytes.substr(sizeof envelope));
     return;
   }
   Peer* const peer = peers_.find_peer(envelope.session);
@@ -86,7 +88,7 @@ void Transport::handle_datagram(const ReceivedDatagram& datagram) {
           : nullptr;
   if (envelope.type == DatagramType::kData) {
     if (keys != nullptr) [[likely]] {
-      handle_record(*peer, *keys, body, datagram.arrived_at);
+      handle_record(*peer, *keys, datagram.bytes, datagram.arrived_at);
     } else {
       handle_unknown_record(peer, datagram, envelope.session);
     }
@@ -100,8 +102,7 @@ void Transport::handle_datagram(const ReceivedDatagram& datagram) {
 void Transport::handle_unknown_record(Peer* peer, const ReceivedDatagram& datagram, SessionId id) {
   if (peer != nullptr && peer->handshake && peer->handshake->id == id &&
       peer->handshake->early_records.size() < kMaxEarlyRecordCount) {
-    peer->handshake->early_records.push_back(
-        {Bytes(datagram.bytes.substr(sizeof(Envelope))), datagram.arrived_at});
+    peer->handshake->early_records.push_back({Bytes(datagram.bytes), datagram.arrived_at});
     return;
   }
   ++context_.counters.datagrams_rejected;
@@ -126,13 +127,10 @@ void Transport::handle_reset(Peer& peer) {
   }
 }
 
-void Transport::handle_rejected_record(Peer& peer, SessionKeys& keys) {
-  if (keys.dtls->is_closed()) {
-    peers_.close_session(peer);
-    return;
-  }
-  ++context_.counters.datagrams_rejected;
-  ++keys.usage.rejected_record_count;
+void Transport::handle_dropped_record(Peer& peer, RecordStatus status) {
+  EndpointCounters& counters = context_.counters;
+  ++(status == RecordStatus::kDuplicate ? counters.datagrams_duplicated
+                                        : counters.datagrams_rejected);
   peers_.renew_keys_if_due(peer, context_.now.monotonic);
 }
 
@@ -142,14 +140,16 @@ void Transport::handle_renewal_request(Peer& peer, SessionKeys& keys) {
   peers_.request_ack(peer, context_.now.monotonic);
 }
 
-void Transport::handle_record(Peer& peer, SessionKeys& keys, ByteView record,
+void Transport::handle_record(Peer& peer, SessionKeys& keys, ByteView datagram,
                               MonotonicTime arrived_at) {
   Session& session = *peer.session;
-  const std::size_t size = keys.has_reached(context_.options.transport.max_key_usage)
-                               ? 0
-                               : keys.dtls->decrypt_record(record, plaintext_);
-  if (size == 0) [[unlikely]] {
-    handle_rejected_record(peer, keys);
+  const auto [status, packet] = keys.cipher->decrypt_record(datagram, plaintext_);
+  if (status != RecordStatus::kAccepted) [[unlikely]] {
+    handle_dropped_record(peer, status);
+    return;
+  }
+  if (packet == kCloseNotice) [[unlikely]] {
+    peers_.close_session(peer);
     return;
   }
   if (!keys.is_confirmed) [[unlikely]] {
@@ -157,7 +157,6 @@ void Transport::handle_record(Peer& peer, SessionKeys& keys, ByteView record,
   }
   peers_.cancel_handshake(peer);
   session.last_received = context_.refresh_now().monotonic;
-  const ByteView packet(plaintext_.data(), size);
   if (packet == kRenewalRequest) [[unlikely]] {
     handle_renewal_request(peer, keys);
     return;
@@ -199,22 +198,24 @@ void Transport::flush_peer(Peer& peer, MonotonicTime now) {
 }
 
 void Transport::send_packet(const Session& session, ByteView packet) {
-  SessionKeys& keys = *session.keys.current;
-  const Envelope envelope{.location = context_.options.location, .session = keys.id};
+  const SessionKeys& keys = *session.keys.current;
+  const Envelope envelope = context_.make_envelope(DatagramType::kData, keys.id);
   const std::span<char> datagram = context_.socket.reserve_datagram();
-  std::ranges::copy(get_bytes(envelope), datagram.begin());
-  if (const auto size = keys.encrypt_record(packet, datagram.subspan(sizeof envelope),
-                                            context_.options.transport.max_key_usage)) {
+  if (const std::size_t size = keys.cipher->encrypt_record(envelope, packet, datagram)) {
     const std::size_t padding_bytes =
         session.connection.get_path_mtu().get_padded_bytes(packet.size()) - packet.size();
-    std::ranges::fill(datagram.subspan(sizeof envelope + size, padding_bytes), '\0');
-    context_.socket.commit_datagram(session.address, sizeof envelope + size + padding_bytes,
+    std::ranges::fill(datagram.subspan(size, padding_bytes), '\0');
+    context_.socket.commit_datagram(session.address, size + padding_bytes,
                                     session.connection.get_max_run_bytes());
   }
 }
 
 MonotonicTime Transport::get_next_time() const {
-  return std::min(schedule_.get_next_time(), delay_queue_ ? delay_queue_->get_next_time() : kNever);
+  MonotonicTime time = schedule_.get_next_time();
+  for (const DelayQueue& queue : delay_queues_) {
+    time = std::min(time, queue.get_next_time());
+  }
+  return time;
 }
 
 }  // namespace firmdb::net

@@ -1,4 +1,4 @@
-// The data path of an Endpoint: socket, link emulation, DTLS records, connections and the Actor.
+// The data path of an Endpoint: socket, link emulation, records, connections and the Actor.
 // Loop thread only.
 #pragma once
 
@@ -13,8 +13,8 @@ class Transport {
   explicit Transport(LoopContext& context);
 
   void send_message(PeerId id, ByteView message, SendOptions options, MonotonicTime now);
-  /// Delivers one batch to the Actor. Returns true if more datagrams may be ready.
-  bool receive_datagrams();
+  /// Delivers one batch from the queue of `origin`. Returns true if more datagrams may be ready.
+  bool receive_datagrams(Origin origin);
   /// Serves the peers that are due by `horizon`.
   void flush_peers(MonotonicTime horizon);
 
@@ -31,14 +31,15 @@ class Transport {
   void handle_datagram(const ReceivedDatagram& datagram);
   void handle_unknown_record(Peer* peer, const ReceivedDatagram& datagram, SessionId id);
   void handle_reset(Peer& peer);
-  void handle_record(Peer& peer, SessionKeys& keys, ByteView record, MonotonicTime arrived_at);
-  void handle_rejected_record(Peer& peer, SessionKeys& keys);
+  void handle_record(Peer& peer, SessionKeys& keys, ByteView datagram, MonotonicTime arrived_at);
+  void handle_dropped_record(Peer& peer, RecordStatus status);
   void handle_renewal_request(Peer& peer, SessionKeys& keys);
   void flush_peer(Peer& peer, MonotonicTime now);
   void send_packet(const Session& session, ByteView packet);
 
   LoopContext& context_;
-  std::optional<DelayQueue> delay_queue_;
+  /// Indexed by Origin. Empty without link emulation.
+  std::vector<DelayQueue> delay_queues_;
   FlushSchedule schedule_;
   PeerTable peers_;
   LingerPolicy linger_policy_;

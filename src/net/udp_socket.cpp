@@ -1,54 +1,15 @@
 #include "net/udp_socket.h"
 
-#include <unistd.h>
-
 #include "net/clocks.h"
 
 namespace firmdb::net {
-namespace {
 
-SocketAddress select_bind_address(const std::optional<Address>& address) {
-  if (address) {
-    const Resolution resolution = resolve_address(*address, AF_UNSPEC, Lookup::kBlocking);
-    if (resolution.addresses.empty()) {
-      throw std::runtime_error(resolution.error);
-    }
-    return resolution.addresses.front();
-  }
-  const int ipv6_socket = ::socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  if (ipv6_socket < 0) {
-    return {{.sin6_family = AF_INET}};
-  }
-  ::close(ipv6_socket);
-  return {{.sin6_family = AF_INET6}};
-}
-
-}  // namespace
-
-UdpSocket::UdpSocket(const std::optional<Address>& address, EndpointCounters& counters)
-    : address_(select_bind_address(address)),
-      socket_(::socket(address_.get_family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-              "create a UDP socket"),
+UdpSocket::UdpSocket(const std::optional<Address>& address, EndpointCounters& counters,
+                     ReceiveQueues queues)
+    : sockets_(address, queues),
       counters_(counters),
       input_(std::make_unique_for_overwrite<char[]>(kBatchSize * kMaxDatagramBytes)),
-      output_(socket_.get()) {
-  const auto set_option = [&](int level, int name, int value) {
-    check_system_call(::setsockopt(socket_.get(), level, name, &value, sizeof value) == 0,
-                      "configure a UDP socket");
-  };
-  set_option(SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
-  set_option(SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
-  set_option(SOL_SOCKET, SO_TIMESTAMP, 1);
-  set_option(SOL_SOCKET, SO_RXQ_OVFL, 1);
-  if (address_.get_family() == AF_INET6) {
-    set_option(SOL_IPV6, IPV6_V6ONLY, 0);
-  }
-  const std::string operation = "listen on " + to_string(address_);
-  socklen_t size = address_.size();
-  check_system_call(
-      ::bind(socket_.get(), address_.data(), size) == 0 &&
-          ::getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address_.storage), &size) == 0,
-      operation);
+      output_(sockets_) {
   for (std::size_t index = 0; index < kBatchSize; ++index) {
     prepare_receive_slot(index);
   }
@@ -65,8 +26,9 @@ void UdpSocket::prepare_receive_slot(std::size_t index) {
                              .msg_controllen = slot.control.size()};
 }
 
-std::span<const ReceivedDatagram> UdpSocket::receive_batch() {
-  const int result = ::recvmmsg(socket_.get(), headers_.data(), kBatchSize, 0, nullptr);
+std::span<const ReceivedDatagram> UdpSocket::receive_batch(Origin origin) {
+  const int socket = sockets_.get_receive_descriptor(origin);
+  const int result = socket < 0 ? 0 : ::recvmmsg(socket, headers_.data(), kBatchSize, 0, nullptr);
   if (result <= 0) {
     return {};
   }
@@ -76,7 +38,7 @@ std::span<const ReceivedDatagram> UdpSocket::receive_batch() {
   const auto count = static_cast<std::size_t>(result);
   for (std::size_t index = 0; index < count; ++index) {
     auto& [header, byte_count] = headers_[index];
-    const Duration age = wall_now - read_control_messages(header).value_or(wall_now);
+    const Duration age = wall_now - read_control_messages(header, origin).value_or(wall_now);
     received_[index] = {
         slots_[index].address,
         {&input_[index * kMaxDatagramBytes], (header.msg_flags & MSG_TRUNC) != 0 ? 0 : byte_count},
@@ -89,7 +51,7 @@ std::span<const ReceivedDatagram> UdpSocket::receive_batch() {
   return std::span(received_).first(count);
 }
 
-std::optional<WallTime> UdpSocket::read_control_messages(msghdr& header) {
+std::optional<WallTime> UdpSocket::read_control_messages(msghdr& header, Origin origin) {
   std::optional<WallTime> timestamp;
   for (cmsghdr* message = CMSG_FIRSTHDR(&header); message != nullptr;
        message = CMSG_NXTHDR(&header, message)) {
@@ -100,7 +62,8 @@ std::optional<WallTime> UdpSocket::read_control_messages(msghdr& header) {
     } else if (message->cmsg_type == SO_RXQ_OVFL) {
       std::uint32_t drop_count = 0;
       std::memcpy(&drop_count, CMSG_DATA(message), sizeof drop_count);
-      counters_.datagrams_dropped_by_kernel = drop_count;
+      counters_.datagrams_dropped_by_kernel +=
+          drop_count - std::exchange(drop_counts_[static_cast<std::size_t>(origin)], drop_count);
     }
   }
   return timestamp;
@@ -113,18 +76,16 @@ void UdpSocket::commit_datagram(const SocketAddress& destination, std::size_t by
   counters_.bytes_sent += byte_count;
 }
 
-void UdpSocket::send_datagram(const SocketAddress& destination, const Envelope& envelope,
-                              ByteView body) const {
-  const Bytes datagram = Bytes(get_bytes(envelope)).append(body);
-  ::sendto(socket_.get(), datagram.data(), datagram.size(), 0, destination.data(),
-           destination.size());
+void UdpSocket::send_batch() {
+  output_.submit_batch();
+  counters_.send_errors = sockets_.get_send_error_count();
+  counters_.send_buffer_overflows = sockets_.get_full_buffer_count();
 }
 
-std::size_t UdpSocket::get_receive_buffer_bytes() const {
-  int byte_count = 0;
-  socklen_t size = sizeof byte_count;
-  ::getsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &byte_count, &size);
-  return byte_count;
+void UdpSocket::send_datagram(const SocketAddress& destination, const Envelope& envelope,
+                              ByteView body) const {
+  Bytes datagram = Bytes(get_bytes(envelope)).append(body);
+  sockets_.send_datagram(destination, {datagram.data(), datagram.size()});
 }
 
 }  // namespace firmdb::net

@@ -9,13 +9,9 @@
 #include <array>
 #include <span>
 
-#include "net/descriptor.h"
 #include "net/send_ring.h"
 
 namespace firmdb::net {
-
-/// The kernel caps it at net.core.rmem_max or wmem_max, then doubles it for its own overhead.
-inline constexpr int kSocketBufferBytes = 4 << 20;
 
 struct ReceivedDatagram {
   SocketAddress source;
@@ -29,26 +25,33 @@ class UdpSocket {
  public:
   static constexpr std::size_t kBatchSize = 32;
 
-  /// nullopt binds a free port on all interfaces, for IPv4 and, where available, IPv6.
-  UdpSocket(const std::optional<Address>& address, EndpointCounters& counters);
+  /// See SocketGroup for `address`.
+  UdpSocket(const std::optional<Address>& address, EndpointCounters& counters,
+            ReceiveQueues queues = ReceiveQueues::kShared);
 
-  /// Returns up to kBatchSize datagrams, which are valid until the next call.
-  std::span<const ReceivedDatagram> receive_batch();
+  /// Returns up to kBatchSize datagrams of one queue, which are valid until the next call.
+  std::span<const ReceivedDatagram> receive_batch(Origin origin = Origin::kClient);
 
   /// Returns kMaxDatagramBytes of space for the next datagram of the batch.
   std::span<char> reserve_datagram() { return output_.reserve_datagram(); }
   void commit_datagram(const SocketAddress& destination, std::size_t byte_count,
                        std::size_t max_run_bytes = SIZE_MAX);
-  void send_batch() { output_.submit_batch(); }
+  void send_batch();
   /// While true, a helper thread makes the system calls of send_batch().
   void set_offloaded(bool is_offloaded) { output_.set_offloaded(is_offloaded); }
-  /// Sends outside the batch and the counters. Any thread.
+  /// Sends outside the batch, and counts only an error. Any thread.
   void send_datagram(const SocketAddress& destination, const Envelope& envelope,
                      ByteView body) const;
 
-  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
-  [[nodiscard]] const SocketAddress& get_address() const { return address_; }
-  [[nodiscard]] std::size_t get_receive_buffer_bytes() const;
+  /// Indexed by Origin; -1 for one without a queue of its own.
+  [[nodiscard]] std::array<int, kOriginCount> get_descriptors() const {
+    return {sockets_.get_receive_descriptor(Origin::kClient),
+            sockets_.get_receive_descriptor(Origin::kNode)};
+  }
+  [[nodiscard]] const SocketAddress& get_address() const { return sockets_.get_address(); }
+  [[nodiscard]] std::size_t get_receive_buffer_bytes() const {
+    return sockets_.get_buffer_bytes(SO_RCVBUF);
+  }
 
  private:
   /// The buffers that one mmsghdr points to.
@@ -61,11 +64,12 @@ class UdpSocket {
 
   void prepare_receive_slot(std::size_t index);
   /// Returns the kernel's timestamp, and updates the count of its drops.
-  std::optional<WallTime> read_control_messages(msghdr& header);
+  std::optional<WallTime> read_control_messages(msghdr& header, Origin origin);
 
-  SocketAddress address_;
-  Descriptor socket_;
+  SocketGroup sockets_;
   EndpointCounters& counters_;
+  /// The kernel's count for each queue, which wraps around.
+  std::array<std::uint32_t, kOriginCount> drop_counts_{};
   std::unique_ptr<char[]> input_;
   std::array<Slot, kBatchSize> slots_{};
   std::array<mmsghdr, kBatchSize> headers_{};

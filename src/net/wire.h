@@ -7,7 +7,9 @@
 
 namespace firmdb::net {
 
-inline constexpr std::uint8_t kWireVersion = 6;
+/// The first wire version whose handshake negotiates. Later ones keep this byte, the envelope and
+/// the handshake.
+inline constexpr std::uint8_t kEnvelopeVersion = 7;
 
 /// Sizes of a UDP payload.
 inline constexpr std::size_t kMinDatagramBytes = 512;
@@ -23,10 +25,15 @@ enum class SessionId : std::uint64_t {};
 
 enum class DatagramType : std::uint8_t { kHandshakeRequest, kHandshakeResponse, kData, kReset };
 
-/// The unauthenticated prefix of each datagram.
+/// The kind of endpoint that sent a datagram.
+enum class Origin : std::uint8_t { kClient, kNode };
+inline constexpr std::size_t kOriginCount = 2;
+
+/// The prefix of each datagram. It is authenticated only as part of a RecordHeader.
 struct [[gnu::packed]] Envelope {
-  std::uint8_t version = kWireVersion;
+  std::uint8_t version = kEnvelopeVersion;
   DatagramType type = DatagramType::kData;
+  Origin origin = Origin::kClient;
   SiteId location = 0;
   SessionId session{};
 };
@@ -39,11 +46,22 @@ inline ByteView get_bytes(const Envelope& envelope) {
 inline std::optional<Envelope> parse_envelope(ByteView datagram) {
   Envelope envelope;
   if (datagram.copy(reinterpret_cast<char*>(&envelope), sizeof envelope) != sizeof envelope ||
-      envelope.version != kWireVersion || envelope.type > DatagramType::kReset) {
+      envelope.version != kEnvelopeVersion || envelope.type > DatagramType::kReset) {
     return std::nullopt;
   }
   return envelope;
 }
+
+/// Starts a data datagram, and is its additional authenticated data.
+struct [[gnu::packed]] RecordHeader {
+  Envelope envelope;
+  /// From 0, for each key.
+  std::uint32_t number = 0;
+  std::uint16_t plaintext_bytes = 0;
+};
+
+inline constexpr std::size_t kTagBytes = 16;
+inline constexpr std::size_t kRecordOverheadBytes = sizeof(RecordHeader) + kTagBytes;
 
 /// `gap` missing sequence numbers, then `length` received ones.
 struct AckRange {
@@ -90,6 +108,8 @@ struct PacketHeader {
 
 /// The plaintext with which a responder asks for new keys. No packet has the stamp 0.
 inline constexpr ByteView kRenewalRequest{"\0", 1};
+/// The plaintext that closes a session.
+inline constexpr ByteView kCloseNotice{"\0\1", 2};
 
 struct Fragment {
   std::uint64_t message_id = 0;

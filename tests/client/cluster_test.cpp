@@ -3,7 +3,9 @@
 
 #include <thread>
 
+#include "config/endpoint_config.h"
 #include "firmdb/stream_reader.h"
+#include "tests/net/endpoint_fixture.h"
 #include "tests/support/cluster_fixture.h"
 
 namespace firmdb {
@@ -68,6 +70,26 @@ TEST_F(ClientClusterTest, WriteToPausedSiteResolvesAfterRepair) {
   get_processes().resume_node({});
   const bool is_committed = resolve_outcome(result).status == Status::kCommitted;
   EXPECT_EQ(query_integer("SELECT total FROM counter"), is_committed ? 1 : 0);
+}
+
+TEST_F(ClientClusterTest, ConnectErrorNamesBothRangesOfWireVersions) {
+  start_cluster(test_support::make_test_config(1, 1));
+  get_processes().kill_node({});
+  net::EndpointOptions options = config::make_node_endpoint_options(get_cluster().get_config(), {});
+  options.transport.wire_versions = {200, 201};
+  net::TestProcess node(options);
+  const std::jthread node_thread([&] { node.endpoint.run(node); });
+  const std::string expected = "the peer supports wire versions 200 to 201, and this process 7 to";
+  std::string message;
+  // The timeout grows until it covers a handshake on this machine.
+  for (Duration timeout = 200ms;
+       timeout < kTestTimeout && message.find(expected) == std::string::npos; timeout *= 2) {
+    message = std::get<Error>(Client::connect({.cluster_file = get_cluster().get_cluster_file(),
+                                               .connect_timeout = timeout}))
+                  .message;
+  }
+  node.endpoint.stop();
+  EXPECT_THAT(message, testing::HasSubstr(expected));
 }
 
 TEST_F(ClientClusterTest, ClientsShareOneThreadAndAnswerEverythingWhenDestroyed) {

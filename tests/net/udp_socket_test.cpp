@@ -32,7 +32,7 @@ TEST(UdpSocketTest, KeepsDatagramBoundariesWithSegmentationAndTheSendThread) {
     }
     socket.send_batch();
     while (!expected.empty()) {
-      pollfd request{socket.get_descriptor(), POLLIN, 0};
+      pollfd request{socket.get_descriptors().front(), POLLIN, 0};
       ASSERT_EQ(::poll(&request, 1, 60'000), 1);
       for (const ReceivedDatagram& datagram : socket.receive_batch()) {
         ASSERT_TRUE(expected.extract(Bytes(datagram.bytes)));
