@@ -1,1 +1,1 @@
-firmdb_add_library(deploy firmdb_checker firmdb_driver)
+firmdb_add_library(deploy firmdb_checker firmdb_driver firmdb_storage)

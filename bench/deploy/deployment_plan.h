@@ -38,6 +38,7 @@ struct DeploymentPlan {
   SchemaOptions schema;
   /// The first runs node 0.0, and merges the records.
   std::vector<HostPlan> hosts;
+  /// TCP on the first host, and UDP on every host for the BareProbe.
   std::uint16_t collector_port = 7300;
   /// On a host with nodes and a generator, the nodes' share of the CPUs. 0: they share all.
   std::uint32_t server_core_count = 0;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/cpu_affinity.h"
+#include "bench/deploy/bare_probe.h"
 #include "bench/deploy/bundle.h"
 #include "bench/driver/host_usage.h"
 #include "bench/driver/site_driver.h"
@@ -20,6 +21,8 @@ namespace {
 /// The node whose clock every host compares its own with.
 constexpr NodeId kReferenceNode{0, 0};
 constexpr int kClockSampleCount = 16;
+/// How long the bare probe runs before the warm-up.
+constexpr Duration kIdleProbeTime = std::chrono::seconds(2);
 
 CpuAssignment assign_host_cpus(const DeploymentPlan& plan, const HostPlan& host,
                                const std::filesystem::path& cluster_file) {
@@ -74,6 +77,16 @@ checker::History HostRun::perform_run() {
                       cluster_.get_local_nodes().size(), host_.generated_sites.size(),
                       options_.cluster_file.parent_path().string())
        << std::flush;
+  const Duration probe_start = -trace_.workload.warmup - kIdleProbeTime;
+  const Duration probe_end = get_quiet_time(trace_);
+  BareProbe probe(
+      cluster_.get_config(),
+      {.host = host_.name,
+       .port = plan_.collector_port,
+       .log_file = options_.cluster_file.parent_path() / "bare-probe.log",
+       .start_time = clock_.get_epoch() + probe_start,
+       .round_count = static_cast<std::size_t>((probe_end - probe_start) / kBareRoundInterval),
+       .neighbor_count = trace_.workload.actions.neighbors});
   cluster_.start_nodes();
   wait_until_ready();
   record_clock_offset();
@@ -94,6 +107,10 @@ checker::History HostRun::perform_run() {
   history_.stalls = injector.get_stalls();
   record_.fault_targets = injector.get_targets();
   record_clock_offset();
+  record_.bare_records = probe.finish_records();
+  for (BareRecord& record : record_.bare_records) {
+    record.start = probe_start;
+  }
   history_.hosts = {record_};
   return std::move(history_);
 }

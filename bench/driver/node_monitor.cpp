@@ -34,6 +34,8 @@ void NodeMonitor::add_site(Client& client, ReplicaIndex replica_count) {
 void NodeMonitor::sample_nodes(Duration time) {
   const bool is_first = std::exchange(is_first_sample_, false);
   const bool uses_metrics = cluster_ == nullptr;
+  const bool starts_peak = time == peak_.begin;
+  const bool ends_peak = time == peak_.end;
   for (const std::shared_ptr<Node>& node : nodes_) {
     if (!uses_metrics) {
       const launcher::ResourceUsage usage = cluster_->get_processes().get_usage(node->id);
@@ -43,7 +45,7 @@ void NodeMonitor::sample_nodes(Duration time) {
                                       usage.written_bytes,
                                       pid ? read_kernel_time(*pid) : Duration{}});
     }
-    if (!uses_metrics && !is_first && !samples_roles_) {
+    if (!uses_metrics && !is_first && !samples_roles_ && !starts_peak && !ends_peak) {
       continue;
     }
     node->client->get_node_status(
@@ -55,6 +57,9 @@ void NodeMonitor::sample_nodes(Duration time) {
           }
           if (is_first) {
             node->record.initial_status = *status;
+          }
+          if (starts_peak || ends_peak) {
+            (starts_peak ? node->record.peak_start_status : node->record.peak_end_status) = *status;
           }
           std::vector<UsageSample>& samples = node->record.samples;
           if (uses_metrics) {

@@ -26,13 +26,14 @@ class NodeMonitor {
  public:
   /// If `cluster` is nullptr, usage is taken from the nodes' metrics instead of the operating
   /// system. With `samples_roles`, every sample asks each node for its role.
-  NodeMonitor(launcher::LocalCluster* cluster, bool samples_roles)
-      : cluster_(cluster), samples_roles_(samples_roles) {}
+  NodeMonitor(launcher::LocalCluster* cluster, bool samples_roles, Interval peak)
+      : cluster_(cluster), samples_roles_(samples_roles), peak_(peak) {}
 
   /// Adds the replicas of the client's home site.
   void add_site(Client& client, ReplicaIndex replica_count);
 
-  /// Does not wait for any node. The first call also records each node's initial status.
+  /// Does not wait for any node. The first call also records each node's initial status, and
+  /// those at both ends of the peak its status then.
   void sample_nodes(Duration time);
   /// Waits for the final status of each node, and returns the records by site and replica.
   std::map<SiteId, std::vector<NodeRecord>> finish_records();
@@ -49,6 +50,7 @@ class NodeMonitor {
 
   launcher::LocalCluster* cluster_;
   bool samples_roles_;
+  Interval peak_;
   std::vector<std::shared_ptr<Node>> nodes_;
   bool is_first_sample_ = true;
 };

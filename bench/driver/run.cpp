@@ -26,7 +26,6 @@ constexpr Duration kStartDelay = milliseconds(200);
 constexpr Duration kTimeSlice = std::chrono::microseconds(200);
 /// For each generator thread, so that a burst of readings causes no page fault.
 constexpr std::size_t kPrefaultedHeapBytes = std::size_t{32} << 20U;
-constexpr Duration kSampleInterval = milliseconds(500);
 /// The counters of a progress line.
 constexpr std::array kProgressCounters{
     &SiteProgress::reading_count, &SiteProgress::committed_check_count,
@@ -153,7 +152,8 @@ class Runner {
     if (cluster_) {
       injector.emplace(trace_, clock, cluster_->get_cluster(), *emulated_faults_);
     }
-    NodeMonitor monitor(cluster_ ? &cluster_->get_cluster() : nullptr, options_.samples_roles);
+    NodeMonitor monitor(cluster_ ? &cluster_->get_cluster() : nullptr, options_.samples_roles,
+                        find_peak(workload_));
     for (const auto& driver : drivers_) {
       monitor.add_site(driver->get_client(), workload_.cluster.replica_count);
     }

@@ -48,6 +48,15 @@ SiteRecord allocate_record(const Trace& trace, SiteId site) {
   return record;
 }
 
+Interval find_peak(const Workload& workload) {
+  const Phase peak = std::ranges::max(workload.phases, {}, [](const Phase& phase) {
+    return (phase.start_rate_per_s + phase.end_rate_per_s) * (phase.end - phase.start);
+  });
+  const auto round_down = [](Duration time) { return time / kSampleInterval * kSampleInterval; };
+  return {round_down(peak.start),
+          round_down(std::min(peak.end + kSampleInterval - Duration(1), workload.duration))};
+}
+
 std::optional<double> find_metric(const NodeStatus& status, std::string_view name) {
   const auto metric = std::ranges::find(status.metrics, name, &NodeStatus::Metric::name);
   return metric == status.metrics.end() ? std::nullopt : std::optional(metric->value);

@@ -165,6 +165,26 @@ struct FaultTargetRecord {
   NodeId node;
 };
 
+inline constexpr Duration kBareRoundInterval = std::chrono::milliseconds(10);
+inline constexpr Duration kNoBareReply = Duration::max();
+
+/// The times that the steps of a commit took without a database, or kNoBareReply.
+struct BareRound {
+  /// The slowest of three neighbors.
+  Duration votes{};
+  /// The first of the two nearest sites.
+  Duration witness{};
+  /// A durable write on a majority of the site's replicas' hosts.
+  Duration log_write{};
+};
+
+struct BareRecord {
+  SiteId site = 0;
+  /// The time of the first round, which precedes the warm-up.
+  Duration start{};
+  std::vector<BareRound> rounds;
+};
+
 /// What one host of a deployed run measured, apart from its generator's sites.
 struct HostRecord {
   std::string name;
@@ -176,6 +196,7 @@ struct HostRecord {
   /// Summed over all CPUs, from the start of warm-up to the last deadline.
   Duration steal_time{};
   std::vector<FaultTargetRecord> fault_targets;
+  std::vector<BareRecord> bare_records;
 };
 
 struct NodeRecord {
@@ -186,7 +207,16 @@ struct NodeRecord {
   /// At the end of warm-up and of the run; nullopt if the node did not answer.
   std::optional<NodeStatus> initial_status;
   std::optional<NodeStatus> final_status;
+  /// At both ends of find_peak().
+  std::optional<NodeStatus> peak_start_status;
+  std::optional<NodeStatus> peak_end_status;
 };
+
+/// The interval between two samples of the nodes' usage.
+inline constexpr Duration kSampleInterval = std::chrono::milliseconds(500);
+
+/// The phase with the most actions, extended to multiples of kSampleInterval.
+Interval find_peak(const Workload& workload);
 
 /// The value of the first sample called `name`.
 std::optional<double> find_metric(const NodeStatus& status, std::string_view name);

@@ -5,31 +5,15 @@
 
 #include "bench/checker/checker.h"
 #include "bench/report/host_report.h"
+#include "bench/report/limit_report.h"
+#include "bench/report/report_values.h"
 #include "bench/report/server_report.h"
+#include "bench/report/time_report.h"
 #include "bench/score/criteria.h"
 #include "bench/score/stall_score.h"
 
 namespace firmdb::bench {
 namespace {
-
-/// JSON has no infinity, so it becomes the string "inf".
-Json describe_number(std::optional<double> number) {
-  if (!number) {
-    return nullptr;
-  }
-  return std::isinf(*number) ? Json("inf") : Json(*number);
-}
-
-Json describe_percentiles(const Percentiles& percentiles) {
-  const auto describe_time = [&](Duration time) {
-    return percentiles.count == 0 ? Json() : describe_number(to_milliseconds(time));
-  };
-  return {{"count", percentiles.count},
-          {"p50", describe_time(percentiles.p50)},
-          {"p99", describe_time(percentiles.p99)},
-          {"p999", describe_time(percentiles.p999)},
-          {"max", describe_time(percentiles.max)}};
-}
 
 Json describe_tally(const Tally& tally) {
   Json report{{"total", tally.get_total()}};
@@ -211,6 +195,7 @@ Json describe_score(const Workload& workload, const RunRecord& record, const Sco
           {"checks", describe_work(workload, "checks", score.checks)},
           {"background", describe_work(workload, "background", score.background)},
           {"top_class", describe_top_class(score)},
+          {"time", describe_time(workload, record, score.top_origins)},
           {"failover_gaps", describe_each(score.failover_gaps, describe_gap)},
           {"lock_probe_ms", describe_percentiles(score.lock_probe_latency)},
           {"lock_checks", describe_lock_checks(record)},
@@ -252,6 +237,7 @@ Json evaluate_run(const Trace& trace, const checker::History& history) {
               {"criteria", describe_each(criteria, describe_criterion)},
               {"stalls", stalls ? describe_stalls(*stalls) : Json()},
               {"deployment", describe_deployment(workload, history)},
+              {"limit", describe_limit(trace, history)},
               {"violations", describe_violations(check)},
               {"outcome_unknown", describe_unknown_outcomes(history.sites, check)}};
   report.update(describe_score(workload, history.sites, score));

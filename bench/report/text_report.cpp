@@ -4,25 +4,14 @@
 #include <algorithm>
 #include <set>
 
-#include "bench/report/report.h"
-#include "bench/score/score.h"
+#include "bench/report/limit_report.h"
+#include "bench/report/report_values.h"
+#include "bench/report/time_report.h"
 
 namespace firmdb::bench {
 namespace {
 
 constexpr double kMebibytesPerByte = 1.0 / (1U << 20U);
-
-/// Formats a number, "inf" or null.
-std::string format_number(const Json& number, int precision = 0, double scale = 1) {
-  if (number.is_number()) {
-    return fmt::format("{:.{}f}", number.get<double>() * scale, precision);
-  }
-  return number.is_null() ? "n/a" : number.get<std::string>();
-}
-
-std::string format_percent(const Json& ratio) {
-  return format_number(ratio, 3, 100) + (ratio.is_null() ? "" : "%");
-}
 
 std::string get_text(const Json& text) { return text.get<std::string>(); }
 
@@ -35,11 +24,6 @@ std::string format_counts(const Json& counts) {
     }
   }
   return entries.empty() ? "none" : fmt::to_string(fmt::join(entries, ", "));
-}
-
-std::string format_percentiles(const Json& times) {
-  return fmt::format("{:>8}{:>8}{:>9}", format_number(times["p50"], 2),
-                     format_number(times["p99"], 2), format_number(times["p999"], 2));
 }
 
 std::string format_work(const Json& run) {
@@ -74,14 +58,11 @@ std::string format_work(const Json& run) {
 std::string format_top_class(const Json& top) {
   std::string text =
       fmt::format("\n{:<30}  p50_ms  p99_ms p99.9_ms\n", "Direct top-class storm actions");
-  const auto append_row = [&](std::string_view name, const Json& times) {
-    text += fmt::format("  {:<28}{}\n", name, format_percentiles(times));
-  };
   for (const auto& [name, times] : top["stages_ms"].items()) {
-    append_row(name, times);
+    text += format_latency_row(name, times);
   }
-  append_row("total", top["latency_ms"]);
-  append_row("total minus network floor", top["over_network_floor_ms"]);
+  text += format_latency_row("total", top["latency_ms"]);
+  text += format_latency_row("total minus network floor", top["over_network_floor_ms"]);
   return text;
 }
 
@@ -221,8 +202,8 @@ std::string format_verdict(const Json& run) {
 }  // namespace
 
 std::string format_run(const Json& run) {
-  return format_work(run) + format_top_class(run["top_class"]) +
-         format_miss_windows(run["miss_windows"]) + format_faults(run) +
+  return format_work(run) + format_top_class(run["top_class"]) + format_limit(run) +
+         format_time(run["time"]) + format_miss_windows(run["miss_windows"]) + format_faults(run) +
          format_stalls(run["stalls"]) + format_servers(run["servers"]) +
          format_generator(run["generator"]) + format_deployment(run["deployment"]) +
          format_verdict(run);

@@ -100,6 +100,12 @@ struct FailoverGap {
   Duration commit_gap{};
 };
 
+/// The actions of Score::top_latency that one site ran.
+struct OriginScore {
+  Percentiles latency;
+  std::uint64_t miss_count = 0;
+};
+
 struct Score {
   /// Indexed by class.
   std::vector<WorkScore> actions;
@@ -119,6 +125,8 @@ struct Score {
   Percentiles top_latency;
   Percentiles top_latency_over_floor;
   std::vector<Stage> top_stages;
+  /// Indexed by SiteId.
+  std::vector<OriginScore> top_origins;
   std::vector<MissWindow> miss_windows;
   std::vector<FailoverGap> failover_gaps;
   /// The lock probes during faults that were not refused.

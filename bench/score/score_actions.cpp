@@ -31,7 +31,8 @@ class ActionScorer {
       : input_(input),
         trace_(input.trace),
         score_(score),
-        classes_(trace_.workload.classes.size(), WorkScoreBuilder(trace_.workload)) {
+        classes_(trace_.workload.classes.size(), WorkScoreBuilder(trace_.workload)),
+        top_latencies_(trace_.workload.cluster.site_count) {
     const Workload& workload = trace_.workload;
     score.actions_by_second.assign(get_window_count(workload, seconds(1)),
                                    std::vector<Tally>(classes_.size()));
@@ -74,7 +75,14 @@ class ActionScorer {
     for (WorkScoreBuilder& builder : classes_) {
       score_.actions.push_back(builder.finish_score());
     }
-    score_.top_latency = compute_percentiles(top_latencies_);
+    std::vector<Duration> top_latencies;
+    for (std::vector<Duration>& latencies : top_latencies_) {
+      score_.top_origins.push_back(
+          {compute_percentiles(latencies),
+           static_cast<std::uint64_t>(std::ranges::count(latencies, kInfiniteLatency))});
+      top_latencies.insert(top_latencies.end(), latencies.begin(), latencies.end());
+    }
+    score_.top_latency = compute_percentiles(top_latencies);
     score_.top_latency_over_floor = compute_percentiles(top_latencies_over_floor_);
     for (std::size_t stage = 0; stage < kStageNames.size(); ++stage) {
       score_.top_stages.push_back({kStageNames[stage], compute_percentiles(stage_times_[stage])});
@@ -126,11 +134,11 @@ class ActionScorer {
   void add_top_latency(const Event& event, const Action& action, const ScoredAction& scored) {
     if (scored.result == WorkResult::kOnTime) {
       const Interval interval{event.t0, scored.answer->answered_at};
-      top_latencies_.push_back(interval.end - interval.begin);
-      top_latencies_over_floor_.push_back(top_latencies_.back() -
+      top_latencies_[action.origin].push_back(interval.end - interval.begin);
+      top_latencies_over_floor_.push_back(top_latencies_[action.origin].back() -
                                           input_.eligibility.get_network_floor(action, interval));
     } else if (scored.result != WorkResult::kGuardFailed) {
-      top_latencies_.push_back(kInfiniteLatency);
+      top_latencies_[action.origin].push_back(kInfiniteLatency);
       top_latencies_over_floor_.push_back(kInfiniteLatency);
     }
   }
@@ -165,7 +173,8 @@ class ActionScorer {
   std::vector<WorkScoreBuilder> classes_;
   /// The current event's actions, by position.
   std::vector<ScoredAction> scored_;
-  std::vector<Duration> top_latencies_;
+  /// By origin.
+  std::vector<std::vector<Duration>> top_latencies_;
   std::vector<Duration> top_latencies_over_floor_;
   std::array<std::vector<Duration>, kStageNames.size()> stage_times_;
 };

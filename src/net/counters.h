@@ -1,7 +1,9 @@
 // What an Endpoint counts.
 #pragma once
 
-#include <cstdint>
+#include <algorithm>
+
+#include "base/actor.h"
 
 namespace firmdb::net {
 
@@ -33,8 +35,25 @@ struct EndpointCounters {
   std::uint64_t handshakes_failed = 0;
   std::uint64_t key_renewals = 0;
   std::uint64_t wakeups = 0;
+  /// The time of Endpoint::run(), by activity.
+  std::uint64_t computing_us = 0;
+  std::uint64_t sending_us = 0;
+  std::uint64_t waiting_us = 0;
+  /// The part of `waiting_us` by which wake-ups were over 1 ms late.
+  std::uint64_t late_us = 0;
   std::uint64_t session_count = 0;
   std::uint64_t client_count = 0;
+
+  /// The loop computed from `start`, sent from `computed_at`, and from `sent_at` waited until
+  /// `end`, which should not be after `deadline`.
+  void add_iteration(MonotonicTime start, MonotonicTime computed_at, MonotonicTime sent_at,
+                     MonotonicTime deadline, MonotonicTime end) {
+    computing_us += (computed_at - start).count();
+    sending_us += (sent_at - computed_at).count();
+    waiting_us += (end - sent_at).count();
+    const Duration delay = end - std::clamp(deadline, sent_at, end);
+    late_us += delay > std::chrono::milliseconds(1) ? delay.count() : 0;
+  }
 };
 
 }  // namespace firmdb::net

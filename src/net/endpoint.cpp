@@ -165,14 +165,18 @@ void Endpoint::run(Actor& actor) {
   ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
   LoadMonitor load(read_monotonic_clock());
   IterationPacer& pacer = loop_->pacer;
+  MonotonicTime start = read_monotonic_clock();
   const auto wait_until = [&](MonotonicTime deadline, std::span<const int> sockets) {
+    const MonotonicTime sent_at = read_monotonic_clock();
     if (const auto blocked_time = context.poller.wait_until(deadline, sockets)) {
       load.add_blocked_time(*blocked_time);
       ++context.counters.wakeups;
     }
-    return read_monotonic_clock();
+    const MonotonicTime end = read_monotonic_clock();
+    context.counters.add_iteration(start, context.now.monotonic, sent_at, deadline, end);
+    return end;
   };
-  for (MonotonicTime start = read_monotonic_clock();;) {
+  while (true) {
     const std::uint64_t received_count = context.counters.datagrams_received;
     const MonotonicTime deadline = loop_->run_iteration(actor);
     if (loop_->is_stopped) {

@@ -9,6 +9,8 @@
 #include <array>
 #include <fstream>
 
+#include "net/cpu_saturation.h"
+
 namespace firmdb::server {
 namespace {
 
@@ -82,6 +84,19 @@ void append_runtime_metrics(const net::Endpoint& endpoint, const storage::FileLo
   for (const auto& [name, counter] : kTransportMetrics) {
     add_metric(fmt::format("firmdb_transport_{}", name), endpoint.get_counters().*counter);
   }
+  const EndpointCounters& counters = endpoint.get_counters();
+  const auto add_loop_time = [&](std::string_view name, auto time_us) {
+    add_metric(fmt::format("firmdb_loop_{}_seconds_total", name),
+               static_cast<double>(time_us) / 1e6);
+  };
+  add_loop_time("computing", counters.computing_us);
+  add_loop_time("sending", counters.sending_us);
+  add_loop_time("waiting", counters.waiting_us);
+  add_loop_time("late", counters.late_us);
+  ::getrusage(RUSAGE_THREAD, &usage);
+  add_metric("firmdb_loop_cpu_seconds_total",
+             to_seconds(usage.ru_utime) + to_seconds(usage.ru_stime));
+  add_loop_time("cpu_wait", net::read_cpu_wait_time().count());
   for (const auto& [name, value] : log_store.get_counters()) {
     metrics.push_back(make_storage_metric(name, value));
   }

@@ -106,10 +106,14 @@ TEST_F(DeployTest, InjectsFaultsAndMergesTheRecordsOfAllHosts) {
   ASSERT_EQ(run_deployment(), "") << log.str();
   SCOPED_TRACE(log.str());
   EXPECT_THAT(log.str(), HasSubstr("Seed 77: "));
+  EXPECT_THAT(log.str(), HasSubstr("limit: a bare commit"));
   const Json run = read_run_report(bundle.output_directory / "report.json");
   expect_safe_history(run);
   EXPECT_EQ(run["deployment"]["hosts"].size(), 7);
   EXPECT_EQ(run["deployment"]["hosts"].back()["clock_offsets_ms"].size(), 2);
+  // Two emulated round trips are a lower bound, however fast the machine is.
+  EXPECT_GT(run["limit"]["latency_ms"]["p50"], 4);
+  EXPECT_LT(run["limit"]["unanswered_ratio"], 1);
   EXPECT_FALSE(run["deployment"]["fault_targets"].at(0)["nodes"].empty());
   const std::vector<std::string> killed_nodes = run["deployment"]["fault_targets"].at(1)["nodes"];
   EXPECT_THAT(killed_nodes,
