@@ -100,6 +100,15 @@ void assign_checked(ByteReader& reader, T& value, Wide wide) {
 
 }  // namespace codec_detail
 
+/// A signed integer is the varint of this.
+constexpr std::uint64_t encode_zigzag(std::int64_t value) {
+  const auto doubled = static_cast<std::uint64_t>(value) << 1U;
+  return value < 0 ? ~doubled : doubled;
+}
+constexpr std::int64_t decode_zigzag(std::uint64_t zigzag) {
+  return static_cast<std::int64_t>((zigzag & 1U) != 0 ? ~(zigzag >> 1U) : zigzag >> 1U);
+}
+
 /// Like std::visit, which for a variant of many alternatives makes calls that cannot be inlined.
 template <typename Visitor, typename Variant>
 void visit_alternative(Visitor&& visitor, Variant& value) {
@@ -116,8 +125,7 @@ void encode_to(ByteWriter& writer, const T& value) {
   } else if constexpr (std::is_enum_v<T> || std::is_unsigned_v<T>) {
     writer.write_varint(static_cast<std::uint64_t>(value));
   } else if constexpr (std::is_integral_v<T>) {
-    const auto doubled = static_cast<std::uint64_t>(value) << 1U;
-    writer.write_varint(value < 0 ? ~doubled : doubled);
+    writer.write_varint(encode_zigzag(value));
   } else if constexpr (kIsInstance<T, std::chrono::duration>) {
     encode_to(writer, value.count());
   } else if constexpr (codec_detail::Text<T>) {
@@ -159,15 +167,13 @@ void decode_from(ByteReader& reader, T& value) {
   } else if constexpr (std::is_unsigned_v<T>) {
     codec_detail::assign_checked(reader, value, reader.read_varint());
   } else if constexpr (std::is_integral_v<T>) {
-    const std::uint64_t zigzag = reader.read_varint();
-    const std::uint64_t bits = (zigzag & 1U) != 0 ? ~(zigzag >> 1U) : zigzag >> 1U;
-    codec_detail::assign_checked(reader, value, static_cast<std::int64_t>(bits));
+    codec_detail::assign_checked(reader, value, decode_zigzag(reader.read_varint()));
   } else if constexpr (kIsInstance<T, std::chrono::duration>) {
     typename T::rep count{};
     decode_from(reader, count);
     value = T(count);
   } else if constexpr (codec_detail::Text<T>) {
-    value = reader.read_raw(reader.read_varint());
+    value = reader.read_sized();
   } else if constexpr (codec_detail::Sequence<T>) {
     const std::uint64_t count = reader.read_varint();
     value.clear();

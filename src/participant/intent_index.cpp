@@ -70,7 +70,7 @@ IntentIndex::~IntentIndex() {
 void IntentIndex::inherit_vote(const state::LoggedVote& logged) {
   std::unique_ptr<PreparedVote> vote = PreparedVote::decode_vote(logged.vote);
   FIRMDB_ASSERT(vote != nullptr && vote->intents.size() == logged.operations.size());
-  prefetch_rows(*vote);
+  resolve_rows(*vote);
   for (std::size_t index = 0; index < vote->intents.size(); ++index) {
     const state::LoggedOperation& operation = logged.operations[index];
     if (operation.is_done) {
@@ -101,7 +101,7 @@ PreparedAttempt* IntentIndex::find_undecided(const AttemptId& id) const {
   return found;
 }
 
-void IntentIndex::prefetch_rows(const PreparedVote& vote) const {
+void IntentIndex::resolve_rows(PreparedVote& vote) {
   absl::InlinedVector<std::uint32_t, state::kMaxSlotCount> hashes;
   for (const Intent& intent :
        std::span(vote.intents).first(std::min(vote.intents.size(), hashes.capacity()))) {
@@ -112,7 +112,9 @@ void IntentIndex::prefetch_rows(const PreparedVote& vote) const {
     rows_.prefetch_row(hash, PrefetchStage::kNode);
   }
   for (std::size_t index = 0; index < hashes.size(); ++index) {
-    const state::RowEntry* row = rows_.find_row(vote.intents[index].operation.key, hashes[index]);
+    Intent& intent = vote.intents[index];
+    const state::RowEntry* row = intent.resolved_row =
+        rows_.get_map().find(intent.operation.key, hashes[index]);
     if (row != nullptr && row->overlay != nullptr) {
       prefetch_object(*static_cast<const RowIntents*>(row->overlay));
     }
@@ -120,7 +122,8 @@ void IntentIndex::prefetch_rows(const PreparedVote& vote) const {
 }
 
 void IntentIndex::insert_intent(Intent& intent) {
-  intent.row = &rows_.find_or_insert_row(intent.operation.key);
+  intent.row = intent.resolved_row != nullptr ? std::exchange(intent.resolved_row, nullptr)
+                                              : &rows_.find_or_insert_row(intent.operation.key);
   if (intent.row->overlay == nullptr) {
     intent.row->overlay = new RowIntents;
   }
@@ -256,7 +259,7 @@ void IntentIndex::schedule_ready_writes(RowIntents& intents) {
     state::encode_applied_write(ready_writes_, vote.logged.get_id(),
                                 static_cast<std::uint32_t>(intent - vote.intents.data()),
                                 last_ready_vote_);
-    scheduled_intents_.push_back({intent, &intents, intent->owner, &vote});
+    scheduled_intents_.push_back({intent, intent->row, &intents, intent->owner, &vote});
   }
 }
 

@@ -50,8 +50,9 @@ class IntentIndex {
     }
   }
 
-  /// Starts the cache misses of add_attempt() for the attempts of `vote`.
-  void prefetch_rows(const PreparedVote& vote) const;
+  /// Looks up the rows of `vote` together, so that their cache misses overlap. No log entry may be
+  /// applied between this and add_attempt() for its attempts.
+  void resolve_rows(PreparedVote& vote);
   /// Makes `attempt` undecided at `proposal`.
   void add_attempt(PreparedAttempt& attempt, Timestamp proposal);
   /// Takes back the latest add_attempt().
@@ -71,6 +72,10 @@ class IntentIndex {
   /// Appends an ApplyRecord for the writes that nothing can precede any more. Those that do not
   /// fit need another call after that record is applied.
   void append_ready_writes(site::LogWriter& log);
+  /// The row of write `index` among those whose ApplyRecord is appended but not applied.
+  [[nodiscard]] state::RowEntry* get_scheduled_row(std::size_t index) const {
+    return scheduled_intents_.at(index).entry;
+  }
   void on_writes_applied(std::size_t write_count);
   /// on_writes_applied() calls `listener` for each of its rows whose latest version is a delete.
   void set_delete_listener(DeleteListener listener) { delete_listener_ = std::move(listener); }
@@ -79,6 +84,7 @@ class IntentIndex {
   /// With what removing the intent touches, so that those cache misses can overlap.
   struct ScheduledIntent {
     Intent* intent = nullptr;
+    state::RowEntry* entry = nullptr;
     RowIntents* row = nullptr;
     const PreparedAttempt* owner = nullptr;
     const PreparedVote* vote = nullptr;

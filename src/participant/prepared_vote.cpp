@@ -1,16 +1,39 @@
 #include "participant/prepared_vote.h"
 
+#include "state/slot_work.h"
+
 namespace firmdb::participant {
 namespace {
+
+/// Returns false if the share has no term, or a value out of range.
+[[gnu::always_inline]] inline bool read_share(ByteReader& reader, std::uint64_t row_count,
+                                              program::GuardShare& share) {
+  for (std::uint64_t count = reader.read_varint(); count > 0; --count) {
+    const std::uint64_t row_index = reader.read_varint();
+    const std::uint64_t column = reader.read_varint();
+    const std::int64_t coefficient = decode_zigzag(reader.read_varint());
+    if (reader.has_failed() || row_index >= row_count ||
+        !std::in_range<program::ColumnIndex>(column) || !std::in_range<std::int32_t>(coefficient)) {
+      return false;
+    }
+    share.terms.push_back({static_cast<std::uint32_t>(row_index),
+                           static_cast<program::ColumnIndex>(column),
+                           static_cast<std::int32_t>(coefficient)});
+  }
+  share.constant = decode_zigzag(reader.read_varint());
+  share.is_decisive = reader.read_byte() != 0;
+  const std::uint64_t guard_index = reader.read_varint();
+  share.guard_index = static_cast<std::uint32_t>(guard_index);
+  return !share.terms.empty() && share.guard_index == guard_index;
+}
 
 /// Appends the operations and shares of an encoded SiteWork. Returns false if it is malformed.
 bool decode_work(ByteView work, PreparedAttempt& attempt, PreparedVote& vote) {
   ByteReader reader(work);
   const std::uint64_t row_count = reader.read_varint();
   for (std::uint64_t index = 0; index < row_count && !reader.has_failed(); ++index) {
-    Intent& intent = vote.intents.emplace_back();
-    decode_from(reader, intent.operation);
-    intent.owner = &attempt;
+    const Intent& intent =
+        vote.intents.emplace_back(Intent{state::read_row_operation(reader), &attempt});
     // Two intents of one attempt on a row would have no order.
     if (index > 0 && intent.operation.key <= vote.intents.end()[-2].operation.key) {
       return false;
@@ -19,17 +42,16 @@ bool decode_work(ByteView work, PreparedAttempt& attempt, PreparedVote& vote) {
   const std::uint64_t guard_count = reader.read_varint();
   for (std::uint64_t index = 0; index < guard_count && !reader.has_failed(); ++index) {
     vote.guards.reserve(vote.attempts.size());
-    program::GuardShare& share = vote.guards.emplace_back();
-    decode_from(reader, share);
-    if (share.terms.empty() || std::ranges::any_of(share.terms, [&](const auto& term) {
-          return term.row_index >= row_count;
-        })) {
+    if (!read_share(reader, row_count, vote.guards.emplace_back())) {
       return false;
     }
   }
   if (!reader.is_at_end()) {
-    decode_from(reader, attempt.fence_subject);
-    attempt.fences = reader.get_remaining().size() > 1 ? reader.get_remaining() : ByteView();
+    // A copy, so that `reader` stays in registers.
+    ByteReader tail = reader;
+    decode_from(tail, attempt.fence_subject);
+    attempt.fences = tail.get_remaining().size() > 1 ? tail.get_remaining() : ByteView();
+    reader = tail;
   }
   return !reader.has_failed() && row_count > 0;
 }
@@ -49,9 +71,8 @@ std::unique_ptr<PreparedVote> PreparedVote::decode_vote(state::BasicVote<Bytes> 
   for (const Slot slot : state::SlotRange(logged.slots)) {
     PreparedAttempt& attempt = result->attempts[index];
     const ByteView start = reader.get_remaining();
-    state::SlotHeader header;
-    decode_from(reader, header);
-    if (!decode_work(reader.read_raw(reader.read_varint()), attempt, *result)) {
+    const state::SlotHeader header = state::read_slot_header(reader);
+    if (!decode_work(reader.read_sized(), attempt, *result)) {
       return nullptr;
     }
     attempt.header = {{logged.header.id, slot},

@@ -28,6 +28,8 @@ struct Intent {
   PreparedAttempt* owner = nullptr;
   /// nullptr unless the intent is in the IntentIndex.
   state::RowEntry* row = nullptr;
+  /// What IntentIndex::resolve_rows() found, until the attempt is added. nullptr: look it up.
+  state::RowEntry* resolved_row = nullptr;
   /// The row's overlay, while `row` is set.
   RowIntents* row_intents = nullptr;
   /// The estimated size of the row that this write supersedes. Set by VersionBudget.

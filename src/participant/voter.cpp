@@ -71,7 +71,7 @@ void Voter::serve_prepare(site::Prepare request, bool is_memory_final) {
     port_.node.metrics.increment(site::Counter::kMalformedMessages);
     return;
   }
-  intents_.prefetch_rows(*vote);
+  intents_.resolve_rows(*vote);
   state::BasicVote<Bytes>& logged = vote->logged;
   port_.node.charge_writes(vote->intents.size(), logged.work.size());
   port_.log.observe_timestamp(request.clock);

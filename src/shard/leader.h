@@ -76,6 +76,9 @@ class Leader final : public state::StateObserver {
   void on_resolution_logged(const state::ResolveRecord& record) override {
     voter_.on_resolution_logged(record);
   }
+  [[nodiscard]] state::RowEntry* find_written_row(std::size_t index) const override {
+    return intents_.get_scheduled_row(index);
+  }
   void on_writes_applied(std::size_t write_count) override {
     intents_.on_writes_applied(write_count);
   }

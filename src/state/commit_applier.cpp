@@ -92,7 +92,8 @@ void apply_record(ApplyContext& context, const ResolveRecord& record) {
 }
 
 void apply_record(ApplyContext& context, const ApplyRecord& record) {
-  context.observer.on_writes_applied(context.state.votes.apply_writes(record));
+  context.observer.on_writes_applied(context.state.votes.apply_writes(
+      record, [&](std::size_t index) { return context.observer.find_written_row(index); }));
 }
 
 void apply_record(ApplyContext& context, const WatermarkRecord& record) {

@@ -7,23 +7,22 @@ namespace {
 
 using program::AssignmentKind;
 
-void write_assigned_value(ByteWriter& writer, ByteView current,
-                          const EncodedAssignment& assignment) {
+/// Stores at most a tag and a varint, or else `current` or the operand.
+char* store_assigned_value(char* output, ByteView current, const EncodedAssignment& assignment) {
   const std::optional<std::int64_t> operand =
       assignment.kind == AssignmentKind::kSet ? std::nullopt : decode_integer(assignment.operand);
   const std::optional<std::int64_t> value = operand ? decode_integer(current) : std::nullopt;
   if (!value) {
-    writer.write_raw(operand && assignment.is_addition() ? current : assignment.operand);
-  } else if (assignment.is_addition()) {
-    // The vote excluded overflow in every order of the row's intents.
-    encode_alternative<ValueView>(writer,
-                                  static_cast<std::int64_t>(static_cast<std::uint64_t>(*value) +
-                                                            static_cast<std::uint64_t>(*operand)));
-  } else {
-    encode_alternative<ValueView>(writer, assignment.kind == AssignmentKind::kMin
-                                              ? std::min(*value, *operand)
-                                              : std::max(*value, *operand));
+    return store_raw(output, operand && assignment.is_addition() ? current : assignment.operand);
   }
+  // The vote excluded overflow in every order of the row's intents.
+  const std::int64_t result =
+      assignment.is_addition() ? static_cast<std::int64_t>(static_cast<std::uint64_t>(*value) +
+                                                           static_cast<std::uint64_t>(*operand))
+      : assignment.kind == AssignmentKind::kMin ? std::min(*value, *operand)
+                                                : std::max(*value, *operand);
+  *output = kValueTag<std::int64_t>;
+  return store_varint(output + 1, encode_zigzag(result));
 }
 
 /// Returns `row`, followed by the values of `tail` for later columns. `tail` is an encoded sequence
@@ -89,10 +88,12 @@ ByteView apply_operation(ByteView row, const RowOperation& operation, ByteWriter
     return {};
   }
   scratch.clear();
+  // An assignment of 4 bytes or more can make an integer 9 bytes longer.
+  char* output = scratch.reserve_tail(row.size() + (3 * operation.payload.size()));
   ByteReader values(row);
   const std::uint64_t column_count = values.read_varint();
   ByteReader assignments(operation.payload);
-  ByteView unwritten = row;
+  const char* unwritten = row.data();
   std::uint64_t next_column = 0;
   for (std::uint64_t count = assignments.read_varint(); count > 0; --count) {
     const EncodedAssignment assignment = read_assignment(assignments);
@@ -103,12 +104,12 @@ ByteView apply_operation(ByteView row, const RowOperation& operation, ByteWriter
     for (; next_column < assignment.column; ++next_column) {
       read_encoded_value(values);
     }
-    scratch.write_raw(unwritten.substr(0, unwritten.size() - values.get_remaining().size()));
-    write_assigned_value(scratch, read_encoded_value(values), assignment);
+    output = store_raw(output, {unwritten, values.get_position()});
+    output = store_assigned_value(output, read_encoded_value(values), assignment);
     ++next_column;
-    unwritten = values.get_remaining();
+    unwritten = values.get_position();
   }
-  scratch.write_raw(unwritten);
+  scratch.set_end(store_raw(output, {unwritten, row.data() + row.size()}));
   if (!assignments.is_at_end()) [[unlikely]] {
     apply_with_padding(row, operation, scratch);
   }

@@ -34,25 +34,27 @@ template <typename T>
 inline constexpr std::uint8_t kValueTag = boost::mp11::mp_find<ValueView, T>::value;
 
 /// Skips a Value, and returns its bytes.
-inline ByteView read_encoded_value(ByteReader& reader) {
-  const ByteView start = reader.get_remaining();
+[[gnu::always_inline]] inline ByteView read_encoded_value(ByteReader& reader) {
+  const char* const begin = reader.get_position();
   const std::uint8_t tag = reader.read_byte();
   if (tag == kValueTag<double> || tag == kValueTag<WallTime>) {
     reader.read_fixed64();
   } else if (tag == kValueTag<ByteView>) {
-    reader.read_raw(reader.read_varint());
+    reader.read_sized();
   } else if (tag != kValueTag<Null>) {
-    reader.read_varint();
+    reader.skip_varint();
   }
-  return start.substr(0, start.size() - reader.get_remaining().size());
+  return {begin, reader.get_position()};
 }
 
-inline EncodedAssignment read_assignment(ByteReader& reader) {
-  EncodedAssignment assignment;
-  decode_from(reader, assignment.column);
-  decode_from(reader, assignment.kind);
-  assignment.operand = read_encoded_value(reader);
-  return assignment;
+[[gnu::always_inline]] inline EncodedAssignment read_assignment(ByteReader& reader) {
+  const std::uint64_t column = reader.read_varint();
+  const auto kind = static_cast<program::AssignmentKind>(reader.read_byte());
+  if (column > std::numeric_limits<program::ColumnIndex>::max() ||
+      kind > program::AssignmentKind::kMaxValue) [[unlikely]] {
+    reader.set_failed();
+  }
+  return {static_cast<program::ColumnIndex>(column), kind, read_encoded_value(reader)};
 }
 
 /// Returns nullopt unless the encoded `value` is an integer.
@@ -61,9 +63,7 @@ inline std::optional<std::int64_t> decode_integer(ByteView value) {
   if (reader.read_byte() != kValueTag<std::int64_t>) {
     return std::nullopt;
   }
-  std::int64_t integer = 0;
-  decode_from(reader, integer);
-  return integer;
+  return decode_zigzag(reader.read_varint());
 }
 
 /// Calls `visit(index, element)` for each element of an encoded sequence.

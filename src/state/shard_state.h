@@ -42,6 +42,8 @@ class StateObserver {
 
   virtual void on_vote_logged(const VoteRecord& /*record*/) {}
   virtual void on_resolution_logged(const ResolveRecord& /*record*/) {}
+  /// The row of write `index` of the ApplyRecord that is being applied, or nullptr to look it up.
+  [[nodiscard]] virtual RowEntry* find_written_row(std::size_t /*index*/) const { return nullptr; }
   virtual void on_writes_applied(std::size_t /*write_count*/) {}
   virtual void on_block_logged(const BlockId& /*id*/) {}
   /// Called for each group of the record's slots that share a `state` afterwards, unless home has

@@ -1,8 +1,8 @@
 #include "state/vote_store.h"
 
 #include "base/assert.h"
-#include "protocol/client_messages.h"
 #include "state/row_edit.h"
+#include "state/slot_work.h"
 
 namespace firmdb::state {
 namespace {
@@ -10,38 +10,34 @@ namespace {
 /// The writes whose cache misses are overlapped.
 constexpr std::size_t kBatchSize = 16;
 
-std::vector<LoggedOperation> list_operations(const VoteRecord& record, SlotMask& parent_slots) {
-  std::vector<LoggedOperation> operations;
-  operations.reserve(std::popcount(record.slots));
+/// Sets the operations of `vote`, and returns the slots that have SlotHeader::children.
+SlotMask index_operations(LoggedVote& vote, const VoteRecord& record) {
+  SlotMask parent_slots = 0;
+  vote.operations.reserve(std::popcount(record.slots));
   const auto get_offset = [&](const ByteReader& reader) {
-    return static_cast<std::uint32_t>(reader.get_remaining().data() - record.work.data());
+    return static_cast<std::uint32_t>(reader.get_position() - record.work.data());
   };
   ByteReader reader(record.work);
   for (const Slot slot : SlotRange(record.slots)) {
     const std::uint32_t header_offset = get_offset(reader);
-    SlotHeader header;
-    decode_from(reader, header);
-    parent_slots |= header.children.empty() ? 0 : to_mask(slot);
-    ByteReader work(reader.read_raw(reader.read_varint()));
+    parent_slots |= skip_slot_header(reader).empty() ? 0 : to_mask(slot);
+    const bool has_vote = (record.yes_slots & to_mask(slot)) != 0;
+    ByteReader work(reader.read_sized());
     for (std::uint64_t count = work.read_varint(); count > 0; --count) {
-      operations.push_back(
-          {header_offset, get_offset(work), {}, slot, (record.yes_slots & to_mask(slot)) == 0});
-      if (RowOperation operation; count > 1) {
-        decode_from(work, operation);
+      vote.operations.push_back({header_offset, get_offset(work), {}, slot, !has_vote});
+      vote.open_count += has_vote ? 1 : 0;
+      if (count > 1) {
+        read_row_operation(work);
       }
       FIRMDB_ASSERT(!work.has_failed());
     }
   }
   FIRMDB_ASSERT(!reader.has_failed());
-  return operations;
+  return parent_slots;
 }
 
-template <typename T>
-T decode_at(const LoggedVote& vote, std::uint32_t offset) {
-  ByteReader reader(ByteView(vote.vote.work).substr(offset));
-  T value;
-  decode_from(reader, value);
-  return value;
+ByteReader read_work_at(const LoggedVote& vote, std::uint32_t offset) {
+  return ByteReader(ByteView(vote.vote.work).substr(offset));
 }
 
 void remove_finished_votes(VotedBlock& block) {
@@ -70,15 +66,12 @@ void VoteStore::prefetch_votes(const BlockId& id) const {
 }
 
 SlotMask VoteStore::apply_vote(const VoteRecord& record) {
-  SlotMask parent_slots = 0;
   VotedBlock& block = blocks_.find_or_insert(record.header.id);
   FIRMDB_ASSERT((block.resolved & record.yes_slots) == 0);
   LoggedVote& vote = block.votes.emplace_back(
       LoggedVote{{record.header, record.slots, record.yes_slots, record.promised_slots,
-                  record.proposal, Bytes(record.work)},
-                 list_operations(record, parent_slots)});
-  vote.open_count = std::ranges::count(vote.operations, false, &LoggedOperation::is_done);
-  return parent_slots & record.yes_slots;
+                  record.proposal, Bytes(record.work)}});
+  return index_operations(vote, record) & record.yes_slots;
 }
 
 std::vector<ExpectedFiring> VoteStore::list_children(const BlockSlots& slots) {
@@ -94,7 +87,8 @@ std::vector<ExpectedFiring> VoteStore::list_children(const BlockSlots& slots) {
         continue;
       }
       open_slots &= ~to_mask(operation.slot);
-      ByteReader reader(decode_at<SlotHeader>(vote, operation.header_offset).children);
+      ByteReader header = read_work_at(vote, operation.header_offset);
+      ByteReader reader(skip_slot_header(header));
       while (!reader.is_at_end() && !reader.has_failed()) {
         decode_from(reader, children.emplace_back());
       }
@@ -130,32 +124,32 @@ void VoteStore::apply_resolution(const ResolveRecord& record) {
   }
 }
 
-std::size_t VoteStore::apply_writes(const ApplyRecord& record) {
+std::size_t VoteStore::apply_writes(const ApplyRecord& record,
+                                    absl::FunctionRef<RowEntry*(std::size_t)> find_row) {
   std::size_t write_count = 0;
   AttemptId vote_id;
-  absl::InlinedVector<PendingWrite, kBatchSize> batch;
+  VotedBlock* block = nullptr;
+  LoggedVote* vote = nullptr;
   for (ByteReader reader(record.writes); !reader.is_at_end(); ++write_count) {
     const std::uint64_t tag = reader.read_varint();
     if ((tag & 1U) != 0) {
       decode_from(reader, vote_id);
     }
-    PendingWrite write;
-    if ((tag & 1U) != 0 || batch.empty()) {
-      write.block = blocks_.find_for_update(vote_id.block);
-      FIRMDB_ASSERT(write.block != nullptr);
-      write.vote = std::ranges::find(write.block->votes, vote_id,
-                                     [](const LoggedVote& vote) { return vote.vote.get_id(); });
-      FIRMDB_ASSERT(write.vote != write.block->votes.end());
-      prefetch_elements(write.vote->operations);
-    } else {
-      write = batch.back();
+    // The previous batch may have moved the vote.
+    if ((tag & 1U) != 0 || batch_.empty()) {
+      block = blocks_.find_for_update(vote_id.block);
+      FIRMDB_ASSERT(block != nullptr);
+      vote = std::ranges::find(block->votes, vote_id.slot, [](const LoggedVote& logged) {
+        return get_first_slot(logged.vote.yes_slots);
+      });
+      FIRMDB_ASSERT(vote != block->votes.end());
     }
-    FIRMDB_ASSERT(tag >> 1U < write.vote->operations.size());
-    write.logged = &write.vote->operations[tag >> 1U];
-    batch.push_back(write);
-    if (batch.size() == kBatchSize || reader.is_at_end()) {
-      apply_batch(batch);
-      batch.clear();
+    FIRMDB_ASSERT(tag >> 1U < vote->operations.size());
+    batch_.push_back({block, vote, &vote->operations[tag >> 1U], find_row(write_count)});
+    __builtin_prefetch(batch_.back().logged);
+    if (batch_.size() == kBatchSize || reader.is_at_end()) {
+      apply_batch(batch_);
+      batch_.clear();
     }
   }
   return write_count;
@@ -167,12 +161,19 @@ void VoteStore::apply_batch(std::span<PendingWrite> writes) {
     prefetch_bytes(write.vote->vote.work.data() + write.logged->header_offset, kTypicalSlotBytes);
   }
   for (PendingWrite& write : writes) {
-    write.operation = decode_at<RowOperation>(*write.vote, write.logged->offset);
-    write.key_hash = hash_key(write.operation.key);
-    rows_.prefetch_row(write.key_hash, PrefetchStage::kBucket);
+    ByteReader reader = read_work_at(*write.vote, write.logged->offset);
+    write.operation = read_row_operation(reader);
+    if (write.row != nullptr) {
+      prefetch_object(*write.row);
+    } else {
+      write.key_hash = hash_key(write.operation.key);
+      rows_.prefetch_row(write.key_hash, PrefetchStage::kBucket);
+    }
   }
   for (const PendingWrite& write : writes) {
-    rows_.prefetch_row(write.key_hash, PrefetchStage::kNode);
+    if (write.row == nullptr) {
+      rows_.prefetch_row(write.key_hash, PrefetchStage::kNode);
+    }
   }
   for (const PendingWrite& write : writes) {
     // Invariant (P1): only a committed write applies, and only once.
@@ -199,7 +200,10 @@ void VoteStore::stamp_hold_offs(WallTime time) {
 }
 
 void VoteStore::apply_write(const PendingWrite& write) {
-  RowEntry& row = rows_.find_or_insert_row(write.operation.key, write.key_hash);
+  FIRMDB_ASSERT(write.row == nullptr || RowStore::Map::get_key(*write.row) == write.operation.key);
+  RowEntry& row = write.row != nullptr
+                      ? *write.row
+                      : rows_.find_or_insert_row(write.operation.key, write.key_hash);
   const Timestamp timestamp = write.logged->commit_timestamp;
   // Invariant (P3): a row's writes apply in timestamp order.
   FIRMDB_ASSERT(timestamp >= row.timestamp);
@@ -208,29 +212,31 @@ void VoteStore::apply_write(const PendingWrite& write) {
   if (old_row.empty() && new_row.empty()) {
     return;
   }
-  const program::TableId table = program::get_table_id(write.operation.key);
-  if (table == program::kHoldOffsTable) [[unlikely]] {
+  if (program::get_table_id(write.operation.key) == program::kHoldOffsTable) [[unlikely]] {
     // Not a change that an actuator follows, and a shadow rule must have none.
     rows_.add_version(row, {.timestamp = timestamp, .row = new_row});
     unstamped_hold_offs_.push_back(&row);
     return;
   }
-  struct HeaderPrefix {
-    TransactionId transaction;
-    WallTime deadline;
-  };
-  const auto header = decode_at<HeaderPrefix>(*write.vote, write.logged->header_offset);
-  changes_.append_record(
-      encode_temporary(protocol::ChangeRecord{.table = table,
-                                              .transaction = header.transaction,
-                                              .timestamp = timestamp,
-                                              .deadline = header.deadline,
-                                              .is_delete = new_row.empty(),
-                                              .row = new_row.empty() ? old_row : new_row},
-                       scratch_));
+  append_change(write, new_row.empty(), new_row.empty() ? old_row : new_row);
+  rows_.add_version(row, {.timestamp = timestamp, .row = new_row});
+}
+
+// Writes a protocol::ChangeRecord. The SlotHeader has its transaction and deadline encoded already.
+void VoteStore::append_change(const PendingWrite& write, bool is_delete, ByteView row) {
+  ByteReader header = read_work_at(*write.vote, write.logged->header_offset);
+  const ByteView transaction = read_encoded_id(header);
+  scratch_.clear();
+  char* output = scratch_.reserve_tail(transaction.size() + row.size() + (5 * kMaxVarintBytes));
+  output = store_varint(output, program::get_table_id(write.operation.key));
+  output = store_raw(output, transaction);
+  output = store_fixed64(output, static_cast<std::uint64_t>(write.logged->commit_timestamp));
+  output = store_fixed64(output, header.read_fixed64());
+  output = store_varint(output, is_delete ? 1 : 0);
+  scratch_.set_end(store_raw(store_varint(output, row.size()), row));
+  changes_.append_record(scratch_.get_view());
   while (changes_.evict_block()) {
   }
-  rows_.add_version(row, {.timestamp = timestamp, .row = new_row});
 }
 
 }  // namespace firmdb::state

@@ -2,6 +2,8 @@
 // order in which the writes apply.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "state/block_map.h"
 #include "state/record_ring.h"
 #include "state/row_store.h"
@@ -53,8 +55,10 @@ class VoteStore {
   /// The SlotHeader::children of those `slots` that have a yes vote and no outcome.
   [[nodiscard]] std::vector<ExpectedFiring> list_children(const BlockSlots& slots);
   void apply_resolution(const ResolveRecord& record);
-  /// Returns the number of writes.
-  std::size_t apply_writes(const ApplyRecord& record);
+  /// Returns the number of writes. `find_row(index)` returns the row of that write if the caller
+  /// has it, and otherwise nullptr.
+  std::size_t apply_writes(const ApplyRecord& record,
+                           absl::FunctionRef<RowEntry*(std::size_t)> find_row);
   /// Ends a log entry: stores `time` as `expires_at` of the hold-offs that it wrote.
   void stamp_hold_offs(WallTime time);
 
@@ -65,12 +69,15 @@ class VoteStore {
     VotedBlock* block = nullptr;
     LoggedVote* vote = nullptr;
     LoggedOperation* logged = nullptr;
+    RowEntry* row = nullptr;
     RowOperation operation;
+    /// Set unless `row` is.
     std::uint32_t key_hash = 0;
   };
 
   void apply_batch(std::span<PendingWrite> writes);
   void apply_write(const PendingWrite& write);
+  void append_change(const PendingWrite& write, bool is_delete, ByteView row);
 
   RowStore& rows_;
   RecordRing& changes_;
@@ -78,6 +85,7 @@ class VoteStore {
   std::vector<VotedBlock*> finished_blocks_;
   /// Empty between log entries.
   std::vector<RowEntry*> unstamped_hold_offs_;
+  std::vector<PendingWrite> batch_;
   ByteWriter scratch_;
   ByteWriter row_scratch_;
 };

@@ -46,6 +46,9 @@ struct IndexFixture : site::LeaderFixture, state::StateObserver {
     index.emplace(state.rows, state.votes, memory_limit);
   }
 
+  [[nodiscard]] state::RowEntry* find_written_row(std::size_t write_index) const override {
+    return index->get_scheduled_row(write_index);
+  }
   void on_writes_applied(std::size_t write_count) override {
     index->on_writes_applied(write_count);
   }

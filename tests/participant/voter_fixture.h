@@ -104,6 +104,9 @@ struct VoterTest : site::TranscriptTest {
   void on_resolution_logged(const state::ResolveRecord& record) override {
     roles->voter.on_resolution_logged(record);
   }
+  [[nodiscard]] state::RowEntry* find_written_row(std::size_t write_index) const override {
+    return roles->intents.get_scheduled_row(write_index);
+  }
   void on_writes_applied(std::size_t write_count) override {
     roles->intents.on_writes_applied(write_count);
   }

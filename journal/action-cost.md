@@ -1,0 +1,52 @@
+# The cost of one more action
+
+## Problem
+
+One more action cost 57 us over the cluster, and moving its data takes 3 to 6 (`block-engine.md`). Timings of 36 processes on a shared
+machine vary by a factor of two, so no change below a third could be seen.
+
+## The measurement
+
+`bench/simulation/measure_cost.py` runs the real generator and checker on the simulator's actors in one thread, at two levels of load.
+
+| Option | Verdict |
+|---|---|
+| Hardware counters | The virtual machine has none |
+| Timers around each call | They include the waits for a CPU, and give no directories |
+| A signal every 0.2 ms that records the stack, scaled to the thread's CPU time | **Chosen.** The builds to compare run at the same time, under the same load |
+| callgrind, switched on only for 200 ms of simulated time | **Chosen** for instructions. It is repeatable, but takes 2 to 3 minutes |
+
+All figures below are for `capacity.toml` at even load, from 10,000 to 80,000 actions/s, at `-O2` without LTO or a profile, on a loaded 2.1 GHz Xeon.
+Instruction counts use 10,000 sensors. The transport and the disk are excluded. All 36 replicas share one core's cache, so misses weigh
+more than in a cluster. A change of representation must leave the simulated run as it was: the same messages, bytes and latencies.
+
+## Where an action went
+
+It took 147,000 instructions and 75 us. It has 3.5 writes, and an eleventh of a rule's check. No function had over 4%.
+
+| us of 81, in one profile | Work |
+|---|---|
+| 9.6 | Applying its writes on three replicas |
+| 13 | Storing, checking and resolving its votes |
+| 7 | The check and its triggers in the interpreter |
+| 5 | Firing the rule |
+| 4.8 | Planning the commit, making the children, and filling the block |
+| 4.4 | Its outcome on three replicas |
+| 3.3 | LZ4 |
+| 2.2 | The timer queues |
+
+## Each step's own gain
+
+| Step | Instructions | CPU time against the previous row |
+|---|---|---|
+| Before | 146,900 | |
+| The write path reads votes in place, writes rows and changes through a pointer, and a leader resolves a row once. Timer queues keep their next time | 135,600 | -5% |
+
+## Wrong guesses
+
+**A faster codec.** 28% of the instructions were in `base/bytes.h` and `base/codec.h`, so I tried varints without branches and forced the inlining of
+every scalar. Decoding five typical records took 1% to 8% fewer instructions, and encoding from 3% fewer to 13% more. A field costs 15 to 40
+instructions either way. What helps is to touch fewer fields: to skip them, or to copy their encoded bytes.
+
+**The write path would give 28,000 instructions.** It gave 11,000. What remains of a write on one replica is about 1,900 instructions in a
+dozen parts of 100 to 300.
