@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--streams", type=int, default=10)
     parser.add_argument("--units-per-stream", type=int, default=1)
     parser.add_argument("--protocol", choices=["tcp", "udp"], default="tcp")
+    parser.add_argument("--shared-port", action="store_true", help="send all data to one UDP port")
     parser.add_argument("--spread-ms", default="0", help="range of the reporting latencies")
     parser.add_argument("--replicas", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=5)
@@ -92,9 +93,10 @@ class Programs:
 
 
 def write_mappings(
-    directory: Path, arguments: argparse.Namespace, unit_port: int, broker_port: int
+    directory: Path, arguments: argparse.Namespace, unit_port: int, data_port: int, broker_port: int
 ) -> None:
-    text = (EXAMPLE_DIRECTORY / "c37118.toml").read_text().partition("[[stream]]")[0]
+    text = f'listen_host = "{HOST}"\n'
+    text += (EXAMPLE_DIRECTORY / "c37118.toml").read_text().partition("[[stream]]")[0]
     for index in range(arguments.streams):
         first_id = index * arguments.units_per_stream + 1
         units = [f"{{id = {first_id + offset}}}" for offset in range(arguments.units_per_stream)]
@@ -102,6 +104,7 @@ def write_mappings(
             f'[[stream]]\nhost = "{HOST}"\nport = {unit_port}\nid = {index + 1}\n'
             f'protocol = "{arguments.protocol}"\nunit = [{", ".join(units)}]\n'
         )
+        text += f"listen_port = {data_port}\n" if arguments.shared_port else ""
     (directory / "c37118.toml").write_text(text)
     text = (EXAMPLE_DIRECTORY / "mqtt.toml").read_text()
     (directory / "mqtt.toml").write_text(text.replace("1883", str(broker_port)))
@@ -127,8 +130,8 @@ def start_pipeline(programs: Programs, arguments: argparse.Namespace) -> str:
     schema_command = [firmdb, "sql", "-f", str(EXAMPLE_DIRECTORY / "schema.sql")]
     subprocess.run(schema_command, check=True, stdout=subprocess.DEVNULL)
 
-    unit_port, broker_port = islice(list_free_ports(), 2)
-    write_mappings(programs.directory, arguments, unit_port, broker_port)
+    unit_port, data_port, broker_port = islice(list_free_ports(), 3)
+    write_mappings(programs.directory, arguments, unit_port, data_port, broker_port)
     programs.start_program("broker", [mosquitto, "-c", "mosquitto.conf"], "running")
     subscriber = f"mosquitto_sub -h {HOST} -p {broker_port} -q 1 --nodelay -t breaker/+/set"
     programs.start_program("breakers", [*subscriber.split(), "-F", "%U %p"], "")
@@ -136,7 +139,7 @@ def start_pipeline(programs: Programs, arguments: argparse.Namespace) -> str:
     simulator = (
         f"connect simulate-pmu --port {unit_port} --streams {arguments.streams} "
         f"--units-per-stream {arguments.units_per_stream} --dip-every {DIP_INTERVAL_FRAMES} "
-        f"--spread-ms {arguments.spread_ms}"
+        f"--spread-ms {arguments.spread_ms} --data-port {data_port if arguments.shared_port else 0}"
     )
     programs.start_program("units", [firmdb, *simulator.split()], "Ready")
     connector = [*pin_command, firmdb, "connect", "c37118", "c37118.toml", "--metrics-port", "0"]

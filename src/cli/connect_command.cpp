@@ -94,10 +94,20 @@ class ConnectorHost {
     announce_readiness(server ? fmt::format("; metrics are at {}metrics", server->get_url()) : "");
     while (server::wait_for_control_signal(kFailureCheckInterval) != server::ControlSignal::kStop) {
       check_failure();
+      refresh_catalog();
     }
   }
 
  private:
+  /// Keeps later lookups from waiting for the site after DDL.
+  void refresh_catalog() {
+    try {
+      catalog_.get_catalog(std::chrono::seconds(1));
+    } catch (const session::SqlError& error) {
+      metrics_.report_error("home site", "catalog", error.what());
+    }
+  }
+
   std::unique_ptr<Client> connect_client() {
     ClientOptions options = arguments_.client;
     options.io_thread = io_thread_;
@@ -123,7 +133,7 @@ void run_c37118_connector(const ConnectorArguments& arguments) {
 
 void run_mqtt_connector(const ConnectorArguments& arguments) {
   // A command waits at most this long for the catalog after DDL.
-  constexpr Duration kCatalogTimeout = std::chrono::milliseconds(10);
+  constexpr Duration kCatalogTimeout = std::chrono::milliseconds(5);
   prepare_process();
   ConnectorHost host(arguments);
   if (auto mapping = host.load_mapping(mqtt::parse_mapping)) {

@@ -1,5 +1,6 @@
 #include "connect/row_mapping.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <limits>
@@ -67,6 +68,10 @@ MappedColumn read_mapped_column(const TomlValue& value, std::size_t index, Type 
 TablePointer read_table_name(const TomlValue& name, program::TableKind kind,
                              const TableLookup& find_table) {
   TablePointer table = find_table(name.get_string());
+  if (table == nullptr) {
+    // SQL folds a name that is not quoted.
+    table = find_table(absl::AsciiStrToLower(name.get_string()));
+  }
   if (table == nullptr || table->kind != kind) {
     name.throw_error(fmt::format("must name a {} table, but \"{}\" {}",
                                  kind == program::TableKind::kReading ? "reading" : "durable",

@@ -43,13 +43,14 @@ class Channel {
   [[nodiscard]] double read_phasor_part(ByteView block) const;
 
   Quantity quantity_;
-  std::size_t offset_ = 0;
   bool is_float_ = false;
   bool is_polar_ = false;
-  unsigned bit_index_ = 0;
+  std::uint8_t bit_index_ = 0;
+  /// A block is smaller than its configuration, which fits a frame.
+  std::uint16_t offset_ = 0;
   /// These two apply to integers only.
+  std::uint8_t origin_ = 0;
   double factor_ = 1;
-  double origin_ = 0;
 };
 
 }  // namespace firmdb::connect::c37118

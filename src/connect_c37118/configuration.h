@@ -39,7 +39,7 @@ struct UnitConfiguration {
   std::vector<std::string> analog_names;
   std::vector<std::string> digital_names;
   std::vector<PhasorScale> phasor_scales;
-  double nominal_hz = 60;
+  std::uint8_t nominal_hz = 60;
 };
 
 struct Configuration {

@@ -16,7 +16,7 @@ using asio::ip::udp;
 using Clock = std::chrono::steady_clock;
 
 /// At most one batch is published in this time. journal/connectors.md has the trade-off.
-constexpr Duration kBatchInterval = std::chrono::microseconds(150);
+constexpr Duration kBatchInterval = std::chrono::microseconds(200);
 /// Streams are polled in this many groups, so that polling does not delay a batch.
 constexpr std::size_t kPollGroupCount = 50;
 constexpr int kListenerBufferBytes = 4 << 20U;

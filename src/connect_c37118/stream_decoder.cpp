@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/milliseconds.h"
+
 namespace firmdb::connect::c37118 {
 namespace {
 
@@ -47,10 +49,13 @@ void StreamDecoder::send_requests() {
   }
 }
 
+Duration StreamDecoder::get_frame_period() const {
+  const Duration second = std::chrono::seconds(1);
+  return data_rate_ > 0 ? second / data_rate_ : second * -data_rate_;
+}
+
 Duration StreamDecoder::get_timeout() const {
-  const Duration three_seconds = std::chrono::seconds(3);
-  return std::max(mapping_.timeout,
-                  data_rate_ > 0 ? three_seconds / data_rate_ : three_seconds * -data_rate_);
+  return std::max(mapping_.timeout, 3 * get_frame_period());
 }
 
 void StreamDecoder::receive_bytes(ByteView bytes, WallTime arrived_at) {
@@ -180,6 +185,13 @@ void StreamDecoder::decode_data(const Frame& frame, WallTime arrived_at) {
   }
   const WallTime sampled_at(std::chrono::seconds(frame.seconds) +
                             convert_fraction(frame.fraction, time_base_, data_rate_));
+  const Duration interval = sampled_at - last_sampled_at_.value_or(sampled_at);
+  if (data_rate_ != 0 && interval > get_frame_period() * 3 / 2) {
+    metrics_.report_error(mapping_.name, "gap",
+                          fmt::format("frames are missing: two are {} ms apart at DATA_RATE {}",
+                                      Milliseconds(interval).count(), data_rate_));
+  }
+  last_sampled_at_ = sampled_at;
   ++frame_count_;
   for (UnitDecoder& unit : units_) {
     unit.decode_block(frame, sampled_at, arrived_at, sink_);

@@ -38,6 +38,7 @@ class StreamDecoder {
     WallTime arrived_at;
   };
 
+  [[nodiscard]] Duration get_frame_period() const;
   void receive_frame(ByteView bytes, WallTime arrived_at);
   void adopt_configuration(ByteView body);
   void decode_held_frames();
@@ -62,6 +63,7 @@ class StreamDecoder {
   std::size_t body_bytes_ = 0;
   /// Of each unit in the last data frame. nullopt: none has followed the configuration.
   std::optional<std::vector<bool>> change_bits_;
+  std::optional<WallTime> last_sampled_at_;
   /// Data frames that wait for a requested configuration.
   std::deque<HeldFrame> held_frames_;
 };

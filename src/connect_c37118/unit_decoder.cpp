@@ -22,10 +22,16 @@ UnitDecoder::UnitDecoder(const StreamMapping& stream, const UnitMapping& unit, M
     : stream_(stream),
       unit_(unit),
       metrics_(metrics),
-      name_(fmt::format("{} unit {}", stream.name, unit.id)) {}
+      name_(fmt::format("{} unit {}", stream.name, unit.id)) {
+  for (std::size_t index = 0; index < unit.row.constants.size(); ++index) {
+    if (!std::holds_alternative<Null>(unit.row.constants[index])) {
+      constants_.emplace_back(index, unit.row.constants[index]);
+    }
+  }
+}
 
 void UnitDecoder::bind_channels(const Configuration& configuration) {
-  channels_.clear();
+  columns_.clear();
   binding_error_.clear();
   block_offset_ = 0;
   const auto& units = configuration.units;
@@ -39,8 +45,12 @@ void UnitDecoder::bind_channels(const Configuration& configuration) {
     block_offset_ += UnitLayout(*unit).size;
   }
   try {
-    for (const Source& source : unit_.sources) {
-      channels_.emplace_back(*unit, source);
+    for (std::size_t index = 0; index < unit_.sources.size(); ++index) {
+      const MappedColumn& column = unit_.row.columns[index];
+      if (unit_.sources[index].quantity != Quantity::kUnit) {
+        columns_.push_back({Channel(*unit, unit_.sources[index]), column.scale,
+                            static_cast<std::uint32_t>(column.index), column.type});
+      }
     }
   } catch (const FrameError& error) {
     binding_error_ = error.what();
@@ -77,19 +87,21 @@ void UnitDecoder::decode_block(const Frame& frame, WallTime sampled_at, WallTime
     sampled_at = *std::exchange(last_sampled_at_, std::nullopt) + Duration(1);
     is_valid = false;
   }
-  Row row = unit_.row.constants;
+  Row row(unit_.row.constants.size());
+  for (const auto& [index, value] : constants_) {
+    row[index] = value;
+  }
   bool has_absent_value = false;
-  for (std::size_t index = 0; index < channels_.size(); ++index) {
-    const MappedColumn& column = unit_.row.columns[index];
+  for (const BoundColumn& column : columns_) {
     if (column.type == Type::kDouble) {
-      const double value = column.scale * channels_[index].read_value(block);
+      const double value = column.scale * column.channel.read_value(block);
       has_absent_value |= std::isnan(value);
       row[column.index] = is_valid ? value : std::numeric_limits<double>::quiet_NaN();
     } else if (column.type == Type::kTimestamp) {
       row[column.index] = sampled_at;
     } else if (column.type == Type::kBoolean) {
-      row[column.index] = channels_[index].read_value(block) != 0;
-    } else if (unit_.sources[index].quantity == Quantity::kStatus) {
+      row[column.index] = column.channel.read_value(block) != 0;
+    } else {
       row[column.index] = std::int64_t{status};
     }
   }

@@ -25,6 +25,13 @@ class UnitDecoder {
   void decode_block(const Frame& frame, WallTime sampled_at, WallTime arrived_at, RowSink& sink);
 
  private:
+  struct BoundColumn {
+    Channel channel;
+    double scale;
+    std::uint32_t index;
+    Type type;
+  };
+
   [[nodiscard]] bool is_time_valid(const Frame& frame, std::uint16_t status) const;
 
   const StreamMapping& stream_;
@@ -33,8 +40,9 @@ class UnitDecoder {
   std::string name_;
   std::string binding_error_;
   std::size_t block_offset_ = 0;
-  /// For each of the unit's sources.
-  std::vector<Channel> channels_;
+  /// A compact copy of `unit_`, since a thousand units' mappings do not fit the CPU's cache.
+  std::vector<BoundColumn> columns_;
+  std::vector<std::pair<std::size_t, Value>> constants_;
   /// Of the last row, unless that was missing data for an invalid time.
   std::optional<WallTime> last_sampled_at_;
 };

@@ -36,7 +36,7 @@ TEST(MappingTest, UnitOverridesTheKeysOfItsFile) {
   const std::string text = kPhasorColumns + kStream + R"(
       [[stream.unit]]
       id = 3
-      table = "meter"
+      table = "Meter"
       constants = { site = 2, id = 5, label = "north" }
       columns = { kw = " Analog : P ", sampled_at = "TIME" })";
   EXPECT_EQ(

@@ -70,7 +70,7 @@ class StreamDecoderTest : public ::testing::Test {
   }
 
   Configuration configuration_{
-      .units = {make_simulated_unit(1, {}), make_simulated_unit(2, kFloatFormat)}};
+      .units = {make_simulated_unit(1, {}), make_simulated_unit(2, kFloatFormat)}, .data_rate = 20};
   Measurement measurement_ = make_simulated_measurement(60, 0);
   WallTime time_ = kStart;
   MetricsRecorder recorder_;
@@ -124,6 +124,7 @@ TEST_F(StreamDecoderTest, ReassemblesFramesFromSingleBytes) {
 }
 
 TEST_F(StreamDecoderTest, AlignsReportingInstantsAcrossTimeBases) {
+  configuration_.data_rate = 60;
   for (const std::uint32_t time_base : {1'000U, 1'000'000U, 0xFF'FFFFU}) {
     configuration_.time_base = time_base;
     send_configuration();
@@ -250,6 +251,15 @@ TEST_F(StreamDecoderTest, CorruptFrameCostsOnlyItself) {
   EXPECT_EQ(recorder_.get_count("frame"), 3);
   EXPECT_EQ(send_data().size(), 2);
   EXPECT_THROW(send_frame("text"), FrameError);
+}
+
+TEST_F(StreamDecoderTest, ReportsALostFrame) {
+  send_configuration();
+  send_data();
+  send_data();
+  make_data_frame();
+  EXPECT_EQ(send_data().size(), 2);
+  EXPECT_THAT(recorder_.log, HasSubstr("gap error 1: frames are missing: two are 100 ms apart"));
 }
 
 TEST_F(StreamDecoderTest, InvalidConfigurationReplacesTheValidOne) {
