@@ -10,7 +10,7 @@ find_package(pybind11 REQUIRED)
 
 set(package_directory ${CMAKE_CURRENT_BINARY_DIR}/firmdb)
 pybind11_add_module(firmdb_python NO_EXTRAS native/conversions.cpp native/module.cpp
-                    native/thread_exit.cpp)
+                    native/reading_queue.cpp native/thread_exit.cpp)
 target_link_libraries(firmdb_python PRIVATE firmdb_session)
 # libpg_query defines symbols that libpq also has, and one process may load both.
 target_link_options(firmdb_python PRIVATE LINKER:--exclude-libs,ALL)

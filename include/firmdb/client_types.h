@@ -58,6 +58,8 @@ struct PublishResult {
   std::vector<std::size_t> unconfirmed_indexes;
   /// The sites, in ascending order, whose replies the call did not wait for.
   std::vector<SiteId> unreachable_sites;
+  /// The ignored rows that were older than their table's valid_for when they arrived.
+  std::uint64_t expired_count = 0;
 };
 
 struct DefinitionResult {

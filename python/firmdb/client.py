@@ -3,6 +3,7 @@
 import functools
 import os
 import warnings
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
 
@@ -13,6 +14,20 @@ from firmdb.stream import Stream
 from firmdb.transaction import Transaction
 
 DEFAULT_TIMEOUT_SECONDS = 5.0
+
+
+def _warn_of_ignored_rows(result: PublishResult | None) -> None:
+    if result is not None and result.ignored_count > 0:
+        message = (
+            f"{result.ignored_count} queued rows were ignored: "
+            "their sensors already had a sample of the same or a later time"
+        )
+        warnings.warn(message, RuntimeWarning, stacklevel=3)
+
+
+def _flush_last_readings(native: _native.Client, process_id: int) -> None:
+    if os.getpid() == process_id:
+        _warn_of_ignored_rows(native.flush_readings())
 
 
 class Client:
@@ -37,10 +52,31 @@ class Client:
             os.fspath(cluster_file), site, role, request_timeout
         )
         self.site_count = self._native.get_site_count()
+        # It also runs if the program drops the client or exits without close().
+        self._flush_at_close = weakref.finalize(
+            self, _flush_last_readings, self._native, os.getpid()
+        )
 
     def publish_readings(self, table: str, rows: Iterable[Sequence[Value]]) -> PublishResult:
-        """Publish whole rows, each to the site in its site column. Raises PublishError."""
+        """Publish whole rows, each to the site in its site column, and wait for the replies.
+
+        Raises PublishError. A feed of samples should use queue_readings(), which does not wait.
+        """
         return self._get_native().publish_readings(table, rows)
+
+    def queue_readings(self, table: str, rows: Iterable[Sequence[Value]]) -> None:
+        """Publish whole rows without waiting for the replies.
+
+        Raises PublishError for the rows of earlier calls, after `rows` have been queued.
+        """
+        _warn_of_ignored_rows(self._get_native().queue_readings(table, rows))
+
+    def flush_readings(self) -> PublishResult:
+        """Wait for the queued rows, and count those that no earlier call has reported.
+
+        Raises PublishError.
+        """
+        return self._get_native().flush_readings()
 
     def call_procedure(
         self,
@@ -139,8 +175,12 @@ class Client:
         self._get_native().drop_cursor(self._home_site if site is None else site, cursor)
 
     def close(self) -> None:
-        """Disconnect once this client's open transactions, streams and scans have ended."""
+        """Flush the queued readings, which can raise PublishError, and disconnect.
+
+        The connection lasts until this client's open transactions, streams and scans have ended.
+        """
         self._native = None
+        self._flush_at_close()
 
     def _bind_cursor(self, site: int | None, cursor: str | None) -> Callable[[int], None] | None:
         """Return a function that acknowledges a sequence number of `cursor`."""

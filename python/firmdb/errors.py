@@ -60,7 +60,7 @@ class SiteUnreachableError(AbortedError):
 
 
 class PublishError(Error):
-    """Some rows were rejected or not acknowledged. The other rows of `result` are unaffected."""
+    """Some rows had expired, were rejected or have no reply. The others are unaffected."""
 
     def __init__(self, message: str, reason: str, result: PublishResult) -> None:
         super().__init__(f"{message}: {result}", reason)

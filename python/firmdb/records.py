@@ -28,8 +28,9 @@ class Result:
 class PublishResult:
     """Ignored rows were duplicate, reordered or expired. Unacknowledged rows may be stored.
 
-    Each row outside `unconfirmed_indexes` was accepted or ignored. The call did not wait for
-    replies from `unreachable_sites`.
+    Each row outside `unconfirmed_indexes` was accepted or ignored, but that is empty for queued
+    rows. The call did not wait for replies from `unreachable_sites`. `expired_count` is a part of
+    `ignored_count`.
     """
 
     accepted_count: int
@@ -38,6 +39,7 @@ class PublishResult:
     unacknowledged_count: int
     unconfirmed_indexes: tuple[int, ...] = field(default=(), repr=False, compare=False)
     unreachable_sites: tuple[int, ...] = field(default=(), compare=False)
+    expired_count: int = field(default=0, compare=False)
 
 
 @dataclass(slots=True)

@@ -7,6 +7,7 @@
 #include "firmdb/stream_reader.h"
 #include "net/openssl_lifetime.h"
 #include "python/native/conversions.h"
+#include "python/native/reading_queue.h"
 #include "session/sql_error.h"
 #include "session/table_scanner.h"
 
@@ -30,12 +31,22 @@ struct ProcessDeleter {
   }
 };
 
+/// Stores what belongs to a client in the control block of its ClientPointer.
+struct ClientDeleter : ProcessDeleter {
+  std::shared_ptr<ReadingQueue> reading_queue;
+};
+
 Client& use_client(const ClientPointer& client) {
-  if (std::get_deleter<ProcessDeleter>(client)->owner != getpid()) {
+  if (std::get_deleter<ClientDeleter>(client)->owner != getpid()) {
     throw SqlError(Error{Reason::kInvalidRequest,
                          "the client belongs to another process: connect again after fork()"});
   }
   return *client;
+}
+
+ReadingQueue& use_reading_queue(const ClientPointer& client) {
+  use_client(client);
+  return *std::get_deleter<ClientDeleter>(client)->reading_queue;
 }
 
 template <typename... Arguments>
@@ -119,20 +130,50 @@ ClientPointer connect_client(const std::string& cluster_file, std::int64_t site,
   const ClientOptions options{.cluster_file = cluster_file,
                               .role = role,
                               .home_site = to_site_id(site),
+                              .io_thread = IoThread::create(),
                               .connect_timeout = to_duration(timeout),
                               .request_timeout = to_duration(timeout)};
-  return {get_or_throw(invoke_without_gil(Client::connect, options)).release(), ProcessDeleter()};
+  std::unique_ptr<Client> client = get_or_throw(invoke_without_gil(Client::connect, options));
+  ClientDeleter deleter{
+      .reading_queue = {new ReadingQueue(*client, *options.io_thread), ProcessDeleter()}};
+  return {client.release(), std::move(deleter)};
 }
 
-py::object publish_readings(const ClientPointer& client, std::string table, py::handle rows) {
-  const PublishResult result =
-      invoke_without_gil(&BlockingClient::publish_readings, BlockingClient(use_client(client)),
-                         std::move(table), to_rows(rows));
+/// Raises PublishError if a row has expired, was rejected or has no reply.
+py::object check_publish_result(PublishResult result) {
+  if (!result.error && result.expired_count > 0) {
+    result.error = {Reason::kStaleReading,
+                    fmt::format("{} rows were older than their table's valid_for on arrival. Check "
+                                "the sample times, and use queue_readings() in a loop that "
+                                "publish_readings() delays",
+                                result.expired_count)};
+  }
   if (result.error) {
     raise_exception(get_error_attribute("PublishError")(
         decode_message(result.error->message), to_string(result.error->reason), to_python(result)));
   }
   return to_python(result);
+}
+
+py::object publish_readings(const ClientPointer& client, std::string table, py::handle rows) {
+  ReadingQueue& queue = use_reading_queue(client);
+  return check_publish_result(invoke_without_gil([&, converted = to_rows(rows)]() mutable {
+    queue.submit_rows();
+    return BlockingClient(*client).publish_readings(std::move(table), std::move(converted));
+  }));
+}
+
+/// Returns None while all finished rows are accepted.
+py::object queue_readings(const ClientPointer& client, const std::string& table, py::handle rows) {
+  ReadingQueue& queue = use_reading_queue(client);
+  invoke_without_gil(&ReadingQueue::add_rows, queue, table, to_rows(rows));
+  return queue.has_unaccepted_rows() ? check_publish_result(queue.take_results()) : py::none();
+}
+
+py::object flush_readings(const ClientPointer& client) {
+  ReadingQueue& queue = use_reading_queue(client);
+  invoke_without_gil(&ReadingQueue::wait_for_results, queue);
+  return check_publish_result(queue.take_results());
 }
 
 template <auto kMethod>
@@ -187,6 +228,8 @@ void bind_client(py::module_& module) {
       .def(py::init(&connect_client))
       .def("get_site_count", &Client::get_site_count)
       .def("publish_readings", publish_readings)
+      .def("queue_readings", queue_readings)
+      .def("flush_readings", flush_readings)
       .def("call_procedure", run_transaction<&BlockingClient::call_procedure>)
       .def("execute_sql", run_transaction<&BlockingClient::execute_sql>)
       .def("apply_definitions", apply_definitions)

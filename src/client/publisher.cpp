@@ -54,6 +54,7 @@ void count_reply(const protocol::PublishReply& reply, std::size_t row_count,
                  PublishResult& result) {
   result.accepted_count += reply.accepted_count;
   result.ignored_count += reply.ignored_count;
+  result.expired_count += reply.expired_count;
   // A request that fails as a whole counts no rows. After an overload, a retransmitted copy may
   // still store the rest.
   const bool may_be_stored = reply.error && reply.error->reason == Reason::kOverload;

@@ -127,6 +127,8 @@ struct PublishReply {
   /// The ascending indexes of the rows that arrived before their predecessor. They had no effect,
   /// and the client sends them again.
   std::vector<std::uint32_t> early_indexes;
+  /// The ignored rows that had expired.
+  std::uint32_t expired_count = 0;
 };
 
 enum class ExecuteMode : std::uint8_t {

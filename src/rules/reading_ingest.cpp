@@ -60,6 +60,7 @@ bool ReadingIngest::check_sample_time(const program::Table& table, WallTime samp
   }
   const bool is_fresh = lead > -table.valid_for;
   reply.ignored_count += is_fresh ? 0 : 1;
+  reply.expired_count += is_fresh ? 0 : 1;
   return is_fresh;
 }
 
