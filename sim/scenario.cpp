@@ -49,6 +49,10 @@ ClusterOptions draw_cluster(Random& random) {
   if (options.seed % 2 == 0) {
     options.engine.event_log_criticality = options.seed / 2 % (kMaxCriticality + 1);
   }
+  if (options.seed % 3 == 0) {
+    // The clients behave as they do among thousands of others.
+    options.hello_interval_per_client = protocol::kMaxHelloInterval;
+  }
   options.replication = draw_replica_options(random);
   return options;
 }

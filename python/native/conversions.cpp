@@ -257,10 +257,10 @@ py::object to_python(const ResultSet& result, TransactionId id) {
 }
 
 py::object to_python(const PublishResult& result) {
-  return get_constants().publish_result(result.accepted_count, result.ignored_count,
-                                        result.rejected_count, result.unacknowledged_count,
-                                        to_integers(result.unconfirmed_indexes),
-                                        to_integers(result.unreachable_sites), result.expired_count);
+  return get_constants().publish_result(
+      result.accepted_count, result.ignored_count, result.rejected_count,
+      result.unacknowledged_count, to_integers(result.unconfirmed_indexes),
+      to_integers(result.unreachable_sites), result.expired_count);
 }
 
 py::object to_python(const Outcome& outcome, std::optional<std::uint64_t> sequence) {

@@ -24,9 +24,10 @@ void ReadingQueue::submit_rows() {
   for (auto& [table, rows] : std::exchange(unsubmitted_rows_, {})) {
     const std::uint64_t id = next_publication_id_++;
     pending_publications_[id] = rows.size();
-    client_.publish_readings(
-        table, std::move(rows),
-        [queue = shared_from_this(), id](PublishResult&& result) { queue->add_result(id, result); });
+    client_.publish_readings(table, std::move(rows),
+                             [queue = shared_from_this(), id](PublishResult&& result) {
+                               queue->add_result(id, result);
+                             });
   }
 }
 

@@ -60,6 +60,9 @@ class ClientProcess {
   client::TransactionTicket create_ticket(const TransactionOptions& options) {
     return core_->create_ticket(options, process_.read_clocks().monotonic);
   }
+  [[nodiscard]] std::optional<WallTime> get_site_time() const {
+    return core_->get_site_time(process_.read_clocks().monotonic);
+  }
   StreamId create_stream_id() { return core_->create_stream_id(); }
 
   [[nodiscard]] SiteId get_home() const { return endpoint_.get_host().location; }

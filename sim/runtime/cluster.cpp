@@ -31,7 +31,10 @@ Cluster::Cluster(const ClusterOptions& options)
     world_.topology.push_back(make_site_topology(options, site));
     for (ReplicaIndex replica = 0; replica < options.replica_count; ++replica) {
       const shard::ShardOptions shard_options{
-          .node = {site, replica}, .engine = options.engine, .replication = options.replication};
+          .node = {site, replica},
+          .engine = options.engine,
+          .replication = options.replication,
+          .hello_interval_per_client = options.hello_interval_per_client};
       nodes_.emplace_back(world_, shard_options, options.sync_delay);
     }
   }

@@ -26,6 +26,7 @@ struct ClusterOptions {
   EngineOptions engine;
   replication::ReplicaOptions replication;
   bool is_tracing = false;
+  Duration hello_interval_per_client = shard::ShardOptions().hello_interval_per_client;
 };
 
 class Cluster {

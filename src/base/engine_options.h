@@ -46,6 +46,8 @@ struct EngineOptions {
   /// the minimum deadline by one failover time. With 0, a failover can make answers late, which
   /// suits `nearest_sites` with short deadlines: journal/recovery-time.md.
   unsigned reserved_failover_count = 1;
+  /// A replica that has this many clients refuses further ones.
+  std::uint16_t max_client_count = 8192;
 };
 
 }  // namespace firmdb

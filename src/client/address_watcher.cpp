@@ -29,7 +29,7 @@ void AddressWatcher::poll(net::Endpoint& endpoint, const LayoutReport& report, M
   next_check_time_ = now + std::chrono::seconds(1);
   const auto previous_time = std::exchange(modification_time_, read_modification_time());
   const bool was_silent =
-      std::exchange(is_cluster_silent_, now > report.received_at + kMaxSilentTime);
+      std::exchange(is_cluster_silent_, now > report.next_report_time + kMaxSilentTime);
   if (previous_time == modification_time_ && (was_silent || !is_cluster_silent_)) {
     return;
   }

@@ -17,6 +17,13 @@ namespace {
 
 using protocol::ExecuteMode;
 
+/// An announcement shows that the estimate of site time is wrong if it is this much ahead of it,
+constexpr Duration kMinClockCorrection = std::chrono::milliseconds(1);
+/// or this much behind it, beyond a round trip.
+constexpr Duration kMaxAnnouncementDelay = std::chrono::milliseconds(20);
+/// Spreads the Hellos of all clients after a step.
+constexpr Duration kMaxClockRefinementDelay = std::chrono::seconds(1);
+
 Result<ScanPage> to_scan_page(protocol::ScanReply& reply) {
   if (reply.error) {
     return std::move(*reply.error);
@@ -422,7 +429,8 @@ class Core final : public ClientCore {
     if (info.is_history_lost) {
       return;
     }
-    layout_report_ = {info.layout, context_.get_time()};
+    layout_report_ = {info.layout, context_.get_time() + std::clamp(info.hello_interval, Duration(),
+                                                                    protocol::kMaxHelloInterval)};
     const bool can_send = session.handle_leader_info(route, term, info);
     if (node.site == home_ && info.is_leader && !info.error && term == session.get_leader_term()) {
       context_.observe_catalog_version(info.catalog_version);
@@ -430,6 +438,8 @@ class Core final : public ClientCore {
       clock_.set_step_offset(session.get_step_offset().value_or(Duration()));
       if (info.hello_sent_at) {
         clock_.add_sample(*info.hello_sent_at, info.steady_time, context_.get_time());
+      } else if (!session.is_active()) {
+        check_announced_time(session, info.steady_time);
       }
     }
     if (can_send) {
@@ -441,7 +451,23 @@ class Core final : public ClientCore {
     }
   }
 
+  /// Follows a step of site time without the Hello that an active session is about to send.
+  void check_announced_time(SiteSession& session, WallTime steady_time) {
+    const MonotonicTime now = context_.get_time();
+    const std::optional<WallTime> estimate = clock_.get_steady_time(now);
+    if (!estimate || *estimate - kMaxAnnouncementDelay - session.get_round_trip() > steady_time) {
+      session.request_clock_sample(now, protocol::kMinHelloInterval);
+    } else if (*estimate + kMinClockCorrection < steady_time) {
+      // The announcement's delay is unknown, so the estimate may remain behind by that much.
+      clock_.add_sample(now - session.get_round_trip(), steady_time, now);
+      session.request_clock_sample(now, kMaxClockRefinementDelay);
+    }
+  }
+
   void report_connection() {
+    if (!get_site_time(context_.get_time())) {
+      context_.use_session(home_).record_waiting_request(context_.get_time());
+    }
     if (!connect_callback_) {
       return;
     }

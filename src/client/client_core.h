@@ -43,7 +43,8 @@ struct TransactionTicket {
 /// The latest layout that a node reported; empty before the first.
 struct LayoutReport {
   ClusterLayout layout;
-  MonotonicTime received_at;
+  /// A node that is running sends the next report by about this time.
+  MonotonicTime next_report_time;
 };
 
 class ClientCore : public Actor {

@@ -264,7 +264,9 @@ bool Publisher::queue_rows(UnroutedPublication& unrouted) {
   }
   for (auto& [site, queue] : publication->queues) {
     if (!queue.step_offset) {
-      queue.step_offset = context_.use_session(site).get_step_offset();
+      SiteSession& session = context_.use_session(site);
+      session.raise_rank(protocol::kPublisherRank);
+      queue.step_offset = session.get_step_offset();
     }
     send_batches(publication, site);
   }

@@ -40,10 +40,17 @@ void RequestTable::send_request(protocol::RequestId id, Entry& entry) {
   }
   // The term of a session that has been idle can be long over.
   const bool is_held = entry.options.ends_term && session.get_silence_deadline() <= now;
-  if (now < entry.expiry && !is_held &&
-      session.send_request(entry.request, options, entry.options.replica)) {
+  const bool is_copy = entry.sent_epoch == session.get_epoch();
+  const bool is_sent =
+      now < entry.expiry && !is_held &&
+      !(is_copy && !entry.options.replica && session.should_withhold_copies(now)) &&
+      session.send_request(entry.request, options, entry.options.replica);
+  if (is_sent) {
     entry.sent_epoch = session.get_epoch();
     entry.sent_term = session.get_leader_term();
+  }
+  if (is_copy || !is_sent) {
+    session.record_waiting_request(now);
   }
   // A large request takes long to process, and its copies would only add to that.
   const Duration size_allowance = std::chrono::microseconds(entry.request.size());

@@ -1,12 +1,16 @@
 #include "client/site_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace firmdb::client {
 namespace {
 
 /// An estimate loses 1 us of accuracy in this many us, so newer samples eventually replace it.
 constexpr int kAgingDivisor = 1000;
+/// A longer time between two samples counts as this, or one slow reply would replace the estimate
+/// of an idle client. Each sample corrects the drift that it proves.
+constexpr Duration kMaxAgingTime = std::chrono::milliseconds(500);
 /// Keeps all arithmetic on site times far from overflow.
 constexpr WallTime kMaxSiteTime{Duration::max() / 4};
 
@@ -21,7 +25,10 @@ void SiteClock::add_sample(MonotonicTime sent_at, WallTime steady_time, Monotoni
   if (sent_at < newest_sent_at_) {
     return;
   }
-  newest_sent_at_ = sent_at;
+  if (const MonotonicTime previous_time = std::exchange(newest_sent_at_, sent_at);
+      previous_time < sent_at - kMaxAgingTime && previous_time != MonotonicTime::min()) {
+    sampled_at_ += sent_at - previous_time - kMaxAgingTime;
+  }
   const Duration round_trip = received_at - sent_at;
   const Duration min_offset = steady_time.time_since_epoch() - received_at.time_since_epoch();
   const Duration previous = offset_.load(std::memory_order_relaxed);

@@ -11,14 +11,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kHelloInterval = 50ms;
-/// Without a leader the interval starts here and grows by half up to kHelloInterval.
-constexpr Duration kFirstSearchInterval = 4ms;
+constexpr Duration kHelloInterval = protocol::kMinHelloInterval;
+/// The leader ends a forwarded connection that is idle for twice as long.
+constexpr Duration kMaxForwardedHelloInterval = 1s;
 /// The thresholds of is_unreachable(): journal/unreachable-sites.md.
 constexpr Duration kMaxSilentTime = 200ms;
 constexpr Duration kMaxLeaderlessTime = 1s;
 /// An election takes less, so a longer search also asks the followers for their leader.
 constexpr Duration kMaxDirectSearchTime = 50ms;
+/// The same, plus two round trips, for a session that may have lost its leader long ago.
+constexpr Duration kMaxStaleSearchTime = 4ms;
 constexpr Duration kMinLookupSilence = 5ms;
 
 }  // namespace
@@ -31,7 +33,7 @@ SiteSession::SiteSession(SiteId site, std::size_t replica_count, std::string act
       client_id_(client_id),
       network_(network),
       replicas_(replica_count),
-      search_interval_(kFirstSearchInterval) {}
+      schedule_(client_id + site) {}
 
 void SiteSession::record_reply(Route route, protocol::Term term, MonotonicTime now) {
   if (!route.is_forwarded) {
@@ -42,7 +44,40 @@ void SiteSession::record_reply(Route route, protocol::Term term, MonotonicTime n
   silent_time_ = Duration();
   if (route == leader_) {
     unanswered_since_.reset();
+    leader_replied_at_ = now;
   }
+}
+
+void SiteSession::watch_leader(protocol::ClientRank rank, MonotonicTime now) {
+  const bool was_active = schedule_.is_active();
+  schedule_.record_watch(now);
+  if (rank > rank_ && schedule_.get_idle_interval() > kHelloInterval) {
+    // The replicas must know the rank before they announce the next leader.
+    schedule_.request_active_round();
+  }
+  raise_rank(rank);
+  if (was_active) {
+    return;
+  }
+  schedule_.request_active_round();
+  // An active session would have noticed the leader's failure by now. As in check_leader(), a
+  // transaction that is held back ends as refused, not unknown.
+  if (!leader_ || now - leader_replied_at_ > kHelloInterval + get_hello_timeout()) {
+    restart_search();
+    search_started_at_ = now + kMaxStaleSearchTime + (2 * round_trip_) - kMaxDirectSearchTime;
+  }
+}
+
+void SiteSession::record_waiting_request(MonotonicTime now) {
+  if (schedule_.request_probe(now)) {
+    silent_time_ = silent_time_ ? std::optional(Duration()) : std::nullopt;
+    leaderless_time_ = {};
+  }
+}
+
+bool SiteSession::should_withhold_copies(MonotonicTime now) const {
+  return !schedule_.is_active() && leader_ && now - leader_replied_at_ >= kHelloInterval &&
+         network_.get_backlog_bytes(to_peer_id({site_, leader_->replica})) > 0;
 }
 
 MonotonicTime SiteSession::get_silence_deadline() const {
@@ -98,7 +133,9 @@ bool SiteSession::handle_leader_info(Route route, protocol::Term term,
           : Duration::max();
   if (route == leader_ && info.hello_sent_at) {
     hello_unanswered_since_.reset();
+    schedule_.record_leader_reply();
   }
+  schedule_.set_idle_interval(info.hello_interval);
   const bool is_new_term = term > highest_term_;
   highest_term_ = std::max(highest_term_, term);
   if (!info.is_leader || info.error) {
@@ -125,9 +162,13 @@ bool SiteSession::handle_leader_info(Route route, protocol::Term term,
   if (std::exchange(last_route_, route) != route || term > leader_term_) {
     ++epoch_;
     // The new leader's clock is sampled at once.
-    next_hello_time_ = MonotonicTime::min();
+    schedule_.request_active_round();
+    schedule_.record_new_leader();
   }
+  schedule_.record_leader_reply();
   leader_ = route;
+  leader_replied_at_ = last_reply_time_;
+  keep_forwarded_connection(last_reply_time_);
   search_started_at_.reset();
   hello_unanswered_since_.reset();
   leader_term_ = term;
@@ -147,7 +188,7 @@ void SiteSession::update_rejection(const protocol::LeaderInfo& info) {
 void SiteSession::handle_disconnect(ReplicaIndex replica) {
   if (std::exchange(replicas_[replica].has_accepted_hello, false)) {
     // The replica may have restarted, and can be elected at any time.
-    next_hello_time_ = MonotonicTime::min();
+    schedule_.request_active_round();
   }
   if (leader_ && leader_->replica == replica) {
     forget_leader();
@@ -163,16 +204,17 @@ void SiteSession::forget_leader() {
 
 void SiteSession::restart_search() {
   leader_.reset();
-  search_interval_ = kFirstSearchInterval;
-  next_hello_time_ = MonotonicTime::min();
+  schedule_.restart_search();
 }
 
-void SiteSession::send_hello(Route route, MonotonicTime now) {
+void SiteSession::send_hello(Route route, MonotonicTime now, bool is_best_effort) {
   protocol::encode_envelope<protocol::Request>(
       writer_, leader_term_,
-      protocol::Hello{acting_role_, now, acting_role_id_, history_, client_id_});
-  send_envelope(route,
-                {.priority = kControlPriority, .lifetime = kHelloInterval, .is_urgent = true});
+      protocol::Hello{acting_role_, now, acting_role_id_, history_, client_id_, rank_,
+                      is_best_effort});
+  send_envelope(route, {.priority = kControlPriority,
+                        .lifetime = is_best_effort ? Duration() : kHelloInterval,
+                        .is_urgent = true});
 }
 
 void SiteSession::send_envelope(Route route, SendOptions options, bool is_lookup) {
@@ -204,15 +246,29 @@ void SiteSession::check_leader(MonotonicTime now) {
   }
 }
 
-MonotonicTime SiteSession::poll(MonotonicTime now) {
-  if (now < next_hello_time_) {
-    return next_hello_time_;
+void SiteSession::keep_forwarded_connection(MonotonicTime now) {
+  if (leader_ && leader_->is_forwarded) {
+    schedule_.request_passive_round(now, kMaxForwardedHelloInterval);
   }
+}
+
+bool SiteSession::can_forward(const Replica& replica, MonotonicTime now) const {
+  const bool has_replied = schedule_.is_active()
+                               ? now - replica.replied_at < kMaxSilentTime + (2 * round_trip_)
+                               : replica.replied_at >= schedule_.get_last_round_time();
+  return replicas_.size() > 1 && replica.has_accepted_hello && has_replied;
+}
+
+MonotonicTime SiteSession::poll(MonotonicTime now) {
+  if (const MonotonicTime round_time = schedule_.get_next_round_time(); now < round_time) {
+    return round_time;
+  }
+  const Duration waiting_time = schedule_.get_waiting_time(now);
   if (silent_time_) {
-    *silent_time_ += hello_interval_;
+    *silent_time_ += waiting_time;
   }
   if (!leader_) {
-    leaderless_time_ += hello_interval_;
+    leaderless_time_ += waiting_time;
   } else {
     check_leader(now);
   }
@@ -220,19 +276,18 @@ MonotonicTime SiteSession::poll(MonotonicTime now) {
     search_started_at_ = search_started_at_.value_or(now);
   }
   const bool is_search_long = !leader_ && now - *search_started_at_ >= kMaxDirectSearchTime;
+  const bool is_best_effort = !schedule_.is_active();
   for (std::size_t index = 0; index < replicas_.size(); ++index) {
     const auto replica = static_cast<ReplicaIndex>(index);
-    send_hello({replica}, now);
-    const bool can_forward = replicas_.size() > 1 && replicas_[index].has_accepted_hello &&
-                             now - replicas_[index].replied_at < kMaxSilentTime + (2 * round_trip_);
-    if (const Route route{replica, true}; route == leader_ || (is_search_long && can_forward)) {
-      send_hello(route, now);
+    send_hello({replica}, now, is_best_effort);
+    if (const Route route{replica, true};
+        route == leader_ || (is_search_long && can_forward(replicas_[index], now))) {
+      send_hello(route, now, is_best_effort);
     }
   }
-  hello_interval_ = leader_ ? kHelloInterval : search_interval_;
-  next_hello_time_ = now + hello_interval_;
-  search_interval_ = std::min(search_interval_ * 3 / 2, kHelloInterval);
-  return next_hello_time_;
+  schedule_.record_round(now, leader_.has_value());
+  keep_forwarded_connection(now);
+  return schedule_.get_next_round_time();
 }
 
 bool SiteSession::send_request(ByteView request, const SendOptions& options,

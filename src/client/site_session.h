@@ -1,12 +1,12 @@
-// Tracks the leader of one site by exchanging Hello and LeaderInfo with all of its replicas. While
-// the leader does not answer directly, a follower forwards the messages.
+// Tracks the leader of one site by its announcements, and by exchanging Hello and LeaderInfo with
+// all of its replicas. While the leader does not answer directly, a follower forwards the messages.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "protocol/client_messages.h"
+#include "client/hello_schedule.h"
 
 namespace firmdb::client {
 
@@ -37,7 +37,17 @@ class SiteSession {
   /// Returns true if requests that could not be sent, or must be sent again, can be sent now.
   bool handle_leader_info(Route route, protocol::Term term, const protocol::LeaderInfo& info);
   void handle_disconnect(ReplicaIndex replica);
-  void send_hello(Route route, MonotonicTime now);
+  void send_hello(Route route, MonotonicTime now, bool is_best_effort = false);
+  /// Call it before a transaction starts, and before each poll() while one is open or a stream is
+  /// followed. If the leader has not been heard recently, requests then wait for its reply.
+  void watch_leader(protocol::ClientRank rank, MonotonicTime now);
+  void raise_rank(protocol::ClientRank rank) { rank_ = std::max(rank_, rank); }
+  /// Call it whenever a request cannot be sent, or is due to be sent again.
+  void record_waiting_request(MonotonicTime now);
+  /// Asks for the leader's time within `max_delay`, if no Hello is due soon anyway.
+  void request_clock_sample(MonotonicTime now, Duration max_delay) {
+    schedule_.request_passive_round(now, max_delay);
+  }
   /// Sends the Hellos that are due and returns the time of the next ones.
   MonotonicTime poll(MonotonicTime now);
 
@@ -49,6 +59,11 @@ class SiteSession {
   /// encoded protocol::Execute. A deadline can pass before a cut is detected.
   void send_lookup(ByteView request, const SendOptions& options, MonotonicTime now);
 
+  /// The transport is still retransmitting to a silent leader, so that the copies of many clients'
+  /// requests would only prolong its stall.
+  [[nodiscard]] bool should_withhold_copies(MonotonicTime now) const;
+  /// Whether the next Hello is at most protocol::kMinHelloInterval away.
+  [[nodiscard]] bool is_active() const { return schedule_.is_active(); }
   /// The term of the latest known leader.
   [[nodiscard]] protocol::Term get_leader_term() const { return leader_term_; }
   [[nodiscard]] protocol::Term get_replica_term(ReplicaIndex replica) const {
@@ -82,6 +97,8 @@ class SiteSession {
   };
 
   [[nodiscard]] Duration get_hello_timeout() const;
+  void keep_forwarded_connection(MonotonicTime now);
+  [[nodiscard]] bool can_forward(const Replica& replica, MonotonicTime now) const;
   void encode_request(ByteView request);
   /// Sends the envelope in `writer_`.
   void send_envelope(Route route, SendOptions options, bool is_lookup = false);
@@ -117,10 +134,9 @@ class SiteSession {
   /// While there is no leader: since when it has been missing or silent.
   std::optional<MonotonicTime> search_started_at_;
   MonotonicTime last_reply_time_;
-  MonotonicTime next_hello_time_ = MonotonicTime::min();
-  Duration search_interval_;
-  /// The scheduled time between the last Hellos and the next.
-  Duration hello_interval_{};
+  MonotonicTime leader_replied_at_;
+  HelloSchedule schedule_;
+  protocol::ClientRank rank_ = 0;
   /// Sums of Hello intervals, so that a pause of this process does not count against the site.
   /// `silent_time_` is nullopt until the first reply, which may need a handshake.
   std::optional<Duration> silent_time_;

@@ -141,7 +141,7 @@ void Stream::run_timers() {
     return;
   }
   // A stream depends on the session to learn of a new leader.
-  context_.use_session(site_);
+  context_.use_session(site_).watch_leader(protocol::kSubscriberRank, context_.get_time());
   if (context_.get_time() >= retry_time_) {
     retry_time_ = MonotonicTime::max();
     deliver_buffered_batches();

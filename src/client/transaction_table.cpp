@@ -74,6 +74,7 @@ TransactionTable::Entry* TransactionTable::add_entry(const TransactionTicket& ti
                             make_result(ticket.id, Status::kRefused, std::move(*error)));
     return nullptr;
   }
+  session_.watch_leader(protocol::to_client_rank(ticket.criticality), now);
   Entry& entry = entries_[ticket.id];
   entry.ticket = ticket;
   entry.callback = std::move(callback);
@@ -311,6 +312,9 @@ void TransactionTable::resend_requests() {
 }
 
 void TransactionTable::run_timers() {
+  if (!entries_.empty()) {
+    session_.watch_leader(protocol::to_client_rank(0), context_.get_time());
+  }
   while (const auto id = timers_.pop_due_key(context_.get_time())) {
     Entry& entry = entries_.at(*id);
     if (context_.get_time() >= get_expiry(entry)) {

@@ -19,7 +19,8 @@ struct Tunable {
   std::string_view key;
   std::variant<Duration Options::*, std::size_t Options::*, unsigned Options::*, bool Options::*,
                SchedulingPolicy Options::*, std::optional<std::size_t> Options::*,
-               std::optional<Criticality> Options::*, std::chrono::seconds Options::*>
+               std::optional<Criticality> Options::*, std::chrono::seconds Options::*,
+               std::uint16_t Options::*>
       member;
 };
 
@@ -34,6 +35,7 @@ constexpr auto kEngineTunables = std::to_array<Tunable<EngineOptions>>({
     {"use_intents", &EngineOptions::use_intents},
     {"scheduling_policy", &EngineOptions::scheduling_policy},
     {"reserved_failover_count", &EngineOptions::reserved_failover_count},
+    {"max_client_count", &EngineOptions::max_client_count},
 });
 
 constexpr auto kReplicaTunables = std::to_array<Tunable<ReplicaOptions>>({
@@ -76,6 +78,9 @@ void read_field(const TomlValue& value, std::chrono::seconds& field) {
 }
 void read_field(const TomlValue& value, unsigned& field) {
   field = value.get_integer<unsigned>(0, 4);
+}
+void read_field(const TomlValue& value, std::uint16_t& field) {
+  field = value.get_integer<std::uint16_t>(1, UINT16_MAX);
 }
 void read_field(const TomlValue& value, bool& field) { field = value.get_boolean(); }
 void read_field(const TomlValue& value, SchedulingPolicy& field) {

@@ -43,6 +43,21 @@ struct HistoryMark {
   WallTime horizon;
 };
 
+/// The bounds of LeaderInfo::hello_interval. The longer one makes transport keepalives unnecessary.
+inline constexpr Duration kMinHelloInterval = std::chrono::milliseconds(50);
+inline constexpr Duration kMaxHelloInterval = std::chrono::seconds(7);
+
+/// Orders a site's clients by the most critical work that each has started there. 0: none.
+using ClientRank = std::uint8_t;
+inline constexpr ClientRank kPublisherRank = 1;
+/// The rank of a client that runs transactions of `criticality`.
+constexpr ClientRank to_client_rank(Criticality criticality) {
+  return kPublisherRank + 1 + criticality;
+}
+/// An actuator follows a stream.
+inline constexpr ClientRank kSubscriberRank = to_client_rank(kMaxCriticality - 1);
+inline constexpr ClientRank kMaxClientRank = to_client_rank(kMaxCriticality);
+
 /// Sent to every replica of the site on connection, and periodically. Answered by LeaderInfo.
 /// A node drops other requests until it has accepted a Hello on the connection.
 struct Hello {
@@ -55,10 +70,13 @@ struct Hello {
   std::optional<HistoryMark> history;
   /// Random, and the same on all connections of one client, which share their request ids.
   std::uint64_t client_id = 0;
+  ClientRank rank = 0;
+  /// Neither this message nor its reply is acknowledged or retransmitted.
+  bool is_best_effort = false;
 };
 
-/// Also pushed to every connected client by a replica that becomes the leader, and by a leader
-/// whose site time steps.
+/// Also pushed to every connected client, highest rank first, by a replica that becomes the leader,
+/// and by a leader whose site time steps.
 struct LeaderInfo {
   /// The sender leads the reply's term and accepts requests.
   bool is_leader = false;
@@ -83,6 +101,8 @@ struct LeaderInfo {
   bool is_history_lost = false;
   /// That of the cluster file which the node has accepted.
   ClusterLayout layout;
+  /// The time between this client's Hellos while it has no open transaction or stream.
+  Duration hello_interval = kMinHelloInterval;
 };
 
 struct PublishedRow {

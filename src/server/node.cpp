@@ -25,6 +25,9 @@
 namespace firmdb::server {
 namespace {
 
+/// The sessions beyond max_client_count, on which the shard tells clients of that limit.
+constexpr std::size_t kMaxRefusedClientCount = 1024;
+
 constexpr Duration kConfigPollInterval = std::chrono::milliseconds(500);
 
 std::unique_ptr<storage::FileLogStore> open_log_store(const config::ClusterConfig& config,
@@ -176,6 +179,8 @@ int run_node(const std::filesystem::path& cluster_file, NodeId node, const NodeS
     set_time_slice(config.process.time_slice);
     net::EndpointOptions endpoint_options = config::make_node_endpoint_options(config, node);
     endpoint_options.transport.use_send_thread = settings.use_send_thread;
+    endpoint_options.transport.max_client_count =
+        config.engine.max_client_count + kMaxRefusedClientCount;
     endpoint_options.shares_cpus = settings.shares_cpus;
     Node server(watcher, endpoint_options, log, settings);
     prefault_heap(config.process.prefault_heap_bytes);

@@ -26,7 +26,7 @@ class CatalogCache {
   explicit CatalogCache(Client& client) : client_(client) {}
 
   /// Fetches only if the client has seen a newer version, so it may lack another client's DDL of
-  /// the last Hello interval.
+  /// the last protocol::LeaderInfo::hello_interval.
   CatalogPointer get_catalog(Timeout timeout = {});
   /// Always asks the home site.
   CatalogPointer fetch_catalog(Timeout timeout = {});

@@ -5,7 +5,7 @@
 namespace firmdb::shard {
 namespace {
 
-/// Forty Hello intervals.
+/// Twice the longest interval between the Hellos of a forwarded client.
 constexpr Duration kIdleTimeout = std::chrono::seconds(2);
 /// The client resends a request that takes longer.
 constexpr Duration kRequestLifetime = std::chrono::milliseconds(400);

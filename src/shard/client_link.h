@@ -79,6 +79,15 @@ class ClientLink {
     send_encoded(peer, encode_reply(reply), priority);
   }
 
+  void send_hello_reply(PeerId peer, const protocol::LeaderInfo& reply, bool is_best_effort) {
+    SendOptions options = make_options(kControlPriority);
+    if (is_best_effort) {
+      options.lifetime = {};
+      options.extension = LifetimeExtension::kNever;
+    }
+    node_.network.send_message(peer, encode_reply(reply), options);
+  }
+
  private:
   static constexpr Duration kLifetime = std::chrono::seconds(2);
   static constexpr std::size_t kMaxSmallResultBytes = 4096;

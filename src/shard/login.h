@@ -19,6 +19,8 @@ struct Login {
   std::optional<protocol::HistoryMark> history;
   /// protocol::Hello::client_id.
   std::uint64_t client_id = 0;
+  /// protocol::Hello::rank.
+  protocol::ClientRank rank = 0;
 
   /// Returns nullptr if `role` does not exist, has been created again since the login, or may not
   /// be assumed by `identity`.

@@ -47,6 +47,7 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
       extend_status_(std::move(options.extend_status)),
       state_(std::make_unique<state::ShardState>(node_.id.get_shard(), node_.options)),
       programs_(background, options.compiler, node_.now),
+      clients_(options.hello_interval_per_client),
       replica_(node_.id,
                static_cast<ReplicaIndex>(node_.get_own_topology().replica_locations.size()),
                make_replica_options(options, node_.get_own_topology().replica_locations),
@@ -245,6 +246,11 @@ bool ReplicatedShard::has_pending_work() const {
 }
 
 MonotonicTime ReplicatedShard::poll(Instant now) {
+  const MonotonicTime next_time = poll_components(now);
+  return std::min(next_time, continue_announcement());
+}
+
+MonotonicTime ReplicatedShard::poll_components(Instant now) {
   set_time(now);
   MonotonicTime replica_time = replica_.poll(now);
   // Applying entries finishes transactions of every criticality, so it must outpace the new work
@@ -324,16 +330,6 @@ void ReplicatedShard::apply_entry(ByteView entry) {
     takeover_->has_unapplied_entry = false;
   }
   node_.work_count += 1 + (*byte_count / kTypicalRecordBytes);
-}
-
-void ReplicatedShard::announce_term() {
-  announced_term_ = replica_.get_term();
-  ClientLink link = make_link();
-  for (const auto& [peer, connection] : connections_) {
-    if (!connection.role.empty()) {
-      link.send_reply(peer, make_leader_info(), kControlPriority);
-    }
-  }
 }
 
 void ReplicatedShard::on_leadership_lost() {

@@ -3,6 +3,7 @@
 
 #include "replication/replica.h"
 #include "shard/client_forwarder.h"
+#include "shard/client_registry.h"
 #include "shard/leader.h"
 #include "shard/link_checker.h"
 #include "shard/shard.h"
@@ -40,8 +41,6 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   [[nodiscard]] std::uint64_t get_work_count() const override { return node_.work_count; }
 
  private:
-  using Connection = Login;
-
   /// What precedes the creation of `leader_` in a term whose first entry is applied.
   struct Takeover {
     /// The neighbors that have sent no echo.
@@ -79,6 +78,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   [[nodiscard]] Duration get_step_tolerance() const {
     return (2 * node_.options.max_clock_error) + std::chrono::milliseconds(10);
   }
+  /// Everything of poll() except the announcements to clients.
+  MonotonicTime poll_components(Instant now);
   void set_time(Instant now);
   void update_continuity();
   bool handle_site_message(NodeId sender, ByteView message);
@@ -105,7 +106,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   /// Requires `leader_`.
   void check_echo(ShardId shard);
   /// Requires `leader_`.
-  void check_client_history(const Connection& connection);
+  void check_client_history(const Login& login);
   /// Logs, once in each run, that a neighbor or an operator accepts the log. Requires `leader_`.
   void record_acceptance();
   /// Logs `upgrade_branch_` once every replica has stored it. Requires `leader_`.
@@ -122,7 +123,10 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   bool handle_client_message(PeerId peer, ByteView message, bool is_lookup = false);
   bool forward_client_request(PeerId peer, ByteView message);
   bool handle_forwarded_message(NodeId sender, ByteView message);
+  /// Starts to tell the clients of this replica's term and role.
   void announce_term();
+  /// Returns when to call it again.
+  MonotonicTime continue_announcement();
   /// Tells the clients of a shard that spans sites about this replica's election. Their requests
   /// then travel while the term's first entry commits, which saves a round trip.
   void announce_election();
@@ -131,11 +135,11 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   /// Returns false if the buffer is full.
   bool buffer_early_request(PeerId peer, ByteView message);
   void handle_early_requests();
-  void handle_hello(PeerId peer, Connection& connection, const protocol::Hello& hello);
-  void handle_transfer(PeerId peer, const Connection& connection,
+  void handle_hello(PeerId peer, Login login, const protocol::Hello& hello);
+  void handle_transfer(PeerId peer, const Login& login,
                        const protocol::TransferLeadership& request);
   [[nodiscard]] bool is_administrator(const std::string& role) const;
-  [[nodiscard]] protocol::LeaderInfo make_leader_info() const;
+  [[nodiscard]] protocol::LeaderInfo make_leader_info(protocol::ClientRank rank) const;
   [[nodiscard]] ClientLink make_link() const { return {node_, replica_.get_term()}; }
 
   ClientForwarder forwarder_;
@@ -149,7 +153,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   LinkChecker link_checker_{node_, router_};
   site::FailoverBuffer failover_buffer_;
   ProgramCache programs_;
-  absl::btree_map<PeerId, Connection> connections_;
+  ClientRegistry clients_;
   replication::Replica replica_;
   std::optional<Takeover> takeover_;
   std::unique_ptr<Leader> leader_;

@@ -33,6 +33,9 @@ struct ShardOptions {
   /// If set, adds the runtime's metrics and warnings to each reply to GetStatus.
   std::function<void(protocol::StatusReply&)> extend_status;
   CatalogCompiler compiler;
+  /// What each client adds to the interval between the Hellos of idle clients. The default keeps
+  /// their sum near 500 a second.
+  Duration hello_interval_per_client = std::chrono::milliseconds(2);
 };
 
 /// A lock or an undecided intent.

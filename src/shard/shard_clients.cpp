@@ -8,12 +8,17 @@ namespace {
 
 constexpr std::size_t kMaxEarlyRequestCount = 1024;
 constexpr std::size_t kMaxEarlyRequestBytes = std::size_t{1} << 20U;
+/// A follower tells only its clients of the highest ranks of a new term. The others, if the leader
+/// cannot tell them, ask when they have a request.
+constexpr std::size_t kMaxFollowerAnnouncementCount = 256;
+/// The cost of one announcement in Shard::get_work_count().
+constexpr std::uint64_t kAnnouncementWorkCount = 5;
 
 }  // namespace
 
 void ReplicatedShard::on_connect(PeerId peer, std::string_view identity, Instant now) {
   if (!is_node(peer)) {
-    connections_[peer] = {std::string(identity)};
+    clients_.set_login(peer, {std::string(identity)});
   } else {
     link_checker_.record_contact(to_node_id(peer).get_shard(), now.monotonic);
   }
@@ -22,16 +27,16 @@ void ReplicatedShard::on_connect(PeerId peer, std::string_view identity, Instant
 void ReplicatedShard::on_disconnect(PeerId peer, Instant /*now*/) {
   if (is_node(peer)) {
     router_.on_session_closed(to_node_id(peer).get_shard());
-  } else if (connections_.erase(peer) > 0 && leader_) {
+  } else if (clients_.remove_connection(peer) && leader_) {
     leader_->remove_client(peer);
   }
 }
 
 bool ReplicatedShard::forward_client_request(PeerId peer, ByteView message) {
-  const auto connection = connections_.find(peer);
+  const Login* const login = clients_.find_login(peer);
   const ReplicaIndex leader = replica_.get_leader().value_or(node_.id.replica);
-  return connection != connections_.end() &&
-         forwarder_.forward_request(peer, connection->second, message,
+  return login != nullptr &&
+         forwarder_.forward_request(peer, *login, message,
                                     leader != node_.id.replica
                                         ? std::optional(make_node_id(node_.id.get_shard(), leader))
                                         : std::nullopt);
@@ -45,13 +50,13 @@ bool ReplicatedShard::handle_forwarded_message(NodeId sender, ByteView message) 
   if (!request) {
     return true;
   }
-  connections_[request->peer] = std::move(request->login);
+  clients_.set_login(request->peer, std::move(request->login));
   return handle_client_message(request->peer, request->envelope, request->is_lookup);
 }
 
 bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message, bool is_lookup) {
-  const auto connection = connections_.find(peer);
-  if (connection == connections_.end() || message.size() > protocol::kMaxRestoreRequestBytes) {
+  const Login* const login = clients_.find_login(peer);
+  if (login == nullptr || message.size() > protocol::kMaxRestoreRequestBytes) {
     return false;
   }
   auto envelope = decode_bytes<protocol::Envelope<protocol::Request>>(message);
@@ -68,18 +73,17 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message, bool 
     return true;
   }
   if (const auto* hello = std::get_if<protocol::Hello>(&request)) {
-    handle_hello(peer, connection->second, *hello);
+    handle_hello(peer, *login, *hello);
     if (leader_) {
-      leader_->handle_client_request(peer, connection->second, request, message.size());
+      leader_->handle_client_request(peer, *clients_.find_login(peer), request, message.size());
     }
-  } else if (connection->second.role.empty()) {
+  } else if (login->role.empty()) {
     return true;
   } else if (const auto* status_request = std::get_if<protocol::GetStatus>(&request)) {
     protocol::StatusReply status = get_status();
     status.request_id = status_request->request_id;
     if (!status.rule_warnings.empty()) {
-      const program::Role* role =
-          connection->second.find_role(*programs_.get_catalogs().get_latest());
+      const program::Role* role = login->find_role(*programs_.get_catalogs().get_latest());
       if (role == nullptr || !can_read_table(*role, program::kRuleWarningsTable)) {
         status.rule_warnings.clear();
       }
@@ -92,18 +96,33 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message, bool 
     const bool is_early = is_awaiting_first_commit() && envelope->term == replica_.get_term();
     if (!is_early || !buffer_early_request(peer, message)) {
       // A client that is told of no leader repeats its requests when this replica serves.
-      protocol::LeaderInfo info = make_leader_info();
+      protocol::LeaderInfo info = make_leader_info(login->rank);
       info.is_leader = info.is_leader && !is_early;
       make_link().send_reply(peer, info, 0);
     }
-  } else if (lacks_history(*state_, connection->second.history)) {
+  } else if (lacks_history(*state_, login->history)) {
     // This leader is deposed, or it reports the loss after the next Hello.
   } else if (const auto* transfer = std::get_if<protocol::TransferLeadership>(&request)) {
-    handle_transfer(peer, connection->second, *transfer);
+    handle_transfer(peer, *login, *transfer);
   } else {
-    leader_->handle_client_request(peer, connection->second, request, message.size());
+    leader_->handle_client_request(peer, *login, request, message.size());
   }
   return true;
+}
+
+void ReplicatedShard::announce_term() {
+  announced_term_ = replica_.get_term();
+  const bool is_follower = replica_.get_leader().value_or(node_.id.replica) != node_.id.replica;
+  clients_.start_announcement(is_follower ? kMaxFollowerAnnouncementCount : SIZE_MAX);
+  continue_announcement();
+}
+
+MonotonicTime ReplicatedShard::continue_announcement() {
+  return clients_.continue_announcement(
+      node_.now.monotonic, [this](PeerId peer, const Login& login) {
+        make_link().send_reply(peer, make_leader_info(login.rank), kControlPriority);
+        node_.work_count += kAnnouncementWorkCount;
+      });
 }
 
 void ReplicatedShard::announce_election() {
@@ -150,7 +169,7 @@ bool ReplicatedShard::is_administrator(const std::string& role) const {
   return role == program::kAdministratorRole || (defined != nullptr && defined->is_administrator);
 }
 
-protocol::LeaderInfo ReplicatedShard::make_leader_info() const {
+protocol::LeaderInfo ReplicatedShard::make_leader_info(protocol::ClientRank rank) const {
   const txn::CatalogCache& catalogs = programs_.get_catalogs();
   const bool is_early = is_awaiting_first_commit();
   return {.is_leader = (is_leader() && !is_rollback_suspected_) || is_early,
@@ -158,17 +177,34 @@ protocol::LeaderInfo ReplicatedShard::make_leader_info() const {
           .catalog_version = catalogs.has_reached(0) ? catalogs.get_latest()->source.version : 0,
           .min_timeout = txn::estimate_min_timeout(node_, router_),
           .step_offset = is_early ? state_->clock.step_offset : node_.steps.get_offset(),
-          .layout = configured_layout_};
+          .layout = configured_layout_,
+          .hello_interval = clients_.get_hello_interval(rank)};
 }
 
-void ReplicatedShard::handle_hello(PeerId peer, Connection& connection,
-                                   const protocol::Hello& hello) {
-  protocol::LeaderInfo reply = make_leader_info();
+void ReplicatedShard::handle_hello(PeerId peer, Login login, const protocol::Hello& hello) {
+  std::optional<Error> error;
+  if (!hello.role.empty() && hello.role != login.identity && !is_administrator(login.identity)) {
+    error = {Reason::kPermissionDenied,
+             fmt::format("role \"{}\" may not act as another role", login.identity)};
+  } else if (login.role.empty() &&
+             clients_.get_accepted_count() >= node_.options.max_client_count) {
+    error = {Reason::kLimitExceeded,
+             fmt::format("site {} refuses further clients: it has max_client_count ({})",
+                         node_.id.site, node_.options.max_client_count)};
+  }
+  login.role = hello.role.empty() ? login.identity : hello.role;
+  if (error) {
+    login.role.clear();
+  }
+  login.role_id = hello.role_id;
+  login.history = hello.history;
+  login.client_id = hello.client_id;
+  login.rank = std::min(hello.rank, protocol::kMaxClientRank);
+  clients_.set_login(peer, login);
+
+  protocol::LeaderInfo reply = make_leader_info(error ? 0 : login.rank);
   reply.hello_sent_at = hello.sent_at;
-  connection.role = hello.role.empty() ? connection.identity : hello.role;
-  connection.role_id = hello.role_id;
-  connection.history = hello.history;
-  connection.client_id = hello.client_id;
+  reply.error = std::move(error);
   if (leader_ && !is_rollback_suspected_) {
     if (lacks_history(*state_, hello.history)) {
       reply.is_leader = false;
@@ -176,23 +212,18 @@ void ReplicatedShard::handle_hello(PeerId peer, Connection& connection,
       reply.history = make_history_mark(*state_);
     }
   }
-  if (connection.role != connection.identity && !is_administrator(connection.identity)) {
-    connection.role.clear();
-    reply.error = {Reason::kPermissionDenied,
-                   fmt::format("role \"{}\" may not act as another role", connection.identity)};
-  }
   if (leader_) {
-    check_client_history(connection);
+    check_client_history(login);
   }
-  make_link().send_reply(peer, reply, kControlPriority);
+  make_link().send_hello_reply(peer, reply, hello.is_best_effort);
 }
 
-void ReplicatedShard::handle_transfer(PeerId peer, const Connection& connection,
+void ReplicatedShard::handle_transfer(PeerId peer, const Login& login,
                                       const protocol::TransferLeadership& request) {
   protocol::Acknowledgement reply{request.request_id};
   const txn::CatalogCache& catalogs = programs_.get_catalogs();
-  if (!is_administrator(connection.role) ||
-      (catalogs.has_reached(0) && connection.find_role(*catalogs.get_latest()) == nullptr)) {
+  if (!is_administrator(login.role) ||
+      (catalogs.has_reached(0) && login.find_role(*catalogs.get_latest()) == nullptr)) {
     reply.error = {Reason::kPermissionDenied, "only an administrator may transfer leadership"};
   } else if (request.target >= node_.get_own_topology().replica_locations.size()) {
     reply.error = {Reason::kInvalidRequest,

@@ -219,8 +219,8 @@ void ReplicatedShard::create_leader() {
   }
   accepted_run_.reset();
   record_acceptance();
-  for (const auto& [peer, connection] : connections_) {
-    check_client_history(connection);
+  if (!is_log_accepted()) {
+    clients_.visit_logins([this](const Login& login) { check_client_history(login); });
   }
   for (site::FailoverBuffer::Entry& entry : failover_buffer_.take_entries(node_.now.monotonic)) {
     leader_->handle_buffered_message(std::move(entry));
@@ -313,16 +313,16 @@ void ReplicatedShard::record_acceptance() {
 // The invariant of check_echo() holds. The whole cluster may have returned to older files, so an
 // acceptance covers the loss of every earlier point, and the client continues with this log. A
 // point that continues the accepted log never has an earlier horizon.
-void ReplicatedShard::check_client_history(const Connection& connection) {
-  if (!lacks_history(*state_, connection.history) || is_rollback_suspected_ || is_log_accepted() ||
-      connection.history->incarnation != get_site_incarnation() ||
-      connection.history->horizon < state_->history.branch.accepted_at) {
+void ReplicatedShard::check_client_history(const Login& login) {
+  if (!lacks_history(*state_, login.history) || is_rollback_suspected_ || is_log_accepted() ||
+      login.history->incarnation != get_site_incarnation() ||
+      login.history->horizon < state_->history.branch.accepted_at) {
     return;
   }
   const txn::CatalogCache& catalogs = programs_.get_catalogs();
   const program::Role* role =
-      catalogs.has_reached(0) ? connection.find_role(*catalogs.get_latest()) : nullptr;
-  if ((is_administrator(connection.identity) || (role != nullptr && role->can_write())) &&
+      catalogs.has_reached(0) ? login.find_role(*catalogs.get_latest()) : nullptr;
+  if ((is_administrator(login.identity) || (role != nullptr && role->can_write())) &&
       !node_.get_own_topology().neighbors.empty()) {
     is_rollback_suspected_ = true;
     leader_->record_rollback({node_.id.get_shard()});

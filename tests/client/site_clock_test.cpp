@@ -31,6 +31,11 @@ TEST_F(SiteClockTest, SmallCorrectionDoesNotAdmitTheNextDelayedReply) {
   EXPECT_EQ(get_offset(), 1h - 100us);
 }
 
+TEST_F(SiteClockTest, DelayedReplyAfterAnIdlePeriodKeepsEstimate) {
+  clock_.add_sample(MonotonicTime(7000ms), WallTime(1h + 7007ms), MonotonicTime(7008ms));
+  EXPECT_EQ(get_offset(), 1h);
+}
+
 TEST_F(SiteClockTest, ClockStepIsFollowedEvenBySlowSample) {
   clock_.add_sample(MonotonicTime(50ms), WallTime(9h + 55ms), MonotonicTime(60ms));
   EXPECT_LE(std::chrono::abs(get_offset() - 9h), 5ms);

@@ -1,0 +1,38 @@
+# Thousands of clients at one site
+
+Every client sent each replica a Hello every 50 ms, and up to one every 4 ms without a leader. With 1,000 idle clients, a replica received
+63,000 datagrams a second and used 0.76 cores, and 60 of 3,081 trips were on time: each stall started a search, and the search prolonged the stall.
+
+The Hello had nine jobs: finding the leader, noticing its silence, noticing a cut from it, reconnecting to a restarted replica, and sampling
+the clock, the catalog version, the history mark, the minimum timeout and the layout. So it could not just be dropped.
+
+| Option | Verdict |
+|---|---|
+| One longer interval for all | Not built. A relay would learn of a dead site only by a transaction that ends as unknown. |
+| No Hello unless work is outstanding | Not built. A site with three clients would lose the early detection for nothing. |
+| The leader sends heartbeats | Not built. It is the same number of datagrams, all on the busiest thread. |
+| A budget that the site divides by rank (chosen) | The interval is 2 ms times the number of clients of the same or a higher rank, from 50 ms to 7 s. A small site behaves as before, and so does one critical client among 5,000 sensors. |
+
+The cap of 7 s is just below the transport's keepalive, which would otherwise add its own datagrams. Idle Hellos and their replies are not
+acknowledged, which saves a third of the datagrams and a wake-up.
+
+## What replaces the frequent Hello
+
+| Job | Now |
+|---|---|
+| A new leader | It announces itself to 32 clients every 400 us, by rank. Followers tell only their first 256. A passive client does not answer with a Hello. |
+| A dead site | The first transaction after a silence waits for a Hello's reply, so it is refused and not unknown. That costs one round trip. |
+| A cut, or a lost announcement | A request that waits 50 ms causes a probe, with jitter and a backoff of up to 1 s. |
+| A stall | A passive client sends no copy of a request while its transport still retransmits the first. |
+| A clock step | The announcement itself proves that the estimate is behind, and corrects it. The Hellos that refine it are spread over 0.5 s. |
+| A slow clock sample | An estimate ages by at most 0.5 ms between two samples. Otherwise, after 7 s, a reply that took 7 ms would replace it. |
+
+A third of the simulator's seeds make every client passive. I also ran the engine's tests once in that mode: 7 of about 1,600 differed. Two
+compare latencies, which the extra round trip changes. In two, the first transaction after a restore aborts, because that is when the client
+learns of it. In two, a publisher's history mark is too old to stop a site on snapshots; among hundreds of clients some mark is always recent.
+The last is a call that is shed at a memory limit, which I did not trace.
+
+## The limit
+
+The transport refused the 4,097th client by not finishing its handshake, which looked like a dead site. The shard now refuses the Hello, so
+the error reaches the user, and the transport admits 1,024 more sessions to carry those refusals.
