@@ -4,6 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "session/reading_publisher.h"
+
 namespace firmdb::python {
 
 void ReadingQueue::add_rows(const std::string& table, std::vector<Row> rows) {
@@ -42,14 +44,7 @@ void ReadingQueue::wait_for_results() {
 void ReadingQueue::add_result(std::uint64_t publication_id, const PublishResult& result) {
   const std::lock_guard lock(mutex_);
   pending_row_count_ -= pending_publications_.extract(publication_id).mapped();
-  results_.accepted_count += result.accepted_count;
-  results_.ignored_count += result.ignored_count;
-  results_.expired_count += result.expired_count;
-  results_.rejected_count += result.rejected_count;
-  results_.unacknowledged_count += result.unacknowledged_count;
-  if (!results_.error) {
-    results_.error = result.error;
-  }
+  session::add_publish_counts(results_, result);
   std::vector<SiteId> sites;
   std::ranges::set_union(results_.unreachable_sites, result.unreachable_sites,
                          std::back_inserter(sites));

@@ -10,6 +10,9 @@
 
 namespace firmdb::session {
 
+/// Adds the counts of `result` to `total`, which keeps the first error.
+void add_publish_counts(PublishResult& total, const PublishResult& result);
+
 class ReadingPublisher {
  public:
   /// The rows have the columns of `table`. The arguments must outlive the publisher.

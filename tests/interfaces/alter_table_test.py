@@ -64,7 +64,9 @@ class AlterTableTest(GatewayTestCase):
 
         client.publish_readings("flow", [(0, 2, 1.0, datetime.now(UTC), 9)])
         old_row = (0, 3, 1.0, datetime.now(UTC) - timedelta(seconds=15))
-        self.assertEqual(client.publish_readings("flow", [old_row]).ignored_count, 1)
+        with self.assertRaises(firmdb.PublishError) as raised:
+            client.publish_readings("flow", [old_row])
+        self.assertEqual(raised.exception.result.expired_count, 1)
         self.assertEqual(self.query_csv("SELECT quality FROM flow WHERE site = 0"), ["3", "9"])
 
     def test_copy_may_omit_added_columns(self) -> None:
