@@ -14,7 +14,7 @@ constexpr std::size_t kMaxPrintedViolations = 3;
 /// Indexed by Variant.
 constexpr std::array kVariantNames{"standard",         "dense_faults",       "full_blocks",
                                    "contended_guards", "protection_schemes", "partitions",
-                                   "one_fault",        "two_faults"};
+                                   "one_fault",        "two_faults",         "retries"};
 
 struct CommandOptions {
   std::string seeds;

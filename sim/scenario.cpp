@@ -200,6 +200,14 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
     scenario.sensors = draw_sensors(random);
     scenario.sensors->alarm_ratio = 0.3;
     scenario.has_schemes = true;
+  } else if (variant == Variant::kRetries) {
+    scenario.sensors = draw_sensors(random);
+    scenario.sensors->alarm_ratio = 0.6;
+    scenario.transactions.mean_interval = 10ms;
+    // The checks need every outcome.
+    scenario.cluster.engine.outcome_retention_bytes = EngineOptions{}.outcome_retention_bytes;
+    scenario.cluster.engine.change_retention_bytes = EngineOptions{}.change_retention_bytes;
+    scenario.has_retries = true;
   } else if (variant == Variant::kPartitions) {
     use_partitions(random, scenario);
   } else if (variant == Variant::kOneFault || variant == Variant::kTwoFaults) {

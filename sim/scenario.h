@@ -26,6 +26,8 @@ struct Scenario {
   int max_batch_size = 0;
   /// Adds the rules and sensors of sim/model/scheme_rules.h. Requires `sensors`.
   bool has_schemes = false;
+  /// The same for sim/model/retry_rules.h.
+  bool has_retries = false;
 };
 
 /// A change to the scenario that a seed draws.
@@ -45,6 +47,8 @@ enum class Variant : std::uint8_t {
   kOneFault,
   /// The same with a second fault, about 20 ms after the first.
   kTwoFaults,
+  /// Rules with several children, keys and partial failures.
+  kRetries,
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of

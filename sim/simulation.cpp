@@ -1,7 +1,7 @@
 #include "sim/simulation.h"
 
 #include "sim/checks/checks.h"
-#include "sim/model/scheme_rules.h"
+#include "sim/model/retry_rules.h"
 #include "sim/workloads/definition_workload.h"
 #include "sim/workloads/subscriber.h"
 
@@ -62,7 +62,8 @@ bool Simulation::load_database() {
   history_.initial_database =
       make_initial_database(cluster_.get_site_count(), scenario_.transactions.keys_per_site);
   if (!apply_script(make_schema_script(cluster_.get_site_count())) ||
-      (scenario_.has_schemes && !apply_script(make_scheme_script(cluster_.get_site_count())))) {
+      (scenario_.has_schemes && !apply_script(make_scheme_script(cluster_.get_site_count()))) ||
+      (scenario_.has_retries && !define_retry_rules())) {
     return false;
   }
   return std::ranges::all_of(clients_, [this](ClientProcess* client) {
@@ -96,9 +97,12 @@ void Simulation::start_workloads(WallTime end_time) {
   cluster_.get_world().trace.print_event("load until {}", format_time(end_time));
   history_.workload_started_at = cluster_.get_time();
   transactions_.start(end_time);
-  const std::int64_t sensor_count = scenario_.has_schemes ? kSchemeSensorEnd : kSensorsPerSite;
   for (ClientProcess* client : clients_) {
-    for (std::int64_t id = 0; scenario_.sensors && id < sensor_count; ++id) {
+    for (std::int64_t id = 0; scenario_.sensors && id < kRetrySensorEnd; ++id) {
+      if (id >= kSensorsPerSite &&
+          !(id < kSchemeSensorEnd ? scenario_.has_schemes : scenario_.has_retries)) {
+        continue;
+      }
       const RowKey sensor{client->get_home(), id};
       sensors_.emplace_back(cluster_, *client, sensor, *scenario_.sensors, history_)
           .start(end_time);
@@ -152,6 +156,20 @@ bool Simulation::expect_progress(std::string_view check, const std::function<boo
     holds = condition();
   }
   return findings_.expect(holds, check, "no progress since {}", start_time);
+}
+
+bool Simulation::define_retry_rules() {
+  const SiteId site_count = cluster_.get_site_count();
+  if (!apply_script(make_retry_script(site_count))) {
+    return false;
+  }
+  const auto result = clients_.front()->run_request<Result<DefinitionResult>>(
+      &ClientCore::restore_definitions,
+      std::vector<CatalogDefinition>{{.kind = CatalogDefinition::Kind::kRule,
+                                      .name = get_retry_rule(RetryRoot::kDebit),
+                                      .sql = make_retry_rule(RetryRoot::kDebit, site_count)}});
+  return findings_.expect(std::holds_alternative<DefinitionResult>(result), "progress.definitions",
+                          "{}", result);
 }
 
 bool Simulation::apply_script(const std::string& script) {

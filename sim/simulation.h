@@ -39,6 +39,7 @@ class Simulation {
 
   /// Runs the simulation until `condition` holds, which must happen within kProgressTimeout.
   bool expect_progress(std::string_view check, const std::function<bool()>& condition);
+  bool define_retry_rules();
   bool apply_script(const std::string& script);
 
   Scenario scenario_;

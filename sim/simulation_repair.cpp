@@ -161,6 +161,7 @@ bool Simulation::scan_final_rows() {
     return expect_progress("progress.scan", [&] {
       return scan_table(*client, kAccountTable, history_.final_rows) &&
              scan_table(*client, kItemTable, history_.final_rows) &&
+             (!scenario_.has_retries || scan_table(*client, kLogTable, history_.final_rows)) &&
              (!scenario_.cluster.engine.event_log_criticality ||
               scan_events(*client, history_.final_events[client->get_home()]));
     });

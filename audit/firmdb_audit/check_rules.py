@@ -8,6 +8,7 @@ from firmdb_audit.history import (
     Burst,
     History,
     Interval,
+    Row,
     Silence,
     StreamedOutcome,
     Violation,
@@ -19,9 +20,13 @@ _RECEIPTS_PER_COMMIT = 2
 _CLOCK_ADOPTION_SECONDS = 0.2
 
 
+def _list_receipts(history: History) -> list[Row]:
+    return history.get_final_rows("audit_receipt") + history.get_final_rows("audit_log")
+
+
 def check_rule_effects(history: History) -> Iterator[Violation]:
     episodes = defaultdict[str, Counter[str]](Counter)
-    for _, _, token in history.get_final_rows("audit_receipt"):
+    for _, _, token in _list_receipts(history):
         episode, _, role = token.partition(":")
         if role:
             episodes[episode][role] += 1
@@ -63,7 +68,7 @@ def _may_expire_event(fault: Interval, burst: Burst) -> bool:
 
 def check_rule_outcomes(history: History) -> Iterator[Violation]:
     outcomes = [outcome for outcome in history.list_outcomes() if outcome.token]
-    receipt_ids = {row[1] for row in history.get_final_rows("audit_receipt")}
+    receipt_ids = {row[1] for row in _list_receipts(history)}
     child_roles = defaultdict[str | None, list[str]](list)
     for outcome in sorted(outcomes, key=lambda outcome: outcome.lacks_handoff):
         role = outcome.token.partition(":")[2]

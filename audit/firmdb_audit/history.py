@@ -16,7 +16,7 @@ ADDED_COLUMN_VALUE = 2
 # The columns of audit_counter before the first ALTER TABLE.
 COUNTER_COLUMN_COUNT = 3
 INITIAL_BALANCE = 50
-STREAMED_TABLES = ("audit_list", "audit_account", "audit_receipt")
+STREAMED_TABLES = ("audit_list", "audit_account", "audit_receipt", "audit_log")
 
 Row: TypeAlias = tuple[Any, ...]
 

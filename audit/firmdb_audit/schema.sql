@@ -87,6 +87,16 @@ BEGIN
     UPDATE audit_zero SET value = value - 1 WHERE site = (p_site + 2) % SITE_COUNT;
 END $$;
 
+CREATE PROCEDURE audit_trigger_children(p_site integer, prefix text) LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM trigger_transaction(audit_write_receipts(p_site + 1, prefix || 'primary'),
+        contingency => audit_write_receipts(p_site, prefix || 'contingency'));
+    PERFORM trigger_transaction(audit_write_receipts(p_site + 1, prefix || 'remote'),
+        coupling => 'sequential', site => (p_site + 1) % SITE_COUNT);
+    PERFORM trigger_transaction(audit_fail(p_site, prefix || 'failing'),
+        contingency => audit_write_receipts(p_site, prefix || 'fallback'));
+END $$;
+
 CREATE PROCEDURE audit_respond(p_site integer, p_sensor integer, p_episode integer)
 LANGUAGE plpgsql AS $$
 DECLARE prefix text := p_site::text || '/' || p_sensor::text || '/' || p_episode::text || ':';
@@ -94,14 +104,33 @@ BEGIN
     CALL audit_write_receipts(p_site, prefix || 'parent');
     PERFORM trigger_transaction(audit_write_receipts(p_site, prefix || 'deferred'),
         coupling => 'deferred');
-    PERFORM trigger_transaction(audit_write_receipts(p_site + 1, prefix || 'primary'),
-        contingency => audit_write_receipts(p_site, prefix || 'contingency'));
-    PERFORM trigger_transaction(audit_write_receipts(p_site + 1, prefix || 'remote'),
-        coupling => 'sequential', site => (p_site + 1) % SITE_COUNT);
-    PERFORM trigger_transaction(audit_fail(p_site, prefix || 'failing'),
-        contingency => audit_write_receipts(p_site, prefix || 'fallback'));
+    CALL audit_trigger_children(p_site, prefix);
     IF p_episode % 4 = 0 THEN
         CALL audit_fail(p_site, prefix || 'failing');
+    END IF;
+END $$;
+
+-- The receipts of a parent that can be retried: plain inserts into a table that nothing reads.
+CREATE TABLE audit_log (site integer, id text, token text, PRIMARY KEY (site, id))
+WITH (site_column = site);
+
+CREATE PROCEDURE audit_write_log(p_site integer, p_token text) LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO audit_log
+    VALUES (p_site, transaction_id() || ' ' || p_token, p_token),
+           ((p_site + 1) % SITE_COUNT, transaction_id() || ' ' || p_token, p_token);
+END $$;
+
+CREATE PROCEDURE audit_log_and_respond(p_site integer, p_sensor integer, p_episode integer)
+LANGUAGE plpgsql AS $$
+DECLARE prefix text := p_site::text || '/' || p_sensor::text || '/' || p_episode::text || ':';
+BEGIN
+    CALL audit_write_log(p_site, prefix || 'parent');
+    PERFORM trigger_transaction(audit_write_log(p_site, prefix || 'deferred'),
+        coupling => 'deferred');
+    CALL audit_trigger_children(p_site, prefix);
+    IF p_episode % 4 = 0 THEN
+        RAISE EXCEPTION 'the parent fails';
     END IF;
 END $$;
 
@@ -110,7 +139,7 @@ DO ALSO SELECT trigger_transaction(audit_respond(NEW.site, NEW.id, NEW.episode),
     criticality => 15, repeat => 'once');
 
 CREATE RULE audit_retry AS ON UPDATE TO audit_sensor WHERE NEW.id = 1 AND NEW.episode > 0
-DO ALSO SELECT trigger_transaction(audit_respond(NEW.site, NEW.id, NEW.episode),
+DO ALSO SELECT trigger_transaction(audit_log_and_respond(NEW.site, NEW.id, NEW.episode),
     criticality => 12, repeat => 'until_committed');
 
 CREATE PROCEDURE audit_consume_cpu(p_count integer) LANGUAGE plpgsql AS $$
@@ -127,5 +156,6 @@ DO ALSO SELECT trigger_transaction(audit_consume_cpu(1));
 
 -- This role's streams omit the records of a concurrent benchmark.
 CREATE ROLE audit_subscriber;
-GRANT SELECT ON audit_list, audit_account, audit_receipt, audit_zero TO audit_subscriber;
-GRANT EXECUTE ON PROCEDURE audit_respond, audit_write_receipts, audit_fail TO audit_subscriber;
+GRANT SELECT ON audit_list, audit_account, audit_receipt, audit_log, audit_zero TO audit_subscriber;
+GRANT EXECUTE ON PROCEDURE audit_respond, audit_log_and_respond, audit_write_receipts, audit_fail
+    TO audit_subscriber;

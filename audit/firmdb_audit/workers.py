@@ -286,6 +286,8 @@ def _convert_record(
             (record.message.partition(_SKIP_PREFIX)[2] or record.rule).split(", ")
         )
         event_time = record.firing_reading.sampled_at if record.firing_reading else event_time
+    elif record.reason == "retry_abandoned":
+        pass  # It is no transaction, and the failure that it reports has its own record.
     elif record.procedure in ("audit_act", "audit_trigger_action"):
         firing = Firing._make(record.arguments)
     elif record.rule == "audit_expiry_once":

@@ -48,7 +48,7 @@ enum class Reason : std::uint8_t {
   kLeaderChanged,
   /// DDL changed a table, rule or procedure in use, or the catalog version is no longer loaded.
   kCatalogChanged,
-  /// A contingency whose primary action committed, or the recheck of a retry.
+  /// A contingency whose primary action committed.
   kNotNeeded,
   /// get_outcome: the transaction wrote and fired nothing, and can no longer start.
   kNoEffect,
@@ -62,7 +62,9 @@ enum class Reason : std::uint8_t {
   kHeldOff,
   /// It ran to its end in shadow mode. The message has the writes that it did not apply.
   kShadow,
-  kMaxValue = kShadow,
+  /// No transaction, but the report of a failed action that its rule will not retry.
+  kRetryAbandoned,
+  kMaxValue = kRetryAbandoned,
 };
 
 struct Error {

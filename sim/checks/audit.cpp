@@ -29,6 +29,10 @@ Audit::Audit(const History& recorded_history, const FaultLog& fault_log,
   };
   for (const Subscription& subscription : history.subscriptions) {
     for (const auto& entry : subscription.outcomes.entries) {
+      if (entry.record.decision.error.reason == Reason::kRetryAbandoned) {
+        reports.push_back(&entry.record);
+        continue;
+      }
       const TransactionInfo& info = entry.record.info;
       TransactionRecord& record = get_record(info.id);
       if (entry.record.decision.status == Status::kOutcomeUnknown &&
@@ -101,13 +105,12 @@ bool Audit::are_clocks_correct(WallTime time) const {
 
 SensorFirings collect_firings(const Audit& audit, std::string_view rule, RowKey sensor) {
   SensorFirings firings;
-  for (const auto& entry : audit.history.subscriptions.at(sensor.site).outcomes.entries) {
-    const Outcome& outcome = entry.record;
-    if (outcome.info.rule == rule && outcome.firing_reading &&
-        outcome.decision.status != Status::kOutcomeUnknown) {
-      const TransactionRecord* record = &audit.transactions.at(outcome.info.id);
-      audit.findings.expect(firings.emplace(outcome.firing_reading->sampled_at, record).second,
-                            "P4.sample_fires_once", "a sample fired twice: {}", outcome);
+  for (const auto& [id, record] : audit.transactions) {
+    const Outcome* outcome = record.streamed != nullptr ? &record.streamed->record : nullptr;
+    if (outcome != nullptr && outcome->info.rule == rule && outcome->firing_reading &&
+        get_row_key(outcome->firing_reading->key).site == sensor.site) {
+      audit.findings.expect(firings.emplace(outcome->firing_reading->sampled_at, &record).second,
+                            "P4.sample_fires_once", "a sample fired twice: {}", *outcome);
     }
   }
   return firings;

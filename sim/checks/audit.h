@@ -95,6 +95,8 @@ struct Audit {
   Findings& findings;
   /// Every id that appears in the history, except for the initial load.
   std::map<TransactionId, TransactionRecord> transactions;
+  /// The `retry_abandoned` outcomes, which are no transactions.
+  std::vector<const Outcome*> reports;
 };
 
 /// The firings of one rule for one sensor, by sample time.

@@ -25,6 +25,9 @@ void check_readings(const Audit& audit);
 void check_triggers(const Audit& audit);
 /// P4: the rules of sim/model/scheme_rules.h fire and write as their options state.
 void check_schemes(const Audit& audit);
+/// The rules of sim/model/retry_rules.h retry and report their failed children as docs/rules.md
+/// states.
+void check_retries(const Audit& audit);
 /// P5: within an overload burst, higher criticalities are not refused more than lower ones.
 void check_shedding_order(const Audit& audit);
 /// All subscribers see the same records, and the changes of a row are in serial order.
@@ -33,9 +36,10 @@ void check_streams(const Audit& audit);
 void check_events(const Audit& audit);
 
 inline void check_history(const Audit& audit) {
-  for (const auto check : {check_atomicity, check_serializability, check_session_order,
-                           check_real_time_order, check_readings, check_triggers, check_schemes,
-                           check_streams, check_events, check_timeliness, check_shedding_order}) {
+  for (const auto check :
+       {check_atomicity, check_serializability, check_session_order, check_real_time_order,
+        check_readings, check_triggers, check_schemes, check_retries, check_streams, check_events,
+        check_timeliness, check_shedding_order}) {
     check(audit);
   }
 }

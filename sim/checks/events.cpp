@@ -14,11 +14,13 @@ void check_events(const Audit& audit) {
       if (outcome.decision.status == Status::kOutcomeUnknown) {
         continue;
       }
+      const bool is_report = outcome.decision.error.reason == Reason::kRetryAbandoned;
       const Row expected{to_string(outcome.info.id),
                          std::string(to_string(outcome.decision.status)),
-                         outcome.decision.decided_at, !outcome.firing_reading};
+                         outcome.decision.decided_at, !outcome.firing_reading || is_report};
       const bool is_recorded = event != events.end() && event->front() == expected.front();
-      if (!outcome.info.id.is_from_client() && outcome.info.criticality >= min_criticality) {
+      if (is_report ||
+          (!outcome.info.id.is_from_client() && outcome.info.criticality >= min_criticality)) {
         audit.findings.expect(is_recorded && *event == expected, "events.completeness",
                               "the event log of site {} lacks or misstates {}", site, outcome);
       }

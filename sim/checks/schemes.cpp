@@ -151,7 +151,6 @@ void check_families(const Audit& audit) {
     const Outcome* outcome = record.streamed != nullptr ? &record.streamed->record : nullptr;
     if (outcome != nullptr && outcome->info.rule == kShadowRule) {
       check_shadow_family(audit, record);
-      // A repeat whose root has written records nothing.
       if (const Error& error = outcome->decision.error;
           error.reason == Reason::kShadow && !error.message.empty()) {
         shadow_times.insert(outcome->info.event_time);
@@ -176,7 +175,7 @@ void check_schemes(const Audit& audit) {
   }
   for (const auto& [sensor, samples] : audit.history.sensors) {
     const auto scheme = static_cast<Scheme>(sensor.id);
-    if (scheme < Scheme::kPickup || scheme == Scheme::kHoldOff) {
+    if (scheme < Scheme::kPickup || scheme >= Scheme::kHoldOff) {
       continue;
     }
     const SensorFirings firings = collect_firings(audit, get_scheme_rule(scheme), sensor);

@@ -3,7 +3,7 @@
 #include <tuple>
 
 #include "sim/checks/checks.h"
-#include "sim/model/schema.h"
+#include "sim/model/retry_rules.h"
 
 namespace firmdb::sim {
 namespace {
@@ -108,9 +108,11 @@ void check_children(const Audit& audit, const TransactionRecord& record,
       expected_children.erase(match);
     }
   }
-  // A repeated firing omits children of earlier ones; check_triggers() covers those.
+  // A repeated firing omits children of earlier ones; check_triggers() and check_retries() cover
+  // those.
   if (record.streamed != nullptr &&
-      record.streamed->record.info.rule == get_alarm_rule(AlarmPolicy::kUntilCommitted)) {
+      (record.streamed->record.info.rule == get_alarm_rule(AlarmPolicy::kUntilCommitted) ||
+       is_retry_rule(record.streamed->record.info.rule))) {
     return;
   }
   findings.expect(expected_children.empty(), "P4.child_has_outcome",
@@ -144,6 +146,7 @@ void replay_transaction(const Audit& audit, const SerialEntry& entry, Database& 
                                  has_readings &= level.has_value();
                                  return level.value_or(0);
                                }};
+  transaction.has_changes = !record.changes.empty();
   for (const Step& step : record.list_steps()) {
     const std::optional<std::int64_t> expected = run_step(step, transaction);
     if (step.result) {
@@ -229,7 +232,8 @@ void check_serializability(const Audit& audit) {
     findings.expect(database.find_row(key) == row, "P1.final_row", "{} has {}, expected {}",
                     key.first, row, database.find_row(key));
   }
-  const std::size_t row_count = database.accounts.size() + database.items.size();
+  const std::size_t row_count =
+      database.accounts.size() + database.items.size() + database.log_entries.size();
   findings.expect(final_rows.size() == row_count, "P1.final_row_count", "{} rows, expected {}",
                   final_rows.size(), row_count);
 }

@@ -42,6 +42,9 @@ std::optional<Row> Database::find_row(const TableKey& key) const {
   if (table == kItemTable && items.contains(row_key)) {
     return Row{row_key.site, row_key.id, items.at(row_key)};
   }
+  if (table == kLogTable && log_entries.contains(row_key)) {
+    return Row{row_key.site, row_key.id};
+  }
   return std::nullopt;
 }
 
@@ -49,6 +52,7 @@ std::vector<TableKey> Database::list_differences(const Database& other) const {
   std::vector<TableKey> keys;
   append_differences(kAccountTable, accounts, other.accounts, keys);
   append_differences(kItemTable, items, other.items, keys);
+  append_differences(kLogTable, log_entries, other.log_entries, keys);
   return keys;
 }
 

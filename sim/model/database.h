@@ -49,6 +49,7 @@ struct Account {
 inline constexpr std::int64_t kMaxUsed = 100;
 inline constexpr std::string_view kAccountTable = "account";
 inline constexpr std::string_view kItemTable = "item";
+inline constexpr std::string_view kLogTable = "run_log";
 inline constexpr std::string_view kSensorTable = "sensor";
 
 using TableKey = std::pair<std::string_view, RowKey>;
@@ -57,6 +58,7 @@ struct Database {
   std::map<RowKey, Account> accounts;
   /// The amount of each item.
   std::map<RowKey, std::int64_t> items;
+  std::map<RowKey, bool> log_entries;
 
   /// All columns of the row, or nullopt if it does not exist.
   [[nodiscard]] std::optional<Row> find_row(const TableKey& key) const;
@@ -79,6 +81,8 @@ struct ModelTransaction {
   std::optional<Reason> failure;
   std::vector<ExpectedChild> children;
   std::vector<std::function<void()>> deferred_children;
+  /// The engine has reported a change of it. A retry omits its log entry: check_retries().
+  bool has_changes = false;
 
   void fail_if(bool condition, Reason reason) {
     if (condition && !failure) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.h"
+#include "sim/model/retry_rules.h"
 
 namespace firmdb::sim {
 
@@ -17,7 +18,10 @@ std::span<const Operation> list_operations() {
 }
 
 const Operation& get_operation(std::string_view name) {
-  const std::span operations = list_operations();
+  std::span operations = list_operations();
+  if (std::ranges::count(operations, name, &Operation::name) == 0) {
+    operations = list_retry_operations();
+  }
   const auto operation = std::ranges::find(operations, name, &Operation::name);
   FIRMDB_ASSERT(operation != operations.end());
   return *operation;

@@ -41,7 +41,7 @@ std::string make_scheme_script(SiteId site_count) {
          format_scheme(Scheme::kHoldOff, "check_alarm", "NEW.level",
                        "repeat => '1us', " + hold_off) +
          format_rule(kShadowRule, fmt::format("< {}", kSensorsPerSite), "trigger_detached",
-                     "NEW.level", "shadow => true, " + hold_off);
+                     "NEW.level", "shadow => true, repeat => 'once', " + hold_off);
 }
 
 }  // namespace firmdb::sim

@@ -21,6 +21,7 @@ void add_credentials_command(CLI::App& app);
 void add_transfer_leadership_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
+void add_check_rules_command(CLI::App& app);
 
 /// In the order of --help.
 inline constexpr std::array kCommandFactories = {
@@ -30,6 +31,7 @@ inline constexpr std::array kCommandFactories = {
     add_dashboard_command,   add_connect_command,
     add_credentials_command, add_transfer_leadership_command,
     add_backup_command,      add_restore_command,
+    add_check_rules_command,
 };
 
 }  // namespace firmdb::cli

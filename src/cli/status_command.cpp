@@ -114,7 +114,8 @@ void run_status_command(const StatusArguments& arguments) {
   const launcher::StatusProbe probe(arguments.client.cluster_file, arguments.client.role,
                                     std::chrono::milliseconds(arguments.timeout_ms));
   const std::vector<NodeReport> reports = collect_reports(probe, config.list_nodes());
-  const Diagnosis diagnosis = diagnose_cluster(config, reports);
+  Diagnosis diagnosis = diagnose_cluster(config, reports);
+  add_rule_warnings(reports, diagnosis);
   (arguments.is_json ? print_json : print_table)(config, reports, diagnosis);
   if (diagnosis.health != Health::kHealthy) {
     throw CLI::RuntimeError(kExitCodes[static_cast<std::size_t>(diagnosis.health)]);

@@ -19,7 +19,7 @@ struct Candidate {
 void append_candidates(const NodeStatus& status, std::vector<Candidate>& candidates) {
   for (const NodeStatus::Action& action : status.latest_actions) {
     if (action.reason != Reason::kNotNeeded && action.reason != Reason::kHeldOff &&
-        action.reason != Reason::kShadow) {
+        action.reason != Reason::kShadow && action.reason != Reason::kRetryAbandoned) {
       candidates.push_back({action.id,
                             {{action.criticality, is_miss(to_string(action.reason))},
                              action.decided_at + (action.has_parent ? kChildBonus : Duration())}});

@@ -58,6 +58,7 @@ constexpr auto kMetricHelp = std::to_array<MetricHelp>({
      "Committed firings of rules that triggered a transaction, by criticality"},
     {"firmdb_rule_children_total",
      "Transactions that committed firings triggered, by the firing's criticality"},
+    {"firmdb_abandoned_retries_total", "Failed actions that their rule will not retry"},
     {"firmdb_episode_retries_total", "Repeated firings of until_committed rules"},
     {"firmdb_episode_probes_total",
      "Checks of rules without a condition that ran with their effects discarded"},

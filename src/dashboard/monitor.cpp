@@ -79,11 +79,7 @@ void Monitor::poll_cluster() {
   }
 
   launcher::Diagnosis diagnosis = launcher::diagnose_cluster(config_, reports);
-  for (const launcher::NodeReport& report : reports) {
-    if (const auto* status = std::get_if<NodeStatus>(&report.status)) {
-      std::ranges::copy(status->rule_warnings, std::back_inserter(diagnosis.problems));
-    }
-  }
+  add_rule_warnings(reports, diagnosis);
   std::string state = serialize_json({{"cluster", config_.name},
                                       {"time_ms", history_.back()["time_ms"]},
                                       {"wall_time_ms", wall_time_ms},

@@ -115,4 +115,16 @@ Diagnosis diagnose_cluster(const config::ClusterConfig& config,
   return diagnosis;
 }
 
+void add_rule_warnings(const std::vector<NodeReport>& reports, Diagnosis& diagnosis) {
+  for (const NodeReport& report : reports) {
+    if (const auto* status = std::get_if<NodeStatus>(&report.status)) {
+      for (const std::string& warning : status->rule_warnings) {
+        if (std::ranges::count(diagnosis.problems, warning) == 0) {
+          diagnosis.problems.push_back(warning);
+        }
+      }
+    }
+  }
+}
+
 }  // namespace firmdb::launcher

@@ -38,4 +38,8 @@ std::optional<ClockOffset> measure_clock_offset(const NodeReport& report);
 Diagnosis diagnose_cluster(const config::ClusterConfig& config,
                            const std::vector<NodeReport>& reports);
 
+/// Appends the leaders' distinct NodeStatus::rule_warnings to the problems. They leave the health
+/// as it is, because no node has a fault.
+void add_rule_warnings(const std::vector<NodeReport>& reports, Diagnosis& diagnosis);
+
 }  // namespace firmdb::launcher

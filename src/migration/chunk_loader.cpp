@@ -2,6 +2,7 @@
 
 #include "migration/conversion.h"
 #include "migration/format2_items.h"
+#include "migration/key_conversion.h"
 
 namespace firmdb::migration {
 namespace {
@@ -79,12 +80,12 @@ struct ItemLoader {
   bool operator()(const format2::EpisodesItem& item) const {
     state::RowEpisodes row;
     for (const format2::Episode& episode : item.episodes) {
-      row.episodes.push_back({.rule = episode.rule,
-                              .started_at = episode.started_at,
-                              .last_fired_at = episode.last_fired_at,
-                              .unsettled_count = episode.unsettled_count,
-                              .needs_retry = episode.needs_retry,
-                              .committed_positions = episode.committed_positions});
+      row.episodes.push_back(
+          convert_episode({{.rule = episode.rule,
+                            .started_at = episode.started_at,
+                            .last_fired_at = episode.last_fired_at,
+                            .needs_retry = episode.needs_retry,
+                            .committed_positions = episode.committed_positions}}));
     }
     shard.load_episodes(item.key, std::move(row));
     return true;

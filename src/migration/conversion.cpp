@@ -1,5 +1,7 @@
 #include "migration/conversion.h"
 
+#include "migration/key_conversion.h"
+
 namespace firmdb::migration {
 namespace {
 
@@ -61,11 +63,9 @@ state::Firing convert_firing(const format2::Firing& firing) {
                                    .root_rule = firing.root_rule},
                        .handoff_sequence = firing.handoff_sequence};
   if (const std::optional<format2::EpisodeLink>& link = firing.episode) {
-    result.episode = {.key = program::Key(link->key),
-                      .rule = link->rule,
-                      .started_at = link->started_at,
-                      .position = link->position,
-                      .committed_positions = link->committed_positions};
+    result.episode = convert_link({{Bytes(link->key), link->rule, link->started_at, link->position,
+                                    link->committed_positions}},
+                                  firing.id);
   }
   if (const std::optional<format2::Contingency>& contingency = firing.contingency) {
     result.contingency = {.id = contingency->id,

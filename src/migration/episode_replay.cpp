@@ -1,5 +1,7 @@
 #include "migration/episode_replay.h"
 
+#include "migration/key_conversion.h"
+
 namespace firmdb::migration {
 namespace {
 
@@ -25,12 +27,18 @@ void settle_member(state::ShardState& shard, const state::EpisodeLink& link, boo
   if (episode == nullptr) {
     return;
   }
-  --episode->unsettled_count;
-  // A root's outcome reverts mark_pending_retry().
-  episode->needs_retry =
-      !is_committed || (episode->needs_retry && link.position != state::kRootPosition);
-  if (is_committed && std::ranges::count(episode->committed_positions, link.position) == 0) {
-    episode->committed_positions.push_back(link.position);
+  state::EpisodeProgress& progress = episode->progress;
+  state::MemberResults& results = get_results(progress, link.action_key);
+  --results.running_count;
+  results.has_written = results.has_written || is_committed;
+  progress.has_written = progress.has_written || is_committed;
+  // Format 2 does not say which child has failed.
+  std::erase_if(progress.keys, [](const state::KeyProgress& entry) {
+    return entry.results.get_state() == state::KeyState::kNoWrite;
+  });
+  // A root's commit reverts mark_pending_retry().
+  if (!is_committed || link.is_root()) {
+    set_unknown_failure(progress, !is_committed);
   }
 }
 
@@ -47,16 +55,16 @@ void replay_episode_record(state::ShardState& shard, const format2::EpisodeRecor
   apply_record(shard, state::EpisodeRecord{
                           .key = record.key, .rule = record.rule, .fired_at = record.fired_at});
   if (state::Episode* episode = find_episode(shard, record.key, record.rule)) {
-    episode->needs_retry = false;
+    set_unknown_failure(episode->progress, false);
     episode->has_all_writes = false;
   }
 }
 
 void replay_firing(state::ShardState& shard, const format2::Firing& record) {
-  state::Firing firing = convert_firing(record);
+  apply_record(shard, convert_firing(record));
+  state::Firing& firing = *shard.firings.find_for_update(record.id);
   unlink_if_remote(shard, firing);
   mark_pending_retry(shard, firing);
-  apply_record(shard, firing);
 }
 
 void replay_outcome(state::ShardState& shard, const TransactionId& id, bool is_committed,
@@ -80,7 +88,7 @@ void replay_outcome(state::ShardState& shard, const TransactionId& id, bool is_c
   for (const TransactionId& added_id : added.ids) {
     state::Firing& child = *shard.firings.find_for_update(added_id);
     if (episode != nullptr && child.episode && added_id != successor) {
-      ++episode->unsettled_count;
+      ++get_results(episode->progress, child.episode->action_key).running_count;
     }
     unlink_if_remote(shard, child);
   }
@@ -90,11 +98,11 @@ void replay_outcome(state::ShardState& shard, const TransactionId& id, bool is_c
 }
 
 void mark_pending_retry(state::ShardState& shard, const state::Firing& firing) {
-  if (!firing.is_sensor_root() || firing.episode->committed_positions.empty()) {
+  if (!firing.is_sensor_root() || !firing.episode->extension.retry.is_fixed) {
     return;
   }
   if (state::Episode* episode = find_linked_episode(shard, *firing.episode)) {
-    episode->needs_retry = true;
+    set_unknown_failure(episode->progress, true);
   }
 }
 

@@ -16,7 +16,7 @@ void replay_firing(state::ShardState& shard, const format2::Firing& record);
 void replay_outcome(state::ShardState& shard, const TransactionId& id, bool is_committed,
                     absl::FunctionRef<void(state::StateObserver&)> finish);
 
-/// If `firing` is a root that repeats to retry a child, sets its episode's `needs_retry`. Format 2
+/// If `firing` is a root that repeats to retry a child, gives its episode a failure. Format 2
 /// clears that when the root fires, and sets it again if the root fails; the engine does neither.
 void mark_pending_retry(state::ShardState& shard, const state::Firing& firing);
 

@@ -3,6 +3,7 @@
 #include "migration/chunk_loader.h"
 #include "migration/entry_replay.h"
 #include "migration/episode_replay.h"
+#include "migration/key_conversion.h"
 
 namespace firmdb::migration {
 
@@ -16,6 +17,7 @@ bool Migration::restore_chunk(state::ShardState& shard, ByteView chunk) {
 
 // A snapshot has firings and episodes in any order, so this waits for its end.
 void Migration::finish_restore(state::ShardState& shard) {
+  count_running_members(shard);
   if (std::exchange(has_restored_chunk_, false)) {
     shard.firings.visit_all(
         [&](const state::Firing& firing) { mark_pending_retry(shard, firing); });
@@ -26,7 +28,9 @@ std::optional<std::size_t> Migration::apply_entry(state::ShardState& shard, Byte
   if (!votes_) {
     votes_ = std::make_unique<VoteReplay>(shard);
   }
-  return replay_entry(shard, *votes_, entry);
+  const std::optional<std::size_t> byte_count = replay_entry(shard, *votes_, entry);
+  forget_ended_episodes(shard);
+  return byte_count;
 }
 
 void Migration::reset() {

@@ -1,6 +1,7 @@
 #include "migration/retired_records.h"
 
 #include "migration/conversion.h"
+#include "migration/key_conversion.h"
 #include "migration/migration.h"
 
 namespace firmdb::migration {
@@ -16,16 +17,6 @@ void load_retired(state::ShardState& shard, const Format3ArmingRecord& record) {
     converted.authorized_changes.push_back({change});
   }
   apply_record(shard, converted);
-}
-
-void load_retired(state::ShardState& shard, Format3EpisodesItem& item) {
-  state::RowEpisodes row;
-  for (Format3Episode& episode : item.value) {
-    row.episodes.push_back({episode.rule, episode.started_at, episode.last_fired_at,
-                            episode.unsettled_count, episode.needs_retry,
-                            std::move(episode.committed_positions), episode.kind});
-  }
-  shard.load_episodes(item.key, std::move(row));
 }
 
 void load_retired(state::ShardState& shard, const Format3History& item) {
@@ -51,6 +42,7 @@ void load_next(state::ShardState& shard, ByteReader& reader) {
 
 void apply_retired_record(state::ShardState& shard, ByteReader& reader) {
   load_next<RetiredRecord>(shard, reader);
+  forget_ended_episodes(shard);
 }
 
 void load_retired_item(state::ShardState& shard, ByteReader& reader) {

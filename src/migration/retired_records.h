@@ -2,6 +2,7 @@
 // They are only read.
 #pragma once
 
+#include "migration/format4_firings.h"
 #include "state/snapshot_items.h"
 
 namespace firmdb::migration {
@@ -24,22 +25,17 @@ struct Format3ArmingRecord {
   std::vector<program::ArmingChange> changes;
 };
 
-using RetiredRecord = TaggedVariant<    //
-    Tagged<23, Format3ArmingRecord>,    //
-    Tagged<29, Format3PeerPointRecord>  //
+using RetiredRecord = TaggedVariant<             //
+    Tagged<2, format4::EpisodeRecord>,           //
+    Tagged<3, format4::Firing>,                  //
+    Tagged<8, format4::BlockRecord>,             //
+    Tagged<11, format4::FinishRecord>,           //
+    Tagged<13, format4::HandoffRecord>,          //
+    Tagged<23, Format3ArmingRecord>,             //
+    Tagged<29, Format3PeerPointRecord>,          //
+    Tagged<34, format4::HandoffProgressRecord>,  //
+    Tagged<35, format4::HandoffUnknownRecord>    //
     >;
-
-struct Format3Episode {
-  std::uint32_t rule = 0;
-  WallTime started_at;
-  WallTime last_fired_at;
-  std::uint32_t unsettled_count = 0;
-  bool needs_retry = false;
-  state::Positions committed_positions;
-  state::EpisodeKind kind = state::EpisodeKind::kLive;
-};
-using Format3EpisodesItem =
-    state::snapshot_items::MapItem<program::Key, std::vector<Format3Episode>>;
 
 struct Format3History {
   Format3Point end;
@@ -49,9 +45,13 @@ struct Format3History {
   std::optional<state::RollbackRecord> rollback;
 };
 
-using RetiredItem = TaggedVariant<   //
-    Tagged<8, Format3EpisodesItem>,  //
-    Tagged<24, Format3History>       //
+using RetiredItem = TaggedVariant<          //
+    Tagged<4, format4::HomeBlockItem>,      //
+    Tagged<7, format4::FiringItem>,         //
+    Tagged<8, format4::BasicEpisodesItem>,  //
+    Tagged<24, Format3History>,             //
+    Tagged<29, format4::EpisodesItem>,      //
+    Tagged<30, format4::HandedFamilyItem>   //
     >;
 
 }  // namespace firmdb::migration

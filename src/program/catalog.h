@@ -16,6 +16,7 @@
 namespace firmdb::program {
 
 struct Code;
+struct RetryShape;
 struct RuleCode;
 class RuleIndex;
 class RuleSet;
@@ -95,6 +96,7 @@ inline constexpr TableId kEventsTable = 8;
 inline constexpr TableId kRuleChangesTable = 9;
 inline constexpr TableId kEventLogsTable = 10;
 inline constexpr TableId kCursorsTable = 11;
+inline constexpr TableId kFailedActionsTable = 12;
 
 /// These system tables only grow at their end, and are read in key order like a stored table.
 inline bool is_event_log(TableId id) { return id == kEventsTable || id == kRuleChangesTable; }
@@ -191,6 +193,11 @@ struct Catalog {
   absl::flat_hash_map<TableId, Table*> tables_by_id;
   absl::flat_hash_map<std::string_view, Program*> procedures_by_name;
   absl::flat_hash_map<std::string_view, Role*> roles_by_name;
+
+  /// For at least the procedures of the rules that retry: retry_shape.h.
+  absl::flat_hash_map<const Program*, std::shared_ptr<const RetryShape>> retry_shapes;
+  /// Sorted. The rules of an earlier release whose RetryShape has a defect.
+  std::vector<RuleId> unretryable_rules;
 
   /// Set only while a definition that was accepted earlier is compiled again.
   bool is_compiling_stored_definition = false;

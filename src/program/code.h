@@ -97,6 +97,7 @@ struct TriggerCall {
   const Expression* site = nullptr;
   std::optional<Call> contingency;
   const Expression* contingency_reserve = nullptr;
+  const Expression* idempotency_key = nullptr;
   /// The caller wrote this call, so the role's criticality ceiling applies.
   bool is_restricted = false;
 
@@ -152,6 +153,8 @@ struct Code {
   std::vector<Slot> output_slots;
   std::vector<RequiredPrivilege> required_privileges;
   std::optional<Duration> max_sample_spread;
+  /// For a procedure: the tables in a FROM clause of any of its queries.
+  std::vector<TableId> selected_tables;
 };
 
 struct CheckConstraint {

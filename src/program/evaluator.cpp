@@ -25,8 +25,7 @@ Datum evaluate_context_function(Execution& execution, Operation operation) {
     case Operation::kEventTime:
       return make_datum(DatumKind::kTimestamp, transaction->event_time.time_since_epoch().count());
     case Operation::kTransactionId:
-      return make_text(execution.arena.copy_text(
-          to_string(execution.context->repeated_id.value_or(transaction->id))));
+      return make_text(execution.arena.copy_text(to_string(transaction->id)));
     case Operation::kCurrentCriticality:
       return make_integer(transaction->criticality);
     default:

@@ -24,6 +24,7 @@ inline constexpr std::size_t kMaxReadRequestBytes = std::size_t{3} << 20U;
 inline constexpr std::size_t kMaxResultBytes = std::size_t{3} << 20U;
 /// The arguments of all children but immediate ones.
 inline constexpr std::size_t kMaxTriggerBytes = std::size_t{512} << 10U;
+inline constexpr std::size_t kMaxIdempotencyKeyBytes = 64;
 /// Immediate and deferred children.
 inline constexpr std::size_t kMaxInlineChildren = 8192;
 

@@ -52,6 +52,8 @@ struct Trigger {
   std::optional<Duration> contingency_reserve;
   /// Name of the rule that fired; empty for a call from a procedure.
   std::string rule;
+  /// Empty if the call has none.
+  std::string idempotency_key;
   /// The rule's condition or arguments could not be evaluated, so only `contingency` runs.
   std::optional<Error> error;
   /// `criticality` is nullopt because its expression raised an error.
@@ -82,6 +84,8 @@ struct Effects {
   std::optional<Duration> inline_deadline;
   /// It writes, and its firing owns the hold-off. That then does not apply to its children.
   bool owns_hold_off = false;
+  /// See ExecutionContext::skips_inserts.
+  bool has_skipped_insert = false;
   std::vector<ArmingChange> arming_changes;
 };
 
@@ -123,9 +127,10 @@ struct ExecutionContext {
   std::shared_ptr<const FiringOptions> firing_options;
   /// By the clock of the site that stores the hold-off, the event cannot be later than this.
   WallTime latest_event_time = WallTime::max();
-  /// The values of current_site() and transaction_id(), if they are not those of `transaction`.
+  /// The value of current_site(), if it is not the home of `transaction`.
   std::optional<SiteId> requested_site;
-  std::optional<TransactionId> repeated_id;
+  /// An INSERT evaluates its rows and stores none. Requires RetryShape::can_skip_writes.
+  bool skips_inserts = false;
   /// Sorted. A scan with is_reachable() reads nothing at these sites.
   std::span<const SiteId> skipped_sites;
   /// The rules that do not fire; nullptr if there are none.

@@ -100,6 +100,12 @@ class Modification {
   }
 
   bool insert_row(Datum* cells, std::size_t first_step) {
+    if (execution_.context->skips_inserts) [[unlikely]] {
+      execution_.effects->has_skipped_insert = true;
+      result_.found = make_boolean(true);
+      ++result_.affected_row_count;
+      return true;
+    }
     RowHandle* const new_row = validate_new_row(cells);
     if (new_row == nullptr) {
       return false;
@@ -179,19 +185,6 @@ class Modification {
     return is_known && !execution_.error;
   }
 
-  /// Whether a recheck runs an update whose numbers are all added. It drops that write, and its
-  /// children get at most the amounts that were committed.
-  [[nodiscard]] bool is_dropped_addition() const {
-    const auto is_added = [](const ColumnUpdate& update) {
-      return (update.value->columns & get_column_bit(update.column)) != 0;
-    };
-    return execution_.context->repeated_id && std::ranges::any_of(query_.updates, is_added) &&
-           std::ranges::all_of(query_.updates, [&](const ColumnUpdate& update) {
-             const Type type = table_.columns[update.column].type;
-             return is_added(update) || type == Type::kText || type == Type::kTimestamp;
-           });
-  }
-
   bool update_row(RowHandle& row, const Datum* old_cells) {
     Datum* const cells = execution_.arena.copy_array(old_cells, table_.columns.size());
     std::vector<Assignment> assignments;
@@ -202,7 +195,7 @@ class Modification {
         return false;
       }
     }
-    if (!is_dropped_addition() && !check_constraints(execution_, table_, cells)) {
+    if (!check_constraints(execution_, table_, cells)) {
       return false;
     }
     const Write* const write = execution_.store->find_write(row);

@@ -91,6 +91,36 @@ void evaluate_trigger(Execution& execution, const TriggerCall& call, const Datum
   }
 }
 
+/// Requires that `trigger` is the last of the run's triggers, and is evaluated.
+void evaluate_idempotency_key(Execution& execution, const TriggerCall& call, Trigger& trigger) {
+  const Datum key = evaluate_optional(execution, call.idempotency_key, nullptr);
+  if (key.is_unknown() || execution.store->has_pending_reads()) {
+    execution.is_suspended |= execution.is_predicting && key.is_unknown();
+    return;
+  }
+  if (key.is_null() || key.text_bytes == 0 || key.text_bytes > kMaxIdempotencyKeyBytes) {
+    execution.set_error(
+        Reason::kDataError,
+        "trigger_transaction: idempotency_key of {} must have 1 to {} bytes, but {}",
+        call.action.procedure_name, kMaxIdempotencyKeyBytes,
+        key.is_null() ? "is NULL" : fmt::format("has {}", key.text_bytes));
+    return;
+  }
+  const ExecutionContext& context = *execution.context;
+  const SiteId own_site = context.requested_site.value_or(
+      context.transaction != nullptr ? context.transaction->id.get_home() : 0);
+  if (std::ranges::any_of(execution.effects->triggers, [&](const Trigger& other) {
+        return other.idempotency_key == key.get_text() &&
+               other.invocation.procedure == trigger.invocation.procedure &&
+               other.site.value_or(own_site) == trigger.site.value_or(own_site);
+      })) {
+    execution.set_error(Reason::kDataError,
+                        "trigger_transaction: two calls of {} have the idempotency_key '{}'",
+                        call.action.procedure_name, key.get_text());
+  }
+  trigger.idempotency_key = key.get_text();
+}
+
 Trigger make_rule_trigger(const Rule& rule) {
   return {.invocation = {rule.procedure}, .is_shadow = rule.is_shadow, .rule = rule.name};
 }
@@ -228,7 +258,8 @@ void request_trigger_reads(Execution& execution, const TriggerCall& call, const 
     }
   };
   resolve_list(call.action.arguments);
-  resolve_list(std::array{call.criticality, call.deadline, call.extension, call.site});
+  resolve_list(
+      std::array{call.criticality, call.deadline, call.extension, call.site, call.idempotency_key});
   if (call.contingency) {
     resolve_list(call.contingency->arguments);
     evaluate_optional(execution, call.contingency_reserve, row);
@@ -281,6 +312,9 @@ void run_trigger_call(Execution& execution, const TriggerCall& call, const Datum
     }
   } else if (Trigger* trigger = add_trigger(execution, false)) {
     evaluate_trigger(execution, call, row, execution.context->site_count, *trigger);
+    if (call.idempotency_key != nullptr) {
+      evaluate_idempotency_key(execution, call, *trigger);
+    }
   }
 }
 

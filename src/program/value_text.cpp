@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cmath>
@@ -111,6 +112,12 @@ std::string_view get_type_name(Type type) {
                                                 "interval",
                                                 "numeric"};
   return kNames[static_cast<std::size_t>(type)];
+}
+
+std::string format_row(const Row& row) {
+  std::vector<std::string> values;
+  std::ranges::transform(row, std::back_inserter(values), format_value);
+  return fmt::format("({})", fmt::join(values, ", "));
 }
 
 std::string format_value(const Value& value) {

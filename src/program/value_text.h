@@ -19,6 +19,9 @@ std::string_view get_type_name(Type type);
 std::string format_value(const Value& value);
 std::string format_value_in_zone(const Value& value, absl::TimeZone zone);
 
+/// Such as "(3, north)".
+std::string format_row(const Row& row);
+
 /// Fails with Reason::kDataError if `text` is malformed or out of range for `type`. `zone` applies
 /// to a timestamp without an offset.
 std::variant<Value, Error> parse_value(Type type, std::string_view text, absl::TimeZone zone = {});

@@ -1,19 +1,12 @@
 #include "rules/child_escalator.h"
 
-#include "txn/procedure_summary.h"
+#include "program/retry_shape.h"
 
 namespace firmdb::rules {
 
 bool ChildEscalator::needs_probe(const program::Catalog& catalog, ByteView key,
                                  const program::Rule& rule) {
-  if (std::exchange(catalog_version_, catalog.source.version) != catalog.source.version) {
-    max_criticalities_.clear();
-  }
-  const auto [entry, is_new] = max_criticalities_.try_emplace(rule.procedure);
-  if (is_new) {
-    entry->second = txn::ProcedureSummary(catalog, rule.procedure).get_max_criticality();
-  }
-  const Criticality max_criticality = entry->second;
+  const Criticality max_criticality = get_retry_shape(catalog, rule.procedure).max_criticality;
   return max_criticality > 0 && !probed_episodes_.contains(EpisodeId(key, rule.id)) &&
          std::ranges::any_of(order_.list_children(key, rule.id), [&](const TransactionInfo& child) {
            return child.criticality < max_criticality;

@@ -27,9 +27,6 @@ class ChildEscalator {
   absl::flat_hash_set<EpisodeId> probed_episodes_;
   /// With the children that each probe would have triggered.
   std::vector<std::pair<EpisodeId, std::vector<state::Firing>>> finished_;
-  /// ProcedureSummary::get_max_criticality() of the procedures of `catalog_version_`.
-  absl::flat_hash_map<std::string, Criticality> max_criticalities_;
-  program::CatalogVersion catalog_version_ = 0;
 };
 
 }  // namespace firmdb::rules

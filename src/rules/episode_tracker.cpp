@@ -4,13 +4,13 @@
 
 #include "program/key.h"
 #include "program/missing_data.h"
+#include "program/retry_shape.h"
 #include "program/rule_arming.h"
 #include "program/rule_set.h"
 #include "program/time_text.h"
 #include "program/triggers.h"
 #include "rules/sample_history.h"
 #include "txn/event_samples.h"
-#include "txn/retry_plan.h"
 
 namespace firmdb::rules {
 namespace {
@@ -25,18 +25,19 @@ constexpr std::size_t kMatchesPerWorkUnit = 8;
 /// The messages and records of a firing at another site, which no run queue limits.
 constexpr std::uint64_t kWorkPerHandoff = 3;
 
-/// A recheck runs the procedure that has written. Returns true if that is the contingency.
-bool select_rechecked_action(const state::Episode& episode, program::Trigger& trigger) {
-  if (!state::has_position(episode.committed_positions, state::kRootPosition)) {
-    return false;
-  }
-  std::optional<program::Invocation> contingency = std::exchange(trigger.contingency, std::nullopt);
-  const auto root = txn::decode_retry_plan(episode.retry).committed_root;
-  if (!root || !root->is_contingency || !contingency) {
-    return false;
-  }
-  trigger.invocation = std::move(*contingency);
-  return true;
+/// Whether the rule's transaction is its contingency in a retry, because that has the set of keys.
+bool retries_contingency(const Rule& rule, const state::EpisodeProgress& progress) {
+  return progress.is_from_contingency && rule.code->action.contingency && progress.is_fixed();
+}
+
+/// Rule 4 of docs/rules.md.
+bool can_run_root(const program::Catalog& catalog, const Rule& rule,
+                  const state::EpisodeProgress& progress) {
+  return !progress.root.has_written ||
+         get_retry_shape(catalog, retries_contingency(rule, progress)
+                                      ? rule.code->action.contingency->procedure_name
+                                      : rule.procedure)
+             .can_skip_writes;
 }
 
 /// The content of Episode::skipped_sample.
@@ -49,15 +50,13 @@ std::uint32_t hash_definition(const Rule& rule) {
   return static_cast<std::uint32_t>(XXH3_64bits(rule.sql.data(), rule.sql.size())) | 1U;
 }
 
-state::EpisodeLink make_root_link(ByteView key, const state::Episode& episode) {
-  state::EpisodeLink link{program::Key(key),           episode.rule,
-                          episode.started_at,          state::kRootPosition,
-                          episode.committed_positions, {episode.retry}};
-  if (!episode.suspended_retry.empty() && episode.retry.plan.empty()) {
-    // Even a sole child then brings a plan, which shows whether it replaces a suspended one.
-    link.extension.retry.plan = encode_bytes(txn::RetryPlan());
-  }
-  return link;
+state::EpisodeLink make_root_link(ByteView key, const Rule& rule, const state::Episode& episode) {
+  return {.key = program::Key(key),
+          .rule = episode.rule,
+          .started_at = episode.started_at,
+          .role = retries_contingency(rule, episode.progress) ? state::MemberRole::kContingency
+                                                              : state::MemberRole::kAction,
+          .extension = {episode.progress.make_scope()}};
 }
 
 state::EpisodeKind get_episode_kind(const Rule& rule) {
@@ -69,17 +68,11 @@ bool is_renewal_due(const Rule& rule, const state::Episode& episode, const RowEv
   if (rule.hold_off == Duration()) {
     return false;
   }
-  const bool has_root_written =
-      state::has_position(episode.committed_positions, state::kRootPosition);
+  const state::EpisodeProgress& progress = episode.progress;
   // The hold-off covers a sole action whose result is unknown, but not a part of several.
-  if (episode.is_satisfied() &&
-      (episode.retry.unknown_positions.empty() || episode.retry.plan.empty())) {
-    return true;
-  }
-  // A recheck runs between two renewals, because those may never trigger the failed child.
-  return event.time - episode.written_at.value_or(episode.started_at) >= rule.hold_off &&
-         (!has_root_written || episode.is_satisfied() ||
-          episode.last_fired_at > episode.started_at);
+  const bool is_part_unknown = progress.keys.size() > 1 && progress.has_unknown_member();
+  return (!progress.needs_firing() && !is_part_unknown) ||
+         event.time - episode.written_at.value_or(episode.started_at) >= rule.hold_off;
 }
 
 void attach_sample(const site::LeaderContext& context, const RowEvent& event,
@@ -118,7 +111,7 @@ bool EpisodeTracker::is_probe_due(const Rule& rule, const state::Episode& episod
       rule.depends_on_sample) {
     return false;
   }
-  return episode.may_have_written();
+  return episode.progress.may_have_written();
 }
 
 bool EpisodeTracker::is_repeat_due(const Rule& rule, const state::Episode& episode,
@@ -137,12 +130,14 @@ bool EpisodeTracker::is_repeat_due(const Rule& rule, const state::Episode& episo
   }
   if (rule.repeat == RepeatPolicy::kOnce) {
     // A firing of an earlier episode cannot write for this one, and can stay undecided for long.
-    return episode.is_interrupted && !episode.may_have_written() &&
+    return episode.is_interrupted && !episode.progress.may_have_written() &&
            !order_.has_family(event.key, rule.id, episode.started_at);
   }
-  // A firing from before the rule was replaced may have had another policy, and never settles.
-  return !episode.is_satisfied() &&
-         (episode.unsettled_count == 0 || !order_.has_family(event.key, rule.id));
+  // The families include an unapplied root, and one from before the rule was replaced.
+  const state::EpisodeProgress& progress = episode.progress;
+  return progress.needs_firing() && !progress.has_unnamed_failure() &&
+         !order_.has_family(event.key, rule.id, episode.started_at) &&
+         can_run_root(event.catalog, rule, progress);
 }
 
 void EpisodeTracker::end_episode(ByteView key, program::RuleId rule) {
@@ -369,19 +364,11 @@ std::optional<state::Firing> EpisodeTracker::make_probe(const Rule& rule,
   SensorFiring root;
   if (limiter_.try_skip_firing(rule, cells_.data(), event.key, event.version,
                                FiringLimiter::Work::kProbe) ||
-      make_root(rule, event, nullptr, RootKind::kProbe, root)) {
+      make_root(rule, event, &episode, RootKind::kProbe, root)) {
     return std::nullopt;
   }
   context_.node.metrics.increment(site::Counter::kEpisodeProbes);
-  state::EpisodeLink& link = root.firing.episode.emplace(make_root_link(event.key, episode));
-  // While a child may need a retry, it is a recheck, and so does not see the root's own writes.
-  const bool has_root_written = std::erase(link.committed_positions, state::kRootPosition) > 0;
-  if (has_root_written &&
-      (!episode.is_satisfied() || episode.unsettled_count > 0 ||
-       !episode.retry.unknown_positions.empty()) &&
-      txn::decode_retry_plan(episode.retry).committed_root) {
-    link.committed_positions.push_back(state::kRootPosition);
-  }
+  root.firing.episode = make_root_link(event.key, rule, episode);
   return std::move(root.firing);
 }
 
@@ -441,9 +428,14 @@ std::optional<Error> EpisodeTracker::make_root(const Rule& rule, const RowEvent&
       evaluate_rule_action(rule, event.row, context_.node.get_site_count(), trigger);
   txn::FiringOrigin origin = make_origin(rule, event, trigger);
   origin.lineage.set_options({.is_shadow = std::exchange(trigger.is_shadow, false)});
-  if (episode != nullptr && select_rechecked_action(*episode, trigger)) {
-    // It is the action's.
-    error.reset();
+  if (episode != nullptr && trigger.contingency) {
+    if (retries_contingency(rule, episode->progress)) {
+      trigger.invocation = *std::exchange(trigger.contingency, std::nullopt);
+      // It is the action's.
+      error.reset();
+    } else if (episode->progress.root.has_written) {
+      trigger.contingency.reset();
+    }
   }
   if (rule.hold_off > Duration() && kind == RootKind::kFiring) [[unlikely]] {
     if (std::optional<Error> hold_off_error = attach_hold_off(rule, event, episode, origin)) {
@@ -483,7 +475,7 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
   if (limiter_.try_skip_firing(
           rule, cells_.data(), event.key, event.version,
           is_repeat ? FiringLimiter::Work::kRepeat : FiringLimiter::Work::kFirstFiring) ||
-      limiter_.try_skip_plan(rule, cells_.data())) {
+      limiter_.try_skip_keys(rule, cells_.data())) {
     return;
   }
   const site::LogWriter::AtomicGroup group(context_.log);
@@ -498,10 +490,7 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
   std::optional<Error> error = make_root(rule, event, episode, RootKind::kFiring, root);
   state::Firing& firing = root.firing;
   if (episode != nullptr) {
-    firing.episode = make_root_link(event.key, *episode);
-    if (firing.contingency) {
-      firing.episode->extension.contingency_id = firing.contingency->id;
-    }
+    firing.episode = make_root_link(event.key, rule, *episode);
     context_.node.metrics.increment(site::Counter::kEpisodeRetries,
                                     kind == FiringKind::kRepeat ? 1 : 0);
   } else if (event.kind != program::RuleEvent::kTimer) {
@@ -572,6 +561,33 @@ void EpisodeTracker::check_newest_sample(const program::Catalog& catalog, ByteVi
     apply_rule(**found, view_.find_episode(key, rule), event);
     report_skipped_firings(event);
   }
+}
+
+void EpisodeTracker::review_episode(const program::Catalog& catalog, ByteView key,
+                                    program::RuleId rule) {
+  const state::Episode* const episode = view_.find_episode(key, rule);
+  const Rule* const compiled = catalog.rules->find_rule(rule);
+  if (episode == nullptr || episode->is_pending() || compiled == nullptr ||
+      !has_retries(*compiled)) {
+    return;
+  }
+  const state::EpisodeProgress& progress = episode->progress;
+  const WallTime last_fired_at = episode->last_fired_at;
+  if (progress.has_retryable_failure() &&
+      (progress.has_unnamed_failure() || !can_run_root(catalog, *compiled, progress))) {
+    view_.append_record({key, rule, last_fired_at, state::EpisodeKind::kAbandon});
+    // It also covers the failures that precede it in the log, and that the view lacks until then.
+    return;
+  }
+  if (progress.is_running()) {
+    return;
+  }
+  // Without a condition, only its check can say that a failed child is no longer needed.
+  if (!compiled->depends_on_sample && compiled->event == program::RuleEvent::kReading &&
+      progress.has_only_omitted_failures() && !order_.has_family(key, rule)) {
+    end_episode(key, rule);
+  }
+  check_newest_sample(catalog, key, rule, last_fired_at);
 }
 
 // The previous leader may have failed between a firing's outcome and the next check.
@@ -656,8 +672,8 @@ void EpisodeTracker::apply_probe(const program::Catalog& catalog, const ProbedSa
   if (!sample.has_unknown_child) {
     end_episode(sample.key, sample.rule);
   } else if (rule != nullptr && rule->hold_off == Duration() &&
-             episode->written_at < sample.sampled_at && !episode->committed_positions.empty() &&
-             !episode->retry.unknown_positions.empty()) {
+             episode->written_at < sample.sampled_at && episode->progress.has_written &&
+             episode->progress.has_unknown_member()) {
     // A new episode would fire that child, which may have acted on an overload that lasts. With a
     // hold-off, a renewal follows instead.
     view_.append_record({sample.key, sample.rule, checked_at, state::EpisodeKind::kReset});
@@ -678,11 +694,9 @@ MonotonicTime EpisodeTracker::poll(const program::Catalog& catalog) {
        count < kMatchesPerWorkUnit * work_limit;
        ++count, settled_episodes_.pop_front()) {
     const auto& [key, rule] = settled_episodes_.front();
-    const state::Episode* episode = view_.find_episode(key, rule);
-    if (episode != nullptr && episode->unsettled_count == 0 && !episode->is_pending()) {
-      check_newest_sample(catalog, key, rule, episode->last_fired_at);
-    }
+    review_episode(catalog, key, rule);
   }
+  reporter_.poll(catalog, work_limit);
   const bool is_sweeping = end_abandoned_episodes(catalog);
   escalator_.poll();
   for (const ProbedSample& sample : prober_.poll()) {

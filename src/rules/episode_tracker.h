@@ -4,6 +4,7 @@
 #include "rules/child_escalator.h"
 #include "rules/episode_prober.h"
 #include "rules/episode_view.h"
+#include "rules/failure_reporter.h"
 #include "rules/firing_limiter.h"
 #include "rules/firing_order.h"
 
@@ -96,6 +97,8 @@ class EpisodeTracker {
   /// Applies `rule` to the row's newest sample, if that is fresh and later than `checked_at`.
   void check_newest_sample(const program::Catalog& catalog, ByteView key, program::RuleId rule,
                            WallTime checked_at);
+  /// For an episode that one of its members has changed, or that this term has inherited.
+  void review_episode(const program::Catalog& catalog, ByteView key, program::RuleId rule);
   /// `sample` has proved to write nothing.
   void apply_probe(const program::Catalog& catalog, const ProbedSample& sample);
   void list_inherited_episodes();
@@ -113,6 +116,7 @@ class EpisodeTracker {
   EpisodeProber prober_{coordinator_};
   FiringLimiter limiter_{context_, coordinator_.get_admission()};
   ChildEscalator escalator_{coordinator_, order_};
+  FailureReporter reporter_{context_, firings_};
   /// The row of the present event.
   std::vector<program::Datum> cells_;
   std::vector<const program::Rule*> matching_rules_;

@@ -60,7 +60,7 @@ void EpisodeView::append_record(const state::EpisodeRecord& record) {
   if (const state::Episode* current = find_episode(record.key, record.rule)) {
     updated.episodes.push_back(*current);
   }
-  updated.apply_record(record);
+  updated.apply_record(record, [](ByteView, const state::Failure&, state::AbandonCause) {});
   context_.log.append_record(record);
   const site::Barrier applied{.entry_count = context_.log.get_appended_entry_count()};
   const auto& entry = append_order_.emplace_back(applied, record.key, record.rule);

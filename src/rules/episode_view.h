@@ -14,7 +14,8 @@ class EpisodeView {
  public:
   explicit EpisodeView(site::LeaderContext& context) : context_(context) {}
 
-  /// These may return nullptr. A result is valid until the next call.
+  /// These may return nullptr. An unapplied root is not counted as running.
+  /// A result is valid until the next call.
   state::RowEpisodes* find_episodes(ByteView key);
   const state::Episode* find_episode(ByteView key, program::RuleId rule);
   void append_record(const state::EpisodeRecord& record);

@@ -115,7 +115,7 @@ bool FiringLimiter::try_skip_episode(const program::Rule& rule, const program::D
 }
 
 // With the next criticality's share, new episodes alone cannot stop the retries of open ones.
-bool FiringLimiter::try_skip_plan(const program::Rule& rule, const program::Datum* cells) {
+bool FiringLimiter::try_skip_keys(const program::Rule& rule, const program::Datum* cells) {
   return rule.repeat == program::RepeatPolicy::kUntilCommitted &&
          try_skip_growth(rule, cells, 0, 1);
 }

@@ -43,7 +43,7 @@ class FiringLimiter {
   bool try_skip_episode(const program::Rule& rule, const program::Datum* cells,
                         std::size_t unapplied_count);
   /// The same for a firing in an open episode, which can store a retry plan there.
-  bool try_skip_plan(const program::Rule& rule, const program::Datum* cells);
+  bool try_skip_keys(const program::Rule& rule, const program::Datum* cells);
   /// The caller records their outcomes after each event.
   SkippedFirings& get_skipped_firings() { return skipped_firings_; }
 

@@ -388,8 +388,7 @@ void FiringOrder::on_firing_ended(const state::Firing& firing) {
     state::RowEpisodes* row = context_.state.episodes.find(sensor->first);
     const state::Episode* episode =
         row != nullptr ? row->find_episode(firing.episode->rule) : nullptr;
-    if (episode != nullptr &&
-        state::has_position(episode->retry.failed_positions, firing.episode->position)) {
+    if (episode != nullptr && episode->progress.has_failure(firing.episode->action_key)) {
       family->retry_criticality =
           std::max(family->retry_criticality, firing.decode_info().criticality);
       mark_changed(sensor->first);

@@ -22,12 +22,15 @@ class HandedFamilies {
     state::EpisodeLink& link = *firing.episode;
     if (link.is_counted() && link.is_root()) {
       link.key = encode_bytes(firing.id);
-      link.extension.is_handed_over = true;
       link.extension.is_result_unknown = false;
+      link.extension.overdue_keys.clear();
     } else {
-      link = {encode_bytes(firing.id), link.rule, {},
-              state::kHandoffPosition, {},        {.fences = std::move(link.extension.fences)}};
+      link = {.key = encode_bytes(firing.id),
+              .rule = link.rule,
+              .role = state::MemberRole::kDescendant,
+              .extension = {.fences = std::move(link.extension.fences)}};
     }
+    link.extension.is_handed_over = true;
     link.extension.family = family;
   }
 

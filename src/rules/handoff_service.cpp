@@ -84,9 +84,7 @@ void HandoffService::on_firing_ended(const state::Firing& firing) {
   if (incoming_.find_family(id) == nullptr) {
     publish_result(id);
   } else if (const state::HandedFamily* family = context_.state.handed_families.find(id);
-             family != nullptr && family->is_root &&
-             state::has_position(family->progress.retry.failed_positions,
-                                 firing.episode->position)) {
+             family != nullptr && family->progress.has_failure(firing.episode->action_key)) {
     blocked_retries_.emplace_back(id, firing.decode_info().criticality);
   }
 }
@@ -114,7 +112,7 @@ void HandoffService::send_result(const TransactionId& id) {
   } else if (family != nullptr) {
     message.result = family->get_result();
     message.sequence = family->sequence;
-    if (family->is_root) {
+    if (family->is_root || (family->is_counted && family->progress.root.failure)) {
       message.progress = family->progress;
     }
   }

@@ -46,7 +46,7 @@ class HandoffService {
     Stage stage = Stage::kUnanswered;
     /// HandoffLogged::criticality.
     Criticality criticality = 0;
-    /// This term has logged the plan that came with an unknown result.
+    /// This term has logged the progress that came with an unknown result.
     bool has_logged_progress = false;
   };
 

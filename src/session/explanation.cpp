@@ -16,11 +16,7 @@ namespace {
 constexpr std::size_t kMaxAncestorCount =
     std::numeric_limits<decltype(TransactionInfo::depth)>::max();
 
-std::string format_row(const Row& row) {
-  std::vector<std::string> values;
-  std::ranges::transform(row, std::back_inserter(values), program::format_value);
-  return fmt::format("({})", fmt::join(values, ", "));
-}
+using program::format_row;
 
 std::string_view describe_criticality_source(const TransactionInfo& info) {
   if (info.criticality_source == CriticalitySource::kFailed) {

@@ -1,6 +1,7 @@
 // Reports a replica's health, metrics and locks.
 #include <fmt/ranges.h>
 
+#include "program/retry_shape.h"
 #include "shard/replicated_shard.h"
 
 namespace firmdb::shard {
@@ -12,6 +13,14 @@ std::vector<std::string> list_rule_warnings(const site::NodeContext& node,
                                             const program::Catalog& catalog) {
   constexpr std::size_t kMaxWarningCount = 10;
   std::vector<std::string> warnings;
+  // Every site has the same ones, and a status has a size limit.
+  if (const std::vector<program::RuleId>& ids = catalog.unretryable_rules; !ids.empty()) {
+    const program::Rule& rule = *catalog.rules->find_rule(ids.front());
+    warnings.push_back(fmt::format(
+        "rule {}: {}{}", rule.name, find_retry_defect(catalog, rule),
+        ids.size() > 1 ? fmt::format("; firmdb_rule_warnings lists all {} such rules", ids.size())
+                       : ""));
+  }
   for (const std::uint32_t id : node.infeasible_rules) {
     if (const program::Rule* rule = catalog.rules->find_rule(id)) {
       warnings.push_back(

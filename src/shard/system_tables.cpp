@@ -1,20 +1,17 @@
 #include "shard/system_tables.h"
 
+#include "program/retry_shape.h"
 #include "program/rule_set.h"
 #include "shard/cursor_lag.h"
 #include "shard/event_tables.h"
+#include "shard/failed_action_table.h"
 
 namespace firmdb::shard {
 namespace {
 
 using participant::SystemScan;
+using program::format_row;
 using program::Table;
-
-std::string format_row(const Row& row) {
-  std::vector<std::string> values;
-  std::ranges::transform(row, std::back_inserter(values), program::format_value);
-  return fmt::format("({})", fmt::join(values, ", "));
-}
 
 std::string format_readings(const Outcome& outcome) {
   std::vector<std::string> texts;
@@ -29,9 +26,16 @@ std::string format_readings(const Outcome& outcome) {
   return fmt::to_string(fmt::join(texts, "; "));
 }
 
-Value describe_warning(const site::RuleStatistics& statistics) {
-  return statistics.is_infeasible ? Value(site::describe_min_deadline(statistics.min_deadline))
-                                  : Value();
+Value describe_warning(const TableSource& source, const program::Rule& rule) {
+  std::vector<std::string> warnings;
+  if (const site::NodeContext& node = source.context.node;
+      node.infeasible_rules.contains(rule.id)) {
+    warnings.push_back(site::describe_min_deadline(node.rule_statistics.at(rule.id).min_deadline));
+  }
+  if (const std::string_view defect = find_retry_defect(*source.catalog, rule); !defect.empty()) {
+    warnings.emplace_back(defect);
+  }
+  return to_text(fmt::to_string(fmt::join(warnings, "; ")));
 }
 
 Row make_rule_row(const TableSource& source, const program::Rule& rule) {
@@ -48,7 +52,7 @@ Row make_rule_row(const TableSource& source, const program::Rule& rule) {
           rule.is_enabled,
           static_cast<std::int64_t>(statistics.firing_count),
           statistics.min_deadline > Duration() ? Value(statistics.min_deadline) : Value(),
-          describe_warning(statistics),
+          describe_warning(source, rule),
           !source.context.state.arming.get_disarmed_rules().contains(rule.id)};
 }
 
@@ -80,17 +84,20 @@ SystemScan::Generator make_rule_generator(const TableSource& source,
 
 SystemScan::Generator make_warning_generator(const TableSource& source) {
   return [source, next_id = program::RuleId{0}](SystemScan& scan) mutable {
-    const auto& all_statistics = source.context.node.rule_statistics;
-    const auto entry = all_statistics.lower_bound(next_id);
-    if (entry == all_statistics.end()) {
+    constexpr program::RuleId kNoRule = std::numeric_limits<program::RuleId>::max();
+    const auto& infeasible = source.context.node.infeasible_rules;
+    const auto& unretryable = source.catalog->unretryable_rules;
+    const auto first = infeasible.lower_bound(next_id);
+    const auto second = std::ranges::lower_bound(unretryable, next_id);
+    const program::RuleId id = std::min(first != infeasible.end() ? *first : kNoRule,
+                                        second != unretryable.end() ? *second : kNoRule);
+    if (id == kNoRule) {
       return false;
     }
-    next_id = entry->first + 1;
-    if (const program::Rule* rule = entry->second.is_infeasible
-                                        ? source.catalog->rules->find_rule(entry->first)
-                                        : nullptr) {
+    next_id = id + 1;
+    if (const program::Rule* rule = source.catalog->rules->find_rule(id)) {
       scan.add_row(source.make_key(rule->name), [&] {
-        return Row{source.get_site(), rule->name, describe_warning(entry->second)};
+        return Row{source.get_site(), rule->name, describe_warning(source, *rule)};
       });
     }
     return true;
@@ -302,6 +309,8 @@ SystemScan::Generator make_system_generator(const site::LeaderContext& context,
         return make_event_log_generator(source);
       case program::kCursorsTable:
         return make_cursor_generator(source);
+      case program::kFailedActionsTable:
+        return make_failed_action_generator(source);
       default:
         break;
     }

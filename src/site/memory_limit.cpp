@@ -95,15 +95,8 @@ std::size_t MemoryLimit::get_episode_limit(Criticality criticality) const {
 }
 
 bool MemoryLimit::admits_episodes(std::size_t episode_count, Criticality criticality) const {
-  return rows_.get_episode_bytes() + reserved_plan_bytes_ + (episode_count * kMeanEpisodeBytes) <=
+  return rows_.get_episode_bytes() + (episode_count * kMeanEpisodeBytes) <=
          get_episode_limit(criticality);
-}
-
-bool MemoryLimit::try_reserve_plan(std::size_t byte_count, Criticality criticality) {
-  const bool fits = rows_.get_episode_bytes() + reserved_plan_bytes_ + byte_count <=
-                    get_episode_limit(criticality + 1);
-  reserved_plan_bytes_ += fits ? byte_count : 0;
-  return fits;
 }
 
 bool MemoryLimit::admits_any_work(std::size_t byte_count, Criticality criticality) const {

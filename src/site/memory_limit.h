@@ -37,10 +37,6 @@ class MemoryLimit {
   /// Whether `episode_count` further episodes fit. Their budget is separate from that of the rows,
   /// so that neither can get more critical work of the other kind refused.
   [[nodiscard]] bool admits_episodes(std::size_t episode_count, Criticality criticality) const;
-  /// Counts a retry plan of `byte_count` bytes as episode memory until release_plan(), if it fits
-  /// the share of the criticality above `criticality`.
-  [[nodiscard]] bool try_reserve_plan(std::size_t byte_count, Criticality criticality);
-  void release_plan(std::size_t byte_count) { reserved_plan_bytes_ -= byte_count; }
   /// True from shortly before the first episode is refused.
   [[nodiscard]] bool has_many_episodes() const;
   /// While this holds, the leader must not retain old snapshots.
@@ -65,7 +61,6 @@ class MemoryLimit {
   SiteId site_;
   const state::RowStore& rows_;
   std::size_t pending_bytes_ = 0;
-  std::size_t reserved_plan_bytes_ = 0;
 };
 
 }  // namespace firmdb::site

@@ -286,8 +286,8 @@ struct HandoffLogged {
   std::optional<state::FiringResult> result;
   /// With `result`: at or above their commit timestamps.
   Timestamp clock{};
-  /// With the `result` of an episode's root: state::HandedFamily::progress.
-  std::optional<state::Episode> progress;
+  /// state::HandedFamily::progress of an episode's root, or of another member with a failure.
+  std::optional<state::EpisodeProgress> progress;
   /// The firing's handoff sequence, if `result` is kept until a HandoffRelease.
   std::optional<std::uint64_t> sequence;
   /// Without `result`: the highest criticality of those without an outcome.

@@ -20,6 +20,7 @@ enum class Counter : std::uint8_t {
   kReadingsCollapsed,
   kRuleFirings,
   kEpisodeRetries,
+  kAbandonedRetries,
   kEpisodeProbes,
   kSkippedFirings,
   kOrderWaits,

@@ -40,6 +40,11 @@ void compile_named_argument(Scope& scope, const Node& argument, const RuleDraft*
     trigger.contingency = compile_call(scope, value);
   } else if (name == "contingency_reserve") {
     trigger.contingency_reserve = bind_typed(scope, value, Type::kInterval);
+  } else if (name == "idempotency_key") {
+    if (rule != nullptr || scope.is_client_text) {
+      value.throw_error("idempotency_key applies only in a procedure, to the children of a rule");
+    }
+    trigger.idempotency_key = bind_typed(scope, value, Type::kText, CastContext::kExplicit);
   } else if (!try_compile_rule_option(scope, argument, rule)) {
     argument.throw_error("trigger_transaction() has no argument named \"{}\"", name);
   }
@@ -139,6 +144,9 @@ TriggerCall compile_trigger_call(Scope& scope, const Node& call, const RuleDraft
     scope.can_trigger = true;
   } else if (trigger.site != nullptr || trigger.extension != nullptr || trigger.contingency) {
     call.throw_error("coupling '{}' runs inside the parent, without site, extension or contingency",
+                     to_string(trigger.coupling));
+  } else if (trigger.idempotency_key != nullptr) {
+    call.throw_error("coupling '{}' runs inside the parent, so it has no idempotency_key",
                      to_string(trigger.coupling));
   } else {
     scope.inline_callees.push_back(trigger.action.procedure);

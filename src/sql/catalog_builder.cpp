@@ -5,6 +5,7 @@
 #include "sql/compile_limits.h"
 #include "sql/compiler.h"
 #include "sql/procedure_compiler.h"
+#include "sql/retry_checks.h"
 #include "sql/roles.h"
 #include "sql/rule_compiler.h"
 #include "sql/table_compiler.h"
@@ -67,6 +68,7 @@ class CatalogBuilder {
       compile_signatures();
       compile_bodies();
     }
+    check_retry_shapes(catalog_, added_rule_ids_, positions_, inheritance_);
     catalog_.roles = RoleSet(definitions_).list_roles();
     for (const auto& role : catalog_.roles) {
       catalog_.roles_by_name.emplace(role->name, role.get());
@@ -229,6 +231,7 @@ class CatalogBuilder {
         rules_->find_rule(definition.name) != nullptr) {
       throw_error(0, "definition {} has a duplicate name or id {}", definition.name, definition.id);
     }
+    added_rule_ids_.push_back(definition.id);
     const auto precompiled = precompiled_rules_.find(definition.id);
     const std::size_t rule_count = rules_->add_rule(
         precompiled != precompiled_rules_.end() ? precompiled->second
@@ -286,6 +289,7 @@ class CatalogBuilder {
   DefinitionSet definitions_;
   const absl::flat_hash_set<std::uint32_t> unchanged_ids_;
   std::shared_ptr<program::RuleSet> rules_ = std::make_shared<program::RuleSet>();
+  std::vector<program::RuleId> added_rule_ids_;
   absl::flat_hash_map<program::RuleId, RulePointer> precompiled_rules_;
   std::map<std::uint32_t, ProcedureCompiler> compilers_;
   absl::flat_hash_map<const Program*, std::vector<Program*>> callers_;

@@ -97,6 +97,8 @@ void ProcedureCompiler::add_parameter(const Node& parameter) {
 
 std::vector<const program::Program*> ProcedureCompiler::compile_body() {
   compile_routine_options(scope_, tree_.get_root()["options"]);
+  std::ranges::transform(scope_.selected_tables, std::back_inserter(code_->selected_tables),
+                         &Table::id);
   procedure_.can_write = scope_.can_write;
   procedure_.is_read_only = !scope_.can_write && !scope_.can_trigger;
   return std::move(scope_.inline_callees);

@@ -61,6 +61,11 @@ std::vector<program::Definition> list_system_tables() {
                    "name text, role_name text, stream text, next_sequence bigint, "
                    "acknowledged_at timestamptz, lag_records bigint, lag_time interval, "
                    "missed_records bigint, PRIMARY KEY (site, name)"),
+      define_table(program::kFailedActionsTable, "firmdb_failed_actions",
+                   "action_index bigint, rule_name text, sensor text, procedure_name text, "
+                   "action_site integer, idempotency_key text, state text, reason text, "
+                   "transaction_id text, is_abandoned boolean, episode_started_at timestamptz, "
+                   "PRIMARY KEY (site, action_index)"),
   };
 }
 

@@ -5,12 +5,10 @@
 
 namespace firmdb::state {
 
-inline constexpr std::size_t kCollectedEpisodeSlots = 2;
-
 struct ApplyContext {
   ShardState& state;
   StateObserver& observer;
-  MemberCounter members{state.episodes, state.handed_families};
+  MemberCounter members{state};
 };
 
 void finish_transaction(ApplyContext& context, const TransactionId& id, Verdict& verdict,

@@ -117,9 +117,9 @@ struct UnknownOutcomeRecord {
 /// New tags: 66 to 77.
 using CommitRecords =
     TaggedVariant<Tagged<4, VoteRecord>, Tagged<5, ResolveRecord>, Tagged<6, ApplyRecord>,
-                  Tagged<7, WatermarkRecord>, Tagged<8, BlockRecord>, Tagged<9, CommitRecord>,
-                  Tagged<10, BallotRecord>, Tagged<12, ForgetRecord>,
-                  Tagged<25, UnknownOutcomeRecord>, Tagged<46, FenceRecord>>;
+                  Tagged<7, WatermarkRecord>, Tagged<9, CommitRecord>, Tagged<10, BallotRecord>,
+                  Tagged<12, ForgetRecord>, Tagged<25, UnknownOutcomeRecord>,
+                  Tagged<46, FenceRecord>, Tagged<66, BlockRecord>>;
 
 struct ApplyContext;
 void apply_record(ApplyContext& context, const VoteRecord& record);

@@ -3,16 +3,27 @@
 namespace firmdb::state {
 
 void apply_record(ApplyContext& context, const EpisodeRecord& record) {
-  RowEpisodes& row = context.state.episodes.find_or_insert(record.key);
-  const bool is_new_row = row.episodes.empty();
-  row.apply_record(record);
-  context.state.count_episodes(row);
-  if (row.episodes.empty()) {
-    context.state.episodes.erase(row);
-  } else if (is_new_row) {
-    // The collection keeps pace with new rows.
-    context.state.collect_episodes(kCollectedEpisodeSlots);
+  context.members.apply_record(record);
+}
+
+void apply_record(ApplyContext& context, const AbandonRecord& record) {
+  const AbandonedAction& action = record.action;
+  // Replicas that have opened older data at different checkpoints can differ in the other fields.
+  std::deque<AbandonedAction>& actions = context.state.abandoned_actions;
+  const auto found = std::ranges::find_if(actions, [&](const AbandonedAction& other) {
+    return other.sensor == action.sensor && other.rule == action.rule && other.key == action.key;
+  });
+  if (found != actions.end()) {
+    actions.erase(found);
   }
+  const Verdict verdict{Status::kAborted,
+                        {Reason::kRetryAbandoned, record.message},
+                        {},
+                        record.reported_at,
+                        {.started_at = record.reported_at}};
+  const ByteView outcome = context.state.outcomes.add_outcome(peek_outcome_id(record.description),
+                                                              record.description, verdict, {});
+  context.state.events.add_report(outcome, record.reported_at);
 }
 
 void apply_record(ApplyContext& context, const PickupRecord& record) {

@@ -31,12 +31,22 @@ struct SkippedSampleRecord {
   ByteView sample;
 };
 
+/// Reports a failure that will not be retried, on the outcome stream and in the event log.
+struct AbandonRecord {
+  AbandonedAction action;
+  /// An encoded Description, with an id of its own.
+  Bytes description;
+  std::string message;
+  WallTime reported_at;
+};
+
 /// New tags: 56 to 65.
-using EpisodeRecords = TaggedVariant<Tagged<2, EpisodeRecord>, Tagged<41, PickupRecord>,
-                                     Tagged<42, SkippedSampleRecord>>;
+using EpisodeRecords = TaggedVariant<Tagged<41, PickupRecord>, Tagged<42, SkippedSampleRecord>,
+                                     Tagged<56, EpisodeRecord>, Tagged<57, AbandonRecord>>;
 
 struct ApplyContext;
 void apply_record(ApplyContext& context, const EpisodeRecord& record);
+void apply_record(ApplyContext& context, const AbandonRecord& record);
 void apply_record(ApplyContext& context, const PickupRecord& record);
 void apply_record(ApplyContext& context, const SkippedSampleRecord& record);
 

@@ -21,6 +21,12 @@ struct EventStore {
       add_if_selected({time, outcome, firing.sample, used_samples});
     }
   }
+  /// Adds an event of any criticality, unless `policy` records no firings.
+  void add_report(ByteView outcome, WallTime time) {
+    if (policy.min_criticality) {
+      firings.append_event(encode_temporary(FiringEvent{time, outcome}, scratch_), policy);
+    }
+  }
   void add_rule_change(const RuleChangeEvent& event);
   void stage_batch(RuleChangeBatch batch);
   /// Commits the staged batches if they belong to the version that `head` ends, or drops them.

@@ -2,38 +2,28 @@
 
 #include <xxhash.h>
 
-#include <functional>
-
 namespace firmdb::state {
 namespace {
 
 enum LinkTag : std::uint8_t { kNoLink, kPlainLink, kExtendedLink };
 
-/// Calls `visit` for each field that format 3 has.
+/// Calls `visit` for each field but the extension.
 template <typename Link, typename Visitor>
 void visit_plain_fields(Link& link, Visitor visit) {
   visit(link.key);
   visit(link.rule);
   visit(link.started_at);
-  visit(link.position);
-  visit(link.committed_positions);
+  visit(link.role);
+  visit(link.action_key);
 }
 
 }  // namespace
 
-bool Episode::needs_firing(std::int32_t position) const {
-  return has_position(retry.failed_positions, position) &&
-         !has_position(committed_positions, position) &&
-         !has_position(retry.unknown_positions, position);
-}
-
-bool Episode::is_satisfied() const {
-  // With a plan, the root can run again without its unknown children.
-  const bool has_acted = retry.plan.empty() ? may_have_written() : !committed_positions.empty();
-  return has_position(retry.unknown_positions, kRootPosition) ||
-         (has_acted && !needs_retry &&
-          std::ranges::none_of(retry.failed_positions,
-                               std::bind_front(&Episode::needs_firing, this)));
+std::optional<EpisodeLink> make_contingency_link(std::optional<EpisodeLink> link) {
+  if (link && link->role == MemberRole::kAction) {
+    link->role = MemberRole::kContingency;
+  }
+  return link;
 }
 
 void encode_to(ByteWriter& writer, const std::optional<EpisodeLink>& link) {
@@ -111,7 +101,7 @@ Firing Firing::take_contingency() {
   return {taken.id,
           std::move(taken.description),
           lineage.copy_for_contingency(),
-          episode,
+          make_contingency_link(episode),
           std::nullopt,
           0,
           sample};

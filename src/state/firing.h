@@ -2,7 +2,6 @@
 // The field order of these structs is part of the wire and disk formats.
 #pragma once
 
-#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -12,6 +11,7 @@
 #include "program/catalog_source.h"
 #include "program/operations.h"
 #include "program/rule_hold_off.h"
+#include "state/episode_progress.h"
 #include "state/fence.h"
 
 namespace firmdb::state {
@@ -21,19 +21,6 @@ struct Description {
   TransactionInfo info;
   std::optional<ReadingUse> firing_reading;
 };
-
-/// Stands for the transaction that the rule itself fires, among the positions of its children.
-inline constexpr std::int32_t kRootPosition = -1;
-/// Marks a firing that another site handed to this one, and its descendants, if only their
-/// combined result matters.
-inline constexpr std::int32_t kHandoffPosition = -2;
-
-/// Each names a child of an episode's root together with its descendants, in all of its retries.
-using Positions = std::vector<std::int32_t>;
-
-inline bool has_position(const Positions& positions, std::int32_t position) {
-  return std::ranges::count(positions, position) > 0;
-}
 
 /// How a firing ended. For one with another home, this covers its descendants.
 enum class FiringResult : std::uint8_t {
@@ -50,25 +37,14 @@ enum class EpisodeKind : std::uint8_t {
   kShadow,
   /// The rule has not fired yet, and its `pickup_delay` counts from the episode's start.
   kPending,
-  /// Only in an EpisodeRecord: the episode's hold-off has passed, so it starts again, and keeps
-  /// its failed children in Episode::suspended_retry.
+  /// The rest is only in an EpisodeRecord. The episode's hold-off has passed, so it starts again.
   kRenewal,
-  /// Only in an EpisodeRecord: a probe would end the episode, but has failed for a child whose
-  /// result is unknown. The episode forgets all other children and its root.
+  /// A probe would end the episode, but has failed for a child whose result is unknown. The episode
+  /// forgets all other children and its root.
   kReset,
-  kMaxValue = kReset,
-};
-
-/// What a retry needs to know besides the positions that have written.
-struct RetryState {
-  /// Those at which a transaction has failed since the position was last fired.
-  Positions failed_positions;
-  /// One for each member at another site whose result is overdue. It may have written.
-  Positions unknown_positions;
-  /// An encoded txn::RetryPlan, or empty.
-  Bytes plan;
-
-  bool operator==(const RetryState&) const = default;
+  /// No firing could retry the failed keys.
+  kAbandon,
+  kMaxValue = kAbandon,
 };
 
 /// The time during which a rule's condition holds for one row.
@@ -76,19 +52,11 @@ struct Episode {
   std::uint32_t rule = 0;
   WallTime started_at;
   WallTime last_fired_at;
-  /// The rest is for the until_committed policy. The root and its descendants without an outcome.
-  std::uint32_t unsettled_count = 0;
-  /// Only in data of format 2 or 3: a child has failed at an unknown position.
-  bool needs_retry = false;
-  /// The root if it has committed a write, and each child that has or whose descendant has.
-  Positions committed_positions;
   EpisodeKind kind = EpisodeKind::kLive;
-  RetryState retry;
+  /// With another policy than until_committed, it only says whether the episode may have written.
+  EpisodeProgress progress;
   /// The event time of the latest firing that may have written, if the data has it.
   std::optional<WallTime> written_at;
-  /// After a renewal: an encoded list of RetryStates with the failed children of earlier roots that
-  /// have written. Each needs its retry unless a later root triggers a child with the same target.
-  Bytes suspended_retry;
   /// For the policy `once`: a restart of the site has expired the reading of a member that failed.
   bool is_interrupted = false;
   /// False if it is from a snapshot of format 2 or 3, which lacks the writes of a `once` rule.
@@ -100,33 +68,33 @@ struct Episode {
   Bytes skipped_sample;
 
   [[nodiscard]] bool is_pending() const { return kind == EpisodeKind::kPending; }
-  [[nodiscard]] bool may_have_written() const {
-    return !committed_positions.empty() || !retry.unknown_positions.empty();
-  }
-  /// Whether the child at `position` has failed, and nothing at that position may have written.
-  [[nodiscard]] bool needs_firing(std::int32_t position) const;
-  /// Whether a further firing would find nothing to retry, or might repeat the root's writes.
-  [[nodiscard]] bool is_satisfied() const;
 };
 
-/// The fields of an EpisodeLink that data of format 3 lacks.
+/// The fields of an EpisodeLink that a first firing at its sensor's site does not need.
 struct LinkExtension {
-  /// A root has its episode's. A root's first child brings the episode its new `plan`.
-  RetryState retry;
-  /// For a root: the id of its action's contingency, which may be its own.
-  std::optional<TransactionId> contingency_id;
-  /// Its root was handed to this site, and keeps the positions of its children.
+  /// For a root.
+  RetryScope retry;
+  /// It or an ancestor was handed to this site, so a HandedFamily counts it.
   bool is_handed_over = false;
   /// It has a HandoffUnknownRecord, so that nothing waits for it.
   bool is_result_unknown = false;
-  /// For such a root whose home has reported all other results: the children that it waits for.
-  Positions overdue_positions;
+  /// For such a root whose home has reported all other results: the keys that it waits for.
+  std::vector<Bytes> overdue_keys;
   /// Set once it or an ancestor has left its sensor's site.
   FamilyId family = 0;
   /// Against earlier families of its sensor. It raises them at each site that it writes.
   std::vector<Fence> fences;
 
   bool operator==(const LinkExtension&) const = default;
+};
+
+/// The first two are the rule's transaction, or root. A firing that is handed over counts as a
+/// descendant at its home, unless it is the root of an until_committed episode.
+enum class MemberRole : std::uint8_t {
+  kAction,
+  kContingency,
+  kDescendant,
+  kMaxValue = kDescendant
 };
 
 /// Ties a sensor's firing and its descendants, a family, to that sensor.
@@ -138,23 +106,13 @@ struct EpisodeLink {
   /// The start of the episode, or the event time if `rule` is 0. It differs between the open
   /// families of one sensor and rule.
   WallTime started_at;
-  /// For a descendant: the position of its ancestor among the root's children.
-  std::int32_t position = kRootPosition;
-  /// For a root: Episode::committed_positions, which it must not repeat.
-  Positions committed_positions;
+  MemberRole role = MemberRole::kAction;
+  /// The encoded ActionKey of its ancestor among the root's children, if this site counts by it.
+  Bytes action_key;
   LinkExtension extension;
 
-  [[nodiscard]] bool has_committed(std::int32_t member) const {
-    return has_position(committed_positions, member);
-  }
-  /// For a root: no earlier firing of its episode may have written.
-  [[nodiscard]] bool is_first_run() const {
-    return committed_positions.empty() && extension.retry.unknown_positions.empty();
-  }
-  [[nodiscard]] bool is_root() const { return position == kRootPosition; }
-  [[nodiscard]] bool is_handed_over() const {
-    return position == kHandoffPosition || extension.is_handed_over;
-  }
+  [[nodiscard]] bool is_root() const { return role != MemberRole::kDescendant; }
+  [[nodiscard]] bool is_handed_over() const { return extension.is_handed_over; }
   /// Requires is_handed_over().
   [[nodiscard]] TransactionId get_handed_id() const { return *decode_bytes<TransactionId>(key); }
   /// Whether an Episode of this site counts the firing.
@@ -164,6 +122,8 @@ struct EpisodeLink {
   friend void encode_to(ByteWriter& writer, const std::optional<EpisodeLink>& link);
   friend void decode_from(ByteReader& reader, std::optional<EpisodeLink>& link);
 };
+
+std::optional<EpisodeLink> make_contingency_link(std::optional<EpisodeLink> link);
 
 /// What the firings of a sensor's later samples demand of an earlier one. Not replicated.
 struct Demand {

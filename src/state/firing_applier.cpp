@@ -79,10 +79,13 @@ void finish_transaction(ApplyContext& context, const TransactionId& id, Verdict&
     context.members.prepare_outcome(*firing);
   }
   if (firing != nullptr && result == FiringResult::kFailed) {
-    context.members.record_failure(*firing);
+    context.members.record_failure(*firing, verdict.error.reason,
+                                   firing->contingency && needs_contingency);
     if (firing->lineage.is_interrupted()) [[unlikely]] {
       verdict.error.message = kInterruptionMessage;
     }
+  } else if (firing != nullptr) {
+    context.members.record_commit(*firing);
   }
   if (firing != nullptr && firing->lineage.is_shadow()) [[unlikely]] {
     mark_shadow_verdict(verdict, completion);
@@ -104,7 +107,7 @@ void finish_transaction(ApplyContext& context, const TransactionId& id, Verdict&
       // A predicted attempt made its children before its own parent's readings were known.
       child.lineage.data_deadline =
           std::min(child.lineage.data_deadline, firing->lineage.data_deadline);
-      context.members.add_child(*firing, child);
+      context.members.add_child(child);
     }
     add_firing(context, std::move(child));
   }
@@ -116,6 +119,7 @@ void finish_transaction(ApplyContext& context, const TransactionId& id, Verdict&
 
 // The leader that fires a rule admits the firing itself, unless it has another home.
 void apply_record(ApplyContext& context, Firing& firing) {
+  context.members.add_root(firing);
   if (const Firing& stored = store_firing(context, std::move(firing));
       get_home_shard(stored.id) != context.state.shard) {
     context.observer.on_firing_logged(stored);
@@ -142,6 +146,7 @@ void apply_record(ApplyContext& context, HandoffRecord& record) {
   }
   if (is_refused) {
     context.members.prepare_outcome(record.firing);
+    context.members.record_failure(record.firing, Reason::kSiteUnreachable, false);
     context.members.settle_member(record.firing, FiringResult::kFailed);
     context.observer.on_handoff_discarded(record.firing.id);
   } else {
@@ -201,7 +206,7 @@ void apply_record(ApplyContext& context, const RefusalRecord& record) {
 void apply_record(ApplyContext& context, const HandoffProgressRecord& record) {
   Firing* firing = context.state.firings.find_for_update(record.id);
   if (firing != nullptr && firing->episode) {
-    context.members.settle_root(*firing, record.progress);
+    context.members.settle_handoff(*firing, record.progress);
     context.observer.on_firing_ended(*firing);
     firing->episode.reset();
   }

@@ -68,11 +68,11 @@ struct HandoffResultRecord {
   FiringResult result = FiringResult::kWritten;
 };
 
-/// The same for an episode's root, whose children have their own results.
+/// The same for an episode's root, and for another member of an episode that has had a failure.
 struct HandoffProgressRecord {
   TransactionId id;
   /// HandedFamily::progress.
-  Episode progress;
+  EpisodeProgress progress;
 };
 
 /// The result of firing `id`, which has another home, is overdue. Its sensor stops waiting for it,
@@ -80,7 +80,7 @@ struct HandoffProgressRecord {
 struct HandoffUnknownRecord {
   TransactionId id;
   /// For a root whose home has reported that it awaits a descendant: HandedFamily::progress.
-  std::optional<Episode> progress;
+  std::optional<EpisodeProgress> progress;
 };
 
 /// Reports on this site's outcome stream that the home of firing `id` has not confirmed its handoff
@@ -114,11 +114,11 @@ struct OwnerRecord {
 
 /// New tags: 78 to 93.
 using FiringRecords =
-    TaggedVariant<Tagged<3, Firing>, Tagged<11, FinishRecord>, Tagged<13, HandoffRecord>,
-                  Tagged<14, HandoffDoneRecord>, Tagged<15, HandoffResultRecord>,
+    TaggedVariant<Tagged<14, HandoffDoneRecord>, Tagged<15, HandoffResultRecord>,
                   Tagged<16, UnorderedRecord>, Tagged<17, OwnerRecord>, Tagged<24, RefusalRecord>,
-                  Tagged<34, HandoffProgressRecord>, Tagged<35, HandoffUnknownRecord>,
-                  Tagged<36, HandoffReleaseRecord>, Tagged<44, HandoffOverdueRecord>>;
+                  Tagged<36, HandoffReleaseRecord>, Tagged<44, HandoffOverdueRecord>,
+                  Tagged<78, Firing>, Tagged<79, FinishRecord>, Tagged<80, HandoffRecord>,
+                  Tagged<81, HandoffProgressRecord>, Tagged<82, HandoffUnknownRecord>>;
 
 struct ApplyContext;
 void apply_record(ApplyContext& context, Firing& firing);

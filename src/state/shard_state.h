@@ -121,6 +121,9 @@ struct ShardState {
   EpisodeMap episodes;
   /// Not replicated: the next slot for collect_episodes().
   std::size_t episode_cursor = 0;
+  EndedEpisodeMap ended_episodes;
+  /// Oldest first.
+  std::deque<AbandonedAction> abandoned_actions;
   HandedFamilyMap handed_families;
   absl::btree_map<ShardId, HandoffChannel> handoff_channels;
   OutcomeStore outcomes;

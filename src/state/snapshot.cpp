@@ -53,6 +53,12 @@ struct ItemLoader {
   void operator()(MapItem<program::Key, RowEpisodes>& item) const {
     state.load_episodes(item.key, std::move(item.value));
   }
+  void operator()(MapItem<Bytes, EndedEpisode>& item) const {
+    state.ended_episodes.find_or_insert(item.key) = std::move(item.value);
+  }
+  void operator()(AbandonedAction& item) const {
+    state.abandoned_actions.push_back(std::move(item));
+  }
   void operator()(MapItem<TransactionId, HandedFamily>& item) const {
     state.handed_families.find_or_insert(item.key) = std::move(item.value);
   }
@@ -264,6 +270,10 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   add_map(state.firings, save_entry);
   add_map(state.expected_firings, save_entry);
   add_map(state.episodes, save_entry);
+  add_map(state.ended_episodes, save_entry);
+  for (const AbandonedAction& action : state.abandoned_actions) {
+    add_item(action);
+  }
   add_map(state.handed_families, save_entry);
   add_map(state.arming.get_map(),
           [this](std::uint32_t, const StoredArming& item) { add_item(item); });

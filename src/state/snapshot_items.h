@@ -46,10 +46,8 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<1, CatalogChunk>,                             //
                               Tagged<2, RowItem>,                                  //
                               Tagged<3, MapItem<BlockId, VotedBlock>>,             //
-                              Tagged<4, MapItem<BlockId, HomeBlock>>,              //
                               Tagged<5, MapItem<BlockId, WitnessedBlock>>,         //
                               Tagged<6, Watermark>,                                //
-                              Tagged<7, MapItem<TransactionId, Firing>>,           //
                               Tagged<9, MapItem<ShardId, HandoffChannel>>,         //
                               Tagged<10, TombstoneItem>,                           //
                               Tagged<11, BlockItem>,                               //
@@ -69,14 +67,18 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<26, RoleVersionRecord>,                       //
                               Tagged<27, RestoreRecord>,                           //
                               Tagged<28, StatusBlock>,                             //
-                              Tagged<29, MapItem<program::Key, RowEpisodes>>,      //
-                              Tagged<30, MapItem<TransactionId, HandedFamily>>,    //
                               Tagged<31, MapItem<std::string, ProcedureStart>>,    //
                               Tagged<32, SiteHistory>,                             //
                               Tagged<33, StoredRevocations>,                       //
                               Tagged<34, MapItem<std::uint32_t, ArmingHistory>>,   //
                               Tagged<35, FenceRecord>,                             //
-                              Tagged<36, BootRecord>                               //
+                              Tagged<36, BootRecord>,                              //
+                              Tagged<56, MapItem<program::Key, RowEpisodes>>,      //
+                              Tagged<57, MapItem<Bytes, EndedEpisode>>,            //
+                              Tagged<58, AbandonedAction>,                         //
+                              Tagged<59, MapItem<TransactionId, HandedFamily>>,    //
+                              Tagged<66, MapItem<BlockId, HomeBlock>>,             //
+                              Tagged<78, MapItem<TransactionId, Firing>>           //
                               >;
 
 }  // namespace firmdb::state::snapshot_items

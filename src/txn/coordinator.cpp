@@ -8,7 +8,6 @@
 #include "txn/event_samples.h"
 #include "txn/outcome_limits.h"
 #include "txn/outdated_block.h"
-#include "txn/retry_plan.h"
 
 namespace firmdb::txn {
 namespace {
@@ -204,14 +203,6 @@ void Coordinator::commit_reader(Transaction& transaction) {
   transaction.serialized_at = transaction.attempt.timestamp;
   execution_.end_reads(transaction.attempt);
   adopt_predicted_children(transaction);
-  if (const std::optional<CommittedRoot> root = find_committed_root(transaction);
-      root && !transaction.probe) [[unlikely]] {
-    finish_transaction(
-        transaction, Status::kAborted,
-        {Reason::kNotNeeded, fmt::format("{} has committed; ran only to retry its failed children",
-                                         to_string(root->id))});
-    return;
-  }
   finish_transaction(transaction, Status::kCommitted, {});
 }
 
@@ -324,7 +315,6 @@ void Coordinator::on_outcome_logged(const TransactionId& id, const state::Verdic
 
 void Coordinator::discard_transaction(Transaction& transaction) {
   context_.load.remove_transaction(transaction.ticket);
-  context_.memory_limit.release_plan(transaction.reserved_plan_bytes);
   transactions_.erase(transaction);
 }
 

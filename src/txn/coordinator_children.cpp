@@ -72,7 +72,8 @@ void Coordinator::start_parallel_child(Transaction& parent, Transaction& child, 
 // Invariant (P4): the contingency's records follow its primary's FinishRecord in the log.
 void Coordinator::start_contingency(Transaction& primary) {
   const state::Firing firing{primary.contingency->id, std::move(primary.contingency->description),
-                             primary.lineage.copy_for_contingency(), primary.episode};
+                             primary.lineage.copy_for_contingency(),
+                             state::make_contingency_link(primary.episode)};
   TransactionInfo info = firing.decode_info();
   // It shares its primary's times. Those and the lineage follow a clock step, unlike the
   // description.

@@ -2,10 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "program/retry_shape.h"
 #include "program/write_template.h"
 #include "txn/coordinator.h"
-#include "txn/former_rows.h"
-#include "txn/retry_plan.h"
 
 namespace firmdb::txn {
 
@@ -179,16 +178,15 @@ program::ExecutionContext Execution::make_execution_context(const Transaction& t
     program::FiringOptions options = transaction.lineage.decode_options();
     execution.use_intents = execution.use_intents && !options.is_shadow;
     execution.requested_site = options.requested_site;
-    // A recheck writes nothing, so it passes the hold-off to its children.
-    if (options.hold_off && !transaction.is_recheck()) {
+    // A root that skips its writes passes the hold-off to its children.
+    if (options.hold_off && !transaction.skips_writes()) {
       execution.firing_options = std::make_shared<program::FiringOptions>(std::move(options));
     }
   }
-  if (transaction.is_recheck()) [[unlikely]] {
-    const std::optional<CommittedRoot> root = find_committed_root(transaction);
-    execution.repeated_id = root ? std::optional(root->id) : std::nullopt;
-    // A row that the root wrote by an intent has no undo write, so it must not be read.
-    execution.use_intents = execution.use_intents && root;
+  if (transaction.skips_writes()) [[unlikely]] {
+    execution.skips_inserts =
+        get_retry_shape(*transaction.catalog, transaction.info.procedure).can_skip_writes;
+    execution.use_intents = false;
   }
   return execution;
 }
@@ -262,7 +260,7 @@ void Execution::run_transaction(Transaction& transaction) {
 bool Execution::try_run_template(Transaction& transaction) {
   if (transaction.program == nullptr || !transaction.program->can_write ||
       has_effective_options(transaction.lineage, context_.get_shard()) ||
-      transaction.is_recheck() || (transaction.client && transaction.client->is_read_only) ||
+      transaction.skips_writes() || (transaction.client && transaction.client->is_read_only) ||
       !program::run_write_template(*transaction.program, transaction.info.arguments,
                                    make_execution_context(transaction),
                                    !transaction.attempt.header.parent, writes_) ||
@@ -282,19 +280,12 @@ void Execution::run_interpreter(Transaction& transaction) {
     run.reader = attempt.header.id = {{context_.get_shard(), context_.term, ++reader_count_}};
     run.snapshot = attempt.timestamp;
     run.has_outdated_catalog = transaction.catalog != catalogs_.get_latest();
-    if (transaction.lineage.is_shadow() || transaction.probe || transaction.is_recheck())
-        [[unlikely]] {
+    if (transaction.lineage.is_shadow() || transaction.probe) [[unlikely]] {
       run.reads.disable_locks();
     }
     readers_.emplace(reader_count_, &transaction);
   }
   run.started_at = run.started_at.value_or(context_.node.now.monotonic);
-  if (transaction.is_recheck() &&
-      (!run.background_result || run.background_result->status == ExecutionStatus::kNeedsRows) &&
-      !restore_former_rows(context_, transaction)) [[unlikely]] {
-    request_rows(transaction, false);
-    return;
-  }
   std::optional<program::ExecutionResult> step = execute_step(transaction);
   // A triggered transaction needs no barrier: its result leaves only through the log.
   if (is_first_run && transaction.client) {
@@ -376,7 +367,7 @@ void Execution::request_rows(Transaction& transaction, bool is_first_round) {
 
 // A prediction spends CPU time to save a round trip, so none may displace more critical work.
 bool Execution::should_predict_children(const Transaction& check) {
-  const bool is_retry = check.episode && !check.episode->is_first_run();
+  const bool is_retry = check.episode && check.episode->extension.retry != state::RetryScope();
   if (!check.ticket.is_rule_root || check.probe || is_retry || check.program->can_write ||
       check.program->is_read_only || has_effective_options(check.lineage, context_.get_shard())) {
     return false;

@@ -6,8 +6,6 @@
 #include "txn/event_samples.h"
 #include "txn/outcome_limits.h"
 #include "txn/outdated_block.h"
-#include "txn/recheck_guards.h"
-#include "txn/retry_plan.h"
 #include "txn/row_existence.h"
 
 namespace firmdb::txn {
@@ -93,25 +91,6 @@ void record_child_timing(site::LeaderContext& context, const Transaction& child,
   }
 }
 
-/// An episode stores its root's retry plan only at the commit, so those in flight count too.
-std::optional<Error> reserve_retry_plan(site::MemoryLimit& limit, Transaction& transaction) {
-  limit.release_plan(std::exchange(transaction.reserved_plan_bytes, 0));
-  if (!transaction.is_episode_member() || transaction.episode->is_handed_over()) {
-    return std::nullopt;
-  }
-  std::size_t byte_count = 0;
-  for (const state::Firing& child : transaction.attempt.run->completion.children) {
-    byte_count += child.episode ? child.episode->extension.retry.plan.size() : 0;
-  }
-  const Criticality criticality =
-      transaction.to_attempt_criticality(transaction.get_family_criticality());
-  if (byte_count > 0 && !limit.try_reserve_plan(byte_count, criticality)) {
-    return Error{Reason::kLimitExceeded, "the site has no memory for the retries of its children"};
-  }
-  transaction.reserved_plan_bytes = static_cast<std::uint32_t>(byte_count);
-  return std::nullopt;
-}
-
 /// Returns state::FenceSubject::max_timestamp. A fence can advance a participant's clock to it, so
 /// it counts from site time and not from a clock that may lead already.
 Timestamp choose_max_timestamp(const site::LeaderContext& context, const Transaction& transaction,
@@ -172,10 +151,8 @@ void Execution::commit_effects(Transaction& transaction) {
     }
   }
   program::split_effects(effects, attempt.run->reads.empty() && !attempt.header.parent, writes_);
-  if (!transaction.is_episode_member() || effects.triggers.empty()) {
-    // Freed while they are in the cache, unless select_children() needs them.
-    effects.writes = std::vector<program::Write>();
-  }
+  // Freed while they are in the cache.
+  effects.writes = std::vector<program::Write>();
   begin_commit(transaction, effects);
 }
 
@@ -184,37 +161,19 @@ bool Execution::prepare_rule_effects(Transaction& transaction) {
   program::Effects& effects = transaction.attempt.run->effects;
   if (transaction.probe) {
     transaction.probe->result = {
-        has_probe_written(transaction),
+        !effects.writes.empty() || effects.has_skipped_insert,
         firings_.make_children(transaction, transaction.lineage.data_deadline)};
     effects = {.readings = std::move(effects.readings)};
-  } else if (transaction.is_recheck() && find_committed_root(transaction)) {
-    const GuardState guards = evaluate_recheck_guards(context_, transaction);
-    if (guards == GuardState::kHold) {
-      drop_recheck_writes(transaction);
-      return true;
-    }
-    effects = {};
-    if (guards == GuardState::kNeedRows) {
-      request_rows(transaction, false);
-    } else {
-      transaction.needs_exact_reads = true;
-      admission_.enqueue_transaction(transaction);
-    }
-    return false;
-  } else if (transaction.is_recheck() && !effects.writes.empty()) {
-    // Data of format 2 or 3 does not say which transaction has written, or what it triggered.
-    coordinator_.abort_transaction(
-        transaction, {Reason::kNotNeeded, "its episode has written before an upgrade"});
+  } else if (transaction.skips_writes() && !effects.writes.empty()) [[unlikely]] {
+    // Invariant (rule 4): no leader fires such a root, but data of an earlier format can have one.
+    coordinator_.abort_transaction(transaction,
+                                   {Reason::kNotNeeded, "its episode has written already"});
     return false;
   } else if (transaction.lineage.is_shadow()) [[unlikely]] {
     transaction.attempt.run->completion.shadow_writes =
         program::extract_shadow_writes(*transaction.catalog, effects.writes);
-  } else if (transaction.is_episode_member() && !effects.guards.empty() &&
-             (effects.writes.empty() ||
-              (transaction.episode->is_root() && !effects.triggers.empty() &&
-               overwrites_guarded_value(effects)))) {
+  } else if (transaction.is_episode_member() && !effects.guards.empty() && effects.writes.empty()) {
     // Invariant: an episode's firing has participants only if it writes. Exact reads need no guard.
-    // They also give a recheck the former value of each row.
     transaction.needs_exact_reads = true;
     effects = {};
     admission_.enqueue_transaction(transaction);
@@ -410,11 +369,7 @@ bool Execution::build_completion(Transaction& transaction, WallTime data_deadlin
       !run.result.skipped_sites.empty()) {
     run.encode_output(context_.scratch);
   }
-  std::optional<Error> error = check_completion_size(completion, context_.scratch);
-  if (!error) {
-    error = reserve_retry_plan(context_.memory_limit, transaction);
-  }
-  if (error) {
+  if (std::optional<Error> error = check_completion_size(completion, context_.scratch)) {
     coordinator_.abort_transaction(transaction, std::move(*error));
     return false;
   }

@@ -1,6 +1,6 @@
 #include "txn/firing_factory.h"
 
-#include "txn/retry_plan.h"
+#include "txn/child_keys.h"
 
 namespace firmdb::txn {
 namespace {
@@ -13,14 +13,22 @@ std::optional<TransactionId> find_predicted_id(const Run& run, std::uint32_t pos
              : std::nullopt;
 }
 
-state::EpisodeLink make_child_link(const state::EpisodeLink& parent, std::int32_t position) {
+state::EpisodeLink make_child_link(const state::EpisodeLink& parent) {
   return {.key = parent.key,
           .rule = parent.rule,
           .started_at = parent.started_at,
-          .position = parent.is_root() ? position : parent.position,
+          .role = state::MemberRole::kDescendant,
+          .action_key = parent.action_key,
           .extension = {.is_handed_over = parent.extension.is_handed_over,
                         .family = parent.extension.family,
                         .fences = parent.extension.fences}};
+}
+
+/// A live episode neither waits for a shadow rule's firing nor counts its writes, and it does not
+/// count a child that has nothing but an error.
+bool is_counted_child(const Transaction& parent, const program::Trigger& trigger) {
+  return (!trigger.is_shadow || parent.lineage.is_shadow()) &&
+         (!trigger.error || trigger.contingency);
 }
 
 }  // namespace
@@ -182,47 +190,27 @@ std::vector<state::Firing> FiringFactory::make_children(
   const std::int32_t live_budget = origin.lineage.descendant_budget;
   const std::int32_t shadow_budget =
       std::min(live_budget, kMaxDescendants / static_cast<std::int32_t>(triggers.size()));
-  const bool is_episode_root =
-      !parent.probe && parent.is_episode_member() && parent.episode->is_root();
-  ChildSelection selection = is_episode_root
-                                 ? select_children(parent, data_deadline, *origin.default_site)
-                                 : ChildSelection();
-  origin.lineage.data_deadline = std::min(data_deadline, selection.data_deadline);
-  origin.parent = selection.parent_id.value_or(parent.info.id);
-  // The probe of a child that has not written gets no link.
-  const std::vector<ChildResult> results =
-      parent.probe && parent.episode && parent.episode->is_root() ? list_child_results(parent)
-                                                                  : std::vector<ChildResult>();
+  std::optional<ChildKeyBuilder> keys;
+  if (parent.is_episode_member() && parent.episode->is_root()) {
+    keys.emplace(parent, *origin.default_site, context_.scratch);
+  }
   children.reserve(triggers.size());
   std::vector<TransactionInfo>& infos = parent.attempt.run->child_infos;
   infos.clear();
   infos.reserve(triggers.size());
   for (std::uint32_t index = 0; index < triggers.size(); ++index) {
-    if (is_episode_root && !selection.positions[index]) {
-      continue;
-    }
-    origin.has_failed =
-        is_episode_root && triggers[index].error &&
-        state::has_position(selection.withheld_positions, *selection.positions[index]);
-    // A recheck fires only failed children, and they stay in the episode whatever their error.
-    const bool is_counted =
-        selection.parent_id || origin.has_failed || is_counted_child(parent, triggers[index]);
-    origin.lineage.descendant_budget = triggers[index].is_shadow ? shadow_budget : live_budget;
-    origin.predicted_id = find_predicted_id(*parent.attempt.run, index);
-    state::Firing& child = children.emplace_back(
-        make_firing(origin, std::move(triggers[index]), index, &infos.emplace_back()));
-    if (parent.episode && is_counted &&
-        (results.empty() || results[index] != ChildResult::kUnwritten)) {
-      child.episode =
-          make_child_link(*parent.episode, is_episode_root ? *selection.positions[index]
-                                                           : static_cast<std::int32_t>(index));
-      child.episode->extension.is_result_unknown =
-          !results.empty() && results[index] == ChildResult::kUnknown;
-      child.episode->extension.retry.plan = std::exchange(selection.plan, {});
-      if (state::has_position(selection.repeated_positions, child.episode->position)) {
-        child.episode->extension.retry.failed_positions = {child.episode->position};
+    std::optional<state::EpisodeLink> link;
+    if (parent.episode && is_counted_child(parent, triggers[index])) {
+      link = make_child_link(*parent.episode);
+      if (keys && !keys->assign_key(triggers[index], link)) {
+        continue;
       }
     }
+    origin.lineage.descendant_budget = triggers[index].is_shadow ? shadow_budget : live_budget;
+    origin.predicted_id = find_predicted_id(*parent.attempt.run, index);
+    children
+        .emplace_back(make_firing(origin, std::move(triggers[index]), index, &infos.emplace_back()))
+        .episode = std::move(link);
   }
   return children;
 }

@@ -55,9 +55,9 @@ class FiringFactory {
   std::vector<state::Firing> make_children(
       Transaction& parent, WallTime data_deadline,
       std::span<const program::WriteSet::Part> participants = {});
+  TransactionId allocate_id(ShardId home);
 
  private:
-  TransactionId allocate_id(ShardId home);
   FiringOrigin make_child_origin(const Transaction& parent, WallTime data_deadline);
   ShardId select_home(const FiringOrigin& origin, ShardId requested_shard, WallTime deadline,
                       Criticality criticality);

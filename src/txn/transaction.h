@@ -98,9 +98,6 @@ struct Run {
   program::Effects effects;
   /// From its prepare on, if a change of these tables' rules must abort the attempt.
   absl::InlinedVector<program::TableId, 4> rule_checked_tables;
-  /// For a recheck: the writes that undo those of its root, and what it would have written.
-  std::vector<program::Write> former_rows;
-  std::vector<program::Write> dropped_writes;
   ResultSet result;
   /// The result of a background run, until the transaction's next task takes it.
   std::unique_ptr<program::ExecutionResult> background_result;
@@ -189,8 +186,6 @@ struct Transaction {
   ParentState parent_state = ParentState::kLogged;
   /// For the metrics; the run does not outlive the append of the outcome.
   std::uint32_t child_count = 0;
-  /// See site::MemoryLimit::try_reserve_plan().
-  std::uint32_t reserved_plan_bytes = 0;
   bool needs_timer = false;
   /// Its parent has not triggered it yet.
   bool is_predicted = false;
@@ -272,9 +267,9 @@ struct Transaction {
   }
   /// Its episode counts a commit with participants as a write.
   [[nodiscard]] bool is_episode_member() const { return episode && episode->rule != 0; }
-  /// The episode's root has written before, and runs again only to retry its failed children.
-  [[nodiscard]] bool is_recheck() const {
-    return episode && episode->has_committed(state::kRootPosition);
+  /// It retries an episode whose root has written, so it must not write: rule 4 of docs/rules.md.
+  [[nodiscard]] bool skips_writes() const {
+    return episode && episode->extension.retry.has_root_written;
   }
 };
 

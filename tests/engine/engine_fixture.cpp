@@ -154,7 +154,8 @@ std::vector<Outcome> EngineTest::list_outcomes(std::string_view procedure) const
   std::vector<Outcome> outcomes;
   for (const Subscription& subscription : subscriptions) {
     for (const auto& entry : subscription.outcomes.entries) {
-      if (entry.record.info.procedure == procedure) {
+      if (entry.record.info.procedure == procedure &&
+          entry.record.decision.error.reason != Reason::kRetryAbandoned) {
         outcomes.push_back(entry.record);
       }
     }

@@ -57,7 +57,7 @@ TEST_F(EpisodeTest, CheckThatOnlyGuardsARowRunsAgain) {
   EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
 }
 
-TEST_F(EpisodeTest, RecheckThatDoesNothingKeepsTheRetryOfAFailedChild) {
+TEST_F(EpisodeTest, CheckThatDoesNothingKeepsTheRetryOfAFailedChild) {
   define_procedure("shed_two(mw double precision)", R"(
     IF mw >= 1500 THEN
       PERFORM trigger_transaction(shed(0, 0, 10));

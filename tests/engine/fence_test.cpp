@@ -258,7 +258,7 @@ TEST_F(FenceTest, MinorFiringDoesNotSpendTheTimeOfItsChildrenOnAValidation) {
   define_procedure("close_pair()", R"(CALL shed(1, 0, 1); CALL shed(2, 0, 1);
       PERFORM trigger_transaction(shed(3, 0, 1), coupling => 'sequential');)");
   define_rule("low", "WHERE NEW.mw < 900",
-              "close_pair(), site => 2, criticality => 3, deadline => '250ms'");
+              "close_pair(), site => 2, criticality => 3, deadline => '250ms', repeat => 'once'");
   publish_series({850}, 10ms);
   run_for(300ms);
   const Outcome outcome = get_only_outcome("close_pair");

@@ -62,13 +62,17 @@ class MemoryLimitTest : public EngineTest {
         .value;
   }
 
-  /// Many minor firings with the arguments `options` start at once, and store large retry plans.
-  void expect_trip_after_large_plans(std::string_view options) {
+  /// Many minor firings with the arguments `options` start at once, and their children have large
+  /// arguments.
+  void expect_trip_after_large_children(std::string_view options) {
     constexpr int kSensorCount = 400;
-    define(fmt::format(R"(CREATE PROCEDURE report(body text) LANGUAGE plpgsql AS $$ BEGIN END $$;
+    define(fmt::format(R"(CREATE TABLE run_log (site integer, id text, PRIMARY KEY (site, id))
+        WITH (site_column = site);
+      CREATE PROCEDURE report(body text) LANGUAGE plpgsql AS $$ BEGIN END $$;
       CREATE PROCEDURE act() LANGUAGE plpgsql AS $$ BEGIN
-        UPDATE feeder SET load_kw = load_kw + 1 WHERE site = 0 AND id = 0;
-        PERFORM trigger_transaction(report(repeat('x', 200000))); END $$;
+        INSERT INTO run_log VALUES (0, transaction_id());
+        FOR step IN 1..2 LOOP PERFORM trigger_transaction(report(repeat('x', 100000))); END LOOP;
+      END $$;
       CREATE RULE act AS ON UPDATE TO alarm
       DO ALSO SELECT trigger_transaction(act(), criticality => 0{});
       CREATE RULE trip AS ON UPDATE TO flow
@@ -84,6 +88,7 @@ class MemoryLimitTest : public EngineTest {
     publish_flow(0, 0, 1);
     run_for(100ms);
     EXPECT_EQ(get_load(0, 1), kInitialLoad - 1);
+    EXPECT_LT(read_metric("firmdb_episode_memory_bytes"), 1 << 20);
   }
 
  private:
@@ -115,7 +120,7 @@ TEST_F(MemoryLimitTest, OpenEpisodesCountUntilTheirTableIsDropped) {
 TEST_F(MemoryLimitTest, MinorEpisodesAreBoundedAndRefuseNoMoreCriticalWork) {
   constexpr int kSensorCount = 700;
   constexpr double kMinorBudgetBytes = 32 << 20;
-  // Each sensor needs 72 KB of episodes, which are cheap to open because nothing fires yet.
+  // Each sensor needs 49 KB of episodes, which are cheap to open because nothing fires yet.
   std::string script = R"(CREATE PROCEDURE report() LANGUAGE plpgsql AS $$ BEGIN END $$;
       CREATE PROCEDURE trip() LANGUAGE plpgsql AS $$ BEGIN INSERT INTO note VALUES (0, -1, '', 0); END $$;
       CREATE RULE trip AS ON UPDATE TO alarm WHERE length(NEW.body) = 1
@@ -163,7 +168,7 @@ TEST_F(MemoryLimitTest, EpisodesOfDroppedRulesAndSilentSensorsAreFreed) {
                       prefix, index);
     }
     define(script);
-    for (int id = 0; id < 450; ++id) {
+    for (int id = 0; id < 600; ++id) {
       publish_alarm(id, 2);
     }
   };
@@ -194,7 +199,7 @@ TEST_F(MemoryLimitTest, EpisodesOfDisabledRulesAndMissingDataAreFreed) {
                             prefix, index);
     }
     define(script);
-    for (int line = 0; line < 450; ++line) {
+    for (int line = 0; line < 600; ++line) {
       publish_flow(0, line, 1);
       publish_flow(0, line, std::string_view(prefix) == "missing" ? std::nan("") : 1);
     }
@@ -214,35 +219,34 @@ TEST_F(MemoryLimitTest, EpisodesOfDisabledRulesAndMissingDataAreFreed) {
   EXPECT_THAT(get_status().warnings, testing::IsEmpty());
 }
 
-// tests/repro/memory_remote_plans_refuse_trip.py runs it.
-TEST_F(MemoryLimitTest, DISABLED_RetryPlansFromAnotherHomeGetNoTripRefused) {
-  expect_trip_after_large_plans(", site => 1");
+TEST_F(MemoryLimitTest, LargeChildrenOfSimultaneousFiringsGetNoTripRefused) {
+  expect_trip_after_large_children("");
 }
 
-TEST_F(MemoryLimitTest, RetryPlansOfOpenEpisodesAreBounded) {
-  constexpr int kSensorCount = 200;
-  define(R"(CREATE PROCEDURE report(body text) LANGUAGE plpgsql AS $$ BEGIN END $$;
-      CREATE PROCEDURE act(length integer) LANGUAGE plpgsql AS $$ BEGIN IF length > 2 THEN
-        UPDATE feeder SET load_kw = load_kw + 1 WHERE site = 0 AND id = 0;
-        PERFORM trigger_transaction(report(repeat('x', 200000))); END IF; END $$;
+TEST_F(MemoryLimitTest, LargeChildrenAtAnotherHomeGetNoTripRefused) {
+  expect_trip_after_large_children(", site => 1");
+}
+
+TEST_F(MemoryLimitTest, KeysCountUntilTheirEpisodeEnds) {
+  constexpr int kSensorCount = 10;
+  constexpr int kKeyBytes = 64;
+  define(fmt::format(R"(CREATE PROCEDURE report() LANGUAGE plpgsql AS $$ BEGIN END $$;
+      CREATE PROCEDURE act() LANGUAGE plpgsql AS $$ BEGIN FOR step IN 100..199 LOOP
+        PERFORM trigger_transaction(report(), idempotency_key => repeat('x', {}) || step);
+      END LOOP; END $$;
       CREATE RULE act AS ON UPDATE TO alarm WHERE length(NEW.body) > 1
-      DO ALSO SELECT trigger_transaction(act(length(NEW.body)), criticality => 0);)");
+      DO ALSO SELECT trigger_transaction(act());)",
+                     kKeyBytes - 3));
   const auto publish_alarms = [&](std::size_t body_bytes) {
     for (int id = 0; id < kSensorCount; ++id) {
       publish_alarm(id, body_bytes);
       run_for(10ms);
     }
-    return read_metric("firmdb_episode_memory_bytes") / (1 << 20);
+    return read_metric("firmdb_episode_memory_bytes");
   };
-  EXPECT_LT(publish_alarms(2), 1);
-  EXPECT_NEAR(publish_alarms(3), 34.5, 1);
-  EXPECT_LT(get_load(0, 0), kInitialLoad + kSensorCount);
+  EXPECT_THAT(publish_alarms(2) / (100 * kSensorCount),
+              testing::AllOf(testing::Gt(kKeyBytes), testing::Lt(256)));
   EXPECT_EQ(publish_alarms(1), 0);
-}
-
-TEST_F(MemoryLimitTest, RetryPlansOfSimultaneousFiringsGetNoTripRefused) {
-  expect_trip_after_large_plans("");
-  EXPECT_NEAR(read_metric("firmdb_episode_memory_bytes") / (1 << 20), 34, 1);
 }
 
 TEST_F(MemoryLimitTest, RefusesInsertsLowestCriticalityFirst) {

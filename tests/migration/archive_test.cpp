@@ -45,7 +45,7 @@ void count_pending_work(const MigratedState& shard, Counts& counts) {
     counts["roots"] += static_cast<int>(firing.is_sensor_root());
     counts["children of roots"] += static_cast<int>(firing.episode && !firing.is_sensor_root());
     counts["repeated roots"] +=
-        static_cast<int>(firing.is_sensor_root() && !firing.episode->committed_positions.empty());
+        static_cast<int>(firing.is_sensor_root() && firing.episode->extension.retry.is_fixed);
   });
 }
 
@@ -82,6 +82,35 @@ TEST(CheckpointArchiveTest, TheLogGivesTheStateOfTheCheckpoint) {
     EXPECT_EQ(replayed->outcomes.client_tombstones.size(),
               restored->outcomes.client_tombstones.size());
   }
+}
+
+/// For each episode: whether it is running, may have written, and has a failure to report.
+std::map<program::Key, std::array<bool, 3>> summarize_episodes(const MigratedState& shard) {
+  std::map<program::Key, std::array<bool, 3>> summaries;
+  shard->episodes.visit_all([&](const state::RowEpisodes& row) {
+    const state::EpisodeProgress& progress = row.episodes.front().progress;
+    summaries[state::EpisodeMap::get_key(row)] = {progress.is_running(), progress.is_fixed(),
+                                                  progress.has_unnamed_failure()};
+  });
+  return summaries;
+}
+
+TEST(CheckpointArchiveTest, EpisodesOfFormat4AreTheSameFromTheLogAndFromTheCheckpoint) {
+  std::set<std::array<bool, 3>> kinds;
+  for (const ArchivedReplica& replica : read_archive("format4-checkpoints")) {
+    MigratedState restored(replica.node.site);
+    restored.restore_snapshot(replica.chunks);
+    MigratedState replayed(replica.node.site);
+    apply_entries(replayed, replica, 0, replica.checkpoint_index);
+    EXPECT_EQ(summarize_episodes(replayed), summarize_episodes(restored));
+    for (const auto& [key, summary] : summarize_episodes(restored)) {
+      kinds.insert(summary);
+    }
+    EXPECT_EQ(replayed->abandoned_actions.size(), 0);
+  }
+  EXPECT_THAT(kinds,
+              testing::IsSupersetOf({std::array{true, false, false}, std::array{false, true, false},
+                                     std::array{false, true, true}}));
 }
 
 class ArchiveTest : public testing::TestWithParam<const char*> {

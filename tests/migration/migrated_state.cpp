@@ -46,7 +46,7 @@ void MigratedState::restore_snapshot(const std::vector<Bytes>& chunks) {
   shard_ = std::make_unique<state::ShardState>(get_first_shard(site_), EngineOptions());
   for (const Bytes& chunk : chunks) {
     ASSERT_TRUE(is_format2(chunk) ? migration_.restore_chunk(*shard_, chunk)
-                                  : state::restore_chunk(*shard_, chunk));
+                                  : state::restore_chunk(*shard_, chunk, load_retired_item));
   }
   migration_.finish_restore(*shard_);
 }
@@ -65,8 +65,14 @@ void MigratedState::reload_state() {
 }
 
 void MigratedState::apply_entry(ByteView entry) {
-  ASSERT_TRUE(is_format2(entry));
-  migration_.apply_entry(*shard_, entry);
+  if (is_format2(entry)) {
+    migration_.apply_entry(*shard_, entry);
+    return;
+  }
+  Bytes buffer;
+  state::StateObserver observer;
+  shard_->apply_records(state::decompress_entry(entry, buffer).value(), observer,
+                        apply_retired_record);
 }
 
 Description MigratedState::describe_state() const {

@@ -3,6 +3,7 @@
 
 #include "migration/conversion.h"
 #include "migration/format2_items.h"
+#include "migration/format4_firings.h"
 #include "program/key.h"
 #include "tests/migration/migrated_state.h"
 
@@ -47,7 +48,7 @@ class TranscriptTest : public testing::Test {
   format2::Firing make_firing(const TransactionId& id, std::int32_t position,
                               std::vector<std::int32_t> committed_positions = {}) {
     const TransactionInfo info{
-        .id = id, .depth = static_cast<std::uint8_t>(position != state::kRootPosition)};
+        .id = id, .depth = static_cast<std::uint8_t>(position != format4::kRootPosition)};
     return {.id = id,
             .description = descriptions_.emplace_back(encode_bytes(state::Description{info})),
             .root_rule = kRule,
@@ -57,7 +58,7 @@ class TranscriptTest : public testing::Test {
   void fire_root(std::uint64_t sequence, std::vector<std::int32_t> committed_positions = {}) {
     apply_record(format2::EpisodeRecord{key_, kRule, kTime});
     apply_record(
-        make_firing(make_id(sequence), state::kRootPosition, std::move(committed_positions)));
+        make_firing(make_id(sequence), format4::kRootPosition, std::move(committed_positions)));
   }
 
   [[nodiscard]] const state::Episode& get_episode() const {
@@ -102,7 +103,7 @@ TEST_F(TranscriptTest, RecoveryChoosesCommitAfterARevocation) {
   const Decision decision = shard_->outcomes.find_outcome(header.transaction).value().decision;
   EXPECT_EQ(decision.status, Status::kCommitted);
   EXPECT_EQ(decision.timeline.started_at, value.decided_at);
-  EXPECT_TRUE(get_episode().is_satisfied());
+  EXPECT_FALSE(get_episode().progress.needs_firing());
 }
 
 TEST_F(TranscriptTest, ForgetsAttemptsAtHomeAndAtAWitness) {
@@ -123,33 +124,33 @@ TEST_F(TranscriptTest, ForgetsAttemptsAtHomeAndAtAWitness) {
 TEST_F(TranscriptTest, ACommitWithoutAWriteSatisfiesTheEpisode) {
   fire_root(1);
   apply_record(format2::FinishRecord{make_id(1), Status::kCommitted});
-  EXPECT_EQ(get_episode().unsettled_count, 0);
-  EXPECT_TRUE(get_episode().is_satisfied());
+  EXPECT_FALSE(get_episode().progress.is_running());
+  EXPECT_FALSE(get_episode().progress.needs_firing());
 }
 
 TEST_F(TranscriptTest, ARootWithAnotherHomeCountsAsCommitted) {
   apply_record(format2::EpisodeRecord{key_, kRule, kTime});
-  apply_record(make_firing(make_id(1, 2), state::kRootPosition));
+  apply_record(make_firing(make_id(1, 2), format4::kRootPosition));
   EXPECT_FALSE(shard_->firings.find(make_id(1, 2))->episode);
   apply_record(format2::HandoffDoneRecord{make_id(1, 2)});
-  EXPECT_EQ(get_episode().unsettled_count, 0);
-  EXPECT_TRUE(get_episode().is_satisfied());
+  EXPECT_FALSE(get_episode().progress.is_running());
+  EXPECT_FALSE(get_episode().progress.needs_firing());
 }
 
-TEST_F(TranscriptTest, AChildIsRetriedIfTheRepeatedRootFailsAfterTheUpgrade) {
+TEST_F(TranscriptTest, AChildStaysFailedIfTheRepeatedRootFailsAfterTheUpgrade) {
   fire_root(1);
   apply_record(format2::FinishRecord{.id = make_id(1),
                                      .status = Status::kCommitted,
                                      .completion = {.children = {make_firing(make_id(2), 0)}}});
   apply_record(format2::FinishRecord{make_id(2), Status::kAborted});
-  fire_root(3, {state::kRootPosition});
+  fire_root(3, {format4::kRootPosition});
 
   ByteWriter record;
   encode_alternative<state::Record>(record, state::FinishRecord{make_id(3), {Status::kRefused}});
   state::StateObserver observer;
   shard_->apply_records(record.get_view(), observer);
-  EXPECT_EQ(get_episode().unsettled_count, 0);
-  EXPECT_FALSE(get_episode().is_satisfied());
+  EXPECT_FALSE(get_episode().progress.is_running());
+  EXPECT_TRUE(get_episode().progress.has_unnamed_failure());
 }
 
 TEST(ChunkTest, RejectsMalformedChunks) {

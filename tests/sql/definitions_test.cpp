@@ -79,7 +79,7 @@ TEST_F(DefinitionsTest, VersionsShareProceduresUntilTheirDependenciesChange) {
   const auto code = database.catalog->find_procedure("copy_flow")->code;
   for (const char* script :
        {"CREATE TABLE u (site int PRIMARY KEY) WITH (site_column = site)",
-        "CREATE RULE s AS ON UPDATE TO flow DO SELECT trigger_transaction(p())",
+        "CREATE RULE s AS ON UPDATE TO flow DO SELECT trigger_transaction(p(), repeat => 'once')",
         "CREATE ROLE viewer", "DROP TABLE u"}) {
     EXPECT_EQ(apply_script(script), "");
     EXPECT_EQ(database.catalog->find_procedure("copy_flow")->code, code) << script;

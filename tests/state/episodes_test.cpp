@@ -2,9 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "migration/migration.h"
-#include "migration/retired_records.h"
-#include "state/entry_compression.h"
+#include <set>
+
 #include "state/snapshot.h"
 #include "tests/state/state_fixture.h"
 
@@ -13,54 +12,29 @@ namespace {
 
 constexpr std::uint32_t kRule = 20;
 
-TEST(EpisodeLink, DecodesTheLayoutOfFormat3) {
-  struct Format3Link {
-    Bytes key;
-    std::uint32_t rule = 0;
-    WallTime started_at;
-    std::int32_t position = 0;
-    Positions committed_positions;
-  };
-  const Bytes encoded = encode_bytes(std::optional(Format3Link{"k", kRule, {}, -1, {0, 2}}));
-  const auto link = decode_bytes<std::optional<EpisodeLink>>(encoded).value();
-  EXPECT_EQ(link.value().committed_positions, (Positions{0, 2}));
-  EXPECT_EQ(encode_bytes(link), encoded);
-}
-
-TEST(EpisodeSnapshot, LoadsAnEpisodeOfFormat3ThatNeedsARetry) {
-  ByteWriter chunk;
-  chunk.write_varint(kPlainTag);
-  chunk.write_varint(8);
-  encode_to(chunk, migration::Format3EpisodesItem{
-                       "k", {{.rule = kRule, .needs_retry = true, .committed_positions = {1}}}});
-  StateFixture restored;
-  ASSERT_TRUE(restore_chunk(restored.state, chunk.get_view(), migration::load_retired_item));
-  const Episode& episode = *restored.state.episodes.find("k")->find_episode(kRule);
-  EXPECT_EQ(episode.committed_positions, Positions{1});
-  EXPECT_FALSE(episode.is_satisfied());
-}
-
 TEST(EpisodeSnapshot, OnceRuleOfFormat3IsNotRepeatedBecauseItMayHaveWritten) {
   StateFixture fixture;
   ShardState& state = fixture.state;
   state.load_episodes("old", {{Episode{.rule = kRule}}});
-  state.episodes.insert("new").apply_record({"new", kRule, WallTime()});
+  fixture.apply_record(EpisodeRecord{"new", kRule, WallTime()});
   for (const char* key : {"old", "new"}) {
-    MemberCounter(state.episodes, state.handed_families)
-        .record_failure({.lineage = {.data_deadline = program::kUnknownExpiry, .root_rule = kRule},
-                         .episode = EpisodeLink{key}});
+    MemberCounter(state).record_failure(
+        {.lineage = {.data_deadline = program::kUnknownExpiry, .root_rule = kRule},
+         .episode = EpisodeLink{key}},
+        Reason::kStaleReading, false);
   }
   EXPECT_FALSE(state.episodes.find("old")->find_episode(kRule)->is_interrupted);
   EXPECT_TRUE(state.episodes.find("new")->find_episode(kRule)->is_interrupted);
 }
 
 TEST(EpisodeCollection, FreesEndedEpisodesOfARowThatKeepsOne) {
+  const auto ignore_failure = [](ByteView, const Failure&, AbandonCause) {};
   RowEpisodes row;
   for (std::uint32_t rule = 0; rule < 130; ++rule) {
-    row.apply_record({"k", rule, WallTime()});
+    row.apply_record({"k", rule, WallTime()}, ignore_failure);
   }
   for (std::uint32_t rule = 1; rule < 130; ++rule) {
-    row.apply_record({"k", rule, std::nullopt});
+    row.apply_record({"k", rule, std::nullopt}, ignore_failure);
   }
   EXPECT_LT(row.episodes.capacity(), 4);
 }
@@ -79,21 +53,44 @@ TEST(EpisodeCollection, FreesOnlyTheEpisodesOfDroppedTables) {
   EXPECT_NE(state.episodes.find(encode_bytes(kTable + 1)), nullptr);
 }
 
-TEST(EpisodeSnapshot, KeepsRetriesAndTheResultsOfHandoffs) {
-  const Episode episode{.rule = kRule, .committed_positions = {0}, .retry = {{1}, {2}, "plan"}};
+TEST(EpisodeSnapshot, KeepsKeysUnreportedFailuresAndTheResultsOfHandoffs) {
   const TransactionId id{1, 2};
+  const Failure failure{id, Reason::kOverload};
+  const Episode episode{.rule = kRule, .progress = {.keys = {{"key", {.failure = failure}}}}};
   StateFixture source;
   source.state.episodes.insert("k").episodes.push_back(episode);
-  source.state.handed_families.insert(id) = {7, true, episode};
+  source.state.ended_episodes.insert("ended") = {"k", episode};
+  source.state.abandoned_actions.push_back({.sensor = "k", .failure = failure});
+  source.state.handed_families.insert(id) = {.sequence = 7, .progress = episode.progress};
   ByteWriter chunk;
   ASSERT_TRUE(SnapshotWriter(source.state).write_chunk(chunk));
   StateFixture restored;
-  ASSERT_TRUE(restore_chunk(restored.state, chunk.get_view(), migration::load_retired_item));
-  EXPECT_EQ(restored.state.episodes.find("k")->find_episode(kRule)->retry, episode.retry);
-  EXPECT_EQ(restored.state.handed_families.find(id)->progress.retry, episode.retry);
+  ASSERT_TRUE(restore_chunk(restored.state, chunk.get_view()));
+  EXPECT_TRUE(restored.state.episodes.find("k")->find_episode(kRule)->progress.has_failure("key"));
+  EXPECT_TRUE(restored.state.ended_episodes.find("ended")->episode.progress.has_failure("key"));
+  EXPECT_EQ(restored.state.abandoned_actions.at(0).failure, failure);
+  EXPECT_TRUE(restored.state.handed_families.find(id)->progress.has_failure("key"));
 
   restored.apply_record(HandoffReleaseRecord{id});
   EXPECT_EQ(restored.state.handed_families.size(), 0);
+}
+
+TEST(EpisodeProgress, KeysThatChangeWithEachFiringAreBoundedAndEachIsReportedOnce) {
+  constexpr std::size_t kFiringCount = 500;
+  EpisodeProgress progress;
+  std::multiset<Bytes> reported_keys;
+  const auto abandon = [&](ByteView key, const Failure&, AbandonCause) {
+    reported_keys.emplace(key);
+  };
+  for (std::size_t index = 0; index < kFiringCount; ++index) {
+    progress.commit_root(false);
+    progress.start_key(std::to_string(index)).add_failure({.reason = Reason::kOverload});
+    progress.collect_failures({}, abandon);
+    ASSERT_LE(progress.keys.size(), 65);
+  }
+  progress.collect_final_failures(abandon);
+  EXPECT_EQ(reported_keys.size(), kFiringCount);
+  EXPECT_EQ(std::ranges::adjacent_find(reported_keys), reported_keys.end());
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from datetime import UTC, datetime
+from itertools import filterfalse
 from pathlib import Path
 
 from archive_cluster import (
@@ -40,6 +41,14 @@ def list_written_sites(firing: firmdb.Outcome) -> set[int]:
         "act_remotely": {site},
         "check_line": set(),
     }[firing.procedure]
+
+
+def is_report(record: firmdb.Change | firmdb.Outcome) -> bool:
+    return isinstance(record, firmdb.Outcome) and record.reason == "retry_abandoned"
+
+
+def remove_reports(streams: dict[str, list]) -> dict[str, list]:
+    return {name: list(filterfalse(is_report, records)) for name, records in streams.items()}
 
 
 class ArchiveTestCase(ClusterTestCase):
@@ -169,7 +178,9 @@ class UpgradeTest(ArchiveTestCase):
             summaries = [summarize_record(record) for record in records]
             self.assertEqual(summaries[: len(observed[name])], observed[name])
         records = [record for site in SITES for record in streams[f"outcomes {site}"]]
-        outcomes = [item for item in records if item.status != "outcome_unknown"]
+        outcomes = [
+            item for item in records if item.status != "outcome_unknown" and not is_report(item)
+        ]
         for site in SITES:
             self.check_notices(site, streams[f"outcomes {site}"])
         self.check_outcomes(outcomes)
@@ -185,12 +196,23 @@ class UpgradeTest(ArchiveTestCase):
             self.client.publish_readings(
                 "flow", [(site, line, 1000, datetime.now(UTC)) for line in LINES]
             )
-        counts = self.query_rows("SELECT local_count, remote_count <= 1 FROM action")
-        self.assertEqual(counts, [(1, True)] * (len(SITES) * len(LINES)))
+        reports = Counter(
+            (*record.firing_reading.key, record.arguments)
+            for records in self.read_streams().values()
+            for record in filter(is_report, records)
+        )
+        self.assertEqual(set(reports.values()), {1})
+        reported_lines = {(site, line) for site, line, _ in reports}
+        actions = self.query_rows("SELECT site, line, local_count, remote_count FROM action")
+        self.assertEqual(len(actions), len(SITES) * len(LINES))
+        for site, line, local_count, remote_count in actions:
+            self.assertLessEqual(max(local_count, remote_count), 1)
+            self.assertTrue(local_count == 1 or (site, line) in reported_lines, (site, line))
 
     def check_same_streams(self, expected: dict[str, list]) -> None:
         self.wait_until(self.check_settled)
-        self.assertEqual(self.read_streams(), expected)
+        # A report follows the outcome of its failure.
+        self.assertEqual(remove_reports(self.read_streams()), remove_reports(expected))
 
     def test_rejects_a_notice_for_a_firing_without_witnesses(self) -> None:
         deadline = datetime(2020, 1, 1, tzinfo=UTC)
@@ -221,7 +243,7 @@ class UpgradeTest(ArchiveTestCase):
             self.start_nodes()
             self.check_same_streams(streams)
 
-        with self.subTest("each episode acts exactly once"):
+        with self.subTest("each episode acts once, or reports its failure once"):
             self.client.execute_sql("UPDATE action SET capacity = 9", timeout=20)
             self.wait_until(self.publish_samples_and_check_actions)
             self.wait_until(self.check_settled)

@@ -1,0 +1,52 @@
+# Retries: idempotency keys instead of inference
+
+## The problem
+
+Under `until_committed`, a rule's transaction could write and trigger a child, as in "debit the reserve, then shed". If the child failed, a *recheck* ran the
+parent again on restored rows, and a data-flow analysis chose for each argument between the committed and the present value. That was 3,542 lines of `src/txn`, and
+a plan of up to 256 KiB in each episode.
+
+It did not converge. About 90 fault scripts were about retries, each independent test added more, and 9 of the 18 deterministic known issues remained. Some
+were wrong actions: a child executed a setpoint from an expired reading, and another ignored an operator's block. The cause is not a missing case. These two
+parents have the same code, and need opposite treatment:
+
+    INSERT INTO shed_order VALUES (0, excess - 100);   -- an amount: the smaller one is safe
+    INSERT INTO setpoint   VALUES (0, output - 100);   -- a setpoint: only the present one is safe
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Add cases to the inference | No schema changes | It cannot tell the two statements above apart |
+| Repeat the committed call | Simple | It acts on an expired reading, which the freshness promise forbids |
+| Never retry a child | Simple | One lost packet loses a trip, although the overload lasts |
+| Annotate each argument | Exact | It keeps the recheck, the former rows and the plan, and a wrong annotation is a wrong action |
+| **A new firing, with a key for each child** | No value is reused, so none can be stale | A parent that debits cannot be retried, and DDL must say so |
+
+No example or benchmark schema has a shape that the last option rejects. One rule of the audit had, and now writes its own receipts to a log.
+
+## What was built
+
+`state/episode_progress` is the whole state machine, `txn/child_keys` derives the keys, `program/retry_shape` has the two syntactic tests, and
+`rules/failure_reporter` logs the reports. These decisions were not in the first design:
+
+| Question | Decision | Why |
+|---|---|---|
+| A key's result is unknown, and the next sample selects another | The other waits | The unknown one may be the first write. Starting both opens two feeders where one was meant. The table of failed actions shows the wait |
+| The episode ends while a retry is running | Its keys stay until every member has a result | Reporting at the end would announce an abandoned trip that commits 10 ms later. An unknown key also stays listed |
+| Who makes a report | The applier queues the failure, and the leader logs the report | Only the leader has the catalog for the names. Without the replicated queue, a failover between the two loses the report. If the applier wrote the outcome, replicas that migrated different checkpoints would have different streams |
+| A failed key that the next firing omits, before any write | It stays, up to 64 of them | It may return at the next sample, so a report would be premature. Keys with amounts would grow without the bound |
+| A root at another home | It reports only its own firing, and the source merges that | The former copy of the episode needed a three-way merge |
+| The rule's contingency made the first write | Retries run only the contingency | The action would trigger other keys, so none would start, and it could write on top of its own backup |
+| The parent writes a table whose rule triggers | Rejected like a direct trigger | Otherwise "store an order, and a rule trips" would stop retrying without any error. An audit rule needs `coupling => 'immediate'` |
+| `INSERT` with `ON CONFLICT` or `RETURNING` | Not plain | Both tell the procedure something about the table |
+| Rule warnings in `firmdb status` | Printed, with the exit code unchanged | A rolling restart that waits for health would never end on a stored rule |
+| Episodes of formats 2 to 4 | Positions become keys that no new child has | A position cannot be mapped to a key without the old arguments. So an episode that may have written starts nothing, and reports its failures |
+
+**What remains open.** Several calls without a key whose `bigint`, text or time arguments change with each sample are accepted. After the first write no later call has
+the failed key, so that child is listed, and reported when the episode ends, but is not retried. Rejecting every integer parameter would reject `open_feeder(id)`.
+
+## Evidence
+
+`tests/engine/unretryable_rule_test.cpp` has the parents of the deleted scripts as rows, on one schema. Scripts that differed only in what the inference made of them share a row.
+The simulator's `retries` variant checks the five rules from samples and outcomes alone.

@@ -1,0 +1,178 @@
+#include "sim/model/retry_rules.h"
+
+#include <fmt/format.h>
+
+namespace firmdb::sim {
+namespace {
+
+// In the arguments of a child, the third key is its `site` and the number of its key.
+
+constexpr std::string_view kShedStepSql = R"(
+  IF p_amount % 4 = 0 THEN
+    RAISE EXCEPTION 'interlocked';
+  ELSIF p_amount % 7 <> 0 THEN
+    UPDATE account SET tag = p_tag, peak = peak + 1 WHERE {first};
+  END IF;)";
+
+/// It fails, finds nothing to do, or writes.
+std::int64_t shed_step(ModelTransaction& transaction, const Arguments& arguments) {
+  transaction.fail_if(arguments.amount % 4 == 0, Reason::kRaisedException);
+  if (arguments.amount % 7 != 0) {
+    Account& account = transaction.database.accounts.at(arguments.first);
+    account.tag = arguments.tag;
+    ++account.peak;
+  }
+  return arguments.amount;
+}
+
+constexpr std::string_view kDelegateStepSql = R"(
+  PERFORM trigger_transaction(
+    shed_step(p_site1, 1, 0, 0, p_site3, p_id3, p_amount, p_tag), site => p_site1);
+  PERFORM trigger_transaction(
+    shed_step(p_site2, 1, 0, 0, p_site3, p_id3, p_amount * 2, p_tag), site => p_site2);)";
+
+std::int64_t delegate_step(ModelTransaction& transaction, const Arguments& arguments) {
+  const auto& [first, second, third, amount, tag] = arguments;
+  transaction.children.push_back(
+      {"shed_step", {{first.site, 1}, {}, third, amount, tag}, first.site});
+  transaction.children.push_back(
+      {"shed_step", {{second.site, 1}, {}, third, amount * 2, tag}, second.site});
+  return amount;
+}
+
+/// p_site2 is the site count, and p_tag the level. The explicit keys are 3 of 5, and change at
+/// every second sample. The amounts change with each sample and with a row.
+constexpr std::string_view kPlanStepsSql = R"(
+  SELECT abs(peak) + p_tag INTO v_first FROM account WHERE {first};
+  FOR step IN 0..2 LOOP
+    v_second := (p_tag / 2 + step) % 5;
+    IF v_second = 4 THEN
+      PERFORM trigger_transaction(
+        shed_step(p_site1, 0, 0, 0, p_site1, 4, v_first * 2, p_tag), site => p_site1,
+        idempotency_key => v_second,
+        contingency => shed_step(p_site1, 2, 0, 0, p_site1, 4, v_first / 2, p_tag));
+    ELSE
+      PERFORM trigger_transaction(
+        shed_step((p_site1 + step) % p_site2, 0, 0, 0, (p_site1 + v_second) % p_site2, v_second,
+                  v_first + step, p_tag),
+        site => (p_site1 + v_second) % p_site2, idempotency_key => v_second);
+    END IF;
+  END LOOP;
+  IF p_tag % 3 = 0 THEN
+    PERFORM trigger_transaction(
+      delegate_step(p_site1, 0, (p_site1 + 2) % p_site2, 0, (p_site1 + 1) % p_site2, 0, v_first,
+                    p_tag),
+      site => (p_site1 + 1) % p_site2);
+  END IF;
+  FOR step IN 1..p_tag % 3 LOOP
+    PERFORM trigger_transaction(move_usage(p_site1, step, p_site1, 0, p_site1, step, 25, 0),
+                                site => p_site1);
+  END LOOP;)";
+
+std::vector<ExpectedChild> list_steps(const Arguments& arguments, std::int64_t amount) {
+  const std::int64_t tag = arguments.tag;
+  const auto get_site = [&](std::int64_t distance) {
+    return (arguments.first.site + distance) % arguments.second.site;
+  };
+  const std::int64_t site = get_site(0);
+  std::vector<ExpectedChild> children;
+  for (std::int64_t step = 0; step < 3; ++step) {
+    const std::int64_t key = (tag / 2 + step) % 5;
+    if (key == 4) {
+      children.push_back({"shed_step", {{site, 0}, {}, {site, key}, amount * 2, tag}, site});
+      children.push_back({"shed_step", {{site, 2}, {}, {site, key}, amount / 2, tag}, site});
+    } else {
+      children.push_back({"shed_step",
+                          {{get_site(step), 0}, {}, {get_site(key), key}, amount + step, tag},
+                          get_site(key)});
+    }
+  }
+  if (tag % 3 == 0) {
+    children.push_back({"delegate_step",
+                        {{site, 0}, {get_site(2), 0}, {get_site(1), 0}, amount, tag},
+                        get_site(1)});
+  }
+  for (std::int64_t step = 1; step <= tag % 3; ++step) {
+    children.push_back({"move_usage", {{site, step}, {site, 0}, {site, step}, 25, 0}, site});
+  }
+  return children;
+}
+
+std::int64_t plan_steps(ModelTransaction& transaction, const Arguments& arguments) {
+  const std::int64_t peak = transaction.database.accounts.at(arguments.first).peak;
+  transaction.children = list_steps(arguments, std::abs(peak) + arguments.tag);
+  return arguments.amount;
+}
+
+constexpr std::string_view kLogStepsSql = R"(
+  INSERT INTO run_log VALUES (p_site1, p_tag);
+  CALL plan_steps(p_site1, p_id1, p_site2, p_id2, p_site3, p_id3, p_amount, p_tag);)";
+
+std::int64_t log_steps(ModelTransaction& transaction, const Arguments& arguments) {
+  if (transaction.has_changes) {
+    transaction.database.log_entries[{arguments.first.site, arguments.tag}] = true;
+  }
+  return plan_steps(transaction, arguments);
+}
+
+constexpr std::string_view kDebitStepsSql = R"(
+  UPDATE account SET peak = peak - 1 WHERE {first};
+  CALL plan_steps(p_site1, p_id1, p_site2, p_id2, p_site3, p_id3, p_amount, p_tag);)";
+
+std::int64_t debit_steps(ModelTransaction& transaction, const Arguments& arguments) {
+  --transaction.database.accounts.at(arguments.first).peak;
+  return plan_steps(transaction, arguments);
+}
+
+/// The last three are in the order of RetryRoot.
+constexpr Operation kOperations[] = {
+    {"shed_step", kShedStepSql, shed_step},
+    {"delegate_step", kDelegateStepSql, delegate_step},
+    {"plan_steps", kPlanStepsSql, plan_steps},
+    {"log_steps", kLogStepsSql, log_steps},
+    {"debit_steps", kDebitStepsSql, debit_steps},
+};
+
+/// The transactions of the sensors at odd sites have another home.
+constexpr std::string_view kRule = R"(
+CREATE RULE {name} AS ON UPDATE TO sensor WHERE NEW.id = {id} AND NEW.level >= {alarm_level}
+DO ALSO SELECT trigger_transaction({procedure}(NEW.site, 0, {site_count}, 0, 0, 0, 0, NEW.level),
+  criticality => 8 + NEW.level % 8, deadline => '200ms',
+  site => (NEW.site + NEW.site % 2) % {site_count}))";
+
+}  // namespace
+
+std::span<const Operation> list_retry_operations() { return kOperations; }
+
+std::string make_retry_rule(RetryRoot root, SiteId site_count) {
+  using namespace fmt::literals;
+  const int id = static_cast<int>(root);
+  return fmt::format(kRule, "name"_a = get_retry_rule(root), "id"_a = id,
+                     "alarm_level"_a = kAlarmLevel, "site_count"_a = site_count,
+                     "procedure"_a = std::end(kOperations)[id - kRetrySensorEnd].name);
+}
+
+std::string make_retry_script(SiteId site_count) {
+  std::string script =
+      "CREATE TABLE run_log (site integer, id integer, PRIMARY KEY (site, id)) "
+      "WITH (site_column = site);";
+  for (const Operation& operation : kOperations) {
+    script += make_procedure_script(operation.name);
+  }
+  return fmt::format("{}{};{};", script, make_retry_rule(RetryRoot::kReadOnly, site_count),
+                     make_retry_rule(RetryRoot::kLog, site_count));
+}
+
+ModelKey get_model_key(std::string_view procedure, const Arguments& arguments) {
+  return {std::string(procedure), arguments.third.site, arguments.third.id};
+}
+
+std::set<ModelKey> list_triggered_keys(const Arguments& arguments) {
+  std::set<ModelKey> keys;
+  for (const ExpectedChild& child : list_steps(arguments, 0)) {
+    keys.insert(get_model_key(child.procedure, child.arguments));
+  }
+  return keys;
+}
+
+}  // namespace firmdb::sim

@@ -1,0 +1,47 @@
+// The rules of the variant `retries`, whose checks trigger several children of which some fail.
+// Each rule has its own sensor at every site.
+#pragma once
+
+#include <set>
+
+#include "sim/model/operations.h"
+#include "sim/model/scheme_rules.h"
+
+namespace firmdb::sim {
+
+/// What the rule's transaction writes. The enumerator is the sensor's id.
+enum class RetryRoot : std::uint8_t {
+  kReadOnly = kSchemeSensorEnd,
+  kLog,
+  /// Only an earlier release has accepted such a rule.
+  kDebit,
+};
+inline constexpr std::int64_t kRetrySensorEnd = static_cast<int>(RetryRoot::kDebit) + 1;
+
+inline std::string get_retry_rule(RetryRoot root) {
+  return "retry_" + std::to_string(static_cast<int>(root));
+}
+inline bool is_retry_rule(std::string_view rule) { return rule.starts_with("retry_"); }
+
+/// No client calls these.
+std::span<const Operation> list_retry_operations();
+
+/// Follows make_schema_script(). It lacks the rule of RetryRoot::kDebit.
+std::string make_retry_script(SiteId site_count);
+std::string make_retry_rule(RetryRoot root, SiteId site_count);
+
+/// What identifies a child of a rule's transaction in its episode.
+struct ModelKey {
+  std::string procedure;
+  std::int64_t site = 0;
+  std::int64_t number = 0;
+
+  auto operator<=>(const ModelKey&) const = default;
+};
+
+/// The key of a child or of its contingency.
+ModelKey get_model_key(std::string_view procedure, const Arguments& arguments);
+/// The keys that a rule's transaction with `arguments` triggers, whatever the rows are.
+std::set<ModelKey> list_triggered_keys(const Arguments& arguments);
+
+}  // namespace firmdb::sim

@@ -1,0 +1,95 @@
+#include "rules/failure_reporter.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "program/key.h"
+#include "program/rule_set.h"
+#include "program/value_text.h"
+
+namespace firmdb::rules {
+namespace {
+
+std::string_view describe_cause(state::AbandonCause cause) {
+  static constexpr std::array<std::string_view, 5> kTexts{
+      "its episode has ended",
+      "another transaction with its key has written",
+      "the rule's later firings have not triggered it",
+      "the rule's transaction has written, and cannot run again",
+      "its episode has written before the upgrade",
+  };
+  return kTexts.at(static_cast<std::size_t>(cause));
+}
+
+std::string describe_action(const state::AbandonedAction& action, const ActionName& name) {
+  std::string text = name.procedure;
+  if (!name.key.empty()) {
+    text += text.empty() ? name.key : " with key " + name.key;
+  }
+  if (name.site && !name.procedure.empty()) {
+    text += fmt::format(" at site {}", *name.site);
+  }
+  text = fmt::format("{} is not retried, because {}", text.empty() ? "the action" : text,
+                     describe_cause(action.cause));
+  if (const state::Failure& failure = action.failure; failure.reason != Reason::kNone) {
+    text += fmt::format("; {} failed with {}", to_string(failure.id), to_string(failure.reason));
+  }
+  return text;
+}
+
+}  // namespace
+
+ActionName make_action_name(const program::Rule* rule, ByteView key) {
+  const std::string rule_procedure = rule != nullptr ? rule->procedure : "";
+  if (key.empty()) {
+    return {rule_procedure};
+  }
+  const state::ActionKey decoded = state::decode_action_key(key);
+  return {std::string(decoded.procedure), decoded.format_value(),
+          state::is_unnamed_key(key) ? std::nullopt : std::optional(decoded.site)};
+}
+
+state::AbandonRecord FailureReporter::make_record(const program::Catalog& catalog,
+                                                  const state::AbandonedAction& action) {
+  const program::Rule* const rule = catalog.rules->find_rule(action.rule);
+  const ActionName name = make_action_name(rule, action.key);
+  const WallTime now = context_.node.now.wall;
+  const WallTime event_time = context_.node.steps.to_site_time(action.event_time);
+  state::Description description{
+      {.id = firings_.allocate_id(context_.get_shard()),
+       .deadline = now,
+       .event_time = event_time,
+       .criticality = action.failure.criticality,
+       .rule = rule != nullptr ? rule->name : fmt::format("(dropped rule {})", action.rule),
+       // A role sees the outcomes of the procedures that it may execute.
+       .procedure = name.procedure.empty() && rule != nullptr ? rule->procedure : name.procedure,
+       .arguments = name.key.empty() ? Row() : Row{name.key}}};
+  if (const program::Table* table = catalog.find_table(program::get_table_id(action.sensor))) {
+    description.firing_reading = {table->name,
+                                  decode_key(*table, context_.get_site(), action.sensor),
+                                  event_time, event_time + table->valid_for};
+  }
+  const std::optional<ReadingUse>& sensor = description.firing_reading;
+  const std::string prefix = sensor ? sensor->table + program::format_row(sensor->key) + ": " : "";
+  return {action, encode_bytes(description), prefix + describe_action(action, name), now};
+}
+
+void FailureReporter::poll(const program::Catalog& catalog, std::size_t max_count) {
+  const std::deque<state::AbandonedAction>& actions = context_.state.abandoned_actions;
+  if (actions.empty() || !context_.log.is_passed(applied_)) [[likely]] {
+    return;
+  }
+  for (const state::AbandonedAction& action : actions | std::views::take(max_count)) {
+    // A new leader's catalog can be older than the episode.
+    if (action.rule >= catalog.source.next_id) {
+      break;
+    }
+    context_.log.append_record(make_record(catalog, action));
+    context_.node.metrics.increment(site::Counter::kAbandonedRetries);
+    ++context_.node.work_count;
+  }
+  applied_ = {.entry_count = context_.log.get_appended_entry_count()};
+}
+
+}  // namespace firmdb::rules

@@ -1,0 +1,96 @@
+#include "shard/failed_action_table.h"
+
+#include "program/rule_set.h"
+#include "rules/failure_reporter.h"
+
+namespace firmdb::shard {
+namespace {
+
+using participant::SystemScan;
+using state::KeyState;
+
+/// Each call adds the keys of one sensor's open episodes, or of one that has ended.
+class FailedActionGenerator {
+ public:
+  explicit FailedActionGenerator(TableSource source) : source_(std::move(source)) {}
+
+  bool operator()(SystemScan& scan) {
+    state::ShardState& state = source_.context.state;
+    if (!has_visited_open_episodes_) {
+      next_slot_ = state.episodes.visit_slots(next_slot_, 1, [&](const state::RowEpisodes& row) {
+        for (const state::Episode& episode : row.episodes) {
+          add_episode(scan, state::EpisodeMap::get_key(row), episode);
+        }
+      });
+      has_visited_open_episodes_ = next_slot_ == 0;
+      return true;
+    }
+    next_slot_ = state.ended_episodes.visit_slots(
+        next_slot_, 1,
+        [&](const state::EndedEpisode& ended) { add_episode(scan, ended.sensor, ended.episode); });
+    return next_slot_ > 0;
+  }
+
+ private:
+  static bool is_listed(const state::MemberResults& results) {
+    const KeyState state = results.get_state();
+    return state == KeyState::kUnknown ||
+           (state == KeyState::kFailed && results.failure->needs_report());
+  }
+
+  void add_episode(SystemScan& scan, ByteView sensor, const state::Episode& episode) {
+    if (episode.kind == state::EpisodeKind::kShadow) {
+      return;
+    }
+    if (is_listed(episode.progress.root)) {
+      add_key(scan, sensor, episode, {.results = episode.progress.root});
+    }
+    for (const state::KeyProgress& entry : episode.progress.keys) {
+      if (is_listed(entry.results)) {
+        add_key(scan, sensor, episode, entry);
+      }
+    }
+  }
+
+  void add_key(SystemScan& scan, ByteView sensor, const state::Episode& episode,
+               const state::KeyProgress& entry) {
+    const program::Table* const table = source_.catalog->find_table(program::get_table_id(sensor));
+    if (table == nullptr) {
+      return;
+    }
+    const std::int64_t action_index = next_action_index_++;
+    scan.add_row(source_.make_key(action_index), [&] {
+      const program::Rule* const rule = source_.catalog->rules->find_rule(episode.rule);
+      const rules::ActionName name = rules::make_action_name(rule, entry.key);
+      const std::optional<state::Failure>& failure = entry.results.failure;
+      const bool is_failed = entry.results.get_state() == KeyState::kFailed;
+      const bool has_cause = is_failed && failure->reason != Reason::kNone;
+      return Row{
+          source_.get_site(),
+          action_index,
+          rule != nullptr ? Value(rule->name) : Value(),
+          table->name + program::format_row(decode_key(*table, source_.context.get_site(), sensor)),
+          to_text(name.procedure),
+          name.site ? Value(std::int64_t{*name.site}) : Value(),
+          to_text(name.key),
+          to_text(is_failed ? "failed" : "unknown"),
+          has_cause ? to_text(to_string(failure->reason)) : Value(),
+          has_cause ? Value(to_string(failure->id)) : Value(),
+          entry.is_abandoned,
+          source_.context.node.steps.to_site_time(episode.started_at)};
+    });
+  }
+
+  TableSource source_;
+  bool has_visited_open_episodes_ = false;
+  std::size_t next_slot_ = 0;
+  std::int64_t next_action_index_ = 0;
+};
+
+}  // namespace
+
+SystemScan::Generator make_failed_action_generator(const TableSource& source) {
+  return FailedActionGenerator(source);
+}
+
+}  // namespace firmdb::shard
