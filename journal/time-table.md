@@ -1,0 +1,69 @@
+# Where the time goes
+
+The main job takes a reading through a cross-site check to a commit on several sites. Shares are of offered work, top class first.
+`firmdb-bench run` now prints these tables itself (`docs/benchmark-report.md`); those of 974354f came from separate tools.
+
+## 974354f at full size
+
+One run each. Times are p50 / p99 in ms, of direct top-class actions in the storm phases. The check's reads overlap the votes.
+
+| Stage | `storm`, one machine | `storm`, a machine for each of 36 nodes | `growth`, a machine for each of 96 sites |
+|---|---|---|---|
+| Reading to check | 1.7 / 2.8 | 3.6 / 10.7 | 2.5 / 14.6 |
+| Votes | 10.4 / 14.9 | 18.7 / 42.6 | 28.1 / 95.4 |
+| Witness | 7.0 / 9.1 | 11.7 / 21.3 | 14.6 / 48.8 |
+| Home's log, and the answer | 2.0 / 4.6 | 7.5 / 18.6 | 6.0 / 30.5 |
+| Total | 21.4 / 28.9 | 43.0 / missed | 64.4 / missed |
+| **Limit** | About 19.5 | 17.5 / 88 | 24.6 / 74 |
+| On time | 100% | 98.4% | **77.3%** |
+| **Its limit** | 100% | 99.6% | **99.7%** |
+
+**How the limit was counted.** On one machine it is the network floor plus a witness's round trip. On separate machines it is a bare commit, measured with plain datagrams on the same machines during the
+same peak: the slowest of three peers, then the first of two, plus 11 ms for the emulated delays. It had no log write, so it is too low; the benchmark's own probe adds two.
+The `growth` run is void, with 6.8 ms of send lag in the generators.
+
+The machines had 6 virtual CPUs, and their traffic passed through user-space tunnels. During the peak of `growth`:
+
+| For each machine | Median | 90% | Last |
+|---|---|---|---|
+| Computing: busy cores, of which the three nodes | 2.85, 1.38 | 3.29, 1.61 | 3.52, 1.74 |
+| Computing: the busiest thread, cores | 0.70 | 0.77 | 0.87 |
+| Sending: datagrams a second | 18,600 | 24,000 | 27,100 |
+| On disk: share of the time | 30% | 45% | 51% |
+| Waiting for a CPU of the machine, cores | 0.59 | 0.99 | 1.13 |
+| Waiting for the hypervisor, cores | 0.33 | 1.69 | 2.21 |
+
+**Why the last were last: they waited for others.** No thread was saturated, and hot sites with almost no steal still missed 70 to 85% of their actions. Machines stall, and FirmDB treats each stall as a failure. With no fault injected,
+the run had 200 leader changes, 4.4 million relayed messages, and 3.6 million retransmissions for 2,641 dropped datagrams. Half of the top class's misses were refused before they were tried.
+So the first thing to change is how the nodes coordinate, and the second is how much each one does.
+
+## The same failure on one machine
+
+65d9743b has the protocol of 974354f and a new record layer. Three runs each on a quiet machine with 32 virtual CPUs, without the optimization profile, and with at most 2 s of steal in a minute. Cells are the
+median / 90% / last node of the middle run, in percent of the main thread's time at the peak.
+
+| | `storm`, leaders | Followers | `contended_hosts`, leaders | Followers |
+|---|---|---|---|---|
+| Computing and receiving | 38 / 68 / 69 | 13 / 19 / 20 | 40 / 50 / 76 | 25 / 41 / 59 |
+| Sending | 13 / 14 / 16 | 3 / 3 / 3 | 12 / 17 / 17 | 5 / 10 / 14 |
+| Waiting for a message or timer | 48 / 56 / 56 | 85 / 87 / 87 | 44 / 59 / 66 | 69 / 84 / 85 |
+| Of all that, on a CPU | 57 / 84 / 84 | 19 / 24 / 24 | 51 / 59 / 61 | 31 / 57 / 65 |
+| Of all that, queued for a CPU | 0 / 0 / 0 | 10 / 17 / 18 | 7 / 16 / 20 | 12 / 20 / 24 |
+| Of all that, stalled | 0 / 0 / 0 | 0 / 0 / 1 | 2 / 24 / 25 | 3 / 25 / 26 |
+| Beside it, a log write in flight | 5 / 6 / 6 | 66 / 68 / 70 | 33 / 42 / 49 | 41 / 56 / 58 |
+| Datagrams a second | 7,600 / 10,700 / 10,800 | 1,200 / 1,300 / 1,300 | 8,100 / 11,100 / 12,500 | 2,200 / 10,200 / 10,400 |
+| Retransmissions a second | 32 / 139 / 153 | 1 / 2 / 2 | 2,300 / 3,500 / 3,700 | 86 / 2,400 / 2,800 |
+| Relayed messages a second | 63 / 104 / 116 | 0 | 1,200 / 1,700 / 1,900 | 54 / 1,900 / 2,000 |
+| A site's top class, p99 in ms | 27.3 / 29.1 / 29.2 | | Over 1% missed at most sites | |
+| On time, over the three runs | 100% | | 96.1 to 96.4%; lowest class 72 to 74% | |
+
+In `storm` the tail between sites is under 2 ms, and the last ones are the corners of the grid, which wait for their longer round trips. In `contended_hosts` the last is site 5 in every run, with 1,200 to 1,400 misses: it is both hot and stalled a quarter of the time.
+A node counts as a leader if it led at the end of the peak, so 145 elections blur the two groups there.
+
+## Choices in the report
+
+| Question | Choice |
+|---|---|
+| Sample `/proc` from outside, or count in the node | In the node, at one more clock reading for each iteration. It works with `--cluster` and on other hosts, and operators get the same metrics. |
+| What counts as a stall | The first version counted every iteration of over 1 ms, which would have called a saturated leader a slow machine. It is now the working time without a CPU, plus wake-ups that are over 1 ms late. |
+| Add a typical log write to the limit, or measure one | Measure it in each round, because a disk's stalls decide the limit's share on time, and not its median. |
