@@ -35,6 +35,7 @@ void CongestionWindow::add_sample(const Sample& sample, MonotonicTime now) {
       elapsed >= std::max(round_.min_round_trip, kMinRoundTime)) {
     update_base(now);
     update_limit(elapsed);
+    previous_round_trip_ = round_.min_round_trip;
     round_ = {.start = now};
   }
   const std::optional<double> link_rate =
@@ -67,7 +68,6 @@ void CongestionWindow::update_base(MonotonicTime now) {
 void CongestionWindow::update_limit(Duration elapsed) {
   const Duration queue_delay = round_.min_round_trip - base_round_trip_;
   const double rate = static_cast<double>(round_.delivered_bytes) / elapsed.count();
-  const std::size_t min_limit_bytes = compute_limit(link_rate_ / 2);
   if (queue_delay >= kEngageDelay &&
       round_.lost_bytes > kEngageLossRatio * (round_.lost_bytes + round_.delivered_bytes)) {
     engage_limit(rate);
@@ -75,13 +75,24 @@ void CongestionWindow::update_limit(Duration elapsed) {
     limit_bytes_ = std::min(limit_bytes_ + (limit_bytes_ / kIdleGrowthDivisor), kMaxBytes);
   } else if (queue_delay < kTargetDelay) {
     limit_bytes_ = std::max(limit_bytes_, compute_limit(kProbeGain * rate));
-  } else if (limit_bytes_ <= min_limit_bytes) {
+  } else if (previous_round_trip_ - base_round_trip_ >= kTargetDelay) {
+    reduce_limit(rate);
+  }
+}
+
+// One round with a queue is no reason: a stall causes that, and so does the burst that follows it.
+void CongestionWindow::reduce_limit(double rate) {
+  const std::size_t min_limit_bytes = compute_limit(link_rate_ / 2);
+  if (limit_bytes_ <= min_limit_bytes) {
     // This session's traffic cannot be the cause of the delay that remains. That of another one on
     // the link can, so the limit grows only by probing.
     base_round_trip_ = round_.min_round_trip;
-  } else {
-    limit_bytes_ = std::max(compute_limit(rate), min_limit_bytes);
+    return;
   }
+  // A stall also lowers `rate`, but the link has carried a full window in each round trip.
+  const double window_rate = static_cast<double>(limit_bytes_) /
+                             std::min(round_.min_round_trip, previous_round_trip_).count();
+  limit_bytes_ = std::max(compute_limit(std::max(rate, window_rate)), min_limit_bytes);
 }
 
 void CongestionWindow::engage_limit(double link_rate) {

@@ -46,10 +46,13 @@ class CongestionWindow {
 
   void update_base(MonotonicTime now);
   void update_limit(Duration elapsed);
+  void reduce_limit(double rate);
   void engage_limit(double link_rate);
   [[nodiscard]] std::size_t compute_limit(double rate) const;
 
   Round round_;
+  /// The least of the previous round.
+  Duration previous_round_trip_{};
   QueueGrowthDetector queue_growth_;
   /// The round trip without queueing, and when it was last observed.
   Duration base_round_trip_ = Duration::max();

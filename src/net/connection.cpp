@@ -8,12 +8,6 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kInitialRoundTrip = milliseconds(20);
-constexpr Duration kMinProbeMargin = milliseconds(1);
-constexpr Duration kMaxExtraProbeMargin = milliseconds(20);
-/// The time constant with which the extra margin decays.
-constexpr Duration kProbeMarginDecayTime = milliseconds(200);
-constexpr Duration kMaxProbeInterval = milliseconds(200);
-constexpr unsigned kMaxBackoffExponent = 8;
 /// How often a queue that is blocked by the window drops its expired chunks.
 constexpr Duration kBlockedInterval = milliseconds(20);
 /// An Ack::delay_us of this value gives no round-trip sample.
@@ -92,9 +86,12 @@ void Connection::receive_ack(const Ack& ack, std::uint64_t stamp, MonotonicTime 
     queue_.record_ack(now);
     in_flight_.record_ack(now);
   }
-  const auto [earliest_stamp, delivered_bytes, lost_bytes, loss_span, delivery_span] =
+  const auto [earliest_stamp, delivered_bytes, lost_bytes, loss_span, delivery_span, has_gap] =
       in_flight_.apply_ack(ack, now);
   congestion_.add_outcomes(delivered_bytes, lost_bytes);
+  if (has_gap) {
+    probe_timer_.record_loss();
+  }
   // After a longer outage, a retransmission is as fast as a copy.
   if (loss_span > Duration() && loss_span < get_round_trip()) {
     loss_bursts_.add_burst(loss_span, now);
@@ -102,8 +99,12 @@ void Connection::receive_ack(const Ack& ack, std::uint64_t stamp, MonotonicTime 
   if (ack.echoed_stamp > echoed_stamp_) {
     echoed_stamp_ = ack.echoed_stamp;
     // An ack that delivers no chunk had no deadline.
-    update_probe_margin(delivered_bytes > 0 ? Duration(ack.delay_us) : Duration(), now);
-    probe_count_ = 0;
+    const bool is_timed = delivered_bytes > 0 && get_round_trip();
+    probe_timer_.record_ack(
+        is_timed ? Duration(ack.delay_us) : Duration(),
+        is_timed ? arrived_at - to_time(echoed_stamp_) + delivery_span - *get_round_trip()
+                 : Duration(),
+        now);
     if (const Duration delay(ack.delay_us); delay < kMaxReportedDelay) {
       const Duration sample = std::max(arrived_at - to_time(echoed_stamp_) - delay, Duration(1));
       round_trip_.add_sample(sample);
@@ -112,8 +113,8 @@ void Connection::receive_ack(const Ack& ack, std::uint64_t stamp, MonotonicTime 
       congestion_.add_flight(delivered_bytes, delivery_span + sample);
     }
     // A peer that is working through a backlog gets the timeout's margin after each ack.
-    probe_timer_start_ = std::max(earliest_stamp ? to_time(*earliest_stamp) : now,
-                                  now - get_round_trip().value_or(Duration::zero()));
+    probe_timer_.start_timer(std::max(earliest_stamp ? to_time(*earliest_stamp) : now,
+                                      now - get_round_trip().value_or(Duration::zero())));
   }
   is_blocked_ = is_blocked_ || lost_bytes > 0;
   mtu_.apply_ack(ack, now);
@@ -121,15 +122,6 @@ void Connection::receive_ack(const Ack& ack, std::uint64_t stamp, MonotonicTime 
   if (mtu_.is_probe_due() || (is_blocked_ && find_sendable_chunk(now).chunk != nullptr)) {
     resume_time_ = now;
   }
-}
-
-// A peer that waits for a CPU acknowledges late, and probes would only add to its work.
-void Connection::update_probe_margin(Duration ack_delay, MonotonicTime now) {
-  const Duration elapsed =
-      std::clamp(now - std::exchange(probe_margin_time_, now), Duration(), kProbeMarginDecayTime);
-  const Duration decay = extra_probe_margin_ * elapsed.count() / kProbeMarginDecayTime.count();
-  extra_probe_margin_ =
-      std::clamp(2 * (ack_delay - kAckDelay), extra_probe_margin_ - decay, kMaxExtraProbeMargin);
 }
 
 bool Connection::accept_sequence(const ChunkFrame& frame, MonotonicTime now) {
@@ -162,14 +154,14 @@ bool Connection::deliver_chunk(const ChunkFrame& frame, Sink deliver_message) {
   return true;
 }
 
-void Connection::write_packets(MonotonicTime now, ByteWriter& scratch, Sink send_packet) {
-  const bool is_timeout = now >= get_probe_time();
+void Connection::write_packets(MonotonicTime now, ByteWriter& scratch, Sink send_packet,
+                               MonotonicTime read_until) {
+  const bool is_timeout = std::min(now, read_until) >= get_probe_time();
   if (is_timeout) {
     // The peer is more often slow than the packets lost, so one packet is repeated, not all. Its
     // acknowledgement reveals every other loss.
     in_flight_.schedule_probe(mtu_.get_packet_bytes() / 2, now);
-    probe_timer_start_ = now;
-    probe_count_ = std::min(probe_count_ + 1, kMaxBackoffExponent);
+    probe_timer_.record_timeout(now);
     is_probing_ = true;
     request_ack();
   }
@@ -239,8 +231,9 @@ void Connection::write_header(MonotonicTime now, bool has_ack, ByteWriter& packe
 const RetransmitBuffer::Entry& Connection::start_chunk(Priority priority, std::uint64_t stamp,
                                                        MonotonicTime now) {
   if (in_flight_.empty()) {
-    probe_timer_start_ = now;
+    probe_timer_.start_timer(now);
   }
+  probe_timer_.record_transmission(now);
   return in_flight_.add_chunk(queue_.pop_chunk(priority), stamp);
 }
 
@@ -254,6 +247,7 @@ void Connection::write_chunks(MonotonicTime now, ByteWriter& packet) {
     if (sequence) {
       write_frame(packet, *sequence, *chunk);
       in_flight_.pop_due_entry(sent_stamp_);
+      probe_timer_.record_transmission(now);
     } else if (chunk->is_sequenced()) {
       const auto& entry = start_chunk(chunk->priority, sent_stamp_, now);
       write_frame(packet, entry.sequence, entry.chunk);
@@ -308,14 +302,8 @@ void Connection::request_ack() {
 }
 
 MonotonicTime Connection::get_probe_time() const {
-  if (in_flight_.empty()) {
-    return kNever;
-  }
-  const Duration round_trip = get_round_trip().value_or(kInitialRoundTrip);
-  const Duration timeout =
-      round_trip + kAckDelay + std::max(round_trip / 8, kMinProbeMargin) + extra_probe_margin_;
-  return probe_timer_start_ +
-         std::min<Duration>(timeout * (1 << probe_count_), std::max(timeout, kMaxProbeInterval));
+  return in_flight_.empty() ? kNever
+                            : probe_timer_.get_expiry(get_round_trip().value_or(kInitialRoundTrip));
 }
 
 std::uint64_t Connection::get_next_stamp(MonotonicTime now) const {

@@ -8,6 +8,7 @@
 #include "net/congestion_window.h"
 #include "net/loss_burst_estimator.h"
 #include "net/path_mtu.h"
+#include "net/probe_timer.h"
 #include "net/reassembler.h"
 #include "net/retransmit_buffer.h"
 #include "net/round_trip_estimator.h"
@@ -15,8 +16,6 @@
 
 namespace firmdb::net {
 
-/// How long an acknowledgement waits for a packet to share.
-inline constexpr Duration kAckDelay = std::chrono::milliseconds(2);
 /// How long the copy of a redundant message waits for a packet to share, by default.
 inline constexpr Duration kCopyDelay = std::chrono::microseconds(700);
 
@@ -42,7 +41,9 @@ class Connection {
   bool receive_packet(ByteView packet, MonotonicTime arrived_at, MonotonicTime now,
                       Sink deliver_message);
   /// Emits a bounded burst: what is due, then queued chunks in priority order as the window allows.
-  void write_packets(MonotonicTime now, ByteWriter& scratch, Sink send_packet);
+  /// If packets that arrived after `read_until` may be unread, no later timeout expires.
+  void write_packets(MonotonicTime now, ByteWriter& scratch, Sink send_packet,
+                     MonotonicTime read_until = kNever);
   /// When write_packets() is next needed, not counting messages queued since its last call.
   [[nodiscard]] MonotonicTime get_next_write_time() const;
 
@@ -80,7 +81,6 @@ class Connection {
 
   void receive_ack(const Ack& ack, std::uint64_t stamp, MonotonicTime arrived_at,
                    MonotonicTime now);
-  void update_probe_margin(Duration ack_delay, MonotonicTime now);
   bool receive_chunks(ByteView body, MonotonicTime now, Sink deliver_message);
   bool accept_sequence(const ChunkFrame& frame, MonotonicTime now);
   bool deliver_chunk(const ChunkFrame& frame, Sink deliver_message);
@@ -124,11 +124,7 @@ class Connection {
   std::uint64_t sent_stamp_ = 0;
   std::uint64_t echoed_stamp_ = 0;
   std::size_t peer_window_bytes_;
-  MonotonicTime probe_timer_start_;
-  unsigned probe_count_ = 0;
-  /// Twice the peer's recent worst lateness in acknowledging, as of `probe_margin_time_`.
-  Duration extra_probe_margin_{};
-  MonotonicTime probe_margin_time_;
+  ProbeTimer probe_timer_;
   Duration copy_delay_ = kCopyDelay;
   bool is_ack_requested_ = false;
   /// The next packet is a probe, whose retransmissions ignore the window.

@@ -14,8 +14,15 @@ class QueueGrowthDetector {
   /// `arrival` is on the peer's clock, and `delay` includes that clock's offset. While the queue
   /// grows, returns the link's rate in bytes per microsecond.
   std::optional<double> add_delay(Duration delay, Duration arrival) {
-    if (step_count_ == 0 || delay < step_delay_ - kStep || arrival > step_arrival_ + kMaxStepTime) {
+    // If the previous sample's packet had left the queue well before this one entered it, the link
+    // was idle in between, and the two have met separate delays.
+    const bool has_drained =
+        step_count_ >= 2 && arrival - delay + base_delay_ > last_arrival_ + (kStep / 2);
+    last_arrival_ = arrival;
+    if (step_count_ == 0 || has_drained || delay < step_delay_ - kStep ||
+        arrival > step_arrival_ + kMaxStepTime) {
       step_count_ = 0;
+      base_delay_ = delay;
     } else if (delay < step_delay_ + kStep) {
       return std::nullopt;
     }
@@ -43,6 +50,9 @@ class QueueGrowthDetector {
 
   /// The samples since the delay last fell, each at least kStep above the previous one.
   std::size_t step_count_ = 0;
+  /// That of the first of them.
+  Duration base_delay_{};
+  Duration last_arrival_{};
   Duration step_delay_{};
   Duration step_arrival_{};
   Duration busy_since_{};

@@ -60,6 +60,7 @@ RetransmitBuffer::AckResult RetransmitBuffer::apply_ack(const Ack& ack, Monotoni
     }
     const Receipt receipt = cursor.find_receipt(entry.sequence);
     if (receipt == Receipt::kMissing && entry.first_stamp <= ack.echoed_stamp) {
+      result.has_gap = true;
       first_missing = first_missing != nullptr ? first_missing : &entry;
       result.loss_span =
           std::max(result.loss_span, Duration(entry.first_stamp - first_missing->first_stamp));

@@ -31,6 +31,8 @@ class RetransmitBuffer {
     Duration loss_span{};
     /// From the first transmission of the oldest delivered chunk to the echoed packet.
     Duration delivery_span{};
+    /// The first transmission of a chunk was lost, though another may be on its way.
+    bool has_gap = false;
   };
 
   explicit RetransmitBuffer(EndpointCounters& counters) : counters_(counters) {}

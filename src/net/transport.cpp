@@ -50,6 +50,7 @@ void Transport::send_message(PeerId id, ByteView message, SendOptions options, M
 bool Transport::receive_datagrams(Origin origin) {
   DelayQueue* const delay_queue =
       delay_queues_.empty() ? nullptr : &delay_queues_[static_cast<std::size_t>(origin)];
+  const MonotonicTime start = context_.now.monotonic;
   const std::span<const ReceivedDatagram> batch = context_.socket.receive_batch(origin);
   for (const ReceivedDatagram& datagram : batch) {
     const std::optional<Envelope> envelope = parse_envelope(datagram.bytes);
@@ -62,17 +63,26 @@ bool Transport::receive_datagrams(Origin origin) {
       ++context_.counters.datagrams_dropped_by_emulation;
     }
   }
+  bool has_more = batch.size() == UdpSocket::kBatchSize;
+  MonotonicTime& read_until = read_until_[static_cast<std::size_t>(origin)];
+  read_until = has_more ? batch.back().arrived_at : start;
   if (delay_queue != nullptr) {
-    const MonotonicTime now = read_monotonic_clock();
-    std::size_t count = 0;
-    while (const auto datagram = delay_queue->pop_due_datagram(now)) {
-      handle_datagram(*datagram);
-      if (++count == UdpSocket::kBatchSize) {
-        return true;
-      }
-    }
+    has_more = release_datagrams(*delay_queue) || has_more;
+    read_until = std::min(read_until, delay_queue->get_next_time());
   }
-  return batch.size() == UdpSocket::kBatchSize;
+  return has_more;
+}
+
+bool Transport::release_datagrams(DelayQueue& queue) {
+  const MonotonicTime now = read_monotonic_clock();
+  for (std::size_t count = 0; count < UdpSocket::kBatchSize; ++count) {
+    const std::optional<ReceivedDatagram> datagram = queue.pop_due_datagram(now);
+    if (!datagram) {
+      return false;
+    }
+    handle_datagram(*datagram);
+  }
+  return true;
 }
 
 void Transport::handle_datagram(const ReceivedDatagram& datagram) {
@@ -184,10 +194,16 @@ void Transport::flush_peers(MonotonicTime horizon) {
 
 void Transport::flush_peer(Peer& peer, MonotonicTime now) {
   if (Session* session = peer.session.get()) {
-    session->connection.write_packets(now, packet_, [&](ByteView packet) {
-      session->last_sent = now;
-      send_packet(*session, packet);
-    });
+    // After a stall of this process, the acknowledgements are still in its socket.
+    const Origin queue =
+        context_.socket.select_queue(is_node(peer.id) ? Origin::kNode : Origin::kClient);
+    session->connection.write_packets(
+        now, packet_,
+        [&](ByteView packet) {
+          session->last_sent = now;
+          send_packet(*session, packet);
+        },
+        read_until_[static_cast<std::size_t>(queue)]);
     schedule_.schedule_peer(peer, session->connection.get_next_write_time());
     peers_.renew_keys_if_due(peer, now);
   } else if (!peer.queue.empty()) {

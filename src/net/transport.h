@@ -28,6 +28,8 @@ class Transport {
   [[nodiscard]] PeerTable& get_peers() { return peers_; }
 
  private:
+  /// Handles one batch of the due datagrams. Returns true if more may be due.
+  bool release_datagrams(DelayQueue& queue);
   void handle_datagram(const ReceivedDatagram& datagram);
   void handle_unknown_record(Peer* peer, const ReceivedDatagram& datagram, SessionId id);
   void handle_reset(Peer& peer);
@@ -40,6 +42,8 @@ class Transport {
   LoopContext& context_;
   /// Indexed by Origin. Empty without link emulation.
   std::vector<DelayQueue> delay_queues_;
+  /// Indexed by Origin. Every datagram that arrived before this time has been handled.
+  std::array<MonotonicTime, kOriginCount> read_until_{};
   FlushSchedule schedule_;
   PeerTable peers_;
   LingerPolicy linger_policy_;

@@ -48,6 +48,10 @@ class UdpSocket {
     return {sockets_.get_receive_descriptor(Origin::kClient),
             sockets_.get_receive_descriptor(Origin::kNode)};
   }
+  /// The queue in which the datagrams of `origin` arrive.
+  [[nodiscard]] Origin select_queue(Origin origin) const {
+    return sockets_.get_receive_descriptor(origin) >= 0 ? origin : Origin::kClient;
+  }
   [[nodiscard]] const SocketAddress& get_address() const { return sockets_.get_address(); }
   [[nodiscard]] std::size_t get_receive_buffer_bytes() const {
     return sockets_.get_buffer_bytes(SO_RCVBUF);

@@ -27,8 +27,10 @@ struct End {
   std::vector<Bytes> messages;
   std::size_t packet_count = 0;
   std::size_t byte_count = 0;
-  /// It sends nothing before this time.
+  /// It sends and reads nothing before this time.
   MonotonicTime paused_until;
+  /// Its kernel is paused too, so it dates a packet's arrival after the pause.
+  bool is_machine_paused = false;
   MonotonicTime stalled_until;
 };
 
@@ -62,15 +64,26 @@ class ConnectionTest : public testing::TestWithParam<unsigned> {
     });
   }
 
+  void deliver_packets() {
+    for (auto entry = link_.begin(); entry != link_.end() && entry->first <= now_;) {
+      End& to = *entry->second.first;
+      if (now_ < to.paused_until) {
+        ++entry;
+        continue;
+      }
+      const MonotonicTime arrived_at =
+          to.is_machine_paused ? std::max(entry->first, to.paused_until) : entry->first;
+      EXPECT_TRUE(to.connection.receive_packet(
+          entry->second.second, arrived_at, now_,
+          [&](ByteView message) { to.messages.emplace_back(message); }));
+      entry = link_.erase(entry);
+    }
+  }
+
   void run_for(Duration duration) {
     for (const MonotonicTime end = now_ + duration; now_ < end;) {
       now_ += 100us;
-      for (; !link_.empty() && link_.begin()->first <= now_; link_.erase(link_.begin())) {
-        End& to = *link_.begin()->second.first;
-        EXPECT_TRUE(to.connection.receive_packet(
-            link_.begin()->second.second, link_.begin()->first, now_,
-            [&](ByteView message) { to.messages.emplace_back(message); }));
-      }
+      deliver_packets();
       for (const auto& [from, to] : {std::pair(&sender_, &receiver_), {&receiver_, &sender_}}) {
         if (std::max(from->connection.get_next_write_time(), from->paused_until) <= now_) {
           write_packets(*from, *to);

@@ -238,5 +238,25 @@ TEST_F(EndpointTest, AddsTheEmulatedClockOffset) {
   EXPECT_LE(emulated, read_wall_clock() - 8h);
 }
 
+TEST_F(EndpointTest, ReadsTheAcknowledgementsBeforeItRetransmitsAfterAStall) {
+  TestProcess& sender = start_node(kFirstNode);
+  TestProcess& receiver = start_node(kSecondNode);
+  publish_directory();
+  expect_delivery(sender, receiver, "first");
+  ASSERT_TRUE(
+      run_until([&] { return sender.endpoint.get_backlog_bytes(to_peer_id(kSecondNode)) == 0; }));
+  sender.endpoint.send_message(to_peer_id(kSecondNode), "second", kReliable);
+  sender.endpoint.run_iteration(sender);
+  sender.is_paused = true;
+  const std::uint64_t retransmission_count = sender.endpoint.get_counters().retransmissions;
+  ASSERT_TRUE(run_until([&] { return receiver.messages.size() == 2; }));
+  // The receiver's next iteration is after the ack's delay, and the sender's after its timeout.
+  std::this_thread::sleep_for(10ms);
+  receiver.endpoint.run_iteration(receiver);
+  std::this_thread::sleep_for(100ms);
+  sender.endpoint.run_iteration(sender);
+  EXPECT_EQ(sender.endpoint.get_counters().retransmissions, retransmission_count);
+}
+
 }  // namespace
 }  // namespace firmdb::net
