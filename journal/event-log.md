@@ -25,6 +25,28 @@ Replicas read their options at their own start, so they can differ during a roll
 threshold and the limits, and age is measured by the logged horizon. Eviction is by event, not by block, so that an idle site's
 last block expires too. It is bounded to 256 events an entry, and an idle leader proposes entries while any are due.
 
+## What a full log evicts
+
+One healthy 200-line check at criticality 15 pushed a committed trip out in 261 s, because the log evicted its oldest event.
+`tests/repro/history_checks_evict_trip_event.py` shows it with a small log.
+
+| Option | Verdict |
+|---|---|
+| Do not record checks that find nothing | They prove that a scheme was running, and saw healthy values, just before an incident. |
+| A fixed share for each criticality | A healthy check and a trip usually have the same one. |
+| Rank by effect, then criticality | Not enough: a check that writes a heartbeat row, or fails on a dead sensor at every sample, looks like a finding. |
+| That rank, and within it the procedure with the most bytes | Chosen. A rare trip outlasts any frequent event of its criticality. |
+
+A frequent finding still evicts all less critical ones. Failures do not rank below commits, because a refused trip is what an investigation looks for.
+
+Each class is a queue of 32 KiB blocks that a checkpoint shares, and a scan merges the queues by sequence number. One sequence of blocks with
+holes would have needed a copy of up to a block for each eviction, or a compaction; one allocation for each event would have made a checkpoint's start copy 290,000 pointers.
+
+An event of format 4 does not say whether its check had a child. A commit with a vote wrote, and is a finding; one without ranks with shadow mode, above new
+healthy checks and below all findings. Until a new leader logs its policy, replicas classify that way and evict the oldest, so that replaying old entries and loading a later checkpoint agree.
+
+`get_outcome` searches the log, rather than `firmdb explain` querying the table, because an event has the whole outcome with its timeline, and the table's columns do not.
+
 ## Values without a cost to other rules
 
 | Option | Verdict |

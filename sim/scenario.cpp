@@ -45,6 +45,9 @@ ClusterOptions draw_cluster(Random& random) {
   if (random.draw_boolean(0.2)) {
     options.engine.outcome_retention_bytes = random.draw_integer(4'000, 40'000);
     options.engine.change_retention_bytes = random.draw_integer(4'000, 40'000);
+    if (options.seed % 3 == 0) {
+      options.engine.cursor_retention_bytes = 1'000 + (options.seed % 20'000);
+    }
   }
   if (options.seed % 2 == 0) {
     options.engine.event_log_criticality = options.seed / 2 % (kMaxCriticality + 1);
@@ -189,6 +192,8 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
   scenario.definition_count = scale * random.draw_choice({0, 0, 1, 2});
   scenario.burst_count = random.draw_boolean(0.15) ? scale : 0;
   scenario.has_lagging_subscriber = random.draw_boolean(0.3);
+  scenario.has_actuator =
+      scenario.cluster.engine.change_retention_bytes < EngineOptions{}.change_retention_bytes;
   scenario.faults = draw_faults(random);
   if (variant == Variant::kDenseFaults) {
     use_dense_faults(random, scenario);

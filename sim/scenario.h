@@ -21,6 +21,7 @@ struct Scenario {
   int definition_count = 0;
   int burst_count = 0;
   bool has_lagging_subscriber = false;
+  bool has_actuator = false;
   FaultGeneratorOptions faults;
   /// If positive, clients also submit batches of up to this many calls, which share blocks.
   int max_batch_size = 0;

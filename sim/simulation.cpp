@@ -66,6 +66,12 @@ bool Simulation::load_database() {
       (scenario_.has_retries && !define_retry_rules())) {
     return false;
   }
+  if (scenario_.has_actuator) {
+    actuator_.emplace(cluster_, history_.actuator.emplace());
+    if (!expect_progress("progress.cursors_open", [this] { return actuator_->is_live(); })) {
+      return false;
+    }
+  }
   return std::ranges::all_of(clients_, [this](ClientProcess* client) {
     history_.subscriptions.push_back({client->get_home()});
     follow_streams(cluster_, *client, history_.subscriptions.back());
@@ -116,6 +122,9 @@ void Simulation::start_workloads(WallTime end_time) {
   }
   if (scenario_.has_lagging_subscriber) {
     start_lagging_subscriber(cluster_, end_time, history_);
+  }
+  if (actuator_) {
+    actuator_->schedule_outages(end_time);
   }
   if (scenario_.max_batch_size > 0) {
     schedule_batch(end_time);

@@ -3,6 +3,7 @@
 
 #include "sim/checks/lock_monitor.h"
 #include "sim/scenario.h"
+#include "sim/workloads/actuator.h"
 
 namespace firmdb::sim {
 
@@ -53,6 +54,7 @@ class Simulation {
   LockMonitor lock_monitor_;
   TransactionWorkload transactions_;
   std::deque<SensorWorkload> sensors_;
+  std::optional<Actuator> actuator_;
 };
 
 }  // namespace firmdb::sim

@@ -157,6 +157,11 @@ bool Simulation::resolve_outcomes() {
 }
 
 bool Simulation::scan_final_rows() {
+  if (actuator_ && !expect_progress("progress.cursors_catch_up", [this] {
+        return actuator_->has_caught_up(history_.subscriptions.at(history_.actuator->site));
+      })) {
+    return false;
+  }
   return std::ranges::all_of(clients_, [this](ClientProcess* client) {
     return expect_progress("progress.scan", [&] {
       return scan_table(*client, kAccountTable, history_.final_rows) &&

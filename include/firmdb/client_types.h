@@ -190,6 +190,9 @@ struct StreamOptions {
   /// If not empty, the stream resumes at the site's stored cursor of this name, which
   /// Client::acknowledge_cursor() advances. `start_sequence` only positions a new cursor.
   std::string cursor;
+  /// For a `cursor` of the change stream: the tables whose changes it delivers and retains. They
+  /// replace those of its earlier subscriptions. Empty: all that the role may read.
+  std::vector<std::string> tables;
 };
 
 /// Receives each record of one site's stream once and in order, across leader changes. Any of the

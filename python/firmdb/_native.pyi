@@ -40,12 +40,12 @@ class TableScanner:
 # Error, or the next sequence number when the stream becomes live. It returns None on timeout.
 class OutcomeReader:
     def __init__(
-        self, client: Client, site: int | None, start: int | None, cursor: str, /
+        self, client: Client, site: int | None, start: int | None, cursor: str, tables: list[str], /
     ) -> None: ...
     def peek_event(self, index: int, timeout: float, /) -> Outcome | Error | int | None: ...
 
 class ChangeReader:
     def __init__(
-        self, client: Client, site: int | None, start: int | None, cursor: str, /
+        self, client: Client, site: int | None, start: int | None, cursor: str, tables: list[str], /
     ) -> None: ...
     def peek_event(self, index: int, timeout: float, /) -> Change | Error | int | None: ...

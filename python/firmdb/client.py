@@ -147,7 +147,7 @@ class Client:
         With `cursor`, resume at the site's stored cursor; `start_sequence` positions a new one.
         """
         acknowledge = self._bind_cursor(site, cursor)
-        reader = _native.OutcomeReader(self._get_native(), site, start_sequence, cursor or "")
+        reader = _native.OutcomeReader(self._get_native(), site, start_sequence, cursor or "", [])
         return Stream[Outcome](
             reader.peek_event, acknowledge, self._request_timeout, raise_on_silence
         )
@@ -158,14 +158,19 @@ class Client:
         start_sequence: int | None = None,
         *,
         cursor: str | None = None,
+        tables: str | Iterable[str] | None = None,
         raise_on_silence: bool = True,
     ) -> Stream[Change]:
         """Subscribe to a site's committed writes, by default the home site's from now on.
 
         With `cursor`, resume at the site's stored cursor; `start_sequence` positions a new one.
+        It delivers and retains the changes of `tables`, by default of all that the role may read.
         """
         acknowledge = self._bind_cursor(site, cursor)
-        reader = _native.ChangeReader(self._get_native(), site, start_sequence, cursor or "")
+        names = [tables] if isinstance(tables, str) else list(tables or ())
+        if tables is not None and not names:
+            raise InvalidRequestError("tables must not be empty", "invalid_request")
+        reader = _native.ChangeReader(self._get_native(), site, start_sequence, cursor or "", names)
         return Stream[Change](
             reader.peek_event, acknowledge, self._request_timeout, raise_on_silence
         )

@@ -330,8 +330,9 @@ void bind_stream_reader(py::module_& module, const char* name) {
   using Self = Synchronized<EventPeeker<Record>>;
   py::class_<Self>(module, name)
       .def(py::init([](const ClientPointer& client, std::optional<std::int64_t> site,
-                       std::optional<std::int64_t> start_sequence, std::string cursor) {
-        StreamOptions options{.cursor = std::move(cursor)};
+                       std::optional<std::int64_t> start_sequence, std::string cursor,
+                       std::vector<std::string> tables) {
+        StreamOptions options{.cursor = std::move(cursor), .tables = std::move(tables)};
         if (site) {
           options.site = to_site_id(*site);
         }

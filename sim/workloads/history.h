@@ -85,6 +85,35 @@ struct Subscription {
   StreamHistory<Change> changes;
 };
 
+/// What all subscriptions to one cursor received.
+template <typename Record>
+struct CursorHistory {
+  /// The position of the new cursor, once it is live.
+  std::optional<std::uint64_t> start_sequence;
+  /// The end of the last record or gap.
+  std::uint64_t end_sequence = 0;
+  /// The end of the last record whose acknowledgement was sent.
+  std::uint64_t acknowledged_end = 0;
+  std::map<std::uint64_t, Record> records;
+  /// The start and the end of each.
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> gaps;
+  std::size_t unacknowledged_gap_count = 0;
+  bool has_error = false;
+};
+
+struct ActuatorHistory {
+  SiteId site = 0;
+  /// What its cursor of the change stream names. Empty: all tables.
+  std::string_view table;
+  CursorHistory<Outcome> outcomes;
+  CursorHistory<Change> changes;
+
+  [[nodiscard]] static bool is_followed(const Outcome& /*outcome*/) { return true; }
+  [[nodiscard]] bool is_followed(const Change& change) const {
+    return table.empty() || change.table == table;
+  }
+};
+
 struct History {
   Database initial_database;
   /// The transactions that inserted `initial_database`.
@@ -98,6 +127,7 @@ struct History {
   std::deque<Subscription> subscriptions;
   /// From subscribers that are remote and sometimes paused.
   std::deque<Subscription> lagging_subscriptions;
+  std::optional<ActuatorHistory> actuator;
   std::vector<Future<Result<DefinitionResult>>> definitions;
   /// The rows scanned after repair.
   std::map<TableKey, Row> final_rows;

@@ -35,7 +35,7 @@ void run_explain_command(ExplainArguments& arguments) {
 void add_explain_command(CLI::App& app) {
   const auto arguments = std::make_shared<ExplainArguments>();
   CLI::App& command = *app.add_subcommand(
-      "explain", "Show a recent transaction's outcome, causes, readings and timeline");
+      "explain", "Show a recent or logged transaction's outcome, causes, readings and timeline");
   command.footer("The exit code is 1 if the outcome is unknown or the site has no record of ID.");
   add_client_options(command, arguments->client);
   command.add_option("ID", arguments->id, "The transaction id")->required();

@@ -51,11 +51,12 @@ void Stream::handle_history_loss(SiteId site) {
 }
 
 void Stream::handle_batch(const protocol::StreamBatch& batch) {
-  if (has_ended_ || batch.missed_count > batch.first_sequence) {
+  if (has_ended_ || batch.get_start_sequence() > batch.first_sequence) {
     return;
   }
-  if (!subscription_.cursor.empty()) {
-    subscription_ = {subscription_.request_id, subscription_.kind, batch.first_sequence};
+  if (!get_unresolved_cursor().empty()) {
+    subscription_.start_sequence = batch.first_sequence;
+    subscription_.is_cursor_open = true;
     send_subscription();
     initial_missed_count_ = batch.missed_count;
     return;
@@ -77,8 +78,8 @@ void Stream::handle_batch(const protocol::StreamBatch& batch) {
 
   // Another copy of a deferred record would not help, and could delay what the sink waits for.
   const auto is_deferred = [&] { return retry_time_ != MonotonicTime::max(); };
-  const bool is_delivered = batch.first_sequence - batch.missed_count <= expected &&
-                            !is_deferred() && deliver_batch(batch);
+  const bool is_delivered =
+      batch.get_start_sequence() <= expected && !is_deferred() && deliver_batch(batch);
   if (!is_delivered) {
     buffer_batch(batch);
   }
@@ -93,8 +94,8 @@ void Stream::handle_batch(const protocol::StreamBatch& batch) {
 }
 
 void Stream::buffer_batch(const protocol::StreamBatch& batch) {
-  const std::uint64_t start = batch.first_sequence - batch.missed_count;
-  if (!batch.records.empty() && buffered_bytes_ < kMaxBufferedBytes &&
+  const std::uint64_t start = batch.get_start_sequence();
+  if ((!batch.records.empty() || batch.hidden_count > 0) && buffered_bytes_ < kMaxBufferedBytes &&
       !buffered_batches_.contains(start)) {
     buffered_bytes_ += buffered_batches_.emplace(start, encode_bytes(batch)).first->second.size();
   }
@@ -103,7 +104,9 @@ void Stream::buffer_batch(const protocol::StreamBatch& batch) {
 bool Stream::deliver_batch(const protocol::StreamBatch& batch) {
   std::uint64_t& next = *subscription_.start_sequence;
   if (batch.first_sequence > next && !has_ended_) {
-    invoke_if_set(sink_.on_gap, next, batch.first_sequence - next);
+    if (batch.missed_count > 0) {
+      invoke_if_set(sink_.on_gap, next, batch.first_sequence - next);
+    }
     next = batch.first_sequence;
   }
   for (; !has_ended_ && next - batch.first_sequence < batch.records.size(); ++next) {

@@ -41,7 +41,9 @@ class Stream {
   void fail(Error error);
   [[nodiscard]] SiteId get_site() const { return site_; }
   /// Empty once the site has reported the cursor's position.
-  [[nodiscard]] const std::string& get_unresolved_cursor() const { return subscription_.cursor; }
+  [[nodiscard]] std::string get_unresolved_cursor() const {
+    return subscription_.is_cursor_open ? "" : subscription_.cursor;
+  }
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 
  private:

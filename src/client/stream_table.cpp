@@ -73,12 +73,23 @@ void StreamTable::follow_changes(StreamId id, const StreamOptions& options,
 void StreamTable::add_stream(StreamId id, protocol::StreamKind kind, const StreamOptions& options,
                              StreamSink sink) {
   const SiteId site = options.site.value_or(context_.get_options().home_site);
+  if (!options.tables.empty() &&
+      (options.cursor.empty() || kind != protocol::StreamKind::kChanges)) {
+    context_.defer_callback(
+        std::move(sink.on_error),
+        Error{Reason::kInvalidRequest, "tables requires a cursor of the change stream"});
+    return;
+  }
   if (auto error = context_.admit_operation(site)) {
     context_.defer_callback(std::move(sink.on_error), std::move(*error));
     return;
   }
-  protocol::Subscribe subscription{static_cast<protocol::RequestId>(id), kind,
-                                   options.start_sequence, options.cursor};
+  protocol::Subscribe subscription{static_cast<protocol::RequestId>(id),
+                                   kind,
+                                   options.start_sequence,
+                                   options.cursor,
+                                   options.tables,
+                                   context_.get_catalog_version()};
   streams_.try_emplace(id, context_, site, std::move(subscription), std::move(sink));
 }
 

@@ -2,6 +2,7 @@
 // They are only read.
 #pragma once
 
+#include "migration/format4_events.h"
 #include "migration/format4_firings.h"
 #include "state/snapshot_items.h"
 
@@ -31,6 +32,7 @@ using RetiredRecord = TaggedVariant<             //
     Tagged<8, format4::BlockRecord>,             //
     Tagged<11, format4::FinishRecord>,           //
     Tagged<13, format4::HandoffRecord>,          //
+    Tagged<20, Format4EventPolicy>,              //
     Tagged<23, Format3ArmingRecord>,             //
     Tagged<29, Format3PeerPointRecord>,          //
     Tagged<34, format4::HandoffProgressRecord>,  //
@@ -49,6 +51,9 @@ using RetiredItem = TaggedVariant<          //
     Tagged<4, format4::HomeBlockItem>,      //
     Tagged<7, format4::FiringItem>,         //
     Tagged<8, format4::BasicEpisodesItem>,  //
+    Tagged<15, Format4EventPolicy>,         //
+    Tagged<16, Format4EventTotals>,         //
+    Tagged<17, Format4EventBlock>,          //
     Tagged<24, Format3History>,             //
     Tagged<29, format4::EpisodesItem>,      //
     Tagged<30, format4::HandedFamilyItem>   //

@@ -290,9 +290,15 @@ struct Subscribe {
   StreamKind kind = StreamKind::kOutcomes;
   /// nullopt: the end of the stream. 0: its origin.
   std::optional<std::uint64_t> start_sequence;
-  /// If not empty, the request starts no subscription. It creates this cursor at `start_sequence`
-  /// if it is new, and is answered by a StreamBatch without records at the cursor's position.
+  /// If not empty and `is_cursor_open` is false, the request starts no subscription. It creates
+  /// this cursor at `start_sequence` if it is new, sets its `tables`, and is answered by a
+  /// StreamBatch without records at the cursor's position.
   std::string cursor;
+  /// The tables whose changes to send. Empty: all.
+  std::vector<std::string> tables;
+  /// A site that lacks one of `tables` waits for this version.
+  program::CatalogVersion catalog_version = 0;
+  bool is_cursor_open = false;
 };
 
 /// Answered by Acknowledgement once the change is replicated.
@@ -317,12 +323,20 @@ struct StreamBatch {
   std::uint64_t first_sequence = 0;
   /// Number of records just before `first_sequence` that were requested but are not retained.
   std::uint64_t missed_count = 0;
-  /// Encoded records. One that the role may not read is empty.
+  /// Encoded records. One that the subscriber does not follow is empty.
   std::vector<ByteView> records;
   /// The sequence number of the stream's first record.
   std::uint64_t origin = 0;
   /// No record so far has a later timestamp, so a read from this one on includes them all.
   Timestamp clock{};
+  /// Number of records just before `first_sequence` that the subscriber does not follow. It is 0 if
+  /// `missed_count` is not.
+  std::uint64_t hidden_count = 0;
+
+  /// The first record that the batch accounts for.
+  [[nodiscard]] std::uint64_t get_start_sequence() const {
+    return first_sequence - missed_count - hidden_count;
+  }
 };
 
 /// Reads one page of a table's rows at the addressed site, for backups and exports. Each request

@@ -23,7 +23,8 @@ std::vector<Row> take_rows(TransactionResult&& result) {
 
 std::optional<std::int64_t> EventScanner::fetch_end_sequence() {
   const std::vector<Row> rows = take_rows(BlockingClient(client_).execute_sql(
-      "SELECT first_sequence + event_count FROM firmdb_event_logs WHERE site = $1 AND name = $2",
+      "SELECT 1 + event_count + evicted_by_age + evicted_by_size FROM firmdb_event_logs "
+      "WHERE site = $1 AND name = $2",
       {std::int64_t{site_}, table_.name}, kQueryOptions));
   return rows.empty() ? std::nullopt : std::optional(std::get<std::int64_t>(rows[0].at(0)));
 }
@@ -43,9 +44,19 @@ std::vector<Row> EventScanner::fetch_rows() {
 
 void EventScanner::skip_evicted_events(std::int64_t end_sequence) {
   if (end_sequence > next_sequence_) {
-    frontend_.send_warning(fmt::format("site {} has evicted sequence {} to {} of {}", site_,
-                                       next_sequence_, end_sequence - 1, table_.name));
+    evicted_ = {evicted_.event_count == 0 ? next_sequence_ : evicted_.first_sequence,
+                end_sequence - 1, evicted_.event_count + (end_sequence - next_sequence_)};
     next_sequence_ = end_sequence;
+  }
+}
+
+void EventScanner::report_evicted_events() {
+  const auto [first, last, event_count] = std::exchange(evicted_, {});
+  if (event_count > 0) {
+    frontend_.send_warning(fmt::format(
+        "site {} has evicted {}sequence {} to {} of {}", site_,
+        event_count == last - first + 1 ? "" : fmt::format("{} events within ", event_count), first,
+        last, table_.name));
   }
 }
 
@@ -63,6 +74,7 @@ std::optional<std::vector<Row>> EventScanner::read_page() {
   }
   if (rows.empty() || next_sequence_ == *end_sequence_) {
     skip_evicted_events(*end_sequence_);
+    report_evicted_events();
     ++site_;
     next_sequence_ = 1;
     end_sequence_.reset();

@@ -19,10 +19,17 @@ class EventScanner {
   std::optional<std::vector<Row>> read_page();
 
  private:
+  struct EvictedEvents {
+    std::int64_t first_sequence = 0;
+    std::int64_t last_sequence = 0;
+    std::int64_t event_count = 0;
+  };
+
   /// Returns nullopt if `site_` does not exist. The client's cluster file may lack added sites.
   std::optional<std::int64_t> fetch_end_sequence();
   std::vector<Row> fetch_rows();
   void skip_evicted_events(std::int64_t end_sequence);
+  void report_evicted_events();
 
   Client& client_;
   const program::Table& table_;
@@ -31,6 +38,8 @@ class EventScanner {
   std::int64_t next_sequence_ = 1;
   /// nullopt before the first page of `site_`.
   std::optional<std::int64_t> end_sequence_;
+  /// Those of `site_` before `next_sequence_`.
+  EvictedEvents evicted_;
 };
 
 }  // namespace firmdb::session

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMaxCursorCount = 256;
 constexpr std::size_t kMaxNameBytes = 63;
+constexpr std::size_t kMaxTableCount = 64;
 /// Of each kind and client. The one with the lowest request id is forgotten first.
 constexpr std::size_t kMaxServedRequests = 8192;
 /// A client's transport keeps a copy of a request for at most kMaxTimeout.
@@ -38,6 +39,64 @@ bool has_restore_gap(const state::ShardState& state, const state::Cursor& cursor
 
 }  // namespace
 
+CursorService::CursorService(site::LeaderContext& context, ClientLink& link,
+                             const txn::CatalogPointer& catalog)
+    : context_(context),
+      link_(link),
+      cursors_(context.state.cursors),
+      filters_(context.state.cursor_tables),
+      skipper_(context, catalog, cursors_, filters_) {
+  if (const std::uint64_t max_bytes = context.node.options.cursor_retention_bytes;
+      max_bytes != context.state.cursor_policy.max_bytes) {
+    context.log.append_record(state::CursorPolicy{max_bytes});
+  }
+}
+
+void CursorService::adopt_catalog(const program::Catalog& catalog) {
+  for (auto& [name, filter] : filters_) {
+    if (add_table_ids(catalog, filter)) {
+      context_.log.append_record(state::CursorTablesRecord{name, filter});
+    }
+  }
+}
+
+std::optional<Error> CursorService::check_tables(const Caller& caller,
+                                                 const protocol::Subscribe& request) const {
+  if (request.tables.size() >
+      (request.kind == protocol::StreamKind::kChanges ? kMaxTableCount : 0)) {
+    return Error{Reason::kLimitExceeded,
+                 fmt::format("a cursor of the change stream names at most {} tables, not {}",
+                             kMaxTableCount, request.tables.size())};
+  }
+  for (const auto& [name, ids] :
+       make_table_filter(request.tables, get_table_filter(filters_, request.cursor))) {
+    const program::Table* table = caller.catalog->find_table(name);
+    if (!ids.empty()) {
+      continue;
+    }
+    if (table == nullptr || table->kind != program::TableKind::kDurable) {
+      return Error{Reason::kInvalidRequest,
+                   fmt::format("table \"{:.100}\" {}", name,
+                               table == nullptr ? "does not exist"
+                                                : "is not durable, so it has no changes")};
+    }
+    if (!can_read_table(caller.role, table->id)) {
+      return caller.make_denial(fmt::format("follow table \"{}\"", name));
+    }
+  }
+  return std::nullopt;
+}
+
+void CursorService::set_tables(const Caller& caller, const protocol::Subscribe& request) {
+  const state::TableFilter& previous = get_table_filter(filters_, request.cursor);
+  state::TableFilter filter = make_table_filter(request.tables, previous);
+  add_table_ids(*caller.catalog, filter);
+  if (filter != previous) {
+    context_.log.append_record(state::CursorTablesRecord{request.cursor, filter});
+    filters_[request.cursor] = std::move(filter);
+  }
+}
+
 CursorService::ServedRequests& CursorService::use_served_requests(const Caller& caller) {
   const MonotonicTime now = context_.node.now.monotonic;
   if (now >= next_purge_at_) {
@@ -53,7 +112,8 @@ CursorService::ServedRequests& CursorService::use_served_requests(const Caller& 
 
 Handling CursorService::handle_open(const Caller& caller, const protocol::Subscribe& request) {
   const state::RecordRing& stream = get_stream(context_.state, request.kind);
-  if (!stream.is_numbered()) {
+  if (!stream.is_numbered() ||
+      (caller.catalog->source.version < request.catalog_version && check_tables(caller, request))) {
     return Handling::kDeferred;
   }
   Result<std::uint64_t> position = open_cursor(caller, request);
@@ -81,6 +141,9 @@ Result<std::uint64_t> CursorService::open_cursor(const Caller& caller,
   if (auto error = check_name(name)) {
     return std::move(*error);
   }
+  if (auto error = check_tables(caller, request)) {
+    return std::move(*error);
+  }
   auto& served = use_served_requests(caller).subscriptions;
   const bool is_copy = !served.insert(request.request_id).second;
   if (served.size() > kMaxServedRequests) {
@@ -93,6 +156,9 @@ Result<std::uint64_t> CursorService::open_cursor(const Caller& caller,
     if (found->second.is_outcomes != is_outcomes) {
       return Error{Reason::kInvalidRequest, fmt::format("cursor \"{}\" belongs to the {} stream",
                                                         name, is_outcomes ? "change" : "outcome")};
+    }
+    if (!is_copy) {
+      set_tables(caller, request);
     }
     return found->second.next_sequence;
   }
@@ -109,6 +175,7 @@ Result<std::uint64_t> CursorService::open_cursor(const Caller& caller,
   if (const auto* sequence = std::get_if<std::uint64_t>(&start)) {
     const state::Cursor& cursor = cursors_[name] = {caller.role.name, is_outcomes, *sequence};
     context_.log.append_record(state::CursorRecord{name, cursor});
+    set_tables(caller, request);
   }
   return start;
 }
@@ -182,6 +249,7 @@ std::optional<Error> CursorService::drop_cursor(const Caller& caller, const std:
     return make_owner_error(caller, name);
   }
   cursors_.erase(found);
+  filters_.erase(name);
   context_.log.append_record(state::CursorRecord{name});
   return std::nullopt;
 }

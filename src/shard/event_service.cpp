@@ -15,7 +15,8 @@ EventService::EventService(site::LeaderContext& context) : context_(context) {
   const state::EventPolicy policy{
       options.event_log_criticality, options.event_retention_bytes, options.event_retention,
       options.event_log_criticality == logged.min_criticality ? logged.configured_at
-                                                              : context.node.now.wall};
+                                                              : context.node.now.wall,
+      true};
   if (policy != logged) {
     context.log.append_record(policy);
   }
@@ -67,11 +68,12 @@ void describe_event_logs(const state::EventStore& events, protocol::StatusReply&
       status.metrics.push_back({name, std::move(labels), static_cast<double>(value)});
     };
     add_sample("firmdb_event_log_events", {label}, ring.get_event_count());
-    add_sample("firmdb_event_log_bytes", {label}, totals.byte_count);
+    add_sample("firmdb_event_log_bytes", {label}, ring.get_byte_count());
     add_sample("firmdb_event_log_evictions_total", {label, {"cause", "age"}},
                totals.evicted_by_age_count);
     add_sample("firmdb_event_log_evictions_total", {label, {"cause", "size"}},
                totals.evicted_by_size_count);
+    add_sample("firmdb_event_log_evicted_findings_total", {label}, totals.evicted_finding_count);
   }
 }
 

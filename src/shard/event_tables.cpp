@@ -84,6 +84,33 @@ void append_rule_change_columns(ByteView encoded, Row& row) {
               event.change.name, to_bigint(event.catalog_version), to_text(event.change.sql)});
 }
 
+/// Reads an event log in sequence order, while the log may change between two calls.
+class EventReader {
+ public:
+  EventReader(const state::EventRing& ring, std::uint64_t sequence)
+      : ring_(ring), next_sequence_(sequence) {}
+
+  std::optional<state::NumberedRecord> read_event() {
+    // Only an append or an eviction changes the log.
+    if (const std::pair version(ring_.get_end_sequence(), ring_.get_event_count());
+        std::exchange(version_, version) != version) {
+      events_ = ring_.read_events(next_sequence_);
+    }
+    const std::optional<state::NumberedRecord> event = events_.peek_record();
+    if (event) {
+      events_.pop_record();
+      next_sequence_ = event->sequence + 1;
+    }
+    return event;
+  }
+
+ private:
+  const state::EventRing& ring_;
+  std::uint64_t next_sequence_;
+  std::pair<std::uint64_t, std::uint64_t> version_;
+  state::RecordMerger events_;
+};
+
 }  // namespace
 
 SystemScan::Generator make_event_generator(const TableSource& source, state::EventLogKind kind,
@@ -94,23 +121,21 @@ SystemScan::Generator make_event_generator(const TableSource& source, state::Eve
                                           static_cast<std::int64_t>(end));
   const auto first = std::ranges::partition_point(
       sequences, [&](std::int64_t sequence) { return source.make_key(sequence) < range.begin; });
-  return [source, kind, &ring, end,
-          next = first == sequences.end() ? end : static_cast<std::uint64_t>(*first)](
-             SystemScan& scan) mutable {
-    const std::uint64_t sequence = std::max(next, ring.get_first_sequence());
-    next = sequence + 1;
-    return sequence < end && scan.emit_row(
-                                 source.make_key(to_bigint(sequence)),
-                                 [&](program::ColumnMask columns) {
-                                   const ByteView event = ring.get_records().get_record(sequence);
-                                   Row row{source.get_site(), to_bigint(sequence)};
-                                   if (kind == state::EventLogKind::kFirings) {
-                                     append_firing_columns(event, columns, row);
-                                   } else {
-                                     append_rule_change_columns(event, row);
-                                   }
-                                   return row;
-                                 });
+  EventReader reader(ring, first == sequences.end() ? end : static_cast<std::uint64_t>(*first));
+  return [source, kind, end, reader](SystemScan& scan) mutable {
+    const std::optional<state::NumberedRecord> event = reader.read_event();
+    return event && event->sequence < end &&
+           scan.emit_row(
+               source.make_key(to_bigint(event->sequence)),
+               [&](program::ColumnMask columns) {
+                 Row row{source.get_site(), to_bigint(event->sequence)};
+                 if (kind == state::EventLogKind::kFirings) {
+                   append_firing_columns(event->bytes, columns, row);
+                 } else {
+                   append_rule_change_columns(event->bytes, row);
+                 }
+                 return row;
+               });
   };
 }
 
@@ -132,10 +157,11 @@ SystemScan::Generator make_event_log_generator(const TableSource& source) {
                    policy.max_age,
                    to_bigint(ring.get_first_sequence()),
                    to_bigint(ring.get_event_count()),
-                   to_bigint(totals.byte_count),
+                   to_bigint(ring.get_byte_count()),
                    to_bigint(totals.evicted_by_age_count),
                    to_bigint(totals.evicted_by_size_count),
-                   to_timestamp(totals.evicted_until)};
+                   to_timestamp(totals.evicted_until),
+                   to_timestamp(totals.findings_evicted_until)};
       });
     }
     return false;

@@ -365,7 +365,9 @@ void Leader::describe_load(protocol::StatusReply& status) const {
   add_gauge("firmdb_log_latency_seconds",
             std::chrono::duration<double>(context_.log.get_latency()).count());
   context_.router.describe_peers(status);
-  describe_cursors(context_, status);
+  if (catalog_) {
+    describe_cursors(context_, *catalog_, status);
+  }
 }
 
 }  // namespace firmdb::shard

@@ -63,6 +63,7 @@ void Leader::adopt_compiled_catalog() {
   if (catalogs.has_reached(initial_catalog_version_) && catalogs.get_latest() != catalog_) {
     catalog_ = catalogs.get_latest();
     streams_.adopt_catalog(*catalog_);
+    cursors_.adopt_catalog(*catalog_);
     time_rules_.adopt_catalog(catalog_);
     coordinator_.on_catalog_compiled(*catalog_);
     // A subscription looks its role up by name, which does not show that the login is void.
@@ -98,8 +99,9 @@ Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Req
             if (login.role != login.identity) {
               acting_subscribers_[peer] = login;
             }
-            handling = body.cursor.empty() ? streams_.handle_subscribe(caller, body)
-                                           : cursors_.handle_open(caller, body);
+            handling = body.cursor.empty() || body.is_cursor_open
+                           ? streams_.handle_subscribe(caller, body)
+                           : cursors_.handle_open(caller, body);
           },
           [&](protocol::UpdateCursor& body) { cursors_.handle_update(caller, body); },
           [&](protocol::Unsubscribe& body) { streams_.remove_subscription(peer, body.request_id); },

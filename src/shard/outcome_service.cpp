@@ -50,9 +50,11 @@ Decision OutcomeService::explain_missing_outcome(const TransactionId& id, WallTi
   }
   if (!id.is_from_client() || get_home_shard(id) != context_.get_shard() ||
       id.get_client_deadline() <= outcomes.newest_evicted_deadline) {
-    return {.error = {Reason::kNotRetained,
-                      "the site retains no outcome with this id: it is older than "
-                      "outcome_retention_bytes covers, or the id is mistyped"}};
+    return {
+        .error = {Reason::kNotRetained,
+                  "the site retains no outcome with this id: it is older than "
+                  "outcome_retention_bytes covers and in no event log that the role may read, or "
+                  "the id is mistyped"}};
   }
   // The client that created an id knows whether it did so before the restore.
   if (!is_closed && id.get_client_deadline() <= outcomes.max_restored_deadline) {
@@ -82,6 +84,12 @@ void OutcomeService::handle_get_outcome(const Caller& caller, const protocol::Ge
       context_.log.request_confirming_entry(),
       [this, request, peer = caller.peer, catalog = caller.catalog, role = &caller.role] {
         std::optional<Outcome> outcome = context_.state.outcomes.find_outcome(request.id);
+        const bool is_in_stream = outcome.has_value();
+        if (!is_in_stream && !request.id.is_from_client() &&
+            can_read_table(*role, program::kEventsTable) &&
+            coordinator_.find_transaction(request.id) == nullptr) {
+          outcome = context_.state.events.find_outcome(request.id);
+        }
         if (!outcome) {
           outcome = {.info = {request.id},
                      .decision = explain_missing_outcome(request.id, context_.state.clock.horizon,
@@ -90,9 +98,10 @@ void OutcomeService::handle_get_outcome(const Caller& caller, const protocol::Ge
           if (const txn::Transaction* transaction = coordinator_.find_transaction(request.id)) {
             outcome->info.deadline = transaction->info.deadline;
           }
-        } else if (get_access(*role, *catalog, context_.state, protocol::StreamKind::kOutcomes,
+        } else if (is_in_stream &&
+                   get_access(*role, *catalog, context_.state, protocol::StreamKind::kOutcomes,
                               context_.state.outcomes.find_sequence(request.id).value()) !=
-                   Access::kVisible) {
+                       Access::kVisible) {
           // Whoever knows a client's id may learn how the transaction ended, but not its data.
           const Decision& full = outcome->decision;
           outcome = {.info = {request.id},

@@ -2,32 +2,23 @@
 
 #include <random>
 
+#include "state/outcome_prefix.h"
+
 namespace firmdb::shard {
 
 using protocol::StreamKind;
 
 namespace {
 
-TransactionInfo decode_info(ByteView outcome) {
-  ByteReader reader(outcome);
-  TransactionInfo info;
-  decode_from(reader, info);
-  return info;
-}
-
-program::TableId decode_table_id(ByteView change) {
-  return static_cast<program::TableId>(ByteReader(change).read_varint());
-}
-
 /// A role sees the outcomes of the procedures that it may execute, or all with SELECT on
 /// firmdb_transactions.
 Access get_outcome_access(const program::Role& role, const program::Catalog& catalog,
-                          const state::OutcomeStore& outcomes, std::uint64_t sequence) {
+                          const state::OutcomeStore& outcomes, ByteView name,
+                          std::uint64_t sequence) {
   if (can_read_table(role, program::kTransactionsTable)) {
     return Access::kVisible;
   }
-  const std::string name = decode_info(outcomes.records.get_record(sequence)).procedure;
-  const auto start = outcomes.procedure_starts.find(name);
+  const auto start = outcomes.procedure_starts.find(absl::string_view(name.data(), name.size()));
   if (start != outcomes.procedure_starts.end() &&
       role.dropped_objects.contains(start->second.find_procedure_id(sequence))) {
     return Access::kVisible;
@@ -47,7 +38,7 @@ Access get_outcome_access(const program::Role& role, const program::Catalog& cat
 
 Access get_change_access(const program::Role& role, const program::Catalog& catalog,
                          ByteView change) {
-  const program::TableId table = decode_table_id(change);
+  const auto table = static_cast<program::TableId>(ByteReader(change).read_varint());
   if (can_read_table(role, table) || role.dropped_objects.contains(table)) {
     return Access::kVisible;
   }
@@ -56,28 +47,27 @@ Access get_change_access(const program::Role& role, const program::Catalog& cata
 
 }  // namespace
 
-Access get_access(const program::Role& role, const program::Catalog& catalog,
-                  const state::ShardState& state, StreamKind kind, std::uint64_t sequence) {
+Access get_subject_access(const program::Role& role, const program::Catalog& catalog,
+                          const state::ShardState& state, StreamKind kind, ByteView subject,
+                          std::uint64_t sequence) {
   if (role.is_administrator) {
     return Access::kVisible;
   }
   const Access access = kind == StreamKind::kChanges
-                            ? get_change_access(role, catalog, state.changes.get_record(sequence))
-                            : get_outcome_access(role, catalog, state.outcomes, sequence);
+                            ? get_change_access(role, catalog, subject)
+                            : get_outcome_access(role, catalog, state.outcomes, subject, sequence);
   return access == Access::kHidden && catalog.source.version < state.min_role_version
              ? Access::kUnknown
              : access;
 }
 
-Bytes get_access_key(const state::ShardState& state, StreamKind kind, std::uint64_t sequence) {
+Access get_access(const program::Role& role, const program::Catalog& catalog,
+                  const state::ShardState& state, StreamKind kind, std::uint64_t sequence) {
   const ByteView record = get_stream(state, kind).get_record(sequence);
-  if (kind == StreamKind::kChanges) {
-    return encode_bytes(decode_table_id(record));
-  }
-  const std::string name = decode_info(record).procedure;
-  const auto& starts = state.outcomes.procedure_starts;
-  const auto start = starts.find(name);
-  return encode_bytes(start != starts.end() ? start->second.find_procedure_id(sequence) : 0) + name;
+  return get_subject_access(
+      role, catalog, state, kind,
+      kind == StreamKind::kChanges ? record : state::peek_outcome_prefix(record).procedure,
+      sequence);
 }
 
 state::StreamOriginRecord draw_origins(ShardId shard, WallTime time) {

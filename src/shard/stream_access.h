@@ -32,10 +32,12 @@ Access get_access(const program::Role& role, const program::Catalog& catalog,
                   const state::ShardState& state, protocol::StreamKind kind,
                   std::uint64_t sequence);
 
-/// Returns what decides the access to a retained record: its table or its procedure. If a record is
-/// hidden from a role, so is every earlier one with the same key.
-Bytes get_access_key(const state::ShardState& state, protocol::StreamKind kind,
-                     std::uint64_t sequence);
+/// Like get_access() for any record. `subject` is the name of an outcome's procedure, or starts
+/// with the id of a change's table as a varint. If a record is hidden from a role, so is every
+/// earlier one with the same state::write_group_key().
+Access get_subject_access(const program::Role& role, const program::Catalog& catalog,
+                          const state::ShardState& state, protocol::StreamKind kind,
+                          ByteView subject, std::uint64_t sequence);
 
 /// Returns the sequence number that `request.start_sequence` stands for, if `stream` has it.
 Result<std::uint64_t> resolve_start_sequence(const state::RecordRing& stream,

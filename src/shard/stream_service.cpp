@@ -10,6 +10,8 @@ constexpr Duration kMaxSilentTime = std::chrono::seconds(1);
 constexpr Duration kProbeLifetime = std::chrono::milliseconds(250);
 constexpr std::size_t kMaxBatchBytes = std::size_t{16} << 10U;
 constexpr std::size_t kMaxHiddenCount = 1024;
+/// A longer hole between two held records ends their batch.
+constexpr std::uint64_t kMaxHoleLength = 64;
 /// More records than fit in a batch.
 constexpr std::size_t kMaxLiveRecordCount = 1024;
 constexpr Duration kMinRetryInterval = std::chrono::milliseconds(1);
@@ -84,12 +86,18 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
     const auto [entry, is_new] = subscriptions_.try_emplace(key);
     Subscription& subscription = entry->second;
     // A subscriber asks again when a live batch overtakes earlier ones, and so has a backlog too.
-    subscription = {.kind = request.kind,
-                    .role = caller.role.name,
-                    .client_id = caller.client_id,
-                    .next_sequence = std::get<std::uint64_t>(start),
-                    .served_at = subscription.served_at,
-                    .repaired_at = subscription.repaired_at};
+    subscription = {
+        .kind = request.kind,
+        .role = caller.role.name,
+        .tables = is_new ? make_table_filter(
+                               request.tables,
+                               get_table_filter(context_.state.cursor_tables, request.cursor))
+                         : std::move(subscription.tables),
+        .client_id = caller.client_id,
+        .next_sequence = std::get<std::uint64_t>(start),
+        .served_at = subscription.served_at,
+        .repaired_at = subscription.repaired_at};
+    add_table_ids(*caller.catalog, subscription.tables);
     if (!is_new) {
       grant_repair(caller.peer, subscription);
     }
@@ -124,6 +132,9 @@ void StreamService::adopt_catalog(const program::Catalog& catalog) {
       context_.log.append_record(state::ProcedureRecord{procedure->name, procedure->id});
     }
   }
+  for (auto& [key, subscription] : subscriptions_) {
+    add_table_ids(catalog, subscription.tables);
+  }
 }
 
 void StreamService::record_hello(PeerId peer) {
@@ -152,43 +163,61 @@ void StreamService::remove_peer(PeerId peer) {
   absl::erase_if(subscriptions_, [&](const auto& entry) { return entry.first.first == peer; });
 }
 
-std::size_t StreamService::send_batch(const SubscriptionKey& key, Subscription& subscription,
-                                      Priority priority, std::size_t max_bytes) {
-  const state::RecordRing& ring = get_stream(context_.state, subscription.kind);
+std::size_t StreamService::fill_batch(Subscription& subscription, std::size_t max_bytes) {
   const program::Catalog& catalog = *catalogs_.get_latest();
-  const program::Role& role = *catalog.find_role(subscription.role);
+  const StreamView view(context_.state, catalog, subscription.kind,
+                        catalog.find_role(subscription.role), subscription.tables);
+  const state::RecordRing& ring = view.get_ring();
   std::uint64_t& sequence = subscription.next_sequence;
-  batch_.request_id = key.second;
-  batch_.origin = ring.get_origin();
-  batch_.clock = context_.log.get_clock();
-  batch_.first_sequence = std::max(sequence, ring.get_first_sequence());
-  batch_.missed_count = batch_.first_sequence - sequence;
+  Backlog backlog = view.read_backlog(sequence);
+  batch_.missed_count = 0;
   batch_.records.clear();
+  subscription.awaits_catalog = backlog.awaits_catalog;
+  if (sequence < backlog.ring_start && !backlog.awaits_catalog) {
+    const bool has_gap = sequence < backlog.gap_end;
+    const std::uint64_t next =
+        std::min(backlog.get_next_sequence(), has_gap ? backlog.gap_end : UINT64_MAX);
+    (has_gap ? batch_.missed_count : subscription.hidden_count) += next - sequence;
+    sequence = next;
+  }
+  batch_.first_sequence = sequence;
   std::size_t byte_count = 0;
-  bool has_visible_record = false;
-  for (sequence = batch_.first_sequence;
-       sequence < ring.get_end_sequence() && byte_count < max_bytes; ++sequence) {
-    const ByteView record = ring.get_record(sequence);
-    const Access access = get_access(role, catalog, context_.state, subscription.kind, sequence);
-    subscription.awaits_catalog = access == Access::kUnknown;
-    if (subscription.awaits_catalog) {
+  while (sequence < ring.get_end_sequence() && byte_count < max_bytes &&
+         !subscription.awaits_catalog) {
+    state::NumberedRecord record{sequence};
+    if (sequence >= backlog.ring_start) {
+      record.bytes = ring.get_record(sequence);
+    } else if (const std::uint64_t next = backlog.get_next_sequence(); next == sequence) {
+      record = backlog.records.peek_record().value();
+      backlog.records.pop_record();
+    } else if (sequence < backlog.gap_end || next - sequence > kMaxHoleLength) {
       break;
     }
-    const bool is_visible = access == Access::kVisible;
-    batch_.records.push_back(is_visible ? record : ByteView());
-    byte_count += record.size();
-    has_visible_record |= is_visible;
+    const Access access = record.bytes.empty() ? Access::kHidden : view.get_access(record);
+    subscription.awaits_catalog = access == Access::kUnknown;
+    if (!subscription.awaits_catalog) {
+      batch_.records.push_back(access == Access::kVisible ? record.bytes : ByteView());
+      byte_count += std::max<std::size_t>(record.bytes.size(), 1);
+      ++sequence;
+    }
   }
-  const std::uint64_t hidden_count = std::exchange(subscription.hidden_count, 0);
+  return byte_count;
+}
+
+std::size_t StreamService::send_batch(const SubscriptionKey& key, Subscription& subscription,
+                                      Priority priority, std::size_t max_bytes) {
+  const std::size_t byte_count = fill_batch(subscription, max_bytes);
+  batch_.request_id = key.second;
+  batch_.origin = get_stream(context_.state, subscription.kind).get_origin();
+  batch_.clock = context_.log.get_clock();
+  batch_.hidden_count = std::exchange(subscription.hidden_count, 0);
   if (batch_.missed_count > 0) {
-    batch_.missed_count += hidden_count;
-  } else if (!has_visible_record && context_.node.now.monotonic < subscription.heartbeat_at &&
-             hidden_count < kMaxHiddenCount) {
-    subscription.hidden_count = hidden_count + batch_.records.size();
+    batch_.missed_count += std::exchange(batch_.hidden_count, 0);
+  } else if (std::ranges::all_of(batch_.records, [](ByteView record) { return record.empty(); }) &&
+             context_.node.now.monotonic < subscription.heartbeat_at &&
+             batch_.hidden_count < kMaxHiddenCount) {
+    subscription.hidden_count = batch_.hidden_count + batch_.records.size();
     return byte_count;
-  } else {
-    batch_.first_sequence -= hidden_count;
-    batch_.records.insert(batch_.records.begin(), hidden_count, ByteView());
   }
   link_.send_batch(key.first, batch_, priority);
   subscription.heartbeat_at = context_.node.now.monotonic + protocol::kStreamHeartbeatInterval;

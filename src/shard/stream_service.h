@@ -4,7 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "shard/stream_access.h"
+#include "shard/stream_view.h"
 
 namespace firmdb::shard {
 
@@ -30,12 +30,13 @@ class StreamService {
   struct Subscription {
     protocol::StreamKind kind = protocol::StreamKind::kOutcomes;
     std::string role;
+    state::TableFilter tables;
     std::uint64_t client_id = 0;
     std::uint64_t next_sequence = 0;
     MonotonicTime heartbeat_at;
     /// When send_batch() last ran, which need not have sent anything.
     MonotonicTime served_at;
-    /// Unsent records before `next_sequence`, which the role may not read.
+    /// Unsent records before `next_sequence`, which it does not follow.
     std::uint64_t hidden_count = 0;
     /// See Access::kUnknown, for the record at `next_sequence`.
     bool awaits_catalog = false;
@@ -61,7 +62,9 @@ class StreamService {
   /// Adds its work to `byte_count`, and returns when to call it again.
   MonotonicTime serve_subscription(const SubscriptionKey& key, Subscription& subscription,
                                    std::size_t& byte_count);
-  /// Returns the size of the records that it has examined.
+  /// Sets the records of `batch_`, and advances `subscription` past them. Like send_batch(), it
+  /// returns the size of the records that it has examined.
+  std::size_t fill_batch(Subscription& subscription, std::size_t max_bytes);
   std::size_t send_batch(const SubscriptionKey& key, Subscription& subscription, Priority priority,
                          std::size_t max_bytes);
 

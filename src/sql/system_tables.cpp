@@ -56,11 +56,13 @@ std::vector<program::Definition> list_system_tables() {
                    "name text, min_criticality integer, recording_since timestamptz, "
                    "max_bytes bigint, max_age interval, first_sequence bigint, event_count bigint, "
                    "byte_count bigint, evicted_by_age bigint, evicted_by_size bigint, "
-                   "evicted_until timestamptz, PRIMARY KEY (site, name)"),
+                   "evicted_until timestamptz, findings_evicted_until timestamptz, "
+                   "PRIMARY KEY (site, name)"),
       define_table(program::kCursorsTable, "firmdb_cursors",
                    "name text, role_name text, stream text, next_sequence bigint, "
                    "acknowledged_at timestamptz, lag_records bigint, lag_time interval, "
-                   "missed_records bigint, PRIMARY KEY (site, name)"),
+                   "missed_records bigint, table_names text, held_bytes bigint, "
+                   "PRIMARY KEY (site, name)"),
       define_table(program::kFailedActionsTable, "firmdb_failed_actions",
                    "action_index bigint, rule_name text, sensor text, procedure_name text, "
                    "action_site integer, idempotency_key text, state text, reason text, "

@@ -21,6 +21,9 @@ struct EventPolicy {
   Duration max_age{};
   /// When `min_criticality` took its present value.
   WallTime configured_at;
+  /// False until a site's first leader of data format 5, so that a replica that replays older
+  /// entries evicts the oldest events, like one that starts from a later checkpoint.
+  bool is_ranked = false;
 
   bool operator==(const EventPolicy&) const = default;
 };

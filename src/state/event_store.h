@@ -11,22 +11,30 @@ enum class EventLogKind : std::uint8_t { kFirings, kRuleChanges, kMaxValue = kRu
 inline constexpr EventLogKind kEventLogKinds[] = {EventLogKind::kFirings,
                                                   EventLogKind::kRuleChanges};
 
+/// Classifies a firing by its encoded Outcome alone, which does not show whether it has children.
+EventClass classify_outcome(ByteView outcome);
+
 struct EventStore {
   using Batches = std::deque<std::shared_ptr<const RuleChangeBatch>>;
 
   /// Adds an event if `policy` selects the firing. `outcome` is its encoded Outcome, and
-  /// `used_samples` is Completion::samples.
-  void add_firing(const Firing& firing, ByteView outcome, WallTime time, ByteView used_samples) {
+  /// `has_written` is true if it has committed a write, also in shadow mode.
+  void add_firing(const Firing& firing, ByteView outcome, WallTime time,
+                  const Completion& completion = {}, bool has_written = false) {
     if (policy.min_criticality) [[unlikely]] {
-      add_if_selected({time, outcome, firing.sample, used_samples});
+      add_if_selected(firing, {time, outcome, firing.sample, completion.samples}, completion,
+                      has_written);
     }
   }
   /// Adds an event of any criticality, unless `policy` records no firings.
   void add_report(ByteView outcome, WallTime time) {
     if (policy.min_criticality) {
-      firings.append_event(encode_temporary(FiringEvent{time, outcome}, scratch_), policy);
+      firings.append_event(encode_temporary(FiringEvent{time, outcome}, scratch_),
+                           classify_outcome(outcome), policy);
     }
   }
+  /// Returns the outcome in the event of the firing `id`.
+  [[nodiscard]] std::optional<Outcome> find_outcome(const TransactionId& id) const;
   void add_rule_change(const RuleChangeEvent& event);
   void stage_batch(RuleChangeBatch batch);
   /// Commits the staged batches if they belong to the version that `head` ends, or drops them.
@@ -55,7 +63,8 @@ struct EventStore {
   Batches committed_batches;
 
  private:
-  void add_if_selected(const FiringEvent& event);
+  void add_if_selected(const Firing& firing, const FiringEvent& event, const Completion& completion,
+                       bool has_written);
 
   ByteWriter scratch_;
 };

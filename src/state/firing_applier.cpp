@@ -99,7 +99,8 @@ void finish_transaction(ApplyContext& context, const TransactionId& id, Verdict&
   const ByteView outcome =
       context.state.outcomes.add_outcome(id, description, verdict, completion.output);
   if (firing != nullptr) {
-    context.state.events.add_firing(*firing, outcome, verdict.decided_at, completion.samples);
+    context.state.events.add_firing(*firing, outcome, verdict.decided_at, completion,
+                                    result == FiringResult::kWritten);
   }
   context.observer.on_outcome_logged(id, verdict, outcome);
   for (Firing& child : completion.children) {

@@ -60,14 +60,10 @@ std::shared_ptr<const RecordBlock> RecordRing::evict_block() {
   std::shared_ptr<const RecordBlock> block = std::move(blocks_.front());
   blocks_.pop_front();
   size_bytes_ -= block->data.size();
-  return block;
-}
-
-void RecordRing::drop_blocks_before(std::uint64_t sequence) {
-  while (blocks_.size() > 1 && blocks_[1]->first_sequence <= sequence) {
-    size_bytes_ -= blocks_.front()->data.size();
-    blocks_.pop_front();
+  if (on_evicted_) {
+    on_evicted_(*block);
   }
+  return block;
 }
 
 std::uint64_t RecordRing::get_first_sequence() const {

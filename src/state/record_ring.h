@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <limits>
 #include <memory>
 #include <optional>
@@ -34,8 +35,10 @@ class RecordRing {
   void append_record(ByteView record, char tag = 0);
   /// Removes and returns the oldest block if the ring is over its capacity.
   std::shared_ptr<const RecordBlock> evict_block();
-  /// Removes the blocks that end at or before `sequence`, except the newest.
-  void drop_blocks_before(std::uint64_t sequence);
+  /// evict_block() calls `handler` with each block that it has removed.
+  void set_eviction_handler(std::function<void(const RecordBlock&)> handler) {
+    on_evicted_ = std::move(handler);
+  }
 
   /// The sequence number of the stream's first record, whether or not that exists or is retained.
   [[nodiscard]] std::uint64_t get_origin() const { return origin_; }
@@ -60,6 +63,7 @@ class RecordRing {
   std::uint64_t origin_ = 0;
   std::uint64_t end_sequence_ = 0;
   std::deque<std::shared_ptr<RecordBlock>> blocks_;
+  std::function<void(const RecordBlock&)> on_evicted_;
 };
 
 }  // namespace firmdb::state

@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "state/apply_context.h"
+#include "state/stream_groups.h"
 
 namespace firmdb::state {
 namespace {
@@ -50,6 +51,16 @@ bool HandoffChannel::mark_received(std::uint64_t sequence) {
   }
   received_sequences.erase(received_sequences.begin(), next);
   return true;
+}
+
+ShardState::ShardState(ShardId own_shard, const EngineOptions& options)
+    : shard(own_shard),
+      changes(options.change_retention_bytes),
+      outcomes(options.outcome_retention_bytes) {
+  changes.set_eviction_handler(
+      [this](const RecordBlock& block) { hold_evicted_block(*this, false, block); });
+  outcomes.records.set_eviction_handler(
+      [this](const RecordBlock& block) { hold_evicted_block(*this, true, block); });
 }
 
 void ShardState::apply_records(ByteView encoded, StateObserver& observer,
@@ -123,6 +134,8 @@ void ShardState::renumber_streams(const StreamOriginRecord& origins) {
   for (auto& [name, start] : outcomes.procedure_starts) {
     move_sequence(start.first_sequence, true);
   }
+  held_changes.shift_sequences(origins.changes - changes.get_origin());
+  held_outcomes.shift_sequences(origins.outcomes - outcomes.records.get_origin());
   changes.move_origin(origins.changes);
   outcomes.records.move_origin(origins.outcomes);
 }

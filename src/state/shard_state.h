@@ -15,6 +15,7 @@
 #include "state/decided_blocks.h"
 #include "state/episodes.h"
 #include "state/event_store.h"
+#include "state/held_records.h"
 #include "state/outcome_store.h"
 #include "state/vote_store.h"
 
@@ -33,6 +34,8 @@ struct HandoffChannel {
 };
 
 using CursorMap = absl::btree_map<std::string, Cursor>;
+/// By cursor. One that it lacks follows all tables.
+using CursorTableMap = absl::btree_map<std::string, TableFilter>;
 
 /// Told of each applied record that a leader acts on. It may append records, and add unlogged
 /// readings, but must not otherwise change the state.
@@ -74,10 +77,7 @@ struct ShardState;
 using RetiredLoader = void (*)(ShardState& state, ByteReader& reader);
 
 struct ShardState {
-  ShardState(ShardId own_shard, const EngineOptions& options)
-      : shard(own_shard),
-        changes(options.change_retention_bytes),
-        outcomes(options.outcome_retention_bytes) {}
+  ShardState(ShardId own_shard, const EngineOptions& options);
   ShardState(const ShardState&) = delete;
   ShardState& operator=(const ShardState&) = delete;
 
@@ -92,6 +92,10 @@ struct ShardState {
   void collect_episodes(std::size_t slot_count);
   void set_stream_origins(const StreamOriginRecord& origins);
   void renumber_streams(const StreamOriginRecord& origins);
+  HeldRecords& get_held(bool is_outcomes) { return is_outcomes ? held_outcomes : held_changes; }
+  [[nodiscard]] const HeldRecords& get_held(bool is_outcomes) const {
+    return is_outcomes ? held_outcomes : held_changes;
+  }
 
   const ShardId shard;
   IncarnationTable incarnations;
@@ -129,6 +133,10 @@ struct ShardState {
   OutcomeStore outcomes;
   EventStore events;
   CursorMap cursors;
+  CursorTableMap cursor_tables;
+  CursorPolicy cursor_policy;
+  HeldRecords held_changes;
+  HeldRecords held_outcomes;
 };
 
 }  // namespace firmdb::state

@@ -104,8 +104,26 @@ struct ItemLoader {
   void operator()(const MapItem<EventLogKind, EventTotals>& item) const {
     state.events.get_ring(item.key).restore_totals(item.value);
   }
-  void operator()(EventBlockItem& item) const {
-    if (!state.events.get_ring(item.kind).restore_block(std::move(item.block))) {
+  void operator()(const MapItem<EventLogKind, GroupHead>& item) const {
+    state.events.get_ring(item.key).restore_head(item.value);
+  }
+  void operator()(MapItem<EventLogKind, GroupBlock>& item) const {
+    if (!state.events.get_ring(item.key).restore_block(std::move(item.value))) {
+      reader.set_failed();
+    }
+  }
+  void operator()(const CursorPolicy& item) const { state.cursor_policy = item; }
+  void operator()(CursorTablesRecord& item) const {
+    state.cursor_tables[item.cursor] = std::move(item.tables);
+  }
+  void operator()(const HeldItem<HeldRange>& item) const {
+    state.get_held(item.key).restore_range(item.value);
+  }
+  void operator()(const HeldItem<GroupHead>& item) const {
+    state.get_held(item.key).restore_head(item.value);
+  }
+  void operator()(HeldItem<GroupBlock>& item) const {
+    if (!state.get_held(item.key).restore_block(std::move(item.value))) {
       reader.set_failed();
     }
   }
@@ -184,12 +202,34 @@ void SnapshotWriter::add_shared(Tag tag, std::deque<std::shared_ptr<const Elemen
   });
 }
 
+template <typename Owner>
+void SnapshotWriter::add_groups(Owner owner, const GroupedRecords& records) {
+  for (const auto& [key, group] : records.get_groups()) {
+    add_item(MapItem<Owner, GroupHead>{owner, group.get_head()});
+  }
+  add_shared<MapItem<Owner, GroupBlock>>(owner, records.share_blocks());
+}
+
+void SnapshotWriter::add_cursors(const ShardState& state) {
+  add_item(state.cursor_policy);
+  for (const auto& [name, cursor] : state.cursors) {
+    add_item(MapItem<std::string, Cursor>{name, cursor});
+  }
+  for (const auto& [name, tables] : state.cursor_tables) {
+    add_item(CursorTablesRecord{name, tables});
+  }
+  for (const bool is_outcomes : {false, true}) {
+    add_item(HeldItem<HeldRange>{is_outcomes, state.get_held(is_outcomes).get_range()});
+    add_groups(is_outcomes, state.get_held(is_outcomes).get_records());
+  }
+}
+
 void SnapshotWriter::add_events(const EventStore& events) {
   add_item(events.policy);
   for (const EventLogKind kind : kEventLogKinds) {
     const EventRing& ring = events.get_ring(kind);
     add_item(MapItem<EventLogKind, EventTotals>{kind, ring.get_totals()});
-    add_shared<EventBlockItem>(kind, ring.get_records().share_blocks());
+    add_groups(kind, ring.get_records());
   }
   add_shared<BatchItem>(false, events.staged_batches);
   add_shared<BatchItem>(true, events.committed_batches);
@@ -240,9 +280,6 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   for (const auto& [shard, channel] : state.handoff_channels) {
     save_entry(shard, channel);
   }
-  for (const auto& [name, cursor] : state.cursors) {
-    save_entry(name, cursor);
-  }
   for (const TransactionId& id : state.unordered_firings) {
     add_item(UnorderedRecord{id});
   }
@@ -283,6 +320,7 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   add_map(state.arming.get_history_map(), save_entry);
   add_shared<BlockItem>(false, state.changes.share_blocks());
   add_shared<BlockItem>(true, state.outcomes.records.share_blocks());
+  add_cursors(state);
   add_events(state.events);
   add_client_state(state);
 }

@@ -33,6 +33,9 @@ class SnapshotWriter {
   template <typename Item, typename Tag, typename Element>
   void add_shared(Tag tag, std::deque<std::shared_ptr<const Element>> elements);
   void add_client_state(const ShardState& state);
+  template <typename Owner>
+  void add_groups(Owner owner, const GroupedRecords& records);
+  void add_cursors(const ShardState& state);
   void add_events(const EventStore& events);
 
   ByteWriter open_chunk_;

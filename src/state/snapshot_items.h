@@ -30,15 +30,14 @@ struct BlockItem {
   RecordBlock block;
 };
 
-struct EventBlockItem {
-  EventLogKind kind = EventLogKind::kFirings;
-  RecordBlock block;
-};
-
 struct BatchItem {
   bool is_committed = false;
   RuleChangeBatch batch;
 };
+
+/// A part of HeldRecords. The key is true for the outcome stream.
+template <typename Part>
+using HeldItem = MapItem<bool, Part>;
 
 using RowItem = MapItem<program::Key, StoredVersion>;
 /// A new item takes a tag from the range of its role; see state/records.h.
@@ -54,9 +53,6 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<12, OwnerRecord>,                             //
                               Tagged<13, StreamOriginRecord>,                      //
                               Tagged<14, UnorderedRecord>,                         //
-                              Tagged<15, EventPolicy>,                             //
-                              Tagged<16, MapItem<EventLogKind, EventTotals>>,      //
-                              Tagged<17, EventBlockItem>,                          //
                               Tagged<18, BatchItem>,                               //
                               Tagged<19, MapItem<std::string, Cursor>>,            //
                               Tagged<20, StoredArming>,                            //
@@ -78,7 +74,16 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<58, AbandonedAction>,                         //
                               Tagged<59, MapItem<TransactionId, HandedFamily>>,    //
                               Tagged<66, MapItem<BlockId, HomeBlock>>,             //
-                              Tagged<78, MapItem<TransactionId, Firing>>           //
+                              Tagged<78, MapItem<TransactionId, Firing>>,          //
+                              Tagged<94, EventPolicy>,                             //
+                              Tagged<95, CursorPolicy>,                            //
+                              Tagged<96, CursorTablesRecord>,                      //
+                              Tagged<97, MapItem<EventLogKind, EventTotals>>,      //
+                              Tagged<98, MapItem<EventLogKind, GroupHead>>,        //
+                              Tagged<99, MapItem<EventLogKind, GroupBlock>>,       //
+                              Tagged<100, HeldItem<HeldRange>>,                    //
+                              Tagged<101, HeldItem<GroupHead>>,                    //
+                              Tagged<102, HeldItem<GroupBlock>>                    //
                               >;
 
 }  // namespace firmdb::state::snapshot_items

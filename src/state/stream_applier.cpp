@@ -19,6 +19,7 @@ void apply_record(ApplyContext& context, CursorRecord& record) {
     context.state.cursors[record.name] = std::move(*record.cursor);
   } else {
     context.state.cursors.erase(record.name);
+    context.state.cursor_tables.erase(record.name);
   }
 }
 
@@ -28,6 +29,18 @@ void apply_record(ApplyContext& context, const ProcedureRecord& record) {
 
 void apply_record(ApplyContext& context, const StreamRenumberRecord& record) {
   context.state.renumber_streams(record.origins);
+}
+
+void apply_record(ApplyContext& context, const CursorPolicy& policy) {
+  context.state.cursor_policy = policy;
+}
+
+void apply_record(ApplyContext& context, CursorTablesRecord& record) {
+  context.state.cursor_tables[record.cursor] = std::move(record.tables);
+}
+
+void apply_record(ApplyContext& context, const StreamReleaseRecord& record) {
+  context.state.get_held(record.is_outcomes).release_records(record.group_key, record.end_sequence);
 }
 
 }  // namespace firmdb::state

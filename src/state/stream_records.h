@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "state/cursor_records.h"
 #include "state/event_records.h"
 
 namespace firmdb::state {
@@ -23,7 +24,7 @@ struct Cursor {
   /// Only this role may use it.
   std::string role;
   bool is_outcomes = false;
-  /// Every earlier record is acknowledged, or hidden from the role.
+  /// Every earlier record is acknowledged, or one that it does not follow.
   std::uint64_t next_sequence = 0;
   std::optional<WallTime> acknowledged_at;
 };
@@ -41,9 +42,10 @@ struct ProcedureRecord {
 };
 
 /// New tags: 94 to 103.
-using StreamRecords = TaggedVariant<Tagged<19, StreamOriginRecord>, Tagged<20, EventPolicy>,
-                                    Tagged<21, RuleChangeBatch>, Tagged<22, CursorRecord>,
-                                    Tagged<38, ProcedureRecord>, Tagged<40, StreamRenumberRecord>>;
+using StreamRecords = TaggedVariant<
+    Tagged<19, StreamOriginRecord>, Tagged<21, RuleChangeBatch>, Tagged<22, CursorRecord>,
+    Tagged<38, ProcedureRecord>, Tagged<40, StreamRenumberRecord>, Tagged<94, EventPolicy>,
+    Tagged<95, CursorPolicy>, Tagged<96, CursorTablesRecord>, Tagged<97, StreamReleaseRecord>>;
 
 struct ApplyContext;
 void apply_record(ApplyContext& context, const StreamOriginRecord& record);
@@ -52,5 +54,8 @@ void apply_record(ApplyContext& context, RuleChangeBatch& batch);
 void apply_record(ApplyContext& context, CursorRecord& record);
 void apply_record(ApplyContext& context, const ProcedureRecord& record);
 void apply_record(ApplyContext& context, const StreamRenumberRecord& record);
+void apply_record(ApplyContext& context, const CursorPolicy& policy);
+void apply_record(ApplyContext& context, CursorTablesRecord& record);
+void apply_record(ApplyContext& context, const StreamReleaseRecord& record);
 
 }  // namespace firmdb::state

@@ -21,6 +21,8 @@ class CursorTest : public EngineTest {
   CursorTest()
       : EngineTest([](ClusterOptions& options) {
           options.engine.change_retention_bytes = 100'000;
+          options.engine.outcome_retention_bytes = 20'000;
+          options.engine.cursor_retention_bytes = 100'000;
           options.replication.checkpoint_log_bytes = 4096;
         }) {
     define(R"(CREATE TABLE command (site integer, id integer, body text, PRIMARY KEY (site, id))
@@ -36,7 +38,9 @@ class CursorTest : public EngineTest {
         .on_record =
             [&](std::uint64_t sequence, Change&& change) {
               actuator.sequences.push_back(sequence);
-              actuator.command_ids.push_back(std::get<std::int64_t>(change.row.at(1)));
+              if (change.table != "note") {
+                actuator.command_ids.push_back(std::get<std::int64_t>(change.row.at(1)));
+              }
             },
         .on_gap = [&](std::uint64_t, std::uint64_t count) { actuator.missed_count += count; },
         .on_error = [&](const Error& error) { actuator.error = error.reason; }};
@@ -60,6 +64,21 @@ class CursorTest : public EngineTest {
                                 ++command_count_, body_bytes));
     }
     run_for(20ms);
+  }
+
+  /// Writes 3,000 bytes each time.
+  void update_note(int count) {
+    for (int index = 0; index < count; ++index) {
+      query_rows(0,
+                 "INSERT INTO note VALUES (0, repeat('x', 3000)) "
+                 "ON CONFLICT (site) DO UPDATE SET body = excluded.body");
+      run_for(10ms);
+    }
+    run_for(150ms);
+  }
+
+  std::vector<std::string> list_warnings() {
+    return get_leader(0).get_shard().get_status().warnings;
   }
 
   Rows query_cursors(std::string_view columns) {
@@ -131,19 +150,129 @@ TEST_F(CursorTest, GapIsReportedUntilItIsAcknowledged) {
 
 TEST_F(CursorTest, HiddenRecordsCauseNeitherLagNorAGap) {
   start_actuator().client->get_process().pause();
-  for (int count = 0; count < 100; ++count) {
-    query_rows(0,
-               "INSERT INTO note VALUES (0, repeat('x', 3000)) "
-               "ON CONFLICT (site) DO UPDATE SET body = excluded.body");
-    run_for(10ms);
-  }
-  run_for(150ms);
+  update_note(100);
   EXPECT_EQ(query_cursors("lag_records, acknowledged_at"), (Rows{{0, Null()}}));
   add_commands(1);
   run_for(500ms);
   const Actuator& actuator = start_actuator();
   EXPECT_EQ(actuator.missed_count, 0);
   EXPECT_THAT(actuator.command_ids, testing::ElementsAre(1));
+}
+
+TEST_F(CursorTest, BulkLoadOfAHiddenTableEvictsNoCommandOnAnyReplica) {
+  start_actuator().client->get_process().pause();
+  faults.kill_nodes({cluster.list_replicas(0).at((get_leader(0).get_id().replica + 1) % 3)}, 3s);
+  for (int count = 0; count < 3; ++count) {
+    add_commands(1);
+    update_note(100);
+  }
+  run_for(2s);
+  faults.cut_power(cluster.list_replicas(0), 100ms);
+  run_for(2s);
+  for (ReplicaIndex replica = 0; replica < 3; ++replica) {
+    get_leader(0).get_shard().transfer_leadership(replica);
+    run_for(300ms);
+    ASSERT_EQ(get_leader(0).get_id().replica, replica);
+    const Actuator& actuator = start_actuator();
+    EXPECT_THAT(actuator.command_ids, testing::ElementsAre(1, 2, 3));
+    EXPECT_EQ(actuator.missed_count, 0);
+    EXPECT_EQ(query_cursors("missed_records, held_bytes BETWEEN 1 AND 200"), (Rows{{0, true}}));
+    EXPECT_LT(get_metric("firmdb_cursor_retention_ratio"), 0.01);
+  }
+  const Actuator& actuator = start_actuator();
+  update_cursor(*actuator.client, actuator.sequences.back());
+  run_for(500ms);
+  EXPECT_EQ(query_cursors("lag_records, held_bytes"), (Rows{{0, 0}}));
+  EXPECT_EQ(get_metric("firmdb_cursor_retention_ratio"), 0);
+}
+
+TEST_F(CursorTest, CursorOfAllTablesLosesOnlyTheLargestTablesChanges) {
+  start_actuator({.cursor = "bay_1"}, "admin").client->get_process().pause();
+  for (int count = 0; count < 3; ++count) {
+    add_commands(1);
+    update_note(100);
+  }
+  const Actuator& actuator = start_actuator({.cursor = "bay_1"}, "admin");
+  EXPECT_THAT(actuator.command_ids, testing::ElementsAre(1, 2, 3));
+  EXPECT_EQ(actuator.missed_count + actuator.sequences.size(), 303);
+  EXPECT_EQ(get_metric("firmdb_cursor_missed_records"), actuator.missed_count);
+}
+
+TEST_F(CursorTest, NamedTableIsTheOnlyOneDeliveredAlsoAfterItIsReplaced) {
+  const StreamOptions options{.cursor = "bay_1", .tables = {"command"}};
+  start_actuator(options, "admin").client->get_process().pause();
+  for (int count = 0; count < 3; ++count) {
+    add_commands(1);
+    define(R"(DROP TABLE command; CREATE TABLE command (site integer, id integer, body text,
+              PRIMARY KEY (site, id)) WITH (site_column = site))");
+    update_note(100);
+  }
+  define("DROP TABLE note");
+  const Actuator& actuator = start_actuator(options, "admin");
+  EXPECT_THAT(actuator.command_ids, testing::ElementsAre(1, 2, 3));
+  EXPECT_EQ(actuator.sequences.size(), 3);
+  EXPECT_EQ(actuator.missed_count, 0);
+  EXPECT_EQ(query_cursors("table_names"), Rows{{"command"}});
+}
+
+TEST_F(CursorTest, PausedActuatorSeesNoGapForTheRecordsThatItsCursorSkipped) {
+  const Actuator& actuator = start_actuator();
+  actuator.client->get_process().pause();
+  faults.kill_nodes({&get_leader(0)}, 100ms);
+  run_for(500ms);
+  update_note(100);
+  add_commands(1);
+  update_note(100);
+  actuator.client->get_process().resume();
+  run_for(1s);
+  EXPECT_THAT(actuator.command_ids, testing::ElementsAre(1));
+  EXPECT_EQ(actuator.missed_count, 0);
+}
+
+TEST_F(CursorTest, OutcomeCursorKeepsItsProceduresOutcomes) {
+  define(R"(CREATE PROCEDURE trip() LANGUAGE plpgsql AS $$
+            BEGIN INSERT INTO command VALUES (0, 1); END $$;
+            GRANT EXECUTE ON PROCEDURE trip TO breaker)");
+  ClientProcess& client = connect_client(0, "breaker");
+  std::vector<std::string> received;
+  const auto follow_outcomes = [&] {
+    const StreamId stream = client.create_stream_id();
+    client.invoke(
+        &ClientCore::follow_outcomes, stream, StreamOptions{.cursor = "log"},
+        StreamHandler<Outcome>{
+            .on_record = [&](std::uint64_t,
+                             Outcome&& outcome) { received.push_back(outcome.info.procedure); },
+            .on_gap = [&](std::uint64_t, std::uint64_t) { received.emplace_back("gap"); }});
+    run_for(50ms);
+    client.invoke(&ClientCore::cancel_stream, stream);
+  };
+  follow_outcomes();
+  query_rows(0, "SELECT trigger_transaction(trip())");
+  update_note(400);
+  faults.kill_nodes({&get_leader(0)}, 100ms);
+  run_for(1s);
+  EXPECT_EQ(query_cursors("held_bytes > 0"), Rows{{true}});
+  follow_outcomes();
+  EXPECT_THAT(received, testing::ElementsAre("trip"));
+}
+
+TEST_F(CursorTest, StatusWarnsAtHalfOfTheLimitAndAtAGap) {
+  using testing::ElementsAre;
+  using testing::HasSubstr;
+  start_actuator().client->get_process().pause();
+  add_commands(22, 5000);
+  EXPECT_THAT(list_warnings(), testing::IsEmpty());
+  add_commands(10, 5000);
+  EXPECT_THAT(list_warnings(), ElementsAre(HasSubstr("most of them for cursor \"bay_1\"")));
+  EXPECT_NEAR(get_metric("firmdb_cursor_retention_ratio"), 0.7, 0.2);
+  EXPECT_EQ(get_metric("firmdb_cursor_missed_records"), 0);
+  add_commands(20, 5000);
+  EXPECT_LE(get_metric("firmdb_cursor_retention_ratio"), 1);
+  EXPECT_THAT(list_warnings(), testing::Contains(HasSubstr("acknowledged them: bay_1")));
+  update_cursor(*clients[0], std::nullopt);
+  run_for(200ms);
+  EXPECT_THAT(list_warnings(), testing::IsEmpty());
+  EXPECT_EQ(get_metric("firmdb_cursor_retention_ratio"), 0);
 }
 
 TEST_F(CursorTest, LagIsAMetricAndAColumn) {
@@ -183,9 +312,13 @@ TEST_F(CursorTest, InvalidRequestsChangeNothing) {
   }
   for (const StreamOptions& options :
        {StreamOptions{.cursor = "a b"}, StreamOptions{.cursor = std::string(64, 'a')},
-        StreamOptions{.start_sequence = 7, .cursor = "bay_2"}}) {
+        StreamOptions{.start_sequence = 7, .cursor = "bay_2"}, StreamOptions{.tables = {"command"}},
+        StreamOptions{.cursor = "bay_1", .tables = {"comand"}},
+        StreamOptions{.cursor = "bay_2", .tables = {"flow"}}}) {
     EXPECT_EQ(start_actuator(options).error, Reason::kInvalidRequest);
   }
+  EXPECT_EQ(start_actuator({.cursor = "bay_1", .tables = {"note"}}).error,
+            Reason::kPermissionDenied);
   std::string message;
   actuator.client->invoke(
       &ClientCore::follow_outcomes, actuator.client->create_stream_id(),

@@ -244,6 +244,32 @@ TEST_F(SmallEventLogTest, EvictionBySizeIsCounted) {
   expect_on_every_replica(statement, expected);
 }
 
+TEST_F(SmallEventLogTest, HealthyChecksEvictNeitherATripNorItsCauseAndGetOutcomeFindsBoth) {
+  define_procedure("trip()", "CALL shed_pair(0, 10);");
+  define_procedure("check_line()", "PERFORM trigger_transaction(trip(), criticality => 12);");
+  query_rows(0, "SELECT trigger_transaction(check_line(), criticality => 3)");
+  const std::string condition = "procedure_name <> 'do_nothing'";
+  const Rows expected = query_events("procedure_name, status, id", condition);
+  ASSERT_EQ(expected.size(), 2);
+  add_firings(3000, kMaxCriticality);
+  EXPECT_EQ(query_totals("first_sequence, evicted_by_size > 1000, findings_evicted_until"),
+            (Row{1, true, Null()}));
+  faults.cut_power(cluster.list_replicas(0), 100ms);
+  run_for(2s);
+  expect_on_every_replica("SELECT procedure_name, status, id FROM firmdb_events WHERE " + condition,
+                          expected);
+
+  define("CREATE ROLE viewer; GRANT EXECUTE ON PROCEDURE trip TO viewer");
+  for (const Row& event : expected) {
+    const auto get_outcome = [&](ClientProcess& client) {
+      return std::get<Outcome>(client.run_request<Result<Outcome>>(
+          &ClientCore::get_outcome, parse_transaction_id(std::get<std::string>(event[2])).value()));
+    };
+    EXPECT_EQ(Value(get_outcome(*clients[0]).info.procedure), event[0]);
+    EXPECT_EQ(get_outcome(connect_client(0, "viewer")).decision.error.reason, Reason::kNotRetained);
+  }
+}
+
 TEST_F(SmallEventLogTest, IdleSiteEvictsByAge) {
   const auto count_evictions = [&] {
     return cluster.collect_counters().at("firmdb_event_log_evictions_total:firmdb_events:age");

@@ -21,7 +21,9 @@ os.kill(os.getpid(), signal.SIGKILL)
 
 
 class EventLogTest(ClusterTestCase):
-    engine_options = "event_log_criticality = 12\nchange_retention_bytes = 65536"
+    engine_options = """event_log_criticality = 12
+        change_retention_bytes = 65536
+        cursor_retention_bytes = 65536"""
 
     def setUp(self) -> None:
         self.client = self.enterContext(firmdb.Client(self.cluster_file, site=1))
@@ -79,10 +81,26 @@ class EventLogTest(ClusterTestCase):
         with self.client.follow_changes(cursor="slow", raise_on_silence=False) as changes:
             self.assertEqual(changes.start_sequence, start_sequence + gap.exception.missed_count)
 
+    def test_named_table_outlasts_a_bulk_load_of_another(self) -> None:
+        self.client.apply_definitions(
+            "CREATE TABLE command (site int PRIMARY KEY, id int) WITH (site_column = site)"
+        )
+        self.client.follow_changes(0, cursor="bay_0", tables=["command"]).close()
+        self.client.execute_sql("INSERT INTO command VALUES (0, 17)")
+        for key in range(40):
+            self.client.execute_sql("INSERT INTO feeder VALUES (0, $1, 0, $2)", [key, "x" * 9000])
+        self.client.execute_sql("UPDATE command SET id = 18 WHERE site = 0")
+        with self.client.follow_changes(
+            0, cursor="bay_0", tables="command", raise_on_silence=False
+        ) as changes:
+            self.assertEqual([next(changes).row for _ in range(2)], [(0, 17), (0, 18)])
+
     def test_misuse_names_its_cause(self) -> None:
         with self.assertRaisesRegex(firmdb.InvalidRequestError, "ASCII letters"):
             self.client.follow_changes(cursor="bay 1")
         with self.assertRaisesRegex(firmdb.InvalidRequestError, "must not be empty"):
             self.client.follow_changes(cursor="")
+        with self.assertRaisesRegex(firmdb.InvalidRequestError, 'table "feder" does not exist'):
+            self.client.follow_changes(cursor="bay_1", tables=["feder"])
         with self.assertRaisesRegex(firmdb.InvalidRequestError, "has no cursor"):
             self.client.follow_changes().acknowledge(firmdb.StreamGapError(1, 1))

@@ -10,13 +10,14 @@ using namespace std::chrono_literals;
 
 struct EventFixture : StateFixture {
   /// Applies one entry with `count` firings and their outcomes.
-  void finish_firings(Criticality criticality, int count) {
+  void finish_firings(Criticality criticality, int count, const std::string& procedure = "",
+                      const Verdict& verdict = {Status::kCommitted}) {
     ByteWriter entry;
     for (int index = 0; index < count; ++index) {
       const TransactionId id{std::uint64_t{1} << (2 * kSiteBits), ++firing_count};
-      encode_alternative<Record>(
-          entry, Firing{id, encode_bytes(Description{{.id = id, .criticality = criticality}})});
-      encode_alternative<Record>(entry, FinishRecord{id, {Status::kCommitted}});
+      const Description description{{.id = id, .criticality = criticality, .procedure = procedure}};
+      encode_alternative<Record>(entry, Firing{id, encode_bytes(description)});
+      encode_alternative<Record>(entry, FinishRecord{id, verdict});
     }
     encode_alternative<Record>(entry, ClockRecord());
     StateObserver observer;
@@ -44,13 +45,21 @@ struct EventFixture : StateFixture {
   }
 
   [[nodiscard]] std::vector<Bytes> list_events(EventLogKind kind) const {
-    const EventRing& ring = state.events.get_ring(kind);
     std::vector<Bytes> events;
-    for (auto sequence = ring.get_first_sequence(); sequence < ring.get_end_sequence();
-         ++sequence) {
-      events.emplace_back(ring.get_records().get_record(sequence));
+    for (RecordMerger merger = state.events.get_ring(kind).read_events(0);
+         const std::optional<NumberedRecord> event = merger.peek_record(); merger.pop_record()) {
+      events.emplace_back(event->bytes);
     }
     return events;
+  }
+
+  [[nodiscard]] std::map<std::string, int> count_procedures() const {
+    std::map<std::string, int> counts;
+    for (const Bytes& event : list_events(EventLogKind::kFirings)) {
+      const ByteView outcome = decode_bytes<FiringEvent>(event).value().outcome;
+      ++counts[decode_bytes<Outcome>(outcome).value().info.procedure];
+    }
+    return counts;
   }
 
   [[nodiscard]] std::string list_changed_names() const {
@@ -90,8 +99,35 @@ TEST(EventStore, LoweredLimitEvictsInBoundedStepsAndFreesBlocks) {
   while (fixture.state.events.needs_maintenance({})) {
     fixture.apply_record(ClockRecord());
   }
-  EXPECT_NEAR(static_cast<double>(ring.get_totals().byte_count), 4046, 50);
-  EXPECT_GT(ring.get_records().get_first_sequence(), 8000);
+  EXPECT_NEAR(static_cast<double>(ring.get_byte_count()), 4046, 50);
+  EXPECT_GT(ring.get_records().share_blocks().front()->sequences.front(), 8000);
+}
+
+TEST(EventStore, RoutineThenLessCriticalThenFrequentEventsAreEvictedFirst) {
+  using Counts = std::map<std::string, int>;
+  const Verdict failure{Status::kAborted, {Reason::kStaleReading}};
+  EventFixture source;
+  source.apply_record(EventPolicy{10, 8000, 1h, {}, true});
+  source.finish_firings(15, 2, "rare", failure);
+  source.finish_firings(10, 2, "minor", failure);
+  source.finish_firings(15, 500, "healthy");
+  source.finish_firings(15, 500, "unused", {Status::kAborted, {Reason::kNotNeeded}});
+  Counts counts = source.count_procedures();
+  EXPECT_EQ(counts["rare"] + counts["minor"], 4);
+  EXPECT_EQ(source.state.events.firings.get_totals().evicted_finding_count, 0);
+
+  EventFixture restored;
+  restored.restore_from(source);
+  for (EventFixture* fixture : {&source, &restored}) {
+    fixture->firing_count = 2000;
+    fixture->finish_firings(15, 500, "frequent", failure);
+  }
+  counts = source.count_procedures();
+  EXPECT_EQ(counts, (Counts{{"frequent", counts["frequent"]}, {"rare", 2}}));
+  EXPECT_EQ(source.state.events.firings.get_totals().evicted_finding_count,
+            502 - counts["frequent"]);
+  EXPECT_EQ(restored.list_events(EventLogKind::kFirings),
+            source.list_events(EventLogKind::kFirings));
 }
 
 TEST(EventStore, OnlyTheBatchesOfACommittedVersionBecomeEvents) {

@@ -11,3 +11,5 @@ foreach(format format2 format3 format4)
   endforeach()
 endforeach()
 firmdb_add_python_test(upgrade.old_directories old_directory)
+# Written by 974354f with write_event_data.py and a CHECKPOINT_LOG_BYTES of 4096.
+firmdb_add_python_test(upgrade.events events)
