@@ -45,8 +45,10 @@ ClusterOptions draw_cluster(Random& random) {
   if (random.draw_boolean(0.2)) {
     options.engine.outcome_retention_bytes = random.draw_integer(4'000, 40'000);
     options.engine.change_retention_bytes = random.draw_integer(4'000, 40'000);
+    // A site writes only a few kilobytes of changes while its actuator is down.
+    options.engine.change_retention_bytes /= options.seed % 2 == 0 ? 1 : 16;
     if (options.seed % 3 == 0) {
-      options.engine.cursor_retention_bytes = 1'000 + (options.seed % 20'000);
+      options.engine.cursor_retention_bytes = 100 + (options.seed % 2'000);
     }
   }
   if (options.seed % 2 == 0) {
