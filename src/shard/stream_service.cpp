@@ -98,6 +98,7 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
         .served_at = subscription.served_at,
         .repaired_at = subscription.repaired_at};
     add_table_ids(*caller.catalog, subscription.tables);
+    pacer_.request_round();
     if (!is_new) {
       grant_repair(caller.peer, subscription);
     }
@@ -220,6 +221,7 @@ std::size_t StreamService::send_batch(const SubscriptionKey& key, Subscription& 
     return byte_count;
   }
   link_.send_batch(key.first, batch_, priority);
+  pacer_.count_batch();
   subscription.heartbeat_at = context_.node.now.monotonic + protocol::kStreamHeartbeatInterval;
   return byte_count;
 }
@@ -247,14 +249,25 @@ MonotonicTime StreamService::poll() {
   }
   end_subscriptions_of_dropped_roles();
   const MonotonicTime now = context_.node.now.monotonic;
+  if (const MonotonicTime send_at = pacer_.compute_send_time(); send_at > now && !is_round_open_) {
+    return send_at;
+  }
+  round_index_ += is_round_open_ ? 0 : 1;
   MonotonicTime next_time = MonotonicTime::max();
+  std::array<bool, 2> has_subscriber{};
   due_subscriptions_.clear();
   for (auto& [key, subscription] : subscriptions_) {
-    if (subscription.heartbeat_at <= now || has_unsent_records(subscription)) {
-      due_subscriptions_.emplace_back(key, &subscription);
-    } else {
+    has_subscriber.at(static_cast<std::size_t>(subscription.kind)) = true;
+    if (subscription.heartbeat_at > now && !has_unsent_records(subscription)) {
       next_time = std::min(next_time, subscription.heartbeat_at);
+    } else if (subscription.round_index == round_index_) {
+      next_time = now;
+    } else {
+      due_subscriptions_.emplace_back(key, &subscription);
     }
+  }
+  if (!std::exchange(is_round_open_, false)) {
+    pacer_.start_round(has_subscriber);
   }
   std::ranges::sort(due_subscriptions_, {}, [](const auto& entry) {
     return std::pair(entry.second->served_at, entry.first);
@@ -263,6 +276,11 @@ MonotonicTime StreamService::poll() {
   std::size_t catch_up_bytes = 0;
   for (const auto& [key, subscription] : due_subscriptions_) {
     std::size_t& byte_count = subscription->is_catching_up ? catch_up_bytes : live_bytes;
+    if (byte_count < kMaxBytesPerPoll) {
+      subscription->round_index = round_index_;
+    } else {
+      is_round_open_ |= !subscription->is_catching_up;
+    }
     next_time = std::min(next_time, serve_subscription(key, *subscription, byte_count));
   }
   return next_time;

@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "shard/stream_pacer.h"
 #include "shard/stream_view.h"
 
 namespace firmdb::shard {
@@ -36,6 +37,8 @@ class StreamService {
     MonotonicTime heartbeat_at;
     /// When send_batch() last ran, which need not have sent anything.
     MonotonicTime served_at;
+    /// The last round that has served it.
+    std::uint64_t round_index = 0;
     /// Unsent records before `next_sequence`, which it does not follow.
     std::uint64_t hidden_count = 0;
     /// See Access::kUnknown, for the record at `next_sequence`.
@@ -78,6 +81,10 @@ class StreamService {
   absl::btree_map<PeerId, MonotonicTime> contact_times_;
   /// When remove_silent_peers() began to wait for each subscriber's next Hello.
   MonotonicTime probe_started_at_;
+  StreamPacer pacer_{context_};
+  /// A round serves each live subscription once, and is open if it needs another poll for that.
+  std::uint64_t round_index_ = 0;
+  bool is_round_open_ = false;
   protocol::StreamBatch batch_;
   /// Used only during poll().
   std::vector<std::pair<SubscriptionKey, Subscription*>> due_subscriptions_;

@@ -1,4 +1,5 @@
 // The change stream.
+#include "base/timestamp.h"
 #include "sim/workloads/subscriber.h"
 #include "tests/engine/engine_fixture.h"
 
@@ -39,6 +40,50 @@ TEST_F(StreamTest, ResumingOutsideTheStreamIsAnError) {
     EXPECT_THAT(*message,
                 testing::HasSubstr(fmt::format("start_sequence {} is outside", sequence)));
   }
+}
+
+TEST_F(StreamTest, ManySubscribersShareBatchesWithinAQuarterOfEachChangesSlack) {
+  constexpr int kSubscriberCount = 240;
+  int change_count = 0;
+  int batch_count = 0;
+  Duration max_delay{};
+  Duration min_slack = Duration::max();
+  for (int index = 0; index < kSubscriberCount; ++index) {
+    ClientProcess& client = connect_client(0, "admin");
+    client.invoke(&client::ClientCore::follow_changes, client.create_stream_id(), StreamOptions(),
+                  StreamHandler<Change>{.on_record = [&, received_at = WallTime()](
+                                                         std::uint64_t, Change&& change) mutable {
+                    ++change_count;
+                    batch_count +=
+                        std::exchange(received_at, cluster.get_time()) != cluster.get_time() ? 1
+                                                                                             : 0;
+                    max_delay = std::max(max_delay, cluster.get_time() - to_time(change.timestamp));
+                    min_slack = std::min(min_slack, change.deadline - cluster.get_time());
+                  }});
+  }
+  run_for(500ms);
+  const auto write_changes = [&](int count, Duration timeout) {
+    for (int index = 0; index < count; ++index) {
+      submit_call(0, "shed", {0, 0, 0}, {.timeout = timeout});
+      run_for(2ms);
+    }
+  };
+  write_changes(1, 1s);
+  run_for(30ms);
+  const Duration idle_delay = max_delay;
+  EXPECT_LT(idle_delay, 8ms);
+  write_changes(199, 1s);
+  run_for(30ms);
+  EXPECT_EQ(change_count, 200 * kSubscriberCount);
+  EXPECT_LT(batch_count, change_count / 8);
+  EXPECT_LT(max_delay, idle_delay + 27ms);
+
+  max_delay = {};
+  write_changes(100, 40ms);
+  run_for(30ms);
+  EXPECT_EQ(change_count, 300 * kSubscriberCount);
+  EXPECT_LT(max_delay, idle_delay + 11ms);
+  EXPECT_GT(min_slack, 20ms);
 }
 
 TEST_F(StreamTest, HiddenRecordsCostNoMessageOfTheirOwn) {
