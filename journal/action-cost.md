@@ -41,6 +41,23 @@ It took 147,000 instructions and 75 us. It has 3.5 writes, and an eleventh of a 
 |---|---|---|
 | Before | 146,900 | |
 | The write path reads votes in place, writes rows and changes through a pointer, and a leader resolves a row once. Timer queues keep their next time | 135,600 | -5% |
+| Home slots and verdicts are read and written in place, and siblings share their `EpisodeLink`. Includes the change to idempotency keys | 134,000 | -2% with the next row |
+| Plain children are packed in a `FiringBatch` | 128,900 | |
+
+## Packed children
+
+A child was a `Firing` of 450 bytes with its own hash entry and heap string on each replica. Its parent's record repeated its lineage and its link.
+
+| Option | Verdict |
+|---|---|
+| A batch that is found by an ordered index of id ranges | A tree lookup for each outcome, and predicted ids make ranges overlap |
+| A batch whose id is its children's, rounded down to 16 | **Chosen.** One hash lookup, which siblings share. Ids get gaps |
+| A view type for every user of a firing | About 40 call sites, all on rare paths |
+| One `Firing` for each batch that shows the selected child; any other lookup unpacks it | **Chosen.** Handoffs, fences, takeovers and snapshots stay as they were |
+| Split each description into a shared and an own part | Saves 25 bytes, which LZ4 mostly removes, but each outcome must then be assembled from parts |
+
+Only the leading plain children are packed, so the order of children needs no merge. The limit of 2 MiB on a transaction's children still counts
+each child's own header, because a takeover unpacks them all. A test of that limit found this: 32 children with 120 KB each had come to fit.
 
 ## Wrong guesses
 

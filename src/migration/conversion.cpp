@@ -79,7 +79,7 @@ state::Completion convert_completion(const format2::Completion& completion) {
   state::Completion result{.description = Bytes(completion.description),
                            .output = Bytes(completion.output)};
   for (const format2::Firing& child : completion.children) {
-    result.children.push_back(convert_firing(child));
+    result.unpacked_children.push_back(convert_firing(child));
   }
   return result;
 }

@@ -38,7 +38,7 @@ state::Completion convert_completion(Completion completion) {
                            .samples = std::move(completion.samples),
                            .arming_changes = std::move(completion.arming_changes)};
   for (Firing& child : completion.children) {
-    result.children.push_back(convert_firing(std::move(child)));
+    result.unpacked_children.push_back(convert_firing(std::move(child)));
   }
   return result;
 }

@@ -7,24 +7,40 @@ constexpr std::size_t kTypicalSlotCount = 16;
 constexpr std::string_view kUnknownOutcomeMessage =
     "no witness has answered; another record will have the outcome";
 
+void prefetch_firings(ApplyContext& context, std::span<const HomeSlot> slots) {
+  FiringStore& firings = context.state.firings;
+  // One for each run of siblings, which share a batch.
+  absl::InlinedVector<TransactionId, kTypicalSlotCount> ids;
+  for (const HomeSlot& slot : slots) {
+    const TransactionId& id = slot.transaction;
+    if (!id.is_from_client() && (ids.empty() || get_batch_id(ids.back()) != get_batch_id(id))) {
+      ids.push_back(id);
+    }
+  }
+  for (const PrefetchStage stage : kPrefetchStages) {
+    for (const TransactionId& id : ids) {
+      firings.prefetch(id, stage);
+    }
+  }
+  for (const TransactionId& id : ids) {
+    firings.prefetch_batch(id);
+  }
+  for (const TransactionId& id : ids) {
+    if (const Firing* firing = firings.select_firing(id)) {
+      context.observer.prefetch_outcome(*firing);
+    }
+  }
+}
+
 void complete_commits(ApplyContext& context, const HomeBlock& block, SlotMask slots,
                       const CommitValue& value, const CommitRecord* record) {
   // Every later leader must order the children after a commit that recovery chose.
   context.state.clock.ceiling = std::max(context.state.clock.ceiling, value.timestamp);
   absl::InlinedVector<HomeSlot, kTypicalSlotCount> committed;
   for (const Slot index : SlotRange(slots)) {
-    context.state.firings.prefetch(committed.emplace_back(block.decode_slot(index)).transaction,
-                                   PrefetchStage::kBucket);
+    committed.push_back(block.decode_slot(index));
   }
-  for (const HomeSlot& slot : committed) {
-    context.state.firings.prefetch(slot.transaction, PrefetchStage::kNode);
-  }
-  for (const HomeSlot& slot : committed) {
-    if (const Firing* firing = context.state.firings.find(slot.transaction)) {
-      prefetch_elements(firing->description);
-      context.observer.prefetch_outcome(*firing);
-    }
-  }
+  prefetch_firings(context, committed);
   for (const HomeSlot& slot : committed) {
     Verdict verdict{Status::kCommitted, {}, value.timestamp, value.decided_at, slot.timeline};
     if (record != nullptr) {
@@ -113,8 +129,7 @@ void apply_record(ApplyContext& context, const BlockRecord& record) {
   block.offsets.reserve(kTypicalSlotCount);
   for (ByteReader reader(record.slots); !reader.is_at_end();) {
     block.offsets.push_back(record.slots.size() - reader.get_remaining().size());
-    HomeSlot slot;
-    decode_from(reader, slot);
+    read_home_slot(reader);
   }
   context.observer.on_block_logged(record.header.id);
 }

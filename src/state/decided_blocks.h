@@ -3,10 +3,24 @@
 #pragma once
 
 #include "state/records.h"
+#include "state/slot_work.h"
 
 namespace firmdb::state {
 
 using BlockBallots = SlotGroups<DeciderState>;
+
+/// Inlines the format of HomeSlot, which every replica of a home reads twice for each attempt.
+[[gnu::always_inline]] inline HomeSlot read_home_slot(ByteReader& reader) {
+  return {.transaction = read_transaction_id(reader),
+          .deadline = read_time(reader),
+          .timeline = {.started_at = read_time(reader),
+                       .executed = read_duration(reader),
+                       .voted = read_duration(reader),
+                       .proposed = read_duration(reader),
+                       .control_point = read_duration(reader),
+                       .attempt_count = static_cast<std::uint8_t>(reader.read_varint())},
+          .completion = reader.read_sized()};
+}
 
 struct HomeBlock {
   BasicBlock<Bytes> block;
@@ -18,9 +32,7 @@ struct HomeBlock {
 
   [[nodiscard]] HomeSlot decode_slot(Slot slot) const {
     ByteReader reader(ByteView(block.slots).substr(offsets.at(slot)));
-    HomeSlot result;
-    decode_from(reader, result);
-    return result;
+    return read_home_slot(reader);
   }
 };
 

@@ -54,10 +54,10 @@ void EventStore::add_if_selected(const Firing& firing, const FiringEvent& event,
     }
     // The cause of an action is kept as long as the action.
     event_class.criticality = std::max(event_class.criticality, *policy.min_criticality);
-    for (const Firing& child : completion.children) {
+    completion.visit_children([&](const Firing& child) {
       event_class.criticality =
           std::max(event_class.criticality, peek_outcome_prefix(child.description).criticality);
-    }
+    });
   }
   firings.append_event(encode_temporary(event, scratch_), event_class, policy);
 }

@@ -111,6 +111,8 @@ struct EpisodeLink {
   Bytes action_key;
   LinkExtension extension;
 
+  bool operator==(const EpisodeLink&) const = default;
+
   [[nodiscard]] bool is_root() const { return role != MemberRole::kDescendant; }
   [[nodiscard]] bool is_handed_over() const { return extension.is_handed_over; }
   /// Requires is_handed_over().
@@ -168,6 +170,8 @@ struct Lineage {
   Duration step_offset{};
   /// An encoded program::FiringOptions, or empty for the default.
   Bytes options;
+
+  bool operator==(const Lineage&) const = default;
 
   /// Without a reading, `data_deadline` is the maximum less the margins for the clocks.
   [[nodiscard]] bool has_data_deadline() const {

@@ -34,6 +34,33 @@ void add_firing(ApplyContext& context, Firing firing) {
   context.observer.on_firing_logged(store_firing(context, std::move(firing)));
 }
 
+/// `parent` is nullptr for a client's transaction.
+void add_children(ApplyContext& context, const Firing* parent, Completion& completion) {
+  // A predicted attempt made its children before its own parent's readings were known.
+  const auto limit_data_deadline = [&](Lineage& lineage) {
+    if (parent != nullptr) {
+      lineage.data_deadline = std::min(lineage.data_deadline, parent->lineage.data_deadline);
+    }
+  };
+  const auto count_child = [&](const Firing& child) {
+    if (parent != nullptr) {
+      context.members.add_child(child);
+    }
+  };
+  for (FiringBatch& batch : completion.batches) {
+    limit_data_deadline(batch.lineage);
+    context.state.firings.add_batch(std::move(batch), [&](const Firing& child) {
+      count_child(child);
+      context.observer.on_firing_logged(child);
+    });
+  }
+  for (Firing& child : completion.unpacked_children) {
+    limit_data_deadline(child.lineage);
+    count_child(child);
+    add_firing(context, std::move(child));
+  }
+}
+
 void settle_member(ApplyContext& context, const Firing& firing, FiringResult result) {
   context.members.settle_member(firing, result);
   if (firing.episode) {
@@ -69,7 +96,7 @@ void finish_transaction(ApplyContext& context, const TransactionId& id, Verdict&
   if (context.state.unordered_firings.erase(id) > 0 && verdict.error.message.empty()) {
     verdict.error.message = kUnorderedMessage;
   }
-  Firing* firing = id.is_from_client() ? nullptr : context.state.firings.find_for_update(id);
+  Firing* firing = id.is_from_client() ? nullptr : context.state.firings.select_firing(id);
   FIRMDB_ASSERT(id.is_from_client() || firing != nullptr);
   // A firing that is held off runs no contingency, but its episode retries it.
   const FiringResult result =
@@ -103,18 +130,10 @@ void finish_transaction(ApplyContext& context, const TransactionId& id, Verdict&
                                     result == FiringResult::kWritten);
   }
   context.observer.on_outcome_logged(id, verdict, outcome);
-  for (Firing& child : completion.children) {
-    if (firing != nullptr) {
-      // A predicted attempt made its children before its own parent's readings were known.
-      child.lineage.data_deadline =
-          std::min(child.lineage.data_deadline, firing->lineage.data_deadline);
-      context.members.add_child(child);
-    }
-    add_firing(context, std::move(child));
-  }
+  add_children(context, firing, completion);
   if (firing != nullptr) {
     settle_firing(context, *firing, verdict, result, needs_contingency);
-    context.state.firings.erase(*firing);
+    context.state.firings.erase_firing(id);
   }
 }
 
@@ -157,7 +176,7 @@ void apply_record(ApplyContext& context, HandoffRecord& record) {
 
 void apply_record(ApplyContext& context, const HandoffDoneRecord& record) {
   apply_record(context, HandoffResultRecord{record.id});
-  erase_key(context.state.firings, record.id);
+  context.state.firings.erase_firing(record.id);
   context.state.unordered_firings.erase(record.id);
 }
 

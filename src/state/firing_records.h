@@ -3,7 +3,7 @@
 
 #include "base/codec.h"
 #include "program/arming_rights.h"
-#include "state/firing.h"
+#include "state/firing_batch.h"
 
 namespace firmdb::state {
 
@@ -32,15 +32,29 @@ struct Completion {
   Bytes description;
   /// The encoded `readings` and `result` of the Decision, or empty if there are none.
   Bytes output;
-  std::vector<Firing> children;
+  /// The children that follow those in `batches`.
+  std::vector<Firing> unpacked_children;
   /// In shadow mode: the result of program::extract_shadow_writes().
   std::string shadow_writes;
   /// An encoded UsedSamples, which makes the firing an event, or empty.
   Bytes samples;
   std::vector<program::ArmingChange> arming_changes;
+  std::vector<FiringBatch> batches;
 
+  [[nodiscard]] bool has_children() const { return !batches.empty() || !unpacked_children.empty(); }
+  /// Calls `visit(const Firing&)` for all children in their order. It must not keep the reference.
+  template <typename Visitor>
+  void visit_children(Visitor visit) const {
+    for (const FiringBatch& batch : batches) {
+      BatchCursor cursor(batch);
+      for (const Slot index : SlotRange(batch.indexes)) {
+        visit(std::as_const(cursor.select_child(index)));
+      }
+    }
+    std::ranges::for_each(unpacked_children, std::ref(visit));
+  }
   /// Whether a commit must be logged even if it writes no row.
-  [[nodiscard]] bool has_effects() const { return !children.empty() || !arming_changes.empty(); }
+  [[nodiscard]] bool has_effects() const { return has_children() || !arming_changes.empty(); }
 };
 
 /// Ends a transaction that has no undecided attempt.

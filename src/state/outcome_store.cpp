@@ -13,6 +13,26 @@ char make_tag(const TransactionId& id) {
   return static_cast<char>((id.origin >> kSiteBits) + id.sequence);
 }
 
+/// Inlines the format of Verdict, which every replica of a home writes for each transaction.
+void append_verdict(ByteWriter& writer, const Verdict& verdict) {
+  constexpr std::size_t kFieldCount = 12;
+  const auto& [status, error, timestamp, decided_at, timeline] = verdict;
+  const auto& [started_at, executed, voted, proposed, control_point, attempt_count] = timeline;
+  const auto& [reason, message, position] = error;
+  char* output = writer.reserve_tail(message.size() + (kFieldCount * kMaxVarintBytes));
+  output = store_varint(output, static_cast<std::uint64_t>(status));
+  output = store_varint(output, static_cast<std::uint64_t>(reason));
+  output = store_raw(store_varint(output, message.size()), message);
+  output = store_varint(output, position);
+  output = store_fixed64(output, static_cast<std::uint64_t>(timestamp));
+  output = store_fixed64(output, std::bit_cast<std::uint64_t>(decided_at));
+  output = store_fixed64(output, std::bit_cast<std::uint64_t>(started_at));
+  for (const Duration offset : {executed, voted, proposed, control_point}) {
+    output = store_varint(output, encode_zigzag(offset.count()));
+  }
+  writer.set_end(store_varint(output, attempt_count));
+}
+
 std::size_t get_memory_bytes(const StatusBlock& block) {
   constexpr std::size_t kOverheadBytes = 64;
   return kOverheadBytes + (block.entries.size() * sizeof(StatusBlock::Entry));
@@ -31,7 +51,7 @@ ByteView OutcomeStore::add_outcome(const TransactionId& id, ByteView description
                                    const Verdict& verdict, ByteView output) {
   scratch_.clear();
   scratch_.write_raw(description);
-  encode_to(scratch_, verdict);
+  append_verdict(scratch_, verdict);
   if (output.empty()) {
     scratch_.write_raw(kEmptyOutput);
   } else {

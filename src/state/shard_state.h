@@ -15,6 +15,7 @@
 #include "state/decided_blocks.h"
 #include "state/episodes.h"
 #include "state/event_store.h"
+#include "state/firing_store.h"
 #include "state/held_records.h"
 #include "state/outcome_store.h"
 #include "state/vote_store.h"
@@ -65,7 +66,7 @@ class StateObserver {
   /// Only for a firing with an EpisodeLink. Its children and its contingency are logged first.
   /// One whose result is overdue ends twice, the second time with Firing::is_result_unknown().
   virtual void on_firing_ended(const Firing& /*firing*/) {}
-  /// Precedes the on_outcome_logged() calls of a group of firings that commit together.
+  /// Precedes the on_outcome_logged() calls of a group of siblings that commit together.
   virtual void prefetch_outcome(const Firing& /*firing*/) const {}
   virtual void on_outcome_logged(const TransactionId& /*id*/, const Verdict& /*verdict*/,
                                  ByteView /*outcome*/) {}
@@ -117,7 +118,7 @@ struct ShardState {
   BlockMap<WitnessedBlock> witnessed_blocks;
   WatermarkTable watermarks;
   /// Firings without an outcome, and those whose handoff is not done.
-  StableMap<TransactionId, Firing> firings;
+  FiringStore firings;
   StableMap<TransactionId, ExpectedFiring> expected_firings;
   /// The firings that have an UnorderedRecord.
   absl::btree_set<TransactionId> unordered_firings;

@@ -19,11 +19,19 @@ namespace firmdb::state {
   return {.origin = reader.read_varint(), .sequence = reader.read_varint()};
 }
 
+[[gnu::always_inline]] inline WallTime read_time(ByteReader& reader) {
+  return std::bit_cast<WallTime>(reader.read_fixed64());
+}
+
+[[gnu::always_inline]] inline Duration read_duration(ByteReader& reader) {
+  return Duration(decode_zigzag(reader.read_varint()));
+}
+
 [[gnu::always_inline]] inline SlotHeader read_slot_header(ByteReader& reader) {
   return {
       .transaction = read_transaction_id(reader),
-      .deadline = std::bit_cast<WallTime>(reader.read_fixed64()),
-      .recovery_lead = Duration(decode_zigzag(reader.read_varint())),
+      .deadline = read_time(reader),
+      .recovery_lead = read_duration(reader),
       .parent = reader.read_byte() != 0 ? std::optional(read_transaction_id(reader)) : std::nullopt,
       .children = reader.read_sized()};
 }

@@ -75,7 +75,12 @@ Transaction& Coordinator::add_firing(const state::Firing& firing, TransactionInf
   Transaction& transaction = add_transaction(std::move(info));
   transaction.lineage = firing.lineage;
   rebase_transaction(transaction);
-  transaction.episode = firing.episode;
+  if (firing.episode) {
+    if (!recent_link_ || *recent_link_ != *firing.episode) {
+      recent_link_ = std::make_shared<const state::EpisodeLink>(*firing.episode);
+    }
+    transaction.episode = recent_link_;
+  }
   if (firing.contingency) {
     transaction.contingency = std::make_unique<state::Contingency>(*firing.contingency);
   }

@@ -112,6 +112,8 @@ class Coordinator final : private DeciderListener {
 
   // coordinator_children.cpp
   void start_children(Transaction& parent, ParentStep step);
+  void start_child(Transaction& parent, const state::Firing& firing, TransactionInfo&& info,
+                   ParentStep step, WallTime infeasible_deadline);
   void start_parallel_child(Transaction& parent, Transaction& child, ParentStep step);
   void start_contingency(Transaction& primary);
   void refuse_late_child(Transaction& child);
@@ -130,6 +132,8 @@ class Coordinator final : private DeciderListener {
   site::LeaderContext& context_;
   ClientListener& listener_;
   state::StableMap<TransactionId, Transaction> transactions_;
+  /// That of the latest firing with one, for its siblings.
+  std::shared_ptr<const state::EpisodeLink> recent_link_;
   sched::RestartBudget restart_budget_;
   Decider decider_{context_, context_.state.home_blocks, context_.load, *this};
   Admission admission_{context_, *this, execution_};

@@ -21,34 +21,39 @@ void Coordinator::refuse_late_child(Transaction& child) {
 // of an undecided parent cannot commit before on_firing_logged().
 void Coordinator::start_children(Transaction& parent, ParentStep step) {
   Run& run = *parent.attempt.run;
-  parent.child_count = static_cast<std::uint32_t>(run.completion.children.size());
-  if (run.completion.children.empty()) {
+  parent.child_count = 0;
+  if (!run.completion.has_children()) {
     return;
   }
   const WallTime infeasible_deadline = get_infeasible_deadline();
   const bool has_started_children = step != ParentStep::kPrepared && !run.early_children.empty();
-  for (std::size_t index = 0; index < run.completion.children.size(); ++index) {
-    const state::Firing& firing = run.completion.children[index];
+  run.completion.visit_children([&](const state::Firing& firing) {
+    TransactionInfo& info = run.child_infos[parent.child_count++];
     if (get_home_shard(firing.id) != context_.get_shard()) {
-      continue;
+      return;
     }
     if (Transaction* child = has_started_children ? transactions_.find(firing.id) : nullptr) {
       child->parent_state = ParentState::kCommitAppended;
       if (child->stage == Stage::kAwaitingParent) {
         record_outcome(*child);
       }
-      continue;
+    } else {
+      start_child(parent, firing, std::move(info), step, infeasible_deadline);
     }
-    TransactionInfo& info = run.child_infos[index];
-    const bool starts_now =
-        info.coupling == Coupling::kParallel && step != ParentStep::kCommitAppended;
-    if (step != ParentStep::kPrepared &&
-        info.deadline <=
-            infeasible_deadline + (starts_now ? Duration() : context_.log.get_latency())) {
-      refuse_late_child(add_firing(firing, std::move(info)));
-    } else if (starts_now) {
-      start_parallel_child(parent, add_firing(firing, std::move(info)), step);
-    }
+  });
+}
+
+void Coordinator::start_child(Transaction& parent, const state::Firing& firing,
+                              TransactionInfo&& info, ParentStep step,
+                              WallTime infeasible_deadline) {
+  const bool starts_now =
+      info.coupling == Coupling::kParallel && step != ParentStep::kCommitAppended;
+  if (step != ParentStep::kPrepared &&
+      info.deadline <=
+          infeasible_deadline + (starts_now ? Duration() : context_.log.get_latency())) {
+    refuse_late_child(add_firing(firing, std::move(info)));
+  } else if (starts_now) {
+    start_parallel_child(parent, add_firing(firing, std::move(info)), step);
   }
 }
 
@@ -71,9 +76,10 @@ void Coordinator::start_parallel_child(Transaction& parent, Transaction& child, 
 
 // Invariant (P4): the contingency's records follow its primary's FinishRecord in the log.
 void Coordinator::start_contingency(Transaction& primary) {
-  const state::Firing firing{primary.contingency->id, std::move(primary.contingency->description),
-                             primary.lineage.copy_for_contingency(),
-                             state::make_contingency_link(primary.episode)};
+  const state::Firing firing{
+      primary.contingency->id, std::move(primary.contingency->description),
+      primary.lineage.copy_for_contingency(),
+      primary.episode ? state::make_contingency_link(*primary.episode) : std::nullopt};
   TransactionInfo info = firing.decode_info();
   // It shares its primary's times. Those and the lineage follow a clock step, unlike the
   // description.

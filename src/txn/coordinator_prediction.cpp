@@ -10,7 +10,7 @@ bool is_same_firing(const state::Firing& firing, const state::Firing& predicted)
   state::Lineage lineage = firing.lineage;
   lineage.data_deadline = predicted.lineage.data_deadline;
   return firing.description == predicted.description && !firing.contingency &&
-         encode_bytes(lineage) == encode_bytes(predicted.lineage);
+         lineage == predicted.lineage;
 }
 
 /// Whether `child` has planned nothing that depends on a later data deadline than `data_deadline`.
@@ -27,7 +27,7 @@ bool is_within_data_deadline(const Transaction& child, WallTime data_deadline) {
 bool is_in_progress(const Transaction& child) {
   return child.stage != Stage::kAwaitingParent &&
          (child.attempt.header.id.has_slot() || !child.attempt.run ||
-          child.attempt.run->completion.children.empty());
+          !child.attempt.run->completion.has_children());
 }
 
 }  // namespace
@@ -56,27 +56,31 @@ void Coordinator::start_predicted_children(Transaction& check, std::vector<state
 void Coordinator::adopt_predicted_children(Transaction& check) {
   Run& run = *check.attempt.run;
   if (run.predicted_children.empty()) {
-    if (check.ticket.is_rule_root && !run.completion.children.empty()) {
+    if (check.ticket.is_rule_root && run.completion.has_children()) {
       get_predictor(check).record_unpredicted_children();
     }
     return;
   }
+  std::vector<PredictedChild> predicted_children = std::exchange(run.predicted_children, {});
+  run.completion.visit_children([&](const state::Firing& firing) {
+    const auto predicted = std::ranges::find(predicted_children, firing.id,
+                                             [](const auto& child) { return child.firing.id; });
+    if (predicted != predicted_children.end() && is_same_firing(firing, predicted->firing)) {
+      predicted->triggered_lineage = firing.lineage;
+    }
+  });
   bool is_hit = false;
-  for (const auto& [position, predicted] : std::exchange(run.predicted_children, {})) {
+  for (auto& [position, predicted, lineage] : predicted_children) {
     Transaction& child = *transactions_.find(predicted.id);
-    const auto firing =
-        std::ranges::find(run.completion.children, predicted.id, &state::Firing::id);
-    const bool is_triggered =
-        firing != run.completion.children.end() && is_same_firing(*firing, predicted);
-    is_hit = is_hit || is_triggered;
-    if (!is_triggered || !is_in_progress(child) ||
-        !is_within_data_deadline(child, firing->lineage.data_deadline)) {
+    is_hit = is_hit || lineage;
+    if (!lineage || !is_in_progress(child) ||
+        !is_within_data_deadline(child, lineage->data_deadline)) {
       std::erase(run.early_children, predicted.id);
       discard_child(child);
       continue;
     }
     context_.node.metrics.increment(site::Counter::kAdoptedChildren);
-    child.lineage = firing->lineage;
+    child.lineage = std::move(*lineage);
     child.is_predicted = false;
   }
   if (is_hit) {

@@ -32,7 +32,7 @@ bool has_event_child(const site::LeaderContext& context, const program::Effects&
 
 /// Searches the retained versions of the sensor's row for the sample that fired `transaction`.
 Bytes find_firing_sample(const state::RowStore& rows, const Transaction& transaction) {
-  const std::optional<state::EpisodeLink>& link = transaction.episode;
+  const state::EpisodeLink* const link = transaction.episode.get();
   if (!link || !link->is_root()) {
     return {};
   }

@@ -214,7 +214,7 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
   }
   const state::AttemptHeader& header = attempt.header;
   const Run* run = attempt.run.get();
-  const bool has_children = run != nullptr && !run->completion.children.empty();
+  const bool has_children = run != nullptr && run->completion.has_children();
   const std::vector<state::ExpectedFiring> remote_children =
       has_children ? list_remote_children(*run, context_.get_shard())
                    : std::vector<state::ExpectedFiring>();
@@ -355,8 +355,10 @@ bool Execution::check_freshness(Transaction& transaction, const program::Effects
 bool Execution::build_completion(Transaction& transaction, WallTime data_deadline) {
   Run& run = transaction.attempt.get_run();
   state::Completion& completion = run.completion;
-  completion.children = firings_.make_children(
-      transaction, std::min(data_deadline, transaction.lineage.data_deadline), writes_.parts);
+  completion.batches.clear();
+  completion.unpacked_children = firings_.make_children(
+      transaction, std::min(data_deadline, transaction.lineage.data_deadline), writes_.parts,
+      &completion.batches);
   completion.arming_changes = std::move(run.effects.arming_changes);
   if (transaction.client && writes_.parts.empty() && !completion.has_effects()) {
     return true;

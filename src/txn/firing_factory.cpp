@@ -47,13 +47,14 @@ std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
 
 std::vector<state::ExpectedFiring> list_remote_children(const Run& run, ShardId own_shard) {
   std::vector<state::ExpectedFiring> children;
-  for (std::size_t index = 0; index < run.completion.children.size(); ++index) {
-    const state::Firing& child = run.completion.children[index];
+  const std::vector<state::Firing>& unpacked = run.completion.unpacked_children;
+  const std::span infos = std::span(run.child_infos).last(unpacked.size());
+  for (std::size_t index = 0; index < unpacked.size(); ++index) {
+    const state::Firing& child = unpacked[index];
     if (get_home_shard(child.id) == own_shard) {
       continue;
     }
-    children.push_back(
-        {child.id, run.child_infos[index].deadline, child.description, child.contingency});
+    children.push_back({child.id, infos[index].deadline, child.description, child.contingency});
   }
   return children;
 }
@@ -87,8 +88,8 @@ ShardId FiringFactory::select_home(const FiringOrigin& origin, ShardId requested
                                                                        : context_.get_shard();
 }
 
-state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Trigger&& trigger,
-                                         std::uint32_t position, TransactionInfo* decoded_info) {
+TransactionInfo FiringFactory::make_info(const FiringOrigin& origin, program::Trigger& trigger,
+                                         std::uint32_t position) {
   const auto [deadline, deadline_source] = derive_deadline(origin, trigger, context_.node.now.wall);
   const SiteId site = trigger.site.value_or(origin.default_site.value_or(context_.get_site()));
   const Criticality criticality = trigger.criticality.value_or(origin.criticality);
@@ -96,25 +97,30 @@ state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Tr
   const ShardId home = trigger.is_shadow
                            ? context_.get_shard()
                            : select_home(origin, get_first_shard(site), deadline, criticality);
-  state::Description description{
-      {.id = origin.predicted_id && get_home_shard(*origin.predicted_id) == home
-                 ? *origin.predicted_id
-                 : allocate_id(home),
-       .deadline = deadline,
-       .event_time = origin.event_time,
-       .criticality = criticality,
-       .criticality_source = trigger.criticality             ? CriticalitySource::kDeclared
-                             : trigger.has_criticality_error ? CriticalitySource::kFailed
-                                                             : CriticalitySource::kInherited,
-       .deadline_source = deadline_source,
-       .coupling = trigger.coupling,
-       .depth = origin.depth,
-       .position = position,
-       .parent = origin.parent,
-       .rule = std::move(trigger.rule),
-       .procedure = std::move(trigger.invocation.procedure),
-       .arguments = std::move(trigger.invocation.arguments)},
-      origin.reading};
+  return {.id = origin.predicted_id && get_home_shard(*origin.predicted_id) == home
+                    ? *origin.predicted_id
+                    : allocate_id(home),
+          .deadline = deadline,
+          .event_time = origin.event_time,
+          .criticality = criticality,
+          .criticality_source = trigger.criticality             ? CriticalitySource::kDeclared
+                                : trigger.has_criticality_error ? CriticalitySource::kFailed
+                                                                : CriticalitySource::kInherited,
+          .deadline_source = deadline_source,
+          .coupling = trigger.coupling,
+          .depth = origin.depth,
+          .position = position,
+          .parent = origin.parent,
+          .rule = std::move(trigger.rule),
+          .procedure = std::move(trigger.invocation.procedure),
+          .arguments = std::move(trigger.invocation.arguments)};
+}
+
+state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Trigger&& trigger,
+                                         std::uint32_t position, TransactionInfo* decoded_info) {
+  state::Description description{make_info(origin, trigger, position), origin.reading};
+  const SiteId site = trigger.site.value_or(origin.default_site.value_or(context_.get_site()));
+  const ShardId home = get_home_shard(description.info.id);
   TransactionInfo& info = description.info;
   state::Firing firing{info.id, Bytes(encode_temporary(description, context_.scratch)),
                        origin.lineage};
@@ -141,7 +147,7 @@ state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Tr
     info.id = allocate_id(home);
     info.procedure = std::move(trigger.contingency->procedure);
     info.arguments = std::move(trigger.contingency->arguments);
-    const Duration time_left = std::max(deadline - context_.node.now.wall, Duration());
+    const Duration time_left = std::max(info.deadline - context_.node.now.wall, Duration());
     firing.contingency = {info.id, Bytes(encode_temporary(description, context_.scratch)),
                           trigger.contingency_reserve.value_or(time_left / 2)};
   }
@@ -177,9 +183,35 @@ FiringOrigin FiringFactory::make_child_origin(const Transaction& parent, WallTim
   return origin;
 }
 
+bool FiringFactory::is_plain_child(const FiringOrigin& origin,
+                                   const program::Trigger& trigger) const {
+  return !trigger.is_shadow && !trigger.contingency && !trigger.error &&
+         get_first_shard(trigger.site.value_or(*origin.default_site)) == context_.get_shard();
+}
+
+void FiringFactory::pack_child(const FiringOrigin& origin, const TransactionInfo& info,
+                               const std::optional<state::EpisodeLink>& link,
+                               std::vector<state::FiringBatch>& batches) {
+  constexpr std::size_t kTypicalBatchBytes = 1000;
+  if (batches.empty() || batches.back().id != state::get_batch_id(info.id)) {
+    state::FiringBatch& batch = batches.emplace_back(
+        state::FiringBatch{state::get_batch_id(info.id), 0, origin.lineage, link});
+    if (link) {
+      batch.episode->action_key.clear();
+    }
+    batch.children.reserve(kTypicalBatchBytes);
+  }
+  // A state::Description.
+  encode_temporary(info, context_.scratch);
+  encode_to(context_.scratch, origin.reading);
+  batches.back().add_child(info.id, context_.scratch.get_view(),
+                           link ? ByteView(link->action_key) : ByteView());
+}
+
 std::vector<state::Firing> FiringFactory::make_children(
     Transaction& parent, WallTime data_deadline,
-    std::span<const program::WriteSet::Part> participants) {
+    std::span<const program::WriteSet::Part> participants,
+    std::vector<state::FiringBatch>* batches) {
   std::vector<program::Trigger>& triggers = parent.attempt.run->effects.triggers;
   std::vector<state::Firing> children;
   if (triggers.empty()) {
@@ -194,23 +226,34 @@ std::vector<state::Firing> FiringFactory::make_children(
   if (parent.is_episode_member() && parent.episode->is_root()) {
     keys.emplace(parent, *origin.default_site, context_.scratch);
   }
-  children.reserve(triggers.size());
+  // Invariant: the children of two parents never have the id of one batch.
+  id_count_ |= state::kMaxBatchSize - 1;
   std::vector<TransactionInfo>& infos = parent.attempt.run->child_infos;
   infos.clear();
   infos.reserve(triggers.size());
+  std::optional<state::EpisodeLink> link;
   for (std::uint32_t index = 0; index < triggers.size(); ++index) {
-    std::optional<state::EpisodeLink> link;
-    if (parent.episode && is_counted_child(parent, triggers[index])) {
+    program::Trigger& trigger = triggers[index];
+    if (!parent.episode || !is_counted_child(parent, trigger)) {
+      link.reset();
+    } else if (!link) {
       link = make_child_link(*parent.episode);
-      if (keys && !keys->assign_key(triggers[index], link)) {
-        continue;
-      }
     }
-    origin.lineage.descendant_budget = triggers[index].is_shadow ? shadow_budget : live_budget;
+    if (link && keys && !keys->assign_key(trigger, link)) {
+      continue;
+    }
+    origin.lineage.descendant_budget = trigger.is_shadow ? shadow_budget : live_budget;
     origin.predicted_id = find_predicted_id(*parent.attempt.run, index);
-    children
-        .emplace_back(make_firing(origin, std::move(triggers[index]), index, &infos.emplace_back()))
-        .episode = std::move(link);
+    // Packed ids ascend, but a predicted child's is lower than those of the others.
+    const bool is_ascending =
+        !origin.predicted_id || infos.empty() || infos.back().id < *origin.predicted_id;
+    if (batches != nullptr && children.empty() && is_ascending && is_plain_child(origin, trigger)) {
+      pack_child(origin, infos.emplace_back(make_info(origin, trigger, index)), link, *batches);
+      continue;
+    }
+    children.reserve(triggers.size());
+    children.emplace_back(make_firing(origin, std::move(trigger), index, &infos.emplace_back()))
+        .episode = std::exchange(link, std::nullopt);
   }
   return children;
 }

@@ -51,13 +51,22 @@ class FiringFactory {
   state::Firing make_firing(const FiringOrigin& origin, program::Trigger&& trigger,
                             std::uint32_t position, TransactionInfo* decoded_info = nullptr);
   /// Consumes the triggers of the current attempt, whose data deadline is `data_deadline`. Sets its
-  /// Run::child_infos.
+  /// Run::child_infos. With `batches`, the leading plain children go there, and are not returned.
   std::vector<state::Firing> make_children(
       Transaction& parent, WallTime data_deadline,
-      std::span<const program::WriteSet::Part> participants = {});
+      std::span<const program::WriteSet::Part> participants = {},
+      std::vector<state::FiringBatch>* batches = nullptr);
   TransactionId allocate_id(ShardId home);
 
  private:
+  /// Takes the names and the arguments out of `trigger`.
+  TransactionInfo make_info(const FiringOrigin& origin, program::Trigger& trigger,
+                            std::uint32_t position);
+  [[nodiscard]] bool is_plain_child(const FiringOrigin& origin,
+                                    const program::Trigger& trigger) const;
+  void pack_child(const FiringOrigin& origin, const TransactionInfo& info,
+                  const std::optional<state::EpisodeLink>& link,
+                  std::vector<state::FiringBatch>& batches);
   FiringOrigin make_child_origin(const Transaction& parent, WallTime data_deadline);
   ShardId select_home(const FiringOrigin& origin, ShardId requested_shard, WallTime deadline,
                       Criticality criticality);

@@ -23,7 +23,14 @@ static_assert(protocol::kMaxRequestBytes + kMaxErrorMessageBytes + kMaxReportedR
 
 std::optional<Error> check_completion_size(const state::Completion& completion,
                                            ByteWriter& scratch) {
-  if (encode_temporary(completion, scratch).size() <= kMaxCompletionBytes) {
+  std::size_t byte_count = encode_temporary(completion, scratch).size();
+  // A child that is unpacked, or in a snapshot, has its own copy of its batch's header.
+  for (const state::FiringBatch& batch : completion.batches) {
+    encode_temporary(batch.lineage, scratch);
+    encode_to(scratch, batch.episode);
+    byte_count += (std::popcount(batch.indexes) - 1) * scratch.size();
+  }
+  if (byte_count <= kMaxCompletionBytes) {
     return std::nullopt;
   }
   return Error{

@@ -95,7 +95,7 @@ std::optional<Error> check_block_catalog(const Transaction& block,
   }
   // A child that has not run yet uses its parent's catalog, and can write any table.
   const bool can_write_any_table = !effects.deferred.empty() || !effects.triggers.empty() ||
-                                   (run != nullptr && !run->completion.children.empty());
+                                   (run != nullptr && run->completion.has_children());
   bool uses_procedure = can_write_any_table || calls_procedure(next_statement);
   absl::flat_hash_set<program::TableId> written_tables;
   if (run != nullptr) {

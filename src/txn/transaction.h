@@ -68,6 +68,8 @@ struct RequestRound {
 struct PredictedChild {
   std::uint32_t position = 0;
   state::Firing firing;
+  /// Set once the parent is known to have triggered the same firing.
+  std::optional<state::Lineage> triggered_lineage;
 };
 
 using WrittenRows = std::vector<std::pair<ShardId, program::Key>>;
@@ -114,7 +116,7 @@ struct Run {
   std::uint32_t locked_read_count = 0;
   Timestamp statement_timestamp{};
   state::Completion completion;
-  /// For each of `completion.children`, until it starts.
+  /// For each child in `completion`, until it starts.
   std::vector<TransactionInfo> child_infos;
   /// Parallel children that started before this attempt was decided.
   std::vector<TransactionId> early_children;
@@ -192,7 +194,8 @@ struct Transaction {
   TransactionInfo info;
   sched::LoadController::Ticket ticket;
   state::Lineage lineage;
-  std::optional<state::EpisodeLink> episode;
+  /// Siblings share an equal one.
+  std::shared_ptr<const state::EpisodeLink> episode;
   std::unique_ptr<state::Contingency> contingency;
   state::Demand demand;
   /// Set for a probe, which has no log record.
@@ -243,8 +246,10 @@ struct Transaction {
   }
   void merge_demand(const state::Demand& other) {
     demand.merge(other);
-    if (episode) {
-      state::merge_fences(episode->extension.fences, other.fences);
+    if (episode && !other.fences.empty()) {
+      auto link = std::make_shared<state::EpisodeLink>(*episode);
+      state::merge_fences(link->extension.fences, other.fences);
+      episode = std::move(link);
     }
   }
   /// What its attempt tells the sites. At 0, one in shadow mode preempts no other.

@@ -89,7 +89,8 @@ Description MigratedState::describe_state() const {
       add_value(description, kind, sequence, ring.get_record(sequence));
     }
   };
-  add_map("firing", shard_->firings);
+  shard_->firings.visit_all(
+      [&](const state::Firing& firing) { add_value(description, "firing", firing.id, firing); });
   add_map("episode", shard_->episodes);
   add_map("witness", shard_->witnessed_blocks);
   add_stream("change", shard_->changes);

@@ -1,7 +1,7 @@
 // The inlined readers and writers of the write path must agree with base/codec.h.
 #include "state/slot_work.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "protocol/client_messages.h"
 #include "tests/state/state_fixture.h"
@@ -47,6 +47,26 @@ TEST(SlotWork, ReadsRowOperations) {
   ByteReader reader(unknown_kind);
   read_row_operation(reader);
   EXPECT_TRUE(reader.has_failed());
+}
+
+TEST(SlotWork, ReadsHomeSlots) {
+  const Timeline timeline{kDeadline,        Duration(1),  Duration(200),
+                          Duration(30'000), Duration(-4), 200};
+  expect_codec_format(HomeSlot{{70'000, 300}, kDeadline + Duration(1), timeline, "completion"},
+                      [](ByteReader& reader) { return read_home_slot(reader); });
+}
+
+TEST(SlotWork, AStoredVerdictIsTheStartOfADecision) {
+  const Description description{{.id = {1, 2}}};
+  const Verdict verdict{
+      Status::kAborted,
+      {Reason::kConflict, Bytes(200, 'm'), 300},
+      Timestamp{5},
+      kDeadline,
+      {kDeadline - Duration(9), Duration(1), Duration(200), Duration(30'000), Duration(-4), 200}};
+  OutcomeStore store(1 << 20);
+  EXPECT_THAT(Bytes(store.add_outcome({1, 2}, encode_bytes(description), verdict, {})),
+              testing::StartsWith(encode_bytes(description) + encode_bytes(verdict)));
 }
 
 TEST(SlotWork, AnAppliedWriteIsAChangeRecord) {
