@@ -52,3 +52,6 @@ The first design kept one such mark for all records before the oldest cursor. A 
 left behind by skipping hidden records, so it would have seen a false gap. Hence every evicted record is examined while its stream has a cursor.
 
 The limit is logged, and is 0 until the first leader of this format. Otherwise a replica that replays old entries would hold records that one with a later checkpoint lacks.
+
+The simulator's first cursor check passed 700 seeds without seeing one gap, because a site writes only a few kilobytes of changes during an outage. With shorter streams it
+detects three mutations within 200 seeds: a checkpoint without the held records, a release before the acknowledgement, and a lost record without a gap.

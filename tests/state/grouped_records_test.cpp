@@ -57,6 +57,7 @@ TEST(GroupedRecords, AgreesWithAMapAndSoDoesASnapshotAfterLaterChanges) {
   };
   for (int round = 0; round < 20; ++round) {
     change_records();
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): change_records() changes it.
     const Model saved_model = model;
     GroupedRecords restored;
     for (const auto& [key, group] : records.get_groups()) {

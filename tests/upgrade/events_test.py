@@ -20,7 +20,9 @@ class EventsTest(unittest.TestCase):
         launcher = self.enterContext(start_cluster(EXECUTABLE, cluster_file))
         self.addCleanup(launcher.terminate)
         client = self.enterContext(firmdb.Client(cluster_file))
-        self.assertEqual(fetch_tables(client), json.loads((directory / "observed.json").read_text()))
+        self.assertEqual(
+            fetch_tables(client), json.loads((directory / "observed.json").read_text())
+        )
 
         for key in range(60):
             client.execute_sql(CHECKS, timeout=20)

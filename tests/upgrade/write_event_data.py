@@ -29,7 +29,8 @@ QUERIES = [
     "SELECT * FROM firmdb_events",
     "SELECT * FROM firmdb_rule_changes",
     "SELECT name, role_name, stream, lag_records, acknowledged_at FROM firmdb_cursors",
-    "SELECT name, first_sequence, byte_count, evicted_by_size, evicted_until FROM firmdb_event_logs",
+    "SELECT name, first_sequence, byte_count, evicted_by_size, evicted_until"
+    " FROM firmdb_event_logs",
 ]
 
 
