@@ -10,7 +10,7 @@ The handshake stays DTLS. It exports a key for each direction, the `SSL` object 
 
 CPU time to encrypt and decrypt one datagram, with warm caches, in three alternating runs on a busy machine (`net_layer_benchmark`):
 
-| Datagram bytes | DTLS, ns | Direct, ns | One copy of it, ns |
+| Datagram bytes | DTLS, ns | OpenSSL's EVP, ns | One copy of it, ns |
 |---|---|---|---|
 | 100 | 1,691 to 1,722 | 1,080 to 1,124 | 5 |
 | 1,200 | 2,548 to 2,600 | 1,714 to 1,819 | 17 |
@@ -26,12 +26,25 @@ Most of what remains for a small record is OpenSSL 3.0's parameter lookup by nam
 
 | Library | 100 bytes, ns | 1,200 | 16,384 |
 |---|---|---|---|
-| OpenSSL's EVP (chosen) | 514, 525 | 772, 773 | 5,312, 5,963 |
+| OpenSSL's EVP | 514, 525 | 772, 773 | 5,312, 5,963 |
 | OpenSSL's undocumented `CRYPTO_gcm128_*` over AES-ECB | 193, 205 | 587, 577 | 6,259, 6,522 |
 | libgcrypt 1.10 | 299, 256 | 509, 489 | 4,677, 4,090 |
-| Nettle 3.8 | 164, 154 | 766, 774 | 9,614, 9,806 |
+| Nettle 3.8 (chosen) | 164, 154 | 766, 774 | 9,614, 9,806 |
 
-The best would save about 0.3 us at each end, under 0.1 cores at 143,000 datagrams a second. That does not pay for a second cryptographic library.
+**Wrong guess: warm figures predict the cluster.** I computed that the best library would save under 0.1 cores, and landed EVP. On a quiet
+machine the storm then used as many cores as before. A node encrypts one or two records after each wake-up, with cold caches, so a record's cost
+follows the code that it touches: about 5 us at each end in an idle cluster, against 0.5 warm. Share of the nodes' CPU samples in each
+library, 36 nodes, 3 s and one run each, on a busy machine:
+
+| Records by | Idle | Calm | Storm |
+|---|---|---|---|
+| DTLS | | 11.4% | |
+| OpenSSL's EVP | 10.4%, and 1% in `strcmp` | 6.7%, and 0.6% | 5.6% |
+| libgcrypt | 4.8% | | |
+| Nettle (chosen) | 4.1% | 3.3% | 3.8% |
+
+Nettle's calls are plain functions that cannot fail and need no initialization, which matters in a client library. It is slower for each
+byte: 4 us more for a record of 16 KiB, or 3% of a core at 100 MB/s. The handshake stays OpenSSL's.
 
 ## Decisions
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "net/credentials.h"
+#include "net/openssl.h"
 #include "net/record_cipher.h"
 
 namespace firmdb::net {

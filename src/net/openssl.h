@@ -14,7 +14,6 @@ struct OpenSslDeleter {
   void operator()(BIO* object) const { BIO_free(object); }
   void operator()(BIO_ADDR* object) const { BIO_ADDR_free(object); }
   void operator()(BIO_METHOD* object) const { BIO_meth_free(object); }
-  void operator()(EVP_CIPHER_CTX* object) const { EVP_CIPHER_CTX_free(object); }
   void operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }
   void operator()(SSL* object) const { SSL_free(object); }
   void operator()(SSL_CTX* object) const { SSL_CTX_free(object); }

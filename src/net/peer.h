@@ -2,6 +2,7 @@
 #pragma once
 
 #include "net/connection.h"
+#include "net/openssl.h"
 #include "net/session_keys.h"
 #include "net/socket_address.h"
 

@@ -1,12 +1,14 @@
 // Encrypts and authenticates the data datagrams of one handshake's keys with AES-128-GCM.
-// docs/formats/wire.md specifies the bytes. No I/O; one thread at a time uses an instance.
+// docs/formats/wire.md specifies the bytes, and journal/record-layer.md says why it uses Nettle.
+// No I/O; one thread at a time uses an instance.
 #pragma once
+
+#include <nettle/gcm.h>
 
 #include <array>
 #include <span>
 
 #include "net/endpoint_options.h"
-#include "net/openssl.h"
 #include "net/replay_window.h"
 #include "net/wire.h"
 
@@ -28,13 +30,12 @@ class RecordCipher {
     ByteView plaintext;
   };
 
-  /// No other instance may send with `send_secret`, because its nonces would repeat. Throws
-  /// std::runtime_error.
+  /// No other instance may send with `send_secret`, because its nonces would repeat.
   RecordCipher(const RecordSecret& send_secret, const RecordSecret& receive_secret,
                const KeyUsage& max_usage);
 
   /// Writes a datagram of plaintext.size() + kRecordOverheadBytes. Returns its size, or 0 if the
-  /// keys have reached `max_usage` or encryption fails.
+  /// keys have reached `max_usage`.
   std::size_t encrypt_record(const Envelope& envelope, ByteView plaintext,
                              std::span<char> datagram);
   /// Ignores padding after the record. The result refers to `buffer`.
@@ -47,20 +48,24 @@ class RecordCipher {
 
  private:
   struct Direction {
-    Direction(const RecordSecret& secret, bool is_sending);
-    /// Transforms `input`. The caller then reads or checks the tag.
-    bool transform_bytes(const RecordHeader& header, ByteView input, char* output) const;
+    explicit Direction(const RecordSecret& secret);
+    Direction(const Direction&) = delete;
+    Direction& operator=(const Direction&) = delete;
+    ~Direction();
 
-    OpenSslPointer<EVP_CIPHER_CTX> context;
+    /// Sets the nonce and the additional data.
+    void start_record(const RecordHeader& header);
+
     decltype(RecordSecret::nonce_mask) nonce_mask;
+    gcm_aes128_ctx context{};
   };
 
-  Direction sender_;
-  Direction receiver_;
   KeyUsage max_usage_;
   /// sent_record_count is also the next record's number.
   KeyUsage usage_;
   ReplayWindow replay_window_;
+  Direction sender_;
+  Direction receiver_;
 };
 
 }  // namespace firmdb::net
