@@ -36,3 +36,27 @@ The last is a call that is shed at a memory limit, which I did not trace.
 
 The transport refused the 4,097th client by not finishing its handshake, which looked like a dead site. The shard now refuses the Hello, so
 the error reaches the user, and the transport admits 1,024 more sessions to carry those refusals.
+
+**Wrong guess.** I first counted every accepted connection. A client that searches through both followers has three at the leader, so
+repeated elections refused legitimate clients at under 5,000. Only direct connections count now.
+
+## Handshakes
+
+With 5,000 clients connecting on a loaded machine, one replica received 50,000 datagrams a second and had 745 sessions whose clients had
+given up. Started handshakes waited in one queue with all retransmitted ClientHellos, for longer than their timeout of 1 s. A client's
+ClientHello is now dropped while over 16 datagrams wait, before it has cost anything. The same load then left no abandoned session.
+
+A limit on concurrent handshakes would let a few abandoned ones block all others. A bound on the waiting time would admit none on a starved
+thread. A longer backoff of the clients would delay every reconnection in a small site.
+
+## Measurements
+
+Real processes on a machine with a load average of 22 to 76, so CPU times are high. The cores are those of one replica.
+
+| Idle clients | Before | After |
+|---|---|---|
+| 1,000, beside 500 trips/s | 63,000 datagrams/s, 0.76 cores, 2% of the trips on time | 2,000 to 4,900 datagrams/s, 0.19 to 0.32 cores, 100% |
+| 5,000, beside 500 trips/s | Beyond the limit of 4,096 | 2,000 to 4,000 datagrams/s, 100% |
+| 5,000 alone | | 0.04 to 0.06 cores and 18 MB more than without clients |
+
+An idle client still costs one Hello every 6 s, and nearly all of that is waking a cold thread. Fewer would need a longer idle timeout.

@@ -10,6 +10,9 @@ namespace firmdb::net {
 namespace {
 
 constexpr std::size_t kMaxBacklogCount = 1024;
+/// While more datagrams than this wait, no handshake of a client starts. Otherwise the started ones
+/// would time out behind those of thousands of clients: journal/many-clients.md.
+constexpr std::size_t kMaxAdmittingBacklogCount = 16;
 constexpr std::size_t kMaxHandshakeCount = 512;
 /// With the envelope, it fits the minimum IPv6 MTU.
 constexpr std::size_t kMaxFlightBytes = 1200;
@@ -77,7 +80,9 @@ void Handshaker::handle_datagram(const SocketAddress& source, Envelope envelope,
   const SessionId id = envelope.session;
   const auto found = handshakes_.find(id);
   if (found == handshakes_.end()) {
-    if (envelope.type == DatagramType::kHandshakeRequest && context_.options.node &&
+    const bool is_admitted =
+        envelope.origin != Origin::kClient || backlog_count_ <= kMaxAdmittingBacklogCount;
+    if (envelope.type == DatagramType::kHandshakeRequest && context_.options.node && is_admitted &&
         !removed_ids_.contains(id)) {
       accept_handshake(source, envelope, body);
     }

@@ -112,7 +112,7 @@ std::vector<PeerId> ClientForwarder::remove_idle_connections(MonotonicTime now) 
 }
 
 void ClientForwarder::send_message(PeerId peer, ByteView message, const SendOptions& options) {
-  if (peer < PeerId{kFirstForwardedPeer}) [[likely]] {
+  if (!is_forwarded(peer)) [[likely]] {
     network_.send_message(peer, message, options);
   } else if (const auto found = connections_.find(peer); found != connections_.end()) {
     const ReplyHop hop{options.priority, options.lifetime, options.extension,

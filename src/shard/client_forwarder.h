@@ -47,6 +47,9 @@ class ClientForwarder final : public Network {
   ClientForwarder(Network& network, std::uint64_t process_id)
       : network_(network), process_id_(process_id) {}
 
+  /// Whether `peer` is a connection through a follower, which the client has beside its direct one.
+  static bool is_forwarded(PeerId peer) { return peer >= PeerId{kFirstForwardedPeer}; }
+
   /// Passes a protocol::ForwardedRequest of `client` to `leader`. Returns false if it is malformed.
   bool forward_request(PeerId client, const Login& login, ByteView message,
                        std::optional<NodeId> leader);

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "shard/client_forwarder.h"
+
 namespace firmdb::shard {
 namespace {
 
@@ -18,7 +20,7 @@ void ClientRegistry::set_login(PeerId peer, Login login) {
     remove_from_ranks(peer, stored);
     if (!login.role.empty()) {
       accepted_.insert(make_key(peer, login));
-      ++accepted_counts_by_rank_.at(login.rank);
+      client_counts_by_rank_.at(login.rank) += ClientForwarder::is_forwarded(peer) ? 0 : 1;
     }
   }
   stored = std::move(login);
@@ -26,7 +28,7 @@ void ClientRegistry::set_login(PeerId peer, Login login) {
 
 void ClientRegistry::remove_from_ranks(PeerId peer, const Login& login) {
   if (accepted_.erase(make_key(peer, login)) > 0) {
-    --accepted_counts_by_rank_.at(login.rank);
+    client_counts_by_rank_.at(login.rank) -= ClientForwarder::is_forwarded(peer) ? 0 : 1;
   }
 }
 
@@ -49,10 +51,12 @@ void ClientRegistry::visit_logins(absl::FunctionRef<void(const Login&)> visitor)
   }
 }
 
+std::int64_t ClientRegistry::count_clients(protocol::ClientRank min_rank) const {
+  return std::reduce(client_counts_by_rank_.begin() + min_rank, client_counts_by_rank_.end());
+}
+
 Duration ClientRegistry::get_hello_interval(protocol::ClientRank rank) const {
-  const std::int64_t client_count =
-      std::reduce(accepted_counts_by_rank_.begin() + rank, accepted_counts_by_rank_.end());
-  return std::clamp(client_count * hello_interval_per_client_, protocol::kMinHelloInterval,
+  return std::clamp(count_clients(rank) * hello_interval_per_client_, protocol::kMinHelloInterval,
                     protocol::kMaxHelloInterval);
 }
 

@@ -26,8 +26,8 @@ class ClientRegistry {
   [[nodiscard]] const Login* find_login(PeerId peer) const;
   void visit_logins(absl::FunctionRef<void(const Login&)> visitor) const;
 
-  /// The number of connections whose Hello is accepted.
-  [[nodiscard]] std::size_t get_accepted_count() const { return accepted_.size(); }
+  /// The number of direct connections of `min_rank` or above whose Hello is accepted.
+  [[nodiscard]] std::int64_t count_clients(protocol::ClientRank min_rank = 0) const;
   /// protocol::LeaderInfo::hello_interval. Only the clients of `rank` or above lengthen it.
   [[nodiscard]] Duration get_hello_interval(protocol::ClientRank rank) const;
 
@@ -48,7 +48,7 @@ class ClientRegistry {
   Duration hello_interval_per_client_;
   absl::btree_map<PeerId, Login> logins_;
   absl::btree_set<RankKey> accepted_;
-  std::array<std::int64_t, protocol::kMaxClientRank + 1> accepted_counts_by_rank_{};
+  std::array<std::int64_t, protocol::kMaxClientRank + 1> client_counts_by_rank_{};
   /// The announcement continues at this key. A client whose rank rises above it is not skipped,
   /// because the reply to that Hello has the same content.
   RankKey next_announced_key_;

@@ -186,8 +186,7 @@ void ReplicatedShard::handle_hello(PeerId peer, Login login, const protocol::Hel
   if (!hello.role.empty() && hello.role != login.identity && !is_administrator(login.identity)) {
     error = {Reason::kPermissionDenied,
              fmt::format("role \"{}\" may not act as another role", login.identity)};
-  } else if (login.role.empty() &&
-             clients_.get_accepted_count() >= node_.options.max_client_count) {
+  } else if (login.role.empty() && clients_.count_clients() >= node_.options.max_client_count) {
     error = {Reason::kLimitExceeded,
              fmt::format("site {} refuses further clients: it has max_client_count ({})",
                          node_.id.site, node_.options.max_client_count)};

@@ -53,6 +53,13 @@ class ManyClientsTest : public EngineTest {
     return message_count;
   }
 
+  Links::FaultId cut_clients_from_leader() {
+    const NodeId leader = get_leader(0).get_id();
+    return cluster.get_world().links.add_fault({[leader](const Host& sender, const Host& receiver) {
+      return (!sender.node && receiver.node == leader) || (sender.node == leader && !receiver.node);
+    }});
+  }
+
   Submission submit_trip(ClientProcess& client) {
     return submit_sql(client, "CALL shed(0, 0, 1)", kTrip);
   }
@@ -197,9 +204,7 @@ TEST_F(ManyClientsTest, IdleClientOfADeadSiteIsRefusedInsteadOfUnknown) {
 TEST_F(ManyClientsTest, IdleClientsThatAreCutFromTheLeaderUseAFollower) {
   connect_crowd(500);
   const NodeId leader = get_leader(0).get_id();
-  cluster.get_world().links.add_fault({[leader](const Host& sender, const Host& receiver) {
-    return (!sender.node && receiver.node == leader) || (sender.node == leader && !receiver.node);
-  }});
+  cut_clients_from_leader();
   run_for(100ms);
   EXPECT_THAT(wait_for_answer(submit_trip(*crowd_.back())), is_committed());
   schedule_feeds(200ms, 4s);
@@ -233,6 +238,15 @@ class ClientLimitTest : public ManyClientsTest {
           options.engine.max_client_count = 3;
         }) {}
 };
+
+TEST_F(ClientLimitTest, ConnectionsThroughFollowersDoNotCount) {
+  connect_crowd(1);
+  const auto cut = cut_clients_from_leader();
+  run_for(500ms);
+  ASSERT_THAT(wait_for_answer(submit_trip(*crowd_[0])), is_committed());
+  cluster.get_world().links.remove_fault(cut);
+  EXPECT_THAT(wait_for_answer(submit_trip(connect_client(0, "admin"))), is_committed());
+}
 
 TEST_F(ClientLimitTest, FurtherClientIsToldTheLimitAndTheOthersContinue) {
   connect_crowd(2);
