@@ -43,6 +43,8 @@ It took 147,000 instructions and 75 us. It has 3.5 writes, and an eleventh of a 
 | The write path reads votes in place, writes rows and changes through a pointer, and a leader resolves a row once. Timer queues keep their next time | 135,600 | -5% |
 | Home slots and verdicts are read and written in place, and siblings share their `EpisodeLink`. Includes the change to idempotency keys | 134,000 | -2% with the next row |
 | Plain children are packed in a `FiringBatch` | 128,900 | |
+| Other changes to streams and stalls | 129,600 | |
+| The four changes under "Cold structures" | 128,200 | -1%, -5% and -7% in three runs |
 
 ## Packed children
 
@@ -58,6 +60,20 @@ A child was a `Firing` of 450 bytes with its own hash entry and heap string on e
 
 Only the leading plain children are packed, so the order of children needs no merge. The limit of 2 MiB on a transaction's children still counts
 each child's own header, because a takeover unpacks them all. A test of that limit found this: 32 children with 120 KB each had come to fit.
+
+## Cold structures
+
+These cost few instructions but many cache misses. CPU time of their own files for each added action, in two runs:
+
+| Change | Before, us | After, us |
+|---|---|---|
+| Timers of the next 131 ms are in a wheel with a free list, not in a tree of vectors | 2.1, 2.0 | 1.0, 1.0 |
+| A block is found by its sequence, and a participant in a list of shards | 3.7, 3.3 | 3.1, 2.6 |
+| A numeric of over 15 digits becomes a double by one division, not through its text | 0.56, 0.49 | 0.07, 0.07 |
+| Each poll sorts three acknowledgements by insertion, and skips the load weights that are 0 | 1.1, 1.1 | 0.9, 0.8 |
+
+240 simulator seeds had the same trace hashes before and after. Keeping spare vectors for the tree, in the first step, had left adding a
+timer at 1.1 us: the misses were in the tree's nodes.
 
 ## Wrong guesses
 

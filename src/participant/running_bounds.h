@@ -41,7 +41,7 @@ class RunningBounds {
   bool add_operation(const Intent& added);
 
   /// The columns that an intent adds to or a promise depends on.
-  absl::InlinedVector<Column, 2> columns_;
+  absl::InlinedVector<Column, 1> columns_;
   /// Bounds the row's size as program::kMaxRowBytes counts it. 0: the bounds must start again.
   std::size_t max_bytes_ = 0;
   /// An intent puts or deletes the row.

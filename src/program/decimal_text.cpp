@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 
 #include "program/decimal.h"
 
@@ -12,6 +13,19 @@ namespace {
 
 /// Integers below 10 ^ kMaxExactDigits are exact in a double.
 constexpr int kMaxExactDigits = 15;
+
+constexpr int kWideBits = 128;
+
+/// Requires a coefficient of 1 to kWideBits bits, and a power of ten of at most 64 bits.
+double divide_wide_integer(const Decimal& value) {
+  const BigInteger magnitude = abs(value.coefficient);
+  const int shift = kWideBits - 1 - static_cast<int>(msb(magnitude));
+  const __uint128_t dividend = magnitude.convert_to<__uint128_t>() << shift;
+  const auto divisor = get_power_of_ten(value.scale).convert_to<std::uint64_t>();
+  // The quotient has 64 bits or more, so its last one can stand for the remainder in the rounding.
+  const __uint128_t quotient = (dividend / divisor) | (dividend % divisor != 0 ? 1 : 0);
+  return value.coefficient.sign() * std::ldexp(static_cast<double>(quotient), -shift);
+}
 
 void remove_sign(std::string_view& text) {
   text.remove_prefix(text.starts_with('-') || text.starts_with('+') ? 1 : 0);
@@ -64,6 +78,10 @@ std::optional<double> to_nearest_double(const Decimal& value) {
     // Both operands are exact, so the quotient is rounded once.
     return static_cast<double>(value.coefficient.convert_to<std::int64_t>()) /
            static_cast<double>(get_power_of_ten(value.scale).convert_to<std::int64_t>());
+  }
+  if (value.scale <= std::numeric_limits<std::uint64_t>::digits10 && !value.coefficient.is_zero() &&
+      msb(abs(value.coefficient)) < kWideBits) {
+    return divide_wide_integer(value);
   }
   const std::string text = format_decimal(value);
   double result = 0;

@@ -30,8 +30,14 @@ Leader::Leader(Context& context, ConfirmationRounds& rounds, ByteView first_entr
 template <typename Value, typename Getter>
 Value Leader::get_quorum_value(Value own_value, Getter get_value) const {
   PerReplica<Value> values{own_value};
-  std::transform(streams_.begin(), streams_.end(), values.begin() + 1, get_value);
-  std::sort(values.begin(), values.end(), std::greater<>());
+  // An insertion sort: each poll does this several times, for at most five values.
+  std::size_t count = 1;
+  for (const FollowerStream& stream : streams_) {
+    values[count] = get_value(stream);
+    for (std::size_t index = count++; index > 0 && values[index - 1] < values[index]; --index) {
+      std::swap(values[index - 1], values[index]);
+    }
+  }
   return values[context_.quorum_size - 1];
 }
 

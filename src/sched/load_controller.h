@@ -73,9 +73,11 @@ class LoadController {
     return (ticket.is_rule_root ? root_counts_ : open_counts_)[ticket.criticality];
   }
   [[nodiscard]] std::size_t get_weight(Criticality criticality) const {
+    const auto root_count = static_cast<std::int64_t>(root_counts_[criticality]);
     return open_counts_[criticality] +
-           static_cast<std::size_t>(static_cast<double>(root_counts_[criticality]) *
-                                    (1 + mean_fan_out_));
+           (root_count == 0
+                ? 0
+                : static_cast<std::int64_t>(static_cast<double>(root_count) * (1 + mean_fan_out_)));
   }
 
   bool shares_cpus_;

@@ -17,6 +17,10 @@ constexpr Duration kLinkCheckInterval = std::chrono::milliseconds(1);
 }  // namespace
 
 OpenBlock* Decider::find_block(const BlockId& id) const {
+  if (OpenBlock* recent = recent_blocks_[id.sequence % recent_blocks_.size()];
+      recent != nullptr && recent->header.id == id) {
+    return recent;
+  }
   const auto found = blocks_.find(id);
   return found == blocks_.end() ? nullptr : found->second.get();
 }
@@ -29,8 +33,15 @@ OpenBlock& Decider::add_block(const state::BlockHeader& header) {
   OpenBlock& block =
       *blocks_.emplace_hint(blocks_.end(), header.id, std::make_unique<OpenBlock>())->second;
   block.header = header;
+  recent_blocks_[header.id.sequence % recent_blocks_.size()] = &block;
   block.created_at = port_.node.now.monotonic;
   return block;
+}
+
+void Decider::on_block_forgotten(const BlockId& id) {
+  OpenBlock*& recent = recent_blocks_[id.sequence % recent_blocks_.size()];
+  recent = recent != nullptr && recent->header.id == id ? nullptr : recent;
+  blocks_.erase(id);
 }
 
 void Decider::inherit_blocks() {
@@ -48,7 +59,7 @@ void Decider::inherit_block(const state::HomeBlock& logged) {
   OpenBlock& block = add_block(logged.block.header);
   block.is_sealed = block.is_logged = true;
   for (const auto& [shard, slots] : logged.block.participants) {
-    block.participants.push_back({.shard = shard, .prepare = {.slots = slots}});
+    block.add_participant(shard, {.slots = slots});
   }
   const SlotMask all_slots = state::make_leading_mask(logged.offsets.size());
   SlotMask unproposed_slots = 0;

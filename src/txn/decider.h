@@ -72,7 +72,7 @@ class Decider {
   void on_slots_chosen(const BlockId& id, SlotMask slots, const state::DeciderState& decider);
   /// Site time has stepped back by `shift`.
   void handle_backward_step(Duration shift);
-  void on_block_forgotten(const BlockId& id) { blocks_.erase(id); }
+  void on_block_forgotten(const BlockId& id);
 
   /// Seals the blocks that are due, and proposes the ready slots. Returns when to call it again.
   MonotonicTime poll();
@@ -151,6 +151,9 @@ class Decider {
   DeciderListener& listener_;
   /// Until their ForgetRecord is applied.
   absl::btree_map<BlockId, std::unique_ptr<OpenBlock>> blocks_;
+  /// By the remainder of its sequence: the latest of `blocks_`, or nullptr. It saves the tree's
+  /// cache misses.
+  std::array<OpenBlock*, 1024> recent_blocks_{};
   std::uint64_t block_count_ = 0;
   std::vector<OpenBlock*> unsealed_blocks_;
   std::vector<BlockId> ready_blocks_;

@@ -63,8 +63,8 @@ Slot OpenBlock::add_slot(Transaction& owner, const AttemptPlan& plan,
   for (const program::WriteSet::Part& part : writes.parts) {
     Participant* participant = find_participant(part.shard);
     if (participant == nullptr) {
-      participant = &participants.emplace_back(Participant{
-          .shard = part.shard, .prepare = {.header = header, .deadline = slot_header.deadline}});
+      participant =
+          &add_participant(part.shard, {.header = header, .deadline = slot_header.deadline});
     }
     site::Prepare& prepare = participant->prepare;
     participant->unvoted_slots |= mask;
@@ -116,9 +116,15 @@ SlotMask OpenBlock::select_by_timestamp(SlotMask mask) const {
   return state::select_slots(mask, [&](Slot slot) { return slots[slot].timestamp == timestamp; });
 }
 
+OpenBlock::Participant& OpenBlock::add_participant(ShardId shard, site::Prepare prepare) {
+  participant_shards.push_back(shard);
+  return participants.emplace_back(Participant{.shard = shard, .prepare = std::move(prepare)});
+}
+
 OpenBlock::Participant* OpenBlock::find_participant(ShardId shard) {
-  const auto found = std::ranges::find(participants, shard, &Participant::shard);
-  return found == participants.end() ? nullptr : &*found;
+  const auto* const found = std::ranges::find(participant_shards, shard);
+  return found == participant_shards.end() ? nullptr
+                                           : &participants[found - participant_shards.begin()];
 }
 
 bool OpenBlock::is_settled() const {

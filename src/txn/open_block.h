@@ -121,6 +121,7 @@ struct OpenBlock {
   [[nodiscard]] WallTime get_earliest_deadline(SlotMask mask) const;
   /// The members of `mask` that have the timestamp of its first.
   [[nodiscard]] SlotMask select_by_timestamp(SlotMask mask) const;
+  Participant& add_participant(ShardId shard, site::Prepare prepare);
   Participant* find_participant(ShardId shard);
   [[nodiscard]] bool is_settled() const;
 
@@ -137,8 +138,9 @@ struct OpenBlock {
   /// Aborted without a proposal, so no participant needs to acknowledge that.
   SlotMask dropped = 0;
   std::vector<SlotState> slots;
-  /// Empty once the block is settled.
   std::vector<Participant> participants;
+  /// Their shards, in one cache line for find_participant().
+  state::ShardList participant_shards;
   state::SlotGroups<Revocation> revocations;
 
   /// The `slots` of its BlockRecord, and the size of that and the prepares. Only until it is
