@@ -36,3 +36,4 @@
   An episode whose root wrote before the upgrade is retried only if the root now writes nothing, because the old data does not say whether it or its contingency wrote.
   It also lacks the root's id, its former rows and its children's calls, so no recheck could show that a child is the failed one, or that its amount was debited. If the root had another home or a grandchild
   failed, it lacks even the failure. `rules_upgrade_drops_failed_child` shows the first case from an archive, and is expected to fail.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

@@ -16,3 +16,4 @@
 - **Tests:** `engine.MemoryLimitTest.MinorEpisodesAreBounded*`, `RetryPlans*` and `EpisodesOfDropped*`, `state.EpisodeCollection.FreesEnded*`; scripts `memory_minor_episodes_refuse_trip`,
   `memory_episodes_exhaust_memory`, `memory_ended_episodes_keep_memory`, `memory_dropped_rules_refuse_trip` and `memory_retry_plans_exhaust_memory`.
 - **Cost:** Criticality 15 is refused too once episodes fill a quarter of the limit and 64 MiB, of which criticality 0 can take half.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

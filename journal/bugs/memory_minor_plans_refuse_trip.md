@@ -12,3 +12,4 @@
 - **Limit, by reading:** A new leader does not count the plans of the attempts that it inherits.
 - **Tests:** `engine.MemoryLimitTest.RetryPlansOfSimultaneousFirings*`; scripts `memory_minor_plans_refuse_trip` and, as an expected failure, `memory_remote_plans_refuse_trip`.
 - **Cost:** Near the budget, a firing can abort after it has run. It stays due.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

@@ -31,3 +31,4 @@
 - **Tests:** `engine.*GeneratedRetryTest`, `engine.*RetryTest`; scripts `rules_retry_keeps_expired_argument`, `rules_added_column_replays_expired_argument`,
   `rules_retry_passes_uncommitted_timestamp`, `rules_retry_suppresses_substitute`.
 - **Cost:** A root that writes and triggers logs its writes a second time, in its plan, and so does each retry.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

@@ -10,3 +10,4 @@
 - **Tests:** `RetryTest.RetriedChildGetsArgumentsForItsPresentParameters`,
   `tests/repro/rules_retry_uses_replaced_signature.py`.
 - **Cost:** 8 bytes for each child in a retry plan.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

@@ -6,3 +6,4 @@
 - **Fix:** They are set only before a run.
 - **Tests:** `engine.*GeneratedRetryTest`; scripts `rules_background_recheck_loses_writes`, `rules_background_probe_repeats_action`.
 - **Cost:** None.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

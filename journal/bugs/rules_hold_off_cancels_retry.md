@@ -15,3 +15,4 @@
 - **Tests:** `engine.*GeneratedRetryTest`, `engine.*RetryTest.HoldOffDoesNotCancelTheRetryAfterNormalSamples`; scripts `rules_hold_off_cancels_retry`,
   `rules_key_condition_hold_off_cancels_retry`, `rules_held_off_episode_cancels_retry`.
 - **Cost:** Two fields in an episode. While a child that its check's mark hides keeps failing, only every second sample retries it.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

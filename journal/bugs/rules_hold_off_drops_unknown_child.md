@@ -6,3 +6,4 @@
 - **Fix:** An episode with a plan and an unknown member lasts for its hold-off. The home sends the plan with the unknown result, and the sensor's site logs it.
 - **Tests:** `engine.RemoteRetryTest.HoldOffDoesNot*` and `ProbeDoesNotSee*`; scripts `rules_hold_off_drops_unknown_child`, `rules_probe_ends_episode_of_remote_root`.
 - **Cost:** The plan is sent with each report of an unknown result.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

@@ -11,3 +11,4 @@
   `tests/repro/rules_many_siblings_cancel_retry.py`.
 - **Cost:** None measured. With 15 or more such siblings, the value can still be unexplained if one that may have
   written has not.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

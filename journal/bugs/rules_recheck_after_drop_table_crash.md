@@ -8,3 +8,4 @@
 - **Tests:** `engine.RetryTest.RecheckSurvivesTheReplacementOfATableThatItsRootWrote`; script
   `rules_recheck_after_drop_table_crash`.
 - **Cost:** None.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

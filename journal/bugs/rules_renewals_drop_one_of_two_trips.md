@@ -10,3 +10,4 @@
 - **Rejected:** Comparing all arguments. Each hold-off would add a child with another amount, and all would shed after the repair.
 - **Tests:** `engine.CommandTest.*`; script `rules_renewals_drop_one_of_two_trips`.
 - **Cost:** 8 bytes for each child in a plan. The queue drops its first roots beyond 256 KiB.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

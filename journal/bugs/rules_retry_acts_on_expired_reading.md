@@ -9,3 +9,4 @@
   `rules_retry_acts_on_expired_reading`.
 - **Cost:** It left the bug for any other value, and passed a child a timestamp that never committed.
   [retried-arguments.md](retried-arguments.md) has replaced it.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

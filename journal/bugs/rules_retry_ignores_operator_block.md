@@ -21,3 +21,4 @@
 - **Limit:** Rows do not record their writer. An operator's block is missed if a sibling could have written that very value, and another transaction's harmless change of a tested column stops the retry like a block.
 - **Tests:** `engine.*RetryTest.RecheckSeesLaterWrites*`, `RecheckEvaluatesAGuard*`, `SiblingThatOverwrites*`; `engine.Blocks/RetriedCallTest.*`; scripts `rules_retry_ignores_operator_block`, `rules_retry_ignores_block_of_inserted_row`, `rules_retry_ignores_deleted_scheme`.
 - **Cost:** One more round trip for a recheck whose root updated a row of another site, and for a root that triggers and overwrites a value that it guards.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

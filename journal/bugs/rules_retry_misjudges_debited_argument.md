@@ -23,3 +23,4 @@
 - **Tests:** `engine.*RetriedCallTest.*`; `engine.*GeneratedRetryTest`, which requires the exact amount; script `rules_retry_misjudges_debited_argument`.
 - **Cost:** Each recheck traces its procedure and each retried one, up to 30,000 expressions each. A child waits for good while the readings select another row than its parent has debited.
 - **Later fix:** [rules_retry_sends_expired_setpoint.md](rules_retry_sends_expired_setpoint.md) replaced the comparison of amounts.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

@@ -12,3 +12,4 @@
 - **Cost:** None measured. A debit with a `CASE` or a dead band still has no proof, which
   `rules_retry_rejects_capped_debit` shows as an expected failure. Before the proof was required, those were retried,
   but a setpoint could be sent from an expired reading.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

@@ -13,3 +13,4 @@
 - **Tests:** `rules_retry_sends_expired_scaled_setpoint` and `rules_retry_rejects_amount_capped_by_reserve` are
   expected to fail.
 - **Cost:** None.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

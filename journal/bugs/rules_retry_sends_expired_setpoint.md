@@ -19,3 +19,4 @@
 - **Still open** (`rules_retry_executes_rising_stored_setpoint`): A stored setpoint `output - 100` has the same code as a stored amount `flow - 100`, whose retry `rules_retry_rejects_integer_measurement` requires. It is executed while the present value is higher.
 - **Tests:** `engine.*RetriedCallTest.*`, `engine.*RetryTest.OnlyTheDebitedArgument*`; scripts `rules_retry_sends_expired_setpoint`, `rules_retry_sends_expired_magnitude`.
 - **Cost:** Availability. A child without a proof is not retried while the overload is larger than at the commit, and one that reads an order is not retried while it is smaller.
+- **Later:** [Idempotency keys](../idempotency-keys.md) replaced the retry inference, and a table-driven test replaced its scripts.

@@ -18,12 +18,13 @@ CREATE TABLE flow (site integer PRIMARY KEY, mw float8, sampled_at timestamptz)
     WITH (site_column = site, time_column = sampled_at, valid_for = '2s');
 CREATE TABLE consumer (site integer, id integer, kw integer, PRIMARY KEY (site, id)) WITH (site_column = site);
 CREATE TABLE relief (site integer PRIMARY KEY, shed_count bigint NOT NULL) WITH (site_column = site);
+CREATE TABLE shedding (site integer, id text, PRIMARY KEY (site, id)) WITH (site_column = site);
 CREATE PROCEDURE check_neighbor() LANGUAGE plpgsql AS $$
 BEGIN UPDATE relief SET shed_count = 0 WHERE site = 2 AND shed_count < 0; END $$;
 CREATE PROCEDURE relieve_line(p_mw float8) LANGUAGE plpgsql AS $$
 BEGIN
     IF p_mw > 1000 AND (SELECT sum(kw) FROM consumer WHERE site = 0) > 0 THEN
-        UPDATE relief SET shed_count = shed_count + 1 WHERE site = 0;
+        INSERT INTO shedding VALUES (0, transaction_id());
         PERFORM trigger_transaction(check_neighbor(), coupling => 'sequential');
     END IF;
 END $$;
@@ -34,7 +35,7 @@ CREATE RULE overload AS ON UPDATE TO flow DO ALSO SELECT trigger_transaction(rel
 def check_actions(case: Case) -> str:
     client = case.start_cluster(replica_count=1).connect_client()
     client.apply_definitions(SCHEMA)
-    client.execute_sql("INSERT INTO relief VALUES (0, 0), (2, 0)")
+    client.execute_sql("INSERT INTO relief VALUES (2, 0)")
     for first_id in range(0, 100 if case.is_control else 2000, 100):
         client.execute_sql("INSERT INTO consumer VALUES " + ",".join(f"(0, {first_id + n}, 1)" for n in range(100)))
     for _ in range(OVERLOAD_COUNT):
@@ -45,7 +46,7 @@ def check_actions(case: Case) -> str:
             time.sleep(0.2)
             client.publish_readings("flow", [(0, 500.0, datetime.now(UTC))])
         time.sleep(0.2)
-    shed_count = client.execute_sql("SELECT shed_count FROM relief WHERE site = 0").rows[0][0]
+    shed_count = client.execute_sql("SELECT count(*) FROM shedding WHERE site = 0").rows[0][0]
     if shed_count > OVERLOAD_COUNT:
         raise PromiseBroken(f"{shed_count} sheddings in {OVERLOAD_COUNT} overloads")
     return f"{shed_count} sheddings"

@@ -25,8 +25,8 @@ CREATE PROCEDURE report_site(p_mw float8) LANGUAGE plpgsql AS $$
 BEGIN PERFORM FROM relief WHERE site = current_site() AND threshold_mw < p_mw; END $$;
 CREATE PROCEDURE check_sites(p_mw float8) LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM trigger_transaction(check_site(p_mw), site => 1);
-    PERFORM trigger_transaction({procedure}(p_mw), site => 2);
+    PERFORM trigger_transaction(check_site(p_mw), site => 1, idempotency_key => 'first');
+    PERFORM trigger_transaction({procedure}(p_mw), site => 2, idempotency_key => 'second');
 END $$;
 CREATE RULE corridor AS ON UPDATE TO flow {condition}
 DO ALSO SELECT trigger_transaction(check_sites(NEW.mw), criticality => 15, deadline => '200ms');

@@ -19,7 +19,10 @@ CREATE TABLE relief (site integer PRIMARY KEY, limit_mw float8, shed_count integ
 CREATE PROCEDURE check_site(p_site integer, p_mw float8) LANGUAGE plpgsql AS $$
 BEGIN UPDATE relief SET shed_count = shed_count + 1 WHERE site = p_site AND p_mw > limit_mw; END $$;
 CREATE PROCEDURE check_sites(p_mw float8) LANGUAGE plpgsql AS $$
-BEGIN PERFORM trigger_transaction(check_site(1, p_mw)); PERFORM trigger_transaction(check_site(2, p_mw)); END $$;
+BEGIN
+    PERFORM trigger_transaction(check_site(1, p_mw), idempotency_key => '1');
+    PERFORM trigger_transaction(check_site(2, p_mw), idempotency_key => '2');
+END $$;
 CREATE RULE corridor AS ON UPDATE TO flow DO ALSO SELECT trigger_transaction(check_sites(NEW.mw), deadline => '300ms');
 """
 

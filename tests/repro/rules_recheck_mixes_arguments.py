@@ -2,27 +2,21 @@
 
 Trigger: the action picks the most loaded feeder, logs an order for it, and triggers its trip at the feeder's site.
 The trip of feeder 7 at site 1 fails once. At the next sample, feeder 9 at site 2 is the most loaded.
-Expected: feeder 7 at site 1 opens (the committed order), or else feeder 9 at site 2.
+Expected: the order has fixed the key, which has site 1. So nothing opens, and the failed trip is listed.
 Got: the recheck replaces the argument by the committed key but keeps its own `site`. Feeder 7 at site 2 opens, which
 no evaluation has chosen.
 Control: the loads do not change.
-
-With the argument `value`, the action counts an alarm in the row (0, 1) and triggers set_tap(0 or 1) from the present
-reading. The argument is no key, but both values equal a key column, so the retry sets the outdated position.
-Control: the counter's row is (0, 100).
 """
 
 import time
 from datetime import UTC, datetime
 
-from harness import Case, PromiseBroken, expect_equal, run_case
+from harness import Case, expect_equal, run_case
 
-TABLES = """
+SCHEMA = """
 CREATE TABLE flow (site integer PRIMARY KEY, mw float8, sampled_at timestamptz)
     WITH (site_column = site, time_column = sampled_at, valid_for = '5s');
 CREATE TABLE interlock (site integer PRIMARY KEY, is_set boolean) WITH (site_column = site);
-"""
-FEEDER_SCHEMA = """
 CREATE TABLE demand (site integer, feeder_site integer, feeder integer, kw integer,
     PRIMARY KEY (site, feeder_site, feeder)) WITH (site_column = site);
 CREATE TABLE shed_order (site integer, feeder integer, PRIMARY KEY (site, feeder)) WITH (site_column = site);
@@ -43,55 +37,29 @@ END $$;
 CREATE RULE overload AS ON UPDATE TO flow WHERE NEW.mw > 1000
 DO ALSO SELECT trigger_transaction(shed_load(), deadline => '500ms');
 """
-TAP_SCHEMA = """
-CREATE TABLE alarm (site integer, line integer, event_count integer, PRIMARY KEY (site, line))
-    WITH (site_column = site);
-CREATE TABLE tap (site integer PRIMARY KEY, step integer) WITH (site_column = site);
-CREATE PROCEDURE set_tap(new_step integer) LANGUAGE plpgsql AS $$
-BEGIN
-    IF (SELECT is_set FROM interlock WHERE site = 0) THEN RAISE EXCEPTION 'interlocked'; END IF;
-    UPDATE tap SET step = new_step WHERE site = 1;
-END $$;
-CREATE PROCEDURE regulate(mw float8) LANGUAGE plpgsql AS $$
-BEGIN
-    UPDATE alarm SET event_count = event_count + 1 WHERE site = 0 AND line = {line};
-    PERFORM trigger_transaction(set_tap(CASE WHEN mw > 1500 THEN 1 ELSE 0 END));
-END $$;
-CREATE RULE overload AS ON UPDATE TO flow WHERE NEW.mw > 1000
-DO ALSO SELECT trigger_transaction(regulate(NEW.mw), deadline => '500ms');
-"""
 
 
 def check_retry(case: Case) -> str:
     client = case.start_cluster().connect_client()
-    is_value = "value" in case.arguments
-    if is_value:
-        line = 100 if case.is_control else 1
-        client.apply_definitions(TABLES + TAP_SCHEMA.format(line=line))
-        client.execute_sql("INSERT INTO alarm VALUES (0, $1, 0)", [line])
-        client.execute_sql("INSERT INTO tap VALUES (1, 5)")
-    else:
-        client.apply_definitions(TABLES + FEEDER_SCHEMA)
-        client.execute_sql("INSERT INTO demand VALUES (0, 1, 7, 500), (0, 2, 9, 400), (0, 2, 7, 1)")
-        client.execute_sql("INSERT INTO breaker VALUES (1, 7, false), (2, 9, false), (2, 7, false)")
+    client.apply_definitions(SCHEMA)
+    client.execute_sql("INSERT INTO demand VALUES (0, 1, 7, 500), (0, 2, 9, 400), (0, 2, 7, 1)")
+    client.execute_sql("INSERT INTO breaker VALUES (1, 7, false), (2, 9, false), (2, 7, false)")
     client.execute_sql("INSERT INTO interlock VALUES (0, true)")
     time.sleep(0.5)
     client.publish_readings("flow", [(0, 1600.0, datetime.now(UTC))])
     time.sleep(1)
     client.execute_sql("UPDATE interlock SET is_set = false WHERE site = 0")
-    if not is_value and not case.is_control:
+    if not case.is_control:
         client.execute_sql("UPDATE demand SET kw = 600 WHERE site = 0 AND feeder = 9")
     for _ in range(3):
         client.publish_readings("flow", [(0, 1100.0, datetime.now(UTC))])
         time.sleep(0.4)
-    if is_value:
-        expect_equal("tap step at 1,100 MW", client.execute_sql("SELECT step FROM tap").rows, [(0,)])
-        return "the retry used the present reading"
     orders = client.execute_sql("SELECT * FROM shed_order").rows
     opened = client.execute_sql("SELECT site, feeder FROM breaker WHERE is_open").rows
     assert orders == [(1, 7)], orders
-    if opened not in ([(1, 7)], [(2, 9)]):
-        raise PromiseBroken(f"the order is for (site, feeder) {orders}, but the open breakers are {opened}")
+    expect_equal("open breakers", opened, [(1, 7)] if case.is_control else [])
+    failed_actions = client.execute_sql("SELECT state FROM firmdb_failed_actions").rows
+    expect_equal("failed actions", failed_actions, [] if case.is_control else [("failed",)])
     return f"open breakers: {opened}"
 
 

@@ -25,7 +25,7 @@ CREATE PROCEDURE relieve_line() LANGUAGE plpgsql AS $$
 DECLARE candidate record; amount_kw bigint := 60;
 BEGIN
     FOR candidate IN SELECT area FROM area_load WHERE site = 0 AND area IN (1, 2) ORDER BY kw DESC LOOP
-        PERFORM trigger_transaction(shed_load(candidate.area, amount_kw));
+        PERFORM trigger_transaction(shed_load(candidate.area, amount_kw), idempotency_key => candidate.area::text);
         amount_kw := 40;
     END LOOP;
 END $$;

@@ -31,8 +31,12 @@ CREATE PROCEDURE check_feeders(p_first_mw bigint, p_second_mw bigint) LANGUAGE p
 DECLARE last_id bigint;
 BEGIN
     SELECT coalesce(max(id::bigint), 0) INTO last_id FROM command WHERE site = 0;
-    IF p_first_mw > 500 THEN PERFORM trigger_transaction(send_command(1, last_id + 1)); END IF;
-    IF p_second_mw > 500 THEN PERFORM trigger_transaction(send_command(2, last_id + 2)); END IF;
+    IF p_first_mw > 500 THEN
+        PERFORM trigger_transaction(send_command(1, last_id + 1), idempotency_key => '1');
+    END IF;
+    IF p_second_mw > 500 THEN
+        PERFORM trigger_transaction(send_command(2, last_id + 2), idempotency_key => '2');
+    END IF;
 END $$;
 CREATE RULE overload AS ON UPDATE TO flow WHERE NEW.first_mw + NEW.second_mw > 1000
 DO ALSO SELECT trigger_transaction(check_feeders(NEW.first_mw, NEW.second_mw), deadline => '300ms');

@@ -1,4 +1,4 @@
-"""A check that has not written fires every child that has not written.
+"""A substitute with the key of a failed child starts.
 
 Trigger: the check opens the first two available feeders, unless they are open. Feeder 1 opens. Feeder 2 fails, as its
 site is cut off, and is then marked as unavailable. Each retry triggers only the substitute, feeder 3.
@@ -21,11 +21,13 @@ CREATE TABLE opened (site integer, id integer, PRIMARY KEY (site, id)) WITH (sit
 CREATE PROCEDURE open_feeder(p_site integer, p_id integer) LANGUAGE plpgsql AS $$
 BEGIN INSERT INTO opened VALUES (p_site, p_id); END $$;
 CREATE PROCEDURE relieve_line() LANGUAGE plpgsql AS $$
-DECLARE feeder record;
+DECLARE feeder record; feeder_rank integer := 0;
 BEGIN
     FOR feeder IN SELECT id, feeder_site FROM plan WHERE site = 0 AND is_available ORDER BY id LIMIT 2 LOOP
+        feeder_rank := feeder_rank + 1;
         IF {is_control} OR NOT EXISTS (SELECT 1 FROM opened WHERE site = 0 AND id = feeder.id) THEN
-            PERFORM trigger_transaction(open_feeder(feeder.feeder_site, feeder.id));
+            PERFORM trigger_transaction(open_feeder(feeder.feeder_site, feeder.id),
+                idempotency_key => feeder_rank::text);
         END IF;
     END LOOP;
 END $$;
