@@ -46,6 +46,16 @@ No example or benchmark schema has a shape that the last option rejects. One rul
 **What remains open.** Several calls without a key whose `bigint`, text or time arguments change with each sample are accepted. After the first write no later call has
 the failed key, so that child is listed, and reported when the episode ends, but is not retried. Rejecting every integer parameter would reject `open_feeder(id)`.
 
+## Episodes in a backup
+
+A restore used to start without episodes, so a rule acted again on an overload that the restored rows had already answered. A backup now has every episode that has had an effect.
+
+| Question | Decision | Why |
+|---|---|---|
+| Episodes have no versions, so they cannot be read at the snapshot | They are read after the rows, and only those that had started by the snapshot are kept | By then each home has logged the outcomes of the snapshot's commits. A retry that committed after the snapshot counts as written: it did act on the grid |
+| Rules get new ids | The restore loads the episodes first, with the ids that the rules are about to get | A sample could fire a rule as soon as it exists |
+| A backup has no readings, so nothing tells how long a sensor was silent | The episode ends unless its sensor reports within 60 s of the restore | That is the limit for any episode, and the downtime of a site has never counted as silence |
+
 ## Evidence
 
 `tests/engine/unretryable_rule_test.cpp` has the parents of the deleted scripts as rows, on one schema. Scripts that differed only in what the inference made of them share a row.

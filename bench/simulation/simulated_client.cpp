@@ -93,6 +93,10 @@ class SimulatedClient final : public Client {
   void mark_restored(SiteId site, Timestamp backup_timestamp, ErrorCallback callback) override {
     run_request(&ClientCore::mark_restored, callback, site, backup_timestamp);
   }
+  void restore_episodes(SiteId site, std::vector<Row> rows,
+                        Callback<std::optional<Error>> callback) override {
+    run_request(&ClientCore::restore_episodes, callback, site, rows);
+  }
   void restore_definitions(std::vector<CatalogDefinition> definitions,
                            Callback<Result<DefinitionResult>> callback) override {
     run_request(&ClientCore::restore_definitions, callback, definitions);

@@ -130,6 +130,9 @@ class Client {
   /// get_outcome() does not report the transactions in that backup as having had no effect.
   virtual void mark_restored(SiteId site, Timestamp backup_timestamp,
                              Callback<std::optional<Error>> callback) = 0;
+  /// For administrators. Gives `site` the episodes in `rows` of a backup, before their rules exist.
+  virtual void restore_episodes(SiteId site, std::vector<Row> rows,
+                                Callback<std::optional<Error>> callback) = 0;
   /// For administrators. Like apply_definitions(), but keeps the text of a backup's `definitions`,
   /// and compiles them like stored ones. It assigns new ids, and replaces only rules.
   virtual void restore_definitions(std::vector<CatalogDefinition> definitions,

@@ -17,7 +17,7 @@ void check_events(const Audit& audit) {
       const bool is_report = outcome.decision.error.reason == Reason::kRetryAbandoned;
       const Row expected{to_string(outcome.info.id),
                          std::string(to_string(outcome.decision.status)),
-                         outcome.decision.decided_at, !outcome.firing_reading || is_report};
+                         outcome.decision.decided_at, !outcome.firing_reading};
       const bool is_recorded = event != events.end() && event->front() == expected.front();
       if (is_report ||
           (!outcome.info.id.is_from_client() && outcome.info.criticality >= min_criticality)) {

@@ -4,6 +4,7 @@
 
 #include "backup/snapshot.h"
 #include "program/added_columns.h"
+#include "protocol/client_messages.h"
 #include "session/sql_error.h"
 
 namespace firmdb::backup {
@@ -24,7 +25,8 @@ std::vector<ScanPage> scan_in_parallel(Client& client, const std::vector<ScanReq
   return pages;
 }
 
-/// Reads the next page of every unfinished site in each round. Returns the row count.
+/// Reads the next page of every unfinished site in each round. Returns the row count. The rows of a
+/// `table` without columns stay as they are.
 std::uint64_t copy_table(Client& client, const program::Table& table, Snapshot& snapshot,
                          BackupWriter& writer) {
   std::vector<ScanRequest> requests;
@@ -38,7 +40,9 @@ std::uint64_t copy_table(Client& client, const program::Table& table, Snapshot& 
       row_count += pages[index].rows.size();
       // The site's catalog version may differ from the backup's.
       for (Row& row : pages[index].rows) {
-        program::resize_row(table, row);
+        if (!table.columns.empty()) {
+          program::resize_row(table, row);
+        }
       }
       writer.write_batch({table.name, std::move(pages[index].rows)});
       requests[index].start_key = std::move(pages[index].next_key);
@@ -86,6 +90,8 @@ BackupSummary copy_snapshot(Client& client, const std::filesystem::path& path,
       summary.row_count += copy_table(client, *table, snapshot, writer);
     }
   }
+  // By now, each home has logged the outcomes of the commits in the snapshot.
+  copy_table(client, {.name = std::string(protocol::kEpisodeTable)}, snapshot, writer);
   if (client.get_history_loss_count() != history_loss_count) {
     throw std::runtime_error("a site was erased or returned to older files during the backup");
   }

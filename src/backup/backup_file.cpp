@@ -13,7 +13,7 @@ namespace {
 
 /// "FIRMBKUP". Frame i has the salt kMagic + i, so a missing or reordered frame is invalid.
 constexpr std::uint64_t kMagic = 0x50554B424D524946;
-constexpr std::uint32_t kVersion = 2;
+constexpr std::uint32_t kVersion = 3;
 /// The header, which holds every definition, is the largest frame.
 constexpr std::size_t kMaxPayloadBytes = 2 * program::kMaxRuleSetBytes;
 
@@ -87,7 +87,7 @@ BackupReader::BackupReader(std::istream& stream) : stream_(stream) {
   if (version == 1) {
     auto header = decode_record<HeaderOfVersion1>(read_frame());
     header_ = {header.site_count, header.timestamp, std::move(header.catalog)};
-  } else if (version == kVersion) {
+  } else if (version == 2 || version == kVersion) {
     header_ = decode_record<BackupHeader>(read_frame());
   } else {
     throw std::runtime_error(

@@ -7,6 +7,7 @@
 #include "backup/row_loader.h"
 #include "client/definitions.h"
 #include "program/rule_set.h"
+#include "protocol/client_messages.h"
 #include "session/sql_error.h"
 #include "sql/compiler.h"
 
@@ -36,7 +37,7 @@ void DefinitionLoader::send_marks(Timestamp timestamp, int max_attempt_count) {
   }
 }
 
-void DefinitionLoader::load_other_definitions() {
+void DefinitionLoader::load_other_definitions(std::vector<RowBatch> episodes) {
   load_schema(Kind::kProcedure);
   const absl::flat_hash_set<program::RuleId> disarmed_ids(header_.disarmed_rules.begin(),
                                                           header_.disarmed_rules.end());
@@ -52,6 +53,7 @@ void DefinitionLoader::load_other_definitions() {
       definition.is_enabled = false;
     }
   }
+  load_episodes(std::move(episodes), rules);
   load_rules(rules);
   disarm_rules();
   load_schema(Kind::kRole);
@@ -72,6 +74,37 @@ void DefinitionLoader::load_schema(Kind kind) {
       header_.catalog.definitions, std::back_inserter(definitions),
       [&](const CatalogDefinition& definition) { return definition.kind == kind; });
   load_definitions(std::move(definitions));
+}
+
+void DefinitionLoader::load_episodes(std::vector<RowBatch> episodes,
+                                     const std::vector<CatalogDefinition>& rules) {
+  using protocol::EpisodeColumn;
+  // The rules get consecutive ids.
+  std::int64_t next_id = session::get_or_throw(BlockingClient(client_).fetch_catalog()).next_id;
+  absl::flat_hash_map<std::int64_t, std::int64_t> new_ids;
+  for (const CatalogDefinition& rule : rules) {
+    new_ids[rule.id] = next_id++;
+  }
+  for (RowBatch& batch : episodes) {
+    std::vector<Row> rows;
+    for (Row& row : batch.rows) {
+      // The rule may have been created after the snapshot.
+      if (const auto id = new_ids.find(std::get<std::int64_t>(row.at(EpisodeColumn::kRule)));
+          id != new_ids.end()) {
+        row[EpisodeColumn::kRule] = id->second;
+        rows.push_back(std::move(row));
+      }
+    }
+    if (rows.empty()) {
+      continue;
+    }
+    const auto site = static_cast<SiteId>(std::get<std::int64_t>(rows[0][EpisodeColumn::kSite]));
+    Future<std::optional<Error>> result;
+    client_.restore_episodes(site, std::move(rows), result.get_callback());
+    if (const std::optional<Error> error = result.wait_for_result()) {
+      throw session::SqlError(*error);
+    }
+  }
 }
 
 void DefinitionLoader::load_rules(const std::vector<CatalogDefinition>& rules) {

@@ -23,12 +23,14 @@ class DefinitionLoader {
   }
   void load_tables() { load_schema(CatalogDefinition::Kind::kTable); }
   /// Call it after the rows are loaded. Timer rules run from its last step on.
-  void load_other_definitions();
+  void load_other_definitions(std::vector<RowBatch> episodes);
 
  private:
   /// Also waits until every site knows the definitions so far.
   void send_marks(Timestamp timestamp, int max_attempt_count);
   void load_schema(CatalogDefinition::Kind kind);
+  /// A sample could fire a rule as soon as it exists, so this precedes load_rules().
+  void load_episodes(std::vector<RowBatch> episodes, const std::vector<CatalogDefinition>& rules);
   void load_rules(const std::vector<CatalogDefinition>& rules);
   void load_definitions(std::vector<CatalogDefinition> definitions);
   /// Returns when every site has disarmed them.

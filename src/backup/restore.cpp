@@ -9,6 +9,7 @@
 #include "net/descriptor.h"
 #include "program/executor.h"
 #include "program/value_text.h"
+#include "protocol/client_messages.h"
 #include "session/sql_error.h"
 
 namespace firmdb::backup {
@@ -84,12 +85,18 @@ class ViolationReport {
   std::vector<std::string> warnings_;
 };
 
-void load_rows(Client& client, const program::Catalog& catalog, BackupReader& reader,
-               BackupSummary& summary) {
+/// Returns the episodes, which need the ids of their rules.
+std::vector<RowBatch> load_rows(Client& client, const program::Catalog& catalog,
+                                BackupReader& reader, BackupSummary& summary) {
+  std::vector<RowBatch> episodes;
   RowLoader loader(client);
   ViolationReport report;
   while (std::optional<RowBatch> batch = reader.read_batch()) {
     const program::Table* const table = catalog.find_table(batch->table);
+    if (table == nullptr && batch->table == protocol::kEpisodeTable) {
+      episodes.push_back(std::move(*batch));
+      continue;
+    }
     if (table == nullptr) {
       throw std::runtime_error(fmt::format("the backup does not define table {}", batch->table));
     }
@@ -107,6 +114,7 @@ void load_rows(Client& client, const program::Catalog& catalog, BackupReader& re
   }
   loader.wait_for_commits();
   report.append_warnings(summary.warnings);
+  return episodes;
 }
 
 }  // namespace
@@ -125,8 +133,8 @@ BackupSummary restore_backup(Client& client, const std::filesystem::path& path) 
   definitions.mark_sites_restored();
   definitions.load_tables();
   try {
-    load_rows(client, definitions.get_catalog(), reader, summary);
-    definitions.load_other_definitions();
+    definitions.load_other_definitions(
+        load_rows(client, definitions.get_catalog(), reader, summary));
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format(
         "{}; the restore is incomplete: repeat it on empty data directories", error.what()));

@@ -215,6 +215,15 @@ class Core final : public ClientCore {
                    std::move(callback));
   }
 
+  void restore_episodes(SiteId site, std::vector<Row> rows, Callback<std::optional<Error>> callback,
+                        Instant now) override {
+    context_.set_time(now.monotonic);
+    submit_command({.site = site},
+                   protocol::RestoreEpisodes{.rows = std::move(rows),
+                                             .min_catalog_version = context_.get_catalog_version()},
+                   std::move(callback));
+  }
+
   StreamId create_stream_id() override { return StreamId{requests_.create_request_id()}; }
 
   void follow_outcomes(StreamId stream, const StreamOptions& options,

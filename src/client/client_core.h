@@ -82,6 +82,8 @@ class ClientCore : public Actor {
                                    Callback<std::optional<Error>> callback, Instant now) = 0;
   virtual void mark_restored(SiteId site, Timestamp backup_timestamp,
                              Callback<std::optional<Error>> callback, Instant now) = 0;
+  virtual void restore_episodes(SiteId site, std::vector<Row> rows,
+                                Callback<std::optional<Error>> callback, Instant now) = 0;
   virtual void restore_definitions(std::vector<CatalogDefinition> definitions,
                                    Callback<Result<DefinitionResult>> callback, Instant now) = 0;
   virtual void describe_snapshot(SnapshotRequest request, Callback<Result<SnapshotState>> callback,

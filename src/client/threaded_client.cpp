@@ -189,6 +189,11 @@ class ThreadedClient final : public Client, private IoSource {
     enqueue_command(&ClientCore::mark_restored, site, backup_timestamp, std::move(callback));
   }
 
+  void restore_episodes(SiteId site, std::vector<Row> rows,
+                        Callback<std::optional<Error>> callback) override {
+    enqueue_command(&ClientCore::restore_episodes, site, std::move(rows), std::move(callback));
+  }
+
   void restore_definitions(std::vector<CatalogDefinition> definitions,
                            Callback<Result<DefinitionResult>> callback) override {
     enqueue_command(&ClientCore::restore_definitions, std::move(definitions), std::move(callback));

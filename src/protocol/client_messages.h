@@ -422,15 +422,31 @@ struct MarkRestored {
   program::CatalogVersion min_catalog_version = 0;
 };
 
-/// Answers TransferLeadership, UpdateCursor, MarkRestored, and a Subscribe that is rejected.
+/// An administrator's Scan of this name, which is no identifier of a table, reads the episodes.
+inline constexpr std::string_view kEpisodeTable = "firmdb episodes";
+
+/// The values of a row of kEpisodeTable. The sensor's primary key follows them.
+struct EpisodeColumn {
+  enum : std::uint8_t { kSite, kRule, kTable, kState, kFirstKeyColumn };
+};
+
+/// Administrators only. Adds rows of kEpisodeTable, with the ids that their rules are about to get.
+struct RestoreEpisodes {
+  RequestId request_id = 0;
+  std::vector<Row> rows;
+  program::CatalogVersion min_catalog_version = 0;
+};
+
+/// Answers TransferLeadership, UpdateCursor, MarkRestored, RestoreEpisodes, and a Subscribe that is
+/// rejected.
 struct Acknowledgement {
   RequestId request_id = 0;
   std::optional<Error> error;
 };
 
-using Request =
-    std::variant<Hello, Publish, Execute, Define, GetCatalog, GetOutcome, Subscribe, Unsubscribe,
-                 Scan, GetStatus, TransferLeadership, UpdateCursor, MarkRestored, DescribeSnapshot>;
+using Request = std::variant<Hello, Publish, Execute, Define, GetCatalog, GetOutcome, Subscribe,
+                             Unsubscribe, Scan, GetStatus, TransferLeadership, UpdateCursor,
+                             MarkRestored, DescribeSnapshot, RestoreEpisodes>;
 using Reply =
     std::variant<LeaderInfo, PublishReply, StatementReply, Answer, DefineReply, CatalogReply,
                  OutcomeReply, StreamBatch, ScanReply, StatusReply, Acknowledgement, SnapshotReply>;

@@ -90,6 +90,10 @@ bool needs_sample_history(const RowEvent& event) {
 /// Whether `episode` outlasts a sample that does not satisfy its rule's condition.
 bool awaits_reset(const state::Episode& episode, const RowEvent& event,
                   const program::RuleIdSet& disarmed_rules) {
+  if (episode.restored_at != WallTime() && episode.rule >= event.catalog.source.next_id) {
+    // A restore creates its rule next.
+    return true;
+  }
   if (event.kind == program::RuleEvent::kTimer) {
     // It has the time of the last firing, so that the rule fires once in each period.
     return event.catalog.rules->find_rule(episode.rule) != nullptr;
@@ -234,9 +238,16 @@ bool EpisodeTracker::apply_rules(const RowEvent& event, bool may_have_episodes) 
   return has_unmatched_episodes || !matching_rules_.empty() || !failed_rules.empty();
 }
 
+bool EpisodeTracker::awaits_restored_sensor(const state::Episode& episode) const {
+  return episode.restored_at != WallTime() &&
+         context_.node.get_steady_time() -
+                 std::max(episode.restored_at, context_.node.steps.get_stable_since()) <=
+             kMaxEpisodeSilence;
+}
+
 bool EpisodeTracker::is_outdated(const state::Episode& episode, const RowEvent& event) const {
   if (!event.last_data_time) {
-    return false;
+    return episode.restored_at != WallTime() && !awaits_restored_sensor(episode);
   }
   // An expiry opens an episode after the last data. The rule may have had the other event before.
   const bool is_from_expiry = episode.started_at > *event.last_data_time;

@@ -61,6 +61,8 @@ class EpisodeTracker {
   /// Records the outcomes of the firings that the limiter has skipped for `event`.
   void report_skipped_firings(const RowEvent& event);
   bool apply_rules(const RowEvent& event, bool may_have_episodes);
+  /// Whether `episode` is from a backup, and its sensor's first sample could still continue it.
+  [[nodiscard]] bool awaits_restored_sensor(const state::Episode& episode) const;
   /// Whether `episode` was opened for an earlier condition than the one that `event` shows.
   [[nodiscard]] bool is_outdated(const state::Episode& episode, const RowEvent& event) const;
   /// Returns whether any of the episodes whose rule does not match stays open.

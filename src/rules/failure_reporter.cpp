@@ -33,7 +33,10 @@ std::string describe_action(const state::AbandonedAction& action, const ActionNa
   text = fmt::format("{} is not retried, because {}", text.empty() ? "the action" : text,
                      describe_cause(action.cause));
   if (const state::Failure& failure = action.failure; failure.reason != Reason::kNone) {
-    text += fmt::format("; {} failed with {}", to_string(failure.id), to_string(failure.reason));
+    // A backup has no transaction ids.
+    text += fmt::format("; {} failed with {}",
+                        failure.id != TransactionId() ? to_string(failure.id) : "it",
+                        to_string(failure.reason));
   }
   return text;
 }
@@ -65,14 +68,20 @@ state::AbandonRecord FailureReporter::make_record(const program::Catalog& catalo
        // A role sees the outcomes of the procedures that it may execute.
        .procedure = name.procedure.empty() && rule != nullptr ? rule->procedure : name.procedure,
        .arguments = name.key.empty() ? Row() : Row{name.key}}};
-  if (const program::Table* table = catalog.find_table(program::get_table_id(action.sensor))) {
-    description.firing_reading = {table->name,
-                                  decode_key(*table, context_.get_site(), action.sensor),
-                                  event_time, event_time + table->valid_for};
+  const program::Table* const table = catalog.find_table(program::get_table_id(action.sensor));
+  if (table == nullptr) {
+    return {action, encode_bytes(description), describe_action(action, name), now};
   }
-  const std::optional<ReadingUse>& sensor = description.firing_reading;
-  const std::string prefix = sensor ? sensor->table + program::format_row(sensor->key) + ": " : "";
-  return {action, encode_bytes(description), prefix + describe_action(action, name), now};
+  const Row key = decode_key(*table, context_.get_site(), action.sensor);
+  description.firing_reading = {table->name, key, event_time, event_time + table->valid_for};
+  state::TableSamples sample{table->name, {}, {encode_bytes(key)}};
+  for (const program::ColumnIndex column : table->primary_key) {
+    sample.columns.push_back(table->columns[column].name);
+  }
+  return {
+      action, encode_bytes(description),
+      fmt::format("{}{}: {}", table->name, program::format_row(key), describe_action(action, name)),
+      now, encode_bytes(sample)};
 }
 
 void FailureReporter::poll(const program::Catalog& catalog, std::size_t max_count) {

@@ -75,7 +75,7 @@ class FailedActionGenerator {
           to_text(name.key),
           to_text(is_failed ? "failed" : "unknown"),
           has_cause ? to_text(to_string(failure->reason)) : Value(),
-          has_cause ? Value(to_string(failure->id)) : Value(),
+          has_cause && failure->id != TransactionId() ? Value(to_string(failure->id)) : Value(),
           entry.is_abandoned,
           source_.context.node.steps.to_site_time(episode.started_at)};
     });

@@ -1,6 +1,7 @@
 // Routes client requests, and holds those that wait for a compilation or a log write.
 #include <boost/hana/functional/overload.hpp>
 
+#include "shard/episode_backup.h"
 #include "shard/history_check.h"
 #include "shard/leader.h"
 #include "txn/commit_timing.h"
@@ -95,6 +96,7 @@ Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Req
           [&](protocol::GetCatalog& body) { catalog_service_.handle_get_catalog(caller, body); },
           [&](protocol::GetOutcome& body) { outcomes_.handle_get_outcome(caller, body); },
           [&](protocol::MarkRestored& body) { outcomes_.handle_mark_restored(caller, body); },
+          [&](protocol::RestoreEpisodes& body) { restore_episodes(context_, link_, caller, body); },
           [&](protocol::Subscribe& body) {
             if (login.role != login.identity) {
               acting_subscribers_[peer] = login;

@@ -4,6 +4,7 @@
 #include "program/key.h"
 #include "program/missing_data.h"
 #include "program/rule_hold_off.h"
+#include "shard/episode_backup.h"
 
 namespace firmdb::shard {
 
@@ -59,6 +60,10 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
     request.timestamp = std::max(context_.log.assign_timestamp(), request.min_timestamp);
   }
   const program::Table* table = caller.catalog->find_table(request.table);
+  if (table == nullptr && request.table == protocol::kEpisodeTable) {
+    scan_episodes(context_, link_, caller, request);
+    return Handling::kDone;
+  }
   protocol::ScanReply reply{
       request.request_id, request.timestamp, {}, {}, check_scan(caller, request, table)};
   if (reply.error) {

@@ -23,7 +23,18 @@ void apply_record(ApplyContext& context, const AbandonRecord& record) {
                         {.started_at = record.reported_at}};
   const ByteView outcome = context.state.outcomes.add_outcome(peek_outcome_id(record.description),
                                                               record.description, verdict, {});
-  context.state.events.add_report(outcome, record.reported_at);
+  context.state.events.add_report(outcome, record.sample, record.reported_at);
+}
+
+void apply_record(ApplyContext& context, RestoredEpisodeRecord& record) {
+  RowEpisodes& row = context.state.episodes.find_or_insert(record.key);
+  if (row.find_episode(record.episode.rule) == nullptr) {
+    row.episodes.push_back(std::move(record.episode));
+    context.state.count_episodes(row);
+  }
+  if (context.state.rows.find_row(record.key) != nullptr) {
+    context.state.rows.find_or_insert_row(record.key).episode_free_term = {};
+  }
 }
 
 void apply_record(ApplyContext& context, const PickupRecord& record) {

@@ -38,15 +38,25 @@ struct AbandonRecord {
   Bytes description;
   std::string message;
   WallTime reported_at;
+  /// For the event log: as Firing::sample, with only the sensor's primary key.
+  Bytes sample;
+};
+
+/// Adds an episode from a backup, unless its row has one of that rule.
+struct RestoredEpisodeRecord {
+  program::Key key;
+  Episode episode;
 };
 
 /// New tags: 56 to 65.
 using EpisodeRecords = TaggedVariant<Tagged<41, PickupRecord>, Tagged<42, SkippedSampleRecord>,
-                                     Tagged<56, EpisodeRecord>, Tagged<57, AbandonRecord>>;
+                                     Tagged<56, EpisodeRecord>, Tagged<57, AbandonRecord>,
+                                     Tagged<58, RestoredEpisodeRecord>>;
 
 struct ApplyContext;
 void apply_record(ApplyContext& context, const EpisodeRecord& record);
 void apply_record(ApplyContext& context, const AbandonRecord& record);
+void apply_record(ApplyContext& context, RestoredEpisodeRecord& record);
 void apply_record(ApplyContext& context, const PickupRecord& record);
 void apply_record(ApplyContext& context, const SkippedSampleRecord& record);
 

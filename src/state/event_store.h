@@ -27,9 +27,9 @@ struct EventStore {
     }
   }
   /// Adds an event of any criticality, unless `policy` records no firings.
-  void add_report(ByteView outcome, WallTime time) {
+  void add_report(ByteView outcome, ByteView sample, WallTime time) {
     if (policy.min_criticality) {
-      firings.append_event(encode_temporary(FiringEvent{time, outcome}, scratch_),
+      firings.append_event(encode_temporary(FiringEvent{time, outcome, sample}, scratch_),
                            classify_outcome(outcome), policy);
     }
   }

@@ -66,6 +66,8 @@ struct Episode {
   /// For a rule with OLD: the encoded version, and NEW and OLD, of the latest sample that it has
   /// skipped since it fired. The row's previous version may be gone when that sample is due.
   Bytes skipped_sample;
+  /// Not 0 if it is from a backup. The site may then lack its sensor.
+  WallTime restored_at;
 
   [[nodiscard]] bool is_pending() const { return kind == EpisodeKind::kPending; }
 };

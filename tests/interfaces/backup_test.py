@@ -255,6 +255,55 @@ class BackupTest(unittest.TestCase):
         self.wait_until(lambda: self.execute_sql(query))
         self.assertEqual(self.execute_sql(query), [("held_off",)])
 
+    def test_restores_episodes_and_their_failed_keys(self) -> None:
+        self.client.apply_definitions("""
+            CREATE TABLE flow (site int, id int, mw int, at timestamptz, PRIMARY KEY (site, id))
+                WITH (site_column = site, time_column = at, valid_for = '50s');
+            CREATE RULE dropped AS ON UPDATE TO flow DO ALSO SELECT
+                trigger_transaction(record_action(0));
+            CREATE PROCEDURE check_line(p_mw int) LANGUAGE plpgsql AS $$ BEGIN
+                PERFORM trigger_transaction(record_action(p_mw), idempotency_key => 'first');
+                PERFORM trigger_transaction(record_action(2), idempotency_key => 'second');
+            END $$;
+            CREATE RULE single AS ON UPDATE TO flow WHERE NEW.id = 0 AND NEW.mw > 0 DO ALSO SELECT
+                trigger_transaction(record_action(NEW.mw), repeat => 'once', deadline => '40s');
+            CREATE RULE retried AS ON UPDATE TO flow WHERE NEW.id = 1 AND NEW.mw > 0 DO ALSO SELECT
+                trigger_transaction(check_line(NEW.mw), deadline => '40s')""")
+        self.client.apply_definitions("DROP RULE dropped ON flow")
+
+        def publish_and_await_actions(mw_by_id: dict[int, int], expected_ids: list[int]) -> None:
+            rows = [(1, sensor, mw, datetime.now(UTC)) for sensor, mw in mw_by_id.items()]
+            self.client.publish_readings("flow", rows)
+            query = "SELECT id FROM action WHERE site = 0 ORDER BY id"
+            self.wait_until(lambda: [row[0] for row in self.execute_sql(query)] == expected_ids)
+
+        # This row makes the second child fail.
+        self.execute_sql("INSERT INTO action VALUES (0, 2)")
+        publish_and_await_actions({0: 10, 1: 11}, [2, 10, 11])
+        self.wait_until(lambda: self.execute_sql("SELECT 1 FROM firmdb_failed_actions"))
+        self.replace_cluster()
+        self.execute_sql("DELETE FROM action WHERE site = 0 AND id = 2")
+        publish_and_await_actions({0: 20, 1: 21}, [2, 10, 11])
+        publish_and_await_actions({0: 0, 1: 0}, [2, 10, 11])
+        publish_and_await_actions({0: 30}, [2, 10, 11, 30])
+
+    def test_check_rules_lists_the_rules_of_an_earlier_release_that_cannot_retry(self) -> None:
+        self.run_successfully("backup", self.backup_file)
+        self.assertEqual(run_program(EXECUTABLE, "check-rules", self.backup_file).returncode, 0)
+        self.backup_file = Path(__file__).with_name("format2-unretryable.backup")
+        result = run_program(EXECUTABLE, "check-rules", self.backup_file)
+        self.assertEqual(result.returncode, 3, result.stderr)
+        self.assertRegex(
+            result.stdout, "^rule debit: .* writes reserve .*\nrule loop: .*idempotency_key.*\n2 of 3"
+        )
+        self.erase_sites(*SITES)
+        self.start_cluster()
+        self.run_successfully("restore", self.backup_file)
+        warning = "rule debit: procedure debit_and_shed"
+        self.wait_until(
+            lambda: warning in run_program(EXECUTABLE, "status", "-C", self.cluster_file).stdout
+        )
+
     def test_restores_procedures_that_exceed_a_request(self) -> None:
         procedure = "CREATE OR REPLACE PROCEDURE {} LANGUAGE plpgsql AS $$ BEGIN {} END $$;"
         for name in ("first", "second"):
