@@ -91,6 +91,15 @@ void record_child_timing(site::LeaderContext& context, const Transaction& child,
   }
 }
 
+/// Whether `transaction` would add several keys to an episode beyond its share of the budget. The
+/// episodes of a burst are admitted before any of them has a key.
+bool exceeds_key_budget(const site::MemoryLimit& limit, const Transaction& transaction) {
+  return transaction.attempt.run->effects.triggers.size() > 1 && transaction.is_episode_member() &&
+         transaction.episode->is_root() && !transaction.episode->is_handed_over() &&
+         !limit.admits_episodes(
+             0, transaction.to_attempt_criticality(transaction.get_family_criticality()) + 1);
+}
+
 /// Returns state::FenceSubject::max_timestamp. A fence can advance a participant's clock to it, so
 /// it counts from site time and not from a clock that may lead already.
 Timestamp choose_max_timestamp(const site::LeaderContext& context, const Transaction& transaction,
@@ -177,6 +186,11 @@ bool Execution::prepare_rule_effects(Transaction& transaction) {
     transaction.needs_exact_reads = true;
     effects = {};
     admission_.enqueue_transaction(transaction);
+    return false;
+  }
+  if (exceeds_key_budget(context_.memory_limit, transaction)) [[unlikely]] {
+    coordinator_.abort_transaction(
+        transaction, {Reason::kLimitExceeded, "the site has no memory for its children's keys"});
     return false;
   }
   return true;

@@ -294,7 +294,8 @@ class BackupTest(unittest.TestCase):
         result = run_program(EXECUTABLE, "check-rules", self.backup_file)
         self.assertEqual(result.returncode, 3, result.stderr)
         self.assertRegex(
-            result.stdout, "^rule debit: .* writes reserve .*\nrule loop: .*idempotency_key.*\n2 of 3"
+            result.stdout,
+            "^rule debit: .* writes reserve .*\nrule loop: .*idempotency_key.*\n2 of 3",
         )
         self.erase_sites(*SITES)
         self.start_cluster()

@@ -7,9 +7,8 @@ Got:      each round adds about 170 MiB of heap. The node exits with out_of_memo
 Control:  all rounds use rows of one length.
 """
 
-import resource
-
 from harness import PromiseBroken, run_case, wait_until
+from support import start_limited_node
 
 MEMORY_BYTES = 1 << 30
 ROW_LENGTHS = [1000, 1500, 2200, 3000, 4000, 6000, 9000]
@@ -36,12 +35,7 @@ def run_rounds(case, client):
 
 
 def check_node(case):
-    cluster = case.create_cluster(site_count=1, replica_count=1)
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    resource.setrlimit(resource.RLIMIT_DATA, (MEMORY_BYTES, limits[1]))
-    cluster.start_nodes(*cluster.nodes)
-    resource.setrlimit(resource.RLIMIT_DATA, limits)
-    assert cluster.wait_until_healthy()
+    cluster = start_limited_node(case, MEMORY_BYTES)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
     try:

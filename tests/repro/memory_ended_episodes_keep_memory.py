@@ -9,11 +9,11 @@ Control:  the sensors return below the lowest threshold too.
 
 import contextlib
 import re
-import resource
 from datetime import UTC, datetime
 from pathlib import Path
 
 from harness import PromiseBroken, run_case
+from support import start_limited_node
 
 MEMORY_BYTES = 1 << 30
 SENSOR_COUNT = 30_000
@@ -30,12 +30,7 @@ CREATE PROCEDURE report_level() LANGUAGE plpgsql AS $$ BEGIN END $$;
 
 
 def check_node(case):
-    cluster = case.create_cluster(site_count=1, replica_count=1)
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    resource.setrlimit(resource.RLIMIT_DATA, (MEMORY_BYTES, limits[1]))
-    cluster.start_nodes(*cluster.nodes)
-    resource.setrlimit(resource.RLIMIT_DATA, limits)
-    assert cluster.wait_until_healthy()
+    cluster = start_limited_node(case, MEMORY_BYTES)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
 

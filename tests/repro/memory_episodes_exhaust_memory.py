@@ -8,10 +8,10 @@ Control:  the sensors stay below the thresholds.
 """
 
 import contextlib
-import resource
 from datetime import UTC, datetime
 
 from harness import PromiseBroken, run_case, wait_until
+from support import start_limited_node
 
 MEMORY_BYTES = 1 << 30
 SENSOR_COUNT = 30_000
@@ -32,12 +32,7 @@ DO ALSO SELECT trigger_transaction(trip_line(NEW.id), criticality => 10);
 
 
 def check_node(case):
-    cluster = case.create_cluster(site_count=1, replica_count=1)
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    resource.setrlimit(resource.RLIMIT_DATA, (MEMORY_BYTES, limits[1]))
-    cluster.start_nodes(*cluster.nodes)
-    resource.setrlimit(resource.RLIMIT_DATA, limits)
-    assert cluster.wait_until_healthy()
+    cluster = start_limited_node(case, MEMORY_BYTES)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
 

@@ -7,12 +7,12 @@ Got: the leader keeps up to 131,072 deleted keys whatever their size, and exits 
 Control: there is no block.
 """
 
-import resource
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import Case, PromiseBroken, run_case
+from support import start_limited_node
 
 MEMORY_BYTES = 1 << 30
 SCHEMA = """
@@ -26,12 +26,7 @@ INSERT = "INSERT INTO message VALUES " + ", ".join(
 
 
 def check_nodes(case: Case) -> str:
-    cluster = case.create_cluster(site_count=1, replica_count=1)
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    resource.setrlimit(resource.RLIMIT_DATA, (MEMORY_BYTES, limits[1]))
-    cluster.start_nodes(*cluster.nodes)
-    resource.setrlimit(resource.RLIMIT_DATA, limits)
-    assert cluster.wait_until_healthy()
+    cluster = start_limited_node(case, MEMORY_BYTES)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
     if not case.is_control:

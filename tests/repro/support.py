@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import json
 import os
+import resource
 import socket
 import subprocess
 from datetime import UTC, datetime
@@ -104,3 +105,14 @@ def replace_hosts(cluster, hosts):
     for node, host in hosts.items():
         text = text.replace(f"127.0.0.1:{cluster.get_port(node)}", f"{host}:{cluster.get_port(node)}")
     cluster.file.write_text(text)
+
+
+def start_limited_node(case, memory_bytes):
+    """Returns a cluster of one node, whose RLIMIT_DATA is `memory_bytes`."""
+    cluster = case.create_cluster(site_count=1, replica_count=1)
+    limits = resource.getrlimit(resource.RLIMIT_DATA)
+    resource.setrlimit(resource.RLIMIT_DATA, (memory_bytes, limits[1]))
+    cluster.start_nodes(*cluster.nodes)
+    resource.setrlimit(resource.RLIMIT_DATA, limits)
+    assert cluster.wait_until_healthy()
+    return cluster
