@@ -36,6 +36,7 @@ struct SimulationArguments {
   std::optional<LoadLevel> level;
   std::uint32_t level_ms = 1000;
   std::uint32_t work_cost_us = 1;
+  bool imitates_servers = false;
 };
 
 void add_level_overrides(const Workload& workload, const LoadLevel& level, std::uint32_t level_ms,
@@ -50,6 +51,15 @@ void add_level_overrides(const Workload& workload, const LoadLevel& level, std::
   }
 }
 
+std::string format_counters(sim::Counters counters) {
+  return fmt::format(
+      "Protocol         {} leader changes, {} messages between sites, {} relayed, {} revocations, "
+      "{} witness ballots\n",
+      counters["firmdb_leaderships_total"], counters["site_messages"],
+      counters["firmdb_relayed_messages_total"], counters["firmdb_revocations_total"],
+      counters["firmdb_witness_ballots_total"]);
+}
+
 int run_simulation(const SimulationArguments& arguments) {
   auto [source, workload] = load_trace_source(arguments.run);
   if (arguments.level) {
@@ -59,7 +69,7 @@ int run_simulation(const SimulationArguments& arguments) {
   const RunOptions& options = arguments.run.options;
   TraceSimulation simulation(
       trace, {options.schema, read_engine_overrides(options.test_cluster.engine_overrides),
-              Duration(arguments.work_cost_us)});
+              Duration(arguments.work_cost_us), arguments.imitates_servers});
   std::optional<CostMeter> meter;
   if (arguments.level) {
     server::enable_block_cache();
@@ -73,8 +83,9 @@ int run_simulation(const SimulationArguments& arguments) {
   if (meter) {
     run["cost"] = meter->describe_cost(history.sites);
   }
+  run["counters"] = simulation.get_counters();
   write_report(arguments.run.output.report_file, {run});
-  std::cout << format_run(run) << std::flush;
+  std::cout << format_counters(simulation.get_counters()) << format_run(run) << std::flush;
   // Destroying the cluster would take seconds.
   std::quick_exit(run["verdict"] == "pass" ? kExitPassed : kExitFailed);
 }
@@ -92,6 +103,8 @@ int run_program(int argument_count, char** argument_values) {
       ->allow_extra_args(false);
   program.add_option("--work-cost-us", arguments.work_cost_us, "Simulated time of a unit of work")
       ->capture_default_str();
+  program.add_flag("--imitate-servers", arguments.imitates_servers,
+                   "Add the delays of a local cluster's transport, event loops and disk");
   CLI::Option* const level =
       program
           .add_option_function<std::tuple<std::uint32_t, std::uint32_t, double>>(

@@ -150,6 +150,10 @@ void FaultGenerator::inject_site_fault(FaultKind kind, SiteId location, Duration
       return injector_.cut_power(nodes, duration);
     case FaultKind::kSiteSlowDisk:
       return injector_.slow_disks(nodes, delay / 2, duration);
+    case FaultKind::kSiteStalls:
+      return injector_.stall_nodes(
+          nodes, {random_.draw_choice<Duration>({13ms, 25ms, 100ms}), 1ms, delay / 4 + 1ms},
+          duration);
     case FaultKind::kSiteClockStep:
       return step_clocks(nodes, duration);
     case FaultKind::kSitePartition: {

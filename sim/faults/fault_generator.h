@@ -29,6 +29,7 @@ enum class FaultKind : std::uint8_t {
   kSitePause,
   kSitePowerLoss,
   kSiteSlowDisk,
+  kSiteStalls,
   kSiteClockStep,
   kSitePartition,
   kLinkCut,

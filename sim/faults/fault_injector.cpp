@@ -72,6 +72,15 @@ void FaultInjector::pause_periodically(Node& node, Duration pause_duration, Dura
   }
 }
 
+void FaultInjector::stall_nodes(const Nodes& nodes, const StallPattern& pattern,
+                                Duration duration) {
+  log_fault("stalls", nodes, duration);
+  for (Node* node : nodes) {
+    const std::uint64_t seed = cluster_.get_options().seed + (stall_count_++ << 32U);
+    schedule_stalls(cluster_.get_scheduler(), node->get_process(), pattern, duration, seed);
+  }
+}
+
 void FaultInjector::step_clocks(const Nodes& nodes, Duration step, Duration duration,
                                 Duration max_skew) {
   cluster_.get_world().trace.print_event("fault parameter: clock step of {} us", step.count());

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sim/faults/fault_log.h"
+#include "sim/faults/stalls.h"
 #include "sim/runtime/cluster.h"
 
 namespace firmdb::sim {
@@ -33,6 +34,8 @@ class FaultInjector {
   /// Alternately pauses `node` for `pause_duration` and runs it for `run_duration`.
   void pause_periodically(Node& node, Duration pause_duration, Duration run_duration,
                           Duration duration);
+  /// Each of `nodes` stalls independently.
+  void stall_nodes(const Nodes& nodes, const StallPattern& pattern, Duration duration);
   /// Each node's step, and its correction, is late by a random time up to `max_skew`.
   void step_clocks(const Nodes& nodes, Duration step, Duration duration, Duration max_skew = {});
   /// Cuts `node` off from the other nodes, and from clients if `includes_clients`.
@@ -74,6 +77,8 @@ class FaultInjector {
   /// Number of unrepaired faults that keep each node stopped.
   std::map<NodeId, int> stop_counts_;
   WallTime repair_time_;
+  /// The number of nodes that stall_nodes() was called for.
+  std::uint64_t stall_count_ = 0;
 };
 
 }  // namespace firmdb::sim

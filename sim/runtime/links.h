@@ -38,6 +38,8 @@ struct LinkOptions {
   /// If set, returns the rate of the link between two hosts in Mbit/s, or 0 for an unlimited one.
   /// It must not depend on the order of the hosts or change during a session.
   std::function<double(const Host&, const Host&)> get_bandwidth_mbps;
+  /// On a link with a rate, how long a message that is not urgent waits to share a datagram.
+  Duration linger{};
 
   [[nodiscard]] Duration get_round_trip(SiteId from, SiteId to) const;
 };

@@ -38,7 +38,7 @@ void PacketLink::connect_peer(const std::shared_ptr<PacketLink>& peer) {
 
 void PacketLink::send_message(ByteView message, const SendOptions& options) {
   queue_.push_message(message, options, get_time());
-  schedule_write(get_time());
+  schedule_write(get_time() + (options.is_urgent ? Duration() : world_.links.get_options().linger));
 }
 
 void PacketLink::schedule_write(MonotonicTime time) {

@@ -103,7 +103,8 @@ void Process::run_iteration() {
     iteration_observer_(false);
   }
 
-  busy_until_ = get_busy_time() + kIterationCost;
+  busy_until_ =
+      std::max(get_busy_time() + kIterationCost, scheduler_.get_time() + min_iteration_interval_);
   charged_work_count_ = work_counter_();
   next_iteration_time_ = WallTime::max();
   schedule_iteration(pending_events_.empty() ? boot_time_ + poll_time.time_since_epoch()

@@ -48,6 +48,9 @@ class Process final : public BackgroundExecutor {
   /// Adds `cost`, which may be negative, to the CPU time of one unit of work (initially 1 us).
   void add_work_cost(Duration cost) { work_cost_ += cost; }
 
+  /// The least time between the starts of two iterations, as net::IterationPacer enforces it.
+  void set_min_iteration_interval(Duration interval) { min_iteration_interval_ = interval; }
+
   [[nodiscard]] Instant read_clocks() const;
   /// True time plus the CPU time used so far in the current iteration.
   [[nodiscard]] WallTime get_busy_time() const;
@@ -65,6 +68,7 @@ class Process final : public BackgroundExecutor {
   std::function<void(bool is_start)> iteration_observer_;
   std::uint64_t charged_work_count_ = 0;
   Duration work_cost_ = 1us;
+  Duration min_iteration_interval_{};
   std::uint64_t stop_count_ = 0;
   int pause_count_ = 0;
   Duration wall_offset_{};

@@ -7,4 +7,6 @@ add_dependencies(bench_test firmdb-bench)
 if(NOT FIRMDB_SANITIZERS)
   firmdb_add_python_test(bench.simulated_cost simulated_cost
                          FIRMDB_SIMBENCH=$<TARGET_FILE:firmdb-simbench>)
+  firmdb_add_python_test(bench.simulated_faults simulated_faults
+                         FIRMDB_SIMBENCH=$<TARGET_FILE:firmdb-simbench>)
 endif()
