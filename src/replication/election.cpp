@@ -75,10 +75,7 @@ void Election::on_vote_request(ReplicaIndex candidate, const VoteRequest& reques
     pre_vote_requests_[candidate] = request;
   } else if (voted_for_.value_or(candidate) == candidate &&
              request.last_position >= context_.log.get_last_position()) {
-    voted_for_ = candidate;
-    unsent_grant_ = request.token;
-    record_participation();
-    pre_vote_.reset();
+    grant_vote(candidate, request.token);
   } else if (vote_) {
     // The vote may be split. Of two rivals, exactly one starts the next term without a timeout.
     vote_->has_weaker_rival =
@@ -88,6 +85,19 @@ void Election::on_vote_request(ReplicaIndex candidate, const VoteRequest& reques
     // The log of `candidate` is too short, so its election may fail.
     start_pre_vote();
   }
+}
+
+void Election::grant_vote(ReplicaIndex candidate, Token token) {
+  voted_for_ = candidate;
+  unsent_grant_ = token;
+  record_participation();
+  pre_vote_.reset();
+}
+
+void Election::grant_early_vote() {
+  const auto [candidate, token] = *std::exchange(early_vote_, std::nullopt);
+  grant_vote(candidate, token);
+  context_.request_poll();
 }
 
 // Heartbeats are periodic, so only the variation of their delay counts. After a vote, the first one
@@ -125,7 +135,7 @@ void Election::answer_pre_vote_requests() {
   // Rivals in a term without a leader compare their logs at once, or both would win the pre-vote.
   const bool has_rivals = pre_vote_ && !voted_for_ && last_leader_term_ != context_.log.get_term();
   for (const ReplicaIndex peer : context_.peers) {
-    if (pre_vote_requests_[peer] &&
+    if (pre_vote_requests_[peer] && !early_vote_ &&
         (has_rivals || context_.check_deadline(get_silence_deadline()))) {
       answer_pre_vote_request(peer, *std::exchange(pre_vote_requests_[peer], std::nullopt));
     }
@@ -152,6 +162,17 @@ void Election::answer_pre_vote_request(ReplicaIndex candidate, const VoteRequest
     }
     return;
   }
+  // Of three replicas, these two are the majority that the pre-vote looks for (spec/election.pml).
+  // If each voted for the other, the term would have no leader. After a failed election, the rivals
+  // compare their logs in a pre-vote.
+  const bool has_lost_leader =
+      last_leader_term_ == context_.log.get_term() && last_leader_term_ != Term{};
+  if (context_.quorum_size == 2 && has_lost_leader &&
+      (!pre_vote_ || request.last_position > threshold ||
+       get_rank(candidate) < get_rank(context_.self))) {
+    early_vote_ = {candidate, request.token};
+    return;
+  }
   record_participation();
   if (!yield_until_) {
     yield_until_ = now + 2 * get_stagger_interval();
@@ -163,6 +184,9 @@ void Election::answer_pre_vote_request(ReplicaIndex candidate, const VoteRequest
 }
 
 void Election::on_vote_grant(ReplicaIndex voter, const VoteGrant& grant) {
+  if (!grant.is_pre_vote && !voted_for_ && requested_term_ == context_.log.get_term()) {
+    start_vote();
+  }
   std::optional<Ballot>& ballot = grant.is_pre_vote ? pre_vote_ : vote_;
   if (ballot && grant.token >= ballot->first_token &&
       (grant.is_pre_vote || context_.is_token_valid(grant.token))) {
@@ -204,6 +228,9 @@ Election::Outcome Election::poll() {
   context_.log.set_next_term_reserved(is_election_likely());
   if (is_term_durable) {
     answer_pre_vote_requests();
+    if (early_vote_) {
+      return Outcome::kGrantsEarlyVote;
+    }
     if (context_.check_deadline(get_deadline())) {
       start_pre_vote();
     }
@@ -224,12 +251,20 @@ bool Election::is_election_likely() {
 
 void Election::start_pre_vote() {
   pre_vote_ = open_ballot();
+  const Term next_term = get_next_term(context_.log.get_term());
+  if (std::exchange(requested_term_, next_term) != next_term) {
+    first_request_token_ = pre_vote_->first_token;
+  }
   ++context_.counters.pre_votes;
 }
 
 void Election::start_vote() {
   voted_for_ = context_.self;
   vote_ = open_ballot();
+  if (requested_term_ == context_.log.get_term()) {
+    // A vote can also answer one of the pre-vote's requests.
+    vote_->first_token = first_request_token_;
+  }
   ++context_.counters.elections;
   poll_ballot(*vote_, false);
 }

@@ -29,8 +29,10 @@ class Election {
   /// An impaired replica delays its candidacy, so that it leads only if no other can.
   void set_impaired(bool is_impaired) { is_impaired_ = is_impaired; }
 
-  enum class Outcome : std::uint8_t { kNone, kWonPreVote, kWonVote };
+  enum class Outcome : std::uint8_t { kNone, kWonPreVote, kWonVote, kGrantsEarlyVote };
   Outcome poll();
+  /// After kGrantsEarlyVote and the start of the next term, casts that term's vote.
+  void grant_early_vote();
   /// Requests votes for the current term, which this replica has just started.
   void start_vote();
 
@@ -58,6 +60,13 @@ class Election {
     std::bitset<kMaxReplicaCount> grants;
   };
 
+  /// A pre-vote request that is answered with the vote of the next term.
+  struct EarlyVote {
+    ReplicaIndex candidate = 0;
+    Token token = 0;
+  };
+
+  void grant_vote(ReplicaIndex candidate, Token token);
   void answer_pre_vote_requests();
   void answer_pre_vote_request(ReplicaIndex candidate, const VoteRequest& request);
   /// Also requests a poll at the time at which it becomes true.
@@ -79,6 +88,10 @@ class Election {
   /// The token of a granted request whose reply waits for the term to be durable.
   std::optional<Token> unsent_grant_;
   std::optional<Token> granted_pre_vote_token_;
+  std::optional<EarlyVote> early_vote_;
+  /// The term after that of the latest pre-vote, and the first token of that term's pre-votes.
+  Term requested_term_{};
+  Token first_request_token_ = 0;
   /// Both can be open: a candidate that times out still accepts late votes.
   std::optional<Ballot> pre_vote_;
   std::optional<Ballot> vote_;

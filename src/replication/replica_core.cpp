@@ -137,6 +137,9 @@ void ReplicaCore::poll_election() {
   const Election::Outcome outcome = election_.poll();
   if (outcome == Election::Outcome::kWonPreVote) {
     start_election();
+  } else if (outcome == Election::Outcome::kGrantsEarlyVote) {
+    enter_term(get_next_term(get_term()));
+    election_.grant_early_vote();
   } else if (outcome == Election::Outcome::kWonVote) {
     copy_sender_.cancel_copies();
     role_.emplace<Leader>(context_, rounds_, state_machine_.make_first_entry());

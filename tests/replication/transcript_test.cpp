@@ -32,15 +32,41 @@ TEST_F(TranscriptTest, CountsAPreVoteRequestWithAShorterLogAsAGrant) {
   EXPECT_FALSE(find_sent<VoteRequest>(2).value().is_pre_vote);
 }
 
-TEST_F(TranscriptTest, DoesNotCountAPreVoteRequestThatItHasGranted) {
+TEST_F(TranscriptTest, AnswersAPreVoteRequestWithItsOnlyVoteOfTheNextTerm) {
   answer_probe(wait_for_probe(), 0);
   receive_message(2, 1, Append{}, 8ms);
   const VoteRequest request{.token = 7, .is_pre_vote = true};
   receive_message(1, 1, request, kBeforeSync);
-  ASSERT_TRUE(find_sent<VoteGrant>(1));
+  EXPECT_FALSE(find_sent<VoteGrant>(1).value().is_pre_vote);
+  EXPECT_EQ(machine_.disk.get_image().term, Term{2});
+  receive_message(2, 2, VoteRequest{});
+  EXPECT_FALSE(find_sent<VoteGrant>(2));
   shard_.wait_until([&] { return find_sent<VoteRequest>(1).has_value(); });
   receive_message(1, 1, request, kBeforeSync);
-  EXPECT_EQ(machine_.node->get_replica().get_term(), Term{1});
+  EXPECT_EQ(machine_.node->get_replica().get_term(), Term{2});
+}
+
+TEST_F(TranscriptTest, LeadsOnAVoteThatAnswersItsPreVoteRequest) {
+  answer_probe(wait_for_probe(), 1);
+  shard_.wait_until([&] { return find_sent<VoteRequest>(1).has_value(); });
+  receive_message(1, 2, VoteGrant{find_sent<VoteRequest>(1)->token, false});
+  EXPECT_EQ(machine_.get_role(), "leader");
+}
+
+TEST_F(TranscriptTest, IgnoresSuchAVoteAfterItsOwnOrAfterAPeersRestart) {
+  answer_probe(wait_for_probe(), 1);
+  for (const std::uint32_t term : {2, 3}) {
+    sent_.clear();
+    shard_.wait_until([&] { return find_sent<VoteRequest>(1).has_value(); });
+    const Token token = find_sent<VoteRequest>(1)->token;
+    if (term == 2) {
+      receive_message(2, term, VoteRequest{});
+    } else {
+      ++restart_epochs_[1];
+    }
+    receive_message(1, term, VoteGrant{token, false});
+    EXPECT_NE(machine_.get_role(), "leader");
+  }
 }
 
 TEST_F(TranscriptTest, LeaderDeposedByAShorterLogCampaignsWithoutATimeout) {
