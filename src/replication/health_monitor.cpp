@@ -5,6 +5,9 @@ namespace {
 
 constexpr double kElectionBackoff = 0.5;
 constexpr double kSilenceBackoff = 0.25;
+/// A stall of up to this many minimum election timeouts delays the open transactions less than an
+/// election, which reruns them: journal/stalls.md.
+constexpr int kMaxToleratedStallFactor = 4;
 constexpr int kWriteSampleCount = 4;
 constexpr int kStallLeakDivisor = 5;
 /// The timeout rises once heartbeats are late for more than this fraction of the time.
@@ -39,6 +42,14 @@ void HealthMonitor::advance_time(MonotonicTime now) {
   const Duration busy_time = sample_busy_time(now, is_late || is_heartbeat_late);
   if (is_heartbeat_late && elapsed - busy_time > options_.heartbeat_interval + tolerance) {
     record_stall({now - elapsed, now, std::min(lateness, elapsed - busy_time)});
+  }
+  if (const Duration length = elapsed - busy_time;
+      lateness - busy_time > options_.get_reserved_election_timeout() &&
+      length <= kMaxToleratedStallFactor * options_.min_election_timeout) {
+    long_stalls_.add_stall(length, now);
+    recurring_stall_time_ = long_stalls_.get_recurring_length(now);
+  } else if (recurring_stall_time_ > Duration()) {
+    recurring_stall_time_ = long_stalls_.get_recurring_length(now);
   }
   if (is_late) {
     // Some time must pass, or the timers of a continually stalled process would never expire.
@@ -142,7 +153,11 @@ Duration HealthMonitor::get_silence_timeout() const {
       recent_silence_time_ > min_timeout ? options_.get_reserved_election_timeout() : min_timeout;
   const auto backoff_timeout =
       std::chrono::duration_cast<Duration>(min_timeout * backoff_.get_factor());
-  return std::min(std::max(base_timeout, backoff_timeout),
+  // This replica would be no better a leader than one that stalls as long as it does itself. The
+  // leadership thus moves to the replica that stalls least, and stays there.
+  const Duration stall_timeout =
+      std::min(3 * recurring_stall_time_ / 2, kMaxToleratedStallFactor * min_timeout);
+  return std::min(std::max({base_timeout, backoff_timeout, stall_timeout}),
                   std::max(min_timeout, options_.max_election_timeout));
 }
 

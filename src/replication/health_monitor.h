@@ -5,6 +5,7 @@
 
 #include "replication/log_store.h"
 #include "replication/replica_options.h"
+#include "replication/stall_history.h"
 #include "replication/timeout_backoff.h"
 
 namespace firmdb::replication {
@@ -31,8 +32,11 @@ class HealthMonitor {
   [[nodiscard]] RunningTime get_running_time() const { return running_time_; }
   /// A running mean of the time until a flushed write is durable.
   [[nodiscard]] Duration get_write_time() const { return write_time_; }
-  /// At most ReplicaOptions::get_reserved_election_timeout(), unless elections have recurred.
+  /// At most ReplicaOptions::get_reserved_election_timeout(), unless elections or long stalls
+  /// of this replica have recurred.
   [[nodiscard]] Duration get_silence_timeout() const;
+  /// The longest recent stall of this process, if stalls that outlast an election timeout recur.
+  [[nodiscard]] Duration get_recurring_stall_time() const { return recurring_stall_time_; }
   /// The process has recently been stalled, and not busy, twice in succession or for more than
   /// about a fifth of the time.
   [[nodiscard]] bool is_cpu_starved() const;
@@ -69,6 +73,8 @@ class HealthMonitor {
   Duration recent_starved_time_{};
   /// A leaky bucket of the time by which heartbeats were late.
   Duration recent_silence_time_{};
+  StallHistory long_stalls_;
+  Duration recurring_stall_time_{};
   TimeoutBackoff backoff_;
   WriteSequence watched_write_ = 0;
   RunningTime watched_since_;

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(4);
 constexpr Duration kMaxHedgeDelay = std::chrono::milliseconds(8);
 constexpr Duration kEagerSyncPeriod = std::chrono::milliseconds(10);
+/// A follower that has been silent will probably stall again, and each commit would wait for it.
+constexpr Duration kEagerSyncPeriodAfterSilence = std::chrono::seconds(1);
 constexpr std::size_t kMaxDeferredBytes = std::size_t{256} << 10U;
 
 Duration get_reply_timeout(const Context& context) {
@@ -139,11 +141,14 @@ void Leader::flush_writes() {
           std::clamp(mean_commit_time_ * 3 / 2, kMinHedgeDelay, kMaxHedgeDelay) +
               context_.get_max_round_trip() &&
       std::ranges::any_of(streams_, is_ahead)) {
-    last_slow_commit_ = now;
+    eager_sync_end_ = std::max(eager_sync_end_, now + kEagerSyncPeriod);
   }
-  if (now >= last_flush_ + interval || now < last_slow_commit_ + kEagerSyncPeriod ||
-      context_.log.get_unsynced_bytes() > kMaxDeferredBytes ||
-      count_current_followers() < context_.quorum_size) {
+  const bool has_follower_quorum = count_current_followers() >= context_.quorum_size;
+  if (!has_follower_quorum && context_.log.get_commit_index() > first_index_) {
+    eager_sync_end_ = now + kEagerSyncPeriodAfterSilence;
+  }
+  if (now >= last_flush_ + interval || now < eager_sync_end_ || !has_follower_quorum ||
+      context_.log.get_unsynced_bytes() > kMaxDeferredBytes) {
     last_flush_ = now;
     context_.log.flush_writes();
   }

@@ -86,7 +86,7 @@ class Leader {
   std::size_t uncommitted_bytes_ = 0;
   std::optional<Handover> handover_;
   RunningTime last_flush_;
-  RunningTime last_slow_commit_;
+  RunningTime eager_sync_end_;
   Duration mean_commit_time_{};
 };
 

@@ -48,6 +48,8 @@ WallTime Replica::get_site_time(Instant now) const {
 
 Duration Replica::get_shard_round_trip() const { return core_->get_shard_round_trip(); }
 
+Duration Replica::get_recurring_stall_time() const { return core_->get_recurring_stall_time(); }
+
 Duration Replica::get_write_time() const { return core_->get_write_time(); }
 
 Term Replica::get_term() const { return core_->get_term(); }

@@ -80,6 +80,8 @@ class Replica : public ReplicatedLog {
   [[nodiscard]] WallTime get_site_time(Instant now) const;
   /// The longest measured round trip between any two replicas.
   [[nodiscard]] Duration get_shard_round_trip() const;
+  /// See HealthMonitor::get_recurring_stall_time().
+  [[nodiscard]] Duration get_recurring_stall_time() const;
 
   [[nodiscard]] Term get_term() const;
   /// The leader of the current term, if known. It may not be serving yet.

@@ -41,6 +41,9 @@ class ReplicaCore {
   [[nodiscard]] Term get_term() const { return context_.log.get_term(); }
   [[nodiscard]] std::optional<ReplicaIndex> get_leader() const;
   [[nodiscard]] Duration get_write_time() const { return context_.health.get_write_time(); }
+  [[nodiscard]] Duration get_recurring_stall_time() const {
+    return context_.health.get_recurring_stall_time();
+  }
   [[nodiscard]] LogIndex get_applied_index() const { return applier_.get_applied_index(); }
   [[nodiscard]] Term get_applied_term() const {
     return context_.log.get_position(get_applied_index()).term;

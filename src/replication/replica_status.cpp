@@ -90,10 +90,11 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
     warnings.emplace_back("the process is repeatedly paused or descheduled");
   }
   if (context_.health.get_silence_timeout() > context_.options.get_reserved_election_timeout()) {
-    warnings.push_back(fmt::format(
-        "repeated elections have raised the election timeout above the {} us that deadlines "
-        "reserve: raise min_election_timeout_ms",
-        context_.options.get_reserved_election_timeout().count()));
+    warnings.push_back(
+        fmt::format("repeated elections or stalls have raised the election timeout above the {} us "
+                    "that deadlines "
+                    "reserve: raise min_election_timeout_ms",
+                    context_.options.get_reserved_election_timeout().count()));
   }
   if (const auto* leader = std::get_if<Leader>(&role_)) {
     for (const FollowerStream& stream : leader->get_streams()) {

@@ -1,6 +1,7 @@
 // Failover time and leader stability, in simulated time.
 #include <gtest/gtest.h>
 
+#include "sim/faults/stalls.h"
 #include "tests/replication/test_shard.h"
 
 namespace firmdb::replication {
@@ -146,6 +147,19 @@ TEST(FailoverTest, DeadLeaderAcrossSites) {
   EXPECT_LE(measure_failover(crash_leader, {.round_trip = 10ms, .jitter = 200us}), 50ms);
 }
 
+TEST(FailoverTest, ThreeReplicasElectInOneRound) {
+  TestShardOptions options{.round_trip = 10ms, .jitter = 200us};
+  for (options.seed = 1; options.seed <= 30; ++options.seed) {
+    TestShard shard(options);
+    shard.wait_until_stable();
+    shard.scheduler.run_for(shard.random.draw_duration(300ms, 310ms));
+    Machine& leader = shard.wait_until_stable();
+    leader.crash_node();
+    EXPECT_LE(shard.wait_for_failover(leader).count(),
+              (ReplicaOptions().get_local_failover_time() + (2 * options.round_trip)).count());
+  }
+}
+
 TEST(FailoverTest, LeaderThatCannotReceiveAcrossSites) {
   const Fault cut_input = [](TestShard& shard, Machine& leader) {
     shard.isolate_machine(leader, false, true);
@@ -217,6 +231,14 @@ TEST(FailoverTest, LeaderThatDefersSyncsCoversForAStalledFollowerDisk) {
   EXPECT_LT(leader.disk.get_image().entries.size() + 40, shard.checker.get_commit_count());
   shard.get_peer(leader).disk.add_sync_delay(500ms);
   EXPECT_LE(shard.measure_commit_gap(2s), 15ms);
+}
+
+TEST(FailoverTest, LeaderDefersNoSyncWhileItsFollowersStall) {
+  TestShard shard({.replica = {.leader_sync_interval = 100ms}});
+  Machine& follower = shard.get_peer(shard.wait_until_stable());
+  pause_repeatedly(shard, follower, [] { return 100ms; }, [] { return 10ms; });
+  shard.scheduler.run_for(50ms);
+  EXPECT_LE(shard.measure_commit_gap(2s), 2ms);
 }
 
 class StabilityTest : public testing::Test {
@@ -351,6 +373,27 @@ TEST_F(StabilityTest, ShortStallsOfEveryReplicaRarelyChangeTheLeader) {
   std::cout << "leaders in 200 s: " << shard_.checker.get_leader_count() << '\n';
   EXPECT_LE(shard_.checker.get_leader_count(), 10);
   EXPECT_LE(max_timeout, ReplicaOptions().get_reserved_election_timeout() + 300us);
+}
+
+TEST_F(StabilityTest, LongStallsOfEveryReplicaRarelyChangeTheLeader) {
+  for (Machine& machine : shard_.machines) {
+    sim::schedule_stalls(shard_.scheduler, machine.process, {500ms, 2ms, 25ms}, 60s, machine.index);
+  }
+  shard_.scheduler.run_for(5s);
+  const std::size_t leader_count = shard_.checker.get_leader_count();
+  shard_.scheduler.run_for(55s);
+  EXPECT_LE(shard_.checker.get_leader_count(), leader_count + 1);
+}
+
+TEST_F(StabilityTest, LeadershipSettlesOnTheReplicaThatDoesNotStall) {
+  Machine& steady_replica = shard_.get_peer(leader_, 2);
+  for (Machine* machine : {&leader_, &follower_}) {
+    sim::schedule_stalls(shard_.scheduler, machine->process, {500ms, 15ms, 25ms}, 20s,
+                         machine->index);
+  }
+  shard_.scheduler.run_for(20s);
+  EXPECT_EQ(shard_.find_leader(), &steady_replica);
+  EXPECT_LE(shard_.checker.get_leader_count(), 4);
 }
 
 TEST_F(StabilityTest, ContentionThatHitsTheLeaderHardestDoesNotRotateLeadership) {

@@ -29,13 +29,29 @@ class HealthMonitorTest : public testing::Test {
   HealthMonitor monitor_{options_};
 };
 
-TEST_F(HealthMonitorTest, OnlyRepeatedStallsRaiseTheTimeoutAndNotBeyondTheReserve) {
+TEST_F(HealthMonitorTest, OnlyRepeatedShortStallsRaiseTheTimeoutAndNotBeyondTheReserve) {
   run_polls(2, 1ms, 1ms);
   run_polls(1, 50ms, {});
   EXPECT_EQ(monitor_.get_silence_timeout(), options_.min_election_timeout);
-  run_polls(1000, 20ms, {});
+  run_polls(1000, 12ms, {});
   EXPECT_EQ(monitor_.get_silence_timeout(), options_.get_reserved_election_timeout());
   run_polls(1100, 1ms, 1ms);
+  EXPECT_EQ(monitor_.get_silence_timeout(), options_.min_election_timeout);
+}
+
+TEST_F(HealthMonitorTest, TwoLongStallsRaiseTheTimeoutAboveThemForTenSeconds) {
+  const auto stall_and_run = [this](Duration length, Duration busy) {
+    run_polls(1, length, busy);
+    run_polls(2000, 1ms, 1ms);
+    return monitor_.get_silence_timeout();
+  };
+  run_polls(2, 1ms, 1ms);
+  EXPECT_EQ(stall_and_run(20ms, {}), options_.min_election_timeout);
+  // An election is cheaper than waiting for this one.
+  EXPECT_EQ(stall_and_run(41ms, {}), options_.min_election_timeout);
+  EXPECT_EQ(stall_and_run(14ms, {}), 30ms);
+  EXPECT_EQ(stall_and_run(35ms, {}), 4 * options_.min_election_timeout);
+  run_polls(8100, 1ms, 1ms);
   EXPECT_EQ(monitor_.get_silence_timeout(), options_.min_election_timeout);
 }
 
