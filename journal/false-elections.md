@@ -1,5 +1,7 @@
 # False elections
 
+Stalls that outlast the timeout are in `stalls.md`.
+
 ## Problem
 
 In `noisy_hosts.toml` every process is frozen for 1 to 6 ms, a fifth of the time. A 6 s run had 29 leader changes, and each

@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 /// If home is silent, recovery starts up to this much earlier, which leaves time for failovers.
 constexpr Duration kEarlyRecoveryLead = 40ms;
+/// The first witness also waits for a log write, which may be faster than this site's.
+constexpr Duration kMaxDeferredLogTime = 1ms;
 constexpr Duration kMinRequestInterval = 10ms;
 constexpr Duration kMaxRequestInterval = 250ms;
 /// For this long after a step, a prepare can arrive from a home that had not made it.
@@ -57,6 +59,23 @@ Duration OutcomeRequester::get_request_delay(const state::BlockHeader& header) c
          2;
 }
 
+// The first witness waits for a proposal that home sends at the recovery time, so a request that is
+// later by that much delays no ballot. The outcome often arrives meanwhile.
+Duration OutcomeRequester::get_request_lead(const state::BlockHeader& header) const {
+  const ShardId home = header.id.home;
+  if (header.witnesses.empty() || is_suspected(home)) {
+    return get_request_delay(header);
+  }
+  return get_request_delay(header) -
+         (port_.router.get_reported_round_trip(home, header.witnesses.front()) / 2) -
+         std::min(port_.log.get_base_latency(), kMaxDeferredLogTime);
+}
+
+bool OutcomeRequester::is_suspected(ShardId home) const {
+  return home != port_.get_shard() &&
+         (!port_.node.topology.contains(home) || port_.router.needs_relay(home, true));
+}
+
 WallTime OutcomeRequester::get_min_recovery_time(const state::BlockHeader& header) {
   const bool needs_handshake =
       !header.witnesses.empty() && !port_.router.prepare_standby_contact(header.witnesses.front());
@@ -73,7 +92,7 @@ Duration OutcomeRequester::get_home_silence(const PreparedVote& vote) const {
   if (home == port_.get_shard()) {
     return {};
   }
-  const Duration silence = port_.router.get_silence(home);
+  const Duration silence = port_.router.get_unexplained_silence(home);
   return silence < kMaxLiveSilence ? std::max(silence, port_.router.get_outage(home)) : silence;
 }
 
@@ -89,7 +108,7 @@ void OutcomeRequester::watch_vote(const PreparedVote& vote) {
 
 void OutcomeRequester::schedule_timer(const PreparedVote& vote, Duration step_offset) {
   const Instant now = port_.node.now;
-  const WallTime request_time = vote.find_recovery_time() - get_request_delay(vote.logged.header);
+  const WallTime request_time = vote.find_recovery_time() - get_request_lead(vote.logged.header);
   const Duration time_left = request_time - now.wall;
   const Duration rebased_time_left =
       port_.node.steps.rebase_time(request_time, step_offset) - now.wall;
@@ -112,7 +131,7 @@ SlotMask OutcomeRequester::select_due_slots(PreparedVote& vote) const {
   if (get_home_silence(vote) >= kMaxLiveSilence) {
     return vote.undecided_slots;
   }
-  const WallTime arrival_time = port_.node.now.wall + get_request_delay(vote.logged.header);
+  const WallTime arrival_time = port_.node.now.wall + get_request_lead(vote.logged.header);
   return state::select_slots(vote.undecided_slots, [&](Slot slot) {
     // After a backward step, the recovery time can be hours ahead, and home resends no abort.
     const PreparedAttempt& attempt = vote.get_attempt(slot);
@@ -126,15 +145,24 @@ void OutcomeRequester::request_recovery(PreparedVote& vote, SlotMask slots) {
     return;
   }
   const state::BlockHeader& header = vote.logged.header;
-  port_.send_recovery(header.id.home, site::Inquire{{{header.id, slots}}});
-  if (header.id.home == port_.get_shard()) {
-    return;
-  }
   site::Recover request{header, slots, WallTime::max(), WallTime::min()};
   for (const Slot slot : state::SlotRange(slots)) {
     const PreparedAttempt& attempt = vote.get_attempt(slot);
     request.deadline = std::min(request.deadline, attempt.header.deadline);
     request.recovery_time = std::max(request.recovery_time, attempt.recovery_time);
+  }
+  // Home sends the outcome unasked. Until the deadline it has more likely not decided than lost it.
+  const auto is_heard = [&](ShardId shard) {
+    return shard == port_.get_shard() || port_.router.has_heard_recently(shard);
+  };
+  const bool is_own_block = header.id.home == port_.get_shard();
+  if (is_own_block || header.witnesses.empty() || request.deadline <= port_.node.now.wall ||
+      !port_.node.is_plausible_deadline(request.deadline) || is_suspected(header.id.home) ||
+      !std::ranges::all_of(header.witnesses, is_heard)) {
+    port_.send_recovery(header.id.home, site::Inquire{{{header.id, slots}}});
+  }
+  if (is_own_block) {
+    return;
   }
   for (const ShardId witness : header.witnesses) {
     port_.send_recovery(witness, request);
@@ -153,7 +181,7 @@ void OutcomeRequester::handle_timer(PreparedVote& vote, Duration step_offset) {
   }
   request_recovery(vote, due_slots);
   const Instant now = port_.node.now;
-  const WallTime arrival_time = now.wall + get_request_delay(vote.logged.header);
+  const WallTime arrival_time = now.wall + get_request_lead(vote.logged.header);
   Duration delay = kMaxRequestInterval;
   for (const Slot slot : state::SlotRange(vote.undecided_slots)) {
     const PreparedAttempt& attempt = vote.get_attempt(slot);

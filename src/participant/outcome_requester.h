@@ -34,6 +34,9 @@ class OutcomeRequester {
   void schedule_timer(const PreparedVote& vote, Duration step_offset);
   /// The time that a request takes to reach the decider that starts a recovery.
   [[nodiscard]] Duration get_request_delay(const state::BlockHeader& header) const;
+  /// How long before the recovery time the request is sent.
+  [[nodiscard]] Duration get_request_lead(const state::BlockHeader& header) const;
+  [[nodiscard]] bool is_suspected(ShardId home) const;
   /// Also the time for which home has not heard this site, once that makes it unreachable.
   [[nodiscard]] Duration get_home_silence(const PreparedVote& vote) const;
   [[nodiscard]] SlotMask select_due_slots(PreparedVote& vote) const;

@@ -45,11 +45,11 @@ bool LoadController::is_slow_delay(Duration delay) const {
                                 kReferenceBaseDelay.count();
 }
 
-void LoadController::add_delay_sample(Duration delay) {
+void LoadController::add_delay_sample(Duration delay, Duration stall_time) {
   // Capped, so that a few retransmitted ballots do not raise the base delay.
   window_delay_ += base_delay_ ? std::min(delay, 3 * (*base_delay_ + kMaxExtraDelay)) : delay;
   ++window_sample_count_;
-  fast_sample_count_ += is_slow_delay(delay) ? 0 : 1;
+  fast_sample_count_ += is_slow_delay(delay - stall_time) ? 0 : 1;
 }
 
 // The fastest single ballot is no base: on a path with jitter, typical ones take several times as

@@ -45,8 +45,9 @@ class LoadController {
   }
   [[nodiscard]] bool expects_children() const { return mean_fan_out_ > 0.5; }
 
-  /// `delay` is the time that a decision took beyond the network's round trip.
-  void add_delay_sample(Duration delay);
+  /// `delay` is the time that a decision took beyond the network's round trip. Recurring
+  /// stalls, which shedding cannot shorten, may explain `stall_time` of it.
+  void add_delay_sample(Duration delay, Duration stall_time = {});
   /// Less critical work then stays shed until the next refusal is due.
   void record_refused_firing(Criticality criticality, MonotonicTime now) {
     refused_level_.update_level(criticality, now);

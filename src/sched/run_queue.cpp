@@ -64,10 +64,11 @@ void RunQueue::pause_last_level(MonotonicTime time) {
   }
 }
 
-Admission RunQueue::get_admission(Instant now) const {
+Admission RunQueue::get_admission(Instant now, Duration stall_time) const {
   for (auto end = static_cast<unsigned>(std::bit_width(occupied_levels_)); end > 0; --end) {
     const Level& level = levels_[end - 1];
-    const Duration delay = now.monotonic - level.waiting_since;
+    // The backlog of a stall takes about as long again to drain, and is no overload.
+    const Duration delay = now.monotonic - level.waiting_since - (2 * stall_time);
     if (level.entries.empty() || delay <= kMaxQueueDelay) {
       continue;
     }

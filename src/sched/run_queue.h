@@ -67,7 +67,8 @@ class RunQueue {
 
   /// One above the highest criticality whose tasks wait too long. It depends only on the present
   /// queue, so it rises within a burst and falls as soon as the backlog is gone.
-  [[nodiscard]] Admission get_admission(Instant now) const;
+  /// `stall_time` is the length of this process's recurring stalls.
+  [[nodiscard]] Admission get_admission(Instant now, Duration stall_time = {}) const;
   /// The bound on the queue's length, which is higher for more critical work.
   [[nodiscard]] bool has_capacity(Criticality criticality) const;
 

@@ -275,10 +275,10 @@ void Leader::run_tasks() {
 void Leader::update_policy() {
   const MonotonicTime now = context_.node.now.monotonic;
   context_.node.policy = context_.load.update_policy(
-      now,
-      {context_.queue.get_admission(context_.node.now), context_.queue.get_top_criticality(),
-       coordinator_.get_backlog().get_max_criticality(), context_.router.get_max_admission_level(),
-       context_.node.network.get_cpu_shortage(), context_.queue.get_recent_criticality()});
+      now, {context_.queue.get_admission(context_.node.now, context_.node.recurring_stall_time),
+            context_.queue.get_top_criticality(), coordinator_.get_backlog().get_max_criticality(),
+            context_.router.get_max_admission_level(), context_.node.network.get_cpu_shortage(),
+            context_.queue.get_recent_criticality()});
 }
 
 void Leader::send_long_watermark() {

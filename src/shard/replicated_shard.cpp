@@ -260,6 +260,9 @@ MonotonicTime ReplicatedShard::poll_components(Instant now) {
     replica_time = replica_.poll(now);
   }
   node_.replica_round_trip = replica_.get_shard_round_trip();
+  // A wait for a CPU is no stall to tolerate, because shedding shortens it.
+  node_.recurring_stall_time = std::chrono::floor<Duration>(replica_.get_recurring_stall_time() *
+                                                            (1 - node_.network.get_cpu_shortage()));
 
   programs_.compile_catalog(state_->catalog);
   complete_topology();

@@ -229,6 +229,12 @@ void LogWriter::on_entry_applied() {
   const Duration interval = now - std::exchange(last_applied_at_, now) + 1us;
   const auto sample_count = std::clamp<std::uint64_t>(kLatencyWindow / interval, 4, 64);
   latency_ += (sample - latency_) / static_cast<int>(std::min(applied_count_, sample_count));
+  latency_history_.add_sample(latency_, now);
+}
+
+// Under any load, an entry can wait for a running sync before its own.
+Duration LogWriter::get_base_latency() const {
+  return std::min(latency_, std::max(latency_history_.get_base_delay(), 2 * log_.get_write_time()));
 }
 
 void LogWriter::refresh_latency() {

@@ -9,6 +9,7 @@
 
 #include "base/codec.h"
 #include "site/node_context.h"
+#include "site/path_delay.h"
 
 namespace firmdb::site {
 
@@ -154,6 +155,8 @@ class LogWriter {
 
   /// Typical time from appending a record to applying it.
   [[nodiscard]] Duration get_latency() const { return latency_; }
+  /// The same without the queueing and the stalls of the last second.
+  [[nodiscard]] Duration get_base_latency() const;
   /// The part of get_latency() that the disks take.
   [[nodiscard]] Duration get_disk_time() const { return std::min(latency_, log_.get_write_time()); }
   /// Requests an entry if get_latency() has had no sample lately.
@@ -206,6 +209,7 @@ class LogWriter {
   std::size_t unapplied_bytes_ = 0;
   std::uint64_t applied_count_ = 0;
   Duration latency_;
+  PathDelay latency_history_;
   MonotonicTime last_sealed_at_;
   MonotonicTime last_applied_at_;
   /// Two queues, so that a result that needs no disk never waits behind one that does.

@@ -65,6 +65,8 @@ struct Heartbeat {
   std::vector<PartnerRoundTrip> round_trips;
   /// Time since the sender last heard each replica of the receiving site, in whole milliseconds.
   absl::InlinedVector<std::uint16_t, kMaxReplicaCount> replica_silences_ms;
+  /// The sender's NodeContext::recurring_stall_time.
+  Duration recurring_stall_time{};
 };
 
 enum class LockMode : std::uint8_t { kNone, kShared, kExclusive, kMaxValue = kExclusive };

@@ -50,6 +50,8 @@ struct NodeContext {
   absl::btree_set<std::uint32_t> infeasible_rules;
   /// The longest measured round trip between two of this shard's replicas.
   Duration replica_round_trip{};
+  /// See replication::HealthMonitor::get_recurring_stall_time().
+  Duration recurring_stall_time{};
   /// See ShardOptions::shares_cpus.
   bool shares_cpus = false;
   /// When this node last appended the first entry of a term.

@@ -1,4 +1,4 @@
-// Separates a path's round trip from the queueing that temporarily adds to it.
+// Separates the base delay of a link or a log from the queueing and stalls that add to it.
 #pragma once
 
 #include <algorithm>
@@ -9,21 +9,19 @@ namespace firmdb::site {
 
 class PathDelay {
  public:
-  void add_round_trip(Duration round_trip, MonotonicTime now) {
+  void add_sample(Duration delay, MonotonicTime now) {
     if (now >= window_end_) {
       window_end_ = now + kWindow;
-      previous_minimum_ = std::exchange(minimum_, round_trip);
+      previous_minimum_ = std::exchange(minimum_, delay);
     }
-    minimum_ = std::min(minimum_, round_trip);
-    if (round_trip - get_min_round_trip() > kMinQueueDelay) {
+    minimum_ = std::min(minimum_, delay);
+    if (delay - get_base_delay() > kMinQueueDelay) {
       congested_until_ = now + kCongestionHoldTime;
     }
   }
 
-  /// The least round trip of the last one or two seconds; Duration::max() before the first.
-  [[nodiscard]] Duration get_min_round_trip() const {
-    return std::min(minimum_, previous_minimum_);
-  }
+  /// The least sample of the last one or two seconds; Duration::max() before the first.
+  [[nodiscard]] Duration get_base_delay() const { return std::min(minimum_, previous_minimum_); }
   [[nodiscard]] bool is_congested(MonotonicTime now) const { return now < congested_until_; }
 
  private:

@@ -87,19 +87,15 @@ void SiteRouter::send_envelope(ShardId shard, SendOptions options, bool is_for_a
   mark_needed(shard, is_completion ? kCompletionActiveTime : kContactLifetime);
   options.deduplication_key = qualify_key(options.deduplication_key);
   const std::size_t budget = node_.policy.redundancy_budget;
-  const bool is_near_deadline = is_for_all_replicas;
-  // Delay brings more transactions near their deadlines, and their copies would add to its cause.
-  is_for_all_replicas =
-      is_for_all_replicas &&
-      broadcast_count_++ < (peers_[shard].path_delay.is_congested(node_.now.monotonic)
-                                ? kMaxCongestedBroadcastCount
-                                : budget);
-  // Followers get a message only near its deadline, which reserves no time for a linger.
-  options.is_urgent = options.is_urgent || is_for_all_replicas;
+  // A deadline reserves no time for a linger.
+  options.is_urgent = options.is_urgent || (is_for_all_replicas && near_deadline_count_ < budget);
   options.is_redundant = options.is_redundant && redundant_count_++ < budget;
-  transmit_envelope(shard, options, is_for_all_replicas);
-  if (is_completion) {
-    protect_envelope(shard, options, is_near_deadline, is_for_all_replicas);
+  hedge_budget_.count_message();
+  transmit_envelope(shard, options, false);
+  if (is_for_all_replicas) {
+    hedge_envelope(shard, options, is_completion);
+  } else if (is_completion && needs_relay(shard, false)) {
+    relay_envelope(shard, options.priority, options.deduplication_key);
   }
 }
 
@@ -275,6 +271,8 @@ bool SiteRouter::observe_heartbeat(ShardId shard, const Heartbeat& heartbeat) {
   peer.reported_silence = link_silence >= kMaxLiveSilence ? link_silence : Duration();
   peer.silent_shards = heartbeat.silent_shards;
   peer.admission_level = heartbeat.admission_level;
+  peer.recurring_stall_time =
+      std::clamp(heartbeat.recurring_stall_time, Duration(), kSilenceTimeout);
   peer.replica_round_trip = std::clamp(heartbeat.replica_round_trip, Duration(), kProbeInterval);
   if (heartbeat.recovery_partner) {
     prepare_standby_contact(*heartbeat.recovery_partner);
@@ -302,7 +300,9 @@ MonotonicTime SiteRouter::send_heartbeats(Heartbeat own) {
     return next_heartbeat_at_;
   }
   announced_level_ = own.admission_level = node_.policy.remote_level;
-  broadcast_count_ = redundant_count_ = early_relay_count_ = 0;
+  near_deadline_count_ = redundant_count_ = 0;
+  hedge_budget_.refill_tokens(static_cast<double>(node_.policy.redundancy_budget) /
+                              sched::LoadPolicy::kMaxRedundancyBudget);
   for (const ShardId shard : node_.get_own_topology().neighbors) {
     mark_needed(shard, kContactLifetime);
   }
@@ -336,7 +336,7 @@ void SiteRouter::send_heartbeat(ShardId shard, Heartbeat& own) {
   if (const auto round_trip =
           node_.network.get_round_trip(to_peer_id(make_node_id(shard, peer.leader)))) {
     peer.round_trip = *round_trip;
-    peer.path_delay.add_round_trip(*round_trip, now);
+    peer.path_delay.add_sample(*round_trip, now);
   }
   peer.link_level =
       std::min(node_.network.get_min_prompt_priority(to_peer_id(make_node_id(shard, peer.leader)),
@@ -354,8 +354,9 @@ void SiteRouter::send_heartbeat(ShardId shard, Heartbeat& own) {
   own.partner_round_trip.reset();
   if (const std::optional<ShardId> partner = peer.recovery_partner;
       partner && has_heard_recently(*partner)) {
-    own.partner_round_trip = {*partner, get_round_trip(*partner)};
+    own.partner_round_trip = {*partner, get_min_round_trip(*partner)};
   }
+  own.recurring_stall_time = node_.recurring_stall_time;
   own.replica_round_trip = node_.replica_round_trip;
   own.silence = now - std::max(peer.last_heard_at, peer.last_standby_at);
   own.replica_silences_ms.clear();
@@ -403,7 +404,7 @@ void SiteRouter::select_witnesses() {
   const std::vector<ShardId>& neighbors = node_.get_own_topology().neighbors;
   std::ranges::partial_sort(contacts_, contacts_.begin() + 2, {}, [&](ShardId shard) {
     return std::tuple(!peers_[shard].is_reachable, std::ranges::count(neighbors, shard) == 0,
-                      !has_heard_recently(shard), peers_[shard].round_trip, shard);
+                      !has_heard_recently(shard), get_min_round_trip(shard), shard);
   });
   witnesses_.assign(contacts_.begin(), contacts_.begin() + 2);
 }
@@ -413,11 +414,14 @@ Duration SiteRouter::get_round_trip(ShardId shard) const {
 }
 
 Duration SiteRouter::get_min_round_trip(ShardId shard) const {
-  return std::min(peers_[shard].round_trip, peers_[shard].path_delay.get_min_round_trip());
+  if (!peers_.contains(shard)) {
+    return kUnmeasuredRoundTrip;
+  }
+  return std::min(peers_[shard].round_trip, peers_[shard].path_delay.get_base_delay());
 }
 
 Duration SiteRouter::get_witness_round_trip(ShardId first, ShardId second) const {
-  const Duration bound = get_round_trip(first) + get_round_trip(second);
+  const Duration bound = get_min_round_trip(first) + get_min_round_trip(second);
   // Among equally near sites the second witness changes often, and its own report is then newer.
   for (const auto& [reporter, partner] : {std::pair(first, second), std::pair(second, first)}) {
     const auto report =
@@ -439,10 +443,13 @@ Duration SiteRouter::get_replica_round_trip(ShardId shard) const {
 }
 
 // The last heartbeat and the pre-vote request take half a round trip each, and the vote and the
-// first entry one each. A second failed replica can be the successor.
+// first entry one each. Among three replicas, the vote answers the pre-vote request in half a round
+// trip, which is sent that much before the timeout. A second failed replica can be the successor.
 Duration SiteRouter::get_failover_time(ShardId shard) const {
   const auto max_failed_count = std::ssize(node_.topology[shard].replica_locations) / 2;
-  return max_failed_count * (node_.local_failover_time + (3 * get_replica_round_trip(shard)));
+  const int round_trip_count = max_failed_count == 1 ? 2 : 3;
+  return max_failed_count *
+         (node_.local_failover_time + (round_trip_count * get_replica_round_trip(shard)));
 }
 
 bool SiteRouter::is_reachable(ShardId shard) const {
@@ -454,8 +461,14 @@ Duration SiteRouter::get_silence(ShardId shard) const {
                                 : Duration::max();
 }
 
+Duration SiteRouter::get_unexplained_silence(ShardId shard) const {
+  return peers_.contains(shard)
+             ? std::max(get_silence(shard) - get_stall_allowance(shard), Duration())
+             : Duration::max();
+}
+
 bool SiteRouter::has_heard_recently(ShardId shard) const {
-  return get_silence(shard) < kMaxLiveSilence;
+  return get_unexplained_silence(shard) < kMaxLiveSilence;
 }
 
 sched::AdmissionLevel SiteRouter::get_max_admission_level() const {

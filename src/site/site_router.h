@@ -9,6 +9,7 @@
 
 #include "base/codec.h"
 #include "site/deduplication_key.h"
+#include "site/hedge_budget.h"
 #include "site/history_tracker.h"
 #include "site/messages.h"
 #include "site/node_context.h"
@@ -42,8 +43,9 @@ class SiteRouter {
   void set_own_term(state::Term term);
 
   /// With `is_for_all_replicas`, the followers get the message too and keep it for their next
-  /// leader. That and `options.is_redundant` apply only within the redundancy budget. A message of
-  /// kCompletionPriority is also relayed through other sites if the link may be cut.
+  /// leader. That applies only within the HedgeBudget, and `options.is_redundant` within the
+  /// redundancy budget. A message of kCompletionPriority is also relayed through other sites if the
+  /// link may be cut.
   template <typename Body>
   void send_message(ShardId shard, Body&& body, const SendOptions& options,
                     bool is_for_all_replicas = false) {
@@ -79,7 +81,7 @@ class SiteRouter {
       relay_envelope(shard, priority, qualify_key(deduplication_key));
     }
   }
-  /// True if the budget of this heartbeat interval allows another relay on weak evidence of a cut.
+  /// True if the HedgeBudget allows another relay because a peer has missed a message.
   bool consume_relay_budget();
   /// Sends a heartbeat with only an echo to every replica of `shard`.
   void send_echo(ShardId shard, HeartbeatKind kind);
@@ -118,12 +120,14 @@ class SiteRouter {
   [[nodiscard]] Duration get_round_trip(ShardId shard) const;
   /// The round trip without the queueing of the last second.
   [[nodiscard]] Duration get_min_round_trip(ShardId shard) const;
+  /// The same between `first` and `second`, as `first` reports it; 0 if it does not.
+  [[nodiscard]] Duration get_reported_round_trip(ShardId first, ShardId second) const;
   /// Between two witnesses: at most the path through this site, and less if `first` reports that.
   [[nodiscard]] Duration get_witness_round_trip(ShardId first, ShardId second) const;
   /// The round trip to `shard` through the slowest relay that a message uses if their link is cut.
-  /// It is at least get_round_trip().
+  /// It is at least get_min_round_trip().
   [[nodiscard]] Duration get_relayed_round_trip(ShardId shard) const;
-  /// The same between the two sites of get_witnesses(); 0 if it is unknown.
+  /// The same between the two sites of get_witnesses(); 0 unless one reports their link silent.
   [[nodiscard]] Duration get_relayed_witness_round_trip() const {
     return relayed_witness_round_trip_;
   }
@@ -148,10 +152,14 @@ class SiteRouter {
   bool prepare_standby_contact(ShardId shard);
   /// If false, a message to `shard` may go to a former leader.
   [[nodiscard]] bool has_heard_recently(ShardId shard) const;
-  /// The silence at which has_heard_recently() becomes false.
+  /// The unexplained silence at which has_heard_recently() becomes false.
   static constexpr Duration kMaxLiveSilence = std::chrono::milliseconds(25);
   /// The time since the last message from the leader of `shard`.
   [[nodiscard]] Duration get_silence(ShardId shard) const;
+  /// The length of the recurring stalls of that leader or of this one. `shard` is in the topology.
+  [[nodiscard]] Duration get_stall_allowance(ShardId shard) const;
+  /// The part of get_silence() beyond get_stall_allowance().
+  [[nodiscard]] Duration get_unexplained_silence(ShardId shard) const;
   /// How long an unreachable site has been silent; 0 for a reachable one.
   [[nodiscard]] Duration get_outage(ShardId shard) const;
   /// The lowest criticality that both `shard` and the link to it serve promptly.
@@ -169,8 +177,6 @@ class SiteRouter {
   void describe_peers(protocol::StatusReply& status) const;
 
  private:
-  static constexpr std::size_t kMaxCongestedBroadcastCount = 8;
-
   /// A message near its deadline that has been sent only on the direct link.
   struct UnrelayedMessage {
     ShardId destination{};
@@ -192,7 +198,8 @@ class SiteRouter {
     PathDelay path_delay;
     std::optional<Duration> replica_round_trip;
     Duration relayed_round_trip{};
-    /// These three are from its latest heartbeat.
+    /// These four are from its latest heartbeat.
+    Duration recurring_stall_time{};
     std::vector<PartnerRoundTrip> round_trips;
     std::optional<ShardId> recovery_partner;
     std::optional<PartnerRoundTrip> partner_round_trip;
@@ -303,11 +310,15 @@ class SiteRouter {
   void select_witnesses();
 
   // site_router_relay.cpp
-  /// Relays `envelope_` now, or keeps it for poll_relays().
-  void protect_envelope(ShardId shard, const SendOptions& options, bool is_near_deadline,
-                        bool was_sent_to_followers);
+  /// The longer unexplained silence of the two directions of the link to `shard`.
+  [[nodiscard]] Duration get_link_silence(ShardId shard) const;
+  /// Copies and relays `envelope_`, which is near its deadline, or keeps it for poll_relays().
+  void hedge_envelope(ShardId shard, const SendOptions& options, bool is_completion);
+  /// True if the HedgeBudget allows the relays and the missing follower copies of one message.
+  bool try_pay_for_hedges(ShardId shard, bool was_sent_to_followers);
   /// Sends `envelope_` to the replicas of `shard` that do not lead.
-  void copy_to_followers(ShardId shard, Priority priority, std::uint64_t deduplication_key);
+  void copy_to_followers(ShardId shard, const SendOptions& options);
+  void schedule_relay_check(ShardId shard);
   /// Returns the `silence` that `shard` reports, or 0 if a stall of this node explains it.
   Duration exclude_own_stall(ShardId shard, Duration silence);
   void detect_own_stall();
@@ -335,9 +346,9 @@ class SiteRouter {
   Duration relayed_witness_round_trip_{};
   MonotonicTime next_heartbeat_at_;
   /// Since the last heartbeat.
-  std::size_t broadcast_count_ = 0;
+  std::size_t near_deadline_count_ = 0;
   std::size_t redundant_count_ = 0;
-  std::size_t early_relay_count_ = 0;
+  HedgeBudget hedge_budget_;
   sched::AdmissionLevel announced_level_ = 0;
   ByteWriter envelope_;
   std::size_t body_offset_ = 0;

@@ -12,11 +12,16 @@ constexpr Duration kMaxBusySilence = std::chrono::milliseconds(5);
 constexpr std::size_t kMaxRelayCount = 3;
 constexpr std::size_t kMaxSilentSiteCount = 32;
 constexpr std::size_t kMaxRelayedBytes = std::size_t{256} << 10U;
+/// A relay and the message that it forwards.
+constexpr std::size_t kRelayMessageCount = 2 * kMaxRelayCount;
 /// The redundancy budget divided by this is the number of messages in each heartbeat interval that
-/// are relayed although their link seems to work.
+/// get every hedge although their link seems to work.
 constexpr std::size_t kSpeculativeRelayDivisor = 32;
-/// The redundancy budget times this is the number that are relayed after only kMaxBusySilence.
-constexpr std::size_t kEarlyRelayFactor = 4;
+/// The suspicion of a peer that was just heard, for a message below the top class and within it.
+constexpr double kLowerClassSuspicion = 1.0 / 16;
+constexpr double kTopClassSuspicion = 1.0 / 8;
+/// From kMaxBusySilence to this silence, the suspicion grows from kTopClassSuspicion to 1.
+constexpr Duration kFullSuspicionSilence = std::chrono::milliseconds(15);
 constexpr std::size_t kMaxUnrelayedCount = 2048;
 constexpr std::size_t kMaxUnrelayedBytes = 2048;
 /// The report of a cut takes up to this long, in addition to the round trip.
@@ -79,16 +84,20 @@ SendOptions make_relay_options(const Relayed& relayed) {
 
 }  // namespace
 
+Duration SiteRouter::get_stall_allowance(ShardId shard) const {
+  return std::max(peers_[shard].recurring_stall_time, node_.recurring_stall_time);
+}
+
+Duration SiteRouter::get_link_silence(ShardId shard) const {
+  return std::max(get_silence(shard), peers_[shard].reported_silence) - get_stall_allowance(shard);
+}
+
 bool SiteRouter::needs_relay(ShardId shard, bool is_near_deadline) const {
-  return std::max(get_silence(shard), peers_[shard].reported_silence) >=
-         (is_near_deadline ? kMaxBusySilence : kMaxLiveSilence);
+  return get_link_silence(shard) >= (is_near_deadline ? kMaxBusySilence : kMaxLiveSilence);
 }
 
 // A silent link can also mean a failed leader, whose successor needs the message just as soon.
-void SiteRouter::copy_to_followers(ShardId shard, Priority priority,
-                                   std::uint64_t deduplication_key) {
-  const SendOptions options =
-      make_relay_options({.priority = priority, .deduplication_key = deduplication_key});
+void SiteRouter::copy_to_followers(ShardId shard, const SendOptions& options) {
   for (std::size_t index = 0; index < node_.topology[shard].replica_locations.size(); ++index) {
     if (const auto replica = static_cast<ReplicaIndex>(index); replica != peers_[shard].leader) {
       node_.network.send_message(to_peer_id(make_node_id(shard, replica)), envelope_.get_view(),
@@ -97,35 +106,59 @@ void SiteRouter::copy_to_followers(ShardId shard, Priority priority,
   }
 }
 
-void SiteRouter::protect_envelope(ShardId shard, const SendOptions& options, bool is_near_deadline,
-                                  bool was_sent_to_followers) {
+void SiteRouter::hedge_envelope(ShardId shard, const SendOptions& options, bool is_completion) {
+  const Peer& peer = peers_[shard];
+  const MonotonicTime now = node_.now.monotonic;
+  const std::size_t budget = node_.policy.redundancy_budget;
+  const double base_suspicion = options.is_redundant ? kTopClassSuspicion : kLowerClassSuspicion;
   // A cut is detected only after it has lost messages, and near a deadline a retry is too late.
-  const bool is_speculative =
-      is_near_deadline &&
-      broadcast_count_ <= node_.policy.redundancy_budget / kSpeculativeRelayDivisor;
-  const bool is_suspected =
-      is_near_deadline && !is_speculative && needs_relay(shard, true) && consume_relay_budget();
-  if (is_suspected && !was_sent_to_followers) {
-    copy_to_followers(shard, options.priority, options.deduplication_key);
+  const bool is_speculative = ++near_deadline_count_ <= budget / kSpeculativeRelayDivisor;
+  // Until its leader is known, every replica of `shard` gets the message itself.
+  bool is_copied = peer.term == state::Term{};
+  if (!is_copied &&
+      (is_speculative || (near_deadline_count_ <= budget && !peer.path_delay.is_congested(now))) &&
+      hedge_budget_.try_spend_tokens(node_.topology[shard].replica_locations.size() - 1,
+                                     base_suspicion)) {
+    is_copied = true;
+    copy_to_followers(shard, options);
   }
-  if (is_speculative || is_suspected || needs_relay(shard, false)) {
+  if (!is_completion) {
+    return;
+  }
+  const bool is_suspected = needs_relay(shard, true) && try_pay_for_hedges(shard, is_copied);
+  if (is_suspected && !is_copied) {
+    copy_to_followers(shard, options);
+  }
+  if (is_suspected || needs_relay(shard, false) ||
+      (is_speculative && hedge_budget_.try_spend_tokens(kRelayMessageCount, base_suspicion))) {
     relay_envelope(shard, options.priority, options.deduplication_key);
-  } else if (is_near_deadline && envelope_.size() <= kMaxUnrelayedBytes) {
+  } else if (envelope_.size() <= kMaxUnrelayedBytes) {
     if (unrelayed_messages_.size() == kMaxUnrelayedCount) {
       unrelayed_messages_.pop_front();
     }
-    unrelayed_messages_.push_back({shard, node_.now.monotonic, options.priority,
-                                   options.deduplication_key, was_sent_to_followers,
-                                   Bytes(envelope_.get_view())});
-    next_relay_check_at_ =
-        std::min(next_relay_check_at_, std::max(peers_[shard].last_heard_at + kMaxBusySilence,
-                                                node_.now.monotonic + kMaxBusySilence / 5));
+    unrelayed_messages_.push_back({shard, now, options.priority, options.deduplication_key,
+                                   is_copied, Bytes(envelope_.get_view())});
+    schedule_relay_check(shard);
   }
 }
 
-// A stalled site is as silent as a cut link, and the copies only add to its backlog.
+void SiteRouter::schedule_relay_check(ShardId shard) {
+  const Duration delay = std::max(kMaxBusySilence - get_link_silence(shard), kMaxBusySilence / 5);
+  next_relay_check_at_ =
+      std::min(next_relay_check_at_, node_.now.monotonic + std::min(delay, kMaxBusySilence));
+}
+
+bool SiteRouter::try_pay_for_hedges(ShardId shard, bool was_sent_to_followers) {
+  const double progress =
+      1.0 * (get_link_silence(shard) - kMaxBusySilence) / (kFullSuspicionSilence - kMaxBusySilence);
+  const std::size_t copy_count =
+      was_sent_to_followers ? 0 : node_.topology[shard].replica_locations.size() - 1;
+  return hedge_budget_.try_spend_tokens(
+      kRelayMessageCount + copy_count, std::lerp(kTopClassSuspicion, 1.0, std::min(progress, 1.0)));
+}
+
 bool SiteRouter::consume_relay_budget() {
-  return early_relay_count_++ < kEarlyRelayFactor * node_.policy.redundancy_budget;
+  return hedge_budget_.try_spend_tokens(kRelayMessageCount, 1);
 }
 
 MonotonicTime SiteRouter::poll_relays() {
@@ -136,25 +169,26 @@ MonotonicTime SiteRouter::poll_relays() {
   }
   next_relay_check_at_ = MonotonicTime::max();
   std::erase_if(unrelayed_messages_, [&](const UnrelayedMessage& message) {
-    const Peer& peer = peers_[message.destination];
-    const Duration silence = std::max(get_silence(message.destination), peer.reported_silence);
+    const ShardId shard = message.destination;
     // The link worked a round trip before the silence began.
-    const Duration min_silence = now - message.sent_at - peer.round_trip;
-    if (silence >= std::max(kMaxBusySilence, min_silence) && consume_relay_budget()) {
+    const Duration min_silence =
+        now - message.sent_at - peers_[shard].round_trip - get_stall_allowance(shard);
+    if (get_link_silence(shard) >= std::max(kMaxBusySilence, min_silence) &&
+        try_pay_for_hedges(shard, message.was_sent_to_followers)) {
       envelope_.clear();
       envelope_.write_raw(message.envelope);
       if (!message.was_sent_to_followers) {
-        copy_to_followers(message.destination, message.priority, message.deduplication_key);
+        copy_to_followers(shard,
+                          make_relay_options({.priority = message.priority,
+                                              .deduplication_key = message.deduplication_key}));
       }
-      relay_envelope(message.destination, message.priority, message.deduplication_key);
+      relay_envelope(shard, message.priority, message.deduplication_key);
       return true;
     }
     if (min_silence > kMaxReportDelay) {
       return true;
     }
-    next_relay_check_at_ =
-        std::min(next_relay_check_at_,
-                 std::max(peer.last_heard_at + kMaxBusySilence, now + (kMaxBusySilence / 5)));
+    schedule_relay_check(shard);
     return false;
   });
   return next_relay_check_at_;
@@ -216,14 +250,26 @@ void SiteRouter::update_relayed_round_trips(const Heartbeat& own) {
     peers_[shard].relayed_round_trip =
         compute_relayed_round_trip({own.round_trips, own.silent_shards}, get_report(shard));
   }
-  relayed_witness_round_trip_ = witnesses_.empty()
-                                    ? Duration()
-                                    : compute_relayed_round_trip(get_report(witnesses_.front()),
-                                                                 get_report(witnesses_.back()));
+  relayed_witness_round_trip_ = {};
+  if (!witnesses_.empty()) {
+    const LinkReport first = get_report(witnesses_.front());
+    const LinkReport second = get_report(witnesses_.back());
+    if (absl::c_linear_search(first.silent_shards, witnesses_.back()) ||
+        absl::c_linear_search(second.silent_shards, witnesses_.front())) {
+      relayed_witness_round_trip_ = compute_relayed_round_trip(first, second);
+    }
+  }
+}
+
+Duration SiteRouter::get_reported_round_trip(ShardId first, ShardId second) const {
+  if (!peers_.contains(first)) {
+    return {};
+  }
+  return find_round_trip(peers_[first].round_trips, second).value_or(Duration());
 }
 
 Duration SiteRouter::get_relayed_round_trip(ShardId shard) const {
-  return std::max(get_round_trip(shard),
+  return std::max(get_min_round_trip(shard),
                   peers_.contains(shard) ? peers_[shard].relayed_round_trip : Duration());
 }
 

@@ -6,7 +6,7 @@ namespace firmdb::txn {
 
 CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
                              const state::ShardList& witnesses, Duration relayed_round_trip) {
-  const Duration log_time = port.log.get_latency();
+  const Duration log_time = port.log.get_base_latency();
   const Duration clock_error = port.node.options.max_clock_error;
   const Duration release_lead = (round_trip / 2) + log_time + clock_error - kAnswerGrace;
   // A participant that a cut link has kept from the outcome asks for it through a relay.
@@ -15,11 +15,11 @@ CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
     const Duration control_lead = log_time + std::max({clock_error, release_lead, inquiry_lead});
     return {round_trip, control_lead - log_time, control_lead, log_time};
   }
-  const Duration nearer = port.router.get_round_trip(witnesses.front());
-  const Duration farther = port.router.get_round_trip(witnesses.back());
+  const Duration nearer = port.router.get_min_round_trip(witnesses.front());
+  const Duration farther = port.router.get_min_round_trip(witnesses.back());
   const Duration decide_time = farther + (2 * log_time);
   // The first witness waits half of `nearer` for a proposal, runs a ballot with the second, and
-  // tells a participant. The path through home bounds that last leg. Any ballot may need a relay.
+  // tells a participant. The path through home bounds that last leg.
   const Duration ballot_round_trip =
       std::max(port.router.get_witness_round_trip(witnesses.front(), witnesses.back()),
                port.router.get_relayed_witness_round_trip());
@@ -38,7 +38,7 @@ CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
       relayed_revocation_time + (can_recover ? answer_lead : std::max(answer_lead, release_lead));
   // The second witness accepts a proposal until the first one has logged its ballot. A revocation
   // can collide with that ballot, so it must not be due before both acceptances are overdue.
-  const Duration control_lead = std::max({decide_time + clock_error, recovery_lead - log_time,
+  const Duration control_lead = std::max({decide_time, recovery_lead - log_time,
                                           revocation_lead + (7 * farther / 4) + log_time,
                                           relay_lead + log_time + decide_time});
   return {round_trip,
@@ -47,7 +47,25 @@ CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
           decide_time,
           revocation_lead,
           relayed_revocation_time + std::max(answer_lead, release_lead),
-          can_recover ? Duration() : farther + log_time};
+          can_recover ? Duration() : farther + log_time,
+          true};
+}
+
+Duration add_queueing_delay(const site::LeaderPort& port, const state::ShardList& witnesses,
+                            Duration base_lead, bool is_top_class) {
+  const Duration log_time = port.log.get_latency();
+  Duration decide_time = log_time;
+  Duration queueing_time = log_time - port.log.get_base_latency();
+  if (!witnesses.empty()) {
+    const Duration round_trip = port.router.get_round_trip(witnesses.back());
+    decide_time = round_trip + (2 * log_time);
+    queueing_time =
+        round_trip - port.router.get_min_round_trip(witnesses.back()) + (2 * queueing_time);
+  }
+  // The queueing has often ended, so the top class tries while its answer would be in time.
+  return is_top_class
+             ? std::max(base_lead, decide_time + log_time + protocol::kAnswerMargin - kAnswerGrace)
+             : base_lead + queueing_time;
 }
 
 Duration estimate_child_lead(const site::LeaderPort& port,
@@ -65,8 +83,8 @@ Duration estimate_child_lead(const site::LeaderPort& port,
     // The outcome, a handoff and a contingency each take one log write, and one more is a margin.
     const int write_count = 2 + (needs_handoff ? 1 : 0) + (trigger.contingency ? 1 : 0);
     const Duration handoff_time =
-        needs_handoff ? port.router.get_round_trip(home) + site::kFailoverGrace : Duration();
-    child_time = std::max(child_time, handoff_time + (write_count * port.log.get_latency()));
+        needs_handoff ? port.router.get_min_round_trip(home) + site::kFailoverGrace : Duration();
+    child_time = std::max(child_time, handoff_time + (write_count * port.log.get_base_latency()));
   }
   return decide_time + child_time - kAnswerGrace + port.node.options.max_clock_error;
 }
@@ -74,7 +92,8 @@ Duration estimate_child_lead(const site::LeaderPort& port,
 Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& delays) {
   // Home's leader fails just before the decision is logged, or earlier, and its successor logs it.
   const Duration decide_time = std::max(timing.decide_time, delays.write_time);
-  const Duration release_time = (timing.vote_time + delays.replica_round_trip) / 2;
+  const Duration release_time =
+      timing.has_witnesses ? Duration() : (timing.vote_time + delays.replica_round_trip) / 2;
   const Duration takeover_time =
       delays.reserved_time > Duration() ? timing.takeover_time : Duration();
   const Duration answer_time = delays.replica_round_trip + protocol::kAnswerMargin;

@@ -7,6 +7,7 @@
 
 namespace firmdb::txn {
 
+/// All of these are at base delays: without the queueing and the stalls of the last second.
 struct CommitTiming {
   /// The least time from the prepares to the last vote.
   Duration vote_time{};
@@ -23,12 +24,18 @@ struct CommitTiming {
   /// The revocation by home's next leader, if a witness is silent. Otherwise the witnesses'
   /// recovery decides during the failover, and this is 0.
   Duration takeover_time{};
+  /// The witnesses release the locks while home has no leader.
+  bool has_witnesses = false;
 };
 
 /// `round_trip` is the longest to any participant, and `relayed_round_trip` the longest if its link
 /// is cut.
 CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
                              const state::ShardList& witnesses, Duration relayed_round_trip = {});
+
+/// Extends `base_lead`, a control lead at base delays, for the present delay of a decision.
+Duration add_queueing_delay(const site::LeaderPort& port, const state::ShardList& witnesses,
+                            Duration base_lead, bool is_top_class);
 
 /// The control lead with which every child in `triggers` has a recorded outcome within kAnswerGrace
 /// after its parent's deadline. `decide_time` is CommitTiming::decide_time.

@@ -16,7 +16,7 @@ void Decider::plan_revocation(OpenBlock& block, Slot slot) const {
   Duration round_trip{};
   for (const Participant& participant : block.participants) {
     if ((participant.prepare.slots & state::to_mask(slot)) != 0) {
-      round_trip = std::max(round_trip, port_.router.get_round_trip(participant.shard));
+      round_trip = std::max(round_trip, port_.router.get_min_round_trip(participant.shard));
     }
   }
   const CommitTiming timing = estimate_timing(port_, round_trip, block.header.witnesses);
@@ -136,8 +136,9 @@ void Decider::handle_report(ShardId witness, const state::BallotRequest& report)
     if (const SlotMask accepted = timely_slots & block->get_slots(SlotStage::kProposed);
         accepted != 0) {
       load_.add_delay_sample(get_time() -
-                             block->slots[state::get_first_slot(accepted)].proposed_at -
-                             port_.router.get_round_trip(witness));
+                                 block->slots[state::get_first_slot(accepted)].proposed_at -
+                                 port_.router.get_round_trip(witness),
+                             port_.router.get_stall_allowance(witness));
       accept_commit(*block, accepted);
       slots &= ~accepted;
     }

@@ -293,10 +293,13 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
       effects.inline_deadline
           ? std::min(attempt.header.deadline, info.event_time + *effects.inline_deadline)
           : attempt.header.deadline;
-  const CommitTiming timing = estimate_timing(context_, round_trip, witnesses, relayed_round_trip);
+  const CommitTiming timing =
+      estimate_timing(context_, min_round_trip, witnesses, relayed_round_trip);
 
-  const ControlLeads leads =
-      estimate_control_leads(context_, effects.triggers, writes_, timing, delays);
+  const bool is_top_class = context_.node.policy.is_top(attempt.header.criticality);
+  ControlLeads leads = estimate_control_leads(context_, effects.triggers, writes_, timing, delays);
+  leads.attempt_lead = add_queueing_delay(context_, witnesses, leads.attempt_lead, is_top_class);
+  leads.failover_lead = add_queueing_delay(context_, witnesses, leads.failover_lead, is_top_class);
   WallTime control_point =
       std::min(deadline - leads.attempt_lead, info.deadline - leads.failover_lead);
   control_point -=
@@ -306,14 +309,12 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
   const Duration vote_time =
       round_trip + (writes_.parts.empty()
                         ? Duration()
-                        : std::min(delays.replica_round_trip, context_.log.get_latency()));
+                        : std::min(delays.replica_round_trip, context_.log.get_base_latency()));
   const Duration needed_time = vote_time + data_lead;
   const Duration min_deadline =
       get_time() + vote_time + (deadline - control_point) - info.event_time;
   // The queueing in a measured round trip has often ended, so the top class tries anyway.
-  const Duration min_vote_time = context_.node.policy.is_top(info.criticality)
-                                     ? vote_time - round_trip + min_round_trip
-                                     : vote_time;
+  const Duration min_vote_time = is_top_class ? vote_time - round_trip + min_round_trip : vote_time;
   const bool is_infeasible = get_time() + min_vote_time > control_point;
   if (is_infeasible || !writes_.parts.empty()) {
     context_.node.record_min_deadline(transaction.lineage.root_rule, min_deadline, is_infeasible);

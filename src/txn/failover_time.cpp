@@ -23,8 +23,8 @@ void ShardDelays::add_shard(const site::LeaderPort& port, ShardId shard) {
     failover_time = std::max(failover_time, election_time + extra_time);
   }
   reserved_time = failover_time * port.node.options.reserved_failover_count;
-  write_time =
-      std::max(port.log.get_latency(), spans_sites() ? replica_round_trip + kSyncTime : Duration());
+  write_time = std::max(port.log.get_base_latency(),
+                        spans_sites() ? replica_round_trip + kSyncTime : Duration());
 }
 
 Duration estimate_min_timeout(const site::NodeContext& node, const site::SiteRouter& router) {

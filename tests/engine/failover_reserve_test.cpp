@@ -41,7 +41,7 @@ TEST_F(WideAreaFailoverTest, EveryAnswerIsKnownInTimeAlthoughTheLeaderCannotRece
   cluster.get_scheduler().schedule_after(
       74ms, [this] { faults.isolate_node(get_leader(0), Direction::kIncoming, true, 300ms); });
   // This is nearly the shortest timeout that can commit, so it has no reserve for a second fault.
-  const TransactionOptions options{101ms, kMaxCriticality};
+  const TransactionOptions options{87ms, kMaxCriticality};
   std::vector<Submission> calls;
   for (; calls.size() < 160; run_for(500us)) {
     calls.push_back(submit_call(0, "shed", {3, 0, -1}, options));

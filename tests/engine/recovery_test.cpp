@@ -368,10 +368,10 @@ using OneFailoverReserveTest = FailoverReserveTest<1>;
 using NoFailoverReserveTest = FailoverReserveTest<0>;
 
 TEST_F(OneFailoverReserveTest, RefusesAShortDeadlineUnlessItIsReadOnly) {
-  EXPECT_THAT(run_sql(0, "CALL shed_pair(0, 10)", {70ms}),
+  EXPECT_THAT(run_sql(0, "CALL shed_pair(0, 10)", {55ms}),
               ends_with(Status::kRefused, Reason::kDeadlineMissed));
   EXPECT_THAT(run_sql(0, "SELECT load_kw FROM feeder WHERE site = 3 AND id = 0",
-                      {.timeout = 70ms, .is_read_only = true}),
+                      {.timeout = 55ms, .is_read_only = true}),
               is_committed());
 }
 
@@ -400,7 +400,7 @@ TEST_F(OneFailoverReserveTest, RefusesARequestForAMissingCatalogBeforeTheReserve
   run_for(60ms);
   const Submission call = submit_call(3, "shed", {3, 0, 1}, {150ms});
   EXPECT_THAT(wait_for_answer(call), ends_with(Status::kRefused, Reason::kDeadlineMissed));
-  EXPECT_LT(call.answer->completed_at, call.deadline - (5 * kRoundTrip));
+  EXPECT_LT(call.answer->completed_at, call.deadline - (4 * kRoundTrip));
 }
 
 TEST_F(NoFailoverReserveTest, CommitsWithAShortDeadline) {

@@ -85,7 +85,9 @@ TEST_F(VoterTest, AWriteWaitsForAnEarlierUndecidedOneOnlyOnItsOwnRow) {
 TEST_F(VoterTest, AsksForRecoveryOnlyOfTheSlotsThatAreDue) {
   vote_on_block(1, {{1, {{"a"}}, {}, node.now.wall + 50ms}, {2, {{"b"}}}});
   EXPECT_EQ(wait_for_output(44ms), Lines{});
-  EXPECT_EQ(wait_for_output(2ms),
+  EXPECT_EQ(wait_for_output(2ms), (Lines{"to 2: Recover b1{0}", "to 3: Recover b1{0}"}));
+  // Home responds, so it is asked only once the deadline has passed.
+  EXPECT_EQ(wait_for_output(11ms),
             (Lines{"to 1: Inquire b1{0}", "to 2: Recover b1{0}", "to 3: Recover b1{0}"}));
 }
 

@@ -130,6 +130,20 @@ TEST_F(LoadControllerTest, ASlowPathWithJitterShedsOnlyWhenLoadSlowsItFurther) {
   EXPECT_EQ(run_with_delays_up_to(100ms), 6);
 }
 
+TEST_F(LoadControllerTest, DelayThatRecurringStallsExplainShedsNothing) {
+  add_transactions(1000, {5});
+  const auto run_with_delay = [&](Duration delay) {
+    for (int count = 0; count < 500; ++count, now += 1ms) {
+      controller.add_delay_sample(delay, 16ms);
+      update_level();
+    }
+    return update_level();
+  };
+  EXPECT_EQ(run_with_delay(1ms), 0);
+  EXPECT_EQ(run_with_delay(20ms), 0);
+  EXPECT_EQ(run_with_delay(30ms), 6);
+}
+
 TEST_F(LoadControllerTest, ARulesTransactionCountsForItsExpectedChildren) {
   // The delay lowers the limit to its minimum, which exceeds the number of transactions.
   add_transactions(100, {5, true});

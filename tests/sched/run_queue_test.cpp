@@ -75,6 +75,13 @@ TEST(RunQueue, ToleratesALongerDelayWhileTheNextTaskHasMoreTimeLeft) {
   EXPECT_EQ(get_level_at(26ms), kMaxCriticality);
 }
 
+TEST(RunQueue, ToleratesTwiceTheLengthOfARecurringStall) {
+  RunQueue queue = make_queue_with_top_class();
+  queue.push_task(4, {}, {}, [] {});
+  EXPECT_EQ(queue.get_admission({MonotonicTime(57ms)}, 16ms).level, 0);
+  EXPECT_EQ(queue.get_admission({MonotonicTime(58ms)}, 16ms).level, 5);
+}
+
 TEST(RunQueue, TheTopClassIsTheHighestOfTheLastMinute) {
   RunQueue queue(SchedulingPolicy::kCriticality);
   queue.push_task(12, {}, {}, [] {});

@@ -82,13 +82,35 @@ TEST_F(RelayTest, SilenceThatAStallOfThisNodeExplainsRelaysNothing) {
   EXPECT_THAT(list_relays(kCompletionPriority), ElementsAre(1, 2, 3));
 }
 
-TEST_F(RelayTest, ShortSilenceRelaysABoundedNumberOfMessages) {
+TEST_F(RelayTest, ShortSilencesLeaveTheBudgetOfALongerOne) {
+  const auto count_relayed_messages = [this] {
+    std::size_t relayed_count = 0;
+    for (int count = 0; count < 6000; ++count) {
+      relayed_count += list_relays(kCompletionPriority, true).empty() ? 0 : 1;
+    }
+    return relayed_count;
+  };
+  // A relay through three sites takes six messages.
+  constexpr double kRelayCapacity = HedgeBudget::kCapacity / 6;
+  node.now.monotonic += 5ms;
+  EXPECT_NEAR(count_relayed_messages(), kRelayCapacity / 8, 1);
+  router.send_heartbeats({});
+  EXPECT_NEAR(count_relayed_messages(), 6000 / 10.0 / 6, 1);
   node.now.monotonic += 10ms;
-  std::size_t relayed_count = 0;
-  for (int count = 0; count < 5000; ++count) {
-    relayed_count += list_relays(kCompletionPriority, true).empty() ? 0 : 1;
+  EXPECT_NEAR(count_relayed_messages(), kRelayCapacity * 7 / 8, 1);
+}
+
+TEST_F(RelayTest, SilenceThatThePeersRecurringStallsExplainRelaysNothing) {
+  expect_speculative_relays();
+  receive_heartbeat(5, {.recurring_stall_time = 20ms});
+  node.now.monotonic += 24ms;
+  EXPECT_THAT(list_relays(kCompletionPriority, true), IsEmpty());
+  node.now.monotonic += 1ms;
+  EXPECT_TRUE(router.has_heard_recently(ShardId{5}));
+  for (const SiteId site : {1, 2, 3}) {
+    receive_heartbeat(site);
   }
-  EXPECT_EQ(relayed_count, 8 + (4 * node.policy.redundancy_budget));
+  EXPECT_THAT(list_relays(kCompletionPriority, true), ElementsAre(1, 2, 3, 5));
 }
 
 TEST_F(RelayTest, ReportedSilenceRelaysNoNewWork) {
