@@ -102,3 +102,14 @@ submissions during which its thread slept. Five alternating runs of 19,200 write
 
 I had expected the plug to close the race for free. I did not find out what those submissions waited for. The flag is the documented way, and costs
 11 to 24 us and one or two context switches for each write, about 0.7 cores at the storm's 45,000 writes a second. A stall of 7 ms is most of an election timeout, so I took it.
+
+It has a second cost where the CPUs are saturated. In two storms at a load average of 80 to 100, each write chose its method at random, 73,000 times each:
+
+| Submission | Its wall time in the loop: median, p99, p99.9, us | Until the loop sees the result: mean, p99, us |
+|---|---|---|
+| Direct | 26, 117 to 121, 450 to 746 | 863 to 914, 4,680 to 4,755 |
+| `IOSQE_ASYNC` | 31 to 34, 636 to 643, 4,087 to 4,496 | 951 to 977, 4,840 to 5,036 |
+
+The likely cause is that the woken worker preempts the loop, which then waits for a CPU. So the flag trades a rare wait for the disk for a more frequent
+wait for a CPU on such a machine. On a quiet one, the storm's top-class p99 was unchanged (27.2 to 28.6 ms against 27.5 to 28.4). Not tried: the flag on leaders only,
+which would return most of the CPU time, because followers make most writes and their stall elects nobody.

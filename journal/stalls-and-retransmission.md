@@ -44,6 +44,20 @@ a multiple of the real losses. Mean delay of a lost message in ms, with a round 
 The column for 4 lacks the observed delay. Four were too few, because lost acks also use them up. With a round trip of 20 ms the means differ by under 2%,
 except for the first loss of a link. A sparse flow on a short, lossy link is the one case that became slower: timeouts repair most of its losses, so few acks show a gap.
 
+## In the cluster
+
+Three alternating runs on a quiet machine. The third of the new build had 3% steal time, and is in brackets. Other changes lie between the two builds too.
+
+| Workload | Figure | Before | After |
+|---|---|---|---|
+| `contended_hosts.toml` | Retransmissions | 706,000 to 720,000 | 33,000 to 36,000 |
+| | Datagrams, millions | 3.62 | 3.46 |
+| | Top class on time, % | 96.2 to 96.8 | 97.0, 95.5 (93.5) |
+| `lossy_wan.toml` | Retransmissions | 195,000 | 128,000 to 145,000 |
+| | Top class on time, % | 99.25 to 99.42 | 99.20, 99.47 (97.9) |
+
+So retransmissions were not what made the top class miss there: elections and relays were unchanged, and so was its share on time. I have not run it on separate machines.
+
 ## The congestion window
 
 | Reaction to stalls | Change | Before | After |
