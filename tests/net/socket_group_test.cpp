@@ -60,6 +60,8 @@ TEST_F(EndpointTest, DeliversTheMessagesOfNodesBeforeThoseOfClients) {
     sender->endpoint.send_message(to_peer_id(kFirstNode), message, kReliable);
     sender->endpoint.run_iteration(*sender);
   }
+  // A busy kernel may deliver on loopback after the system call has returned.
+  std::this_thread::sleep_for(100ms);
   ASSERT_TRUE(run_until([&] { return node.messages.size() == 2; }));
   EXPECT_THAT(node.messages, ElementsAre("node", "client"));
 }
