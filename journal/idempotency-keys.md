@@ -43,7 +43,19 @@ No example or benchmark schema has a shape that the last option rejects. One rul
 | Rule warnings in `firmdb status` | Printed, with the exit code unchanged | A rolling restart that waits for health would never end on a stored rule |
 | Episodes of formats 2 to 4 | Positions become keys that no new child has | A position cannot be mapped to a key without the old arguments. So an episode that may have written starts nothing, and reports its failures |
 
-**What remains open.** Several calls without a key whose `bigint`, text or time arguments change with each sample are accepted. After the first write no later call has
+An independent test then found six defects, which are fixed, each with a case in `tests/engine/retry_test.cpp`:
+
+| Defect | Cause |
+|---|---|
+| A rule without a condition never acted again after its contingency had written | Its probes ran the contingency too, which always would write |
+| An outage ended a lasting episode, and the next one acted again | A probe's failed child whose key was outside the set counted as one that has not written, even if its procedure had |
+| A retry's contingency repeated the work of a child | It was removed only after a write of the rule's own transaction |
+| A retry acted on an amount that a `CHECK` refuses | The skipped `INSERT` was not validated |
+| A failed key had no report if its last retry was held off | `held_off` never needed a report. It does now if another key has written |
+| `DROP TABLE` lost a report, and `DROP RULE` delayed it until a sample | Only samples ended episodes |
+
+**What remains open.** A key includes its `site`, so a substitute at another `site` does not start. A key that a replaced procedure can no longer produce is not retried.
+Both are listed, and reported when the episode ends. Several failed descendants of one key share one report. Several calls without a key whose `bigint`, text or time arguments change with each sample are accepted. After the first write no later call has
 the failed key, so that child is listed, and reported when the episode ends, but is not retried. Rejecting every integer parameter would reject `open_feeder(id)`.
 
 ## Episodes in a backup

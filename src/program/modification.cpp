@@ -100,15 +100,15 @@ class Modification {
   }
 
   bool insert_row(Datum* cells, std::size_t first_step) {
+    RowHandle* const new_row = validate_new_row(cells);
+    if (new_row == nullptr) {
+      return false;
+    }
     if (execution_.context->skips_inserts) [[unlikely]] {
       execution_.effects->has_skipped_insert = true;
       result_.found = make_boolean(true);
       ++result_.affected_row_count;
       return true;
-    }
-    RowHandle* const new_row = validate_new_row(cells);
-    if (new_row == nullptr) {
-      return false;
     }
     RowHandle& row = *new_row;
     if (query_.conflict_action >= ConflictAction::kUpdate && row.upsert_step == first_step) {

@@ -440,11 +440,13 @@ std::optional<Error> EpisodeTracker::make_root(const Rule& rule, const RowEvent&
   txn::FiringOrigin origin = make_origin(rule, event, trigger);
   origin.lineage.set_options({.is_shadow = std::exchange(trigger.is_shadow, false)});
   if (episode != nullptr && trigger.contingency) {
-    if (retries_contingency(rule, episode->progress)) {
+    // Only the action can tell a probe that the overload has ended.
+    if (kind == RootKind::kFiring && retries_contingency(rule, episode->progress)) {
       trigger.invocation = *std::exchange(trigger.contingency, std::nullopt);
       // It is the action's.
       error.reset();
-    } else if (episode->progress.root.has_written) {
+    } else if (episode->progress.is_fixed()) {
+      // It replaces the whole action, of which a part may have written.
       trigger.contingency.reset();
     }
   }
@@ -707,6 +709,9 @@ MonotonicTime EpisodeTracker::poll(const program::Catalog& catalog) {
     const auto& [key, rule] = settled_episodes_.front();
     review_episode(catalog, key, rule);
   }
+  for (const auto& [key, rule] : reporter_.find_dropped_episodes(catalog)) {
+    end_episode(key, rule);
+  }
   reporter_.poll(catalog, work_limit);
   const bool is_sweeping = end_abandoned_episodes(catalog);
   escalator_.poll();
@@ -714,7 +719,7 @@ MonotonicTime EpisodeTracker::poll(const program::Catalog& catalog) {
     apply_probe(catalog, sample);
   }
   if (inherited_cursor_ || !settled_episodes_.empty() || prober_.has_work() ||
-      escalator_.has_work()) {
+      escalator_.has_work() || reporter_.is_searching()) {
     return context_.node.now.monotonic;
   }
   return is_sweeping ? next_sweep_at_ : MonotonicTime::max();

@@ -84,6 +84,34 @@ state::AbandonRecord FailureReporter::make_record(const program::Catalog& catalo
       now, encode_bytes(sample)};
 }
 
+std::vector<std::pair<program::Key, program::RuleId>> FailureReporter::find_dropped_episodes(
+    const program::Catalog& catalog) {
+  constexpr std::size_t kSlotsPerPoll = 128;
+  std::vector<std::pair<program::Key, program::RuleId>> found;
+  if (!next_slot_) [[likely]] {
+    if (std::exchange(searched_version_, catalog.source.version) == catalog.source.version) {
+      return found;
+    }
+    next_slot_ = 0;
+  }
+  next_slot_ = context_.state.episodes.visit_slots(
+      *next_slot_, kSlotsPerPoll, [&](const state::RowEpisodes& row) {
+        for (const state::Episode& episode : row.episodes) {
+          if ((episode.progress.root.failure || episode.progress.has_retryable_failure()) &&
+              episode.rule < catalog.source.next_id &&
+              catalog.rules->find_rule(episode.rule) == nullptr) {
+            found.emplace_back(state::EpisodeMap::get_key(row), episode.rule);
+          }
+        }
+      });
+  if (next_slot_ == 0 && searched_version_ == catalog.source.version) {
+    next_slot_.reset();
+  } else if (next_slot_ == 0) {
+    searched_version_ = catalog.source.version;
+  }
+  return found;
+}
+
 void FailureReporter::poll(const program::Catalog& catalog, std::size_t max_count) {
   const std::deque<state::AbandonedAction>& actions = context_.state.abandoned_actions;
   if (actions.empty() || !context_.log.is_passed(applied_)) [[likely]] {

@@ -27,6 +27,12 @@ class FailureReporter {
   /// Appends at most `max_count` reports, once the previous ones are applied.
   void poll(const program::Catalog& catalog, std::size_t max_count);
 
+  /// Continues the search, which each catalog version starts, for episodes of dropped rules that
+  /// have a failure. The caller must end them: no sample may follow.
+  std::vector<std::pair<program::Key, program::RuleId>> find_dropped_episodes(
+      const program::Catalog& catalog);
+  [[nodiscard]] bool is_searching() const { return next_slot_.has_value(); }
+
  private:
   state::AbandonRecord make_record(const program::Catalog& catalog,
                                    const state::AbandonedAction& action);
@@ -34,6 +40,8 @@ class FailureReporter {
   site::LeaderContext& context_;
   txn::FiringFactory& firings_;
   site::Barrier applied_;
+  program::CatalogVersion searched_version_ = 0;
+  std::optional<std::size_t> next_slot_;
 };
 
 }  // namespace firmdb::rules

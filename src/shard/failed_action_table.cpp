@@ -32,21 +32,22 @@ class FailedActionGenerator {
   }
 
  private:
-  static bool is_listed(const state::MemberResults& results) {
+  /// `is_partial`: another key has written.
+  static bool is_listed(const state::MemberResults& results, bool is_partial) {
     const KeyState state = results.get_state();
     return state == KeyState::kUnknown ||
-           (state == KeyState::kFailed && results.failure->needs_report());
+           (state == KeyState::kFailed && (is_partial || results.failure->needs_report()));
   }
 
   void add_episode(SystemScan& scan, ByteView sensor, const state::Episode& episode) {
     if (episode.kind == state::EpisodeKind::kShadow) {
       return;
     }
-    if (is_listed(episode.progress.root)) {
+    if (is_listed(episode.progress.root, false)) {
       add_key(scan, sensor, episode, {.results = episode.progress.root});
     }
     for (const state::KeyProgress& entry : episode.progress.keys) {
-      if (is_listed(entry.results)) {
+      if (is_listed(entry.results, episode.progress.has_written)) {
         add_key(scan, sensor, episode, entry);
       }
     }

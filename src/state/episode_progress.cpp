@@ -21,9 +21,12 @@ bool is_retryable(const KeyProgress& entry) {
   return is_failed(entry) && !entry.is_omitted && !entry.is_abandoned;
 }
 
-void report_failure(const KeyProgress& entry, AbandonCause cause, AbandonCallback abandon) {
-  if (entry.results.failure && entry.results.failure->needs_report() && !entry.is_abandoned) {
-    abandon(entry.key, *entry.results.failure, cause);
+/// If `is_partial`, other keys have written, so no other firing has acted for one that is held off.
+void report_failure(const KeyProgress& entry, AbandonCause cause, AbandonCallback abandon,
+                    bool is_partial = false) {
+  const std::optional<Failure>& failure = entry.results.failure;
+  if (failure && (is_partial || failure->needs_report()) && !entry.is_abandoned) {
+    abandon(entry.key, *failure, cause);
   }
 }
 
@@ -233,7 +236,7 @@ void EpisodeProgress::collect_final_failures(AbandonCallback abandon) {
   root.failure.reset();
   std::erase_if(keys, [&](const KeyProgress& entry) {
     if (entry.results.is_settled()) {
-      report_failure(entry, AbandonCause::kEpisodeEnded, abandon);
+      report_failure(entry, AbandonCause::kEpisodeEnded, abandon, has_written);
     }
     return entry.results.is_settled();
   });
@@ -251,7 +254,7 @@ void EpisodeProgress::abandon_failed_keys(AbandonCallback abandon) {
 }
 
 void EpisodeProgress::reset_results(AbandonCallback abandon) {
-  EpisodeProgress ended{.keys = std::move(keys)};
+  EpisodeProgress ended{.keys = std::move(keys), .has_written = has_written};
   ended.collect_final_failures(abandon);
   keys = std::move(ended.keys);
   for (KeyProgress& entry : keys) {

@@ -111,7 +111,10 @@ void ShardState::count_episodes(RowEpisodes& row) {
 
 void ShardState::collect_episodes(std::size_t slot_count) {
   episode_cursor = episodes.visit_slots(episode_cursor, slot_count, [&](RowEpisodes& row) {
-    if (rows.is_table_dropped(EpisodeMap::get_key(row))) {
+    // The leader ends those with a failed key, which reports it.
+    if (rows.is_table_dropped(EpisodeMap::get_key(row)) &&
+        std::ranges::none_of(row.episodes, &EpisodeProgress::has_retryable_failure,
+                             &Episode::progress)) {
       episodes.erase(row);
     }
   });

@@ -262,6 +262,45 @@ TEST_P(RetryTest, RulesContingencyDoesNotRunAfterItsActionHasWritten) {
   EXPECT_THAT(list_trips(), ElementsAre("1:10", "2:30"));
 }
 
+TEST_P(RetryTest, RulesContingencyDoesNotRunAfterAChildHasWritten) {
+  define_scheme(fmt::format("IF p_mw = 20 THEN RAISE EXCEPTION 'failed'; END IF; {}", kTripTwo),
+                ", contingency => trip(1, 5)");
+  run_overload_with_repair();
+  EXPECT_THAT(list_trips(), ElementsAre("1:10", "2:30"));
+}
+
+TEST_P(RetryTest, RuleWithoutAConditionActsAgainAfterItsContingencyHasWritten) {
+  define_scheme(R"(
+    IF p_mw = 5 THEN RAISE EXCEPTION 'failed'; END IF;
+    IF p_mw > 0 THEN PERFORM trigger_transaction(trip(1, p_mw)); END IF;)",
+                ", contingency => trip(3, 5)", "");
+  publish_excesses({5, 5, 7, -500, 10, 10, -500, 20});
+  EXPECT_THAT(list_trips(), ElementsAre("1:10", "1:20", "3:5"));
+}
+
+TEST_P(RetryTest, FailedProbeOfAKeyOutsideTheSetEndsNoEpisode) {
+  clear_interlocks();
+  define_scheme(R"(
+    FOR line IN 1..2 LOOP
+      IF p_mw > 0 THEN PERFORM trigger_transaction(trip(line, p_mw)); END IF;
+    END LOOP;)",
+                "", "");
+  publish_excesses({10});
+  set_interlock(1);
+  set_interlock(2);
+  run_overload_with_repair();
+  publish_excesses({20, 30});
+  EXPECT_THAT(list_trips(), ElementsAre("1:10", "2:10"));
+}
+
+TEST_P(RetryTest, RetryChecksTheConstraintsOfTheInsertThatItSkips) {
+  define(R"(CREATE TABLE order_log (site integer PRIMARY KEY, mw bigint CHECK (mw <> 30))
+            WITH (site_column = site))");
+  define_scheme(fmt::format("INSERT INTO order_log VALUES (0, p_mw); {}", kTripTwo));
+  run_overload_with_repair();
+  EXPECT_THAT(list_trips(), ElementsAre("1:10", "2:40"));
+}
+
 TEST_P(RetryTest, EqualExplicitKeysAbortTheParent) {
   define_scheme(R"(
     FOR line IN 0..1 LOOP
@@ -344,6 +383,18 @@ TEST_P(RetryTest, RetriesOfSeveralSensorsKeepTheirHoldOff) {
   EXPECT_GE(times[2] - times[1], 500ms);
 }
 
+TEST_P(RetryTest, FailedPartOfAnActionIsReportedIfItsRetryIsHeldOff) {
+  constexpr const char* kGroup = ", hold_off_group => 'corridor', hold_off_site => 0";
+  define_scheme(kTripTwo, fmt::format(", hold_off => '300ms'{}", kGroup));
+  define_rule("emergency", "WHERE NEW.mw > 2000",
+              fmt::format("trip(3, 5), hold_off => '30s'{}", kGroup));
+  publish_excesses({10, 10, 10, 10, 10, 1500, 1500, 1500});
+  ASSERT_THAT(list_trips(), ElementsAre("1:10", "3:5"));
+  EXPECT_THAT(list_failed_actions(), ElementsAre("trip south failed"));
+  end_overload();
+  EXPECT_THAT(list_report_messages(), ElementsAre(HasSubstr("trip with key south")));
+}
+
 TEST_P(RetryTest, ShadowRuleReportsNothing) {
   define_scheme(kTripTwo, ", shadow => true");
   publish_excesses({10, 20});
@@ -357,7 +408,17 @@ TEST_P(RetryTest, DroppedRuleReportsItsFailedKey) {
   define_scheme(kTripTwo);
   publish_excesses({10});
   define("DROP RULE overload ON flow");
+  run_for(100ms);
+  EXPECT_THAT(list_report_messages(), ElementsAre(HasSubstr("trip with key south")));
   publish_excesses({20});
+  EXPECT_THAT(list_reports(), SizeIs(1));
+}
+
+TEST_P(RetryTest, DroppedTableReportsItsFailedKey) {
+  define_scheme(kTripTwo);
+  publish_excesses({10});
+  define("DROP TABLE flow");
+  run_for(1s);
   EXPECT_THAT(list_report_messages(), ElementsAre(HasSubstr("trip with key south")));
 }
 
