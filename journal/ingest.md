@@ -63,6 +63,23 @@ runs each.
 Prefetching the rule index was expected to hide its misses and did not, because they depend on each other.
 The cached range costs 32 bytes for every row. A condition that is not a threshold still uses the index.
 
+## Overload
+
+One queue, first in and first out and bounded by bytes, served all tables. With 100 expression rules on one table, 150,000
+readings/s there left 0 of 500 critical trips of another table on time: their samples expired in the queue.
+
+Requests now wait undecoded, by the rank of their table, and each table has its own backlog.
+
+| Question | Options | Choice |
+|---|---|---|
+| Rank of a table that only checks read | Learn it from reads or forced waits; derive it from the rules' cascades | Derived. A learned rank comes one check late, and the first check is the trip. The tables that only clients read are covered by an eighth of the time that ignores ranks |
+| Where a flood waits | Keep the shared backlog short, and let it wait undecoded; a backlog for each table | One for each table. The backlog's delay is what makes a site skip firings, and only there can a critical sample overtake its own table's storm |
+| A request that has waited too long | Drop it, as before; refuse it | Refuse. A dropped request is sent again after 50 ms with the same old samples, which multiplies the flood |
+| Which firings yield to a delayed table | All, as before; those up to its rank | Up to its rank. Otherwise a flood without rules makes the site skip the top class |
+
+These were compared by argument. The simulator charged a leader for its samples when it applied them, so a flood met no
+back-pressure there, and the first test of it measured long applies and handovers. It now charges them on arrival.
+
 ## Missing data
 
 Synchrophasors send NaN for missing data. Rejecting it left the previous value fresh, so a dead sensor kept

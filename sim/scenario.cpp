@@ -145,6 +145,18 @@ void use_contended_guards(Random& random, Scenario& scenario) {
                      .max_duration = 100ms};
 }
 
+void use_meters(Scenario& scenario) {
+  ClusterOptions& cluster = scenario.cluster;
+  cluster.site_count = std::min<SiteId>(cluster.site_count, 3);
+  cluster.placement = Placement::kSameSite;
+  scenario.has_meters = true;
+  scenario.load_duration = std::max<Duration>(scenario.load_duration, 5s);
+  scenario.transactions.mean_interval = 100ms;
+  scenario.sensors.reset();
+  scenario.burst_count = 0;
+  scenario.faults.mean_interval *= 3;
+}
+
 void use_partitions(Random& random, Scenario& scenario) {
   ClusterOptions& cluster = scenario.cluster;
   while (cluster.site_count < 4) {
@@ -215,6 +227,8 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
     scenario.cluster.engine.outcome_retention_bytes = EngineOptions{}.outcome_retention_bytes;
     scenario.cluster.engine.change_retention_bytes = EngineOptions{}.change_retention_bytes;
     scenario.has_retries = true;
+  } else if (variant == Variant::kSensorRetirement) {
+    use_meters(scenario);
   } else if (variant == Variant::kPartitions) {
     use_partitions(random, scenario);
   } else if (variant == Variant::kOneFault || variant == Variant::kTwoFaults) {

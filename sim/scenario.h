@@ -29,6 +29,8 @@ struct Scenario {
   bool has_schemes = false;
   /// The same for sim/model/retry_rules.h.
   bool has_retries = false;
+  /// Adds the table and workload of sim/workloads/meter_workload.h.
+  bool has_meters = false;
 };
 
 /// A change to the scenario that a seed draws.
@@ -50,6 +52,8 @@ enum class Variant : std::uint8_t {
   kTwoFaults,
   /// Rules with several children, keys and partial failures.
   kRetries,
+  /// Sensors that fail, return and are deleted, for long enough that their readings are released.
+  kSensorRetirement,
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of

@@ -39,8 +39,8 @@ SimulationResult Simulation::run() {
     wait_for_load_timestamps();
     start_workloads(cluster_.get_time() + scenario_.load_duration);
     cluster_.get_scheduler().run_for(scenario_.load_duration);
-    if (drain_work() && probe_sites() && wait_for_replicas() && resolve_outcomes() &&
-        scan_final_rows()) {
+    if (retire_meters() && drain_work() && probe_sites() && wait_for_replicas() &&
+        resolve_outcomes() && scan_final_rows()) {
       const Audit audit(history_, injector_.get_log(), scenario_.cluster, findings_);
       check_history(audit);
       check_overdue_locks(audit, lock_monitor_.get_overdue_locks());
@@ -63,7 +63,9 @@ bool Simulation::load_database() {
       make_initial_database(cluster_.get_site_count(), scenario_.transactions.keys_per_site);
   if (!apply_script(make_schema_script(cluster_.get_site_count())) ||
       (scenario_.has_schemes && !apply_script(make_scheme_script(cluster_.get_site_count()))) ||
-      (scenario_.has_retries && !define_retry_rules())) {
+      (scenario_.has_retries && !define_retry_rules()) ||
+      (scenario_.has_meters &&
+       !apply_script(make_meter_script(scenario_.cluster.seed / 32 % 2 == 0)))) {
     return false;
   }
   if (scenario_.has_actuator) {
@@ -112,6 +114,9 @@ void Simulation::start_workloads(WallTime end_time) {
       const RowKey sensor{client->get_home(), id};
       sensors_.emplace_back(cluster_, *client, sensor, *scenario_.sensors, history_)
           .start(end_time);
+    }
+    if (scenario_.has_meters) {
+      meters_.emplace_back(cluster_, clients_, client->get_home(), history_).start(end_time);
     }
   }
   for (int index = 0; index < scenario_.definition_count; ++index) {

@@ -4,6 +4,7 @@
 #include "sim/checks/lock_monitor.h"
 #include "sim/scenario.h"
 #include "sim/workloads/actuator.h"
+#include "sim/workloads/meter_workload.h"
 
 namespace firmdb::sim {
 
@@ -32,6 +33,7 @@ class Simulation {
   void start_workloads(WallTime end_time);
   void schedule_burst(WallTime end_time);
   void schedule_batch(WallTime end_time);
+  bool retire_meters();
   bool drain_work();
   bool resolve_outcomes();
   bool probe_sites();
@@ -55,6 +57,7 @@ class Simulation {
   TransactionWorkload transactions_;
   std::deque<SensorWorkload> sensors_;
   std::optional<Actuator> actuator_;
+  std::deque<MeterWorkload> meters_;
 };
 
 }  // namespace firmdb::sim

@@ -58,6 +58,18 @@ bool scan_events(ClientProcess& client, std::vector<Row>& rows) {
 
 }  // namespace
 
+// An expiry rule that keeps firing afterwards prevents the quiescence of drain_work().
+bool Simulation::retire_meters() {
+  if (!meters_.empty()) {
+    // No sample or query is in flight any more.
+    cluster_.get_scheduler().run_for(
+        std::max(injector_.get_repair_time() - cluster_.get_time(), Duration()) + 1500ms);
+  }
+  return std::ranges::all_of(meters_, [this](MeterWorkload& meters) {
+    return expect_progress("progress.retire_sensors", [&] { return meters.try_retire_all(); });
+  });
+}
+
 bool Simulation::drain_work() {
   cluster_.get_scheduler().run_for(injector_.get_repair_time() - cluster_.get_time());
   cluster_.get_world().trace.print_event("all faults are repaired");

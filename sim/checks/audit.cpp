@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/faults/fault_injector.h"
+#include "sim/workloads/meter_workload.h"
 #include "state/firing.h"
 #include "txn/firing_factory.h"
 
@@ -71,6 +72,13 @@ Audit::Audit(const History& recorded_history, const FaultLog& fault_log,
   for (const TransactionId& id : history.load_transactions) {
     transactions.erase(id);
   }
+  for (const MeterQuery& query : history.meter_queries) {
+    transactions.erase(query.answer->value->id);
+  }
+  std::erase_if(transactions, [](const auto& entry) {
+    return entry.second.streamed != nullptr &&
+           entry.second.streamed->record.info.procedure == kMeterProcedure;
+  });
 }
 
 bool Audit::is_history_complete() const {

@@ -93,7 +93,7 @@ struct Audit {
   const FaultLog& faults;
   const ClusterOptions& options;
   Findings& findings;
-  /// Every id that appears in the history, except for the initial load.
+  /// Every id that appears in the history, except for the initial load and the meters.
   std::map<TransactionId, TransactionRecord> transactions;
   /// The `retry_abandoned` outcomes, which are no transactions.
   std::vector<const Outcome*> reports;

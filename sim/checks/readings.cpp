@@ -4,7 +4,7 @@
 namespace firmdb::sim {
 namespace {
 
-/// The version of each sample that any transaction reported, by sensor and sample time.
+/// The first version of each sample that any transaction reported, by sensor and sample time.
 using SampleVersions = std::map<RowKey, std::map<WallTime, Timestamp>>;
 
 void add_version(const Audit& audit, const ReadingUse& reading, SampleVersions& versions) {
@@ -18,10 +18,15 @@ void add_version(const Audit& audit, const ReadingUse& reading, SampleVersions& 
   audit.findings.expect(samples != audit.history.sensors.end() &&
                             samples->second.contains(reading.sampled_at) && is_expiry_valid,
                         "P3.reading_was_published", "no sample matches {}", reading);
-  const Timestamp version =
+  Timestamp& version =
       versions[sensor].try_emplace(reading.sampled_at, reading.version).first->second;
-  audit.findings.expect(version == reading.version, "P3.one_reading_version",
+  // A copy of a sample is stored again if a restart has made that stale, as a clock step can too.
+  const bool may_be_renewed =
+      !audit.are_clocks_correct(expires_at + kSensorValidity) ||
+      !audit.faults.is_site_available(sensor.site, {reading.sampled_at, expires_at});
+  audit.findings.expect(version == reading.version || may_be_renewed, "P3.one_reading_version",
                         "{} also has version {}", reading, version);
+  version = std::min(version, reading.version);
 }
 
 void check_currency(const Audit& audit, const TransactionRecord& record, const ReadingUse& reading,

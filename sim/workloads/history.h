@@ -58,6 +58,28 @@ struct Sample {
 /// By sample time.
 using SensorHistory = std::map<WallTime, Sample>;
 
+enum class MeterQueryKind : std::uint8_t {
+  kReadAll,
+  kReadFresh,
+  kRetireOne,
+  kRetireOld,
+  kRetireAll,
+};
+
+/// A statement on the meters of `site`. Its rows are their ids and sample times.
+struct MeterQuery {
+  MeterQueryKind kind = MeterQueryKind::kReadAll;
+  SiteId site = 0;
+  /// For kRetireOne.
+  std::optional<std::int64_t> meter_id;
+  /// The meters' publisher has submitted it.
+  bool is_local = false;
+  WallTime submitted_at;
+  Future<TransactionResult> answer;
+
+  [[nodiscard]] bool is_retirement() const { return kind >= MeterQueryKind::kRetireOne; }
+};
+
 template <typename Record>
 struct StreamHistory {
   struct Entry {
@@ -123,6 +145,8 @@ struct History {
   WallTime workload_started_at;
   std::deque<ClientTransaction> transactions;
   std::map<RowKey, SensorHistory> sensors;
+  std::map<RowKey, SensorHistory> meters;
+  std::deque<MeterQuery> meter_queries;
   /// One for each site, from a subscriber at that site.
   std::deque<Subscription> subscriptions;
   /// From subscribers that are remote and sometimes paused.

@@ -23,9 +23,8 @@ struct ItemLoader {
   }
 
   bool operator()(const format2::RowItem& item) const {
-    shard.rows.add_version(
-        shard.rows.find_or_insert_row(item.key),
-        {.timestamp = item.timestamp, .expires_at = item.expires_at, .row = item.row});
+    shard.rows.restore_row(
+        item.key, {.timestamp = item.timestamp, .expires_at = item.expires_at, .row = item.row});
     return true;
   }
 

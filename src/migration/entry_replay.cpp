@@ -30,10 +30,7 @@ class RecordReplay {
   }
 
   void operator()(const format2::ReadingRecord& record) {
-    apply_record(shard_, state::ReadingRecord{.key = record.key,
-                                              .row = record.row,
-                                              .timestamp = record.timestamp,
-                                              .expires_at = record.expires_at});
+    shard_.rows.sensors.add_sample({record.key, record.row, record.timestamp, record.expires_at});
   }
 
   void operator()(const format2::EpisodeRecord& record) { replay_episode_record(shard_, record); }

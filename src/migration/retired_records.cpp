@@ -7,6 +7,10 @@
 namespace firmdb::migration {
 namespace {
 
+void load_retired(state::ShardState& shard, const Format4ReadingRecord& record) {
+  shard.rows.sensors.add_sample({record.key, record.row, record.timestamp, record.expires_at});
+}
+
 void load_retired(state::ShardState& shard, const Format3PeerPointRecord& record) {
   apply_record(shard, state::PeerPointRecord{record.shard, record.point.convert_point()});
 }

@@ -26,7 +26,16 @@ struct Format3ArmingRecord {
   std::vector<program::ArmingChange> changes;
 };
 
+/// One sample. It has the fields of a state::LoggedSample.
+struct Format4ReadingRecord {
+  ByteView key;
+  ByteView row;
+  Timestamp timestamp{};
+  WallTime expires_at;
+};
+
 using RetiredRecord = TaggedVariant<             //
+    Tagged<1, Format4ReadingRecord>,             //
     Tagged<2, format4::EpisodeRecord>,           //
     Tagged<3, format4::Firing>,                  //
     Tagged<8, format4::BlockRecord>,             //

@@ -45,10 +45,18 @@ struct RangeRead {
   WallTime stable_since;
   /// A durable row with a version or an intent above the reader fails the read.
   bool is_below_fence = false;
+  /// That of the next range. program::UnexpiredSamples needs `steady_time`.
+  program::SampleFilter sample_filter;
+  /// In a validation: the timestamp at which the next range was read.
+  std::optional<Timestamp> earlier_read_at;
+  WallTime steady_time;
 
   std::optional<site::Cause> failure;
   Blockers blockers;
-  bool has_unlogged_reading = false;
+  /// The newest sample that was found and is not logged yet, or Timestamp{}.
+  Timestamp newest_unlogged_sample{};
+  /// The result depends on the other records that have been appended too.
+  bool needs_appended_records = false;
   std::size_t row_count = 0;
   std::size_t byte_count = 0;
   /// The newest write that the last read_range() found, deletes included.

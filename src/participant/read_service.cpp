@@ -85,8 +85,11 @@ void run_when_passed(site::LogWriter& log, const site::Barrier& barrier, Action&
 }  // namespace
 
 site::Barrier make_read_barrier(site::LogWriter& log, const RangeRead& read, std::uint64_t round) {
-  const std::uint64_t entry_count = log.protect_timestamp(read.reader.position.first);
-  return {round, read.has_unlogged_reading ? log.get_appended_entry_count() : entry_count};
+  std::uint64_t entry_count = log.protect_timestamp(read.reader.position.first);
+  if (read.newest_unlogged_sample != Timestamp{}) {
+    entry_count = std::max(entry_count, log.protect_samples(read.newest_unlogged_sample));
+  }
+  return {round, read.needs_appended_records ? log.get_appended_entry_count() : entry_count};
 }
 
 // Invariant: a step without blockers is final, because no later intent precedes its reader.
@@ -258,6 +261,8 @@ std::size_t ReadService::read_items(PendingRead& pending, RangeRead& read,
       break;
     }
     const std::size_t earlier_cost = read.cost;
+    read.sample_filter = item.sample_filter;
+    read.steady_time = context_.node.get_steady_time();
     read.read_range(item.range, item.row_limit, &rows);
     // A range without rows takes time too.
     read.cost = std::max(read.cost, earlier_cost + 1);
@@ -477,6 +482,8 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
   while (index < request.reads.size() && is_valid && read.cost < read.max_cost) {
     const site::ValidatedRead& validated = request.reads[index];
     const std::size_t earlier_row_count = read.row_count;
+    read.sample_filter = validated.sample_filter;
+    read.earlier_read_at = validated.read_at;
     read.read_range(validated.range, validated.row_limit, nullptr);
     // A range without rows takes time too.
     ++read.cost;

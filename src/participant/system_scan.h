@@ -28,7 +28,7 @@ class SystemScan {
   /// needed columns. Returns false if the scan needs no further row.
   bool emit_row(const program::Key& key, absl::FunctionRef<Row(std::uint64_t)> make_row);
   /// For a generator. The reply waits until the records that are appended by then are applied.
-  void await_log() { read_->has_unlogged_reading = true; }
+  void await_log() { read_->needs_appended_records = true; }
 
   /// Works until `read` has reached its `max_cost` or has failed. Returns true once it has appended
   /// the last row to `rows`.

@@ -47,6 +47,9 @@ enum class RepeatPolicy : std::uint8_t { kUntilCommitted, kOnce, kInterval };
 
 using RuleId = std::uint32_t;
 
+/// For a rule on a reading table or the timer whose action gives none.
+inline constexpr Criticality kDefaultRuleCriticality = 8;
+
 /// It points into no Catalog, so catalog versions share it.
 struct Rule {
   RuleId id = 0;
@@ -198,6 +201,9 @@ struct Catalog {
   absl::flat_hash_map<const Program*, std::shared_ptr<const RetryShape>> retry_shapes;
   /// Sorted. The rules of an earlier release whose RetryShape has a defect.
   std::vector<RuleId> unretryable_rules;
+  /// For each reading table: the highest criticality in any cascade of a rule that is on the table
+  /// or reads it. 0 if it is absent.
+  absl::flat_hash_map<TableId, Criticality> table_ranks;
 
   /// Set only while a definition that was accepted earlier is compiled again.
   bool is_compiling_stored_definition = false;
@@ -207,6 +213,10 @@ struct Catalog {
   [[nodiscard]] const Table* find_table(TableId id) const;
   [[nodiscard]] const Program* find_procedure(std::string_view name) const;
   [[nodiscard]] const Role* find_role(std::string_view name) const;
+  [[nodiscard]] Criticality get_rank(TableId table) const {
+    const auto found = table_ranks.find(table);
+    return found != table_ranks.end() ? found->second : 0;
+  }
 };
 
 }  // namespace firmdb::program

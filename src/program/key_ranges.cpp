@@ -207,6 +207,22 @@ void remove_skipped_sites(std::span<const SiteId> skipped_sites, ReadPlan& plan)
   plan.erase(std::ranges::remove_if(plan, is_skipped).begin(), plan.end());
 }
 
+/// Returns nullopt if the filter is unknown.
+std::optional<SampleFilter> evaluate_sample_filter(Execution& execution, const Scan& scan) {
+  if (scan.skips_stale_readings) {
+    return UnexpiredSamples{scan.table->valid_for - scan.table->initial_valid_for};
+  }
+  if (scan.max_sample_time == nullptr) [[likely]] {
+    return SampleFilter();
+  }
+  const Datum time = evaluate_exactly(execution, *scan.max_sample_time);
+  if (time.is_unknown()) {
+    return std::nullopt;
+  }
+  return OldSamples{scan.table->time_column,
+                    time.is_null() ? WallTime::min() : WallTime(Duration(time.integer))};
+}
+
 }  // namespace
 
 bool has_converted_key(const Scan& scan) {
@@ -227,10 +243,15 @@ bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan) {
       !holds.is_boolean(true)) {
     return holds.is_known();
   }
+  const std::optional<SampleFilter> sample_filter = evaluate_sample_filter(execution, scan);
+  if (!sample_filter) {
+    return false;
+  }
   for (const KeyPattern& pattern : scan.patterns) {
     ReadRequest& request = plan.emplace_back().request;
     request.is_for_update = scan.is_for_update;
     request.is_optional = scan.skips_unreachable_sites;
+    request.sample_filter = *sample_filter;
     KeyStatus status = evaluate_range(execution, *scan.table, pattern, request.range);
     if (status == KeyStatus::kValid) {
       status = pattern.site == nullptr ? assign_site_range(execution, pattern, plan)

@@ -40,11 +40,12 @@ const std::vector<StoredRow>* LookupReader::read_rows(const Table& table,
 
 LookupReader::Window* LookupReader::find_or_add_window(const Table& table,
                                                        const ReadRequest& request) {
-  Windows& windows = windows_[{table.id, request.site}];
+  Windows& windows = windows_[{table.id, request.site, request.sample_filter.index()}];
   const Key prefix = make_table_prefix(table.id);
   for (Key begin = prefix;;) {
     if (const auto [entry, is_new] = windows.try_emplace(begin); is_new) {
       entry->second.request = {request.site, {begin, make_prefix_end(prefix)}};
+      entry->second.request.sample_filter = request.sample_filter;
       entry->second.rows = execution_.store->request_rows(entry->second.request);
     }
     for (auto& [key, window] : windows) {

@@ -46,7 +46,8 @@ class LookupReader {
   std::size_t read_ahead_threshold_ = kMaxReadRequests / 4;
   /// By the encoded request.
   absl::flat_hash_map<Bytes, const std::vector<StoredRow>*> results_;
-  absl::node_hash_map<std::pair<TableId, SiteId>, Windows> windows_;
+  /// By table, site and kind of SampleFilter.
+  absl::node_hash_map<std::tuple<TableId, SiteId, std::size_t>, Windows> windows_;
   std::deque<std::vector<StoredRow>> copied_rows_;
 };
 

@@ -256,7 +256,11 @@ class Modification {
 }  // namespace
 
 void run_modification(Execution& execution, const Query& query, bool is_lazy, QueryResult& result) {
-  if (query.scan.table->kind == TableKind::kReading) {
+  if (query.scan.retires_sensors && execution.recorder != nullptr) {
+    execution.recorder->reject_path();
+    return;
+  }
+  if (query.scan.table->kind == TableKind::kReading && !query.scan.retires_sensors) {
     execution.set_error(Reason::kInvalidRequest, "{}", kReadingWriteMessage);
     return;
   }

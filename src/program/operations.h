@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <span>
+#include <variant>
 #include <vector>
 
 #include "base/bytes.h"
@@ -45,6 +46,25 @@ struct KeyRange {
 inline constexpr std::uint32_t kMaxReadRows = 20'000;
 inline constexpr std::size_t kMaxReadBytes = std::size_t{2} << 20U;
 
+/// Lets a site omit the readings that is_fresh() would skip.
+struct UnexpiredSamples {
+  /// A reading expires this long after its Table::to_stored_expiry().
+  Duration stored_expiry_offset{};
+
+  bool operator==(const UnexpiredSamples&) const = default;
+};
+
+/// Selects the sensors whose time column is at most `max_time`. Samples of the others neither are
+/// returned nor invalidate the read.
+struct OldSamples {
+  ColumnIndex time_column = 0;
+  WallTime max_time;
+
+  bool operator==(const OldSamples&) const = default;
+};
+
+using SampleFilter = std::variant<std::monostate, UnexpiredSamples, OldSamples>;
+
 struct ReadRequest {
   SiteId site = 0;
   KeyRange range;
@@ -57,6 +77,8 @@ struct ReadRequest {
   std::uint64_t page_columns = 0;
   /// If `site` does not answer, the program runs again without this read.
   bool is_optional = false;
+  /// For a reading table. It requires that `row_limit` is 0.
+  SampleFilter sample_filter;
 
   [[nodiscard]] ShardId get_shard() const { return get_first_shard(site); }
 
@@ -65,6 +87,8 @@ struct ReadRequest {
 
 /// The expiry of a reading whose age is unknown since its site restarted. It counts as stale.
 inline constexpr WallTime kUnknownExpiry{Duration(-1)};
+/// That of a reading which its site has released. It stays stale if `valid_for` grows.
+inline constexpr WallTime kReleasedExpiry{Duration(-2)};
 
 /// The `valid_for` of a reading table.
 struct TableValidity {
@@ -79,7 +103,8 @@ struct StoredRow {
   Timestamp version{};
   /// Set for a reading of a site whose clocks have ever stepped back: Table::to_stored_expiry() of
   /// its sample time in present site time, which can be earlier than the row's time column says.
-  /// It can also be kUnknownExpiry. For a hold-off near a step, it is the time of its log entry.
+  /// It can also be kUnknownExpiry or kReleasedExpiry. For a hold-off near a step, it is the time
+  /// of its log entry.
   WallTime stored_expiry;
 };
 

@@ -7,7 +7,7 @@
 namespace firmdb::program {
 
 inline constexpr std::string_view kReadingWriteMessage =
-    "a transaction cannot write a reading table: publish its rows instead";
+    "a transaction cannot insert or update the rows of a reading table: publish them instead";
 
 struct KeyBound {
   const Expression* value = nullptr;
@@ -46,10 +46,14 @@ struct Scan {
   bool is_for_update = false;
   bool skips_stale_readings = false;
   bool skips_unreachable_sites = false;
+  /// It is that of a DELETE on a reading table, which uses only keys and sample times.
+  bool retires_sensors = false;
+  /// With `retires_sensors`: `filter` implies that the time column is at most this value.
+  const Expression* max_sample_time = nullptr;
 
   /// A reading that the scan selects must be fresh, and one that it names must exist.
   [[nodiscard]] bool requires_readings() const {
-    return table->kind == TableKind::kReading && !skips_stale_readings;
+    return table->kind == TableKind::kReading && !skips_stale_readings && !retires_sensors;
   }
 };
 

@@ -83,8 +83,11 @@ bool use_reading(Execution& execution, const Scan& scan, const RowView& row) {
   const WallTime rebased_at = row.stored_expiry > WallTime()
                                   ? std::min(sampled_at, table.to_sample_time(row.stored_expiry))
                                   : sampled_at;
-  const bool is_usable = !row.is_missing && row.stored_expiry != kUnknownExpiry;
-  const WallTime expires_at = is_usable ? rebased_at + valid_for : rebased_at;
+  const bool is_released = row.stored_expiry == kReleasedExpiry;
+  const bool is_usable = !row.is_missing && row.stored_expiry != kUnknownExpiry && !is_released;
+  const WallTime expires_at = is_usable     ? rebased_at + valid_for
+                              : is_released ? std::min(rebased_at + valid_for, context.started_at)
+                                            : rebased_at;
   const Duration margin = scan.skips_stale_readings ? Duration() : context.extra_freshness;
   const bool is_fresh = is_usable && expires_at > context.fresh_after + margin;
   const Duration time_left = compute_time_left(context, expires_at);
@@ -112,7 +115,9 @@ bool use_reading(Execution& execution, const Scan& scan, const RowView& row) {
   if (!is_fresh) {
     execution.is_snapshot_outdated =
         scan.skips_stale_readings && time_left > context.freshness_margin;
-    const char* const cause = is_usable ? "has expired" : "has expired with a restart of its site";
+    const char* const cause = row.stored_expiry == kUnknownExpiry
+                                  ? "has expired with a restart of its site"
+                                  : "has expired";
     await_reading(execution, table, use, rebased_at, row.is_missing ? "is NaN" : cause);
   }
   return is_fresh;

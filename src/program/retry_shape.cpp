@@ -5,6 +5,7 @@
 #include <boost/hana/functional/overload.hpp>
 
 #include "program/rule_index.h"
+#include "program/table_ranks.h"
 
 namespace firmdb::program {
 namespace {
@@ -34,16 +35,6 @@ std::vector<const Rule*> list_fired_rules(const Query& query) {
     add_rules(RuleEvent::kUpdate);
   }
   return rules;
-}
-
-Criticality find_max_criticality(const Expression* expression) {
-  if (expression == nullptr) {
-    return 0;
-  }
-  return expression->operation == Operation::kConstant
-             ? static_cast<Criticality>(
-                   std::clamp<std::int64_t>(expression->constant.integer, 0, kMaxCriticality))
-             : kMaxCriticality;
 }
 
 /// Visits the procedures that run inside one transaction, each at most twice.
@@ -114,7 +105,7 @@ class CodeScanner {
   }
 
   void scan_trigger(const TriggerCall& call, RunCount run_count) {
-    max_criticality = std::max(max_criticality, find_max_criticality(call.criticality));
+    max_criticality = std::max(max_criticality, get_max_criticality(call, 0));
     has_child = has_child || !call.is_inline();
     if (call.is_inline() || follows_children_) {
       add_procedure(call.action.procedure_name, run_count);
@@ -178,7 +169,7 @@ RetryShape analyze_retry_shape(const Catalog& catalog, const Program& procedure)
   CodeScanner family(catalog);
   family.scan_procedure(procedure, true);
 
-  RetryShape shape{.max_criticality = family.max_criticality};
+  RetryShape shape{.max_criticality = family.max_criticality, .read_tables = family.read_tables};
   for (const auto& [name, run_count] : own.unkeyed_counts) {
     if (run_count < kSeveral) {
       continue;

@@ -16,6 +16,8 @@ struct RetryShape {
   absl::flat_hash_set<std::string> repeated_procedures;
   /// No trigger_transaction() in it or in a descendant declares a higher criticality.
   Criticality max_criticality = 0;
+  /// The tables that it or a descendant reads.
+  absl::flat_hash_set<TableId> read_tables;
   /// Why a failed child could not be retried, and the fix. Empty if it can.
   std::string defect;
 };

@@ -129,7 +129,7 @@ void RowStore::charge_request(const ReadRequest& request) {
   // A collision only lets the run exceed the limits by one request.
   const std::size_t hash =
       absl::HashOf(request.site, request.range.begin, request.range.end, request.row_limit,
-                   request.is_for_update, request.page_columns);
+                   request.is_for_update, request.page_columns, request.sample_filter.index());
   if (absl::c_linear_search(first_request_hashes_, hash)) {
     return;
   }
@@ -150,6 +150,12 @@ void RowStore::charge_request(const ReadRequest& request) {
 }
 
 const std::vector<StoredRow>* RowStore::request_rows(const ReadRequest& request) {
+  if (request.range.is_point() && std::holds_alternative<UnexpiredSamples>(request.sample_filter)) {
+    // One read then serves the key with and without is_fresh().
+    ReadRequest unfiltered = request;
+    unfiltered.sample_filter = {};
+    return request_rows(unfiltered);
+  }
   charge_request(request);
   if (execution_.error) {
     return nullptr;
@@ -218,29 +224,29 @@ void RowStore::overlay_writes(const Table& table, const ReadRequest& request,
     candidates = candidates.subspan(*row->write_index, 1);
   }
   execution_.charge_steps(candidates.size() / 4 + 4 * (rows.size() - first_index));
-  absl::btree_map<Key, Datum*> merged;
+  absl::btree_map<Key, RowView> merged;
   for (const RowView& row : std::span(rows).subspan(first_index)) {
-    merged.emplace_hint(merged.end(), encode_key(table, row.cells), row.cells);
+    merged.emplace_hint(merged.end(), encode_key(table, row.cells), row);
   }
   for (const Write& write : candidates) {
     if (write.site != request.site || !request.range.contains(write.key)) {
       continue;
     }
     if (write.kind == WriteKind::kPut) {
-      merged[write.key] = decode_put(table, write);
+      merged[write.key] = {decode_put(table, write)};
     } else if (write.kind == WriteKind::kDelete) {
       merged.erase(write.key);
     } else if (const auto entry = merged.find(write.key); entry != merged.end()) {
       for (const Assignment& assignment : write.assignments) {
-        Datum& cell = entry->second[assignment.column];
+        Datum& cell = entry->second.cells[assignment.column];
         cell =
             apply_assignment(execution_, assignment, table.columns[assignment.column].type, cell);
       }
     }
   }
   rows.resize(first_index);
-  for (const auto& [key, cells] : merged) {
-    rows.push_back({cells});
+  for (const auto& [key, row] : merged) {
+    rows.push_back(row);
   }
 }
 

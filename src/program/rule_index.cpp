@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "program/condition_graph.h"
 #include "program/key.h"
+#include "program/table_ranks.h"
 
 namespace firmdb::program {
 namespace {
@@ -10,6 +12,17 @@ namespace {
 RuleIndex::Schedule get_schedule(const Rule& rule) {
   const bool is_timed = rule.event == RuleEvent::kExpiry || rule.event == RuleEvent::kTimer;
   return {rule.event, is_timed ? rule.repeat_interval : Duration()};
+}
+
+absl::InlinedVector<RuleIndex::Action, 2> list_actions(const Rule& rule) {
+  const TriggerCall& call = rule.code->action;
+  const Criticality criticality =
+      rule.is_shadow ? 0 : get_max_criticality(call, kDefaultRuleCriticality);
+  absl::InlinedVector<RuleIndex::Action, 2> actions{{rule.procedure, criticality}};
+  if (call.contingency) {
+    actions.emplace_back(call.contingency->procedure_name, criticality);
+  }
+  return actions;
 }
 
 }  // namespace
@@ -45,6 +58,9 @@ RuleIndex::Group& RuleIndex::find_or_add_group(RuleEvent event,
 
 std::size_t RuleIndex::add_rule(const Rule& rule) {
   ++rule_counts_[get_schedule(rule)];
+  for (const Action& action : list_actions(rule)) {
+    ++action_counts_[action];
+  }
   history_rule_count_ += rule.needs_every_sample ? 1 : 0;
   std::size_t max_count = 0;
   for (const RuleKey& key : rule.code->keys) {
@@ -52,6 +68,9 @@ std::size_t RuleIndex::add_rule(const Rule& rule) {
     CandidateList& list = key.columns.empty() ? group.unkeyed_candidates
                                               : group.edit_partition(key.values)[key.values];
     list.push_back({&rule, rule.code->quiet_range});
+    if (group.can_have_graph()) {
+      graph_.reset();
+    }
     max_count = std::max(max_count, list.size());
   }
   return max_count;
@@ -62,6 +81,11 @@ void RuleIndex::remove_rule(const Rule& rule) {
   if (--rule_counts_[get_schedule(rule)] == 0) {
     rule_counts_.erase(get_schedule(rule));
   }
+  for (const Action& action : list_actions(rule)) {
+    if (--action_counts_[action] == 0) {
+      action_counts_.erase(action);
+    }
+  }
   const auto erase_candidate = [&](CandidateList& list) {
     list.erase(std::ranges::find(list, &rule, &Candidate::rule));
   };
@@ -69,12 +93,22 @@ void RuleIndex::remove_rule(const Rule& rule) {
     Group& group = find_or_add_group(rule.event, key.columns);
     if (key.columns.empty()) {
       erase_candidate(group.unkeyed_candidates);
+      graph_.reset();
     } else if (Partition& partition = group.edit_partition(key.values);
                partition[key.values].size() > 1) {
       erase_candidate(partition[key.values]);
     } else {
       partition.erase(key.values);
     }
+  }
+}
+
+void RuleIndex::build_graph(std::size_t column_count) {
+  const auto group = std::ranges::find_if(groups_, &Group::can_have_graph);
+  if (group != groups_.end() && !graph_) {
+    std::vector<const Rule*> rules;
+    std::ranges::transform(group->unkeyed_candidates, std::back_inserter(rules), &Candidate::rule);
+    graph_ = std::make_shared<const ConditionGraph>(rules, column_count);
   }
 }
 
@@ -89,15 +123,6 @@ std::size_t RuleIndex::count_copied_entries() const {
     entry_count += group.partitions.get_copied_count();
   }
   return entry_count;
-}
-
-template <typename Visitor>
-void RuleIndex::visit_candidates(RuleEvent event, const Datum* cells, Visitor visit) const {
-  for (const Group& group : groups_) {
-    if (const CandidateList* list = group.event == event ? group.find_list(cells) : nullptr) {
-      std::ranges::for_each(*list, visit);
-    }
-  }
 }
 
 std::vector<const Rule*> RuleIndex::list_rules(RuleEvent event) const {
@@ -123,20 +148,42 @@ std::vector<const Rule*> RuleIndex::list_rules(RuleEvent event) const {
 
 QuietRange RuleIndex::find_quiet_range(RuleEvent event, const Datum* cells) const {
   QuietRange range{.column = QuietRange::kAnyColumn};
-  visit_candidates(event, cells, [&](const Candidate& candidate) {
-    range.intersect_with(candidate.quiet_range);
-  });
+  for (const Group& group : groups_) {
+    if (const CandidateList* list = group.event == event ? group.find_list(cells) : nullptr) {
+      for (const Candidate& candidate : *list) {
+        range.intersect_with(candidate.quiet_range);
+      }
+    }
+  }
   return range;
 }
 
-void RuleIndex::find_candidates(RuleEvent event, const Datum* cells,
-                                std::vector<const Rule*>& rules) const {
-  const std::size_t first_index = rules.size();
-  visit_candidates(event, cells, [&](const Candidate& candidate) {
-    if (!candidate.quiet_range.contains(cells)) {
+void RuleIndex::filter_by_graph(const CandidateList& candidates, const Datum* cells,
+                                bool has_old_row, std::vector<const Rule*>& rules) const {
+  ConditionGraph::Evaluation evaluation(*graph_, cells, has_old_row);
+  for (std::size_t index = 0; index < candidates.size(); ++index) {
+    if (const Candidate& candidate = candidates[index];
+        !candidate.quiet_range.contains(cells) && !evaluation.is_quiet(index)) {
       rules.push_back(candidate.rule);
     }
-  });
+  }
+}
+
+void RuleIndex::find_candidates(RuleEvent event, const Datum* cells,
+                                std::vector<const Rule*>& rules, bool has_old_row) const {
+  const std::size_t first_index = rules.size();
+  for (const Group& group : groups_) {
+    const CandidateList* list = group.event == event ? group.find_list(cells) : nullptr;
+    if (list != nullptr && graph_ && group.can_have_graph()) {
+      filter_by_graph(*list, cells, has_old_row, rules);
+    } else if (list != nullptr) {
+      for (const Candidate& candidate : *list) {
+        if (!candidate.quiet_range.contains(cells)) {
+          rules.push_back(candidate.rule);
+        }
+      }
+    }
+  }
   if (rules.size() > first_index + 1) {
     std::ranges::sort(rules.begin() + first_index, rules.end(), {}, &Rule::id);
     rules.erase(std::unique(rules.begin() + first_index, rules.end()), rules.end());

@@ -10,18 +10,24 @@
 
 namespace firmdb::program {
 
+class ConditionGraph;
+
 class RuleIndex {
  public:
   /// An event, and the repeat interval if it is kExpiry or kTimer.
   using Schedule = std::pair<RuleEvent, Duration>;
+  using Action = std::pair<std::string, Criticality>;
 
   /// Returns the largest number of rules that now share one of the rule's keys.
   std::size_t add_rule(const Rule& rule);
   void remove_rule(const Rule& rule);
+  /// Speeds up find_candidates() until the next change. `column_count` is that of the table.
+  void build_graph(std::size_t column_count);
 
   /// Appends each candidate for `event` once, in id order. Takes one hash lookup for each distinct
-  /// set of fixed columns.
-  void find_candidates(RuleEvent event, const Datum* cells, std::vector<const Rule*>& rules) const;
+  /// set of fixed columns. `has_old_row`: the `cells` of a sample are followed by those of OLD.
+  void find_candidates(RuleEvent event, const Datum* cells, std::vector<const Rule*>& rules,
+                       bool has_old_row = false) const;
   /// In id order.
   [[nodiscard]] std::vector<const Rule*> list_rules(RuleEvent event) const;
   /// Returns a range in which no rule matches any row with the primary key of `cells`.
@@ -30,6 +36,10 @@ class RuleIndex {
   /// Every count is positive.
   [[nodiscard]] const absl::btree_map<Schedule, std::size_t>& get_rule_counts() const {
     return rule_counts_;
+  }
+  /// The same by procedure and highest criticality. A rule in shadow mode has 0.
+  [[nodiscard]] const absl::btree_map<Action, std::size_t>& get_action_counts() const {
+    return action_counts_;
   }
   [[nodiscard]] bool has_rules(RuleEvent event) const;
   /// Whether any rule has Rule::needs_every_sample.
@@ -54,15 +64,23 @@ class RuleIndex {
 
     [[nodiscard]] const CandidateList* find_list(const Datum* cells) const;
     Partition& edit_partition(const Key& values);
+    /// Its rules apply to every sample.
+    [[nodiscard]] bool can_have_graph() const {
+      return event == RuleEvent::kReading && columns.empty();
+    }
   };
 
-  template <typename Visitor>
-  void visit_candidates(RuleEvent event, const Datum* cells, Visitor visit) const;
+  /// `candidates` are those of `graph_`.
+  void filter_by_graph(const CandidateList& candidates, const Datum* cells, bool has_old_row,
+                       std::vector<const Rule*>& rules) const;
   Group& find_or_add_group(RuleEvent event, const std::vector<ColumnIndex>& columns);
 
   std::vector<Group> groups_;
   absl::btree_map<Schedule, std::size_t> rule_counts_;
+  absl::btree_map<Action, std::size_t> action_counts_;
   std::size_t history_rule_count_ = 0;
+  /// Null, or of the candidates of the group that can have one.
+  std::shared_ptr<const ConditionGraph> graph_;
 };
 
 }  // namespace firmdb::program

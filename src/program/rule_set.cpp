@@ -67,6 +67,13 @@ void RuleSet::remove_rule(RuleId id) {
   by_id_.edit_partition(id / kIdsPerPartition).erase(id);
 }
 
+void RuleSet::finish_index(const Table& table) {
+  if (const auto index = indexes_.find(table.id);
+      index != indexes_.end() && edited_tables_.contains(table.id)) {
+    index->second->build_graph(table.columns.size());
+  }
+}
+
 const Rule* RuleSet::find_rule(RuleId id) const {
   return find_in_partition(by_id_.find_partition(id / kIdsPerPartition), id);
 }

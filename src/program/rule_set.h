@@ -23,6 +23,8 @@ class RuleSet {
   std::size_t add_rule(const std::shared_ptr<const Rule>& rule);
   /// Ignores an unknown `id`.
   void remove_rule(RuleId id);
+  /// Call it for each table after the last change.
+  void finish_index(const Table& table);
 
   /// These return nullptr if there is no such rule, or no enabled rule on `table`. Versions return
   /// the same index until a rule of its table changes.

@@ -56,10 +56,21 @@ Datum filter_row(Execution& execution, const Scan& scan, const RowView& row) {
     return matches_key;
   }
   // A reading that `filter` rejects has still influenced the result.
-  if (scan.table->kind == TableKind::kReading && !use_reading(execution, scan, row)) {
+  if (scan.table->kind == TableKind::kReading && !scan.retires_sensors &&
+      !use_reading(execution, scan, row)) {
     return make_boolean(false);
   }
   return evaluate_filter(execution, scan.filter, row.cells);
+}
+
+/// For a range that is too large. If failed sensors fill it, the error names one of them.
+[[gnu::cold]] void report_stale_reading(Execution& execution, const Scan& scan,
+                                        std::span<const RowView> rows) {
+  // A key filter of a join can be evaluated only for a joined row.
+  if (scan.requires_readings() && scan.key_filter == nullptr) {
+    std::ignore = std::ranges::all_of(
+        rows, [&](const RowView& row) { return use_reading(execution, scan, row); });
+  }
 }
 
 template <typename Filter>
@@ -126,6 +137,7 @@ FetchStatus fetch_plan(Execution& execution, const Scan& scan, std::span<const P
     }
     execution.needs_paging = execution.needs_paging || is_pageable;
     if (!next_key.empty()) {
+      report_stale_reading(execution, scan, std::span(rows).subspan(previous_count));
       execution.set_error(Reason::kLimitExceeded,
                           "a read of {} at site {} exceeds {} rows or {} bytes; restrict its "
                           "primary key",

@@ -289,13 +289,13 @@ bool is_reset_due(const Rule& rule, const Datum* cells) {
 }
 
 template <typename Predicate>
-void find_rules(const Table& table, RuleEvent event, const Datum* cells,
+void find_rules(const Table& table, RuleEvent event, const Datum* cells, bool has_old_row,
                 std::vector<const Rule*>& rules, Predicate is_included) {
   if (table.rule_index == nullptr) {
     return;
   }
   const std::size_t first_index = rules.size();
-  table.rule_index->find_candidates(event, cells, rules);
+  table.rule_index->find_candidates(event, cells, rules, has_old_row);
   rules.erase(std::remove_if(rules.begin() + first_index, rules.end(), std::not_fn(is_included)),
               rules.end());
 }
@@ -349,7 +349,7 @@ void find_matching_rules(const Table& table, RuleEvent event, const Row& row,
 
 void find_affected_rules(const Table& table, const Datum* cells, std::vector<const Rule*>& rules) {
   std::vector<const Rule*> failed_rules;
-  find_rules(table, RuleEvent::kReading, cells, rules, [&](const Rule* rule) {
+  find_rules(table, RuleEvent::kReading, cells, false, rules, [&](const Rule* rule) {
     const Match match =
         rule->uses_previous_sample ? Match::kTrue : evaluate_condition(*rule, cells);
     if (match == Match::kError) {
@@ -362,7 +362,7 @@ void find_affected_rules(const Table& table, const Datum* cells, std::vector<con
 
 void evaluate_conditions(const Table& table, RuleEvent event, const Datum* cells,
                          std::vector<const Rule*>& rules, std::vector<const Rule*>& failed_rules) {
-  find_rules(table, event, cells, rules, [&](const Rule* rule) {
+  find_rules(table, event, cells, true, rules, [&](const Rule* rule) {
     const Match match = evaluate_condition(*rule, cells);
     if (match == Match::kError) {
       failed_rules.push_back(rule);

@@ -149,13 +149,34 @@ void EpisodeTracker::end_episode(ByteView key, program::RuleId rule) {
   order_.on_episode_ended(key, rule);
 }
 
+void EpisodeTracker::end_episodes(ByteView key, WallTime time) {
+  if (const state::RowEpisodes* row = view_.find_episodes(key)) {
+    const bool has_reported = context_.state.rows.sensors.find_latest(key).timestamp != Timestamp{};
+    for (const state::Episode& episode : std::vector(row->episodes.begin(), row->episodes.end())) {
+      // An episode from a backup precedes its sensor's first sample.
+      if (episode.started_at > time && (has_reported || episode.restored_at == WallTime())) {
+        end_episode(key, episode.rule);
+      }
+    }
+  }
+}
+
+void EpisodeTracker::on_sensor_retired(ByteView key) {
+  failed_conditions_.erase(absl::string_view(key.data(), key.size()));
+  if (const state::RowEpisodes* row = view_.find_episodes(key)) {
+    for (const state::Episode& episode : row->episodes) {
+      settled_episodes_.emplace_back(key, episode.rule);
+    }
+  }
+}
+
 bool EpisodeTracker::handle_event(const RowEvent& event, bool may_have_episodes) {
   if (!needs_sample_history(event)) [[likely]] {
     return apply_rules(event, may_have_episodes);
   }
-  const state::RowStore& rows = context_.state.rows;
-  const std::optional<SampleHistory> history = find_sample_history(
-      rows, event.table, *rows.find_row(event.key), event.row, context_.node.get_steady_time());
+  const std::optional<SampleHistory> history =
+      find_sample_history(context_.state.rows.sensors, event.table, event.key, event.row,
+                          context_.node.get_steady_time());
   FIRMDB_ASSERT(history.has_value());
   return apply_rules({event.catalog, event.table, event.kind, event.key, history->row, event.time,
                       event.version, history->is_interrupted, event.last_data_time},
@@ -538,29 +559,30 @@ void EpisodeTracker::on_firing_ended(const state::Firing& firing) {
 void EpisodeTracker::check_newest_sample(const program::Catalog& catalog, ByteView key,
                                          program::RuleId rule, WallTime checked_at) {
   const program::Table* table = catalog.find_table(program::get_table_id(key));
-  const state::RowEntry* entry = context_.state.rows.find_row(key);
-  if (table == nullptr || entry == nullptr ||
-      entry->timestamp <= context_.state.rows.get_newest_expired_version()) {
+  const state::SensorStore& sensors = context_.state.rows.sensors;
+  const state::Version latest = sensors.find_latest(key);
+  if (table == nullptr || is_retired(context_.state.rows, key, latest) || latest.is_released ||
+      latest.timestamp <= sensors.get_newest_expired_version()) {
     return;
   }
-  const WallTime sampled_at = table->to_sample_time(entry->expires_at);
+  const WallTime sampled_at = table->to_sample_time(latest.expires_at);
   if (sampled_at <= std::max(checked_at, context_.node.get_steady_time() - table->valid_for) ||
-      program::is_missing_sample(*table, entry->get_latest_row())) {
+      program::is_missing_sample(*table, latest.row)) {
     return;
   }
-  Row row = *program::decode_last_data(*table, entry->get_latest_row());
+  Row row = *program::decode_last_data(*table, latest.row);
   const RowEvent event{catalog,    *table,          program::RuleEvent::kReading, key, row,
-                       sampled_at, entry->timestamp};
+                       sampled_at, latest.timestamp};
   if (needs_sample_history(event)) {
-    if (auto history = find_sample_history(context_.state.rows, *table, *entry, row,
-                                           context_.node.get_steady_time())) {
+    if (auto history =
+            find_sample_history(sensors, *table, key, row, context_.node.get_steady_time())) {
       row = std::move(history->row);
     } else if (const Rule* compiled = catalog.rules->find_rule(rule);
                compiled != nullptr && compiled->uses_previous_sample) {
       const state::Episode* episode = view_.find_episode(key, rule);
       auto skipped =
           episode != nullptr ? decode_bytes<SkippedSample>(episode->skipped_sample) : std::nullopt;
-      if (!skipped || skipped->version != entry->timestamp ||
+      if (!skipped || skipped->version != latest.timestamp ||
           skipped->row.size() != 2 * table->columns.size()) {
         return;
       }
@@ -578,6 +600,11 @@ void EpisodeTracker::check_newest_sample(const program::Catalog& catalog, ByteVi
 
 void EpisodeTracker::review_episode(const program::Catalog& catalog, ByteView key,
                                     program::RuleId rule) {
+  if (program::get_table_id(key) != program::kTimerTable &&
+      context_.state.rows.sensors.find_latest(key).row.empty()) {
+    // Its sensor is retired.
+    end_episodes(key);
+  }
   const state::Episode* const episode = view_.find_episode(key, rule);
   const Rule* const compiled = catalog.rules->find_rule(rule);
   if (episode == nullptr || episode->is_pending() || compiled == nullptr ||
@@ -626,12 +653,11 @@ bool EpisodeTracker::is_abandoned(const program::Catalog& catalog, ByteView key,
     // A new leader's catalog can be older than the episode.
     return table != nullptr && episode.rule < catalog.source.next_id;
   }
-  const state::RowEntry* entry = context_.state.rows.find_row(key);
-  if (rule->event != program::RuleEvent::kReading || entry == nullptr) {
+  if (rule->event != program::RuleEvent::kReading) {
     return false;
   }
-  const std::optional<WallTime> last_data_time =
-      find_last_data_time(*table, *entry, context_.node.steps);
+  const std::optional<WallTime> last_data_time = find_last_data_time(
+      *table, context_.state.rows.sensors.find_latest(key), context_.node.steps);
   // The oldest sample that could still arrive.
   const WallTime min_sample_time = context_.node.get_steady_time() - table->valid_for;
   if (last_data_time && *last_data_time < min_sample_time &&

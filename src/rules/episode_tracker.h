@@ -41,6 +41,10 @@ class EpisodeTracker {
   /// has an open episode or a failed condition after a sample, or matches another event.
   bool handle_event(const RowEvent& event, bool may_have_episodes = true);
   void on_firing_ended(const state::Firing& firing);
+  /// The next poll ends the sensor's episodes, unless a sample has registered it again.
+  void on_sensor_retired(ByteView key);
+  /// Ends the episodes of sensor `key` that started after `time`.
+  void end_episodes(ByteView key, WallTime time = WallTime::min());
   /// Checks the newest samples of the episodes whose firing has ended, and ends those whose probe
   /// wrote nothing. Returns when to call it again.
   MonotonicTime poll(const program::Catalog& catalog);

@@ -40,7 +40,7 @@ void FiringLimiter::set_task_limit(std::uint64_t task_limit) {
   work_limit_ = std::max(kFiringsPerTask * task_limit, kMinWorkLimit);
 }
 
-void FiringLimiter::update_backlog(const ReadingBacklog& backlog) {
+void FiringLimiter::update_backlog(const TableBacklogs& backlog) {
   const MonotonicTime now = context_.node.now.monotonic;
   has_backlog_ = !backlog.empty();
   if (!has_backlog_ && now >= slow_until_ && !storm_rules_.empty()) {

@@ -4,14 +4,13 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "rules/reading_backlog.h"
 #include "rules/skipped_firings.h"
+#include "rules/table_backlogs.h"
 #include "txn/admission.h"
 
 namespace firmdb::rules {
 
-/// The criticality of a rule's transaction if the rule gives none, or NULL.
-inline constexpr Criticality kDefaultRuleCriticality = 8;
+using program::kDefaultRuleCriticality;
 
 Criticality evaluate_criticality(const program::Rule& rule, const program::Datum* cells);
 
@@ -24,7 +23,7 @@ class FiringLimiter {
   /// The NodeContext::work_count that a poll spends on each source of events. A firing counts 1.
   [[nodiscard]] std::uint64_t get_work_limit() const { return work_limit_; }
   /// Call it in each poll, with the readings that remain to be stored.
-  void update_backlog(const ReadingBacklog& backlog);
+  void update_backlog(const TableBacklogs& backlog);
 
   /// Whether readings have waited long enough for more critical ones to overtake them.
   [[nodiscard]] bool is_delayed() const { return is_delayed_; }

@@ -15,8 +15,13 @@ using site::Counter;
 
 /// Well above the backlog at which transactions stop, which reserves the rest for ingest.
 constexpr std::size_t kMaxIngestBacklogBytes = std::size_t{12} << 20U;
+/// The unapplied samples at which only the tables of the highest rank continue. Transactions of the
+/// top class stop at twice as many bytes.
+constexpr std::size_t kMaxLowerRankBytes = std::size_t{1} << 20U;
 /// About 500 small readings, so that a burst does not delay heartbeats and votes.
 constexpr std::size_t kStoredBytesPerPoll = std::size_t{12} << 10U;
+/// Decoding and storing this many bytes takes as long as a typical task.
+constexpr std::size_t kBytesPerWorkUnit = 128;
 /// A stored sample whose time column is further in the future has been overtaken by a step of its
 /// sensor's clock, and a sample with an earlier time can replace it.
 constexpr Duration kMaxSampleLead = std::chrono::milliseconds(250);
@@ -47,6 +52,19 @@ bool ReadingIngest::is_log_full() const {
   return context_.log.get_unapplied_bytes() > kMaxIngestBacklogBytes;
 }
 
+Criticality ReadingIngest::get_min_storable_rank(const program::Catalog& catalog) const {
+  if (is_log_full()) {
+    return kMaxCriticality + 1;
+  }
+  Criticality rank = 0;
+  if (context_.log.get_unapplied_sample_bytes() > kMaxLowerRankBytes) [[unlikely]] {
+    for (const auto& [table, table_rank] : catalog.table_ranks) {
+      rank = std::max(rank, table_rank);
+    }
+  }
+  return rank;
+}
+
 bool ReadingIngest::check_sample_time(const program::Table& table, WallTime sampled_at,
                                       protocol::PublishReply& reply) const {
   // The sensor's clock and the site's may each be off by max_clock_error.
@@ -66,14 +84,11 @@ bool ReadingIngest::check_sample_time(const program::Table& table, WallTime samp
 
 ReadingIngest::LatestSample ReadingIngest::find_latest_sample(const program::Table& table,
                                                               const program::Key& key,
-                                                              const state::RowEntry* entry) const {
-  if (const ReadingBacklog::Entry* queued =
-          backlog_.empty() ? nullptr : backlog_.find_newest(key)) {
+                                                              const state::Version& stored) const {
+  if (const ReadingBacklog::Entry* queued = backlogs_.find_newest(table.id, key)) {
     return {queued->reading.row, queued->reading.sampled_at};
   }
-  return entry != nullptr
-             ? LatestSample{entry->get_latest_row(), table.to_sample_time(entry->expires_at)}
-             : LatestSample{};
+  return {stored.row, table.to_sample_time(stored.expires_at)};
 }
 
 bool ReadingIngest::correct_sample_time(const program::Table& table, ValidRow& row, Duration lag,
@@ -81,7 +96,7 @@ bool ReadingIngest::correct_sample_time(const program::Table& table, ValidRow& r
   WallTime& sampled_at = row.reading.sampled_at;
   const SampleClock::SampleTime sample{decode_sample_time(table, row.reading.row), sampled_at};
   const LatestSample latest =
-      find_latest_sample(table, row.reading.key, context_.state.rows.find_row(row.reading.key));
+      find_latest_sample(table, row.reading.key, sensors_.find_latest(row.reading.key));
   std::optional<SampleClock::SampleTime> previous;
   if (!latest.row.empty()) {
     previous = {decode_sample_time(table, latest.row), latest.sampled_at};
@@ -159,7 +174,10 @@ void ReadingIngest::decode_rows(const program::Table& table, const protocol::Pub
                         reply) ||
         (!defers_time_checks && !check_sample_time(table, row.reading.sampled_at, reply))) {
       valid_rows_.pop_back();
+      continue;
     }
+    row.key_hash = state::hash_key(row.reading.key);
+    sensors_.prefetch_sensor(row.key_hash, PrefetchStage::kBucket);
   }
   if (!reader.is_at_end()) {
     count_rejection(Error{Reason::kLimitExceeded,
@@ -176,11 +194,8 @@ void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::
   const bool may_be_stored =
       request.first_term != state::Term{} && request.first_term < context_.term;
 
-  for (const PrefetchStage stage : {PrefetchStage::kBucket, PrefetchStage::kNode}) {
-    for (const ValidRow& row : valid_rows_) {
-      context_.state.rows.prefetch_row(row.reading.key, stage);
-      context_.state.episodes.prefetch(row.reading.key, stage);
-    }
+  for (const ValidRow& row : valid_rows_) {
+    sensors_.prefetch_sensor(row.key_hash, PrefetchStage::kNode);
   }
   for (std::size_t index = 0; index < valid_rows_.size(); ++index) {
     // Checked for each row, because its firings can be far larger than the request.
@@ -190,6 +205,7 @@ void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::
       break;
     }
     if (may_be_stored && is_stored_sample(valid_rows_[index].reading)) {
+      try_renew_sample(table, valid_rows_[index].reading);
       ++reply.accepted_count;
     } else if (lag == Duration() || correct_sample_time(table, valid_rows_[index], lag, reply)) {
       ingest_row(catalog, table, valid_rows_[index], reply);
@@ -203,23 +219,69 @@ void ReadingIngest::ingest_rows(const program::Catalog& catalog, const program::
 }
 
 bool ReadingIngest::is_stored_sample(const program::Reading& reading) const {
-  const state::RowEntry* entry = context_.state.rows.find_row(reading.key);
-  return entry != nullptr && context_.state.rows.has_recent_version(*entry, reading.row);
+  constexpr int kMaxVersionCount = 256;
+  std::optional<state::Version> version = sensors_.find_latest(reading.key);
+  for (int count = 1; count < kMaxVersionCount && version && version->row != reading.row; ++count) {
+    version = sensors_.find_previous(reading.key, *version);
+  }
+  return version && version->row == reading.row;
+}
+
+// Invariant (P4): a renewed sample keeps its steady time, so no episode takes it for a newer one.
+bool ReadingIngest::is_renewal(const program::Table& table, const program::Reading& reading,
+                               const state::Version& stored) const {
+  return (stored.is_released || stored.timestamp <= sensors_.get_newest_expired_version()) &&
+         !stored.row.empty() && !reading.is_missing &&
+         !program::is_missing_sample(table, stored.row) &&
+         table.to_sample_time(stored.expires_at) + table.valid_for >
+             context_.node.get_steady_time() &&
+         decode_sample_time(table, reading.row) == decode_sample_time(table, stored.row) &&
+         backlogs_.find_newest(table.id, reading.key) == nullptr;
+}
+
+bool ReadingIngest::try_renew_sample(const program::Table& table, const program::Reading& reading) {
+  const state::Version stored = sensors_.find_latest(reading.key);
+  // A released sample may lack the values to compare.
+  if (!is_renewal(table, reading, stored) ||
+      (!stored.is_released && program::to_visible_row(table, Bytes(stored.row)) !=
+                                  program::to_visible_row(table, Bytes(reading.row)))) {
+    return false;
+  }
+  const site::LogWriter::AtomicGroup group(context_.log);
+  // Those of expiry rules.
+  episodes_.end_episodes(reading.key, table.to_sample_time(stored.expires_at));
+  const state::Sensor& sensor =
+      store_sample(sensors_.find_sensor(reading.key, state::hash_key(reading.key)),
+                   {reading.key, reading.row, context_.log.assign_timestamp(), stored.expires_at});
+  caches_.get_cache(sensor, 0) = {};
+  time_rules_.watch_reading(table, reading.key, stored.expires_at);
+  notify_waiters(reading.key);
+  return true;
 }
 
 void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::Table& table,
                                ValidRow& row, protocol::PublishReply& reply) {
   program::Reading& reading = row.reading;
-  state::RowEntry& entry = context_.state.rows.find_or_insert_row(reading.key);
-  const auto [latest_row, latest_time] = find_latest_sample(table, reading.key, &entry);
+  const state::Sensor* const sensor = sensors_.find_sensor(reading.key, row.key_hash);
+  const state::Version stored =
+      sensor != nullptr ? sensor->get_latest() : sensors_.find_latest(reading.key);
+  const auto [latest_row, latest_time] = find_latest_sample(table, reading.key, stored);
   // correct_sample_time() sets the forward offset.
   const bool may_differ_in_offset =
       latest_time < context_.node.steps.get_last_step_time() + get_publish_lifetime(table) ||
       context_.log.get_forward_offset() > Duration();
   if (reading.sampled_at <= latest_time ||
       (may_differ_in_offset && is_superseded(table, reading.row, latest_row))) {
-    ++reply.ignored_count;
-    return;
+    if (!is_renewal(table, reading, stored)) {
+      ++reply.ignored_count;
+      return;
+    }
+    if (try_renew_sample(table, reading)) {
+      ++reply.accepted_count;
+      return;
+    }
+    // It has other values, so its rules are evaluated.
+    reading.sampled_at = latest_time;
   }
   // Storing this sample would make its predecessor, which may fire a rule, count as late.
   if (row.predecessor_time >
@@ -228,29 +290,38 @@ void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::T
     return;
   }
   ++reply.accepted_count;
-  match_rules(catalog, table, reading, entry);
-  if (backlog_.empty() && stored_bytes_in_poll_ < kStoredBytesPerPoll) {
-    store_reading(catalog, table, reading, entry, !reading.matching_rules.empty());
-  } else if (backlog_.add_reading(reading, catalog, rank_reading(catalog, reading),
-                                  context_.node.now.monotonic)) {
+  match_rules(catalog, table, reading, stored.row.empty() ? nullptr : sensor);
+  const Criticality min_rank = get_min_storable_rank(catalog);
+  const bool has_precedence =
+      (backlogs_.empty() && min_rank == 0) ||
+      (catalog.get_rank(table.id) >= min_rank && backlogs_.find_backlog(table.id) == nullptr &&
+       !backlogs_.has_backlog(catalog.get_rank(table.id)));
+  if (has_precedence && stored_bytes_in_poll_ < kStoredBytesPerPoll) {
+    store_reading(catalog, table, reading, sensor, !reading.matching_rules.empty());
+  } else if (backlogs_.open_backlog(table.id, catalog.get_rank(table.id))
+                 .add_reading(reading, catalog, rank_reading(catalog, reading),
+                              context_.node.now.monotonic)) {
     context_.node.metrics.increment(Counter::kReadingsCollapsed);
   }
 }
 
-// The row's entry is in the CPU cache, and the index of many rules is not.
+// A sensor's cache takes one cache miss, and the index of many rules several.
 void ReadingIngest::match_rules(const program::Catalog& catalog, const program::Table& table,
-                                program::Reading& reading, state::RowEntry& entry) {
+                                program::Reading& reading, const state::Sensor* sensor) {
   if (table.rule_index == nullptr || reading.is_missing) {
     return;
   }
   const program::Datum* const cells = decoder_.get_cells(reading);
-  if (entry.quiet_version != catalog.source.version) {
-    entry.quiet_version = catalog.source.version;
-    entry.quiet_range = table.rule_index->find_quiet_range(program::RuleEvent::kReading, cells);
+  if (sensor != nullptr) {
+    SensorCache& cache = caches_.get_cache(*sensor, catalog.source.version);
+    if (!std::exchange(cache.has_quiet_range, true)) {
+      cache.quiet_range = table.rule_index->find_quiet_range(program::RuleEvent::kReading, cells);
+    }
+    if (cache.quiet_range.contains(cells)) {
+      return;
+    }
   }
-  if (!entry.quiet_range.contains(cells)) {
-    decoder_.match_rules(table, reading);
-  }
+  decoder_.match_rules(table, reading);
 }
 
 ReadingBacklog::Rank ReadingIngest::rank_reading(const program::Catalog& catalog,
@@ -298,7 +369,6 @@ void ReadingIngest::store_entry(const program::Catalog& catalog, ReadingBacklog:
   const program::Table* table = catalog.find_table(program::get_table_id(reading.key));
   if (table == nullptr) {
     stored_bytes_in_poll_ += reading.row.size();
-    backlog_.remove_entry(queued);
     return;
   }
   const bool is_outdated = queued.catalog_version != catalog.source.version;
@@ -306,27 +376,36 @@ void ReadingIngest::store_entry(const program::Catalog& catalog, ReadingBacklog:
   const bool is_ranked = !is_outdated && rank.criticality &&
                          rank.arming_sequence == context_.state.arming.get_last_sequence();
   FiringLimiter& limiter = episodes_.get_limiter();
-  store_reading(catalog, *table, reading, context_.state.rows.find_or_insert_row(reading.key),
+  store_reading(catalog, *table, reading, sensors_.find_sensor(reading.key, queued.key_hash),
                 !reading.matching_rules.empty() || is_outdated,
                 is_ranked && !rank.needs_every_sample && limiter.is_saturated(*rank.criticality) &&
                     limiter.get_skipped_firings().has_skipped(reading.key, rank.match_hash));
   if (is_ranked) {
     limiter.get_skipped_firings().set_match_hash(reading.key, rank.match_hash, rank.top_match_hash);
   }
-  backlog_.remove_entry(queued);
 }
 
 void ReadingIngest::store_backlog(const program::Catalog& catalog) {
-  while (!backlog_.empty() && stored_bytes_in_poll_ < kStoredBytesPerPoll && !is_log_full()) {
+  while (!backlogs_.empty() && stored_bytes_in_poll_ < kStoredBytesPerPoll) {
+    ReadingBacklog* const backlog = backlogs_.select_backlog(get_min_storable_rank(catalog));
+    if (backlog == nullptr) {
+      break;
+    }
     // The other half goes by age, because a critical check may read any of the waiting samples.
     const bool may_overtake =
         episodes_.get_limiter().is_delayed() && stored_bytes_in_poll_ < kStoredBytesPerPoll / 2;
-    ReadingBacklog::Entry* const critical = may_overtake ? backlog_.find_most_critical() : nullptr;
-    store_entry(catalog, critical != nullptr ? *critical : backlog_.front());
+    ReadingBacklog::Entry* const critical = may_overtake ? backlog->find_most_critical() : nullptr;
+    ReadingBacklog::Entry& queued = critical != nullptr ? *critical : backlog->front();
+    store_entry(catalog, queued);
+    backlog->remove_entry(queued);
+    if (backlog->empty()) {
+      backlogs_.erase_empty_backlogs();
+    }
   }
-  displaced_bytes_ = backlog_.empty() ? 0 : std::min(rule_bytes_in_poll_, kStoredBytesPerPoll);
+  displaced_bytes_ = backlogs_.empty() ? 0 : std::min(rule_bytes_in_poll_, kStoredBytesPerPoll);
+  context_.node.work_count += (stored_bytes_in_poll_ - rule_bytes_in_poll_) / kBytesPerWorkUnit;
   stored_bytes_in_poll_ = rule_bytes_in_poll_ = 0;
-  episodes_.get_limiter().update_backlog(backlog_);
+  episodes_.get_limiter().update_backlog(backlogs_);
 }
 
 std::uint64_t ReadingIngest::scale_task_limit(std::uint64_t task_limit) const {
@@ -335,29 +414,45 @@ std::uint64_t ReadingIngest::scale_task_limit(std::uint64_t task_limit) const {
                   std::min(task_limit, kMinTaskCount));
 }
 
+const state::Sensor& ReadingIngest::store_sample(const state::Sensor* sensor,
+                                                 const state::LoggedSample& sample) {
+  context_.log.append_sample(sample);
+  return sensors_.add_unlogged_sample(sensor, sample);
+}
+
 void ReadingIngest::store_reading(const program::Catalog& catalog, const program::Table& table,
-                                  const program::Reading& reading, state::RowEntry& entry,
+                                  const program::Reading& reading, const state::Sensor* sensor,
                                   bool may_match, bool is_continuation) {
   const program::Key& key = reading.key;
   const WallTime expires_at = table.to_stored_expiry(reading.sampled_at);
+  const WallTime now = context_.node.get_steady_time();
   stored_bytes_in_poll_ += reading.row.size();
   // Invariant: a logged reading has had its rules evaluated, because a retransmission is ignored.
-  const Timestamp version = context_.log.assign_timestamp();
   const site::LogWriter::AtomicGroup group(context_.log);
-  const auto store_row = [&](ByteView row) {
-    const state::ReadingRecord record{key, row, version, expires_at};
-    context_.state.rows.add_unlogged_reading(entry, record);
-    context_.log.append_record(record);
-  };
+  state::Version previous = sensor != nullptr ? sensor->get_latest() : sensors_.find_latest(key);
+  SensorCache cache{.catalog_version = static_cast<std::uint32_t>(catalog.source.version)};
+  if (sensor != nullptr && !previous.row.empty()) [[likely]] {
+    cache = caches_.get_cache(*sensor, catalog.source.version);
+  }
+  if (table.to_sample_time(previous.expires_at) + table.valid_for <= now) {
+    cache.is_episode_free = cache.is_watched = false;
+  }
+  if (!cache.is_episode_free && is_retired(context_.state.rows, key, previous)) {
+    // The leader that applied the DELETE may have failed before it ended them.
+    episodes_.end_episodes(key);
+    previous = {};
+  }
+  const Timestamp version = context_.log.assign_timestamp();
   if (reading.is_missing) [[unlikely]] {
-    store_row(program::encode_missing_sample(table, reading.row, entry.get_latest_row()));
+    const Bytes row = program::encode_missing_sample(table, reading.row, previous.row);
+    caches_.get_cache(store_sample(sensor, {key, row, version, expires_at}), 0) = {};
     time_rules_.expire_reading(table, key, reading.sampled_at);
     return;
   }
-  const bool may_have_episodes = entry.episode_free_term != context_.term;
+  const bool may_have_episodes = !cache.is_episode_free;
   const std::optional<WallTime> last_data_time =
-      may_have_episodes ? find_last_data_time(table, entry, context_.node.steps) : std::nullopt;
-  store_row(reading.row);
+      may_have_episodes ? find_last_data_time(table, previous, context_.node.steps) : std::nullopt;
+  const state::Sensor& stored = store_sample(sensor, {key, reading.row, version, expires_at});
   // A silence of the sensor can end an episode.
   if ((may_match || may_have_episodes) &&
       !(is_continuation && last_data_time > reading.sampled_at - table.valid_for)) {
@@ -374,15 +469,24 @@ void ReadingIngest::store_reading(const program::Catalog& catalog, const program
                                    episodes_.get_limiter().get_work_limit();
     stored_bytes_in_poll_ += rule_bytes;
     rule_bytes_in_poll_ += rule_bytes;
-    entry.episode_free_term = has_episodes ? state::Term{} : context_.term;
+    cache.is_episode_free = !has_episodes;
   }
-  time_rules_.watch_reading(table, key, expires_at);
-  context_.node.metrics.count_reading_age(context_.node.get_steady_time() - reading.sampled_at);
-  if (!waiters_.empty()) {
-    for (auto waiter = waiters_.lower_bound(Waiter{key, {}});
-         waiter != waiters_.end() && waiter->first == key; waiter = waiters_.erase(waiter)) {
-      notify_waiter(waiter->second);
-    }
+  // A timer for an earlier expiry sets the next one.
+  if (!std::exchange(cache.is_watched, true)) {
+    time_rules_.watch_reading(table, key, expires_at);
+  }
+  caches_.get_cache(stored, catalog.source.version) = cache;
+  context_.node.metrics.count_reading_age(now - reading.sampled_at);
+  notify_waiters(key);
+}
+
+void ReadingIngest::notify_waiters(const program::Key& key) {
+  if (waiters_.empty()) [[likely]] {
+    return;
+  }
+  for (auto waiter = waiters_.lower_bound(Waiter{key, {}});
+       waiter != waiters_.end() && waiter->first == key; waiter = waiters_.erase(waiter)) {
+    notify_waiter(waiter->second);
   }
 }
 
@@ -393,9 +497,8 @@ void ReadingIngest::notify_waiter(const state::AttemptId& attempt) {
 }
 
 void ReadingIngest::handle_await(const site::AwaitReading& request) {
-  const state::RowEntry* entry = context_.state.rows.find_row(request.key);
-  if (entry != nullptr &&
-      context_.node.steps.to_site_time(entry->expires_at) > request.expires_at) {
+  const state::Version latest = sensors_.find_latest(request.key);
+  if (context_.node.steps.to_site_time(latest.expires_at) > request.expires_at) {
     notify_waiter(request.attempt);
   } else if (context_.node.is_plausible_deadline(request.deadline) &&
              waiters_.emplace(request.key, request.attempt).second) {

@@ -4,8 +4,9 @@
 
 #include <absl/container/btree_set.h>
 
-#include "rules/reading_backlog.h"
 #include "rules/sample_clock.h"
+#include "rules/sensor_cache.h"
+#include "rules/table_backlogs.h"
 #include "rules/time_rules.h"
 
 namespace firmdb::rules {
@@ -16,17 +17,18 @@ class ReadingIngest {
       : context_(context), episodes_(episodes), time_rules_(time_rules) {}
 
   /// Counts the rows of `request`, which is for reading table `table`, in `reply`. The accepted
-  /// ones are appended to the log once the backlog's present entries are.
+  /// ones are appended to the log once the present entries of its backlog are.
   void ingest_rows(const program::Catalog& catalog, const program::Table& table,
                    const protocol::Publish& request, protocol::PublishReply& reply);
   /// Spends the rest of this poll's share on the backlog, and starts the next poll's share.
   void store_backlog(const program::Catalog& catalog);
-  [[nodiscard]] const ReadingBacklog& get_backlog() const { return backlog_; }
+  [[nodiscard]] bool can_store_backlog(const program::Catalog& catalog) const {
+    return !backlogs_.empty() && backlogs_.has_backlog(get_min_storable_rank(catalog));
+  }
+  [[nodiscard]] const TableBacklogs& get_backlogs() const { return backlogs_; }
   /// Reduces a poll's limit of tasks as far as firings have reduced its share of readings, because
   /// a waiting sample may fire a more critical rule than any task.
   [[nodiscard]] std::uint64_t scale_task_limit(std::uint64_t task_limit) const;
-  /// While this holds, nothing is stored and new rows are refused.
-  [[nodiscard]] bool is_log_full() const;
 
   void handle_await(const site::AwaitReading& request);
   /// Drops overdue forced waits.
@@ -38,6 +40,7 @@ class ReadingIngest {
     program::Reading reading;
     std::optional<WallTime> predecessor_time;
     std::uint32_t index = 0;
+    std::uint32_t key_hash = 0;
   };
 
   /// A sensor's newest accepted sample. `row` is empty if there is none.
@@ -46,6 +49,10 @@ class ReadingIngest {
     WallTime sampled_at;
   };
 
+  /// While this holds, nothing is stored and new rows are refused.
+  [[nodiscard]] bool is_log_full() const;
+  /// The readings of tables below this rank must wait for the log.
+  [[nodiscard]] Criticality get_min_storable_rank(const program::Catalog& catalog) const;
   /// With `defers_time_checks`, it also keeps the rows that are expired or in the future.
   void decode_rows(const program::Table& table, const protocol::Publish& request,
                    bool defers_time_checks, protocol::PublishReply& reply);
@@ -57,7 +64,7 @@ class ReadingIngest {
                            protocol::PublishReply& reply);
   [[nodiscard]] LatestSample find_latest_sample(const program::Table& table,
                                                 const program::Key& key,
-                                                const state::RowEntry* entry) const;
+                                                const state::Version& stored) const;
   /// The step offset that converts the sample times of `request` to steady time.
   [[nodiscard]] Duration select_step_offset(const program::Table& table,
                                             const protocol::Publish& request) const;
@@ -66,22 +73,33 @@ class ReadingIngest {
   [[nodiscard]] bool is_superseded(const program::Table& table, ByteView row,
                                    ByteView latest_row) const;
   [[nodiscard]] bool is_stored_sample(const program::Reading& reading) const;
+  /// Whether `reading` has the time of the `stored` sample, which is stale only because of a
+  /// restart or its release.
+  [[nodiscard]] bool is_renewal(const program::Table& table, const program::Reading& reading,
+                                const state::Version& stored) const;
+  /// Returns false, without any effect, unless `reading` is a copy of the stored sample that makes
+  /// it fresh again. Its rules have been evaluated.
+  bool try_renew_sample(const program::Table& table, const program::Reading& reading);
   void ingest_row(const program::Catalog& catalog, const program::Table& table, ValidRow& row,
                   protocol::PublishReply& reply);
   void match_rules(const program::Catalog& catalog, const program::Table& table,
-                   program::Reading& reading, state::RowEntry& entry);
+                   program::Reading& reading, const state::Sensor* sensor);
   /// `may_match` is false if `reading` is known to match no rule of `catalog`. `is_continuation` is
   /// true if the same rules were skipped for the sensor's previous sample, and would be again.
   void store_reading(const program::Catalog& catalog, const program::Table& table,
-                     const program::Reading& reading, state::RowEntry& entry, bool may_match,
+                     const program::Reading& reading, const state::Sensor* sensor, bool may_match,
                      bool is_continuation = false);
+  /// `sensor` is the active one of `sample.key`, or nullptr.
+  const state::Sensor& store_sample(const state::Sensor* sensor, const state::LoggedSample& sample);
   /// For the reading of the latest match_rules().
   [[nodiscard]] ReadingBacklog::Rank rank_reading(const program::Catalog& catalog,
                                                   const program::Reading& reading) const;
   void store_entry(const program::Catalog& catalog, ReadingBacklog::Entry& queued);
+  void notify_waiters(const program::Key& key);
   void notify_waiter(const state::AttemptId& attempt);
 
   site::LeaderContext& context_;
+  state::SensorStore& sensors_ = context_.state.rows.sensors;
   EpisodeTracker& episodes_;
   TimeRules& time_rules_;
   program::ReadingDecoder decoder_{context_.get_site()};
@@ -91,7 +109,8 @@ class ReadingIngest {
 
   /// The values of the reading whose rules are being evaluated.
   Row event_row_;
-  ReadingBacklog backlog_;
+  SensorCaches caches_;
+  TableBacklogs backlogs_;
   /// The bytes stored in this poll, plus an equivalent for the rules that they matched.
   std::size_t stored_bytes_in_poll_ = 0;
   std::size_t rule_bytes_in_poll_ = 0;

@@ -1,14 +1,15 @@
 #include "rules/sample_history.h"
 
+#include "participant/row_intents.h"
 #include "program/missing_data.h"
 
 namespace firmdb::rules {
 
-std::optional<SampleHistory> find_sample_history(const state::RowStore& rows,
-                                                 const program::Table& table,
-                                                 const state::RowEntry& entry, const Row& sample,
-                                                 WallTime now) {
-  const std::optional<state::Version> previous = rows.find_previous_version(entry);
+std::optional<SampleHistory> find_sample_history(const state::SensorStore& sensors,
+                                                 const program::Table& table, ByteView key,
+                                                 const Row& sample, WallTime now) {
+  const state::Version latest = sensors.find_latest(key);
+  const std::optional<state::Version> previous = sensors.find_previous(key, latest);
   if (!previous) {
     return std::nullopt;
   }
@@ -16,7 +17,7 @@ std::optional<SampleHistory> find_sample_history(const state::RowStore& rows,
   // A sample may have a column that this site does not know yet.
   history.row.resize(table.columns.size());
   if (!previous->row.empty()) {
-    const WallTime sampled_at = table.to_sample_time(entry.expires_at);
+    const WallTime sampled_at = table.to_sample_time(latest.expires_at);
     const WallTime expires_at = table.to_sample_time(previous->expires_at) + table.valid_for;
     history.is_interrupted =
         expires_at <= std::max(now, sampled_at) || program::is_missing_sample(table, previous->row);
@@ -28,20 +29,31 @@ std::optional<SampleHistory> find_sample_history(const state::RowStore& rows,
 }
 
 std::optional<WallTime> find_last_data_time(const program::Table& table,
-                                            const state::RowEntry& entry,
+                                            const state::Version& latest,
                                             const site::StepTracker& steps) {
-  const ByteView stored = entry.get_latest_row();
+  const ByteView stored = latest.row;
   if (stored.empty()) {
     return std::nullopt;
   }
   if (!program::is_missing_sample(table, stored)) [[likely]] {
-    return table.to_sample_time(entry.expires_at);
+    return table.to_sample_time(latest.expires_at);
   }
   const std::optional<Row> row = program::decode_last_data(table, stored);
   if (!row) {
     return std::nullopt;
   }
   return steps.to_steady_time(std::get<WallTime>((*row)[table.time_column]));
+}
+
+bool is_retired(const state::RowStore& rows, ByteView key, const state::Version& latest) {
+  if (latest.row.empty()) {
+    return true;
+  }
+  const state::RowEntry* entry = rows.find_row(key);
+  return entry != nullptr &&
+         std::ranges::any_of(participant::list_intents(*entry), [&](const auto& intent) {
+           return intent.is_committed && intent.timestamp >= latest.timestamp;
+         });
 }
 
 }  // namespace firmdb::rules

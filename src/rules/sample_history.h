@@ -1,4 +1,4 @@
-// What the rules with Rule::needs_every_sample must know of a sensor's previous sample.
+// What rules must know of a sensor's stored samples.
 #pragma once
 
 #include "program/catalog.h"
@@ -15,16 +15,18 @@ struct SampleHistory {
   bool is_interrupted = false;
 };
 
-/// `sample` is the latest version of `entry`. Returns nullopt if the previous one is no longer
+/// `sample` is the latest version of sensor `key`. Returns nullopt if the previous one is no longer
 /// readable, which cannot be while `sample` is being stored.
-std::optional<SampleHistory> find_sample_history(const state::RowStore& rows,
-                                                 const program::Table& table,
-                                                 const state::RowEntry& entry, const Row& sample,
-                                                 WallTime now);
+std::optional<SampleHistory> find_sample_history(const state::SensorStore& sensors,
+                                                 const program::Table& table, ByteView key,
+                                                 const Row& sample, WallTime now);
 
-/// The steady time of the latest sample of `entry` that had data, if there is one.
+/// The steady time of the last sample that had data, as of a sensor's `latest` version.
 std::optional<WallTime> find_last_data_time(const program::Table& table,
-                                            const state::RowEntry& entry,
+                                            const state::Version& latest,
                                             const site::StepTracker& steps);
+
+/// Whether the sensor `key` has no sample, or will have none once a committed DELETE is applied.
+bool is_retired(const state::RowStore& rows, ByteView key, const state::Version& latest);
 
 }  // namespace firmdb::rules

@@ -3,6 +3,7 @@
 #include "program/key.h"
 #include "program/missing_data.h"
 #include "program/rule_index.h"
+#include "rules/sample_history.h"
 
 namespace firmdb::rules {
 namespace {
@@ -26,6 +27,11 @@ std::optional<Duration> find_expiry_interval(const program::Table& table) {
     }
   }
   return table.valid_for;
+}
+
+/// Whether `latest` has expired, whatever its sample time.
+bool is_expired_early(const program::Table& table, const state::Version& latest) {
+  return latest.is_released || program::is_missing_sample(table, latest.row);
 }
 
 }  // namespace
@@ -98,43 +104,46 @@ void TimeRules::watch_stored_readings() {
   program::KeyRange& range = unwatched_ranges_.back();
   const program::Table& table = *catalog_->find_table(program::get_table_id(range.begin));
   std::size_t row_count = 0;
-  context_.state.rows.visit_range(range, [&](const state::RowEntry& row) {
-    const program::Key& key = state::RowStore::Map::get_key(row);
+  const auto watch_sensor = [&](ByteView key, const state::Version& latest) {
     if (++row_count > kRowsPerStep) {
       range.begin = key;
       return false;
     }
-    if (!row.row.empty() && program::is_missing_sample(table, row.get_latest_row())) {
+    if (is_expired_early(table, latest)) {
       schedule_event(key, context_.node.now.monotonic);
-    } else if (!row.row.empty()) {
-      watch_reading(table, key, row.expires_at);
+    } else if (!latest.row.empty()) {
+      watch_reading(table, key, latest.expires_at);
     }
     return true;
-  });
+  };
+  const state::SensorStore& sensors = context_.state.rows.sensors;
+  if (const state::SensorTable* stored = sensors.find_table(range.begin)) {
+    sensors.visit_range(*stored, range, true, watch_sensor);
+  }
   if (row_count <= kRowsPerStep) {
     unwatched_ranges_.pop_back();
   }
 }
 
 void TimeRules::raise_expiry_event(const program::Key& key, WallTime event_time) {
-  const state::RowEntry* entry = context_.state.rows.find_row(key);
-  if (entry == nullptr || entry->get_latest_row().empty()) {
+  const state::Version latest = context_.state.rows.sensors.find_latest(key);
+  if (is_retired(context_.state.rows, key, latest)) {
     return;
   }
   const program::Table& table = *catalog_->find_table(program::get_table_id(key));
-  if (context_.node.get_steady_time() < table.to_sample_time(entry->expires_at) + table.valid_for &&
-      !program::is_missing_sample(table, entry->get_latest_row())) {
-    watch_reading(table, key, entry->expires_at);
+  if (context_.node.get_steady_time() < table.to_sample_time(latest.expires_at) + table.valid_for &&
+      !is_expired_early(table, latest)) {
+    watch_reading(table, key, latest.expires_at);
     return;
   }
-  const std::optional<Row> row = program::decode_last_data(table, entry->get_latest_row());
+  const std::optional<Row> row = program::decode_last_data(table, latest.row);
   // Site time is never later than steady time.
-  const WallTime last_data_time = row && program::is_missing_sample(table, entry->get_latest_row())
+  const WallTime last_data_time = row && program::is_missing_sample(table, latest.row)
                                       ? std::get<WallTime>((*row)[table.time_column])
-                                      : table.to_sample_time(entry->expires_at);
-  if (row && episodes_.handle_event({*catalog_, table, RuleEvent::kExpiry, key, *row, event_time,
-                                     entry->timestamp, false, last_data_time})) {
-    context_.state.rows.find_or_insert_row(key).episode_free_term = {};
+                                      : table.to_sample_time(latest.expires_at);
+  if (row) {
+    episodes_.handle_event({*catalog_, table, RuleEvent::kExpiry, key, *row, event_time,
+                            latest.timestamp, false, last_data_time});
   }
   schedule_event(key, context_.node.now.monotonic + expiry_intervals_[table.id].repeat_interval);
 }

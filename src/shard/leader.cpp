@@ -110,7 +110,9 @@ void Leader::handle_queued_messages() {
 void Leader::prefetch_site_message(const site::Message& message, PrefetchStage stage) const {
   if (const auto* read = std::get_if<site::Read>(&message)) {
     for (const site::ReadItem& item : read->items) {
-      context_.state.rows.prefetch_row(item.range.begin, stage);
+      const std::uint32_t key_hash = state::hash_key(item.range.begin);
+      context_.state.rows.prefetch_row(key_hash, stage);
+      context_.state.rows.sensors.prefetch_sensor(key_hash, stage);
     }
   } else if (const auto* resolve = std::get_if<site::Resolve>(&message)) {
     voter_.prefetch_resolve(*resolve, stage);
@@ -119,9 +121,10 @@ void Leader::prefetch_site_message(const site::Message& message, PrefetchStage s
 
 std::size_t Leader::apply_next_entry() {
   const ByteView records = context_.log.get_next_records();
+  const std::size_t byte_count = records.size() - context_.log.get_next_sample_bytes();
   context_.state.apply_records(records, *this);
   context_.log.on_entry_applied();
-  return records.size();
+  return byte_count;
 }
 
 void Leader::handle_rejection(ShardId sender, const site::Rejection& rejection) {
@@ -330,8 +333,9 @@ MonotonicTime Leader::poll() {
   run_tasks();
   context_.log.run_passed_barriers();
   const MonotonicTime recheck_at = catalog_ ? episodes_.poll(*catalog_) : MonotonicTime::max();
-  const MonotonicTime rules_at = std::min(
-      {time_rules_.poll(), order_.get_next_time(), handoffs_.poll(), expected_firings_.poll()});
+  const MonotonicTime release_at = catalog_ ? release_.poll(*catalog_) : MonotonicTime::max();
+  const MonotonicTime rules_at = std::min({release_at, time_rules_.poll(), order_.get_next_time(),
+                                           handoffs_.poll(), expected_firings_.poll()});
   const MonotonicTime coordinator_at = coordinator_.poll();
   // This site's own votes share an entry with their block. What else they cause needs another poll.
   const bool has_local_messages = !context_.router.get_local_messages().empty();

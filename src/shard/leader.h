@@ -8,6 +8,7 @@
 #include "participant/witness.h"
 
 #include "rules/expected_firing_monitor.h"
+#include "rules/reading_release.h"
 #include "sched/poll_budget.h"
 #include "shard/arming_confirmer.h"
 #include "shard/catalog_service.h"
@@ -60,7 +61,8 @@ class Leader final : public state::StateObserver {
   bool has_transaction(const TransactionId& id) {
     return coordinator_.find_transaction(id) != nullptr;
   }
-  /// Applies the oldest of the term's entries, and returns the size of its records.
+  /// Applies the oldest of the term's entries, and returns the size of its records without the
+  /// samples, which were stored on arrival.
   std::size_t apply_next_entry();
 
   /// Runs timers and a bounded number of tasks, and proposes their records. Returns when to call it
@@ -79,6 +81,7 @@ class Leader final : public state::StateObserver {
   [[nodiscard]] state::RowEntry* find_written_row(std::size_t index) const override {
     return intents_.get_scheduled_row(index);
   }
+  void on_sensor_retired(ByteView key) override { episodes_.on_sensor_retired(key); }
   void on_writes_applied(std::size_t write_count) override {
     intents_.on_writes_applied(write_count);
   }
@@ -172,6 +175,7 @@ class Leader final : public state::StateObserver {
   rules::EpisodeTracker episodes_{context_, firings_, coordinator_, order_};
   rules::TimeRules time_rules_{context_, episodes_};
   rules::ReadingIngest ingest_{context_, episodes_, time_rules_};
+  rules::ReadingRelease release_{context_};
 
   OutcomeService outcomes_{context_, link_, coordinator_};
   CatalogService catalog_service_;

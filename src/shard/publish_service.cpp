@@ -5,8 +5,9 @@
 namespace firmdb::shard {
 namespace {
 
-/// A request beyond this bound is dropped, and its client sends it again.
-constexpr std::size_t kMaxQueuedBytes = std::size_t{4} << 20U;
+/// A request waits for half of its table's `valid_for`, within these bounds.
+constexpr Duration kMinQueueDelay = std::chrono::milliseconds(20);
+constexpr Duration kMaxQueueDelay = std::chrono::seconds(1);
 /// Several times what a poll stores, so that a backlog collapses before it is stored.
 constexpr std::size_t kDecodedBytesPerPoll = std::size_t{40} << 10U;
 constexpr std::size_t kMaxPendingReplies = 16'384;
@@ -48,45 +49,87 @@ Handling PublishService::handle_publish(const Caller& caller, protocol::Publish&
                                                          .error = std::move(error)});
     return Handling::kDone;
   }
-  QueuedPublish publish{caller.peer, table->id, std::move(request)};
-  if (queue_.empty() && can_ingest()) {
+  const Duration max_delay = std::clamp(table->valid_for / 2, kMinQueueDelay, kMaxQueueDelay);
+  QueuedPublish publish{caller.peer, table->id, std::move(request),
+                        context_.node.now.monotonic + max_delay};
+  if (queue_.empty() && decoded_bytes_in_poll_ < kDecodedBytesPerPoll && can_ingest(table->id)) {
     ingest_publish(publish);
-  } else if (queued_bytes_ < kMaxQueuedBytes) {
-    queued_bytes_ += sizeof publish + publish.request.rows.size();
-    queue_.push_back(std::move(publish));
+    return Handling::kDone;
+  }
+  queue_.push_request(std::move(publish), caller.catalog->get_rank(table->id));
+  while (const std::optional<QueuedPublish> excess = queue_.pop_excess()) {
+    refuse_publish(*excess);
   }
   return Handling::kDone;
 }
 
-bool PublishService::can_ingest() const {
-  return decoded_bytes_in_poll_ < kDecodedBytesPerPoll && !ingest_.get_backlog().is_full() &&
-         pending_replies_.size() < kMaxPendingReplies;
+bool PublishService::can_ingest(program::TableId table) const {
+  const rules::ReadingBacklog* backlog = ingest_.get_backlogs().find_backlog(table);
+  const auto replies = awaiting_backlog_.find(table);
+  return (backlog == nullptr || !backlog->is_full()) &&
+         (replies == awaiting_backlog_.end() || replies->second.size() < kMaxPendingReplies);
+}
+
+void PublishService::refuse_publish(const QueuedPublish& publish) {
+  context_.node.metrics.increment(site::Counter::kPublishesRefused);
+  link_.send_reply(
+      publish.peer,
+      protocol::PublishReply{
+          .request_id = publish.request.request_id,
+          .error = Error{Reason::kOverload,
+                         fmt::format("site {} receives more readings than it can store",
+                                     context_.get_site())}},
+      0);
 }
 
 void PublishService::ingest_publish(const QueuedPublish& publish) {
   const protocol::Publish& request = publish.request;
-  decoded_bytes_in_poll_ += sizeof publish + request.rows.size();
-  PendingReply& pending =
-      pending_replies_.emplace_back(PendingReply{publish.peer, {request.request_id}});
+  decoded_bytes_in_poll_ += publish.get_byte_count();
+  PendingReply pending{publish.peer,
+                       {request.request_id},
+                       pacing_.add_request(publish.peer, context_.node.now.monotonic)};
   if (const program::Table* table = catalog_->find_table(publish.table)) {
     ingest_.ingest_rows(*catalog_, *table, request, pending.reply);
   } else {
     pending.reply.error = make_unknown_table_error("reading table", request.table);
   }
-  pending.end_sequence = ingest_.get_backlog().get_end_sequence();
-  release_replies();
+  if (const rules::ReadingBacklog* backlog = ingest_.get_backlogs().find_backlog(publish.table)) {
+    pending.end_sequence = backlog->get_end_sequence();
+    awaiting_backlog_[publish.table].push_back(std::move(pending));
+  } else {
+    await_log(std::move(pending));
+  }
 }
 
+void PublishService::await_log(PendingReply pending) {
+  if (!pending.is_deferrable && context_.log.has_unsealed_samples()) {
+    context_.log.request_entry();
+  }
+  pending.entry_count = context_.log.get_sample_entry_count();
+  awaiting_log_.push_back(std::move(pending));
+}
+
+// A backlog that has emptied is erased, and its successor numbers its entries from 0 again. So this
+// follows each store_backlog().
 void PublishService::release_replies() {
-  for (; !pending_replies_.empty() &&
-         pending_replies_.front().end_sequence <= ingest_.get_backlog().get_first_sequence();
-       pending_replies_.pop_front()) {
-    context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
-                           [this, pending = std::move(pending_replies_.front())] {
-                             link_.send_reply(
-                                 pending.peer, pending.reply,
-                                 std::max<Priority>(context_.node.policy.top_criticality, 1) - 1);
-                           });
+  for (auto table = awaiting_backlog_.begin(); table != awaiting_backlog_.end();) {
+    const rules::ReadingBacklog* backlog = ingest_.get_backlogs().find_backlog(table->first);
+    const std::uint64_t first_sequence =
+        backlog != nullptr ? backlog->get_first_sequence() : UINT64_MAX;
+    std::deque<PendingReply>& replies = table->second;
+    for (; !replies.empty() && replies.front().end_sequence <= first_sequence;
+         replies.pop_front()) {
+      await_log(std::move(replies.front()));
+    }
+    table = replies.empty() ? awaiting_backlog_.erase(table) : std::next(table);
+  }
+  for (; !awaiting_log_.empty() &&
+         context_.log.is_passed({.entry_count = awaiting_log_.front().entry_count});
+       awaiting_log_.pop_front()) {
+    pacing_.finish_request(awaiting_log_.front().peer, context_.node.now.monotonic,
+                           context_.log.get_latency());
+    link_.send_reply(awaiting_log_.front().peer, awaiting_log_.front().reply,
+                     std::max<Priority>(context_.node.policy.top_criticality, 1) - 1);
   }
 }
 
@@ -95,16 +138,26 @@ MonotonicTime PublishService::poll() {
   if (!catalog_) {
     return MonotonicTime::max();
   }
-  for (; !queue_.empty() && can_ingest(); queue_.pop_front()) {
-    queued_bytes_ -= sizeof(QueuedPublish) + queue_.front().request.rows.size();
-    ingest_publish(queue_.front());
+  const MonotonicTime now = context_.node.now.monotonic;
+  const auto is_ready = [this](program::TableId table) { return can_ingest(table); };
+  while (!queue_.empty() && decoded_bytes_in_poll_ < kDecodedBytesPerPoll) {
+    const std::optional<QueuedPublish> publish = queue_.pop_request(is_ready);
+    if (!publish) {
+      break;
+    }
+    if (publish->expires_at > now) {
+      ingest_publish(*publish);
+    } else {
+      decoded_bytes_in_poll_ += sizeof *publish;
+      refuse_publish(*publish);
+    }
   }
   decoded_bytes_in_poll_ = 0;
   ingest_.store_backlog(*catalog_);
   release_replies();
-  const bool has_work = (!queue_.empty() && can_ingest()) ||
-                        (!ingest_.get_backlog().empty() && !ingest_.is_log_full());
-  return has_work ? context_.node.now.monotonic : MonotonicTime::max();
+  const bool has_work =
+      (!queue_.empty() && queue_.has_request(is_ready)) || ingest_.can_store_backlog(*catalog_);
+  return has_work ? now : MonotonicTime::max();
 }
 
 }  // namespace firmdb::shard

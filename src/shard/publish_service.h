@@ -1,10 +1,13 @@
-// Serves Publish requests, and queues those beyond one poll's share of the thread.
+// Serves Publish requests. Those beyond one poll's share of the thread wait, undecoded, in the
+// order of their tables' ranks: docs/overload.md#readings.
 #pragma once
 
 #include <deque>
 
 #include "rules/reading_ingest.h"
 #include "shard/client_link.h"
+#include "shard/publish_queue.h"
+#include "shard/publisher_pacing.h"
 
 namespace firmdb::shard {
 
@@ -20,21 +23,21 @@ class PublishService {
   MonotonicTime poll();
 
  private:
-  struct QueuedPublish {
-    PeerId peer{};
-    program::TableId table = 0;
-    protocol::Publish request;
-  };
-
   struct PendingReply {
     PeerId peer{};
     protocol::PublishReply reply;
-    /// The reply waits for the entries of the reading backlog below this sequence.
+    /// Its client does not wait for it.
+    bool is_deferrable = false;
+    /// It waits for the entries of its table's backlog below this sequence, and then for this many
+    /// log entries.
     std::uint64_t end_sequence = 0;
+    std::uint64_t entry_count = 0;
   };
 
-  [[nodiscard]] bool can_ingest() const;
+  [[nodiscard]] bool can_ingest(program::TableId table) const;
   void ingest_publish(const QueuedPublish& publish);
+  void refuse_publish(const QueuedPublish& publish);
+  void await_log(PendingReply pending);
   void release_replies();
 
   site::LeaderContext& context_;
@@ -42,11 +45,12 @@ class PublishService {
   /// The leader's current catalog.
   const txn::CatalogPointer& catalog_;
   rules::ReadingIngest& ingest_;
-  /// Oldest first.
-  std::deque<QueuedPublish> queue_;
-  std::size_t queued_bytes_ = 0;
+  PublishQueue queue_;
+  PublisherPacing pacing_;
   std::size_t decoded_bytes_in_poll_ = 0;
-  std::deque<PendingReply> pending_replies_;
+  /// Each is oldest first, and none of the first kind is empty.
+  std::map<program::TableId, std::deque<PendingReply>> awaiting_backlog_;
+  std::deque<PendingReply> awaiting_log_;
 };
 
 }  // namespace firmdb::shard

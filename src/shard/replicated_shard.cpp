@@ -341,7 +341,7 @@ void ReplicatedShard::on_leadership_lost() {
   leader_.reset();
   is_rollback_suspected_ = false;
   router_.set_own_term({});
-  state_->rows.discard_unlogged_readings();
+  state_->rows.sensors.discard_unlogged_samples();
 }
 
 bool ReplicatedShard::write_snapshot_chunk(ByteWriter& chunk) {

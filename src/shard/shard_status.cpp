@@ -107,7 +107,9 @@ protocol::StatusReply ReplicatedShard::get_status() const {
   add_sample("firmdb_replication_last_index", replica.last_index);
   add_sample("firmdb_replication_election_timeout_seconds",
              std::chrono::duration<double>(replica.election_timeout).count());
-  add_sample("firmdb_rows", state_->rows.get_map().size());
+  add_sample("firmdb_rows",
+             state_->rows.get_map().size() + state_->rows.sensors.get_sensor_count());
+  add_sample("firmdb_episodes", state_->episodes.size());
   add_sample("firmdb_voted_blocks", state_->votes.get_map().size());
   add_sample("firmdb_home_blocks", state_->home_blocks.size());
   add_sample("firmdb_witnessed_blocks", state_->witnessed_blocks.size());

@@ -100,8 +100,8 @@ WallTime LogWriter::get_eviction_time() const {
 
 MonotonicTime LogWriter::poll() {
   update_timestamp_offset();
-  if (!is_entry_needed_) {
-    return MonotonicTime::max();
+  if (!is_entry_needed_ && (!has_unsealed_samples() || samples_due_at_ > node_.now.monotonic)) {
+    return has_unsealed_samples() ? samples_due_at_ : MonotonicTime::max();
   }
   if (!is_expedited_ && applied_count_ >= kUnspacedEntryCount) {
     // Each entry costs several wake-ups on every replica, so a busy site spaces them.
@@ -148,15 +148,49 @@ void LogWriter::seal_entry() {
   }
   peer_points_.clear();
   encode_alternative<state::Record>(entry_, sealed_clock_);
+  const ByteView samples = samples_.get_view();
+  if (!samples.empty()) {
+    ByteWriter records = std::exchange(entry_, take_buffer());
+    encode_alternative<state::Record>(
+        entry_, state::ReadingBatchRecord{samples_.get_sample_count(), samples});
+    entry_.write_raw(records.get_view());
+    recycle_buffer(std::move(records));
+  }
   FIRMDB_ASSERT(entry_.size() <= replication::kMaxEntryBytes);
   log_.propose_entry(state::compress_entry(entry_.get_view(), compressed_entry_));
   unapplied_bytes_ += entry_.size();
   node_.metrics.increment(Counter::kLogBytes, entry_.size());
-  unapplied_entries_.push_back({node_.now.monotonic, std::exchange(entry_, {})});
+  unapplied_sample_bytes_ += samples.size();
+  unapplied_entries_.push_back({node_.now.monotonic, std::exchange(entry_, take_buffer()),
+                                samples_.get_last_timestamp(), samples.size()});
+  samples_.clear();
+}
+
+ByteWriter LogWriter::take_buffer() {
+  ByteWriter buffer;
   if (!spare_buffers_.empty()) {
-    entry_ = std::move(spare_buffers_.back());
+    buffer = std::move(spare_buffers_.back());
     spare_buffers_.pop_back();
   }
+  return buffer;
+}
+
+void LogWriter::recycle_buffer(ByteWriter buffer) {
+  if (spare_buffers_.size() < kMaxSpareBuffers) {
+    buffer.clear();
+    spare_buffers_.push_back(std::move(buffer));
+  }
+}
+
+std::uint64_t LogWriter::protect_samples(Timestamp timestamp) {
+  const auto entry = std::ranges::find_if(unapplied_entries_, [&](const UnappliedEntry& unapplied) {
+    return unapplied.last_timestamp >= timestamp;
+  });
+  if (entry != unapplied_entries_.end()) {
+    return applied_count_ + (entry - unapplied_entries_.begin()) + 1;
+  }
+  request_entry();
+  return get_appended_entry_count();
 }
 
 void LogWriter::record_clock_bases() {
@@ -216,10 +250,8 @@ void LogWriter::on_entry_applied() {
   UnappliedEntry entry = std::move(unapplied_entries_.front());
   unapplied_entries_.pop_front();
   unapplied_bytes_ -= entry.records.size();
-  if (spare_buffers_.size() < kMaxSpareBuffers) {
-    entry.records.clear();
-    spare_buffers_.push_back(std::move(entry.records));
-  }
+  unapplied_sample_bytes_ -= entry.sample_bytes;
+  recycle_buffer(std::move(entry.records));
   ++applied_count_;
   // A running mean whose samples are capped, so that one pause or disk stall barely moves it.
   // Sparse samples weigh more: an estimate that is too high refuses work and so causes few entries.

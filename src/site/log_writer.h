@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "site/node_context.h"
 #include "site/path_delay.h"
+#include "state/sample_batch.h"
 
 namespace firmdb::site {
 
@@ -17,6 +18,9 @@ namespace firmdb::site {
 inline constexpr Duration kHorizonLag = kAnswerGrace + std::chrono::milliseconds(5);
 /// How long a timestamp stays readable, unless old versions exceed their memory limit.
 inline constexpr Duration kVersionRetention = std::chrono::seconds(1);
+
+/// How long a sample that nothing waits for can stay out of the log.
+inline constexpr Duration kMaxSampleDelay = std::chrono::milliseconds(10);
 
 /// The limit of one encoded record. The rest of an entry is for the earlier records of an
 /// AtomicGroup, and for those that end every entry.
@@ -70,6 +74,26 @@ class LogWriter {
     return barrier;
   }
 
+  /// Adds `sample` to the next entry's state::ReadingBatchRecord. Its timestamp is the latest that
+  /// was assigned. That entry is due after kMaxSampleDelay, or once its samples are worth its cost.
+  void append_sample(const state::LoggedSample& sample) {
+    if (!has_unsealed_samples()) {
+      samples_due_at_ = node_.now.monotonic + kMaxSampleDelay;
+    }
+    samples_.add_sample(sample);
+    is_entry_needed_ = is_entry_needed_ || samples_.get_view().size() >= kPromptSampleBytes;
+    seal_full_entry();
+  }
+  [[nodiscard]] bool has_unsealed_samples() const { return samples_.get_sample_count() > 0; }
+  /// get_appended_entry_count(), including the entry of the unsealed samples.
+  [[nodiscard]] std::uint64_t get_sample_entry_count() const {
+    return get_appended_entry_count() + (has_unsealed_samples() && !is_entry_needed_ ? 1 : 0);
+  }
+  /// Returns the Barrier::entry_count after which the appended samples up to `timestamp` are
+  /// applied, and requests that entry.
+  std::uint64_t protect_samples(Timestamp timestamp);
+  [[nodiscard]] std::size_t get_unapplied_sample_bytes() const { return unapplied_sample_bytes_; }
+
   /// Puts `record` first in the next entry, because a message that any record of that entry causes
   /// has the entry's index, and must name the new run with it.
   void start_run(const state::RunRecord& record);
@@ -94,6 +118,9 @@ class LogWriter {
   /// The records of the next entry to apply, which therefore needs no decompression.
   [[nodiscard]] ByteView get_next_records() const {
     return unapplied_entries_.front().records.get_view();
+  }
+  [[nodiscard]] std::size_t get_next_sample_bytes() const {
+    return unapplied_entries_.front().sample_bytes;
   }
   void on_entry_applied();
 
@@ -165,11 +192,15 @@ class LogWriter {
 
  private:
   static constexpr std::size_t kEntryBytes = std::size_t{48} << 10U;
+  static constexpr std::size_t kPromptSampleBytes = std::size_t{16} << 10U;
   static constexpr std::size_t kMaxGroupBytes = std::size_t{512} << 10U;
 
   struct UnappliedEntry {
     MonotonicTime sealed_at;
     ByteWriter records;
+    /// Of its samples, or 0.
+    Timestamp last_timestamp{};
+    std::size_t sample_bytes = 0;
   };
   struct HeldAction {
     Barrier barrier;
@@ -178,10 +209,14 @@ class LogWriter {
 
   void seal_entry();
   void seal_full_entry() {
-    if (entry_.size() >= (group_depth_ > 0 ? kMaxGroupBytes : kEntryBytes)) {
+    if (entry_.size() + samples_.get_view().size() >=
+        (group_depth_ > 0 ? kMaxGroupBytes : kEntryBytes)) {
       seal_entry();
     }
   }
+  /// Returns an empty buffer.
+  ByteWriter take_buffer();
+  void recycle_buffer(ByteWriter buffer);
   void advance_oldest_readable();
   /// Adds a state::BootRecord for each replica's machine once, and whenever its clock has drifted.
   void record_clock_bases();
@@ -197,6 +232,9 @@ class LogWriter {
   /// How far timestamps lead site time, after some site's clocks have been ahead.
   Duration timestamp_offset_{};
   ByteWriter entry_;
+  state::SampleBatchWriter samples_;
+  MonotonicTime samples_due_at_;
+  std::size_t unapplied_sample_bytes_ = 0;
   std::vector<state::PeerPointRecord> peer_points_;
   /// The buffers of applied entries.
   std::vector<ByteWriter> spare_buffers_;

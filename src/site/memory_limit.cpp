@@ -18,6 +18,8 @@ constexpr std::size_t kWarningPercent = 75;
 constexpr std::size_t kBasePercent = 100 - kMaxCriticality;
 /// New sensors cannot take the memory of the top class, or of known sensors' longer readings.
 constexpr Criticality kNewSensorCriticality = kMaxCriticality - 1;
+/// Released sensors that report again may exceed the limit by this fraction of it.
+constexpr std::size_t kReturnReserveDivisor = 4;
 /// No byte of encoded work grows the estimate by more than this.
 constexpr std::size_t kMaxGrowthPerByte = state::estimate_row_bytes(1, 1);
 constexpr std::size_t kMinEpisodeLimitBytes = std::size_t{64} << 20U;
@@ -38,10 +40,11 @@ std::size_t compute_content_size(ByteView row) {
 }
 
 /// Negative if the row shrinks. A change of numbers alone is never growth.
-std::int64_t compute_growth(ByteView key, ByteView old_row, ByteView new_row) {
+std::int64_t compute_growth(ByteView key, ByteView old_row, ByteView new_row,
+                            std::size_t (*estimate_bytes)(std::size_t, std::size_t)) {
   const std::int64_t growth =
-      static_cast<std::int64_t>(state::estimate_row_bytes(key.size(), new_row.size())) -
-      static_cast<std::int64_t>(state::estimate_row_bytes(key.size(), old_row.size()));
+      static_cast<std::int64_t>(estimate_bytes(key.size(), new_row.size())) -
+      static_cast<std::int64_t>(estimate_bytes(key.size(), old_row.size()));
   const bool is_only_encoding_longer =
       growth > 0 && !old_row.empty() &&
       compute_content_size(new_row) <= compute_content_size(old_row);
@@ -117,20 +120,26 @@ std::int64_t MemoryLimit::compute_write_growth(ByteView row,
       old_row = state::apply_operation(old_row, write, scratch);
     }
   }
-  return compute_growth(operation.key, old_row,
-                        state::apply_operation(old_row, operation, scratch));
+  return compute_growth(operation.key, old_row, state::apply_operation(old_row, operation, scratch),
+                        state::estimate_row_bytes);
 }
 
 std::optional<Error> MemoryLimit::check_reading(ByteView key, ByteView row) const {
-  if (has_capacity(state::estimate_row_bytes(key.size(), row.size()), kNewSensorCriticality))
-      [[likely]] {
+  const std::size_t byte_count = state::estimate_sensor_bytes(key.size(), row.size());
+  if (has_capacity(byte_count, kNewSensorCriticality)) [[likely]] {
     return std::nullopt;
   }
-  const state::RowEntry* entry = rows_.find_row(key);
-  if (entry == nullptr || entry->row.empty()) {
+  const state::Version latest = rows_.sensors.find_latest(key);
+  if (latest.row.empty()) {
     return make_limit_error(site_, "readings of new sensors");
   }
-  const std::int64_t growth = compute_growth(key, entry->get_latest_row(), row);
+  if (latest.is_released) {
+    // Other rows may have taken its memory during an outage of its feed, and it must return.
+    return get_used_bytes() + byte_count <= limit_bytes_ + (limit_bytes_ / kReturnReserveDivisor)
+               ? std::nullopt
+               : std::optional(make_limit_error(site_, "the reading of a sensor that was silent"));
+  }
+  const std::int64_t growth = compute_growth(key, latest.row, row, state::estimate_sensor_bytes);
   if (admits_growth(growth, kMaxCriticality)) {
     return std::nullopt;
   }

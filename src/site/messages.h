@@ -79,6 +79,7 @@ struct ReadItem {
   LockMode lock = LockMode::kNone;
   /// As in program::ReadRequest.
   std::uint64_t page_columns = 0;
+  program::SampleFilter sample_filter;
 };
 
 /// Reads at `snapshot`, or at the site's current timestamp if any item takes a lock.
@@ -192,6 +193,7 @@ struct ValidatedRead {
   Timestamp read_at{};
   /// The read found no row.
   bool is_empty = false;
+  program::SampleFilter sample_filter;
 };
 
 /// Makes a validation one of a block's statement, which keeps the locks. It omits the reads whose

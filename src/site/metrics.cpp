@@ -7,25 +7,19 @@
 namespace firmdb::site {
 namespace {
 
-constexpr std::array kCounterNames{"readings_accepted",  "readings_ignored",
-                                   "readings_rejected",  "readings_early",
-                                   "readings_collapsed", "rule_firings",
-                                   "episode_retries",    "abandoned_retries",
-                                   "episode_probes",     "skipped_firings",
-                                   "order_waits",        "unordered_firings",
-                                   "attempts",           "blocks",
-                                   "predicted_children", "adopted_children",
-                                   "restarts",           "restarts_denied",
-                                   "exact_fallbacks",    "forced_waits",
-                                   "skipped_sites",      "read_waits",
-                                   "prepare_waits",      "preemptions",
-                                   "validations",        "validation_waits",
-                                   "revocations",        "home_ballots",
-                                   "witness_ballots",    "inherited_attempts",
-                                   "inherited_firings",  "handoffs",
-                                   "relayed_messages",   "leaderships",
-                                   "clock_steps",        "malformed_messages",
-                                   "log_bytes"};
+constexpr std::array kCounterNames{"readings_accepted",  "readings_ignored",   "readings_rejected",
+                                   "readings_early",     "readings_collapsed", "publishes_refused",
+                                   "rule_firings",       "episode_retries",    "abandoned_retries",
+                                   "episode_probes",     "skipped_firings",    "order_waits",
+                                   "unordered_firings",  "attempts",           "blocks",
+                                   "predicted_children", "adopted_children",   "restarts",
+                                   "restarts_denied",    "exact_fallbacks",    "forced_waits",
+                                   "skipped_sites",      "read_waits",         "prepare_waits",
+                                   "preemptions",        "validations",        "validation_waits",
+                                   "revocations",        "home_ballots",       "witness_ballots",
+                                   "inherited_attempts", "inherited_firings",  "handoffs",
+                                   "relayed_messages",   "leaderships",        "clock_steps",
+                                   "malformed_messages", "log_bytes"};
 static_assert(kCounterNames.size() == static_cast<std::size_t>(Counter::kMaxValue) + 1);
 
 void append_reason_samples(const std::string& name, const protocol::Metric::Label& label,

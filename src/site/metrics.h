@@ -18,6 +18,7 @@ enum class Counter : std::uint8_t {
   kReadingsRejected,
   kReadingsEarly,
   kReadingsCollapsed,
+  kPublishesRefused,
   kRuleFirings,
   kEpisodeRetries,
   kAbandonedRetries,

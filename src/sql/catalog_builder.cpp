@@ -1,6 +1,7 @@
 #include "sql/catalog_builder.h"
 
 #include "program/rule_set.h"
+#include "program/table_ranks.h"
 #include "program/write_template.h"
 #include "sql/compile_limits.h"
 #include "sql/compiler.h"
@@ -69,6 +70,7 @@ class CatalogBuilder {
       compile_bodies();
     }
     check_retry_shapes(catalog_, added_rule_ids_, positions_, inheritance_);
+    catalog_.table_ranks = program::rank_reading_tables(catalog_);
     catalog_.roles = RoleSet(definitions_).list_roles();
     for (const auto& role : catalog_.roles) {
       catalog_.roles_by_name.emplace(role->name, role.get());
@@ -245,6 +247,7 @@ class CatalogBuilder {
   void attach_rules() {
     catalog_.rules = rules_;
     for (std::shared_ptr<Table>& table : catalog_.tables) {
+      rules_->finish_index(*table);
       if (const program::RuleIndex* index = rules_->find_index(table->id);
           index != table->rule_index) {
         // An earlier version may share the table.

@@ -155,7 +155,8 @@ void check_writable(const Scope& scope, const Node& statement, const Table& tabl
   // A client compiles a plain INSERT of readings to publish its rows; the executor rejects it.
   const bool is_publish = scope.infers_parameters && statement.get_type() == "InsertStmt" &&
                           !statement["onConflictClause"] && !statement["returningList"];
-  if (table.kind == program::TableKind::kReading && !is_publish) {
+  if (table.kind == program::TableKind::kReading && !is_publish &&
+      statement.get_type() != "DeleteStmt") {
     statement["relation"].throw_error("{}", program::kReadingWriteMessage);
   }
   const bool changes_hold_off =
@@ -163,6 +164,24 @@ void check_writable(const Scope& scope, const Node& statement, const Table& tabl
       (statement.get_type() == "DeleteStmt" || is_restore(scope, statement));
   if (table.kind == program::TableKind::kSystem && !changes_hold_off) {
     statement["relation"].throw_error("system table {} is read-only", table.name);
+  }
+}
+
+// Invariant (P3): no transaction uses a value of an expired reading.
+void check_retirement_columns(const Node& statement, const Query& query) {
+  const Table& table = *query.scan.table;
+  program::ColumnMask columns = query.scan.filter != nullptr ? query.scan.filter->columns : 0;
+  for (const Expression* output : query.outputs) {
+    columns |= output->columns;
+  }
+  columns &= ~program::get_column_bit(table.time_column);
+  for (const program::ColumnIndex column : table.primary_key) {
+    columns &= ~program::get_column_bit(column);
+  }
+  if (columns != 0) {
+    statement["relation"].throw_error(
+        "DELETE on reading table {} can use only its primary key and {}, not column {}", table.name,
+        table.columns[table.time_column].name, table.columns[std::countr_zero(columns)].name);
   }
 }
 
@@ -180,7 +199,10 @@ CompiledQuery compile_modification(Scope& scope, const Node& statement, QueryKin
   CompiledQuery compiled;
   Query& query = *compiled.query;
   query.kind = kind;
-  query.scan = {.table = &table, .is_for_update = true};
+  query.scan = {
+      .table = &table,
+      .is_for_update = true,
+      .retires_sensors = kind == QueryKind::kDelete && table.kind == program::TableKind::kReading};
   query.cell_count = table.columns.size();
   if (kind == QueryKind::kInsert) {
     compile_values(scope, statement, query);
@@ -189,6 +211,10 @@ CompiledQuery compile_modification(Scope& scope, const Node& statement, QueryKin
   if (kind != QueryKind::kInsert) {
     Conditions conditions;
     bind_conditions(scope, statement["whereClause"], conditions);
+    if (!conditions.fresh_columns.empty() && query.scan.retires_sensors) {
+      statement["relation"].throw_error("DELETE cannot use is_fresh(): compare {} with a time",
+                                        table.columns[table.time_column].name);
+    }
     plan_scan(scope, conditions.conjuncts, query.scan);
     query.scan.columns = program::kAllColumns;
     query.scan.skips_unreachable_sites = !conditions.reachable_columns.empty();
@@ -204,6 +230,9 @@ CompiledQuery compile_modification(Scope& scope, const Node& statement, QueryKin
     compile_set_clause(scope, statement["targetList"], query);
   }
   resolve_outputs(scope, compiled);
+  if (query.scan.retires_sensors) {
+    check_retirement_columns(statement, query);
+  }
   if (scope.has_column_reference) {
     require_privilege(scope, &Role::readable_tables, table);
   }

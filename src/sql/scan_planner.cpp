@@ -84,6 +84,22 @@ const Expression* make_precondition(Scope& scope, const KeyPredicates& predicate
   return make_conjunction(scope, std::move(conditions));
 }
 
+/// Returns Scan::max_sample_time.
+const Expression* find_max_sample_time(const Table& table, const ExpressionList& conjuncts) {
+  for (const Expression* conjunct : conjuncts) {
+    if (conjunct->operation != Operation::kLess && conjunct->operation != Operation::kLessOrEqual) {
+      continue;
+    }
+    const Expression* column = conjunct->operands[0];
+    const Expression* bound = conjunct->operands[1];
+    if (column->operation == Operation::kColumn && column->index == table.time_column &&
+        bound->columns == 0 && !has_subquery(bound)) {
+      return bound;
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void bind_conditions(Scope& scope, const Node& clause, Conditions& conditions) {
@@ -143,6 +159,7 @@ void plan_scan(Scope& scope, const ExpressionList& conjuncts, program::Scan& sca
       scan.columns |= conjunct->columns;
     }
   }
+  scan.max_sample_time = scan.retires_sensors ? find_max_sample_time(table, conjuncts) : nullptr;
   scan.key_filter = make_conjunction(scope, std::move(key_filters));
   scan.filter = make_conjunction(scope, std::move(filters));
 }

@@ -110,6 +110,9 @@ void apply_record(ApplyContext& context, const ResolveRecord& record) {
 void apply_record(ApplyContext& context, const ApplyRecord& record) {
   context.observer.on_writes_applied(context.state.votes.apply_writes(
       record, [&](std::size_t index) { return context.observer.find_written_row(index); }));
+  for (const program::Key& key : context.state.rows.sensors.take_retired_keys()) {
+    context.observer.on_sensor_retired(key);
+  }
 }
 
 void apply_record(ApplyContext& context, const WatermarkRecord& record) {

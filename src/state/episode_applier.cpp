@@ -32,9 +32,6 @@ void apply_record(ApplyContext& context, RestoredEpisodeRecord& record) {
     row.episodes.push_back(std::move(record.episode));
     context.state.count_episodes(row);
   }
-  if (context.state.rows.find_row(record.key) != nullptr) {
-    context.state.rows.find_or_insert_row(record.key).episode_free_term = {};
-  }
 }
 
 void apply_record(ApplyContext& context, const PickupRecord& record) {

@@ -34,7 +34,8 @@ std::uint32_t hash_key(Id id) {
 }
 
 /// `KeyOf()(node)` returns a node's key, which must not change while the node is indexed.
-template <typename Node, typename KeyOf>
+/// A collision costs a cache miss, so by default most buckets stay empty.
+template <typename Node, typename KeyOf, std::size_t kBucketsPerNode = 3>
 class HashIndex {
  public:
   using Key = std::invoke_result_t<KeyOf, const Node&>;
@@ -51,12 +52,11 @@ class HashIndex {
     return nullptr;
   }
 
-  /// Each of these starts the cache misses that the next, and then find(), would wait for.
-  void prefetch_bucket(std::uint32_t hash) const {
-    __builtin_prefetch(static_cast<const void*>(&get_bucket(hash)));
-  }
-  void prefetch_node(std::uint32_t hash) const {
-    if (const HashLink* link = get_bucket(hash)) {
+  /// Each stage starts the cache misses that the next, and then find(), would wait for.
+  void prefetch(std::uint32_t hash, PrefetchStage stage) const {
+    if (stage == PrefetchStage::kBucket) {
+      __builtin_prefetch(static_cast<const void*>(&get_bucket(hash)));
+    } else if (const HashLink* link = get_bucket(hash)) {
       prefetch_object(*static_cast<const Node*>(link));
     }
   }
@@ -83,8 +83,6 @@ class HashIndex {
   }
 
  private:
-  /// A collision costs a cache miss, so most buckets stay empty.
-  static constexpr std::size_t kBucketsPerNode = 3;
   static constexpr std::size_t kSegmentSize = 2048;
   using Segment = std::array<HashLink*, kSegmentSize>;
 

@@ -2,12 +2,16 @@
 
 namespace firmdb::state {
 
-void apply_record(ApplyContext& context, const ReadingRecord& record) {
-  context.state.rows.apply_reading(record);
+void apply_record(ApplyContext& context, const ReadingBatchRecord& record) {
+  context.state.rows.sensors.apply_record(record);
+}
+
+void apply_record(ApplyContext& context, const ReadingReleaseRecord& record) {
+  context.state.rows.sensors.apply_record(record);
 }
 
 void apply_record(ApplyContext& context, const TimeGapRecord& /*record*/) {
-  context.state.rows.expire_readings(context.state.clock.ceiling);
+  context.state.rows.sensors.expire_readings(context.state.clock.ceiling);
   std::vector<TransactionId> dependent_ids;
   context.state.firings.visit_all([&](const Firing& firing) {
     if (firing.lineage.has_data_deadline()) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "program/catalog.h"
+
 namespace firmdb::state {
 namespace {
 
@@ -35,30 +37,9 @@ RowEntry& RowStore::find_or_insert_row(ByteView key, std::uint32_t key_hash) {
   return row;
 }
 
-std::pair<Version, std::uint32_t> RowStore::find_version(const RowEntry& row,
-                                                         Timestamp timestamp) const {
+Version RowStore::find_version(const RowEntry& row, Timestamp timestamp) const {
   Version version = row.get_latest();
-  std::uint32_t newer_count = 0;
-  for (; version.timestamp > timestamp; ++newer_count) {
-    version = old_versions_.get_version(version.previous);
-  }
-  return {version, newer_count};
-}
-
-bool RowStore::has_recent_version(const RowEntry& row, ByteView value) const {
-  constexpr int kMaxVersionCount = 256;
-  Version version = row.get_latest();
-  for (int count = 1;
-       count < kMaxVersionCount && version.row != value && version.timestamp > oldest_readable_;
-       ++count) {
-    version = old_versions_.get_version(version.previous);
-  }
-  return version.row == value;
-}
-
-Version RowStore::get_latest_logged(const RowEntry& row) const {
-  Version version = row.get_latest();
-  for (std::uint32_t count = 0; count < row.unlogged_count; ++count) {
+  while (version.timestamp > timestamp) {
     version = old_versions_.get_version(version.previous);
   }
   return version;
@@ -70,35 +51,19 @@ void RowStore::add_version(RowEntry& row, const StoredVersion& version) {
                    old_versions_.add_version(row.get_latest(), version.timestamp), version.row});
 }
 
-void RowStore::add_unlogged_reading(RowEntry& row, const ReadingRecord& record) {
-  add_version(row, {record.timestamp, record.expires_at, record.row});
-  ++row.unlogged_count;
-  unlogged_readings_.push_back(&row);
-}
-
-void RowStore::apply_reading(const ReadingRecord& record) {
-  if (unlogged_readings_.empty()) {
-    add_unlogged_reading(find_or_insert_row(record.key), record);
+void RowStore::restore_row(ByteView key, const StoredVersion& version) {
+  // Only readings and hold-offs have an expiry.
+  if (version.expires_at != WallTime() && program::get_table_id(key) != program::kHoldOffsTable) {
+    sensors.add_sample({key, version.row, version.timestamp, version.expires_at});
+  } else {
+    add_version(find_or_insert_row(key), version);
   }
-  RowEntry& row = *unlogged_readings_.front();
-  unlogged_readings_.pop_front();
-  rows_.prepare_update(row);
-  --row.unlogged_count;
-}
-
-void RowStore::discard_unlogged_readings() {
-  for (RowEntry* row : unlogged_readings_) {
-    if (row->unlogged_count > 0) {
-      set_latest(*row, get_latest_logged(*row));
-      row->unlogged_count = 0;
-    }
-  }
-  unlogged_readings_.clear();
 }
 
 void RowStore::collect_garbage(Timestamp oldest_readable) {
   oldest_readable_ = std::max(oldest_readable_, oldest_readable);
   old_versions_.drop_versions(oldest_readable_);
+  sensors.collect_garbage(oldest_readable_, freed_deletes_);
   const std::size_t row_count = memory_.get_total().row_count;
   const std::size_t slot_count = rows_.size() > row_count + (row_count / 8) + kMinGarbageRows
                                      ? kFastCollectedSlotsPerCall
@@ -110,11 +75,12 @@ void RowStore::collect_garbage(Timestamp oldest_readable) {
 
 void RowStore::finish_restore(Timestamp ceiling) {
   oldest_readable_ = ceiling;
+  sensors.finish_restore(ceiling);
   freed_deletes_.add_unknown_deletes(ceiling);
 }
 
 void RowStore::collect_row(RowEntry& row) {
-  if (row.overlay != nullptr || row.unlogged_count > 0) {
+  if (row.overlay != nullptr) {
     return;
   }
   const ByteView key = Map::get_key(row);
@@ -135,9 +101,10 @@ void RowStore::collect_row(RowEntry& row) {
 void RowStore::set_catalog(const CatalogHead& head) {
   next_table_id_ = head.next_id;
   table_ids_ = {head.table_ids.begin(), head.table_ids.end()};
-  for (RowMemory* memory : {&memory_, &episode_memory_}) {
-    memory->remove_tables([this](program::TableId id) { return is_table_dropped(id); });
-  }
+  const auto is_dropped = [this](program::TableId id) { return is_table_dropped(id); };
+  memory_.remove_tables(is_dropped);
+  episode_memory_.remove_tables(is_dropped);
+  sensors.drop_tables(is_dropped);
 }
 
 void RowStore::resize_episodes(ByteView key, std::size_t old_size, std::size_t new_size) {

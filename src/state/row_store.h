@@ -1,16 +1,13 @@
-// A site's multi-version rows, durable and reading alike, indexed for point and range access.
+// A site's multi-version durable rows, indexed for point and range access, and its readings.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
-#include <vector>
-
-#include "program/quiet_range.h"
 #include "state/freed_deletes.h"
 #include "state/records.h"
 #include "state/row_memory.h"
+#include "state/sensor_store.h"
 #include "state/stable_map.h"
 #include "state/version_log.h"
 
@@ -26,22 +23,17 @@ struct StoredVersion {
 /// The base class of what a leader attaches to a row that has intents.
 struct RowOverlay {};
 
-/// Holds the latest version inline, so that a typical access touches one piece of memory.
+/// Holds the latest version inline, so that a typical access touches one piece of memory. A sensor
+/// has one only for the intents of a DELETE.
 struct RowEntry {
   /// Timestamp{} if the row has no version.
   Timestamp timestamp{};
+  /// Hold-offs only.
   WallTime expires_at;
-  VersionAddress previous;
+  VersionAddress previous{};
   RowBuffer row;
   /// Not replicated: set while the leader has intents on the row, all of which follow its version.
   RowOverlay* overlay = nullptr;
-  /// On a leader, the number of trailing versions whose ReadingRecord is not applied yet.
-  std::uint32_t unlogged_count = 0;
-  /// Not replicated: the leader of this term knows that the row has no open episode.
-  Term episode_free_term{};
-  /// Not replicated: no rule of catalog version `quiet_version` matches a sample in `quiet_range`.
-  program::CatalogVersion quiet_version = 0;
-  program::QuietRange quiet_range;
 
   [[nodiscard]] ByteView get_latest_row() const { return {row.data(), row.size()}; }
   [[nodiscard]] Version get_latest() const {
@@ -89,32 +81,15 @@ class RowStore {
     }
   }
 
-  /// Returns the newest version at or below `timestamp`, which must be readable, and the number of
-  /// newer ones.
-  [[nodiscard]] std::pair<Version, std::uint32_t> find_version(const RowEntry& row,
-                                                               Timestamp timestamp) const;
-  /// Returns nullopt if the version before the latest is no longer readable.
-  [[nodiscard]] std::optional<Version> find_previous_version(const RowEntry& row) const {
-    return row.timestamp > oldest_readable_ ? std::optional(old_versions_.get_version(row.previous))
-                                            : std::nullopt;
-  }
-  /// Whether one of the newest readable versions of `row` is `value`.
-  [[nodiscard]] bool has_recent_version(const RowEntry& row, ByteView value) const;
-  [[nodiscard]] Version get_latest_logged(const RowEntry& row) const;
+  /// Returns the newest version at or below `timestamp`, which must be readable.
+  [[nodiscard]] Version find_version(const RowEntry& row, Timestamp timestamp) const;
   void add_version(RowEntry& row, const StoredVersion& version);
-
-  /// Leader only: makes a reading visible when its record is appended. A result that depends on it
-  /// must not leave the node until the record is applied.
-  void add_unlogged_reading(RowEntry& row, const ReadingRecord& record);
-  void apply_reading(const ReadingRecord& record);
-  void discard_unlogged_readings();
+  /// Adds a durable row, a hold-off or a sensor from a snapshot.
+  void restore_row(ByteView key, const StoredVersion& version);
 
   /// Advances the oldest readable timestamp, and frees old versions and rows in a few slots.
   void collect_garbage(Timestamp oldest_readable);
   [[nodiscard]] Timestamp get_oldest_readable() const { return oldest_readable_; }
-  /// Makes the readings with a version up to `timestamp` stale, whatever their `expires_at`.
-  void expire_readings(Timestamp timestamp) { newest_expired_version_ = timestamp; }
-  [[nodiscard]] Timestamp get_newest_expired_version() const { return newest_expired_version_; }
   [[nodiscard]] const FreedDeletes& get_freed_deletes() const { return freed_deletes_; }
   /// A snapshot holds only each row's last version, so no history below `ceiling` is restored.
   void finish_restore(Timestamp ceiling);
@@ -123,16 +98,22 @@ class RowStore {
   [[nodiscard]] bool is_table_dropped(ByteView key) const;
 
   /// The estimated memory of the present rows of the tables that are not dropped.
-  [[nodiscard]] std::size_t get_row_bytes() const { return memory_.get_total().byte_count; }
+  [[nodiscard]] std::size_t get_row_bytes() const {
+    return memory_.get_total().byte_count + sensors.get_sensor_bytes();
+  }
   /// The same for the open episodes of those rows.
   [[nodiscard]] std::size_t get_episode_bytes() const {
     return episode_memory_.get_total().byte_count;
   }
   /// The sizes are RowEpisodes::estimate_bytes().
   void resize_episodes(ByteView key, std::size_t old_size, std::size_t new_size);
-  [[nodiscard]] std::size_t get_old_version_bytes() const { return old_versions_.get_byte_count(); }
+  [[nodiscard]] std::size_t get_old_version_bytes() const {
+    return old_versions_.get_byte_count() + sensors.get_old_version_bytes();
+  }
 
   Map& get_map() { return rows_; }
+
+  SensorStore sensors;
 
  private:
   void set_latest(RowEntry& row, const Version& version);
@@ -144,9 +125,7 @@ class RowStore {
   VersionLog old_versions_;
   RowMemory memory_;
   RowMemory episode_memory_;
-  std::deque<RowEntry*> unlogged_readings_;
   Timestamp oldest_readable_{};
-  Timestamp newest_expired_version_{};
   FreedDeletes freed_deletes_;
   std::size_t collection_cursor_ = 0;
   bool has_collected_previous_row_ = false;

@@ -14,7 +14,6 @@ constexpr std::size_t kPrefetchedRecordCount = 24;
 void prefetch_record(ShardState& state, const Record& record, PrefetchStage stage) {
   visit_alternative(
       boost::hana::overload(
-          [&](const ReadingRecord& body) { state.rows.prefetch_row(body.key, stage); },
           [&](const EpisodeRecord& body) { state.episodes.prefetch(body.key, stage); },
           [&](const VoteRecord& body) { state.votes.get_map().prefetch(body.header.id, stage); },
           [&](const ResolveRecord& body) { state.votes.get_map().prefetch(body.block, stage); },

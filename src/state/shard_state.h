@@ -1,5 +1,5 @@
 // Everything that a shard replicates. apply_records() is a deterministic function of the log; a
-// leader additionally holds unlogged readings, which it discards when it stops leading.
+// leader additionally holds unlogged samples, which it discards when it stops leading.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -49,6 +49,8 @@ class StateObserver {
   /// The row of write `index` of the ApplyRecord that is being applied, or nullptr to look it up.
   [[nodiscard]] virtual RowEntry* find_written_row(std::size_t /*index*/) const { return nullptr; }
   virtual void on_writes_applied(std::size_t /*write_count*/) {}
+  /// A later sample may have registered the sensor again.
+  virtual void on_sensor_retired(ByteView /*key*/) {}
   virtual void on_block_logged(const BlockId& /*id*/) {}
   /// Called for each group of the record's slots that share a `state` afterwards, unless home has
   /// chosen their outcome.

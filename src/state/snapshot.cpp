@@ -23,14 +23,17 @@ struct ItemLoader {
     state.outcomes.newest_evicted_deadline = item.newest_evicted_deadline;
   }
   void operator()(const TimeGapItem& item) const {
-    state.rows.expire_readings(item.newest_expired_version);
+    state.rows.sensors.expire_readings(item.newest_expired_version);
   }
   void operator()(IncarnationTable& item) const { state.incarnations = std::move(item); }
   void operator()(SiteHistory& item) const { state.history = std::move(item); }
   void operator()(CatalogChunk& item) const { state.apply_catalog_chunk(std::move(item)); }
   void operator()(const StreamOriginRecord& item) const { state.set_stream_origins(item); }
-  void operator()(const RowItem& item) const {
-    state.rows.add_version(state.rows.find_or_insert_row(item.key), item.value);
+  void operator()(const RowItem& item) const { state.rows.restore_row(item.key, item.value); }
+  void operator()(const ReleasedSensorsItem& item) const {
+    if (!state.rows.sensors.restore_released(item.block)) {
+      reader.set_failed();
+    }
   }
   void operator()(MapItem<BlockId, VotedBlock>& item) const {
     VotedBlock& block = state.votes.get_map().find_or_insert(item.key);
@@ -235,6 +238,27 @@ void SnapshotWriter::add_events(const EventStore& events) {
   add_shared<BatchItem>(true, events.committed_batches);
 }
 
+void SnapshotWriter::add_sensors(SensorStore& sensors) {
+  auto blocks = sensors.begin_snapshot([this](ByteView key, const Version& version) {
+    if (version.is_released) {
+      add_item(ReleasedSensorsItem{
+          encode_bytes(ReleasedSensor{key, version.timestamp, version.expires_at, version.row})});
+    } else {
+      add_item(RowItem{program::Key(key), {version.timestamp, version.expires_at, version.row}});
+    }
+  });
+  cleanups_.emplace_back([&sensors] { sensors.end_snapshot(); });
+  sources_.emplace_back([&sensors] { return sensors.continue_snapshot(); });
+  sources_.emplace_back([this, blocks = std::move(blocks)]() mutable {
+    if (blocks.empty()) {
+      return false;
+    }
+    add_item(ReleasedSensorsItem{*blocks.front()});
+    blocks.pop_front();
+    return true;
+  });
+}
+
 void SnapshotWriter::add_client_state(const ShardState& state) {
   for (const ScriptRecord& record : state.scripts.get_records()) {
     add_item(record);
@@ -269,7 +293,7 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
     add_item(MapItem<Key, Mapped>{key, value});
   };
   add_item(ClockItem{state.clock, state.outcomes.newest_evicted_deadline});
-  add_item(TimeGapItem{state.rows.get_newest_expired_version()});
+  add_item(TimeGapItem{state.rows.sensors.get_newest_expired_version()});
   add_item(StreamOriginRecord{state.changes.get_origin(), state.outcomes.records.get_origin()});
   add_item(state.incarnations);
   add_item(state.history);
@@ -297,11 +321,12 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
     }
   });
   add_map(state.votes.get_map(), save_entry);
-  add_map(state.rows.get_map(), [save_entry, &state](const program::Key& key, const RowEntry& row) {
-    if (const Version version = state.rows.get_latest_logged(row); !version.row.empty()) {
-      save_entry(key, StoredVersion{version.timestamp, version.expires_at, version.row});
+  add_map(state.rows.get_map(), [save_entry](const program::Key& key, const RowEntry& row) {
+    if (!row.row.empty()) {
+      save_entry(key, StoredVersion{row.timestamp, row.expires_at, row.get_latest_row()});
     }
   });
+  add_sensors(state.rows.sensors);
   add_map(state.home_blocks, save_entry);
   add_map(state.witnessed_blocks, save_entry);
   add_map(state.firings, save_entry);

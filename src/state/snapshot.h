@@ -32,6 +32,7 @@ class SnapshotWriter {
   /// Saves an `Item{tag, *element}` for each of `elements`.
   template <typename Item, typename Tag, typename Element>
   void add_shared(Tag tag, std::deque<std::shared_ptr<const Element>> elements);
+  void add_sensors(SensorStore& sensors);
   void add_client_state(const ShardState& state);
   template <typename Owner>
   void add_groups(Owner owner, const GroupedRecords& records);

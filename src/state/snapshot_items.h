@@ -39,6 +39,11 @@ struct BatchItem {
 template <typename Part>
 using HeldItem = MapItem<bool, Part>;
 
+struct ReleasedSensorsItem {
+  /// A ReleasedSensors::Block.
+  ByteView block;
+};
+
 using RowItem = MapItem<program::Key, StoredVersion>;
 /// A new item takes a tag from the range of its role; see state/records.h.
 using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                                //
@@ -69,6 +74,7 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<34, MapItem<std::uint32_t, ArmingHistory>>,   //
                               Tagged<35, FenceRecord>,                             //
                               Tagged<36, BootRecord>,                              //
+                              Tagged<49, ReleasedSensorsItem>,                     //
                               Tagged<56, MapItem<program::Key, RowEpisodes>>,      //
                               Tagged<57, MapItem<Bytes, EndedEpisode>>,            //
                               Tagged<58, AbandonedAction>,                         //

@@ -24,11 +24,7 @@ class StableMap {
 
   /// Prefetches one `stage` of find() for a key whose hash_key() is `hash`.
   void prefetch_hash(std::uint32_t hash, PrefetchStage stage) const {
-    if (stage == PrefetchStage::kBucket) {
-      index_.prefetch_bucket(hash);
-    } else {
-      index_.prefetch_node(hash);
-    }
+    index_.prefetch(hash, stage);
   }
   void prefetch(const KeyView& key, PrefetchStage stage) const {
     prefetch_hash(hash_key(key), stage);

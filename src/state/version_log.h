@@ -9,20 +9,19 @@
 
 namespace firmdb::state {
 
-struct VersionAddress {
-  /// 0: there is no such version.
-  std::uint64_t block = 0;
-  std::uint32_t offset = 0;
-};
+/// The number of a block, then 16 bits of an offset in it. 0: there is no such version.
+enum class VersionAddress : std::uint64_t {};
 
 /// The default is the absent row that precedes a row's first version.
 struct Version {
   Timestamp timestamp{};
   /// Readings only.
   WallTime expires_at;
-  VersionAddress previous;
+  VersionAddress previous{};
   /// Empty for an absent row. Valid until the store changes.
   ByteView row;
+  /// It is a reading that its site has released, so it is stale and may lack its values.
+  bool is_released = false;
 };
 
 class VersionLog {
@@ -41,8 +40,8 @@ class VersionLog {
       byte_count_ += capacity;
     }
     Block& block = blocks_.back();
-    const VersionAddress address{first_block_ + blocks_.size() - 1,
-                                 static_cast<std::uint32_t>(block.data.size())};
+    const VersionAddress address{((first_block_ + blocks_.size() - 1) << kOffsetBits) +
+                                 block.data.size()};
     block.data.append(encoded);
     prefetch_tail(block.data.data() + block.data.size(), encoded.size());
     block.superseded_at = std::max(block.superseded_at, superseded_at);
@@ -50,11 +49,11 @@ class VersionLog {
   }
 
   /// Requires that the version was superseded above every timestamp passed to drop_versions().
-  [[nodiscard]] Version get_version(const VersionAddress& address) const {
+  [[nodiscard]] Version get_version(VersionAddress address) const {
     Version version;
-    if (address.block != 0) {
-      ByteReader reader(
-          ByteView(blocks_.at(address.block - first_block_).data).substr(address.offset));
+    if (const auto bits = static_cast<std::uint64_t>(address); bits != 0) {
+      const ByteView block = blocks_.at((bits >> kOffsetBits) - first_block_).data;
+      ByteReader reader(block.substr(bits % (std::uint64_t{1} << kOffsetBits)));
       decode_from(reader, version);
     }
     return version;
@@ -72,6 +71,8 @@ class VersionLog {
 
  private:
   static constexpr std::size_t kBlockBytes = std::size_t{56} << 10U;
+  static constexpr unsigned kOffsetBits = 16;
+  static_assert(kBlockBytes <= std::size_t{1} << kOffsetBits);
   /// The encoding of a Version without its row.
   static constexpr std::size_t kMaxHeaderBytes = 40;
 

@@ -210,6 +210,11 @@ void VoteStore::apply_write(const PendingWrite& write) {
   const ByteView old_row = row.get_latest_row();
   const ByteView new_row = apply_operation(old_row, write.operation, row_scratch_);
   if (old_row.empty() && new_row.empty()) {
+    if (rows_.sensors.find_table(write.operation.key) != nullptr) {
+      // Like a sample, it is no change of the stream. The version tells the leader of the delete.
+      rows_.sensors.retire_sensor(write.operation.key, timestamp);
+      rows_.add_version(row, {.timestamp = timestamp});
+    }
     return;
   }
   if (program::get_table_id(write.operation.key) == program::kHoldOffsTable) [[unlikely]] {

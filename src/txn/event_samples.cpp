@@ -37,23 +37,18 @@ Bytes find_firing_sample(const state::RowStore& rows, const Transaction& transac
     return {};
   }
   const program::Table* table = transaction.catalog->find_table(program::get_table_id(link->key));
-  const state::RowEntry* entry = rows.find_row(link->key);
-  if (table == nullptr || entry == nullptr) {
+  if (table == nullptr) {
     return {};
   }
   // An expiry event is later than its sample.
-  state::Version version = entry->get_latest();
+  state::Version version = rows.sensors.find_latest(link->key);
   for (std::size_t count = 0; count < kMaxSampleCount && !version.row.empty(); ++count) {
     if (!program::is_missing_sample(*table, version.row) &&
         table->to_sample_time(version.expires_at) <=
             transaction.info.event_time + transaction.lineage.step_offset) {
       return encode_firing_sample(*table, program::to_visible_row(*table, Bytes(version.row)));
     }
-    if (version.timestamp <= rows.get_oldest_readable()) {
-      break;
-    }
-    const Timestamp previous{static_cast<std::uint64_t>(version.timestamp) - 1};
-    version = rows.find_version(*entry, previous).first;
+    version = rows.sensors.find_previous(link->key, version).value_or(state::Version());
   }
   return {};
 }

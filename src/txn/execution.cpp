@@ -213,8 +213,8 @@ std::optional<program::ExecutionResult> Execution::execute_step(Transaction& tra
                             effects)
           : execute_deferred(execution, source, effects);
   context_.node.charge_steps(result.step_count);
-  if (source.has_unlogged_reading() && transaction.client) {
-    run.barrier.entry_count = context_.log.get_appended_entry_count();
+  if (transaction.client) {
+    source.protect_samples(run.barrier);
   }
   if (result.needs_paging || result.step_count > kMaxInlineSteps || source.has_withheld_rows()) {
     return std::nullopt;

@@ -173,8 +173,8 @@ void Execution::read_for_background_run(BackgroundRun& run, ReadSet::Entry& entr
   AttemptReadSource source(context_, run.reads, transaction->info.id, attempt.snapshot,
                            run.locks_all_reads);
   source.read_local_rows(entry);
-  if (source.has_unlogged_reading() && transaction->client) {
-    attempt.barrier.entry_count = context_.log.get_appended_entry_count();
+  if (transaction->client) {
+    source.protect_samples(attempt.barrier);
   }
 }
 

@@ -173,7 +173,7 @@ std::vector<site::ReadItem> ReadSet::list_pending_items(ShardId shard) const {
         entry.request.get_shard() == shard && entry.is_pending()) {
       items.reserve(4);
       items.push_back({index, entry.request.range, entry.request.row_limit, entry.lock,
-                       entry.request.page_columns});
+                       entry.request.page_columns, entry.request.sample_filter});
     }
   }
   return items;
@@ -182,7 +182,7 @@ std::vector<site::ReadItem> ReadSet::list_pending_items(ShardId shard) const {
 std::optional<std::uint32_t> ReadSet::fill_validation(ShardId shard,
                                                       site::Validate& request) const {
   // The varints and the timestamp of an encoded ValidatedRead.
-  constexpr std::size_t kMaxFixedFieldBytes = 4 * kMaxVarintBytes;
+  constexpr std::size_t kMaxFixedFieldBytes = 6 * kMaxVarintBytes;
   constexpr std::size_t kMaxRequestBytes = kMaxMessageBytes / 4;
   std::size_t byte_count = 0;
   for (std::uint32_t index = request.first_read; index < entries_.size(); ++index) {
@@ -199,7 +199,8 @@ std::optional<std::uint32_t> ReadSet::fill_validation(ShardId shard,
     if (byte_count > kMaxRequestBytes && !request.reads.empty()) {
       return index;
     }
-    request.reads.push_back({range, entry.request.row_limit, *entry.read_at, entry.is_empty});
+    request.reads.push_back({range, entry.request.row_limit, *entry.read_at, entry.is_empty,
+                             entry.request.sample_filter});
   }
   return std::nullopt;
 }
@@ -217,12 +218,14 @@ void AttemptReadSource::read_local_rows(ReadSet::Entry& entry) {
   read.step_offset = context_.node.steps.get_offset();
   read.forward_offset = context_.log.get_forward_offset();
   read.stable_since = context_.node.steps.get_stable_since();
+  read.sample_filter = request.sample_filter;
+  read.steady_time = context_.node.get_steady_time();
   read.read_range(request.range, request.row_limit, &entry.rows);
   context_.node.charge_rows(read.cost, 0);
   range_cost_ += is_bounded ? read.cost : 0;
   if (read.is_complete()) {
     reads_.complete_entry(entry, snapshot_);
-    has_unlogged_reading_ |= read.has_unlogged_reading;
+    newest_unlogged_sample_ = std::max(newest_unlogged_sample_, read.newest_unlogged_sample);
   } else {
     // The read service repeats the read, and these rows are not counted.
     entry.rows = std::vector<program::StoredRow>();

@@ -105,7 +105,13 @@ class AttemptReadSource final : public program::ReadSource {
   void read_local_rows(ReadSet::Entry& entry);
   /// read_rows() then calls Entry::raise_snapshot_age() for `execution`.
   void track_snapshot_age(program::ExecutionContext& execution) { execution_ = &execution; }
-  [[nodiscard]] bool has_unlogged_reading() const { return has_unlogged_reading_; }
+  /// Makes `barrier` wait until the samples that were read are logged.
+  void protect_samples(site::Barrier& barrier) const {
+    if (newest_unlogged_sample_ != Timestamp{}) {
+      barrier.entry_count =
+          std::max(barrier.entry_count, context_.log.protect_samples(newest_unlogged_sample_));
+    }
+  }
   /// Rows that have arrived were withheld because of the bound, so the run's result is void.
   [[nodiscard]] bool has_withheld_rows() const { return has_withheld_rows_; }
 
@@ -118,7 +124,7 @@ class AttemptReadSource final : public program::ReadSource {
   program::ExecutionContext* execution_ = nullptr;
   std::size_t range_cost_ = 0;
   bool has_withheld_rows_ = false;
-  bool has_unlogged_reading_ = false;
+  Timestamp newest_unlogged_sample_{};
 };
 
 }  // namespace firmdb::txn

@@ -72,5 +72,63 @@ TEST_F(ReadingTest, SampleSpreadIsBounded) {
             std::vector<Row>{{6.0}});
 }
 
+class SampleLoggingTest : public EngineTest {
+ public:
+  /// Publishes every 500 us for `duration`, without waiting. Returns the last result.
+  Future<PublishResult> stream_samples(Duration duration) {
+    Future<PublishResult> result;
+    for (const WallTime end = cluster.get_time() + duration; cluster.get_time() < end;) {
+      result = submit_flow(0, 0, ++sample_count);
+      run_for(500us);
+    }
+    return result;
+  }
+
+  std::uint64_t count_entries() { return get_leader(0).get_shard().get_status().applied_index; }
+
+  /// Counts the replies that `window_size` callers of one client get in a second.
+  int count_blocking_publishes(int window_size) {
+    std::vector<Future<PublishResult>> results(window_size);
+    int count = 0;
+    for (const WallTime end = cluster.get_time() + 1s; cluster.get_time() < end; run_for(50us)) {
+      for (int line = 0; line < window_size; ++line) {
+        if (!results[line] || results[line]->value) {
+          results[line] = submit_flow(0, 1 + line, 1);
+          ++count;
+        }
+      }
+    }
+    return count;
+  }
+
+  int sample_count = 0;
+};
+
+TEST_F(SampleLoggingTest, SamplesOfAStreamShareEntries) {
+  stream_samples(50ms);
+  const std::uint64_t first_count = count_entries();
+  const Future<PublishResult> last = stream_samples(500ms);
+  EXPECT_LT(count_entries() - first_count, 80);
+  run_for(15ms);
+  ASSERT_TRUE(last->value);
+  EXPECT_EQ(last->value->accepted_count, 1);
+}
+
+TEST_F(SampleLoggingTest, ReadOfAStreamedSampleWaitsForOneLogWrite) {
+  stream_samples(50ms);
+  for (int count = 0; count < 10; ++count) {
+    const Submission query = submit_sql(3, "SELECT mw FROM flow WHERE site = 0 AND line = 0");
+    stream_samples(31ms);
+    EXPECT_THAT(wait_for_answer(query), is_committed());
+    EXPECT_LT(query.get_latency(), kRoundTrip + 5ms);
+  }
+}
+
+TEST_F(SampleLoggingTest, CallersThatWaitKeepTheirRate) {
+  const int single_count = count_blocking_publishes(1);
+  EXPECT_GT(single_count, 400);
+  EXPECT_GT(count_blocking_publishes(3), 3 * single_count * 9 / 10);
+}
+
 }  // namespace
 }  // namespace firmdb::sim

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
+#include "program/key.h"
 #include "state/snapshot.h"
 
 namespace firmdb::migration {
@@ -106,6 +107,17 @@ Description MigratedState::describe_state() const {
                 state::StoredVersion{row.timestamp, row.expires_at, row.get_latest_row()});
     }
   });
+  const state::SensorStore& sensors = shard_->rows.sensors;
+  for (const auto& [id, table] : sensors.get_tables()) {
+    const program::Key prefix = program::make_table_prefix(id);
+    sensors.visit_range(
+        *table, {prefix, program::make_prefix_end(prefix)}, true,
+        [&](ByteView key, const state::Version& latest) {
+          add_value(description, "row", program::Key(key),
+                    state::StoredVersion{latest.timestamp, latest.expires_at, latest.row});
+          return true;
+        });
+  }
   return description;
 }
 

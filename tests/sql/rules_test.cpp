@@ -48,6 +48,32 @@ class RulesTest : public testing::Test {
   TestDatabase database;
 };
 
+TEST(TableRanks, FollowTheCascadesOfRules) {
+  std::string script;
+  for (const char* table : {"unused", "minor", "context", "source", "computed", "shadowed"}) {
+    script += fmt::format(
+        "CREATE TABLE {} (site integer PRIMARY KEY, mw integer, sampled_at timestamptz) WITH "
+        "(site_column = site, time_column = sampled_at, valid_for = '1s');",
+        table);
+  }
+  const TestDatabase database(script + R"(
+    CREATE PROCEDURE note() LANGUAGE plpgsql AS $$ BEGIN END $$;
+    CREATE PROCEDURE confirm() LANGUAGE plpgsql AS $$ BEGIN
+      IF EXISTS (SELECT 1 FROM context) THEN PERFORM trigger_transaction(note(), criticality => 12); END IF;
+    END $$;
+    CREATE PROCEDURE inspect() LANGUAGE plpgsql AS $$ BEGIN CALL confirm(); END $$;
+    CREATE RULE a AS ON UPDATE TO minor DO ALSO SELECT trigger_transaction(note());
+    CREATE RULE b AS ON UPDATE TO source DO ALSO SELECT trigger_transaction(inspect(), criticality => 3);
+    CREATE RULE c AS ON UPDATE TO computed DO ALSO SELECT trigger_transaction(note(), criticality => NEW.mw);
+    CREATE RULE d AS ON UPDATE TO shadowed DO ALSO
+      SELECT trigger_transaction(note(), criticality => 15, shadow => true);)");
+  const std::map<std::string, int> expected{{"unused", 0},  {"minor", 8},     {"context", 12},
+                                            {"source", 12}, {"computed", 15}, {"shadowed", 0}};
+  for (const auto& [name, rank] : expected) {
+    EXPECT_EQ(database.catalog->get_rank(database.catalog->find_table(name)->id), rank) << name;
+  }
+}
+
 TEST_F(RulesTest, ReadingFiresCheckThatTriggersAction) {
   const Row reading = {0, 7, 1600.0, kTestTime};
   EXPECT_THAT(match_rules("line_flow", RuleEvent::kReading, reading), ElementsAre("overload"));

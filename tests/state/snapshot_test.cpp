@@ -130,7 +130,7 @@ TEST(Snapshot, KeepsTheCeilingOfATimeGap) {
   source.apply_record(TimeGapRecord{});
   StateFixture restored;
   ASSERT_NO_FATAL_FAILURE(copy_through_snapshot(source, restored));
-  EXPECT_EQ(restored.state.rows.get_newest_expired_version(), Timestamp{7});
+  EXPECT_EQ(restored.state.rows.sensors.get_newest_expired_version(), Timestamp{7});
 }
 
 TEST(Snapshot, RestoresAChunkWithoutATimeGapItem) {
@@ -145,7 +145,7 @@ TEST(Snapshot, RestoresAChunkWithoutATimeGapItem) {
   encode_to(chunk, StreamOriginRecord{100, 200});
   StateFixture restored;
   ASSERT_TRUE(restore_chunk(restored.state, chunk.get_view()));
-  EXPECT_EQ(restored.state.rows.get_newest_expired_version(), Timestamp{});
+  EXPECT_EQ(restored.state.rows.sensors.get_newest_expired_version(), Timestamp{});
   EXPECT_EQ(restored.state.changes.get_origin(), 100);
 }
 

@@ -57,7 +57,7 @@ struct StateFixture {
   }
 
   void put_row(ByteView key, std::int64_t value) {
-    apply_record(ReadingRecord{key, encode_bytes(Row{value}), Timestamp{1}});
+    state.rows.restore_row(key, {.timestamp = Timestamp{1}, .row = encode_bytes(Row{value})});
   }
 
   /// Returns a yes vote on every one of `slots`, in the block `sequence`.

@@ -53,13 +53,5 @@ TEST_F(VoteStoreTest, WatermarkKeepsTheTombstonesOfOpenBlocks) {
   EXPECT_EQ(state.votes.get_map().size(), 2);
 }
 
-TEST_F(VoteStoreTest, UnloggedReadingsAreDiscarded) {
-  state.rows.add_unlogged_reading(state.rows.find_or_insert_row("b"),
-                                  {"b", encode_bytes(Row{std::int64_t{7}}), Timestamp{11}});
-  EXPECT_EQ(get_value("b"), 7);
-  state.rows.discard_unlogged_readings();
-  EXPECT_EQ(get_value("b"), std::nullopt);
-}
-
 }  // namespace
 }  // namespace firmdb::state

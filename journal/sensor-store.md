@@ -1,0 +1,55 @@
+# The sensor store
+
+## Problem
+
+Readings were rows like any other, and nothing ever removed one.
+
+| Seen on a running cluster | Cause |
+|---|---|
+| One removed sensor aborted 50 of 50 critical checks that summed its site | `DELETE` was refused |
+| With `is_fresh`, 20,001 dead sensors did the same | The site sent every row, and home skipped the expired ones after the limit of 20,000 had applied |
+| Dead sensors filled the row memory | Each kept its 256-byte node, and counted 448 bytes |
+| After a restart, a breaker position that was published again stayed stale | It had the stored sample's time, so it was a duplicate |
+
+The obvious fix, to free an expired reading, is wrong: a failed sensor would then drop out of a sum without an error, and the
+sum would be too low just when a line is overloaded. Something must remain until an operator says that the sensor is gone.
+
+## Three states
+
+| State | Stored as | Why |
+|---|---|---|
+| Active | A 96-byte object with its key and latest row, in a hash index, an ordered index and a dense array | One cache miss after the bucket. A leader's cache of quiet ranges is a parallel array, so followers do not pay for it |
+| Released | An entry of a packed, sorted, immutable block: key, two times, and the row with NULL for its values | It still has a name and a time for the error. A scan with `is_fresh` never visits the blocks, and a checkpoint shares them |
+| Retired | A version without a row, for up to a minute | It keeps the sample time, so a late duplicate neither registers the sensor again nor fires its rules twice |
+
+Superseded samples go to a ring for each table, linked for each sensor. History is that ring with a longer retention, and the state of a
+window is another array by sensor index.
+
+These options were compared by argument:
+
+| Question | Options | Choice |
+|---|---|---|
+| Who releases | The leader logs each key; each replica decides; the leader logs a threshold | A threshold for each table. Followers have no catalog, and a logged key races with the sensor's next sample, which the leader has stored before the record applies |
+| Whether a longer `valid_for` revives a released reading | A watermark of released expiries; a flag in the version | The flag. Under a watermark, a late sample that the new `valid_for` admits would be stale a second after it arrives |
+| The log names a sensor by | Its dense index; its key | Its key. Replicas that migrate old data from different checkpoints number their sensors differently, and the index would save one hash of five bytes |
+| `DELETE` is | A request of its own; a transaction's write | A write. It gets privileges, blocks, procedures and atomicity across sites from the commit protocol |
+
+## DELETE beside samples
+
+A sample waits for nothing, so one can be stored after a `DELETE` has its timestamp and before it is applied. Applying it takes the later versions
+off the chain, adds the retirement and puts them back. For that, an entry's samples precede its other records.
+
+The natural statement, `DELETE ... WHERE sampled_at < X`, scans the live sensors too, and any of their samples would fail its validation. Ignoring
+them would not be serializable. So the bound goes to the site, whose validation ignores a sensor only if it was outside the bound both when it was read and now.
+
+Episodes end when the delete is applied, or at the next sample if a committed delete is still pending. Without the second case, a sample that followed
+the answer by a millisecond continued the old episode, and its `once` rule did not fire.
+
+## A sample that is published again
+
+It is stored again, without its rules, if the stored one is stale only through a restart or its release. That includes a client's own retransmission across
+the restart, which was counted as accepted and stayed stale too.
+
+I first extended this to a forward clock step that is corrected, and gave the copy its new steady time. Within 200 seeds the simulator found
+two samples that fired twice: the later time made an open episode take the copy for a newer sample. A repeated trip is worse than a stale
+reading that says so. A renewed sample now keeps its time, and such a reading stays stale until its sensor reports a new one.

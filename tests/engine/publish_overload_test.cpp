@@ -1,0 +1,106 @@
+// A flood of readings delays only itself.
+#include "shard/publish_queue.h"
+#include "tests/engine/sensor_fixture.h"
+
+namespace firmdb::sim {
+namespace {
+
+using shard::PublishQueue;
+using shard::QueuedPublish;
+
+class PublishQueueTest : public testing::Test {
+ public:
+  void push_requests(program::TableId table, Criticality rank, std::uint64_t peer, int count,
+                     std::size_t byte_count = 1000) {
+    for (; count > 0; --count) {
+      queue.push_request(
+          {PeerId{peer}, table, {.request_id = ++last_id, .rows = Bytes(byte_count, 'x')}}, rank);
+    }
+  }
+
+  /// The bytes of the next `count` requests, by peer.
+  std::map<std::uint64_t, double> count_served_bytes(int count) {
+    std::map<std::uint64_t, double> byte_counts;
+    for (; count > 0; --count) {
+      const QueuedPublish publish =
+          queue.pop_request([](program::TableId) { return true; }).value();
+      byte_counts[static_cast<std::uint64_t>(publish.peer)] += publish.get_byte_count();
+    }
+    return byte_counts;
+  }
+
+  PublishQueue queue;
+  protocol::RequestId last_id = 0;
+};
+
+TEST_F(PublishQueueTest, LowerRanksGetOnlyTheirUnrankedShare) {
+  push_requests(100, 1, 1, 1000);
+  push_requests(101, 15, 2, 1000);
+  auto byte_counts = count_served_bytes(800);
+  EXPECT_NEAR(byte_counts[1] / (byte_counts[1] + byte_counts[2]), 1.0 / 16, 0.01);
+}
+
+TEST_F(PublishQueueTest, TablesOfOneRankAndTheirClientsShareBytesEqually) {
+  push_requests(100, 8, 1, 1000, 5000);
+  count_served_bytes(300);
+  push_requests(101, 8, 2, 1000, 500);
+  push_requests(101, 8, 3, 500, 3000);
+  auto byte_counts = count_served_bytes(800);
+  EXPECT_NEAR(byte_counts[1] / (byte_counts[2] + byte_counts[3]), 1, 0.05);
+  EXPECT_NEAR(byte_counts[2] / byte_counts[3], 1, 0.05);
+}
+
+TEST_F(PublishQueueTest, CopyOfAWaitingRequestIsIgnored) {
+  push_requests(100, 8, 1, 1);
+  --last_id;
+  push_requests(100, 8, 1, 1);
+  count_served_bytes(1);
+  EXPECT_TRUE(queue.empty());
+}
+
+TEST_F(PublishQueueTest, FloodDisplacesOnlyItself) {
+  push_requests(100, 0, 1, 10);
+  push_requests(101, 15, 2, 10);
+  push_requests(101, 15, 3, 20, PublishQueue::kMaxBytes / 10);
+  int excess_count = 0;
+  for (; const std::optional<QueuedPublish> excess = queue.pop_excess(); ++excess_count) {
+    EXPECT_EQ(excess->peer, PeerId{3});
+  }
+  EXPECT_EQ(excess_count, 11);
+}
+
+/// A sole replica does not hand over when its CPU is slow.
+class PublishFloodTest : public SensorTest {
+ public:
+  PublishFloodTest() : SensorTest([](ClusterOptions& options) { options.replica_count = 1; }) {}
+};
+
+TEST_F(PublishFloodTest, TripsOfAnotherTableStayOnTime) {
+  define(R"(CREATE RULE trip AS ON UPDATE TO far_flow DO ALSO SELECT
+            trigger_transaction(shed(0, 0, 1), criticality => 15, deadline => '40ms', repeat => '1us');)");
+  define_rule("minor", "WHERE NEW.mw > 1000", "shed(0, 1, 1), criticality => 1");
+  faults.slow_cpus(cluster.list_replicas(0), 30us, 10s);
+  ClientProcess& feed = connect_client(0, "admin");
+  constexpr int kStepCount = 60;
+  std::vector<Future<PublishResult>> floods;
+  for (int step = 0, line = 0; step < kStepCount; ++step) {
+    for (int count = 0; count < 10; ++count) {
+      std::vector<Row> rows(500);
+      std::ranges::generate(rows, [&] { return Row{0, line++, 1.0, cluster.get_time()}; });
+      floods.push_back(feed.start_request<PublishResult>(&client::ClientCore::publish_readings,
+                                                         "flow", std::move(rows)));
+    }
+    clients[0]->start_request<PublishResult>(&client::ClientCore::publish_readings, "far_flow",
+                                             std::vector<Row>{{0, 1.0, cluster.get_time()}});
+    run_for(10ms);
+  }
+  run_for(1s);
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - kStepCount);
+  EXPECT_GT(get_counter("publishes_refused"), 0);
+  EXPECT_TRUE(std::ranges::any_of(floods, [](const Future<PublishResult>& flood) {
+    return flood->value && flood->value->error && flood->value->error->reason == Reason::kOverload;
+  }));
+}
+
+}  // namespace
+}  // namespace firmdb::sim
