@@ -37,7 +37,6 @@ class HelloSchedule {
   void record_new_leader();
 
   [[nodiscard]] MonotonicTime get_next_round_time() const;
-  [[nodiscard]] MonotonicTime get_last_round_time() const { return last_round_at_; }
   /// The scheduled time for which the session has awaited a reply, if it sends a round `now`.
   [[nodiscard]] Duration get_waiting_time(MonotonicTime now) const;
   void record_round(MonotonicTime now, bool has_leader);

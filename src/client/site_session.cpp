@@ -68,6 +68,15 @@ void SiteSession::watch_leader(protocol::ClientRank rank, MonotonicTime now) {
   }
 }
 
+void SiteSession::raise_rank(protocol::ClientRank rank) {
+  if (rank > rank_) {
+    rank_ = rank;
+    for (Replica& replica : replicas_) {
+      replica.hello_interval = {};
+    }
+  }
+}
+
 void SiteSession::record_waiting_request(MonotonicTime now) {
   if (schedule_.request_probe(now)) {
     silent_time_ = silent_time_ ? std::optional(Duration()) : std::nullopt;
@@ -135,7 +144,12 @@ bool SiteSession::handle_leader_info(Route route, protocol::Term term,
     hello_unanswered_since_.reset();
     schedule_.record_leader_reply();
   }
-  schedule_.set_idle_interval(info.hello_interval);
+  if (!route.is_forwarded) {
+    // A replica that has just restarted knows few of the site's clients.
+    replicas_[route.replica].hello_interval = info.hello_interval;
+    schedule_.set_idle_interval(
+        std::ranges::max(replicas_, {}, &Replica::hello_interval).hello_interval);
+  }
   const bool is_new_term = term > highest_term_;
   highest_term_ = std::max(highest_term_, term);
   if (!info.is_leader || info.error) {
@@ -255,8 +269,28 @@ void SiteSession::keep_forwarded_connection(MonotonicTime now) {
 bool SiteSession::can_forward(const Replica& replica, MonotonicTime now) const {
   const bool has_replied = schedule_.is_active()
                                ? now - replica.replied_at < kMaxSilentTime + (2 * round_trip_)
-                               : replica.replied_at >= schedule_.get_last_round_time();
+                               : replica.replied_at >= direct_round_at_;
   return replicas_.size() > 1 && replica.has_accepted_hello && has_replied;
+}
+
+void SiteSession::send_round(MonotonicTime now, bool is_probe) {
+  const bool is_best_effort = !schedule_.is_active();
+  // A direct Hello may start a handshake, which a leader cannot do with all clients at once.
+  if (is_best_effort && !is_probe && leader_ && leader_->is_forwarded &&
+      now - direct_round_at_ < schedule_.get_idle_interval()) {
+    send_hello(*leader_, now, is_best_effort);
+    return;
+  }
+  const bool is_search_long = !leader_ && now - *search_started_at_ >= kMaxDirectSearchTime;
+  for (std::size_t index = 0; index < replicas_.size(); ++index) {
+    const auto replica = static_cast<ReplicaIndex>(index);
+    send_hello({replica}, now, is_best_effort);
+    if (const Route route{replica, true};
+        route == leader_ || (is_search_long && can_forward(replicas_[index], now))) {
+      send_hello(route, now, is_best_effort);
+    }
+  }
+  direct_round_at_ = now;
 }
 
 MonotonicTime SiteSession::poll(MonotonicTime now) {
@@ -275,16 +309,7 @@ MonotonicTime SiteSession::poll(MonotonicTime now) {
   if (!leader_) {
     search_started_at_ = search_started_at_.value_or(now);
   }
-  const bool is_search_long = !leader_ && now - *search_started_at_ >= kMaxDirectSearchTime;
-  const bool is_best_effort = !schedule_.is_active();
-  for (std::size_t index = 0; index < replicas_.size(); ++index) {
-    const auto replica = static_cast<ReplicaIndex>(index);
-    send_hello({replica}, now, is_best_effort);
-    if (const Route route{replica, true};
-        route == leader_ || (is_search_long && can_forward(replicas_[index], now))) {
-      send_hello(route, now, is_best_effort);
-    }
-  }
+  send_round(now, waiting_time > Duration());
   schedule_.record_round(now, leader_.has_value());
   keep_forwarded_connection(now);
   return schedule_.get_next_round_time();

@@ -41,7 +41,7 @@ class SiteSession {
   /// Call it before a transaction starts, and before each poll() while one is open or a stream is
   /// followed. If the leader has not been heard recently, requests then wait for its reply.
   void watch_leader(protocol::ClientRank rank, MonotonicTime now);
-  void raise_rank(protocol::ClientRank rank) { rank_ = std::max(rank_, rank); }
+  void raise_rank(protocol::ClientRank rank);
   /// Call it whenever a request cannot be sent, or is due to be sent again.
   void record_waiting_request(MonotonicTime now);
   /// Asks for the leader's time within `max_delay`, if no Hello is due soon anyway.
@@ -94,9 +94,12 @@ class SiteSession {
     MonotonicTime replied_at;
     bool has_accepted_hello = false;
     bool has_rejected_hello = false;
+    /// Its latest LeaderInfo::hello_interval for `rank_`, or 0.
+    Duration hello_interval{};
   };
 
   [[nodiscard]] Duration get_hello_timeout() const;
+  void send_round(MonotonicTime now, bool is_probe);
   void keep_forwarded_connection(MonotonicTime now);
   [[nodiscard]] bool can_forward(const Replica& replica, MonotonicTime now) const;
   void encode_request(ByteView request);
@@ -135,6 +138,8 @@ class SiteSession {
   std::optional<MonotonicTime> search_started_at_;
   MonotonicTime last_reply_time_;
   MonotonicTime leader_replied_at_;
+  /// When all replicas were last sent a Hello.
+  MonotonicTime direct_round_at_;
   HelloSchedule schedule_;
   protocol::ClientRank rank_ = 0;
   /// Sums of Hello intervals, so that a pause of this process does not count against the site.

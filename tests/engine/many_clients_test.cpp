@@ -215,6 +215,15 @@ TEST_F(ManyClientsTest, IdleClientsThatAreCutFromTheLeaderUseAFollower) {
   EXPECT_EQ(get_leader(0).get_id(), leader);
 }
 
+TEST_F(ManyClientsTest, LeaderWithoutDirectClientsDoesNotShortenTheirInterval) {
+  cut_clients_from_leader();
+  connect_crowd(500);
+  const std::uint64_t start_count = count_crowd_messages();
+  run_for(1s);
+  // Under two rounds for each client, of three direct Hellos and a forwarded one.
+  EXPECT_LT(count_crowd_messages() - start_count, 500 * 2 * 4U);
+}
+
 TEST_F(ManyClientsTest, IdleClientsFollowClockStepsWithoutAFlood) {
   connect_crowd(2000);
   for (const Duration step : {Duration(1h), Duration(-2h)}) {
