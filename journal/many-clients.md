@@ -49,6 +49,21 @@ ClientHello is now dropped while over 16 datagrams wait, before it has cost anyt
 A limit on concurrent handshakes would let a few abandoned ones block all others. A bound on the waiting time would admit none on a starved
 thread. A longer backoff of the clients would delay every reconnection in a small site.
 
+## A restarted replica that leads
+
+Such a leader has few sessions, so all publishers search and shake hands at once. Three mechanisms multiplied that load:
+
+| Cause | Change |
+|---|---|
+| The leader counted few clients, and told the forwarded ones to send a Hello every 50 ms | A client keeps the longest interval that any replica has reported directly |
+| Clients took a slow leader for a cut, and moved to the followers, whose messages use the socket of replication | A passive client first searches directly for an eighth of its interval. With 2,000 publishers and delays of up to 300 ms, 5,682 forwarded messages became under 200 |
+| Each election reset the backoff of all probes | Only 2 s without a waiting request does |
+
+**It is not solved.** With leadership forced onto a replica 1 s after its restart, 5,000 publishers still made the site miss nearly all trips
+for the 14 s that I watched. The 5,000 handshake threads of the generators shared the machine, and left each node a quarter of a core, so
+the run does not show what separate machines would do. But the clients sent several times their normal datagrams. Next steps: no handover to
+a replica that has far fewer clients than its leader, and no retransmission of a passive client's first ClientHello.
+
 ## Measurements
 
 Real processes on a machine with a load average of 22 to 76, so CPU times are high. The cores are those of one replica.
@@ -58,5 +73,12 @@ Real processes on a machine with a load average of 22 to 76, so CPU times are hi
 | 1,000, beside 500 trips/s | 63,000 datagrams/s, 0.76 cores, 2% of the trips on time | 2,000 to 4,900 datagrams/s, 0.19 to 0.32 cores, 100% |
 | 5,000, beside 500 trips/s | Beyond the limit of 4,096 | 2,000 to 4,000 datagrams/s, 100% |
 | 5,000 alone | | 0.04 to 0.06 cores and 18 MB more than without clients |
+
+| 5,000 publishers at 1 Hz, beside 500 trips/s of 100 ms | Trips on time | Publications accepted, and those within 100 ms |
+|---|---|---|
+| Steady: 0.34 cores at the leader | 1,673 of 1,673 | 12,050, all |
+| The leader stops for 100 ms | 2,032 of 2,032 | 15,000, 14,982 |
+| The leader is killed | 2,461 of 2,461 | 15,000, 14,887 |
+| It restarts as a follower, and all clients reconnect within 9 s | 4,857 of 4,857 | 48,620, all |
 
 An idle client still costs one Hello every 6 s, and nearly all of that is waking a cold thread. Fewer would need a longer idle timeout.

@@ -52,11 +52,6 @@ void HelloSchedule::schedule_probe(MonotonicTime now) {
   probe_time_ = now + probe_delay_;
 }
 
-void HelloSchedule::record_new_leader() {
-  record_leader_reply();
-  probe_backoff_ = kMinHelloInterval;
-}
-
 void HelloSchedule::record_leader_reply() { probe_time_ = MonotonicTime::max(); }
 
 Duration HelloSchedule::get_active_interval() const {

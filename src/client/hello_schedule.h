@@ -33,14 +33,12 @@ class HelloSchedule {
   /// Makes a passive session send a round after its backoff. Returns true if no request had waited
   /// for a long time, so that the site may have changed.
   bool request_probe(MonotonicTime now);
-  /// Cancels the probe. The next one has the shortest backoff.
-  void record_new_leader();
 
   [[nodiscard]] MonotonicTime get_next_round_time() const;
   /// The scheduled time for which the session has awaited a reply, if it sends a round `now`.
   [[nodiscard]] Duration get_waiting_time(MonotonicTime now) const;
   void record_round(MonotonicTime now, bool has_leader);
-  /// Call it for each reply of the leader to a Hello.
+  /// Cancels the probe. The backoff remains, or repeated elections would multiply the probes.
   void record_leader_reply();
 
  private:

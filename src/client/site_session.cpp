@@ -21,6 +21,9 @@ constexpr Duration kMaxLeaderlessTime = 1s;
 constexpr Duration kMaxDirectSearchTime = 50ms;
 /// The same, plus two round trips, for a session that may have lost its leader long ago.
 constexpr Duration kMaxStaleSearchTime = 4ms;
+/// A passive session searches directly for this fraction of its idle interval. Many clients that
+/// took a slow leader for a cut would move their load to the socket of its replication.
+constexpr int kDirectSearchDivisor = 8;
 constexpr Duration kMinLookupSilence = 5ms;
 
 }  // namespace
@@ -177,7 +180,6 @@ bool SiteSession::handle_leader_info(Route route, protocol::Term term,
     ++epoch_;
     // The new leader's clock is sampled at once.
     schedule_.request_active_round();
-    schedule_.record_new_leader();
   }
   schedule_.record_leader_reply();
   leader_ = route;
@@ -281,7 +283,11 @@ void SiteSession::send_round(MonotonicTime now, bool is_probe) {
     send_hello(*leader_, now, is_best_effort);
     return;
   }
-  const bool is_search_long = !leader_ && now - *search_started_at_ >= kMaxDirectSearchTime;
+  const Duration max_direct_time =
+      is_best_effort
+          ? std::max(kMaxDirectSearchTime, schedule_.get_idle_interval() / kDirectSearchDivisor)
+          : kMaxDirectSearchTime;
+  const bool is_search_long = !leader_ && now - *search_started_at_ >= max_direct_time;
   for (std::size_t index = 0; index < replicas_.size(); ++index) {
     const auto replica = static_cast<ReplicaIndex>(index);
     send_hello({replica}, now, is_best_effort);

@@ -215,6 +215,28 @@ TEST_F(ManyClientsTest, IdleClientsThatAreCutFromTheLeaderUseAFollower) {
   EXPECT_EQ(get_leader(0).get_id(), leader);
 }
 
+TEST_F(ManyClientsTest, PublishersDoNotBypassTheQueueOfASlowLeaderThroughItsFollowers) {
+  connect_crowd(2000);
+  schedule_feeds(1s, 3s);
+  run_for(1s);
+  const NodeId leader = get_leader(0).get_id();
+  cluster.get_world().links.add_fault({.matches =
+                                           [leader](const Host& sender, const Host& receiver) {
+                                             return !sender.node && receiver.node == leader;
+                                           },
+                                       .loss_ratio = 0,
+                                       .max_extra_delay = 300ms});
+  int forwarded_count = 0;
+  cluster.get_world().send_observer = [&](const Host& host, ByteView message) {
+    const bool is_forwarded = static_cast<Channel>(message.front()) == Channel::kForwarded;
+    forwarded_count += !host.node && is_forwarded ? 1 : 0;
+  };
+  run_for(2s);
+  cluster.get_world().send_observer = nullptr;
+  // The fixture's own client follows streams, and so is active.
+  EXPECT_LT(forwarded_count, 200);
+}
+
 TEST_F(ManyClientsTest, LeaderWithoutDirectClientsDoesNotShortenTheirInterval) {
   cut_clients_from_leader();
   connect_crowd(500);
