@@ -70,7 +70,11 @@ void FiringStore::erase_firing(TransactionId id) {
   } else if (Firing* firing = unpacked_.find(id)) {
     unpacked_.erase(*firing);
   }
-  if (batch != nullptr && (batch->open_indexes &= ~mask) == 0) {
+  if (batch == nullptr) {
+    return;
+  }
+  batch->open_indexes &= ~mask;
+  if (batch->open_indexes == 0) {
     recent_batch_ = nullptr;
     batches_.erase(*batch);
   }
