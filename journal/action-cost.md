@@ -83,3 +83,41 @@ instructions either way. What helps is to touch fewer fields: to skip them, or t
 
 **The write path would give 28,000 instructions.** It gave 11,000. What remains of a write on one replica is about 1,900 instructions in a
 dozen parts of 100 to 300.
+
+## Result, and what remains
+
+The goal was 25 us, and 40 at a fan-out of 1. **Both are missed.** The first and the last build, run at the same time on a loaded machine:
+
+| For each added action | Before | After |
+|---|---|---|
+| Instructions | 146,900 | 128,200 |
+| CPU time, us, in two runs | 90.0, 82.8 | 78.8, 75.2 |
+| Allocations | 29.4 | 24.7 |
+| Log bytes on each replica | 757 | 739 |
+| Top class's p99 in simulated time, ms | 20.9 | 20.7 |
+| CPU time at a fan-out of 1 (with its check), us | 199 | 198 |
+
+A batch of one child shares nothing, and there the check and the firing of its rule cost more than the action's writes.
+
+| Instructions that remain, of 128,000 | Directory |
+|---|---|
+| 60,000 | `state`, half of it on followers: 26,000 apply writes, 12,000 are LZ4, 4,000 decode records |
+| 17,600 | `program`: the check, its triggers and the action's statements |
+| 10,300 | `participant` |
+| 9,600 | `txn` |
+| 9,500 | `replication` |
+| 15,100 | `shard` and `site` |
+| 5,800 | `sched` and `rules` |
+
+The objects of an action were the wrong target: all of `txn` is 7.5%. These parts of the design were profiled and not built:
+
+| Not built | Most that it could save |
+|---|---|
+| One `CommitTiming` for each participant set and poll | 1,900 instructions, which is all the timing arithmetic |
+| No `Transaction` for a child on its leader | A part of the 9,600 of `txn` |
+| The other rare features of `Transaction` behind one pointer | 60 instructions |
+| One record that resolves a vote and applies it | 700 instructions |
+| A leader's vote shares the buffer of its record | 0.4 us |
+
+A large gain needs less work for each write. A write parses its row to find a column, keeps an old version and appends a change record, on each of three
+replicas. Columns at fixed offsets would remove the parse. They change the stored rows, and are not measured.
