@@ -23,6 +23,8 @@
   A sample whose sensor has skipped firings for the same matches now ranks below the others of its criticality (`stress_ranked_storm_starves_trips`, `TripOvertakesAStorm*`).
 - **An oscillation:** `StarvedStormTest` later lost 1 of 12 trips. Whenever the backlog emptied, the next samples fired all their rules again. Of ten CPU costs from 30 to 70 us, four failed, and five with a
   saturation that lasted 1 s. None fails now that the excess outlasts the backlog for a second after a saturation.
+- **A reserve that grew with the load:** The test lost a trip again, at 1 of 21 CPU costs, after unrelated changes shifted its timing. Long polls had raised the log's latency, which the control
+  point multiplied, so the trip aborted 73 ms before its deadline. With the [reserve at base delays](../stalls.md), none of 41 costs from 30 to 70 us fails.
 - **Rejected, by argument:** Shedding by the measured wait for a CPU. It misses steal time and slow CPUs, whereas the readings' delay shows every cause.
 - **Tests:** `engine.StarvedStormTest.*`, `engine.FiringStormTest.CriticalSampleOvertakes*`; script `stress_storm_starves_slow_node`.
   The other `FiringStormTest` cases have their original 10 us for each unit of work again, which had been lowered to 7 us after a pre-vote.
