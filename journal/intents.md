@@ -27,7 +27,8 @@ experiments/policies/run.py /var/tmp/policies --comparisons concurrency
 ```
 
 `simulate_storm` runs the benchmark's trace and SQL on the simulator, so all times are simulated and
-do not depend on the machine. The figures are from commit 7489c10, seeds 1 to 3.
+do not depend on the machine. The figures are from commit 7489c10, seeds 1 to 3. Run the command at commit 6e5a53c,
+because its patches do not apply to the present sources. The present program has the load generator of `firmdb-simbench`.
 
 | Part | Setting |
 |---|---|

@@ -2,6 +2,6 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-add_executable(simulate_storm EXCLUDE_FROM_ALL main.cpp storm_simulation.cpp)
-target_link_libraries(simulate_storm PRIVATE firmdb_schema firmdb_score firmdb_sim_runtime
-                                             CLI11::CLI11 nlohmann_json::nlohmann_json)
+add_executable(simulate_storm EXCLUDE_FROM_ALL main.cpp)
+target_link_libraries(simulate_storm PRIVATE firmdb_bench_simulation CLI11::CLI11
+                                             nlohmann_json::nlohmann_json)

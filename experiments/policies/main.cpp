@@ -4,8 +4,8 @@
 
 #include "bench/record/firing_index.h"
 #include "bench/score/score.h"
+#include "bench/simulation/trace_simulation.h"
 #include "bench/workload/workload_file.h"
-#include "experiments/policies/storm_simulation.h"
 
 namespace firmdb::experiments {
 namespace {
@@ -50,10 +50,25 @@ void to_json(nlohmann::json& json, const ActionScore& score) {
           {"p99_us", percentiles.p99.count()}};
 }
 
-nlohmann::json score_storm(const bench::Trace& trace, const StormResult& result,
-                           Coupling coupling) {
+/// Returns the earliest expiry of the reading that fired `check` and of those that it used.
+Duration find_earliest_expiry(const bench::Trace& trace, const bench::RunRecord& record,
+                              const bench::FiredRecord* check) {
+  if (check == nullptr) {
+    return Duration::max();
+  }
+  const bench::AnswerRecord& answer = check->answer;
+  Duration expiry = check->event_time + get_sensor_group(trace, check->subject).ttl;
+  for (const bench::ReadingRecord& reading :
+       std::span(record[answer.id.get_home()].readings)
+           .subspan(answer.first_reading, answer.reading_count)) {
+    expiry = std::min(expiry, reading.sampled_at + get_sensor_group(trace, reading.sensor).ttl);
+  }
+  return expiry;
+}
+
+nlohmann::json score_storm(const bench::Trace& trace, const checker::History& history) {
   const bench::Workload& workload = trace.workload;
-  const bench::FiringIndex firings = index_firings(trace, result.record, coupling);
+  const bench::FiringIndex firings = index_firings(trace, history.sites, history.coupling);
   std::vector<ActionScore> classes(workload.classes.size());
   ActionScore total;
   for (std::size_t index = 0; index < trace.events.size(); ++index) {
@@ -62,16 +77,17 @@ nlohmann::json score_storm(const bench::Trace& trace, const StormResult& result,
     if (rule.rolls_back || workload.phases[workload.get_phase_index(event.t0)].is_calm) {
       continue;
     }
+    const Duration expiry = find_earliest_expiry(trace, history.sites, firings.checks[index]);
     for (std::uint32_t position = 0; position < rule.direct_count; ++position) {
       const Duration deadline =
           get_action_deadline(trace, event, trace.actions[rule.first_action + position]);
       for (ActionScore* score : {&classes[event.class_index], &total}) {
         score->add_action(firings.actions[event.first_instance + position], {event.t0, deadline},
-                          result.earliest_expiries[index]);
+                          expiry);
       }
     }
   }
-  return {{"classes", classes}, {"total", total}, {"counters", result.counters}};
+  return {{"classes", classes}, {"total", total}};
 }
 
 }  // namespace
@@ -92,7 +108,7 @@ int main(int argc, char** argv) {
   std::string coupling_name = "parallel";
   std::uint64_t seed = 1;
   std::uint32_t work_cost_us = 1;
-  experiments::StormOptions options;
+  bench::SimulationOptions options;
 
   CLI::App app("Runs one benchmark trace in simulated time and prints its score as JSON.");
   app.add_option("FILE", workload_path, "Workload file")->required();
@@ -113,6 +129,8 @@ int main(int argc, char** argv) {
   options.work_cost = Duration(work_cost_us);
 
   const bench::Trace trace = generate_trace(bench::load_workload(workload_path, overrides), seed);
-  const experiments::StormResult result = simulate_storm(trace, options);
-  fmt::print("{}\n", experiments::score_storm(trace, result, options.schema.coupling).dump());
+  bench::TraceSimulation simulation(trace, options);
+  nlohmann::json score = experiments::score_storm(trace, simulation.run_trace());
+  score["counters"] = simulation.get_counters();
+  fmt::print("{}\n", score.dump());
 }
