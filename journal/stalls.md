@@ -93,3 +93,19 @@ I expected the limit of open transactions to cause the lowest class's misses. In
 cost about 6 points, so a delay that recurring stalls explain no longer counts. The main cause is the run queue's limit of 25 ms, which one stall and its backlog exceed, after
 which a class is shed for 100 ms at every site that uses the stalled one. Twice the recurring stall is now allowed. A fixed allowance of 60 ms instead of 30 gained only 2 points at 50,000 actions/s, where the
 stalling hot site lacks CPU time.
+
+The allowance also admitted work below the waiting class, which then starved. The benchmark counts a lock probe that times out as a late lock. These are three seeds of
+`firmdb-simbench` each, with the load above:
+
+| While a class waits within the allowance | Violations | Top class, % | Second, % | Lowest, % |
+|---|---|---|---|---|
+| Nothing is refused | 35 | 99.93 | 99.71 | 88.4 |
+| The lower classes are refused | 14 | 99.95 | 99.41 | 87.4 |
+| **They are refused after one more stall length, and not for the top class's queue** | 21 | 99.91 | 99.67 | 89.0 |
+
+Of the 24 that I listed, all but one were probes at the hot site that stalls.
+
+## What remains
+
+At 4,000 actions/s for 15 s, the same stalls leave 99.91% of the top class and 99.98% of the lowest on time, with no violation. Those runs had 31 leader changes, as many as
+runs of 3 s, so elections end once the replicas have learned. The lowest class's misses are therefore a shortage of CPU time at one leader, which a cheaper action must cure.

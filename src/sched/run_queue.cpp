@@ -65,27 +65,39 @@ void RunQueue::pause_last_level(MonotonicTime time) {
 }
 
 Admission RunQueue::get_admission(Instant now, Duration stall_time) const {
+  const Criticality top = get_top_criticality();
+  AdmissionLevel min_level = 0;
   for (auto end = static_cast<unsigned>(std::bit_width(occupied_levels_)); end > 0; --end) {
     const Level& level = levels_[end - 1];
-    // The backlog of a stall takes about as long again to drain, and is no overload.
-    const Duration delay = now.monotonic - level.waiting_since - (2 * stall_time);
-    if (level.entries.empty() || delay <= kMaxQueueDelay) {
+    if (level.entries.empty()) {
+      continue;
+    }
+    const auto criticality = static_cast<Criticality>((end - 1) / 2);
+    const Duration time_left = WallTime(level.entries.front().order) - now.wall;
+    const Duration max_delay = policy_ == SchedulingPolicy::kCriticality && criticality < top
+                                   ? std::clamp(time_left, kMaxQueueDelay, 2 * kMaxQueueDelay)
+                                   : kMaxQueueDelay;
+    const Duration total_delay = now.monotonic - level.waiting_since;
+    if (total_delay <= max_delay + stall_time) {
+      continue;
+    }
+    // The backlog of a stall takes about as long again to drain. Less critical work would starve
+    // meanwhile, so only that is refused. The top class's own backlog drains at once.
+    const Duration delay = total_delay - (2 * stall_time);
+    if (delay <= max_delay) {
+      min_level = std::max<AdmissionLevel>(min_level, criticality < top ? criticality : 0);
       continue;
     }
     if (policy_ != SchedulingPolicy::kCriticality) {
       return {kMaxCriticality + 1, kMaxCriticality};
     }
-    const Criticality top = get_top_criticality();
-    const Duration time_left = WallTime(level.entries.front().order) - now.wall;
-    if ((end - 1) / 2 < top && delay <= std::min(time_left, 2 * kMaxQueueDelay)) {
-      continue;
-    }
     const bool can_refuse_top =
         level.entries.size() > (delay > 2 * kMaxQueueDelay ? kMaxOldTopBacklog : kMaxTopBacklog);
-    return {std::min<AdmissionLevel>((end + 1) / 2, top + (can_refuse_top ? 1 : 0)),
-            std::min<AdmissionLevel>(end / 2, top)};
+    return {std::max(min_level,
+                     std::min<AdmissionLevel>(criticality + 1, top + (can_refuse_top ? 1 : 0))),
+            std::max(min_level, std::min<AdmissionLevel>(end / 2, top))};
   }
-  return {};
+  return {min_level, min_level};
 }
 
 bool RunQueue::has_capacity(Criticality criticality) const {

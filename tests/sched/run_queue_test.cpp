@@ -75,10 +75,12 @@ TEST(RunQueue, ToleratesALongerDelayWhileTheNextTaskHasMoreTimeLeft) {
   EXPECT_EQ(get_level_at(26ms), kMaxCriticality);
 }
 
-TEST(RunQueue, ToleratesTwiceTheLengthOfARecurringStall) {
+TEST(RunQueue, ToleratesARecurringStallAndThenRefusesLessCriticalWorkFirst) {
   RunQueue queue = make_queue_with_top_class();
   queue.push_task(4, {}, {}, [] {});
-  EXPECT_EQ(queue.get_admission({MonotonicTime(57ms)}, 16ms).level, 0);
+  EXPECT_EQ(queue.get_admission({MonotonicTime(41ms)}, 16ms).level, 0);
+  EXPECT_EQ(queue.get_admission({MonotonicTime(42ms)}, 16ms).level, 4);
+  EXPECT_EQ(queue.get_admission({MonotonicTime(57ms)}, 16ms).level, 4);
   EXPECT_EQ(queue.get_admission({MonotonicTime(58ms)}, 16ms).level, 5);
 }
 
