@@ -68,8 +68,8 @@ Live commands overtake reports, or a backlog of expired commands after an outage
     make demo-connectors DEMO_ARGS='--pin --seconds 30 --streams 1000 --spread-ms 16'
 
 The delay runs from the kernel's receive timestamp until the client's thread has handled the batch. `--spread-ms` spreads the streams' reporting latencies; without it, all
-send at the same instant. These are single runs of 3 to 4 s on 32 virtual CPUs at a load average of 40 to 55, with about 8% of steal time. CPU times are
-inflated by that, and **the goal for p99 is not shown.** Even 10 units had a p99 of up to 5 ms.
+send at the same instant. These are single runs of 3 to 4 s on 32 virtual CPUs at a load average of 40 to 55, with about 8% of steal time.
+Even 10 units had a p99 of up to 5 ms.
 
 | 1,000 units as | CPU for each row | Share of the core | Delay p50 | p99 |
 |---|---|---|---|---|
@@ -80,6 +80,16 @@ inflated by that, and **the goal for p99 is not shown.** Even 10 units had a p99
 
 With 1,000 TCP streams, the samples were: `recvmsg` 28% (of which 16 points send the TCP acknowledgement, and on loopback receive it), the client's thread 24%,
 decoding 18% (the checksum 4), rearming epoll 6%, and `epoll_wait` and waking the client 4% each.
+
+Three runs of 6 s each on a quiet machine, at bc05fa4f without the optimization profile. A delay is the upper edge of its histogram bucket.
+
+| Load | Share of the core | Delay p50 | p99 | Sample to MQTT command, p50 |
+|---|---|---|---|---|
+| 10 units | 4% | 0.2 to 0.3 ms | 0.4 to 0.6 ms | 3.3 to 3.6 ms |
+| 1,000 streams to one UDP port, spread | 54 to 58% | 0.3 to 0.4 ms | 1 ms | 12 to 14 ms, including the spread |
+| 1,000 TCP streams, spread | 78 to 79% | 10 ms | 20 ms | 21 to 26 ms |
+
+So the goal holds for UDP, and is missed for 1,000 TCP streams. The guess that load had inflated the CPU times was wrong: they are higher on the quiet machine.
 
 **The limit.** If all 1,000 frames arrive at the same instant, the last waits for 999 others, so 1 ms needs 1 us for each. One `recvmsg` costs more than that, and so does the path through the
 client's rows of variants. The goal can only hold for arrivals that are spread over several milliseconds, or with several connectors.

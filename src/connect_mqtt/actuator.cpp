@@ -93,8 +93,12 @@ void Actuator::follow_cursor() {
     };
   };
   const std::string name = "cursor " + mapping_.cursor;
+  StreamOptions options{.cursor = mapping_.cursor};
+  for (const CommandMapping& command : mapping_.commands) {
+    options.tables.push_back(command.table->name);
+  }
   stream_ = context_.client.follow_changes(
-      {.cursor = mapping_.cursor},
+      std::move(options),
       {.on_record = bind_handler([this](std::uint64_t sequence, const Change& change) {
          handle_change(sequence, change);
        }),

@@ -148,6 +148,9 @@ TEST_F(MqttConnectorTest, AfterACrashSendsLiveCommandsAndReportsExpiredOnes) {
   device_->wait_for_event("sent 1");
   wait_for_acknowledgement();
   programs_.erase("actuator");
+  // The cursor names only the tables of its commands.
+  commit_statement("INSERT INTO note VALUES (0, 2)");
+  wait_for_acknowledgement();
   commit_expired_command(2);
   commit_statement("INSERT INTO note VALUES (0, 1)");
   commit_command(3);
