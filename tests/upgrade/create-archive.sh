@@ -14,5 +14,6 @@ LD_PRELOAD=/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1 FAKETIME=-5y \
   /usr/bin/python3 "$(dirname "$0")/${5:-write_archive_data.py}" \
   "$executable" "$directory" "$checkpoint_log_bytes"
 
-tar -C "$directory" --exclude=logs --owner=0 --group=0 --sort=name -cf - data backup observed.json |
-  xz -9 >"$archive"
+# data/emulation is a link into /proc, whose process id an unrelated process can have later.
+tar -C "$directory" --exclude=logs --exclude=emulation --owner=0 --group=0 --sort=name \
+  -cf - data backup observed.json | xz -9 >"$archive"

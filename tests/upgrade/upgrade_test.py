@@ -227,8 +227,13 @@ class UpgradeTest(ArchiveTestCase):
     def test_settles_the_archived_transactions(self) -> None:
         self.start_nodes()
         self.wait_until(self.check_settled)
-        identities = [path.read_text() for path in self.directory.glob("data/*/IDENTITY")]
-        self.assertEqual([text.split(",")[0] for text in identities], ["FirmDB format 5"] * 9)
+        self.assertCountEqual(
+            [
+                (path.parent.name, path.read_text().split(",")[0])
+                for path in self.directory.glob("data/*/IDENTITY")
+            ],
+            [(f"node-{site}.{index}", "FirmDB format 5") for site in SITES for index in range(3)],
+        )
         streams = self.read_streams()
 
         for replica in range(3):
