@@ -222,11 +222,10 @@ void MemberCounter::add_child(const Firing& child) {
     return;
   }
   // Only a child of the root finds its key settled, because any other has a running parent.
-  const bool is_started = account.results != nullptr && account.results->running_count > 0;
-  ++(is_started || child.episode->action_key.empty()
-         ? *account.results
-         : account.progress->start_key(child.episode->action_key))
-        .running_count;
+  const ByteView key = child.episode->action_key;
+  const bool is_new =
+      account.results == nullptr || (account.results->running_count == 0 && !key.empty());
+  ++(is_new ? account.progress->start_key(key) : *account.results).running_count;
 }
 
 Episode* MemberCounter::find_uncounted_episode(const Firing& firing) {

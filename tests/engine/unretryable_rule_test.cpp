@@ -71,9 +71,8 @@ void PrintTo(const Scheme& scheme, std::ostream* stream) { *stream << scheme.nam
 
 constexpr const char* kBlock = "UPDATE scheme SET state = 'blocked' WHERE site = 0";
 
-std::vector<Scheme> list_schemes() {
+std::vector<Scheme> list_debit_schemes() {
   return {
-      // Debits.
       {"Debit", DEBIT("p_mw") "T(trip(2, p_mw));", {"2:70"}},
       {"DebitWithFactor", DEBIT("(p_mw * 1.5)::bigint") "T(trip(2, p_mw));", {"2:70"}},
       {"DebitWithCase",
@@ -119,7 +118,11 @@ std::vector<Scheme> list_schemes() {
        READ_RESERVE DEBIT("load") "T(trip(2, load));",
        {"2:1500"},
        DEBIT("-500")},
-      // Orders.
+  };
+}
+
+std::vector<Scheme> list_order_schemes() {
+  return {
       {"OrderUnderTransactionId",
        "INSERT INTO shed_order VALUES (0, transaction_id(), p_mw); "
        "T(execute_order(transaction_id()));",
@@ -191,7 +194,11 @@ std::vector<Scheme> list_schemes() {
                                          "idempotency_key => step); END LOOP; T(trip(2, p_mw));",
        {"2:70"}},
       {"OwnTripBesideAChild", "CALL shed(0, 0, 1); T(trip(2, p_mw));", {"2:70"}},
-      // An operator's block.
+  };
+}
+
+std::vector<Scheme> list_blocked_schemes() {
+  return {
       {"BlockOfAnotherColumn",
        RETURN_IF("state = 'blocked'") SET_SCHEME("run_count = run_count + 1") "T(trip(2, 5));",
        {},
@@ -310,7 +317,11 @@ TEST_P(UnretryableRuleTest, AsOneChildOfACheckItTripsOnceWithThePresentValues) {
   EXPECT_THAT(list_trips(), ElementsAreArray(GetParam().trips));
 }
 
-INSTANTIATE_TEST_SUITE_P(Schemes, UnretryableRuleTest, testing::ValuesIn(list_schemes()),
+INSTANTIATE_TEST_SUITE_P(Debits, UnretryableRuleTest, testing::ValuesIn(list_debit_schemes()),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Orders, UnretryableRuleTest, testing::ValuesIn(list_order_schemes()),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Blocks, UnretryableRuleTest, testing::ValuesIn(list_blocked_schemes()),
                          testing::PrintToStringParamName());
 
 /// Several calls with an amount, and without a key.
