@@ -54,6 +54,10 @@ An independent test then found six defects, which are fixed, each with a case in
 | A failed key had no report if its last retry was held off | `held_off` never needed a report. It does now if another key has written |
 | `DROP TABLE` lost a report, and `DROP RULE` delayed it until a sample | Only samples ended episodes |
 
+One finding is older than the keys, and is a known issue. If a probe's only child is another procedure and its site is down, nothing tells a second stage
+(`rules_failed_probe_of_other_stage_repeats_action`) from clearing an alarm (`rules_sole_child_keeps_episode_open`). Ending the episode can repeat an action, and
+keeping it misses every overload until the site returns. It ends, as it did before.
+
 **What remains open.** A key includes its `site`, so a substitute at another `site` does not start. A key that a replaced procedure can no longer produce is not retried.
 Both are listed, and reported when the episode ends. Several failed descendants of one key share one report. Several calls without a key whose `bigint`, text or time arguments change with each sample are accepted. After the first write no later call has
 the failed key, so that child is listed, and reported when the episode ends, but is not retried. Rejecting every integer parameter would reject `open_feeder(id)`.
@@ -72,3 +76,14 @@ A restore used to start without episodes, so a rule acted again on an overload t
 
 `tests/engine/unretryable_rule_test.cpp` has the parents of the deleted scripts as rows, on one schema. Scripts that differed only in what the inference made of them share a row.
 The simulator's `retries` variant checks the five rules from samples and outcomes alone.
+Its checks detect all seven of its mutations in `sim/mutations/retries.toml`, six at seed 5 and one at seed 98; unit tests detect the other two. Its rules have conditions, and
+neither a contingency of their own, a hold-off nor DDL, which is why it missed the six defects above.
+
+| Measured | Before | After |
+|---|---|---|
+| A sensor's first `once` episode, by `firmdb_episode_memory_bytes` | 745 bytes | 695 |
+| Each of 16 further ones | 562 bytes | 425 |
+| One more action of `capacity.toml`, by `measure_cost.py --instructions` with 10,000 sensors | 146,800 instructions, 750 log bytes | 146,400 and 739 |
+
+The episodes of a burst are admitted before they have keys. In `memory_episode_keys_exhaust_memory` they took 149 MiB of a budget of 64, until a check with several
+children had to fit the budget at its commit. They now take 34 MiB. A check at another home has no such test; with the same load it took 40 MiB in one run.

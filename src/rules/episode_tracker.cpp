@@ -607,6 +607,12 @@ void EpisodeTracker::review_episode(const program::Catalog& catalog, ByteView ke
   }
   const state::Episode* const episode = view_.find_episode(key, rule);
   const Rule* const compiled = catalog.rules->find_rule(rule);
+  if (episode != nullptr && compiled == nullptr && rule < catalog.source.next_id &&
+      (episode->progress.root.failure || episode->progress.has_retryable_failure())) {
+    // It has failed after its rule was dropped.
+    end_episode(key, rule);
+    return;
+  }
   if (episode == nullptr || episode->is_pending() || compiled == nullptr ||
       !has_retries(*compiled)) {
     return;

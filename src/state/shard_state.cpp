@@ -110,10 +110,14 @@ void ShardState::count_episodes(RowEpisodes& row) {
 
 void ShardState::collect_episodes(std::size_t slot_count) {
   episode_cursor = episodes.visit_slots(episode_cursor, slot_count, [&](RowEpisodes& row) {
-    // The leader ends those with a failed key, which reports it.
+    // The leader ends those with a key that has failed or still may, which reports it.
+    const auto may_need_report = [](const Episode& episode) {
+      const EpisodeProgress& progress = episode.progress;
+      return progress.has_retryable_failure() || progress.has_unknown_member() ||
+             progress.is_running();
+    };
     if (rows.is_table_dropped(EpisodeMap::get_key(row)) &&
-        std::ranges::none_of(row.episodes, &EpisodeProgress::has_retryable_failure,
-                             &Episode::progress)) {
+        std::ranges::none_of(row.episodes, may_need_report)) {
       episodes.erase(row);
     }
   });

@@ -35,6 +35,18 @@ class RemoteRetryTest : public RetryFixture {
   }
 };
 
+TEST_F(RemoteRetryTest, KeyThatFailsAfterItsTableIsDroppedIsReported) {
+  set_interlock(3);
+  define_procedure("plan()", "PERFORM trigger_transaction(trip(3, 5), site => 3);");
+  define_rule("overload", kOverloaded, "plan()");
+  cut_after_handoff(0, 3s);
+  run_for(1s);
+  ASSERT_THAT(list_failed_actions(), ElementsAre("trip - unknown"));
+  define("DROP TABLE flow");
+  run_for(5s);
+  EXPECT_THAT(list_report_messages(), ElementsAre(HasSubstr("trip at site 3")));
+}
+
 TEST_F(RemoteRetryTest, RootThatMovesToItsSiteRepeatsNoChild) {
   define_procedure("plan()", R"(
     PERFORM trigger_transaction(shed(1, 0, 10));
