@@ -105,7 +105,27 @@ The allowance also admitted work below the waiting class, which then starved. Th
 
 Of the 24 that I listed, all but one were probes at the hot site that stalls.
 
+## On real processes
+
+Three alternating runs on a quiet 32-vCPU machine, without profile-guided optimization and before the last change to the run queue. The new build also has the
+transport's changes, which alone left the top class at 95.5 to 97.0% (`stalls-and-retransmission.md`).
+
+| `contended_hosts.toml` | 974354f | 763bea7c | Goal |
+|---|---|---|---|
+| Top class, % | 94.7 to 96.0 | 99.47 to 99.68 | 99.9 |
+| Lowest class, % | 56 to 63 | 93.6 to 97.4 | 99 |
+| Late answers and late locks | 48 to 133 together | 5 to 13, and 13 to 39 | 10 together |
+| Leader changes | 150 | 36 to 38 | |
+| Relayed messages | 350,000 | 24,000 to 33,000 | |
+| Cores | 13.2 | 12.1 | |
+
+`short_deadlines.toml` had 99.09 and 99.52%, and 97.9% in a run with 4% steal, on 12.3 cores. Before, it had 75.1, 62.1 and 6.9% on 15.1. `leader_faults.toml` passed all three runs
+without a violation. `three_centers.toml` had 16 to 20% of the top class, and no violation.
+
 ## What remains
 
-At 4,000 actions/s for 15 s, the same stalls leave 99.91% of the top class and 99.98% of the lowest on time, with no violation. Those runs had 31 leader changes, as many as
-runs of 3 s, so elections end once the replicas have learned. The lowest class's misses are therefore a shortage of CPU time at one leader, which a cheaper action must cure.
+About a quarter of the top class's misses under stalls, and half of those at 30 ms, are commits that arrive after the deadline. A smaller reserve would only turn aborts into
+more of them, so the path itself must get shorter.
+
+In the simulator, at 4,000 actions/s for 15 s, the same stalls leave 99.91% of the top class and 99.98% of the lowest on time, with no violation. Those runs had 31 leader changes, as many as
+runs of 3 s, so elections end once the replicas have learned. The lowest class's misses there are therefore a shortage of CPU time at one leader, which a cheaper action must cure.
