@@ -110,7 +110,7 @@ Of the 24 that I listed, all but one were probes at the hot site that stalls.
 Three alternating runs on a quiet 32-vCPU machine, without profile-guided optimization and before the last change to the run queue. The new build also has the
 transport's changes, which alone left the top class at 95.5 to 97.0% (`stalls-and-retransmission.md`).
 
-| `contended_hosts.toml` | 974354f | 763bea7c | Goal |
+| `contended_hosts.toml` | 974354f | The changes above | Goal |
 |---|---|---|---|
 | Top class, % | 94.7 to 96.0 | 99.47 to 99.68 | 99.9 |
 | Lowest class, % | 56 to 63 | 93.6 to 97.4 | 99 |
