@@ -97,6 +97,9 @@ The goal was 25 us, and 40 at a fan-out of 1. **Both are missed.** The first and
 | Top class's p99 in simulated time, ms | 20.9 | 20.7 |
 | CPU time at a fan-out of 1 (with its check), us | 199 | 198 |
 
+With the later changes to readings, retries and stalls, 93090c8 takes 129,900 instructions and 757 log bytes, and 8% less CPU time than the first
+build in each of two runs (72.5 against 78.7 us, and 81.2 against 88.4).
+
 A batch of one child shares nothing, and there the check and the firing of its rule cost more than the action's writes.
 
 | Instructions that remain, of 128,000 | Directory |
