@@ -79,6 +79,10 @@ The simulator's `retries` variant checks the five rules from samples and outcome
 Its checks detect all seven of its mutations in `sim/mutations/retries.toml`, six at seed 5 and one at seed 98; unit tests detect the other two. Its rules have conditions, and
 neither a contingency of their own, a hold-off nor DDL, which is why it missed the six defects above.
 
+Of 3,324 new seeds from 10001, none violated a retry rule. Eight failed `P2.notice_in_time` (10668, 11593, 12112, 12125, 12260, 12508, 12627 and 13151): the notice of an
+overdue handoff was 0.5 to 83 ms late. The variant gives many children a `site`, so it exercises `OverdueHandoffMonitor`, which the keys did not change. In 12627, two log
+entries took more than the 10 ms that it leaves for them. The others are not analyzed, and none is fixed.
+
 | Measured | Before | After |
 |---|---|---|
 | A sensor's first `once` episode, by `firmdb_episode_memory_bytes` | 745 bytes | 695 |
