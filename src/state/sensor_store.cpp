@@ -1,5 +1,7 @@
 #include "state/sensor_store.h"
 
+#include <ranges>
+
 #include "base/assert.h"
 
 namespace firmdb::state {
@@ -191,9 +193,9 @@ void SensorStore::retire_sensor(ByteView key, Timestamp timestamp) {
   }
   // It keeps the sample time, so that a duplicate of the sample does not register the sensor again.
   add_version(table, sensor, {timestamp, sensor.expires_at});
-  for (auto later = later_versions.rbegin(); later != later_versions.rend(); ++later) {
-    later->first.row = later->second;
-    add_version(table, sensor, later->first);
+  for (auto& [version, row] : std::views::reverse(later_versions)) {
+    version.row = row;
+    add_version(table, sensor, version);
   }
 }
 

@@ -35,7 +35,7 @@ TEST(ErrorsTest, RejectsInvalidQueries) {
   expect_error("SELECT 1 + ^'x'", "invalid input syntax");
   expect_error("SELECT * FROM r WHERE NOT ^is_fresh(at)", "AND");
   expect_error("UPDATE t SET ^site = 1", "primary key");
-  expect_error("DELETE FROM ^r RETURNING *", "only its primary key");
+  expect_error("DELETE FROM ^r WHERE is_fresh(at)", "compare at with a time");
   expect_error("DELETE FROM ^firmdb_locks", "read-only");
   expect_error("CALL ^p(1)", "takes 0 arguments");
   expect_error("^SELECT 1; SELECT 2", "one statement");
