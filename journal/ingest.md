@@ -80,6 +80,18 @@ Requests now wait undecoded, by the rank of their table, and each table has its 
 These were compared by argument. The simulator charged a leader for its samples when it applied them, so a flood met no
 back-pressure there, and the first test of it measured long applies and handovers. It now charges them on arrival.
 
+On 9 processes, with the machine's load average at about 70 on 32 cores, 200 trips/s with a deadline of 200 ms, one run each:
+
+| Readings/s offered to the other table | Accepted | Trips on time | Their p99 |
+|---|---|---|---|
+| 150,000, before, at a load average of 120 | 11,000 | 0 of 500 | |
+| 60,000 | 60,000 | All | 32 ms |
+| 150,000 | 100,000 | All | 159 ms |
+| 1,000,000 | 118,000 | All | 80 ms |
+
+The [graph of conditions](condition-graph.md) removed the overload of the second row, so only the last two show the queue. Their p99 is still
+several times that of the second. I did not find where those trips wait; the flood shares the clients' socket, which has no ranks.
+
 ## Missing data
 
 Synchrophasors send NaN for missing data. Rejecting it left the previous value fresh, so a dead sensor kept

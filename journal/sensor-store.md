@@ -53,3 +53,36 @@ the restart, which was counted as accepted and stayed stale too.
 I first extended this to a forward clock step that is corrected, and gave the copy its new steady time. Within 200 seeds the simulator found
 two samples that fired twice: the later time made an open episode take the copy for a newer sample. A repeated trip is worse than a stale
 reading that says so. A renewed sample now keeps its time, and such a reading stays stale until its sensor reports a new one.
+
+## Cost
+
+A reading cost 14 us over the cluster. I expected the passes and hashes to matter, and they do not: 200,000 readings/s also caused 41,000 disk
+writes/s, which is one log entry for every 14 readings, and each entry wakes three processes several times.
+
+One site of three processes gets 17 readings every millisecond. CPU time for each reading, less that of the idle site, on a machine with a load
+average of 30 to 60:
+
+| Version | us, each run | Log bytes | Median acknowledgement |
+|---|---|---|---|
+| Before | 21.2, 20.6; under more load 9.8, 8.1 | 48 | 0.8 ms; 4 ms |
+| One record for each entry, and the sensor store | 22.2; under more load 13.5 | 32 | 0.7 ms; 2.2 ms |
+| Also, a client that does not wait shares entries for up to 10 ms | 7.1, 6.6, 7.6, 6.9 | 32 | 7 ms |
+
+A busy machine batches by itself, so the first two rows are cheaper there. The builds also differ in their transport, except for the last two.
+At this rate the new representation gains nothing measurable, and fewer entries gain two thirds. The engine's own code takes 1.7 us for one more reading over three replicas
+in `measure_cost.py`. What stands in the way of 3 us is the leader's wake-up and datagram for each request of 17 readings: it has 7.3 to 7.7 us
+a reading including its idle time, and a follower 2.2.
+
+Delaying every entry would limit a blocking publisher to 100 calls/s. A flag from the client cannot tell either, because an asynchronous call may
+be awaited. So the leader delays only a client whose requests have overlapped eight times without a pause, and stops for 250 ms when that client
+pauses before a reply, as one with a full window does. My first version needed one overlap, and delayed a burst of two. A rule's firing or a read of the sample ends the delay at once.
+In the simulated storm topology with 200 actions/s and 2,000 checks/s, the top class's p99 was 19.3 ms with the delay and 19.6 ms without, and that of checks 11.6 and 11.5 ms.
+
+| Memory for a sensor with a row of 25 bytes | Before | Now |
+|---|---|---|
+| Resident, from the slope between two table sizes | 340 bytes | 124, and 160 on the leader |
+| Counted against the limit | 459 | 168 |
+| Counted once it has expired | 459 | Under a third of that |
+
+An idle site releases about 20,000 sensors a second, 41 for each entry. Resident memory did not fall within 12 s of a million sensors' expiry,
+when a quarter were released.
