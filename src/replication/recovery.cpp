@@ -28,13 +28,20 @@ void Recovery::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply) {
   if (has_damaged_majority()) {
     return;
   }
+  lower_floor([](const PeerState& state) { return state.is_caught_up; });
+  // An unverified respondent counts only with replies that were requested after its incarnation was
+  // heard. The bound on damaged replicas holds at one instant, and a leader's earlier incarnation
+  // can have committed an entry, without storing it, after another peer's reply.
+  lower_floor([&](const PeerState& state) { return state.probed_at > last_epoch_change_; });
+}
+
+template <typename Predicate>
+void Recovery::lower_floor(Predicate is_counted) {
   std::size_t respondent_count = 1;
   std::size_t unverified_count = 1;
   LogPosition greatest;
   for (const std::optional<PeerState>& state : peer_states_) {
-    // The bound on damaged replicas holds at one instant. An unverified respondent therefore counts
-    // only if its incarnation was running at last_epoch_change_: heard before it, and probed after.
-    if (state && (state->is_caught_up || state->probed_at > last_epoch_change_)) {
+    if (state && is_counted(*state)) {
       ++respondent_count;
       unverified_count += state->is_caught_up ? 0 : 1;
       greatest = std::max(greatest, state->last_position);

@@ -48,6 +48,10 @@ class Recovery {
     bool has_discarded_data = false;
   };
 
+  /// Derives a floor from the replies that satisfy `is_counted`, if there are enough of them.
+  template <typename Predicate>
+  void lower_floor(Predicate is_counted);
+
   const Context& context_;
   PerReplica<std::optional<PeerState>> peer_states_{};
   MonotonicTime last_epoch_change_ = MonotonicTime::min();

@@ -115,6 +115,45 @@ TEST(RecoveryTest, AcknowledgementOfAWipedReplicaDoesNotCompleteALaterQuorum) {
   shard.wait_until([&] { return shard.checker.get_commit_count() == 1; });
 }
 
+TEST(RecoveryTest, OldDiskDoesNotCombineAnEarlyReplyWithThatOfARestartedLeader) {
+  TestShard shard({.replica = {.min_election_timeout = 1s}, .load = {.proposal_interval = 0ms}});
+  Machine& leader = shard.wait_until_stable();
+  Machine& restored = shard.get_peer(leader, 1);
+  Machine& late = shard.get_peer(leader, 2);
+  shard.scheduler.run_for(20ms);
+
+  // One follower acknowledges an entry, which the leader does not sync.
+  const auto old_image = restored.disk.get_image();
+  const auto synced_image = leader.disk.get_image();
+  leader.disk.add_sync_delay(1s);
+  shard.cut_links = {{leader.index, late.index}};
+  shard.options.load.proposal_interval = 1h;
+  shard.scheduler.run_for(5ms);
+
+  // It loses the entry, and the other follower answers its probe before storing the entry.
+  shard.cut_links.insert({{leader.index, restored.index}, {restored.index, leader.index}});
+  restored.crash_node();
+  restored.disk.set_image(old_image);
+  restored.start_node();
+  shard.scheduler.run_for(5ms);
+  shard.isolate_machine(restored);
+  shard.cut_links.erase({leader.index, late.index});
+  shard.wait_until([&] { return shard.checker.get_commit_count() == 1; });
+
+  // The leader's next process answers without the committed entry.
+  leader.crash_node();
+  leader.disk.set_image(synced_image);
+  leader.start_node();
+  shard.cut_links.clear();
+  shard.isolate_machine(late);
+  shard.scheduler.run_for(3s);
+  EXPECT_EQ(restored.get_role(), "recovering");
+
+  shard.cut_links.clear();
+  shard.wait_until_stable();
+  EXPECT_GE(restored.node->get_applied_count(), 1);
+}
+
 TEST(RecoveryTest, VoteOfAWipedReplicaDoesNotCompleteALaterQuorum) {
   TestShard shard({.replica_count = 5, .replica = {.min_election_timeout = 1s}});
   Machine& candidate = shard.machines[0];
