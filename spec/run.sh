@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# Runs the model checks of checks.txt whose "kind name" matches the regular expression $1 (default:
-# all), at most $JOBS at a time. docs/model-checking.md describes them.
+# Runs the model checks of $CHECKS (default: checks.txt) whose "kind name" matches the regular
+# expression $1 (default: all), at most $JOBS at a time. docs/model-checking.md describes them.
 set -euo pipefail
 
 spec_directory=$(cd "$(dirname "$0")" && pwd)
 readonly spec_directory
+readonly checks_file=${CHECKS:-checks.txt}
 readonly memory_limit_mib=3000
 
 # Prints "kind name model DEFINITION..." for each check.
@@ -13,7 +14,7 @@ list_checks() {
     $1 == "verify" { bounds = $0; sub(/^verify [^ ]+ /, "", bounds); selector = "" }
     $1 == "mutation" || $1 == "case" { selector = " " toupper($1) "=" $2 }
     /^[a-z]/ && ($1 " " $2) ~ pattern { print $1, $2, bounds selector }
-  ' "$spec_directory/checks.txt"
+  ' "$spec_directory/$checks_file"
 }
 
 # Succeeds if the verifier's output in the file $2 is what a check of kind $1 expects.
@@ -47,7 +48,7 @@ run_check() {
 
 checks=$(list_checks "${1:-.}" | sort --stable --key=1,1r)
 if [[ -z $checks ]]; then
-  echo "no check in checks.txt matches '$1'" >&2
+  echo "no check in $checks_file matches '$1'" >&2
   exit 2
 fi
 memory_job_count=$(awk -v limit="$memory_limit_mib" \

@@ -1,0 +1,124 @@
+# Membership changes, model-checked before they are built
+
+## Problem
+
+A shard's replicas are fixed. The proposal was learners and joint consensus, as in Raft. But Raft trusts every disk, and FirmDB lets a minority
+restart on old or empty ones. An old disk also has an old *configuration*, so a restarting replica does not know whom it must ask.
+The proposed invariant was:
+
+> A restarting replica adopts the configuration of the greatest log among its replies, and needs a floor from each of its voter sets.
+> Of n voters, n − quorum + 1 + min(unverified, tolerated) must answer, itself included. Removed replicas count toward their old
+> configurations' damaged minority.
+
+No model covered the restart protocol, so `spec/replication.pml` has both that and the proposal. A replica is *damaged* from a start on an old or empty
+disk until it has caught up, and *unverified* from any start until then.
+
+## Results
+
+1. **The existing protocol could lose a commit** with three replicas and three restarts. It is [fixed](bugs/storage_restarted_leader_lowers_floor.md).
+2. **The proposal's floor rule holds** within the bounds below, if every voter set that was ever appended keeps its bound on damaged replicas.
+3. **Its fault assumption is too weak.** Counting *removed* replicas toward the old set is not enough: the old set's bound also binds the retained ones.
+4. **The epoch must change at every answer**, not only while the configuration is joint.
+
+| Counterexample | Steps | Rule that excludes it |
+|---|---|---|
+| `retire_at_commit`, ABC to BCD | A, B and D commit both configuration entries, and C receives neither. A and B restart on empty disks. A hears B and C, which are all of ABC, and is caught up with an empty log. A and C can elect a leader. | 12 |
+| `retire_at_commit`, 3 to 5 (found after 3.4 million states) | Five voters tolerate two damaged disks, but two among the first three break the first set's bound. No replica was removed, so the proposal's assumption holds. | 12 |
+| `retire_with_few_retained`, AB to BC | Everyone stores the change. Removed A and retained B restart on empty disks, answer each other, and form AB again. | 12, 13 |
+| `three_voters_keep_epoch`, ABC to BCD | Leader A has appended BCD and then e. B acknowledges e, restarts without it, and hears C and D, which lack it. No configuration is joint, and each has three voters. C then acknowledges e, and A commits. B and D can elect a leader. A is no voter, so B never asked it. | 9 |
+| `floor_only_from_new`, ABC to C | A appends the joint entry, and truncates it for a leader of term 2, which commits with A. A restarts on the disk with the joint entry, and asks only C. | 7 |
+| `nonmember_counts_itself`, ABC to ABD | D restarts empty, sees the configuration ABC, and counts itself as a respondent. One stale and one damaged voter then suffice. | 7 |
+
+## Rules for the implementation
+
+The names are the mutations that fail without a rule. "Not modelled" marks what was only reasoned.
+
+**Log and elections**
+
+1. A replica's configuration is that of the last configuration entry in its log, committed or not. A truncation restores the previous one.
+2. A change appends (old, new), and then new (`no_joint_configuration`). The leader appends either only when it has committed an entry of its own term
+   and its current configuration (`leave_uncommitted_joint`). A successor finishes the change.
+3. Commits and elections need a majority, n / 2 + 1, of each set in the leader's or candidate's configuration (`joint_needs_only_old`, `joint_needs_only_new`).
+4. Only members of a set count toward it (`learner_counts`), which also applies to the leader (`removed_leader_counts_itself`).
+5. A replica votes and accepts entries without consulting its own configuration. It is safe for a removed replica to keep leading or to campaign.
+
+**Restart**
+
+6. After each reply, take the configuration from the greatest log among the replies and the replica's own (`floor_from_own_configuration`).
+   So replies carry configurations and addresses, and learners and removed replicas may answer too. The floor and the term are the greatest of all counted replies.
+7. For **each** set of that configuration (`floor_only_from_old`, `floor_only_from_new`), n − quorum + 1 + min(unverified, quorum − 1) members must have answered.
+   Both counts include only members of that set (`unverified_peers_not_counted`), and the replica itself only if it is one (`nonmember_counts_itself`).
+8. If any counted respondent is unverified, all counted replies answer probes sent after the last epoch change
+   (`unverified_replies_from_any_time`, `caught_up_replies_from_any_time`).
+9. **Every** replica changes its epoch when it first answers a restarted peer, whatever its configuration (`three_voters_keep_epoch`).
+   Delete the condition `peers.size() > 2` in `Context::observe_incarnation`. A restart then delays commits by a round trip with three replicas too.
+10. A learner restarts by the same rules, because it may have been a voter on a newer disk. It neither votes nor counts until it has caught up.
+
+**Fault bound**
+
+11. Start a change only if at most quorum − 1 of the new set are damaged. From the joint entry on, that bound applies to both sets. In practice, promote only caught-up learners.
+12. The old set's bound ends only when both of these hold. Report a change as complete only then.
+    - The new configuration is committed, and **every** retained voter is caught up and has stored it (`retire_at_commit`). A majority is not enough.
+    - There are more retained voters than the new set tolerates (`retire_with_few_retained`).
+
+    An old disk that asks the old set then reaches an intact replica that knows better. The second condition holds for 3 to 5, 5 to 3, 3 to 2 and a move of one replica.
+13. Otherwise the old set's bound never ends. That is so for 1 to 3, where the first replica on its old disk is a quorum by itself, and for a move of two out of three.
+    No protocol can help, since such disks are indistinguishable from the shard before the change (only the second kind is modelled, as AB to BC). Refuse those changes, or record the configuration outside the disks.
+    Successive single moves probably end in the same state, once too few of an earlier set remain (not modelled).
+14. An empty disk has the shard's *first* configuration in the model. So a joining replica must never take a voter set from an edited cluster file: three empty
+    replicas would start a second shard. A removed replica should keep a tombstone instead of an empty directory (both not modelled).
+
+## Abstractions
+
+| Subject | In the model | Consequence |
+|---|---|---|
+| Logs | A bit set of entries, numbered by term. Comparing two sets compares their last positions. | Appends store one entry at a time. The search for the matching entry is one step. |
+| Appends | Any replica may receive any term's log at any later time. | Covers loss, duplication and delay across restarts without message queues. |
+| Votes, acknowledgements, probes | The request and the reply are one step. The requester keeps the set of senders, also when they restart. | A leader collects acknowledgements for one entry at a time. Confirmation rounds are left out. |
+| Epochs and tokens | A peer that answers a restarted replica cannot join a set that has that replica's earlier reply. | Allows more than the code, which also discards replies at other epoch changes. |
+| Disks | Only a leader has unsynced entries. An old disk ends at any entry that the replica ever stored, with the lowest possible term. | A follower's reply never shows an entry that is not durable. |
+| Floor | The first sufficient set of replies gives it. | Lowering it later is left out. |
+| Completion of a change | One step that sees all retained voters. Only in searches with one change. | The code must collect it from acknowledgements. |
+| Start | Replica A leads term 1, and all replicas are caught up. | The first start is left out. |
+
+Also left out: time, pre-votes, the early vote (`election.pml` has it), checkpoints, file status, branches, replaced processes that keep running, and progress.
+One progress hazard is visible in rule 7: a replica that restarts while a joint entry is the greatest needs answers from the new voters, even if that entry will be truncated.
+
+Two devices keep the searches small. The invariant "no log without a committed entry could win an election in a new term" saves a term.
+Sorting interchangeable replicas after each step reduced five replicas (2 terms, 1 restart) from 1,160,259 states to 15,313, and three (3 terms, 2 restarts) from 397,575 to 70,245.
+`spin -DKEEPS_ORDER` turns it off, and `spin -t` with the same definitions then prints a counterexample's steps.
+
+## Searches
+
+All are exhaustive and find no error. "Proposals" are in addition to each term's first entry and the configuration entries. A is the first leader.
+
+| Search | Voters | Terms | Proposals | Restarts | States |
+|---|---|---|---|---|---|
+| `three_replicas` (CI) | 3 | 3 | 0 | 3 | 423,338 |
+| `five_replicas` (CI) | 5 | 1 | 1 | 2 | 141,023 |
+| `replace_voter` (CI) | AB to BC | 2 | 0 | 2 | 172,206 |
+| `three_replicas_with_proposal` | 3 | 3 | 1 | 2 | 1,416,181 |
+| `five_replicas_with_election` | 5 | 2 | 0 | 2 | 1,474,788 |
+| `four_replicas` | 4 | 1 | 1 | 3 | 567,963 |
+| `move_follower` | ABC to ABD | 1 | 0 | 2 | 638,915 |
+| `move_leader` | ABC to BCD | 1 | 1 | 2 | 5,880,821 |
+| `move_with_election` | ABC to BCD | 2 | 0 | 1 | 1,329,569 |
+| `two_changes` | AB, then two changes among C and ABC | 2 | 0 | 2 | 2,998,411 |
+| `three_to_five` | ABC to ABCDE | 1 | 0 | 2 | 6,584,270 |
+| `five_to_three` | ABCDE to ABC | 1 | 0 | 2 | 4,199,023 |
+| `three_to_two` | ABC to BC | 2 | 0 | 3 | 1,643,197 |
+| `one_to_three` | A to ABC, where A is never damaged | 2 | 0 | 3 | 1,924,305 |
+| Run once | 3 | 3 | 0 | 5 | 2,697,655 |
+| Run once | AB to BC | 2 | 0 | 4 | 4,831,163 |
+| Run once | ABC to BCD | 1 | 0 | 3 | 12,483,150 |
+
+The 29 checks in CI take 54 s of CPU time on a loaded machine, much of it compilation. The others take about 6 minutes of CPU time.
+
+## Wrong guesses
+
+- Two restarts seemed enough for three replicas, since only one may be damaged at a time. The lost commit needs a third, and one of the three is on an intact disk.
+- Three mutations never failed, and were removed. Ignoring the replica's own log in rule 6, as the proposal's wording does, was safe with up to two restarts and four replicas.
+  So was a leader's keeping the acknowledgement of a peer whose probe it has answered, probably because its own reply raises that peer's floor. The rule stays, and the model has it.
+  A mutation that kept a truncated configuration was too weak, because the next entry replaced it. So rule 1 has only the cases `joint_entry_truncated` and `floor_from_truncated_configuration`.
+- `floor_only_from_new` passed for AB to BC and for ABC to BCD in one term. It needs a truncated joint entry and a new set that misses a majority of the old one.
+- `-O1` halves the compilation of a verifier, but ran `commit.pml` 55% slower, so `run.sh` keeps `-O2`.
