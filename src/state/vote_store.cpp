@@ -144,7 +144,7 @@ std::size_t VoteStore::apply_writes(const ApplyRecord& record,
       });
       FIRMDB_ASSERT(vote != block->votes.end());
     }
-    FIRMDB_ASSERT(tag >> 1U < vote->operations.size());
+    FIRMDB_ASSERT(vote != nullptr && tag >> 1U < vote->operations.size());
     batch_.push_back({block, vote, &vote->operations[tag >> 1U], find_row(write_count)});
     __builtin_prefetch(batch_.back().logged);
     if (batch_.size() == kBatchSize || reader.is_at_end()) {

@@ -1,4 +1,5 @@
 // Readings, rules and triggered transactions, on the schema of examples/protection.sql.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <cmath>
