@@ -111,6 +111,13 @@ All are exhaustive and find no error. "Proposals" are in addition to each term's
 | Run once | 3 | 3 | 0 | 5 | 2,697,655 |
 | Run once | AB to BC | 2 | 0 | 4 | 4,831,163 |
 | Run once | ABC to BCD | 1 | 0 | 3 | 12,483,150 |
+| Run once | AB to BC | 3 | 0 | 3 | 15,010,855 |
+| Run once | 3 | 2 | 1 | 4 | 1,449,824 |
+| Run once | 5 | 1 | 1 | 3 | 17,518,826 |
+
+ABC to BCD with two terms and two restarts did not finish: it was stopped after 57 million states without an error. So no search with four or five
+replicas has a change, an election and two restarts together. The case `retired_set_damaged` shows that `move_follower`, and in one run `three_to_five`,
+exceed the old set's bound after rule 12 has ended it.
 
 The 29 checks in CI take 54 s of CPU time on a loaded machine, much of it compilation. The others take about 6 minutes of CPU time.
 
