@@ -43,7 +43,8 @@ The natural statement, `DELETE ... WHERE sampled_at < X`, scans the live sensors
 them would not be serializable. So the bound goes to the site, whose validation ignores a sensor only if it was outside the bound both when it was read and now.
 
 Episodes end when the delete is applied, or at the next sample if a committed delete is still pending. Without the second case, a sample that followed
-the answer by a millisecond continued the old episode, and its `once` rule did not fire.
+the answer by a millisecond continued the old episode, and its `once` rule did not fire. I missed that the same holds for `OLD`: an independent test
+tripped a rate-of-change rule on the deleted sample in 49 of 50 tries.
 
 ## A sample that is published again
 

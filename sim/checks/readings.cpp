@@ -1,4 +1,5 @@
 #include "sim/checks/checks.h"
+#include "sim/faults/fault_injector.h"
 #include "sim/model/schema.h"
 
 namespace firmdb::sim {
@@ -21,9 +22,16 @@ void add_version(const Audit& audit, const ReadingUse& reading, SampleVersions& 
   Timestamp& version =
       versions[sensor].try_emplace(reading.sampled_at, reading.version).first->second;
   // A copy of a sample is stored again if a restart has made that stale, as a clock step can too.
+  const auto can_expire_readings = [&](const FaultRecord* fault) {
+    constexpr std::array<std::string_view, 6> kNames{"kill",     "power_loss",  "empty_disk",
+                                                     "old_disk", "failed_disk", kClockStepFault};
+    return std::ranges::count(kNames, fault->name) > 0 &&
+           std::ranges::count(fault->nodes, sensor.site, &NodeId::site) > 0;
+  };
+  const TimeWindow window{reading.sampled_at, expires_at};
   const bool may_be_renewed =
-      !audit.are_clocks_correct(expires_at + kSensorValidity) ||
-      !audit.faults.is_site_available(sensor.site, {reading.sampled_at, expires_at});
+      !audit.faults.is_site_available(sensor.site, window) &&
+      std::ranges::any_of(audit.faults.list_faults(window), can_expire_readings);
   audit.findings.expect(version == reading.version || may_be_renewed, "P3.one_reading_version",
                         "{} also has version {}", reading, version);
   version = std::min(version, reading.version);

@@ -174,9 +174,8 @@ bool EpisodeTracker::handle_event(const RowEvent& event, bool may_have_episodes)
   if (!needs_sample_history(event)) [[likely]] {
     return apply_rules(event, may_have_episodes);
   }
-  const std::optional<SampleHistory> history =
-      find_sample_history(context_.state.rows.sensors, event.table, event.key, event.row,
-                          context_.node.get_steady_time());
+  const std::optional<SampleHistory> history = find_sample_history(
+      context_.state.rows, event.table, event.key, event.row, context_.node.get_steady_time());
   FIRMDB_ASSERT(history.has_value());
   return apply_rules({event.catalog, event.table, event.kind, event.key, history->row, event.time,
                       event.version, history->is_interrupted, event.last_data_time},
@@ -574,8 +573,8 @@ void EpisodeTracker::check_newest_sample(const program::Catalog& catalog, ByteVi
   const RowEvent event{catalog,    *table,          program::RuleEvent::kReading, key, row,
                        sampled_at, latest.timestamp};
   if (needs_sample_history(event)) {
-    if (auto history =
-            find_sample_history(sensors, *table, key, row, context_.node.get_steady_time())) {
+    if (auto history = find_sample_history(context_.state.rows, *table, key, row,
+                                           context_.node.get_steady_time())) {
       row = std::move(history->row);
     } else if (const Rule* compiled = catalog.rules->find_rule(rule);
                compiled != nullptr && compiled->uses_previous_sample) {

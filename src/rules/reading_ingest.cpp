@@ -241,10 +241,10 @@ bool ReadingIngest::is_renewal(const program::Table& table, const program::Readi
 
 bool ReadingIngest::try_renew_sample(const program::Table& table, const program::Reading& reading) {
   const state::Version stored = sensors_.find_latest(reading.key);
-  // A released sample may lack the values to compare.
+  // A released sample that has lost its values differs. Its open episodes prevent a second firing.
   if (!is_renewal(table, reading, stored) ||
-      (!stored.is_released && program::to_visible_row(table, Bytes(stored.row)) !=
-                                  program::to_visible_row(table, Bytes(reading.row)))) {
+      program::to_visible_row(table, Bytes(stored.row)) !=
+          program::to_visible_row(table, Bytes(reading.row))) {
     return false;
   }
   const site::LogWriter::AtomicGroup group(context_.log);
@@ -437,7 +437,8 @@ void ReadingIngest::store_reading(const program::Catalog& catalog, const program
   if (table.to_sample_time(previous.expires_at) + table.valid_for <= now) {
     cache.is_episode_free = cache.is_watched = false;
   }
-  if (!cache.is_episode_free && is_retired(context_.state.rows, key, previous)) {
+  if ((!cache.is_episode_free || reading.is_missing) &&
+      is_retired(context_.state.rows, key, previous)) {
     // The leader that applied the DELETE may have failed before it ended them.
     episodes_.end_episodes(key);
     previous = {};

@@ -5,18 +5,18 @@
 
 namespace firmdb::rules {
 
-std::optional<SampleHistory> find_sample_history(const state::SensorStore& sensors,
+std::optional<SampleHistory> find_sample_history(const state::RowStore& rows,
                                                  const program::Table& table, ByteView key,
                                                  const Row& sample, WallTime now) {
-  const state::Version latest = sensors.find_latest(key);
-  const std::optional<state::Version> previous = sensors.find_previous(key, latest);
+  const state::Version latest = rows.sensors.find_latest(key);
+  const std::optional<state::Version> previous = rows.sensors.find_previous(key, latest);
   if (!previous) {
     return std::nullopt;
   }
   SampleHistory history{sample, true};
   // A sample may have a column that this site does not know yet.
   history.row.resize(table.columns.size());
-  if (!previous->row.empty()) {
+  if (!is_retired(rows, key, *previous)) {
     const WallTime sampled_at = table.to_sample_time(latest.expires_at);
     const WallTime expires_at = table.to_sample_time(previous->expires_at) + table.valid_for;
     history.is_interrupted =

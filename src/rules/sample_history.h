@@ -17,7 +17,7 @@ struct SampleHistory {
 
 /// `sample` is the latest version of sensor `key`. Returns nullopt if the previous one is no longer
 /// readable, which cannot be while `sample` is being stored.
-std::optional<SampleHistory> find_sample_history(const state::SensorStore& sensors,
+std::optional<SampleHistory> find_sample_history(const state::RowStore& rows,
                                                  const program::Table& table, ByteView key,
                                                  const Row& sample, WallTime now);
 

@@ -159,6 +159,20 @@ TEST_F(SensorRetirementTest, DeleteNeedsItsPrivilege) {
   EXPECT_EQ(wait_for_answer(submit_sql(feed, "DELETE FROM flow")).result.affected_row_count, 1);
 }
 
+TEST_F(SensorRetirementTest, DeletedSampleIsNeverOld) {
+  define_rule("jump", "WHERE NEW.mw - OLD.mw >= 100", "shed(0, 0, 1)");
+  define(
+      "CREATE RULE silence AS ON DELETE TO flow DO ALSO SELECT trigger_transaction(shed(0, 0, "
+      "1));");
+  for (const double mw : {900.0, std::numeric_limits<double>::quiet_NaN()}) {
+    publish_series({500, 500});
+    // The next sample arrives before the DELETE is applied.
+    ASSERT_EQ(retire_lines(0, "line = 0"), 1);
+    publish_series({mw});
+  }
+  EXPECT_THAT(list_outcomes("shed"), SizeIs(0));
+}
+
 TEST_F(SensorRetirementTest, DeleteEndsTheEpisodes) {
   define_rule("overload", "WHERE NEW.mw >= 1000", "shed(0, 0, 1), repeat => 'once'");
   publish_series({1100, 1100});
@@ -296,6 +310,15 @@ TEST_F(RepublishedSampleTest, OtherValuesAfterARestartFireTheirRules) {
   restart_site();
   EXPECT_EQ(publish_position(true).accepted_count, 1);
   EXPECT_EQ(read_position().result.rows, std::vector<Row>{{true}});
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+}
+
+TEST_F(RepublishedSampleTest, OtherValuesAfterAReleaseFireTheirRules) {
+  define("ALTER TABLE position SET (valid_for = '100ms');");
+  ASSERT_EQ(publish_position(false).accepted_count, 1);
+  run_for(3s);
+  define("ALTER TABLE position SET (valid_for = '1h');");
+  EXPECT_EQ(publish_position(true).accepted_count, 1);
   EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
 }
 
