@@ -14,3 +14,4 @@
 - **Open:** Such a storm still ranks above the new events of every lower criticality, so trips of 14 starve behind a pending rule of 15 (`stress_ranked_storm_starves_second_class`,
   from the same tester). Ranking those samples by their minor firings would let them expire in the backlog, which restarts the pickup delay and so loses the trip of 15. I did not build it.
 - **Limits:** Varying matches of several minor criticalities still give a sample the full rank. That node accepted 1% of the storm's readings in that run, and 2% with constant values.
+- **Later:** that case passes at a385aa19; which change ended it was not traced. It is now `RankedStormTest.TripBelowThePendingRuleOvertakesAStorm`.

@@ -98,7 +98,7 @@ void Actuator::follow_cursor() {
     options.tables.push_back(command.table->name);
   }
   stream_ = context_.client.follow_changes(
-      std::move(options),
+      options,
       {.on_record = bind_handler([this](std::uint64_t sequence, const Change& change) {
          handle_change(sequence, change);
        }),

@@ -41,7 +41,7 @@ class FiringLimiter {
   /// may have been opened that the state does not have yet.
   bool try_skip_episode(const program::Rule& rule, const program::Datum* cells,
                         std::size_t unapplied_count);
-  /// The same for a firing in an open episode, which can store a retry plan there.
+  /// The same for a firing in an open episode, which can store its idempotency keys there.
   bool try_skip_keys(const program::Rule& rule, const program::Datum* cells);
   /// The caller records their outcomes after each event.
   SkippedFirings& get_skipped_firings() { return skipped_firings_; }

@@ -1,5 +1,6 @@
 #include "shard/table_service.h"
 
+#include "base/assert.h"
 #include "participant/read_service.h"
 #include "program/key.h"
 #include "program/missing_data.h"
@@ -70,6 +71,7 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
     link_.send_reply(caller.peer, reply);
     return Handling::kDone;
   }
+  FIRMDB_ASSERT(table != nullptr);
   reply.table_id = table->id;
   reply.site_count = context_.node.get_site_count();
   const program::Key prefix = program::make_table_prefix(table->id);

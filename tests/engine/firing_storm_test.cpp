@@ -181,8 +181,7 @@ TEST_F(RankedStormTest, TripOvertakesAStormWhoseSamplesMatchACriticalRule) {
   expect_trip_during_second_storm(10us, 900);
 }
 
-// tests/repro/stress_ranked_storm_starves_second_class.py runs it.
-TEST_F(RankedStormTest, DISABLED_TripBelowThePendingRuleOvertakesAStorm) {
+TEST_F(RankedStormTest, TripBelowThePendingRuleOvertakesAStorm) {
   define(R"(CREATE OR REPLACE RULE trip AS ON UPDATE TO far_flow WHERE NEW.mw > 100 DO ALSO SELECT
       trigger_transaction(shed(0, 0, 1), criticality => 14, deadline => '100ms');)");
   expect_trip_during_second_storm(0us, 900);
