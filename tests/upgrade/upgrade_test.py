@@ -31,6 +31,15 @@ CHILD_PROCEDURES = {
     # The second is the contingency of the first.
     "check_line": ["act_locally", "act_remotely", "act_remotely"],
 }
+# The procedure and the arguments of a report for act_locally. An archived episode identifies its
+# failed child only by the index in check_line, or not at all.
+LOCAL_ACTION_REPORTS = {
+    ("act_locally", ()),
+    ("check_line", ("child 0 from before the upgrade",)),
+    ("check_line", ("a child from before the upgrade",)),
+}
+# No archive has a sample of this line, and its capacity is 0.
+RETRIED_LINE = 20
 
 
 def list_written_sites(firing: firmdb.Outcome) -> set[int]:
@@ -47,8 +56,20 @@ def is_report(record: firmdb.Change | firmdb.Outcome) -> bool:
     return isinstance(record, firmdb.Outcome) and record.reason == "retry_abandoned"
 
 
-def remove_reports(streams: dict[str, list]) -> dict[str, list]:
-    return {name: list(filterfalse(is_report, records)) for name, records in streams.items()}
+def list_abandoned_lines(outcomes: list[firmdb.Outcome]) -> set[tuple]:
+    """The (site, line) keys whose act_locally has aborted, and has a `retry_abandoned` report."""
+    aborted_lines = {
+        outcome.arguments
+        for outcome in filterfalse(is_report, outcomes)
+        if (outcome.procedure, outcome.status) == ("act_locally", "aborted")
+    }
+    return aborted_lines & {
+        tuple(report.firing_reading.key)
+        for report in filter(is_report, outcomes)
+        if (report.procedure, report.arguments) in LOCAL_ACTION_REPORTS
+        # An episode without a write replaces its archived keys with new ones, and must still act.
+        and "have not triggered it" not in report.message
+    }
 
 
 class ArchiveTestCase(ClusterTestCase):
@@ -196,23 +217,39 @@ class UpgradeTest(ArchiveTestCase):
             self.client.publish_readings(
                 "flow", [(site, line, 1000, datetime.now(UTC)) for line in LINES]
             )
+        streams = self.read_streams()
+        outcomes = [record for site in SITES for record in streams[f"outcomes {site}"]]
         reports = Counter(
-            (*record.firing_reading.key, record.arguments)
-            for records in self.read_streams().values()
-            for record in filter(is_report, records)
+            (*report.firing_reading.key, report.procedure, report.arguments)
+            for report in filter(is_report, outcomes)
         )
         self.assertEqual(set(reports.values()), {1})
-        reported_lines = {(site, line) for site, line, _ in reports}
+        abandoned_lines = list_abandoned_lines(outcomes)
         actions = self.query_rows("SELECT site, line, local_count, remote_count FROM action")
         self.assertEqual(len(actions), len(SITES) * len(LINES))
         for site, line, local_count, remote_count in actions:
-            self.assertLessEqual(max(local_count, remote_count), 1)
-            self.assertTrue(local_count == 1 or (site, line) in reported_lines, (site, line))
+            is_abandoned = (site, line) in abandoned_lines and line != RETRIED_LINE
+            self.assertIn(local_count, (0, 1) if is_abandoned else (1,), (site, line))
+            self.assertLessEqual(remote_count, 1, (site, line))
 
-    def check_same_streams(self, expected: dict[str, list]) -> None:
+    def publish_sample_and_check_failure(self) -> None:
+        self.client.publish_readings("flow", [(0, RETRIED_LINE, 1000, datetime.now(UTC))])
+        self.assertIn(
+            ("act_locally", "aborted", (0, RETRIED_LINE)),
+            [
+                (outcome.procedure, outcome.status, outcome.arguments)
+                for outcome in self.read_streams()["outcomes 0"]
+            ],
+        )
+
+    def check_same_streams(self, earlier_streams: dict[str, list]) -> dict[str, list]:
+        """Returns the streams. Only reports may be appended: they follow their failures."""
         self.wait_until(self.check_settled)
-        # A report follows the outcome of its failure.
-        self.assertEqual(remove_reports(self.read_streams()), remove_reports(expected))
+        streams = self.read_streams()
+        for name, earlier in earlier_streams.items():
+            self.assertEqual(streams[name][: len(earlier)], earlier, name)
+            self.assertEqual(list(filterfalse(is_report, streams[name][len(earlier) :])), [], name)
+        return streams
 
     def test_rejects_a_notice_for_a_firing_without_witnesses(self) -> None:
         deadline = datetime(2020, 1, 1, tzinfo=UTC)
@@ -240,7 +277,7 @@ class UpgradeTest(ArchiveTestCase):
             with self.subTest(leader=replica):
                 for site in SITES:
                     self.run_command("transfer-leadership", f"--site={site}", f"--to={replica}")
-                self.check_same_streams(streams)
+                streams = self.check_same_streams(streams)
 
         with self.subTest("second restart"):
             self.launcher.terminate()
@@ -249,6 +286,7 @@ class UpgradeTest(ArchiveTestCase):
             self.check_same_streams(streams)
 
         with self.subTest("each episode acts once, or reports its failure once"):
+            self.wait_until(self.publish_sample_and_check_failure)
             self.client.execute_sql("UPDATE action SET capacity = 9", timeout=20)
             self.wait_until(self.publish_samples_and_check_actions)
             self.wait_until(self.check_settled)
