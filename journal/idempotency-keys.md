@@ -80,8 +80,8 @@ Its checks detect all seven of its mutations in `sim/mutations/retries.toml`, si
 neither a contingency of their own, a hold-off nor DDL, which is why it missed the six defects above.
 
 Of 3,324 new seeds from 10001, none violated a retry rule. Eight failed `P2.notice_in_time` (10668, 11593, 12112, 12125, 12260, 12508, 12627 and 13151): the notice of an
-overdue handoff was 0.5 to 83 ms late. The variant gives many children a `site`, so it exercises `OverdueHandoffMonitor`, which the keys did not change. In 12627, two log
-entries took more than the 10 ms that it leaves for them. The others are not analyzed, and none is fixed.
+overdue handoff was 0.5 to 83 ms late. The variant gives many children a `site`, so it exercises `OverdueHandoffMonitor`, which the keys did not change.
+The causes and the fix are in [bugs/handoff_notice_late.md](bugs/handoff_notice_late.md).
 
 | Measured | Before | After |
 |---|---|---|

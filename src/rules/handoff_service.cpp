@@ -269,6 +269,7 @@ void HandoffService::handle_logged(ShardId sender, const site::HandoffLogged& me
       return;
     }
     log_result(message);
+    overdue_handoffs_.finish_handoff(message.id);
     outgoing_.erase(entry);
   }
   if (message.sequence) {

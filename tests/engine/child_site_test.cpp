@@ -84,5 +84,82 @@ TEST_F(HandoffNoticeTest, DISABLED_ShortDeadlineHasAKnownOutcomeAtTheFirstContac
   expect_known_outcomes();
 }
 
+/// A sensor at site 0 fires an action at site 3, which writes at site 0.
+class HandoffNoticeTimeTest : public SensorTest {
+ public:
+  HandoffNoticeTimeTest() {
+    define_rule("overload", "WHERE NEW.mw >= 1000",
+                "shed(0, 0, 10), site => 3, deadline => '200ms'");
+    query_rows(0, "SELECT count(*) FROM feeder");
+  }
+
+  /// Returns the deadline of the action.
+  WallTime fire_rule() {
+    submit_flow(0, 0, 1100);
+    return cluster.get_time() + 200ms;
+  }
+
+  /// The same, but site 3 never receives the handoff.
+  WallTime fire_rule_in_split() {
+    faults.isolate_sites({3}, Direction::kBoth, 1s);
+    return fire_rule();
+  }
+
+  std::vector<Node*> list_replicas(SiteId site) {
+    return {&cluster.get_node({site, 0}), &cluster.get_node({site, 1}),
+            &cluster.get_node({site, 2})};
+  }
+
+  [[nodiscard]] std::ptrdiff_t count_notices() const {
+    return std::ranges::count_if(list_outcomes("shed"), [](const Outcome& outcome) {
+      return outcome.decision.status == Status::kOutcomeUnknown;
+    });
+  }
+};
+
+TEST_F(HandoffNoticeTimeTest, SlowLogDoesNotMakeTheNoticeLate) {
+  faults.slow_disks(list_replicas(0), 12ms, 2s);
+  publish_series(std::vector<double>(20, 500));
+  run_until(fire_rule_in_split() + kAnswerGrace);
+  EXPECT_EQ(count_notices(), 1);
+}
+
+TEST_F(HandoffNoticeTimeTest, LeaderElectedAfterTheDeadlineReportsOnTime) {
+  const WallTime deadline = fire_rule_in_split();
+  run_until(deadline + 9ms);
+  faults.kill_nodes({&get_leader(0)}, 100ms);
+  run_until(deadline + kAnswerGrace);
+  EXPECT_EQ(count_notices(), 1);
+}
+
+TEST_F(HandoffNoticeTimeTest, NewLeaderDoesNotRepeatANotice) {
+  run_until(fire_rule_in_split() + 30ms);
+  faults.transfer_leadership(get_leader(0));
+  run_for(200ms);
+  EXPECT_EQ(count_notices(), 1);
+}
+
+TEST_F(HandoffNoticeTimeTest, NewLeaderDoesNotReportAConfirmedHandoffLate) {
+  const WallTime deadline = fire_rule();
+  run_until_sent<site::HandoffLogged>(3);
+  run_for(1ms);
+  faults.pause_nodes(list_replicas(3), 1s);
+  run_until(deadline + 30ms);
+  faults.transfer_leadership(get_leader(0));
+  run_for(200ms);
+  EXPECT_EQ(count_notices(), 0);
+}
+
+TEST_F(HandoffNoticeTimeTest, SiteWithoutALeaderAtTheTimeLimitStillReports) {
+  const WallTime deadline = fire_rule_in_split();
+  run_until(deadline - 5ms);
+  std::vector<Node*> followers = list_replicas(0);
+  std::erase(followers, &get_leader(0));
+  faults.kill_nodes({&get_leader(0)}, 300ms);
+  faults.pause_nodes(followers, 40ms);
+  run_for(200ms);
+  EXPECT_EQ(count_notices(), 1);
+}
+
 }  // namespace
 }  // namespace firmdb::sim
