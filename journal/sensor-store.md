@@ -55,6 +55,12 @@ I first extended this to a forward clock step that is corrected, and gave the co
 two samples that fired twice: the later time made an open episode take the copy for a newer sample. A repeated trip is worse than a stale
 reading that says so. A renewed sample now keeps its time, and such a reading stays stale until its sensor reports a new one.
 
+Storing it without its rules missed a trip: the restart had aborted the pending firing, and a sensor that reports only changes sends no newer sample. Evaluating all rules again would
+repeat those with an interval. So an episode records that a restart has aborted a member, as one of a `once` rule already did, and only such an episode fires again at the same sample.
+The first version passed that sample through the whole of `apply_rule`, and repeated a write. For a rule with a hold-off and no condition, a key that had written before its descendant
+was aborted left nothing to retry, so the sample renewed the episode, with the same start and therefore as the holder of its own hold-off. Now it can only retry. It cannot loop, because a restart marks
+only the firings that are pending at that time, and each new firing clears the episode's flag.
+
 ## Cost
 
 A reading cost 14 us over the cluster. I expected the passes and hashes to matter, and they do not: 200,000 readings/s also caused 41,000 disk

@@ -8,6 +8,25 @@
 #include "txn/firing_factory.h"
 
 namespace firmdb::sim {
+namespace {
+
+/// `firing` and its descendants.
+std::vector<const TransactionRecord*> list_family(const Audit& audit,
+                                                  const TransactionRecord& firing) {
+  std::vector family{&firing};
+  for (std::size_t index = 0; index < family.size(); ++index) {
+    for (const Outcome* child : family[index]->children) {
+      family.push_back(&audit.transactions.at(child->info.id));
+    }
+  }
+  return family;
+}
+
+bool is_aborted_by_restart(const TransactionRecord* record) {
+  return record->streamed->record.decision.error.message.ends_with(state::kInterruptionMessage);
+}
+
+}  // namespace
 
 std::vector<Step> TransactionRecord::list_steps() const {
   if (client != nullptr) {
@@ -111,34 +130,37 @@ bool Audit::are_clocks_correct(WallTime time) const {
   });
 }
 
-SensorFirings collect_firings(const Audit& audit, std::string_view rule, RowKey sensor) {
-  SensorFirings firings;
+SensorFirings collect_firings(const Audit& audit, std::string_view rule, RowKey sensor,
+                              Refiring refiring) {
+  std::multimap<WallTime, const TransactionRecord*> records;
   for (const auto& [id, record] : audit.transactions) {
     const Outcome* outcome = record.streamed != nullptr ? &record.streamed->record : nullptr;
     if (outcome != nullptr && outcome->info.rule == rule && outcome->firing_reading &&
         get_row_key(outcome->firing_reading->key).site == sensor.site) {
-      audit.findings.expect(firings.emplace(outcome->firing_reading->sampled_at, &record).second,
-                            "P4.sample_fires_once", "a sample fired twice: {}", *outcome);
+      records.emplace(record.streamed->received_at, &record);
     }
+  }
+  const auto allows_refiring = [&](const TransactionRecord& previous) {
+    return refiring == Refiring::kInterrupted
+               ? std::ranges::any_of(list_family(audit, previous), is_aborted_by_restart)
+               : refiring == Refiring::kInterruptedWithoutWrite && is_interrupted(audit, previous);
+  };
+  SensorFirings firings;
+  for (const auto& [received_at, record] : records) {
+    const Outcome& outcome = record->streamed->record;
+    const WallTime sampled_at = outcome.firing_reading->sampled_at;
+    const auto [begin, end] = firings.equal_range(sampled_at);
+    audit.findings.expect(begin == end || allows_refiring(*std::prev(end)->second),
+                          "P4.sample_fires_once", "a sample fired twice: {}", outcome);
+    firings.emplace(sampled_at, record);
   }
   return firings;
 }
 
 bool is_interrupted(const Audit& audit, const TransactionRecord& firing) {
-  bool has_interruption = false;
-  for (std::vector family{&firing}; !family.empty();) {
-    const TransactionRecord& member = *family.back();
-    family.pop_back();
-    if (!member.changes.empty()) {
-      return false;
-    }
-    has_interruption |=
-        member.streamed->record.decision.error.message.ends_with(state::kInterruptionMessage);
-    for (const Outcome* child : member.children) {
-      family.push_back(&audit.transactions.at(child->info.id));
-    }
-  }
-  return has_interruption;
+  const std::vector<const TransactionRecord*> family = list_family(audit, firing);
+  return std::ranges::any_of(family, is_aborted_by_restart) &&
+         std::ranges::all_of(family, [](const auto* member) { return member->changes.empty(); });
 }
 
 bool has_change_at(const TransactionRecord& record, SiteId site) {

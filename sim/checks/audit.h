@@ -99,11 +99,22 @@ struct Audit {
   std::vector<const Outcome*> reports;
 };
 
-/// The firings of one rule for one sensor, by sample time.
-using SensorFirings = std::map<WallTime, const TransactionRecord*>;
+/// The firings of one rule for one sensor, by sample time and then in the order of their outcomes.
+using SensorFirings = std::multimap<WallTime, const TransactionRecord*>;
 
-/// `rule` must watch one sensor of each site. Reports a sample that fired it twice.
-SensorFirings collect_firings(const Audit& audit, std::string_view rule, RowKey sensor);
+/// When a sample may fire a rule again, by the family of its previous firing.
+enum class Refiring : std::uint8_t {
+  kNever,
+  /// A restart has aborted a member, and no member has changed a row.
+  kInterruptedWithoutWrite,
+  /// A restart has aborted a member. The caller checks that no write is repeated.
+  kInterrupted,
+};
+
+/// `rule` must watch one sensor of each site. Reports a sample that fired it again, unless
+/// `refiring` allows that.
+SensorFirings collect_firings(const Audit& audit, std::string_view rule, RowKey sensor,
+                              Refiring refiring);
 
 /// True if a restart of a site has made `firing` or a descendant fail, and none of them has
 /// changed a row. A `once` rule then fires again in its episode.

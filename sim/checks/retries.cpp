@@ -80,12 +80,12 @@ FiringRun make_firing_run(const Audit& audit, const TransactionRecord& root) {
 
 std::vector<EpisodeRun> list_episodes(const Audit& audit, RowKey sensor,
                                       const SensorHistory& samples) {
-  const SensorFirings firings =
-      collect_firings(audit, get_retry_rule(static_cast<RetryRoot>(sensor.id)), sensor);
+  const SensorFirings firings = collect_firings(
+      audit, get_retry_rule(static_cast<RetryRoot>(sensor.id)), sensor, Refiring::kInterrupted);
   std::vector<EpisodeRun> episodes(1);
   for (const auto& [sampled_at, sample] : samples) {
     const bool is_stored = sample.get_acceptance_time().has_value();
-    if (const auto firing = firings.find(sampled_at); firing != firings.end()) {
+    for (auto [firing, end] = firings.equal_range(sampled_at); firing != end; ++firing) {
       const TransactionInfo& info = firing->second->streamed->record.info;
       audit.findings.expect(
           sample.level >= kAlarmLevel && Arguments::from_row(info.arguments).tag == sample.level,

@@ -38,8 +38,8 @@ void expect_firing(const Audit& audit, std::string_view check, const SensorFirin
 
 /// True if `sample` has fired in place of the previous firing, which a restart has interrupted.
 bool is_resumption(const Audit& audit, const SensorFirings& firings, const StoredSample& sample) {
-  const auto firing = firings.find(sample.sampled_at);
-  return sample.is_alarm() && firing != firings.end() && firing != firings.begin() &&
+  const auto firing = firings.lower_bound(sample.sampled_at);
+  return sample.is_alarm() && firings.contains(sample.sampled_at) && firing != firings.begin() &&
          is_interrupted(audit, *std::prev(firing)->second);
 }
 
@@ -178,7 +178,9 @@ void check_schemes(const Audit& audit) {
     if (scheme < Scheme::kPickup || scheme >= Scheme::kHoldOff) {
       continue;
     }
-    const SensorFirings firings = collect_firings(audit, get_scheme_rule(scheme), sensor);
+    const SensorFirings firings = collect_firings(
+        audit, get_scheme_rule(scheme), sensor,
+        scheme == Scheme::kPrevious ? Refiring::kNever : Refiring::kInterruptedWithoutWrite);
     for (const StoredRun& run : list_stored_runs(samples)) {
       if (scheme == Scheme::kPickup) {
         check_pickup(audit, run, firings);

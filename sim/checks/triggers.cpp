@@ -52,6 +52,13 @@ void check_interruption(const Audit& audit, const TransactionRecord& record) {
                         "P4.interruption_needs_restart", "{} reports a restart", record.id);
 }
 
+Refiring get_refiring(AlarmPolicy policy) {
+  if (policy == AlarmPolicy::kInterval) {
+    return Refiring::kNever;
+  }
+  return policy == AlarmPolicy::kOnce ? Refiring::kInterruptedWithoutWrite : Refiring::kInterrupted;
+}
+
 /// True if the site cannot have seen the condition end between the two firings.
 bool is_same_episode(const SensorHistory& samples, const SensorFirings::value_type& earlier,
                      const SensorFirings::value_type& later) {
@@ -70,8 +77,10 @@ void check_repeats(const Audit& audit, RowKey sensor, const SensorHistory& sampl
   std::set<std::uint32_t> committed_positions;
   for (const auto& firing : firings) {
     const TransactionRecord& record = *firing.second;
-    const bool is_repeat = previous != nullptr && is_same_episode(samples, *previous, firing) &&
-                           audit.are_clocks_correct(record.streamed->received_at);
+    const bool is_repeat =
+        previous != nullptr && (previous->first == firing.first ||
+                                (is_same_episode(samples, *previous, firing) &&
+                                 audit.are_clocks_correct(record.streamed->received_at)));
     if (policy == AlarmPolicy::kOnce) {
       audit.findings.expect(!is_repeat || is_interrupted(audit, *previous->second),
                             "P4.repeat_once", "{} repeats in an episode", record.id);
@@ -98,7 +107,8 @@ void check_repeats(const Audit& audit, RowKey sensor, const SensorHistory& sampl
 void check_resumptions(const Audit& audit, const SensorHistory& samples,
                        const SensorFirings& firings) {
   for (const auto& [fired_at, record] : firings) {
-    if (record->commit != nullptr || !is_interrupted(audit, *record)) {
+    const bool has_fired_again = std::prev(firings.upper_bound(fired_at))->second != record;
+    if (has_fired_again || record->commit != nullptr || !is_interrupted(audit, *record)) {
       continue;
     }
     const auto due = std::find_if(
@@ -163,7 +173,8 @@ void check_triggers(const Audit& audit) {
       continue;
     }
     const auto policy = static_cast<AlarmPolicy>(sensor.id);
-    const SensorFirings firings = collect_firings(audit, get_alarm_rule(policy), sensor);
+    const SensorFirings firings =
+        collect_firings(audit, get_alarm_rule(policy), sensor, get_refiring(policy));
     check_edges(audit, sensor, samples, firings);
     check_repeats(audit, sensor, samples, firings);
     check_order(audit, firings);
@@ -173,7 +184,8 @@ void check_triggers(const Audit& audit) {
     if (audit.is_history_complete()) {
       check_resumptions(audit, samples, firings);
     }
-    for (const auto& [sampled_at, record] : collect_firings(audit, kExpiryRule, sensor)) {
+    for (const auto& [sampled_at, record] :
+         collect_firings(audit, kExpiryRule, sensor, Refiring::kNever)) {
       const WallTime received_at = record->streamed->received_at;
       const Duration tolerance = 2 * audit.options.engine.max_clock_error;
       audit.findings.expect(received_at + tolerance >= sampled_at + kSensorValidity ||

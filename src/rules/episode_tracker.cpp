@@ -163,6 +163,10 @@ void EpisodeTracker::end_episodes(ByteView key, WallTime time) {
 
 void EpisodeTracker::on_sensor_retired(ByteView key) {
   failed_conditions_.erase(absl::string_view(key.data(), key.size()));
+  queue_review(key);
+}
+
+void EpisodeTracker::queue_review(ByteView key) {
   if (const state::RowEpisodes* row = view_.find_episodes(key)) {
     for (const state::Episode& episode : row->episodes) {
       settled_episodes_.emplace_back(key, episode.rule);
@@ -565,7 +569,12 @@ void EpisodeTracker::check_newest_sample(const program::Catalog& catalog, ByteVi
     return;
   }
   const WallTime sampled_at = table->to_sample_time(latest.expires_at);
-  if (sampled_at <= std::max(checked_at, context_.node.get_steady_time() - table->valid_for) ||
+  const state::Episode* const episode = view_.find_episode(key, rule);
+  // A sample whose firing a restart has aborted fires again while it is fresh.
+  const bool is_refiring =
+      episode != nullptr && episode->is_interrupted && sampled_at == episode->last_fired_at;
+  if ((sampled_at <= checked_at && !is_refiring) ||
+      sampled_at <= context_.node.get_steady_time() - table->valid_for ||
       program::is_missing_sample(*table, latest.row)) {
     return;
   }
@@ -578,7 +587,6 @@ void EpisodeTracker::check_newest_sample(const program::Catalog& catalog, ByteVi
       row = std::move(history->row);
     } else if (const Rule* compiled = catalog.rules->find_rule(rule);
                compiled != nullptr && compiled->uses_previous_sample) {
-      const state::Episode* episode = view_.find_episode(key, rule);
       auto skipped =
           episode != nullptr ? decode_bytes<SkippedSample>(episode->skipped_sample) : std::nullopt;
       if (!skipped || skipped->version != latest.timestamp ||
@@ -591,10 +599,17 @@ void EpisodeTracker::check_newest_sample(const program::Catalog& catalog, ByteVi
   }
   match_rules(event);
   const auto found = std::ranges::find(matching_rules_, rule, &Rule::id);
-  if (found != matching_rules_.end() && (*found)->repeat == RepeatPolicy::kUntilCommitted) {
-    apply_rule(**found, view_.find_episode(key, rule), event);
-    report_skipped_firings(event);
+  if (found == matching_rules_.end() || (*found)->repeat == RepeatPolicy::kInterval) {
+    return;
   }
+  // Invariant (P4): a sample that has fired starts no other episode, which would repeat its writes.
+  if (!is_refiring) {
+    apply_rule(**found, episode, event);
+  } else if (episode->kind == get_episode_kind(**found) &&
+             is_repeat_due(**found, *episode, event)) {
+    fire_rule(**found, event, FiringKind::kRepeat);
+  }
+  report_skipped_firings(event);
 }
 
 void EpisodeTracker::review_episode(const program::Catalog& catalog, ByteView key,
@@ -612,12 +627,17 @@ void EpisodeTracker::review_episode(const program::Catalog& catalog, ByteView ke
     end_episode(key, rule);
     return;
   }
-  if (episode == nullptr || episode->is_pending() || compiled == nullptr ||
-      !has_retries(*compiled)) {
+  if (episode == nullptr || episode->is_pending() || compiled == nullptr) {
+    return;
+  }
+  const WallTime last_fired_at = episode->last_fired_at;
+  if (!has_retries(*compiled)) {
+    if (episode->is_interrupted) {
+      check_newest_sample(catalog, key, rule, last_fired_at);
+    }
     return;
   }
   const state::EpisodeProgress& progress = episode->progress;
-  const WallTime last_fired_at = episode->last_fired_at;
   if (progress.has_retryable_failure() &&
       (progress.has_unnamed_failure() || !can_run_root(catalog, *compiled, progress))) {
     view_.append_record({key, rule, last_fired_at, state::EpisodeKind::kAbandon});

@@ -43,6 +43,8 @@ class EpisodeTracker {
   void on_firing_ended(const state::Firing& firing);
   /// The next poll ends the sensor's episodes, unless a sample has registered it again.
   void on_sensor_retired(ByteView key);
+  /// The next poll repeats the firings of the sensor's episodes that are due at its stored sample.
+  void queue_review(ByteView key);
   /// Ends the episodes of sensor `key` that started after `time`.
   void end_episodes(ByteView key, WallTime time = WallTime::min());
   /// Checks the newest samples of the episodes whose firing has ended, and ends those whose probe

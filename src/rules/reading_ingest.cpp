@@ -255,6 +255,7 @@ bool ReadingIngest::try_renew_sample(const program::Table& table, const program:
                    {reading.key, reading.row, context_.log.assign_timestamp(), stored.expires_at});
   caches_.get_cache(sensor, 0) = {};
   time_rules_.watch_reading(table, reading.key, stored.expires_at);
+  episodes_.queue_review(reading.key);
   notify_waiters(reading.key);
   return true;
 }

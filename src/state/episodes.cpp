@@ -251,6 +251,8 @@ void MemberCounter::record_interruption(const Firing& firing) {
     }
   } else if (Episode* episode = find_uncounted_episode(firing)) {
     episode->is_interrupted = episode->has_all_writes;
+  } else if (Episode* counted = find_account(firing).episode) {
+    counted->is_interrupted = true;
   }
 }
 

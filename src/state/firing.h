@@ -57,7 +57,7 @@ struct Episode {
   EpisodeProgress progress;
   /// The event time of the latest firing that may have written, if the data has it.
   std::optional<WallTime> written_at;
-  /// For the policy `once`: a restart of the site has expired the reading of a member that failed.
+  /// Since the latest firing started, a member has failed because a restart expired its reading.
   bool is_interrupted = false;
   /// False if it is from a snapshot of format 2 or 3, which lacks the writes of a `once` rule.
   bool has_all_writes = false;

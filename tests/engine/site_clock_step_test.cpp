@@ -437,6 +437,57 @@ TEST_F(SiteRestartTest, PendingFiringDoesNotActIfTheDowntimeHidesAStep) {
   EXPECT_EQ(get_load(2, 0), kInitialLoad);
 }
 
+TEST_F(SiteRestartTest, SampleThatIsPublishedAgainRepeatsOnlyTheAbortedFirings) {
+  for (const auto& [name, site, repeat] : {std::tuple("aborted", 2, "until_committed"),
+                                           {"aborted_once", 2, "once"},
+                                           {"committed", 0, "until_committed"},
+                                           {"committed_periodic", 0, "10ms"}}) {
+    const int feeder = std::string_view(repeat) == "until_committed" ? 0 : 1;
+    define(
+        fmt::format("CREATE RULE {} AS ON UPDATE TO slow_flow WHERE NEW.mw < 0 DO ALSO SELECT "
+                    "trigger_transaction(shed({}, {}, 1), deadline => '10s', repeat => '{}')",
+                    name, site, feeder, repeat));
+  }
+  run_for(100ms);
+  const std::vector<Row> rows{{0, -1.0, cluster.get_time()}};
+  const auto publish_sample = [&] {
+    clients[0]->run_request<PublishResult>(&ClientCore::publish_readings, "slow_flow", rows);
+  };
+  faults.pause_nodes(cluster.list_replicas(2), 50ms);
+  publish_sample();
+  run_for(20ms);
+  step_during_power_loss({}, 1s);
+  for (const int expected_count : {0, 1, 1}) {
+    for (const int feeder : {0, 1}) {
+      EXPECT_EQ(get_load(0, feeder), kInitialLoad - 1);
+      EXPECT_EQ(get_load(2, feeder), kInitialLoad - expected_count);
+    }
+    publish_sample();
+    run_for(300ms);
+  }
+}
+
+// The key of `shed_both` has written, so nothing is retryable, and only a newer sample may renew.
+TEST_F(SiteRestartTest, SampleThatIsPublishedAgainDoesNotRenewItsEpisode) {
+  define_procedure("shed_remote(p_site integer)", "CALL shed(2, 0, 1);");
+  define_procedure("shed_both(p_site integer)",
+                   "CALL shed(0, 0, 1); PERFORM trigger_transaction(shed_remote(p_site));");
+  define_procedure("check_flow(p_site integer)", "PERFORM trigger_transaction(shed_both(p_site));");
+  define(R"(CREATE RULE held AS ON UPDATE TO slow_flow DO ALSO
+            SELECT trigger_transaction(check_flow(NEW.site), deadline => '10s', hold_off => '5s'))");
+  run_for(100ms);
+  const std::vector<Row> rows{{0, -1.0, cluster.get_time()}};
+  faults.pause_nodes(cluster.list_replicas(2), 50ms);
+  clients[0]->run_request<PublishResult>(&ClientCore::publish_readings, "slow_flow", rows);
+  run_for(20ms);
+  step_during_power_loss({}, 1s);
+  ASSERT_EQ(get_load(0, 0), kInitialLoad - 1);
+  ASSERT_EQ(get_load(2, 0), kInitialLoad);
+  clients[0]->run_request<PublishResult>(&ClientCore::publish_readings, "slow_flow", rows);
+  run_for(300ms);
+  EXPECT_EQ(get_load(0, 0), kInitialLoad - 1);
+}
+
 TEST_F(SiteRestartTest, ReadingSurvivesARollingRestart) {
   for (Node* node : cluster.list_replicas(0)) {
     faults.cut_power({node}, 50ms);
