@@ -91,3 +91,8 @@ The causes and the fix are in [bugs/handoff_notice_late.md](bugs/handoff_notice_
 
 The episodes of a burst are admitted before they have keys. In `memory_episode_keys_exhaust_memory` they took 149 MiB of a budget of 64, until a check with several
 children had to fit the budget at its commit. They now take 34 MiB. A check at another home has no such test; with the same load it took 40 MiB in one run.
+
+## 20,000 seeds
+
+`firmdb-sim --variant retries --seeds 2000001..2020000` at a385aa19 broke none of the five rules and no safety check. 30 seeds failed a timing check: `P2.notice_in_time`, whose fix came later
+(`bugs/handoff_notice_late.md`), or, twice, `P2.locks_released`, which was not traced.

@@ -60,6 +60,40 @@ median / 90% / last node of the middle run, in percent of the main thread's time
 In `storm` the tail between sites is under 2 ms, and the last ones are the corners of the grid, which wait for their longer round trips. In `contended_hosts` the last is site 5 in every run, with 1,200 to 1,400 misses: it is both hot and stalled a quarter of the time.
 A node counts as a leader if it led at the end of the peak, so 145 elections blur the two groups there.
 
+## After the changes to the reserve, hedges, elections and transport
+
+`contended_hosts` at e2b56e0b, with the optimization profile, on the same kind of machine. The cells are those of the run with the median share on time. Nothing has run on separate machines yet.
+
+| | Leaders | Followers |
+|---|---|---|
+| Computing and receiving | 31 / 58 / 66 | 10 / 17 / 17 |
+| Sending | 13 / 17 / 18 | 3 / 3 / 3 |
+| Waiting for a message or timer | 55 / 57 / 57 | 87 / 90 / 92 |
+| Of all that, on a CPU | 50 / 74 / 77 | 17 / 22 / 24 |
+| Of all that, queued for a CPU | 0 / 1 / 2 | 8 / 18 / 21 |
+| Of all that, stalled | 2 / 23 / 24 | 2 / 21 / 26 |
+| Beside it, a log write in flight | 66 / 78 / 78 | 66 / 71 / 72 |
+| Datagrams a second | 9,300 / 12,400 / 13,500 | 1,500 / 1,900 / 2,000 |
+| Retransmissions a second | 148 / 223 / 245 | 8 / 9 / 10 |
+| Relayed messages a second | 253 / 293 / 305 | 0 |
+| A site's top class, p99 in ms | 66 / 86 / 92 | |
+
+| Three runs each | Profile | Top class, % | Lowest class, % | Late answers and locks | Elections | Cores |
+|---|---|---|---|---|---|---|
+| 974354f | No | 94.7 to 96.0 | 56 to 63 | 48 to 133 | 134 to 157 | 13.2 to 13.3 |
+| New record layer and sockets | No | 96.1 to 96.4 | 72 to 74 | 68 to 203 | 145 to 149 | 12.9 to 13.2 |
+| And no retransmission for a stall (one run had 3% steal) | No | 93.5 to 97.0 | 66 to 75 | 43 to 115 | 140 to 171 | 12.8 to 13.1 |
+| And the reserve, hedges and elections | No | 99.47 to 99.68 | 93.6 to 97.4 | 26 to 47 | 36 to 38 | 11.9 to 12.3 |
+| e2b56e0b: also the sensor store, Nettle and refusals during a backlog | Yes | 99.75 to 99.81 | 98.7 to 99.7 | 5 to 6 | 29 to 33 | 9.6 to 10.1 |
+
+The rows are from different hosts, and the last one cannot be compared with the others for CPU time: the profile alone took about a core from the storm of 974354f (10.8 to 11.2 without it, 9.8 to 10.4 with it).
+With profiles on both and alternating, the storm fell from 9.8 to 10.4 cores to 8.6 to 8.8, and its datagrams by only 3%. The median top-class action takes 35 to 37 ms here, against 22 ms without stalls.
+
+**What stands in the way of 99.9%.** Site 5 is still last, with 62 to 98 misses against at most 12 at any other site. Its own replicas are frozen a quarter of the time, and an action passes through its leader several times and its log twice.
+The next gain needs a shorter commit path, not a smaller reserve: a quarter to a half of the misses are commits that were answered late.
+
+In the fault workloads at a385aa19, `lossy_wan` had one late `outcome_unknown` in three runs, and none in six runs before the reserve changed. It was not traced, so the smaller reserve or the hedge budget may be its cause.
+
 ## Choices in the report
 
 | Question | Choice |
