@@ -134,7 +134,13 @@ struct Table {
   Bytes row_padding;
   /// The `valid_for` of CREATE TABLE.
   Duration initial_valid_for{};
+  /// How many consecutive values of an integer shard column share a shard: shard_map.h. It is 0 if
+  /// the table has no shard column, and so is stored on each site's first shard.
+  std::int64_t shard_range_size = 0;
 
+  [[nodiscard]] bool is_sharded() const { return shard_range_size > 0; }
+  /// Requires is_sharded().
+  [[nodiscard]] ColumnIndex get_shard_column() const { return key_columns.front(); }
   [[nodiscard]] std::size_t get_initial_column_count() const {
     return columns.size() - added_column_count;
   }

@@ -131,6 +131,29 @@ Key make_row_key(const Table& table, const Row& row) {
   return key;
 }
 
+ByteView get_first_key_column(ByteView key, Type type) {
+  const ByteView::const_iterator id_end =
+      std::ranges::find_if(key, [](char byte) { return static_cast<std::uint8_t>(byte) < 0x80U; });
+  if (key.end() - id_end < 2) {
+    return {};
+  }
+  const ByteView columns(id_end + 1, key.end());
+  if (type == Type::kText) {
+    const std::size_t end = columns.find(ByteView("\0\0", 2));
+    return end == ByteView::npos ? ByteView() : columns.substr(0, end + 2);
+  }
+  const int header = static_cast<std::uint8_t>(columns.front()) - kZeroHeader;
+  const std::size_t byte_count = 1 + (header < 0 ? -1 - header : header);
+  return byte_count <= std::min(columns.size(), 1 + sizeof(std::int64_t))
+             ? columns.substr(0, byte_count)
+             : ByteView();
+}
+
+std::int64_t decode_key_integer(ByteView column) {
+  ByteReader reader(column);
+  return read_integer(reader);
+}
+
 Row decode_key(const Table& table, SiteId site, ByteView key) {
   ByteReader reader(key);
   reader.read_varint();

@@ -28,6 +28,11 @@ char* write_key_column(char* output, Datum value);
 /// Returns the key of the row whose columns are `cells`.
 Key encode_key(const Table& table, const Datum* cells);
 
+/// Returns the bytes of the first key column, of `type`, or none if `key` ends before they do.
+ByteView get_first_key_column(ByteView key, Type type);
+/// `column` is the encoding of one integer.
+std::int64_t decode_key_integer(ByteView column);
+
 /// Formats a key for an error message, such as "(site, id)=(3, 17)".
 std::string format_key(const Table& table, SiteId site, ByteView key);
 

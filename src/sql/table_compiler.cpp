@@ -1,6 +1,7 @@
 #include "sql/table_compiler.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/numbers.h>
 
 #include "sql/binder.h"
 #include "sql/compile_limits.h"
@@ -114,18 +115,26 @@ void TableCompiler::apply_options(const Node& statement) {
   std::map<std::string_view, Node> options;
   for (const Node& option : statement["options"].get_items()) {
     option.check_fields({"defname", "arg", "defaction"});
-    option.check_option_name({"site_column", "time_column", "valid_for"});
+    option.check_option_name(
+        {"site_column", "shard_column", "shard_range_size", "time_column", "valid_for"});
     if (!option["arg"] || !options.emplace(option["defname"].get_text(), option["arg"]).second) {
       option.throw_error("option {} needs exactly one value", option["defname"].get_text());
     }
   }
-  if (!options.contains("site_column") || options.size() == 2) {
+  if (!options.contains("site_column") ||
+      options.contains("time_column") != options.contains("valid_for")) {
     statement["relation"].throw_error(
         "table {} needs WITH (site_column = ...), and a reading table also both time_column and "
         "valid_for",
         table_.name);
   }
   set_site_column(options["site_column"]);
+  if (const Node name = options["shard_column"]) {
+    set_shard_column(name);
+  }
+  if (const Node size = options["shard_range_size"]) {
+    set_shard_range_size(size);
+  }
   if (const Node name = options["time_column"]) {
     table_.kind = program::TableKind::kReading;
     table_.valid_for = get_interval_option(options["valid_for"], "valid_for");
@@ -145,6 +154,28 @@ void TableCompiler::set_site_column(const Node& name) {
   if (std::erase(table_.key_columns, table_.site_column) == 0 ||
       !program::is_integer_type(table_.columns[table_.site_column].type)) {
     name.throw_error("site_column must be an integer column of the PRIMARY KEY");
+  }
+}
+
+void TableCompiler::set_shard_column(const Node& name) {
+  // A storm on a few hundred neighboring ids reaches every shard: journal/shards.md.
+  constexpr std::int64_t kDefaultRangeSize = 16;
+  const ColumnIndex column = get_column(table_, name.get_literal(), name.get_position());
+  if (table_.key_columns.empty() || column != table_.key_columns.front()) {
+    name.throw_error(
+        "shard_column must be the first column of the PRIMARY KEY other than site_column");
+  }
+  table_.shard_range_size = kDefaultRangeSize;
+}
+
+void TableCompiler::set_shard_range_size(const Node& size) {
+  if (!table_.is_sharded() ||
+      !program::is_integer_type(table_.columns[table_.get_shard_column()].type)) {
+    size.throw_error("shard_range_size needs a shard_column of an integer type");
+  }
+  if (!absl::SimpleAtoi(size.get_literal(), &table_.shard_range_size) ||
+      table_.shard_range_size < 1) {
+    size.throw_error("shard_range_size must be a bigint of at least 1");
   }
 }
 

@@ -26,6 +26,8 @@ class TableCompiler {
   void set_primary_key(const Node& constraint, std::optional<program::ColumnIndex> column);
   void apply_options(const Node& statement);
   void set_site_column(const Node& name);
+  void set_shard_column(const Node& name);
+  void set_shard_range_size(const Node& size);
 
   void append_column(const Node& definition);
   void check_added_default(const Node& definition) const;

@@ -127,6 +127,28 @@ TEST(ErrorsTest, RejectsInvalidDefinitions) {
                "repeat");
 }
 
+TEST(ErrorsTest, RejectsInvalidShardOptions) {
+  const std::string table =
+      "CREATE TABLE u (site int, a int, b text, PRIMARY KEY (site, a, b)) WITH (site_column = site";
+  expect_error(table + ", shard_column = ^b)", "first column of the PRIMARY KEY");
+  expect_error(table + ", shard_column = ^site)", "first column of the PRIMARY KEY");
+  expect_error(table + ", shard_column = ^c)", "does not exist");
+  expect_error(table + ", ^shard_range_size = 4)", "needs a shard_column");
+  expect_error(table + ", shard_column = a, ^shard_range_size = 0)", "at least 1");
+  expect_error(table + ", shard_column = a, ^shard_range_size = 1.5)", "at least 1");
+  expect_error(
+      "CREATE TABLE u (site int PRIMARY KEY) WITH (site_column = site, shard_column = ^site)",
+      "first column of the PRIMARY KEY");
+  expect_error(
+      "CREATE TABLE u (site int, a text, PRIMARY KEY (site, a)) "
+      "WITH (site_column = site, shard_column = a, ^shard_range_size = 4)",
+      "integer type");
+  expect_error(
+      "CREATE TABLE ^u (site int, a int, at timestamptz, PRIMARY KEY (site, a)) "
+      "WITH (site_column = site, shard_column = a, time_column = at)",
+      "both time_column and valid_for");
+}
+
 TEST(ErrorsTest, RejectsInvalidRuleOptions) {
   constexpr const char* kSample = "ON UPDATE TO r WHERE NEW.at > '2020-01-01'";
   for (const auto& [event, call, message] : {
