@@ -16,10 +16,9 @@ using net::LinkEmulation;
 std::unique_ptr<LocalCluster> create_cluster(const std::string& cluster_file,
                                              const std::string& executable, bool use_free_ports) {
   config::ClusterConfig config = config::load_cluster_config(cluster_file);
-  for (auto& site : config.sites) {
-    for (config::ReplicaConfig& replica : site.replicas) {
-      replica.address.port = use_free_ports ? 0 : replica.address.port;
-    }
+  for (const NodeId node : config.list_nodes()) {
+    config::Address& address = config.get_replica(node).address;
+    address.port = use_free_ports ? 0 : address.port;
   }
   return std::make_unique<LocalCluster>(
       launcher::LocalClusterOptions{cluster_file, std::move(config), executable});
@@ -50,7 +49,7 @@ void bind_cluster(py::module_& module) {
       .def(py::init(&create_cluster))
       .def("start_nodes", &LocalCluster::start_nodes)
       .def("wait_until_ready", [](LocalCluster& cluster) { cluster.wait_until_ready(); })
-      .def("find_leader", &LocalCluster::find_leader)
+      .def("find_leader", &LocalCluster::find_leader, py::arg("site"), py::arg("shard_index") = 0)
       .def("get_processes", &LocalCluster::get_processes,
            py::return_value_policy::reference_internal)
       .def("list_nodes",

@@ -116,7 +116,7 @@ class BareProbe::Loop {
     const auto make_target = [&](const config::ReplicaConfig& replica) {
       Target target{resolve_host(replica.address.host)};
       if (const auto& network = config.network) {
-        const SiteId location = config.sites[site].replicas.front().location;
+        const SiteId location = config.sites[site].shards.front().front().location;
         const double rtt_ms = replica.location == location
                                   ? network->local_rtt_ms
                                   : network->rtt_ms[location][replica.location];
@@ -128,9 +128,9 @@ class BareProbe::Loop {
     std::vector<SiteId> nearest = config::sort_sites_by_round_trip(config.sites[site].rtt_ms, site);
     nearest.resize(std::min(nearest.size(), std::max(options_.neighbor_count, kWitnessCount)));
     for (const SiteId neighbor : nearest) {
-      probed.neighbors.push_back(make_target(config.sites[neighbor].replicas.front()));
+      probed.neighbors.push_back(make_target(config.sites[neighbor].shards.front().front()));
     }
-    std::ranges::transform(config.sites[site].replicas, std::back_inserter(probed.replicas),
+    std::ranges::transform(config.sites[site].shards.front(), std::back_inserter(probed.replicas),
                            make_target);
     probed.replicas.front().emulated_delay = {};
     probed.replies.resize(options_.round_count);

@@ -52,7 +52,7 @@ void assign_addresses(config::ClusterConfig& config, const LayoutOptions& option
   }
   std::map<std::string, std::uint16_t> next_ports;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    config::ReplicaConfig& replica = config.sites[nodes[index].site].replicas[nodes[index].replica];
+    config::ReplicaConfig& replica = config.get_replica(nodes[index]);
     const std::string host = normalize_host(
         options.node_hosts[host_count == nodes.size() ? index : replica.location % host_count]);
     replica.address = {host, next_ports.try_emplace(host, options.first_port).first->second++};
@@ -118,7 +118,7 @@ std::vector<HostPlan> plan_hosts(const config::ClusterConfig& config,
   }
   const std::vector<std::string>& generators = options.generator_hosts;
   for (std::size_t site = 0; site < config.sites.size(); ++site) {
-    add_host(generators.empty() ? config.sites[site].replicas.front().address.host
+    add_host(generators.empty() ? config.sites[site].shards.front().front().address.host
                                 : generators[site % generators.size()])
         .generated_sites.push_back(static_cast<SiteId>(site));
   }

@@ -118,7 +118,7 @@ std::optional<NodeId> FaultInjector::resolve_replica(FaultTarget target, SiteId 
     return std::nullopt;
   }
   if (std::ranges::count(cluster_.get_local_nodes(), site, &NodeId::site) <
-      std::ssize(cluster_.get_config().sites[site].replicas)) {
+      std::ssize(cluster_.get_config().sites[site].shards.front())) {
     return target == FaultTarget::kFollower ? resolve_distributed_follower(replicas)
                                             : cluster_.find_leader(site);
   }

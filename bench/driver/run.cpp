@@ -227,11 +227,11 @@ void validate_external_cluster(const Workload& workload, const RunOptions& optio
   const config::ClusterConfig config = config::load_cluster_config(options.cluster_file);
   const ClusterSpec& spec = workload.cluster;
   if (config.sites.size() < spec.site_count ||
-      config.sites[0].replicas.size() != spec.replica_count) {
+      config.sites[0].shards.front().size() != spec.replica_count) {
     throw WorkloadError(fmt::format("the workload needs {} sites x {} replicas, but {} has {} x {}",
                                     spec.site_count, spec.replica_count,
                                     options.cluster_file.string(), config.sites.size(),
-                                    config.sites[0].replicas.size()));
+                                    config.sites[0].shards.front().size()));
   }
   if (options.generator_count > spec.site_count) {
     throw WorkloadError(fmt::format("{} generators are more than the {} sites",

@@ -7,7 +7,8 @@ namespace firmdb::bench {
 StallSchedule::StallSchedule(std::uint64_t seed, std::size_t fault_index, const Fault& fault,
                              NodeId node)
     : fault_(fault),
-      random_(seed, Stream::kStalls, fault_index, (std::uint64_t{node.site} << 8U) | node.replica),
+      random_(seed, Stream::kStalls, fault_index,
+              (std::uint64_t{to_number(node.get_shard())} << 8U) | node.replica),
       previous_end_(fault.start) {}
 
 std::optional<Interval> StallSchedule::draw_freeze() {

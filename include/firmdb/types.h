@@ -14,10 +14,15 @@ namespace firmdb {
 using Duration = std::chrono::microseconds;
 using WallTime = std::chrono::sys_time<Duration>;
 
-/// Index of a site, from 0. Each site owns one shard.
+/// Index of a site, from 0.
 using SiteId = std::uint16_t;
 inline constexpr unsigned kSiteBits = 12;
 inline constexpr unsigned kMaxSiteCount = 1U << kSiteBits;
+
+/// Index of a shard within its site, from 0. A site has one unless the cluster file gives it more.
+using ShardIndex = std::uint8_t;
+inline constexpr unsigned kShardIndexBits = 4;
+inline constexpr unsigned kMaxShardCount = 1U << kShardIndexBits;
 
 /// 0 (least critical) to kMaxCriticality.
 using Criticality = std::uint8_t;
@@ -38,23 +43,35 @@ enum class Timestamp : std::uint64_t {};
 struct TransactionId {
   /// Low kSiteBits: the home site. Top bit: set if a client chose the id. Rest: a unique source.
   std::uint64_t origin = 0;
-  /// Client ids: the deadline in microseconds. Triggered ids: a counter.
+  /// Client ids: the home's shard index and the deadline in microseconds. Triggered ids: a counter.
   std::uint64_t sequence = 0;
 
   static constexpr std::uint64_t kClientBit = std::uint64_t{1} << 63U;
+  /// The position of the home's shard index: in `sequence` for a client's id, otherwise in
+  /// `origin`.
+  static constexpr unsigned kSequenceIndexShift = 60;
+  static constexpr unsigned kOriginIndexShift = 55;
+  static constexpr std::uint64_t kDeadlineMask = (std::uint64_t{1} << kSequenceIndexShift) - 1;
 
   /// `nonce` (51 bits are used) must differ among transactions with the same home and deadline.
-  static TransactionId make_for_client(SiteId home, std::uint64_t nonce, WallTime deadline) {
+  static TransactionId make_for_client(SiteId home, std::uint64_t nonce, WallTime deadline,
+                                       ShardIndex shard_index = 0) {
+    const auto microseconds = static_cast<std::uint64_t>(deadline.time_since_epoch().count());
     return {kClientBit | (nonce << kSiteBits) | home,
-            static_cast<std::uint64_t>(deadline.time_since_epoch().count())};
+            (std::uint64_t{shard_index} << kSequenceIndexShift) | (microseconds & kDeadlineMask)};
   }
 
   [[nodiscard]] SiteId get_home() const { return static_cast<SiteId>(origin % kMaxSiteCount); }
+  [[nodiscard]] ShardIndex get_home_shard_index() const {
+    return static_cast<ShardIndex>(
+        (is_from_client() ? sequence >> kSequenceIndexShift : origin >> kOriginIndexShift) %
+        kMaxShardCount);
+  }
   [[nodiscard]] bool is_from_client() const { return (origin & kClientBit) != 0; }
   /// Requires is_from_client(). It is later than the deadline in site time by the sum of all
   /// backward steps of the home site's clocks.
   [[nodiscard]] WallTime get_client_deadline() const {
-    return WallTime(Duration(static_cast<std::int64_t>(sequence)));
+    return WallTime(Duration(static_cast<std::int64_t>(sequence & kDeadlineMask)));
   }
 
   auto operator<=>(const TransactionId&) const = default;

@@ -5,7 +5,7 @@
 #include "sim/faults/fault_injector.h"
 #include "sim/workloads/meter_workload.h"
 #include "state/firing.h"
-#include "txn/firing_factory.h"
+#include "state/firing_id.h"
 
 namespace firmdb::sim {
 namespace {
@@ -57,7 +57,7 @@ Audit::Audit(const History& recorded_history, const FaultLog& fault_log,
       TransactionRecord& record = get_record(info.id);
       if (entry.record.decision.status == Status::kOutcomeUnknown &&
           info.id.get_home() != subscription.site) {
-        findings.expect(get_site(txn::get_firing_source(info.id)) == subscription.site,
+        findings.expect(get_site(state::get_firing_source(info.id)) == subscription.site,
                         "P4.one_outcome",
                         "{} is reported as unknown by a site that did not fire it", info.id);
         record.handoff_notice = record.handoff_notice != nullptr ? record.handoff_notice : &entry;

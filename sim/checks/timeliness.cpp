@@ -1,6 +1,6 @@
 #include "sim/checks/checks.h"
 #include "sim/model/schema.h"
-#include "txn/firing_factory.h"
+#include "state/firing_id.h"
 
 namespace firmdb::sim {
 namespace {
@@ -69,7 +69,7 @@ void check_outcome_time(const Audit& audit, const TransactionRecord& record) {
   const TimeWindow window{info.event_time, std::max(info.deadline, fired_at) + kAnswerGrace +
                                                audit.options.max_clock_offset};
   const SiteId home = info.id.get_home();
-  const SiteId source = get_site(txn::get_firing_source(info.id));
+  const SiteId source = get_site(state::get_firing_source(info.id));
   const bool is_known_at_home =
       source == home || (info.parent && is_announced(audit.transactions.at(*info.parent), info)) ||
       (can_decide(audit, source, window) && audit.faults.has_path(source, home, window));

@@ -3,7 +3,7 @@
 #include "sim/checks/checks.h"
 #include "sim/model/schema.h"
 #include "state/firing.h"
-#include "txn/firing_factory.h"
+#include "state/firing_id.h"
 
 namespace firmdb::sim {
 namespace {
@@ -43,7 +43,7 @@ void check_interruption(const Audit& audit, const TransactionRecord& record) {
     return std::ranges::count(kRestarts, fault->name) > 0 &&
            std::ranges::any_of(fault->nodes, [&](NodeId node) {
              return (node.site == record.id.get_home() ||
-                     node.site == get_site(txn::get_firing_source(record.id))) &&
+                     node.site == get_site(state::get_firing_source(record.id))) &&
                     !audit.faults.is_site_available(node.site, window);
            });
   };

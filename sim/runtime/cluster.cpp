@@ -6,20 +6,26 @@
 namespace firmdb::sim {
 namespace {
 
-ShardTopology make_site_topology(const ClusterOptions& options, SiteId site) {
-  std::vector<SiteId> sites(options.site_count);
-  std::iota(sites.begin(), sites.end(), SiteId{0});
-  std::ranges::sort(sites, {}, [&](SiteId other) {
-    return std::tuple(other != site, options.links.get_round_trip(site, other), other);
-  });
-  ShardTopology topology;
-  for (ReplicaIndex replica = 0; replica < options.replica_count; ++replica) {
-    topology.replica_locations.push_back(
-        options.placement == Placement::kSameSite ? site : sites.at(replica));
+Topology make_topology(const ClusterOptions& options) {
+  Topology topology;
+  std::vector<std::vector<SiteId>> neighbors;
+  for (SiteId site = 0; site < options.site_count; ++site) {
+    std::vector<SiteId> sites(options.site_count);
+    std::iota(sites.begin(), sites.end(), SiteId{0});
+    std::ranges::sort(sites, {}, [&](SiteId other) {
+      return std::tuple(other != site, options.links.get_round_trip(site, other), other);
+    });
+    ShardTopology shard;
+    for (ReplicaIndex replica = 0; replica < options.replica_count; ++replica) {
+      shard.replica_locations.push_back(
+          options.placement == Placement::kSameSite ? site : sites.at(replica));
+    }
+    topology.emplace_back(site < options.shard_counts.size() ? options.shard_counts[site] : 1U,
+                          shard);
+    sites.resize(std::min(sites.size(), options.neighbor_count + 1));
+    neighbors.emplace_back(sites.begin() + 1, sites.end());
   }
-  sites.resize(std::min(sites.size(), options.neighbor_count + 1));
-  std::transform(sites.begin() + 1, sites.end(), std::back_inserter(topology.neighbors),
-                 get_first_shard);
+  add_neighbors(topology, neighbors);
   return topology;
 }
 
@@ -27,11 +33,12 @@ ShardTopology make_site_topology(const ClusterOptions& options, SiteId site) {
 
 Cluster::Cluster(const ClusterOptions& options)
     : options_(options), world_(options.seed, options.links, options.is_tracing) {
-  for (SiteId site = 0; site < options.site_count; ++site) {
-    world_.topology.push_back(make_site_topology(options, site));
+  world_.topology = make_topology(options);
+  for (const ShardId shard : world_.topology.list_shards()) {
+    first_node_indexes_.extend_to(shard, nodes_.size());
     for (ReplicaIndex replica = 0; replica < options.replica_count; ++replica) {
       const shard::ShardOptions shard_options{
-          .node = {site, replica},
+          .node = make_node_id(shard, replica),
           .engine = options.engine,
           .replication = options.replication,
           .hello_interval_per_client = options.hello_interval_per_client};
@@ -49,12 +56,12 @@ ClientProcess& Cluster::add_client(SiteId home, std::string role) {
   return clients_.emplace_back(world_, home, std::move(role));
 }
 
-Node* Cluster::find_leader(SiteId site) {
+Node* Cluster::find_leader(SiteId site, ShardIndex shard_index) {
   Node* leader = nullptr;
   const auto get_applied_index = [](const Node* node) {
     return node->get_shard().get_status().applied_index;
   };
-  for (Node* node : list_replicas(site)) {
+  for (Node* node : list_replicas(site, shard_index)) {
     if (node->is_running_leader() &&
         (leader == nullptr || get_applied_index(node) > get_applied_index(leader))) {
       leader = node;
@@ -63,10 +70,10 @@ Node* Cluster::find_leader(SiteId site) {
   return leader;
 }
 
-std::vector<Node*> Cluster::list_replicas(SiteId site) {
+std::vector<Node*> Cluster::list_replicas(SiteId site, ShardIndex shard_index) {
   std::vector<Node*> replicas(options_.replica_count);
   for (ReplicaIndex replica = 0; replica < options_.replica_count; ++replica) {
-    replicas[replica] = &get_node({site, replica});
+    replicas[replica] = &get_node({site, replica, shard_index});
   }
   return replicas;
 }

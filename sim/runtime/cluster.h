@@ -17,7 +17,7 @@ struct ClusterOptions {
   ReplicaIndex replica_count = 3;
   /// kNearestSites requires site_count >= replica_count.
   Placement placement = Placement::kSameSite;
-  /// Length of ShardTopology::neighbors, if there are that many other sites.
+  /// The number of neighboring sites, if there are that many others.
   std::size_t neighbor_count = 4;
   LinkOptions links;
   Duration sync_delay = 500us;
@@ -27,6 +27,8 @@ struct ClusterOptions {
   replication::ReplicaOptions replication;
   bool is_tracing = false;
   Duration hello_interval_per_client = shard::ShardOptions().hello_interval_per_client;
+  /// By site. The sites beyond its end have one shard.
+  std::vector<ShardIndex> shard_counts;
 };
 
 class Cluster {
@@ -38,9 +40,9 @@ class Cluster {
   ClientProcess& add_client(SiteId home, std::string role = "admin");
 
   /// The running leader with the most applied entries, or nullptr.
-  Node* find_leader(SiteId site);
-  Node& get_node(NodeId id) { return nodes_[id.site * options_.replica_count + id.replica]; }
-  std::vector<Node*> list_replicas(SiteId site);
+  Node* find_leader(SiteId site, ShardIndex shard_index = 0);
+  Node& get_node(NodeId id) { return nodes_[first_node_indexes_[id.get_shard()] + id.replica]; }
+  std::vector<Node*> list_replicas(SiteId site, ShardIndex shard_index = 0);
   /// Includes the replicas of other sites' shards.
   std::vector<Node*> list_nodes_at(SiteId location);
   std::deque<Node>& get_nodes() { return nodes_; }
@@ -60,6 +62,7 @@ class Cluster {
   ClusterOptions options_;
   World world_;
   std::deque<Node> nodes_;
+  ShardVector<std::size_t> first_node_indexes_;
   std::deque<ClientProcess> clients_;
 };
 

@@ -55,7 +55,7 @@ struct Endpoint::Message {
 Endpoint::Endpoint(World& world, Process& process, const Host& host, std::string identity)
     : world_(world), process_(process), host_(host), identity_(std::move(identity)) {
   if (host.node) {
-    name_ = fmt::format("n{}.{}", host.node->site, host.node->replica);
+    name_ = fmt::format("n{}.{}", host.node->get_shard(), host.node->replica);
     world.node_endpoints[*host.node] = this;
   } else {
     name_ = fmt::format("{}@{}", identity_, host.location);

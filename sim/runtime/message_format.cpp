@@ -48,6 +48,7 @@ std::uint8_t get_site_message_type(ByteView message) {
     state::HistoryPoint point;
     state::HistoryPoints ancestors;
     std::uint16_t started_site_count = 0;
+    ShardIndex receiver_shard_count = 0;
     std::uint8_t type = 0;
   } prefix;
   ByteReader reader(message);

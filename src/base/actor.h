@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <tuple>
 
 #include "base/bytes.h"
 #include "base/shard_id.h"
@@ -27,14 +28,19 @@ inline constexpr ReplicaIndex kMaxReplicaCount = 5;
 struct NodeId {
   SiteId site = 0;
   ReplicaIndex replica = 0;
+  ShardIndex shard_index = 0;
 
-  [[nodiscard]] constexpr ShardId get_shard() const { return get_first_shard(site); }
+  [[nodiscard]] constexpr ShardId get_shard() const { return make_shard_id(site, shard_index); }
 
-  auto operator<=>(const NodeId&) const = default;
+  bool operator==(const NodeId&) const = default;
+  constexpr auto operator<=>(const NodeId& other) const {
+    return std::tie(site, shard_index, replica) <=>
+           std::tie(other.site, other.shard_index, other.replica);
+  }
 };
 
 constexpr NodeId make_node_id(ShardId shard, ReplicaIndex replica) {
-  return {get_site(shard), replica};
+  return {get_site(shard), replica, get_shard_index(shard)};
 }
 
 /// A node, or one client connection. A runtime numbers its client connections from
@@ -43,13 +49,13 @@ enum class PeerId : std::uint64_t {};
 inline constexpr std::uint64_t kFirstClientPeer = std::uint64_t{1} << 32U;
 
 constexpr PeerId to_peer_id(NodeId node) {
-  return PeerId{(std::uint64_t{node.site} << 8U) | node.replica};
+  return PeerId{(std::uint64_t{to_number(node.get_shard())} << 8U) | node.replica};
 }
 constexpr bool is_node(PeerId peer) { return static_cast<std::uint64_t>(peer) < kFirstClientPeer; }
 /// Requires is_node(peer).
 constexpr NodeId to_node_id(PeerId peer) {
   const auto number = static_cast<std::uint64_t>(peer);
-  return {static_cast<SiteId>(number >> 8U), static_cast<ReplicaIndex>(number)};
+  return make_node_id(static_cast<ShardId>(number >> 8U), static_cast<ReplicaIndex>(number));
 }
 
 /// First byte of every message.

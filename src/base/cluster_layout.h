@@ -1,7 +1,6 @@
-// The part of a topology that a running cluster may only extend: each site's replica count.
+// The part of a topology that a running cluster may only extend: each site's shard and replica
+// counts.
 #pragma once
-
-#include <span>
 
 #include "base/engine_options.h"
 
@@ -14,19 +13,27 @@ struct ClusterLayout {
   bool operator==(const ClusterLayout&) const = default;
 };
 
-inline ClusterLayout compute_layout(std::span<const ShardTopology> sites) {
+/// Covers the first `site_count` sites.
+inline ClusterLayout compute_layout(const Topology& topology, std::uint32_t site_count) {
   constexpr std::uint64_t kMultiplier = 0x9e37'79b9'7f4a'7c15;
-  ClusterLayout layout{static_cast<std::uint32_t>(sites.size())};
-  for (const ShardTopology& site : sites) {
-    layout.digest = (layout.digest + site.replica_locations.size()) * kMultiplier;
+  ClusterLayout layout{site_count};
+  for (const ShardId shard : topology.list_shards()) {
+    if (get_site(shard) < site_count) {
+      layout.digest += (to_number(shard) << 8U) + topology[shard].replica_locations.size();
+      layout.digest *= kMultiplier;
+    }
   }
   return layout;
 }
 
+inline ClusterLayout compute_layout(const Topology& topology) {
+  return compute_layout(topology, topology.get_site_count());
+}
+
 /// True if `topology` starts with the sites of `layout`, which is always so for an empty one.
 inline bool extends_layout(const Topology& topology, const ClusterLayout& layout) {
-  return topology.size() >= layout.site_count &&
-         compute_layout(std::span(topology).first(layout.site_count)) == layout;
+  return topology.get_site_count() >= layout.site_count &&
+         compute_layout(topology, layout.site_count) == layout;
 }
 
 }  // namespace firmdb

@@ -11,12 +11,24 @@ namespace firmdb {
 struct ShardTopology {
   /// The site at which each replica of this shard is located: 1, 3 or 5 entries.
   std::vector<SiteId> replica_locations;
-  /// Shards to keep sessions with before any transaction needs them, nearest first. The witnesses
-  /// are chosen among these and the shards in use, so it has at least two entries if possible.
+  /// Other sites' shards to keep sessions with before any transaction needs them, nearest first.
+  /// The witnesses are chosen among these and the shards in use, so it has at least two entries if
+  /// possible.
   std::vector<ShardId> neighbors;
 };
 
 using Topology = ShardVector<ShardTopology>;
+
+/// Gives each shard all shards of the sites in `site_neighbors[site]` as neighbors.
+inline void add_neighbors(Topology& topology,
+                          const std::vector<std::vector<SiteId>>& site_neighbors) {
+  for (const ShardId shard : topology.list_shards()) {
+    for (const SiteId site : site_neighbors[get_site(shard)]) {
+      std::ranges::copy(topology.list_site_shards(site),
+                        std::back_inserter(topology[shard].neighbors));
+    }
+  }
+}
 
 enum class SchedulingPolicy : std::uint8_t { kCriticality, kEarliestDeadline, kFifo };
 

@@ -1,9 +1,11 @@
 // Text forms of the public identifiers and enumerations.
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <array>
 #include <charconv>
 
+#include "base/shard_id.h"
 #include "firmdb/outcome.h"
 
 namespace firmdb {
@@ -21,6 +23,25 @@ bool parse_hexadecimal(std::string_view text, std::uint64_t& value) {
 }
 
 }  // namespace
+
+std::string format_shard(ShardId shard) {
+  return get_shard_index(shard) == 0
+             ? fmt::to_string(get_site(shard))
+             : fmt::format("{}-{}", get_site(shard), get_shard_index(shard));
+}
+
+std::optional<ShardId> parse_shard(std::string_view text) {
+  const std::size_t hyphen = text.find('-');
+  unsigned site = 0;
+  unsigned index = 0;
+  if (!absl::SimpleAtoi(std::string(text.substr(0, hyphen)), &site) ||
+      (hyphen != std::string_view::npos &&
+       !absl::SimpleAtoi(std::string(text.substr(hyphen + 1)), &index)) ||
+      site >= kMaxSiteCount || index >= kMaxShardCount) {
+    return std::nullopt;
+  }
+  return make_shard_id(static_cast<SiteId>(site), static_cast<ShardIndex>(index));
+}
 
 std::string to_string(const TransactionId& id) {
   return fmt::format("{:x}-{:x}", id.origin, id.sequence);

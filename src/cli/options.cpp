@@ -32,7 +32,8 @@ CLI::Option* add_node_option(CLI::App& command, std::optional<NodeId>& node,
   const auto store_node = [&node](const std::string& text) {
     node = config::parse_node(text);
     if (!node) {
-      throw CLI::ValidationError("--node", "expected SITE.REPLICA, such as 3.1, not " + text);
+      throw CLI::ValidationError(
+          "--node", "expected SITE.REPLICA or SITE-SHARD.REPLICA, such as 3.1, not " + text);
     }
   };
   return command.add_option_function<std::string>("--node", store_node, description)

@@ -49,11 +49,10 @@ std::vector<NodeReport> collect_reports(const launcher::StatusProbe& probe,
 }
 
 Json make_node_json(const config::ReplicaConfig& replica, const NodeReport& report) {
-  Json node = {{"site", report.node.site},
-               {"replica", report.node.replica},
-               {"address", config::format_address(replica.address)},
-               {"location", replica.location},
-               {"role", report.get_role()}};
+  Json node = {
+      {"site", report.node.site},       {"shard", report.node.shard_index},
+      {"replica", report.node.replica}, {"address", config::format_address(replica.address)},
+      {"location", replica.location},   {"role", report.get_role()}};
   if (const std::optional<ClockOffset> offset = measure_clock_offset(report)) {
     node["clock_offset_ms"] = {{"min", Milliseconds(offset->minimum).count()},
                                {"max", Milliseconds(offset->maximum).count()}};
@@ -86,7 +85,7 @@ void print_json(const config::ClusterConfig& config, const std::vector<NodeRepor
 
 void print_table(const config::ClusterConfig& config, const std::vector<NodeReport>& reports,
                  const Diagnosis& diagnosis) {
-  static constexpr std::string_view kRowFormat = "{:<7}{:<12}{:>6}{:>12}{:>9}{:>10}  {}\n";
+  static constexpr std::string_view kRowFormat = "{:<6} {:<12}{:>6}{:>12}{:>9}{:>10}  {}\n";
   fmt::print(kRowFormat, "NODE", "ROLE", "TERM", "APPLIED", "CATALOG", "CLOCK_MS", "ADDRESS");
   for (const NodeReport& report : reports) {
     const std::string node = config::format_node(report.node);

@@ -38,7 +38,8 @@ Handover plan_handover(const launcher::StatusProbe& probe, const std::vector<Nod
   const auto deadline = std::chrono::steady_clock::now() + kHandoverTimeout;
   while (std::chrono::steady_clock::now() < deadline) {
     std::vector<launcher::NodeReport> reports = probe.query_nodes(nodes);
-    const std::optional<NodeId> leader = launcher::find_reported_leader(reports, site);
+    const std::optional<NodeId> leader =
+        launcher::find_reported_leader(reports, nodes.front().get_shard());
     std::erase_if(reports, [](const auto& report) { return report.get_role() != "follower"; });
     if (leader && !reports.empty()) {
       const auto get_applied_index = [](const launcher::NodeReport& report) {
@@ -57,7 +58,7 @@ void transfer_leadership(const TransferArguments& arguments) {
   const launcher::StatusProbe probe(arguments.client.cluster_file, arguments.client.role);
   std::vector<NodeId> nodes =
       config::load_cluster_config(arguments.client.cluster_file).list_nodes();
-  std::erase_if(nodes, [&](NodeId node) { return node.site != site; });
+  std::erase_if(nodes, [&](NodeId node) { return node.get_shard() != get_first_shard(site); });
   if (arguments.target && *arguments.target >= nodes.size()) {
     throw std::runtime_error(fmt::format("site {} has no replica {}", site, *arguments.target));
   }
@@ -75,7 +76,8 @@ void transfer_leadership(const TransferArguments& arguments) {
   auto requested_at = request_transfer();
   const auto deadline = requested_at + kHandoverTimeout;
   while (std::chrono::steady_clock::now() < deadline) {
-    const auto leader = launcher::find_reported_leader(probe.query_nodes(nodes), site);
+    const auto leader =
+        launcher::find_reported_leader(probe.query_nodes(nodes), nodes.front().get_shard());
     if (leader && (arguments.target ? leader->replica == arguments.target
                                     : leader != handover.previous_leader)) {
       fmt::print("Node {} leads site {}.\n", config::format_node(*leader), site);

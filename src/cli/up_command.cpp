@@ -37,6 +37,7 @@ struct LayoutOptions {
   std::optional<SiteId> site_count;
   std::optional<unsigned> replica_count;
   std::optional<std::uint16_t> first_port;
+  std::optional<std::string> shard_counts;
 
   bool operator==(const LayoutOptions&) const = default;
 };
@@ -58,11 +59,17 @@ std::string format_dashboard_hint(const config::ClusterConfig& /*config*/,
 }
 
 bool matches_layout(const config::ClusterConfig& config, const LayoutOptions& layout) {
-  const auto has_replica_count = [&](const config::SiteConfig& site) {
-    return site.replicas.size() == layout.replica_count;
+  const auto has_replica_count = [&](ShardId shard) {
+    return config.get_replicas(shard).size() == layout.replica_count;
+  };
+  const auto has_shard_counts = [&](const std::string& text) {
+    return std::ranges::equal(
+        config::parse_shard_counts(text, static_cast<SiteId>(config.sites.size())), config.sites,
+        {}, {}, [](const config::SiteConfig& site) { return site.shards.size(); });
   };
   return (!layout.site_count || layout.site_count == config.sites.size()) &&
-         (!layout.replica_count || std::ranges::all_of(config.sites, has_replica_count)) &&
+         (!layout.replica_count || std::ranges::all_of(config.list_shards(), has_replica_count)) &&
+         (!layout.shard_counts || has_shard_counts(*layout.shard_counts)) &&
          (layout.first_port.value_or(0) == 0 ||
           layout.first_port == config.get_replica({}).address.port);
 }
@@ -73,17 +80,20 @@ std::optional<config::ClusterConfig> make_new_config(const UpArguments& argument
   if (!std::filesystem::exists(arguments.cluster_file) &&
       (layout != LayoutOptions() || arguments.cluster_file == kDefaultClusterFile)) {
     const config::LocalLayout defaults;
+    const SiteId site_count = layout.site_count.value_or(defaults.site_count);
     return config::make_local_config(
-        {.site_count = layout.site_count.value_or(defaults.site_count),
+        {.site_count = site_count,
          .replica_count =
              static_cast<ReplicaIndex>(layout.replica_count.value_or(defaults.replica_count)),
-         .first_port = layout.first_port.value_or(defaults.first_port)});
+         .first_port = layout.first_port.value_or(defaults.first_port),
+         .shard_counts = config::parse_shard_counts(layout.shard_counts.value_or(""), site_count)});
   }
   if (!matches_layout(config::load_cluster_config(arguments.cluster_file), layout)) {
-    throw std::runtime_error(fmt::format(
-        "{} exists and differs from --sites, --replicas or --first-port; omit them to start that "
-        "cluster, or create another with --cluster DIRECTORY/cluster.toml",
-        arguments.cluster_file.string()));
+    throw std::runtime_error(
+        fmt::format("{} exists and differs from --sites, --shards, --replicas or --first-port; "
+                    "omit them to start that "
+                    "cluster, or create another with --cluster DIRECTORY/cluster.toml",
+                    arguments.cluster_file.string()));
   }
   return std::nullopt;
 }
@@ -188,7 +198,9 @@ void add_up_command(CLI::App& app) {
   layout.add_option("--sites", arguments->layout.site_count, "Number of sites")
       ->check(CLI::Range(1, 1000))
       ->default_str(std::to_string(defaults.site_count));
-  layout.add_option("--replicas", arguments->layout.replica_count, "Replicas of each site")
+  layout.add_option("--shards", arguments->layout.shard_counts, "Sites with several shards")
+      ->type_name("SITE=COUNT,...");
+  layout.add_option("--replicas", arguments->layout.replica_count, "Replicas of each shard")
       ->check(CLI::IsMember({1, 3, 5}))
       ->default_str(std::to_string(defaults.replica_count));
   layout

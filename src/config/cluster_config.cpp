@@ -1,6 +1,7 @@
 #include "config/cluster_config.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <cmath>
@@ -16,11 +17,21 @@ constexpr std::size_t kDefaultNeighborCount = 12;
 
 }  // namespace
 
+std::vector<ShardId> ClusterConfig::list_shards() const {
+  std::vector<ShardId> shards;
+  for (std::size_t site = 0; site < sites.size(); ++site) {
+    for (std::size_t index = 0; index < sites[site].shards.size(); ++index) {
+      shards.push_back(make_shard_id(static_cast<SiteId>(site), static_cast<ShardIndex>(index)));
+    }
+  }
+  return shards;
+}
+
 std::vector<NodeId> ClusterConfig::list_nodes() const {
   std::vector<NodeId> nodes;
-  for (std::size_t site = 0; site < sites.size(); ++site) {
-    for (std::size_t replica = 0; replica < sites[site].replicas.size(); ++replica) {
-      nodes.push_back({static_cast<SiteId>(site), static_cast<ReplicaIndex>(replica)});
+  for (const ShardId shard : list_shards()) {
+    for (std::size_t replica = 0; replica < get_replicas(shard).size(); ++replica) {
+      nodes.push_back(make_node_id(shard, static_cast<ReplicaIndex>(replica)));
     }
   }
   return nodes;
@@ -33,12 +44,25 @@ std::vector<NodeId> ClusterConfig::list_host_nodes(std::string_view host) const 
 }
 
 bool ClusterConfig::has_node(NodeId node) const {
-  return node.site < sites.size() && node.replica < sites[node.site].replicas.size();
+  return node.replica < get_replicas(node.get_shard()).size();
 }
 
 const ReplicaConfig& ClusterConfig::get_replica(NodeId node) const {
   FIRMDB_ASSERT(has_node(node));
-  return sites[node.site].replicas[node.replica];
+  return get_replicas(node.get_shard())[node.replica];
+}
+
+ReplicaConfig& ClusterConfig::get_replica(NodeId node) {
+  FIRMDB_ASSERT(has_node(node));
+  return sites[node.site].shards[node.shard_index][node.replica];
+}
+
+std::span<const ReplicaConfig> ClusterConfig::get_replicas(ShardId shard) const {
+  const SiteId site = get_site(shard);
+  if (site >= sites.size() || get_shard_index(shard) >= sites[site].shards.size()) {
+    return {};
+  }
+  return sites[site].shards[get_shard_index(shard)];
 }
 
 std::filesystem::path ClusterConfig::get_node_directory(NodeId node) const {
@@ -59,13 +83,35 @@ ClusterConfig make_local_config(const LocalLayout& layout, std::optional<Network
   std::uint16_t next_port = layout.first_port;
   for (SiteId site = 0; site < layout.site_count; ++site) {
     const auto nearest_sites = is_spread ? list_nearest_sites(config, site) : std::vector<SiteId>();
-    for (ReplicaIndex index = 0; index < layout.replica_count; ++index) {
-      ReplicaConfig& replica = config.sites[site].replicas.emplace_back();
-      replica.address.port = layout.first_port == 0 ? 0 : next_port++;
-      replica.location = is_spread && index > 0 ? nearest_sites[index - 1] : site;
+    config.sites[site].shards.resize(layout.get_shard_count(site));
+    for (ShardConfig& replicas : config.sites[site].shards) {
+      for (ReplicaIndex index = 0; index < layout.replica_count; ++index) {
+        ReplicaConfig& replica = replicas.emplace_back();
+        replica.address.port = layout.first_port == 0 ? 0 : next_port++;
+        replica.location = is_spread && index > 0 ? nearest_sites[index - 1] : site;
+      }
     }
   }
   return config;
+}
+
+std::vector<ShardIndex> parse_shard_counts(std::string_view text, SiteId site_count) {
+  std::vector<ShardIndex> shard_counts(site_count, 1);
+  const std::vector<std::string> items = absl::StrSplit(std::string(text), ',', absl::SkipEmpty());
+  for (const std::string& item : items) {
+    const std::vector<std::string> fields = absl::StrSplit(item, '=');
+    unsigned site = 0;
+    unsigned count = 0;
+    if (fields.size() != 2 || !absl::SimpleAtoi(fields[0], &site) ||
+        !absl::SimpleAtoi(fields[1], &count) || site >= site_count || count < 1 ||
+        count > kMaxShardCount) {
+      throw ConfigError(
+          fmt::format(R"(expected SITE=COUNT with a site below {} and 1 to {} shards, not "{}")",
+                      site_count, kMaxShardCount, item));
+    }
+    shard_counts[site] = static_cast<ShardIndex>(count);
+  }
+  return shard_counts;
 }
 
 std::vector<SiteId> list_nearest_sites(const ClusterConfig& config, SiteId origin) {
@@ -85,23 +131,24 @@ std::vector<SiteId> list_nearest_sites(const ClusterConfig& config, SiteId origi
 }
 
 Topology derive_topology(const ClusterConfig& config) {
-  Topology topology;
+  std::vector<std::vector<SiteId>> neighbors;
   for (const SiteConfig& site : config.sites) {
-    ShardTopology entry;
-    for (const ReplicaConfig& replica : site.replicas) {
-      entry.replica_locations.push_back(replica.location);
-    }
-    std::vector<SiteId> neighbors = site.neighbors;
-    if (neighbors.empty()) {
-      neighbors = list_nearest_sites(config, static_cast<SiteId>(topology.size()));
+    std::vector<SiteId> sites = site.neighbors;
+    if (sites.empty()) {
+      sites = list_nearest_sites(config, static_cast<SiteId>(neighbors.size()));
       if (config.sites.size() > kMaxFullMeshSiteCount) {
-        neighbors.resize(kDefaultNeighborCount);
+        sites.resize(kDefaultNeighborCount);
       }
     }
-    std::ranges::transform(neighbors, std::back_inserter(entry.neighbors), get_first_shard);
-    topology.push_back(std::move(entry));
+    neighbors.push_back(std::move(sites));
   }
-  connect_neighbor_graph(topology);
+  connect_neighbor_graph(neighbors);
+  Topology topology;
+  for (const NodeId node : config.list_nodes()) {
+    topology.extend_to(node.get_shard());
+    topology[node.get_shard()].replica_locations.push_back(config.get_replica(node).location);
+  }
+  add_neighbors(topology, neighbors);
   return topology;
 }
 
@@ -115,10 +162,18 @@ std::optional<std::string> find_forbidden_change(const ClusterConfig& current,
                        next.sites.size());
   }
   for (std::size_t site = 0; site < current.sites.size(); ++site) {
-    const std::size_t current_count = current.sites[site].replicas.size();
-    const std::size_t next_count = next.sites[site].replicas.size();
+    const std::size_t current_count = current.sites[site].shards.size();
+    const std::size_t next_count = next.sites[site].shards.size();
     if (next_count != current_count) {
-      return fmt::format("the replica count of site {} cannot change from {} to {}", site,
+      return fmt::format("the shard count of site {} cannot change from {} to {}", site,
+                         current_count, next_count);
+    }
+  }
+  for (const ShardId shard : current.list_shards()) {
+    const std::size_t current_count = current.get_replicas(shard).size();
+    const std::size_t next_count = next.get_replicas(shard).size();
+    if (next_count != current_count) {
+      return fmt::format("the replica count of site {} cannot change from {} to {}", shard,
                          current_count, next_count);
     }
   }
@@ -131,19 +186,20 @@ std::string format_address(const Address& address) {
                  : fmt::format("{}:{}", address.host, address.port);
 }
 
-std::string format_node(NodeId node) { return fmt::format("{}.{}", node.site, node.replica); }
+std::string format_node(NodeId node) {
+  return fmt::format("{}.{}", node.get_shard(), node.replica);
+}
 
 std::optional<NodeId> parse_node(std::string_view text) {
   const std::size_t separator = text.find('.');
-  unsigned site = 0;
+  const std::optional<ShardId> shard = parse_shard(text.substr(0, separator));
   unsigned replica = 0;
-  if (separator == std::string_view::npos ||
-      !absl::SimpleAtoi(std::string(text.substr(0, separator)), &site) ||
+  if (separator == std::string_view::npos || !shard ||
       !absl::SimpleAtoi(std::string(text.substr(separator + 1)), &replica) ||
-      site >= kMaxSiteCount || replica >= kMaxReplicaCount) {
+      replica >= kMaxReplicaCount) {
     return std::nullopt;
   }
-  return NodeId{static_cast<SiteId>(site), static_cast<ReplicaIndex>(replica)};
+  return make_node_id(*shard, static_cast<ReplicaIndex>(replica));
 }
 
 }  // namespace firmdb::config

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -30,9 +31,12 @@ struct ReplicaConfig {
   SiteId location = 0;
 };
 
+/// 1, 3 or 5 replicas, indexed by ReplicaIndex.
+using ShardConfig = std::vector<ReplicaConfig>;
+
 struct SiteConfig {
-  /// 1, 3 or 5, indexed by ReplicaIndex.
-  std::vector<ReplicaConfig> replicas;
+  /// 1 to kMaxShardCount, indexed by ShardIndex.
+  std::vector<ShardConfig> shards;
   /// Nearest first. Empty: derived from the round trips.
   std::vector<SiteId> neighbors;
   /// Expected round trip to each site. Empty: from [network], or else by distance in index.
@@ -61,13 +65,17 @@ struct ClusterConfig {
   /// If set, nodes and clients emulate this network through get_emulation_file().
   std::optional<NetworkModel> network;
 
-  /// Ordered by site, then replica.
+  /// These two are ordered by site, shard index and replica.
+  [[nodiscard]] std::vector<ShardId> list_shards() const;
   [[nodiscard]] std::vector<NodeId> list_nodes() const;
   /// Those whose address has `host`.
   [[nodiscard]] std::vector<NodeId> list_host_nodes(std::string_view host) const;
   [[nodiscard]] bool has_node(NodeId node) const;
   /// Requires has_node(node).
   [[nodiscard]] const ReplicaConfig& get_replica(NodeId node) const;
+  ReplicaConfig& get_replica(NodeId node);
+  /// Empty for an unknown shard.
+  [[nodiscard]] std::span<const ReplicaConfig> get_replicas(ShardId shard) const;
   [[nodiscard]] std::filesystem::path get_node_directory(NodeId node) const;
   /// The emulation control file, which the launcher creates. Empty unless `network` is set.
   [[nodiscard]] std::filesystem::path get_emulation_file() const;
@@ -83,7 +91,16 @@ struct LocalLayout {
   Placement placement = Placement::kSameSite;
   /// Nodes use consecutive ports. 0 makes every port 0, which the launcher replaces by a free one.
   std::uint16_t first_port = 7400;
+  /// By site. The sites beyond its end have one shard.
+  std::vector<ShardIndex> shard_counts;
+
+  [[nodiscard]] ShardIndex get_shard_count(SiteId site) const {
+    return site < shard_counts.size() ? shard_counts[site] : 1;
+  }
 };
+
+/// Parses "SITE=COUNT,..." into a LocalLayout::shard_counts.
+std::vector<ShardIndex> parse_shard_counts(std::string_view text, SiteId site_count);
 
 /// `network`, if set, has layout.site_count sites.
 ClusterConfig make_local_config(const LocalLayout& layout,
@@ -102,16 +119,16 @@ void write_cluster_config(const ClusterConfig& config, const std::filesystem::pa
 /// Returns every other site, nearest first.
 std::vector<SiteId> list_nearest_sites(const ClusterConfig& config, SiteId origin);
 /// Unless a site lists its neighbors, they are all other sites in a cluster of up to 16 sites, and
-/// otherwise the nearest 12.
+/// otherwise the nearest 12. Each of its shards has all of their shards as neighbors.
 Topology derive_topology(const ClusterConfig& config);
 
-/// "host:port", with brackets around an IPv6 address.
 /// Returns why a running cluster cannot go from `current` to `next`.
 std::optional<std::string> find_forbidden_change(const ClusterConfig& current,
                                                  const ClusterConfig& next);
 
+/// "host:port", with brackets around an IPv6 address.
 std::string format_address(const Address& address);
-/// "SITE.REPLICA", such as "3.1".
+/// The format_shard() and the replica, such as "3.1" or "3-2.1".
 std::string format_node(NodeId node);
 std::optional<NodeId> parse_node(std::string_view text);
 

@@ -70,11 +70,20 @@ class SiteReader {
       id->throw_error(fmt::format("must be {}: sites are numbered from 0 in file order", site));
     }
     SiteConfig config;
-    const TomlValue replicas = table.get_value("replicas");
-    for (const TomlValue& replica : replicas.get_array()) {
-      config.replicas.push_back(read_replica(replica, site));
+    if (const auto shards = table.find_value("shards")) {
+      if (table.find_value("replicas")) {
+        shards->throw_error("cannot be combined with replicas: list the first shard in it too");
+      }
+      for (const TomlValue& shard : shards->get_array()) {
+        config.shards.push_back(read_shard(shard, site));
+      }
+      if (config.shards.empty() || config.shards.size() > kMaxShardCount) {
+        shards->throw_error(
+            fmt::format("must have 1 to {} shards, not {}", kMaxShardCount, config.shards.size()));
+      }
+    } else {
+      config.shards.push_back(read_shard(table.get_value("replicas"), site));
     }
-    check_replica_count(replicas, config.replicas.size());
     if (const auto neighbors = table.find_value("neighbors")) {
       config.neighbors = read_neighbors(*neighbors, site);
     }
@@ -120,6 +129,15 @@ class SiteReader {
       }
     });
     return replica;
+  }
+
+  ShardConfig read_shard(const TomlValue& value, SiteId home) {
+    ShardConfig replicas;
+    for (const TomlValue& replica : value.get_array()) {
+      replicas.push_back(read_replica(replica, home));
+    }
+    check_replica_count(value, replicas.size());
+    return replicas;
   }
 
   [[nodiscard]] std::vector<SiteId> read_neighbors(const TomlValue& value, SiteId home) const {
@@ -172,9 +190,21 @@ LocalLayout read_local_layout(TomlTable& table) {
                                          layout.replica_count, layout.site_count));
     }
   }
+  int shard_count = layout.site_count;
+  if (const auto shards = table.find_value("shards")) {
+    for (const TomlValue& count : shards->get_array()) {
+      layout.shard_counts.push_back(count.get_integer<ShardIndex>(1, kMaxShardCount));
+      shard_count += layout.shard_counts.back() - 1;
+    }
+    if (layout.shard_counts.size() > layout.site_count) {
+      shards->throw_error(fmt::format("has more elements than the {} sites", layout.site_count));
+    }
+  }
+  const int max_first_port = kMaxPort + 1 - (shard_count * layout.replica_count);
   if (const auto port = table.find_value("first_port")) {
-    const int node_count = layout.site_count * layout.replica_count;
-    layout.first_port = port->get_integer<std::uint16_t>(1, kMaxPort + 1 - node_count);
+    layout.first_port = port->get_integer<std::uint16_t>(1, max_first_port);
+  } else if (layout.first_port > max_first_port) {
+    table.get_value("shards").throw_error("needs more ports than one machine has");
   }
   return layout;
 }

@@ -18,15 +18,29 @@ std::string quote_string(const std::string& text) {
   return stream.str();
 }
 
-std::string format_site(const SiteConfig& site, std::size_t site_index) {
-  std::string text = fmt::format("\n[[sites]]\nid = {}\nreplicas = [\n", site_index);
-  for (const ReplicaConfig& replica : site.replicas) {
+std::string format_replicas(const ShardConfig& replicas, std::size_t site_index,
+                            std::string_view indentation) {
+  std::string text = "[\n";
+  for (const ReplicaConfig& replica : replicas) {
     const std::string address = quote_string(format_address(replica.address));
-    text += replica.location == site_index
-                ? fmt::format("  {},\n", address)
-                : fmt::format("  {{ address = {}, location = {} }},\n", address, replica.location);
+    text += replica.location == site_index ? fmt::format("{}  {},\n", indentation, address)
+                                           : fmt::format("{}  {{ address = {}, location = {} }},\n",
+                                                         indentation, address, replica.location);
   }
-  text += "]\n";
+  return fmt::format("{}{}]", text, indentation);
+}
+
+std::string format_site(const SiteConfig& site, std::size_t site_index) {
+  std::string text = fmt::format("\n[[sites]]\nid = {}\n", site_index);
+  if (site.shards.size() == 1) {
+    text += fmt::format("replicas = {}\n", format_replicas(site.shards.front(), site_index, ""));
+  } else {
+    text += "shards = [\n";
+    for (const ShardConfig& replicas : site.shards) {
+      text += fmt::format("  {},\n", format_replicas(replicas, site_index, "  "));
+    }
+    text += "]\n";
+  }
   if (!site.neighbors.empty()) {
     text += fmt::format("neighbors = [{}]\n", fmt::join(site.neighbors, ", "));
   }

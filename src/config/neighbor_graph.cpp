@@ -10,17 +10,17 @@ namespace firmdb::config {
 
 // Without any one site, the ring of successors is a path. Each of its steps is then either an edge,
 // or within a biconnected component, which stays connected.
-void connect_neighbor_graph(Topology& topology) {
+void connect_neighbor_graph(std::vector<std::vector<SiteId>>& neighbors) {
   using Graph = boost::adjacency_list<boost::setS, boost::vecS, boost::undirectedS,
                                       boost::no_property, std::size_t>;
-  const auto site_count = static_cast<SiteId>(topology.size());
+  const auto site_count = static_cast<SiteId>(neighbors.size());
   if (site_count < 2) {
     return;
   }
   Graph graph(site_count);
-  for (const ShardId shard : topology.list_shards()) {
-    for (const ShardId neighbor : topology[shard].neighbors) {
-      boost::add_edge(get_site(shard), get_site(neighbor), graph);
+  for (SiteId site = 0; site < site_count; ++site) {
+    for (const SiteId neighbor : neighbors[site]) {
+      boost::add_edge(site, neighbor, graph);
     }
   }
   boost::biconnected_components(graph, boost::get(boost::edge_bundle, graph));
@@ -34,7 +34,7 @@ void connect_neighbor_graph(Topology& topology) {
     if (std::ranges::none_of(site_components[site], [&](std::size_t component) {
           return site_components[successor].contains(component);
         })) {
-      topology[get_first_shard(site)].neighbors.push_back(get_first_shard(successor));
+      neighbors[site].push_back(successor);
     }
   }
 }

@@ -118,7 +118,8 @@ Json Monitor::describe_sites(const std::vector<launcher::NodeReport>& reports) c
         describe_node(config_.get_replica(report.node), report));
   }
   for (std::size_t site = 0; site < sites.size(); ++site) {
-    if (const auto leader = launcher::find_reported_leader(reports, static_cast<SiteId>(site))) {
+    if (const auto leader =
+            launcher::find_reported_leader(reports, get_first_shard(static_cast<SiteId>(site)))) {
       sites[site]["leader"] = leader->replica;
     }
   }

@@ -95,14 +95,14 @@ std::optional<ClockOffset> measure_clock_offset(const NodeReport& report) {
 Diagnosis diagnose_cluster(const config::ClusterConfig& config,
                            const std::vector<NodeReport>& reports) {
   Diagnosis diagnosis;
-  for (std::size_t site = 0; site < config.sites.size(); ++site) {
-    if (!find_reported_leader(reports, static_cast<SiteId>(site))) {
+  for (const ShardId shard : config.list_shards()) {
+    if (!find_reported_leader(reports, shard)) {
       diagnosis.health = Health::kUnavailable;
       const bool has_silent_node = std::ranges::any_of(reports, [&](const NodeReport& report) {
-        return report.node.site == site && std::holds_alternative<Error>(report.status);
+        return report.node.get_shard() == shard && std::holds_alternative<Error>(report.status);
       });
       diagnosis.problems.push_back(
-          fmt::format("site {} has no leader{}", site, has_silent_node ? " that answers" : ""));
+          fmt::format("site {} has no leader{}", shard, has_silent_node ? " that answers" : ""));
     }
   }
   diagnose_clocks(config, reports, diagnosis.problems);

@@ -19,17 +19,17 @@ constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(20);
 /// All nodes share one disk, which is faster if the leaders rarely sync: journal/shared-disk.md.
 constexpr std::chrono::milliseconds kSharedDiskSyncInterval(20);
 
-/// Returns a node that is neither a leader nor a follower, or one whose site has no leader.
+/// Returns a node that is neither a leader nor a follower, or one whose shard has no leader.
 std::optional<NodeId> find_unready_node(const std::vector<NodeReport>& reports,
-                                        std::size_t site_count) {
+                                        const std::vector<ShardId>& shards) {
   for (const NodeReport& report : reports) {
     if (report.get_role() != "leader" && report.get_role() != "follower") {
       return report.node;
     }
   }
-  for (std::size_t site = 0; site < site_count; ++site) {
-    if (!find_reported_leader(reports, static_cast<SiteId>(site))) {
-      return NodeId{static_cast<SiteId>(site), 0};
+  for (const ShardId shard : shards) {
+    if (!find_reported_leader(reports, shard)) {
+      return make_node_id(shard, 0);
     }
   }
   return std::nullopt;
@@ -77,11 +77,9 @@ void LocalCluster::lock_data_directory() {
 }
 
 void LocalCluster::write_config(config::ClusterConfig config) {
-  for (config::SiteConfig& site : config.sites) {
-    for (config::ReplicaConfig& replica : site.replicas) {
-      if (replica.address.port == 0) {
-        replica.address.port = port_allocator_.allocate_port();
-      }
+  for (const NodeId node : config.list_nodes()) {
+    if (config::Address& address = config.get_replica(node).address; address.port == 0) {
+      address.port = port_allocator_.allocate_port();
     }
   }
   std::filesystem::create_directories(cluster_file_.parent_path());
@@ -101,24 +99,25 @@ void LocalCluster::wait_until_ready(Duration timeout) {
     if (const std::vector<NodeExit> exits = processes_->collect_exits(); !exits.empty()) {
       throw std::runtime_error(exits.front().description);
     }
-    const std::optional<NodeId> node = find_unready_node(reports, config_.sites.size());
+    const std::optional<NodeId> node = find_unready_node(reports, config_.list_shards());
     if (!node) {
       return;
     }
     if (std::chrono::steady_clock::now() >= deadline) {
       const std::filesystem::path log_file = processes_->get_log_file(*node);
       throw ReadinessTimeout(fmt::format("site {} is not ready after {} ms; {} ends with:\n{}",
-                                         node->site, timeout.count() / 1000, log_file.string(),
-                                         read_log_tail(log_file)));
+                                         node->get_shard(), timeout.count() / 1000,
+                                         log_file.string(), read_log_tail(log_file)));
     }
     std::this_thread::sleep_for(kReadinessPollInterval);
   }
 }
 
-std::optional<NodeId> LocalCluster::find_leader(SiteId site) {
+std::optional<NodeId> LocalCluster::find_leader(SiteId site, ShardIndex shard_index) {
+  const ShardId shard = make_shard_id(site, shard_index);
   std::vector<NodeId> nodes = processes_->list_active_nodes();
-  std::erase_if(nodes, [&](NodeId node) { return node.site != site; });
-  return find_reported_leader(status_probe_->query_nodes(nodes), site);
+  std::erase_if(nodes, [&](NodeId node) { return node.get_shard() != shard; });
+  return find_reported_leader(status_probe_->query_nodes(nodes), shard);
 }
 
 void LocalCluster::wipe_node(NodeId node) {

@@ -56,13 +56,13 @@ class LocalCluster {
 
   /// Starts every local node that is not running.
   void start_nodes();
-  /// Waits until every site has a leader and every running node that is not paused leads or
+  /// Waits until every shard has a leader and every running node that is not paused leads or
   /// follows. Throws, quoting a node's log, if one exits, and ReadinessTimeout if `timeout` passes.
   /// Requires a whole cluster.
   void wait_until_ready(Duration timeout = std::chrono::seconds(60));
-  /// Asks the site's running replicas that are not paused; blocks for up to a second. nullopt: none
-  /// of them answers that it leads.
-  std::optional<NodeId> find_leader(SiteId site);
+  /// Asks the shard's running replicas that are not paused; blocks for up to a second. nullopt:
+  /// none of them answers that it leads.
+  std::optional<NodeId> find_leader(SiteId site, ShardIndex shard_index = 0);
   /// Deletes the data directory of a node that is not running.
   void wipe_node(NodeId node);
   /// Rewrites the cluster file as the constructor does, creates the missing credentials and makes

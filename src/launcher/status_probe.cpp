@@ -44,11 +44,11 @@ std::vector<NodeReport> StatusProbe::query_nodes(const std::vector<NodeId>& node
   return reports;
 }
 
-std::optional<NodeId> find_reported_leader(const std::vector<NodeReport>& reports, SiteId site) {
+std::optional<NodeId> find_reported_leader(const std::vector<NodeReport>& reports, ShardId shard) {
   std::optional<NodeId> leader;
   std::uint32_t highest_term = 0;
   for (const NodeReport& report : reports) {
-    if (report.node.site == site && report.get_role() == "leader" &&
+    if (report.node.get_shard() == shard && report.get_role() == "leader" &&
         std::get<NodeStatus>(report.status).term >= highest_term) {
       leader = report.node;
       highest_term = std::get<NodeStatus>(report.status).term;

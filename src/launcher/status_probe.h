@@ -37,7 +37,7 @@ class StatusProbe {
   std::unique_ptr<Client> client_;
 };
 
-/// Returns the replica of `site` that reports leading the highest term.
-std::optional<NodeId> find_reported_leader(const std::vector<NodeReport>& reports, SiteId site);
+/// Returns the replica of `shard` that reports leading the highest term.
+std::optional<NodeId> find_reported_leader(const std::vector<NodeReport>& reports, ShardId shard);
 
 }  // namespace firmdb::launcher

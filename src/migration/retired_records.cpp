@@ -29,8 +29,28 @@ void load_retired(state::ShardState& shard, const Format3History& item) {
                    .rollback = item.rollback};
   std::ranges::transform(item.run_ends, std::back_inserter(shard.history.run_ends),
                          &Format3Point::convert_point);
-  std::ranges::transform(item.peer_points, std::back_inserter(shard.history.peer_points),
-                         &Format3Point::convert_point);
+  for (const Format3Point& point : item.peer_points) {
+    shard.history.peer_points.push_back({point.convert_point()});
+  }
+}
+
+void load_retired(state::ShardState& shard, const Format4Incarnations& item) {
+  for (const state::Incarnation incarnation : item.by_site) {
+    shard.incarnations.by_shard.push_back({incarnation});
+  }
+}
+
+void load_retired(state::ShardState& shard, const Format4History& item) {
+  shard.history = {.end = item.end,
+                   .run_ends = item.run_ends,
+                   .evicted_entry_count = item.evicted_entry_count,
+                   .rollback = item.rollback,
+                   .previous_term = item.previous_term,
+                   .is_run_unverified = item.is_run_unverified,
+                   .branch = item.branch};
+  for (const state::HistoryPoint& point : item.peer_points) {
+    shard.history.peer_points.push_back({point});
+  }
 }
 
 template <typename Retired>

@@ -56,6 +56,22 @@ struct Format3History {
   std::optional<state::RollbackRecord> rollback;
 };
 
+/// These two have one element for each site.
+struct Format4Incarnations {
+  std::vector<state::Incarnation> by_site;
+};
+
+struct Format4History {
+  state::HistoryPoint end;
+  std::vector<state::HistoryPoint> run_ends;
+  std::uint64_t evicted_entry_count = 0;
+  std::vector<state::HistoryPoint> peer_points;
+  std::optional<state::RollbackRecord> rollback;
+  state::Term previous_term{};
+  bool is_run_unverified = false;
+  state::BranchRecord branch;
+};
+
 using RetiredItem = TaggedVariant<          //
     Tagged<4, format4::HomeBlockItem>,      //
     Tagged<7, format4::FiringItem>,         //
@@ -63,9 +79,11 @@ using RetiredItem = TaggedVariant<          //
     Tagged<15, Format4EventPolicy>,         //
     Tagged<16, Format4EventTotals>,         //
     Tagged<17, Format4EventBlock>,          //
+    Tagged<23, Format4Incarnations>,        //
     Tagged<24, Format3History>,             //
     Tagged<29, format4::EpisodesItem>,      //
-    Tagged<30, format4::HandedFamilyItem>   //
+    Tagged<30, format4::HandedFamilyItem>,  //
+    Tagged<32, Format4History>              //
     >;
 
 }  // namespace firmdb::migration

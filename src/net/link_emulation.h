@@ -51,6 +51,7 @@ class LinkEmulation {
   void set_degradation(SiteId first, SiteId second, const LinkDegradation& degradation);
 
   /// The node's Endpoint adds `offset` to Instant::wall.
+  /// A clock and a disk are shared by the replicas with one index of all of a site's shards.
   void set_clock_offset(NodeId node, Duration offset);
   [[nodiscard]] Duration get_clock_offset(NodeId node) const;
   /// The least time that a durable write of the node takes. The server applies it.

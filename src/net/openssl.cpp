@@ -27,10 +27,11 @@ std::optional<Identity> parse_node_name(std::string_view name) {
   if (!name.starts_with(kNodePrefix) || dot_index == std::string_view::npos) {
     return std::nullopt;
   }
-  NodeId node;
-  std::from_chars(name.begin() + kNodePrefix.size(), name.end(), node.site);
-  std::from_chars(name.begin() + dot_index + 1, name.end(), node.replica);
-  Identity identity = make_node_identity(node);
+  const std::optional<ShardId> shard =
+      parse_shard(name.substr(0, dot_index).substr(kNodePrefix.size()));
+  ReplicaIndex replica = 0;
+  std::from_chars(name.begin() + dot_index + 1, name.end(), replica);
+  Identity identity = make_node_identity(make_node_id(shard.value_or(ShardId{}), replica));
   return identity.name == name ? std::optional(std::move(identity)) : std::nullopt;
 }
 
@@ -93,7 +94,7 @@ WallTime find_expiry(const STACK_OF(X509) & chain) {
 }
 
 Identity make_node_identity(NodeId node) {
-  return {fmt::format("{}{}.{}", kNodePrefix, node.site, node.replica), node};
+  return {fmt::format("{}{}.{}", kNodePrefix, node.get_shard(), node.replica), node};
 }
 
 std::optional<Identity> read_identity(const X509& certificate) {

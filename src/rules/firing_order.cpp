@@ -1,4 +1,5 @@
 #include "rules/firing_order.h"
+#include "state/firing_id.h"
 
 #include <fmt/format.h>
 
@@ -73,8 +74,8 @@ void FiringOrder::inherit_firings() {
     }
   });
   std::ranges::sort(firings, {}, [](const state::Firing* firing) {
-    return std::tuple(firing->is_sensor_root(), firing->id.origin >> kSiteBits,
-                      firing->id.sequence);
+    return std::tuple(firing->is_sensor_root(), state::get_firing_term(firing->id),
+                      state::get_firing_source(firing->id), firing->id.sequence);
   });
   for (const state::Firing* firing : firings) {
     const state::EpisodeLink& link = *firing->episode;

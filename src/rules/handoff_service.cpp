@@ -1,6 +1,7 @@
 #include "rules/handoff_service.h"
 
 #include "rules/expected_firing_monitor.h"
+#include "state/firing_id.h"
 
 namespace firmdb::rules {
 namespace {
@@ -116,12 +117,12 @@ void HandoffService::send_result(const TransactionId& id) {
       message.progress = family->progress;
     }
   }
-  context_.send_completion(txn::get_firing_source(id), std::move(message));
+  context_.send_completion(state::get_firing_source(id), std::move(message));
 }
 
 void HandoffService::handle_release(ShardId sender, const site::HandoffRelease& message) {
   const state::HandedFamily* family = context_.state.handed_families.find(message.id);
-  if (family != nullptr && family->has_ended() && txn::get_firing_source(message.id) == sender) {
+  if (family != nullptr && family->has_ended() && state::get_firing_source(message.id) == sender) {
     context_.log.append_record(state::HandoffReleaseRecord{message.id});
   }
 }
@@ -183,7 +184,7 @@ void HandoffService::handle_handoff(ShardId source, site::Handoff& message) {
   const auto is_valid = [&](const TransactionId& id, ByteView encoded) {
     const std::optional<TransactionInfo> info =
         decode_remote_info(context_.get_shard(), id, encoded);
-    return info && txn::get_firing_source(id) == source && is_plausible(info->deadline) &&
+    return info && state::get_firing_source(id) == source && is_plausible(info->deadline) &&
            is_plausible(info->event_time);
   };
   if (!is_valid(firing.id, firing.description) ||

@@ -1,4 +1,5 @@
 #include "rules/overdue_handoff_monitor.h"
+#include "state/firing_id.h"
 
 namespace firmdb::rules {
 namespace {
@@ -9,11 +10,6 @@ constexpr Duration kReportOffset = kAnswerGrace / 2;
 /// A site that had no leader for longer reports nothing.
 constexpr Duration kMaxReportDelay = std::chrono::milliseconds(100);
 
-/// The term in which txn::FiringFactory allocated `id`.
-state::Term get_firing_term(const TransactionId& id) {
-  return static_cast<state::Term>(id.origin >> (2 * kSiteBits));
-}
-
 }  // namespace
 
 void OverdueHandoffMonitor::watch_handoff(const state::Firing& firing) {
@@ -23,7 +19,7 @@ void OverdueHandoffMonitor::watch_handoff(const state::Firing& firing) {
   const WallTime report_time =
       firing.decode_info().deadline + firing.lineage.step_offset + kReportOffset;
   const Duration time_left = report_time - port_.node.get_steady_time();
-  const bool is_inherited = get_firing_term(firing.id) != port_.term;
+  const bool is_inherited = state::get_firing_term(firing.id) != port_.term;
   // A leader that was running at `report_time` has reported the handoff or has heard its home.
   if (time_left <= -kMaxReportDelay || (is_inherited && predecessor_time_ >= report_time)) {
     return;

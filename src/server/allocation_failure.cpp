@@ -13,11 +13,13 @@
 #include <ctime>
 #include <new>
 
+#include "config/cluster_config.h"
+
 namespace firmdb::server {
 namespace {
 
 /// A new-handler has no argument.
-constinit NodeId failing_node{};
+constinit std::array<char, 16> node_name{};
 
 /// Bypasses NodeLog, which allocates.
 [[noreturn]] void exit_out_of_memory() {
@@ -29,11 +31,11 @@ constinit NodeId failing_node{};
   const std::size_t size =
       fmt::format_to_n(
           record.data(), record.size(),
-          R"({{"time":"{:%Y-%m-%dT%H:%M:%S}.{:06}Z","level":"error","node":"{}.{}",)"
+          R"({{"time":"{:%Y-%m-%dT%H:%M:%S}.{:06}Z","level":"error","node":"{}",)"
           R"("event":"out_of_memory","message":"an allocation failed: give the node more memory, )"
           R"(then delete rows or lower row_memory_limit_bytes"}})"
           "\n",
-          time, now.tv_nsec / 1000, failing_node.site, failing_node.replica)
+          time, now.tv_nsec / 1000, node_name.data())
           .size;
   std::ignore = ::write(STDERR_FILENO, record.data(), size);
   std::_Exit(EXIT_FAILURE);
@@ -42,7 +44,7 @@ constinit NodeId failing_node{};
 }  // namespace
 
 void install_allocation_failure_handler(NodeId node) {
-  failing_node = node;
+  config::format_node(node).copy(node_name.data(), node_name.size() - 1);
   ::tzset();  // The first gmtime_r() would otherwise allocate for it.
   std::set_new_handler(exit_out_of_memory);
 #ifdef FIRMDB_USE_MIMALLOC

@@ -36,7 +36,8 @@ std::unique_ptr<storage::FileLogStore> open_log_store(const config::ClusterConfi
       .directory = config.get_node_directory(node),
       .cluster_name = config.name,
       .node = node,
-      .replica_count = static_cast<ReplicaIndex>(config.sites[node.site].replicas.size()),
+      .replica_count = static_cast<ReplicaIndex>(config.get_replicas(node.get_shard()).size()),
+      .shard_count = static_cast<ShardIndex>(config.sites[node.site].shards.size()),
       .wake_event_loop = [&endpoint] { endpoint.wake(); },
       .watch_descriptor = std::bind_front(&net::Endpoint::watch_descriptor, &endpoint),
       .initial_spare_bytes = config.process.preallocated_log_bytes,
@@ -132,7 +133,7 @@ class Node {
     while (!stop.stop_requested()) {
       const ControlSignal signal = wait_for_control_signal(kConfigPollInterval);
       if (signal == ControlSignal::kStop) {
-        const bool has_followers = watcher_.get_config().sites[id_.site].replicas.size() > 1;
+        const bool has_followers = watcher_.get_config().get_replicas(id_.get_shard()).size() > 1;
         endpoint_.post([this, has_followers] { host_.begin_shutdown(has_followers); });
         return;
       }

@@ -82,7 +82,8 @@ void ReplicatedShard::update_topology(Topology topology) {
 void ReplicatedShard::complete_topology() {
   while (node_.topology.size() < router_.get_started_site_count()) [[unlikely]] {
     const SiteId site = node_.get_site_count();
-    node_.topology.push_back({.replica_locations = std::vector(
+    node_.topology.extend_to(get_first_shard(site),
+                             {.replica_locations = std::vector(
                                   node_.get_own_topology().replica_locations.size(), site)});
     router_.adopt_topology();
   }

@@ -150,16 +150,16 @@ void TableService::handle_describe(const Caller& caller,
   reply.state.steady_time = context_.node.get_steady_time();
   context_.log.protect_timestamp(timestamp);
   // By then the state has every block that a participant can have voted on before this request.
-  context_.log.run_after(context_.log.request_confirming_entry(),
-                         [this, peer = caller.peer, reply = std::move(reply)]() mutable {
-                           reply.state.catalog_version = context_.state.catalog.get_version();
-                           reply.state.site_count = context_.node.get_site_count();
-                           reply.state.incarnations = context_.state.incarnations.by_shard;
-                           reply.state.last_arming_sequence =
-                               context_.state.arming.get_last_sequence();
-                           reply.state.is_arming_undecided = is_arming_undecided();
-                           link_.send_reply(peer, reply, 0);
-                         });
+  context_.log.run_after(
+      context_.log.request_confirming_entry(),
+      [this, peer = caller.peer, reply = std::move(reply)]() mutable {
+        reply.state.catalog_version = context_.state.catalog.get_version();
+        reply.state.site_count = context_.node.get_site_count();
+        reply.state.incarnations = context_.state.incarnations.list_site_incarnations();
+        reply.state.last_arming_sequence = context_.state.arming.get_last_sequence();
+        reply.state.is_arming_undecided = is_arming_undecided();
+        link_.send_reply(peer, reply, 0);
+      });
 }
 
 }  // namespace firmdb::shard

@@ -9,7 +9,7 @@ namespace firmdb::site {
 class HistoryTracker {
  public:
   /// Every `shard` argument must be below `site_count`.
-  void set_site_count(std::size_t site_count) { peers_.resize(site_count); }
+  void add_peer(ShardId shard) { peers_.extend_to(shard); }
   /// `history` is part of the applied state, and must stay valid until the next call.
   void set_history(const state::SiteHistory& history) { history_ = &history; }
   /// Call when this replica starts to serve as leader. Returns the points that its log lacks.

@@ -358,6 +358,8 @@ struct Envelope {
   state::HistoryPoints ancestors;
   /// The sender's SiteRouter::get_started_site_count().
   std::uint16_t started_site_count = 0;
+  /// Of the receiver's site, in the sender's cluster file.
+  ShardIndex receiver_shard_count = 1;
   Message message;
 };
 

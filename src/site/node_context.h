@@ -90,7 +90,7 @@ struct NodeContext {
     }
   }
 
-  [[nodiscard]] SiteId get_site_count() const { return static_cast<SiteId>(topology.size()); }
+  [[nodiscard]] SiteId get_site_count() const { return topology.get_site_count(); }
   [[nodiscard]] const ShardTopology& get_own_topology() const { return topology[id.get_shard()]; }
 
   [[nodiscard]] MonotonicTime to_monotonic(WallTime time) const {

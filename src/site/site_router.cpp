@@ -32,9 +32,11 @@ bool survives_site_loss(const std::vector<SiteId>& locations) {
 }  // namespace
 
 void SiteRouter::adopt_topology() {
-  peers_.resize(node_.topology.size(), Peer{.round_trip = kUnmeasuredRoundTrip});
+  for (const ShardId shard : node_.topology.list_shards()) {
+    peers_.extend_to(shard, Peer{.round_trip = kUnmeasuredRoundTrip});
+    histories_.add_peer(shard);
+  }
   peers_[node_.id.get_shard()].round_trip = {};
-  histories_.set_site_count(peers_.size());
   next_heartbeat_at_ = {};
 }
 
@@ -183,6 +185,11 @@ void SiteRouter::send_echo(ShardId shard, HeartbeatKind kind) {
 }
 
 bool SiteRouter::accept_envelope(ShardId sender, const Envelope& envelope) {
+  // Such a sender would look for rows at shards that do not own them.
+  if (envelope.receiver_shard_count != node_.topology.get_shard_count(node_.id.site)) [[unlikely]] {
+    layout_conflict_times_[sender] = node_.now.monotonic;
+    return false;
+  }
   if (!check_incarnations(sender, envelope)) {
     return false;
   }
@@ -306,6 +313,9 @@ MonotonicTime SiteRouter::send_heartbeats(Heartbeat own) {
   for (const ShardId shard : node_.get_own_topology().neighbors) {
     mark_needed(shard, kContactLifetime);
   }
+  for (const ShardId shard : node_.topology.list_site_shards(node_.id.site)) {
+    prepare_contact(shard);
+  }
   for (const ShardId shard : witnesses_) {
     mark_needed(shard, kContactLifetime);
   }
@@ -396,17 +406,29 @@ std::optional<ShardId> SiteRouter::find_recovery_partner(ShardId shard) const {
 
 void SiteRouter::select_witnesses() {
   witnesses_.clear();
-  if (contacts_.size() < 2 || survives_site_loss(node_.get_own_topology().replica_locations)) {
+  if (survives_site_loss(node_.get_own_topology().replica_locations)) {
     return;
   }
   // A witness is announced to the neighbors, which contact it. If any contact could become one,
-  // sites with similar round trips would form a full mesh.
+  // sites with similar round trips would form a full mesh. Homes prefer different shards of a site.
   const std::vector<ShardId>& neighbors = node_.get_own_topology().neighbors;
-  std::ranges::partial_sort(contacts_, contacts_.begin() + 2, {}, [&](ShardId shard) {
+  const auto get_rank = [&](ShardId shard) {
+    const int preferred_index =
+        (node_.id.site + node_.id.shard_index) % node_.topology.get_shard_count(get_site(shard));
     return std::tuple(!peers_[shard].is_reachable, std::ranges::count(neighbors, shard) == 0,
-                      !has_heard_recently(shard), get_min_round_trip(shard), shard);
-  });
-  witnesses_.assign(contacts_.begin(), contacts_.begin() + 2);
+                      !has_heard_recently(shard), get_shard_index(shard) != preferred_index,
+                      get_min_round_trip(shard), shard);
+  };
+  // The three deciders are at three sites, so that any one site can be lost.
+  std::vector<ShardId> candidates = contacts_;
+  for (ShardId decider = node_.id.get_shard(); witnesses_.size() < 2;) {
+    std::erase_if(candidates, [&](ShardId shard) { return is_same_site(shard, decider); });
+    if (candidates.empty()) {
+      witnesses_.clear();
+      return;
+    }
+    decider = witnesses_.emplace_back(*std::ranges::min_element(candidates, {}, get_rank));
+  }
 }
 
 Duration SiteRouter::get_round_trip(ShardId shard) const {
@@ -506,7 +528,16 @@ void SiteRouter::describe_peers(protocol::StatusReply& status) const {
           shards.first, shards.second));
     }
   }
+  for (const auto& [shard, time] : layout_conflict_times_) {
+    if (node_.now.monotonic - time < 3 * kProbeInterval) {
+      status.warnings.push_back(
+          fmt::format("site {} is ignored: its cluster file has another shard count for site {}",
+                      shard, node_.id.site));
+    }
+  }
   std::ranges::sort(status.unreachable_sites);
+  const auto duplicates = std::ranges::unique(status.unreachable_sites);
+  status.unreachable_sites.erase(duplicates.begin(), duplicates.end());
 }
 
 }  // namespace firmdb::site

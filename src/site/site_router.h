@@ -278,6 +278,7 @@ class SiteRouter {
     encode_to(envelope_, histories_.get_own_point());
     encode_to(envelope_, histories_.list_ancestors(receiver));
     encode_to(envelope_, get_started_site_count());
+    encode_to(envelope_, node_.topology.get_shard_count(get_site(receiver)));
     body_offset_ = envelope_.size();
     encode_alternative<Message>(envelope_, body);
   }
@@ -336,6 +337,8 @@ class SiteRouter {
   const state::IncarnationTable* incarnations_ = nullptr;
   /// When check_incarnations() last found a conflict, by sender and the site that it concerns.
   absl::btree_map<std::pair<ShardId, ShardId>, MonotonicTime> conflict_times_;
+  /// When a sender last had another shard count for this site.
+  absl::btree_map<ShardId, MonotonicTime> layout_conflict_times_;
   HistoryTracker histories_;
   std::uint16_t heard_site_count_ = 0;
   state::Term own_term_{};

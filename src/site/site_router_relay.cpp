@@ -227,7 +227,7 @@ state::ShardList SiteRouter::list_silent_shards() const {
 std::vector<PartnerRoundTrip> SiteRouter::list_round_trips() const {
   std::vector<PartnerRoundTrip> round_trips;
   for (const ShardId shard : contacts_) {
-    if (peers_[shard].term != state::Term{}) {
+    if (peers_[shard].term != state::Term{} && get_site(shard) != node_.id.site) {
       round_trips.push_back({shard, get_min_round_trip(shard)});
     }
   }
@@ -240,15 +240,18 @@ std::vector<PartnerRoundTrip> SiteRouter::list_round_trips() const {
 
 void SiteRouter::update_relayed_round_trips(const Heartbeat& own) {
   // Among three sites the only relay is a decider, which can decide with either of the others.
-  if (peers_.size() <= 3) {
+  if (peers_.get_site_count() <= 3) {
     return;
   }
   const auto get_report = [&](ShardId shard) {
     return LinkReport{peers_[shard].round_trips, peers_[shard].silent_shards};
   };
   for (const ShardId shard : contacts_) {
-    peers_[shard].relayed_round_trip =
-        compute_relayed_round_trip({own.round_trips, own.silent_shards}, get_report(shard));
+    // A deadline reserves no time for a cut within a site.
+    if (get_site(shard) != node_.id.site) {
+      peers_[shard].relayed_round_trip =
+          compute_relayed_round_trip({own.round_trips, own.silent_shards}, get_report(shard));
+    }
   }
   relayed_witness_round_trip_ = {};
   if (!witnesses_.empty()) {
@@ -277,7 +280,9 @@ state::ShardList SiteRouter::select_relays(ShardId destination) const {
   state::ShardList relays;
   for (const ShardId shard : contacts_) {
     const Peer& peer = peers_[shard];
-    if (shard != destination && peer.term != state::Term{} && !needs_relay(shard, false) &&
+    // A shard at either end's site would use the same link.
+    if (!is_same_site(shard, destination) && get_site(shard) != node_.id.site &&
+        peer.term != state::Term{} && !needs_relay(shard, false) &&
         !absl::c_linear_search(peer.silent_shards, destination)) {
       relays.push_back(shard);
     }

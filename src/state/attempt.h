@@ -28,7 +28,7 @@ struct BlockId {
 
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const BlockId& id) {
-    const auto leader = (static_cast<std::uint64_t>(id.term) << kSiteBits) | to_number(id.home);
+    const auto leader = (static_cast<std::uint64_t>(id.term) << 16U) | to_number(id.home);
     return Hash::combine(std::move(hash), leader, id.sequence);
   }
 };

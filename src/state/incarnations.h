@@ -32,12 +32,20 @@ inline Incarnation make_incarnation(WallTime first_start_time) {
   return static_cast<Incarnation>(1 + (microseconds % kMaxIncarnation));
 }
 
-/// This site's incarnation, and that of each site that it has heard.
+/// This shard's incarnation, and that of each shard that it has heard.
 struct IncarnationTable {
   ShardVector<Incarnation> by_shard;
 
   [[nodiscard]] Incarnation get_incarnation(ShardId shard) const {
     return by_shard.contains(shard) ? by_shard[shard] : 0;
+  }
+  /// Those of each site's first shard.
+  [[nodiscard]] std::vector<Incarnation> list_site_incarnations() const {
+    std::vector<Incarnation> incarnations(by_shard.get_site_count());
+    for (SiteId site = 0; site < by_shard.get_site_count(); ++site) {
+      incarnations[site] = get_incarnation(get_first_shard(site));
+    }
+    return incarnations;
   }
   void apply_record(const IncarnationRecord& record) {
     if (get_incarnation(record.shard) == 0) {

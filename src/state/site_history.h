@@ -76,7 +76,6 @@ struct SiteHistory {
   std::vector<HistoryPoint> run_ends;
   /// The `entry_count` of the last point that was evicted from `run_ends`.
   std::uint64_t evicted_entry_count = 0;
-  /// By site.
   ShardVector<HistoryPoint> peer_points;
   std::optional<RollbackRecord> rollback;
   /// The term of `end` before its last change.

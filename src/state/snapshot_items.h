@@ -63,13 +63,11 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<20, StoredArming>,                            //
                               Tagged<21, MapItem<TransactionId, ExpectedFiring>>,  //
                               Tagged<22, TimeGapItem>,                             //
-                              Tagged<23, IncarnationTable>,                        //
                               Tagged<25, ScriptRecord>,                            //
                               Tagged<26, RoleVersionRecord>,                       //
                               Tagged<27, RestoreRecord>,                           //
                               Tagged<28, StatusBlock>,                             //
                               Tagged<31, MapItem<std::string, ProcedureStart>>,    //
-                              Tagged<32, SiteHistory>,                             //
                               Tagged<33, StoredRevocations>,                       //
                               Tagged<34, MapItem<std::uint32_t, ArmingHistory>>,   //
                               Tagged<35, FenceRecord>,                             //
@@ -89,7 +87,9 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<99, MapItem<EventLogKind, GroupBlock>>,       //
                               Tagged<100, HeldItem<HeldRange>>,                    //
                               Tagged<101, HeldItem<GroupHead>>,                    //
-                              Tagged<102, HeldItem<GroupBlock>>                    //
+                              Tagged<102, HeldItem<GroupBlock>>,                   //
+                              Tagged<114, IncarnationTable>,                       //
+                              Tagged<115, SiteHistory>                             //
                               >;
 
 }  // namespace firmdb::state::snapshot_items

@@ -21,8 +21,12 @@ constexpr const char* kIdentityFileName = "IDENTITY";
 constexpr const char* kIncarnationPrefix = "incarnation ";
 
 std::string format_identity(const FileLogStoreOptions& options, int version = kFormatVersion) {
-  return fmt::format("FirmDB format {}, cluster \"{}\", site {}, replica {}, replica count {}",
-                     version, absl::Utf8SafeCEscape(options.cluster_name), options.node.site,
+  const std::string shard =
+      options.shard_count == 1
+          ? ""
+          : fmt::format(", shard {} of {}", options.node.shard_index, options.shard_count);
+  return fmt::format("FirmDB format {}, cluster \"{}\", site {}{}, replica {}, replica count {}",
+                     version, absl::Utf8SafeCEscape(options.cluster_name), options.node.site, shard,
                      options.node.replica, options.replica_count);
 }
 

@@ -1,5 +1,6 @@
 #include "txn/firing_factory.h"
 
+#include "state/firing_id.h"
 #include "txn/child_keys.h"
 
 namespace firmdb::txn {
@@ -60,9 +61,7 @@ std::vector<state::ExpectedFiring> list_remote_children(const Run& run, ShardId 
 }
 
 TransactionId FiringFactory::allocate_id(ShardId home) {
-  const auto leader =
-      (static_cast<std::uint64_t>(context_.term) << kSiteBits) | to_number(context_.get_shard());
-  return {(leader << kSiteBits) | to_number(home), ++id_count_};
+  return state::make_firing_id(context_.get_shard(), context_.term, home, ++id_count_);
 }
 
 // A child stays here, where it gets its outcome on time, if its site has fallen silent or the link

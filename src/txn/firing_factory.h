@@ -34,11 +34,6 @@ struct FiringOrigin {
 std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
                                                     const program::Trigger& trigger, WallTime now);
 
-/// The site whose leader fired the triggered transaction `id`.
-inline ShardId get_firing_source(const TransactionId& id) {
-  return static_cast<ShardId>((id.origin >> kSiteBits) % kMaxSiteCount);
-}
-
 /// The children of `run` with another home than `own_shard`. program::kMaxTriggerBytes keeps their
 /// encoding below 1 MiB, so a vote with them and the largest write set fits in a log entry.
 std::vector<state::ExpectedFiring> list_remote_children(const Run& run, ShardId own_shard);

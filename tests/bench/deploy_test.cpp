@@ -34,8 +34,7 @@ class DeployTest : public testing::Test {
   DeployTest() {
     config::ClusterConfig config = test_support::make_test_config(4, 3);
     for (const NodeId node : config.list_nodes()) {
-      config.sites[node.site].replicas[node.replica].address = {get_host(node),
-                                                                ports.allocate_port()};
+      config.get_replica(node).address = {get_host(node), ports.allocate_port()};
     }
     // So that only a fault causes an election.
     config.replication.min_election_timeout = 500ms;

@@ -52,7 +52,7 @@ TEST_F(MaintenanceTest, ReplacesEveryReplicaAtANewAddress) {
     get_processes().kill_node(node);
     get_cluster().wipe_node(node);
     config::ClusterConfig config = get_cluster().get_config();
-    config.sites[1].replicas[replica].address.port = 0;
+    config.get_replica({1, replica}).address.port = 0;
     get_cluster().update_config(config);
     get_processes().start_node(node);
     get_cluster().wait_until_ready(kTestTimeout);

@@ -111,6 +111,37 @@ TEST(ClusterConfigTest, NeighborsConnectAllSitesWithAnyOneDown) {
   }
 }
 
+TEST(ClusterConfigTest, SiteWithSeveralShards) {
+  const ClusterConfig config = parse_text(
+      "[[sites]]\nreplicas = ['a:1']\n[[sites]]\n"
+      "shards = [['b:1'], ['b:2', 'c:2', {address = 'a:2', location = 0}]]");
+  const ShardId second_shard = make_shard_id(1, 1);
+  for (const ClusterConfig& parsed : {config, parse_text(format_cluster_config(config))}) {
+    EXPECT_THAT(parsed.list_nodes(), SizeIs(5));
+    EXPECT_TRUE(std::ranges::is_sorted(parsed.list_nodes()));
+    EXPECT_EQ(parsed.get_replica(parse_node("1-1.2").value()).address, (Address{"a", 2}));
+    const Topology topology = derive_topology(parsed);
+    EXPECT_THAT(topology[ShardId{0}].neighbors, ElementsAre(ShardId{1}, second_shard));
+    EXPECT_THAT(topology[second_shard].neighbors, ElementsAre(ShardId{0}));
+    EXPECT_THAT(topology[second_shard].replica_locations, ElementsAre(1, 1, 0));
+  }
+  EXPECT_EQ(config.get_node_directory({1, 2, 1}).filename(), "node-1-1.2");
+}
+
+TEST(ClusterConfigTest, ShardCountIsFixed) {
+  const ClusterConfig config = parse_text("[local]\nsites = 3\nshards = [1, 4]");
+  EXPECT_THAT(config.list_shards(), SizeIs(6));
+  EXPECT_THAT(find_forbidden_change(config, parse_text("local.sites = 3")).value_or(""),
+              HasSubstr("the shard count of site 1 cannot change from 4 to 1"));
+}
+
+TEST(ClusterConfigTest, ParsesShardCounts) {
+  EXPECT_THAT(parse_shard_counts("2=8, 0=2", 3), ElementsAre(2, 1, 8));
+  for (const char* text : {"3=2", "0=0", "0=17", "4", "0=2=2", "a=b"}) {
+    EXPECT_THROW(parse_shard_counts(text, 3), ConfigError) << text;
+  }
+}
+
 TEST(ClusterConfigTest, HostDefaultsToLoopback) {
   EXPECT_EQ(parse_text("[[sites]]\nreplicas = [':7002']").get_replica({}).address,
             (Address{"127.0.0.1", 7002}));
@@ -123,6 +154,10 @@ TEST(ClusterConfigTest, AcceptsByteOrderMarkAndCrlf) {
 TEST(ClusterConfigTest, ErrorsNameTheLineAndTheCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", ":1: missing key sites"},
+      {"[[sites]]\nshards = []", "sites[0].shards must have 1 to 16 shards, not 0"},
+      {"[[sites]]\nshards = [['a:1', 'a:2']]", "shards[0] must specify 1, 3 or 5 replicas"},
+      {"[[sites]]\nreplicas = ['a:1']\nshards = [['a:2']]", "cannot be combined with replicas"},
+      {"[local]\nsites = 1\nshards = [2, 2]", "has more elements than the 1 sites"},
       {"[[sites]]\nreplicas = [':1', 'a:1', '[::1]:1']", "replicas[2] mixes IPv4 and IPv6"},
       {"# '\na.b.c.d.e.f.g.h.i.'j,'.k.l.m.n.o.p.q.r = 1", ":2: a key has more than 16 dots"},
       {"x = '''it's''''\na.b.c.d.e.f.g.h.i.j.k.l.m.n.o.p.q.r = 1", ":2: a key has more than 16"},
@@ -131,7 +166,8 @@ TEST(ClusterConfigTest, ErrorsNameTheLineAndTheCause) {
       {"[local]\nsite = 1", ":2: missing key local.sites; is local.site a misspelling"},
       {"[local]\nsites = 1\nReplicas = 3",
        ":3: unknown key local.Replicas; did you mean replicas?"},
-      {"[local]\nsites = 1\ncolor = 3", "the keys are sites, replicas, placement, first_port"},
+      {"[local]\nsites = 1\ncolor = 3",
+       "the keys are sites, replicas, placement, shards, first_port"},
       {"[local]\nsites = '3'", ":2: local.sites must be an integer from 1 to 4096, not '3'"},
       {"[local]\nsites = 1\nreplicas = 2", ":3: local.replicas must specify 1, 3 or 5 replicas"},
       {"local = { sites = 2, placement = 'nearest_sites' }", "requires at least 3 sites"},

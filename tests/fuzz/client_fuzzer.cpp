@@ -41,7 +41,8 @@ void start_operations(ClientCore& core, Instant now, int& unfinished_count) {
 
 void deliver_replies(ByteReader input) {
   DiscardingNetwork network;
-  const auto core = create_client_core({.topology = {{.replica_locations = {0, 0, 0}}}}, network);
+  const auto core =
+      create_client_core({.topology = Topology(1, {.replica_locations = {0, 0, 0}})}, network);
   Instant now;
   int unfinished_count = 0;
   start_operations(*core, now, unfinished_count);

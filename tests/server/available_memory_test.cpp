@@ -40,8 +40,8 @@ TEST(AvailableMemoryTest, UsesPhysicalMemoryWithoutACgroupLimit) {
 
 TEST(AvailableMemoryTest, NodesOfAHostShareItsMemoryButNotTheirAddressSpace) {
   config::ClusterConfig config = config::make_local_config({2, 3});
-  config.sites[1].replicas[0].address.host = "other";
-  config.sites[1].replicas[1].address.host = "other";
+  config.get_replica({1, 0}).address.host = "other";
+  config.get_replica({1, 1}).address.host = "other";
   EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, kUnlimited}), 264 * kMiB);
   EXPECT_EQ(derive_row_memory_limit(config, {1, 0}, {4096 * kMiB, kUnlimited}),
             1904 * kMiB * 3 / 10);

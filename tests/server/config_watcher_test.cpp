@@ -40,10 +40,10 @@ TEST_F(ConfigWatcherTest, AdoptsAnAddedSite) {
 
 TEST_F(ConfigWatcherTest, OnlyTheOwnAddressRequiresARestart) {
   config::ClusterConfig config = watcher_->get_config();
-  config.sites[0].replicas[1].address.port = 9001;
+  config.get_replica({0, 1}).address.port = 9001;
   reload_config(config);
   EXPECT_FALSE(watcher_->is_restart_required());
-  config.sites[0].replicas[0].address.port = 9000;
+  config.get_replica({0, 0}).address.port = 9000;
   reload_config(config);
   EXPECT_TRUE(watcher_->is_restart_required());
 }

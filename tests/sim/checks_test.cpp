@@ -5,6 +5,7 @@
 
 #include "sim/faults/fault_injector.h"
 #include "sim/simulation.h"
+#include "state/firing_id.h"
 #include "txn/firing_factory.h"
 
 namespace firmdb::sim {
@@ -175,7 +176,7 @@ TEST_F(ChecksTest, ALaterClockStepExcusesNoReadBeforeTheLoad) {
 TEST_F(ChecksTest, DetectsALateHandoffNoticeWithoutAFault) {
   for (const Subscription& subscription : std::deque(history.subscriptions)) {
     for (auto entry : subscription.outcomes.entries) {
-      const SiteId source = get_site(txn::get_firing_source(entry.record.info.id));
+      const SiteId source = get_site(state::get_firing_source(entry.record.info.id));
       if (entry.record.info.parent && source != subscription.site) {
         entry.record.decision = Decision{};
         entry.received_at += 10s;

@@ -41,6 +41,50 @@ TEST(SiteRouterTest, PrefersTheNearestNeighborsToNearerContactsAsWitnesses) {
   EXPECT_THAT(router.get_witnesses(), testing::ElementsAre(ShardId{3}, ShardId{4}));
 }
 
+// Sites 0 and 1 have three shards, and the others one.
+Topology make_sharded_topology(SiteId site_count) {
+  Topology topology(site_count, {.replica_locations = {0}});
+  topology.extend_to(make_shard_id(0, 2), {.replica_locations = {0}});
+  topology.extend_to(make_shard_id(1, 2), {.replica_locations = {1}});
+  std::vector<std::vector<SiteId>> neighbors(site_count);
+  for (SiteId site = 1; site < site_count; ++site) {
+    neighbors[0].push_back(site);
+  }
+  add_neighbors(topology, neighbors);
+  return topology;
+}
+
+TEST(SiteRouterTest, SiblingsAreContactsAndSpreadOverWitnessesAtTwoOtherSites) {
+  LinearNetwork network;
+  for (ShardIndex index = 0; index < 3; ++index) {
+    NodeContext node{.id = {0, 0, index}, .topology = make_sharded_topology(3), .network = network};
+    SiteRouter router(node);
+    router.send_heartbeats({});
+    EXPECT_THAT(router.get_contacts(), testing::SizeIs(6));
+    EXPECT_THAT(router.get_witnesses(),
+                testing::UnorderedElementsAre(make_shard_id(1, index), ShardId{2}));
+  }
+}
+
+TEST(SiteRouterTest, TwoSitesHaveNoWitnessesHoweverManyShardsTheyHave) {
+  LinearNetwork network;
+  NodeContext node{.topology = make_sharded_topology(2), .network = network};
+  SiteRouter router(node);
+  router.send_heartbeats({});
+  EXPECT_THAT(router.get_witnesses(), testing::IsEmpty());
+}
+
+TEST(SiteRouterTest, IgnoresASenderWithAnotherShardCountForThisSite) {
+  LinearNetwork network;
+  NodeContext node{.topology = make_sharded_topology(3), .network = network};
+  SiteRouter router(node);
+  EXPECT_TRUE(router.accept_envelope(ShardId{2}, {.receiver_shard_count = 3}));
+  EXPECT_FALSE(router.accept_envelope(ShardId{2}, {.receiver_shard_count = 2}));
+  protocol::StatusReply status;
+  router.describe_peers(status);
+  EXPECT_THAT(status.warnings, testing::ElementsAre(testing::HasSubstr("another shard count")));
+}
+
 TEST(SiteRouterTest, CountsTheSilenceOfASiteOnlyWhileItAsksForHeartbeats) {
   LinearNetwork network;
   NodeContext node{.topology = Topology(2, {.replica_locations = {0}}), .network = network};
