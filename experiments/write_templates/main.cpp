@@ -126,7 +126,7 @@ class Benchmark {
       FIRMDB_ASSERT(execute_program(procedure, row, context_, source_, effects).status == status);
       FIRMDB_ASSERT(effects.triggers.size() >= trigger_count);
       if (!effects.writes.empty()) {
-        split_effects(effects, true, writes_);
+        split_effects(effects, {}, true, writes_);
       }
     });
   }

@@ -12,6 +12,7 @@
 #include "program/execution_limits.h"
 #include "program/operations.h"
 #include "program/rule_hold_off.h"
+#include "program/shard_map.h"
 
 namespace firmdb::program {
 
@@ -135,13 +136,17 @@ struct ExecutionContext {
   std::span<const SiteId> skipped_sites;
   /// The rules that do not fire; nullptr if there are none.
   const RuleIdSet* disarmed_rules = nullptr;
+  /// As in ShardMap.
+  std::span<const ShardIndex> shard_counts;
+
+  [[nodiscard]] ShardMap get_shard_map() const { return {catalog, shard_counts}; }
 };
 
 enum class ExecutionStatus : std::uint8_t { kCompleted, kNeedsRows, kFailed };
 
 /// The reading whose next sample may let a run that failed with kStaleReading succeed.
 struct AwaitedReading {
-  SiteId site = 0;
+  ShardId shard{};
   Key key;
   WallTime sampled_at;
   Duration valid_for{};

@@ -9,6 +9,7 @@
 #include <limits>
 
 #include "program/executor.h"
+#include "program/expression.h"
 #include "program/value_text.h"
 
 namespace firmdb::program {
@@ -113,6 +114,14 @@ char* write_key_column(char* output, Datum value) {
 void append_key_column(Key& key, Datum value) {
   absl::FixedArray<char> buffer(get_max_key_column_bytes(value));
   append_bytes(key, buffer.data(), write_key_column(buffer.data(), value));
+}
+
+ColumnMask get_key_mask(const Table& table) {
+  ColumnMask mask = 0;
+  for (const ColumnIndex column : table.key_columns) {
+    mask |= get_column_bit(column);
+  }
+  return mask;
 }
 
 Key encode_key(const Table& table, const Datum* cells) {

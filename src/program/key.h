@@ -25,6 +25,9 @@ inline std::size_t get_max_key_column_bytes(Datum value) {
 char* write_table_prefix(char* output, TableId table);
 char* write_key_column(char* output, Datum value);
 
+/// Returns the ColumnMask of `table.key_columns`.
+std::uint64_t get_key_mask(const Table& table);
+
 /// Returns the key of the row whose columns are `cells`.
 Key encode_key(const Table& table, const Datum* cells);
 

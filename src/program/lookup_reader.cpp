@@ -7,7 +7,7 @@
 namespace firmdb::program {
 namespace {
 
-/// For one table and site. Keys that are sparser than this are read one by one.
+/// For one table and shard. Keys that are sparser than this are read one by one.
 constexpr std::size_t kMaxWindows = 6;
 /// These make a run with many lookups leave the shard's thread.
 constexpr std::size_t kStepsPerRequest = 64;
@@ -40,12 +40,13 @@ const std::vector<StoredRow>* LookupReader::read_rows(const Table& table,
 
 LookupReader::Window* LookupReader::find_or_add_window(const Table& table,
                                                        const ReadRequest& request) {
-  Windows& windows = windows_[{table.id, request.site, request.sample_filter.index()}];
+  Windows& windows = windows_[{table.id, request.get_shard(), request.sample_filter.index()}];
   const Key prefix = make_table_prefix(table.id);
   for (Key begin = prefix;;) {
     if (const auto [entry, is_new] = windows.try_emplace(begin); is_new) {
       entry->second.request = {request.site, {begin, make_prefix_end(prefix)}};
       entry->second.request.sample_filter = request.sample_filter;
+      entry->second.request.shard_index = request.shard_index;
       entry->second.rows = execution_.store->request_rows(entry->second.request);
     }
     for (auto& [key, window] : windows) {
@@ -94,7 +95,7 @@ const std::vector<StoredRow>* LookupReader::copy_rows(const Table& table, Window
 }
 
 void LookupReader::release_windows(ReadSource& source) const {
-  for (const auto& [table_and_site, windows] : windows_) {
+  for (const auto& [table_and_shard, windows] : windows_) {
     for (auto entry = std::next(windows.begin()); entry != windows.end(); ++entry) {
       if (entry->second.rows != nullptr) {
         source.release_rows(entry->second.request);

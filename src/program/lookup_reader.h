@@ -20,7 +20,7 @@ class LookupReader {
 
   /// Reads ahead after `read_count` distinct reads.
   void set_read_ahead_threshold(std::size_t read_count) { read_ahead_threshold_ = read_count; }
-  /// Releases all windows but the first of each table and site, which the next page needs too.
+  /// Releases all windows but the first of each table and shard, which the next page needs too.
   void release_windows(ReadSource& source) const;
 
  private:
@@ -46,8 +46,8 @@ class LookupReader {
   std::size_t read_ahead_threshold_ = kMaxReadRequests / 4;
   /// By the encoded request.
   absl::flat_hash_map<Bytes, const std::vector<StoredRow>*> results_;
-  /// By table, site and kind of SampleFilter.
-  absl::node_hash_map<std::tuple<TableId, SiteId, std::size_t>, Windows> windows_;
+  /// By table, shard and kind of SampleFilter.
+  absl::node_hash_map<std::tuple<TableId, ShardId, std::size_t>, Windows> windows_;
   std::deque<std::vector<StoredRow>> copied_rows_;
 };
 

@@ -79,8 +79,10 @@ struct ReadRequest {
   bool is_optional = false;
   /// For a reading table. It requires that `row_limit` is 0.
   SampleFilter sample_filter;
+  /// RowStore sets it, in one copy of a statement's request for each shard that has a part of it.
+  ShardIndex shard_index = 0;
 
-  [[nodiscard]] ShardId get_shard() const { return get_first_shard(site); }
+  [[nodiscard]] ShardId get_shard() const { return make_shard_id(site, shard_index); }
 
   bool operator==(const ReadRequest&) const = default;
 };

@@ -86,7 +86,7 @@ class PagedScan {
       if (has_enough_rows()) {
         break;
       }
-      pending_count += range.is_complete ? 0 : 1;
+      pending_count += range.is_complete ? 0 : count_shards(execution, range);
       preceding_count += preserves_rows(query_) ? range.rows.size() : 0;
     }
     return pending_count == 0;
@@ -113,11 +113,18 @@ class PagedScan {
     std::unique_ptr<Arena> arena;
   };
 
+  /// Each of them returns a part of each page.
+  [[nodiscard]] std::size_t count_shards(const Execution& execution, const Range& range) const {
+    const ReadRequest& request = range.request;
+    const unsigned shard_count = execution.context->get_shard_map().get_shard_count(request.site);
+    return find_range_shards(*query_.scan.table, request.range, shard_count).count();
+  }
+
   /// Each page has its own Execution, and so its own limits and memory.
   bool consume_page(Execution& execution, Range& range) {
     Execution page;
     page.context = execution.context;
-    page.max_steps = kMaxPageSteps;
+    page.max_steps = kMaxPageSteps * count_shards(execution, range);
     page.effects = &effects_;
     page.variables = execution.variables;
     ReadSource& source = execution.store->get_source();
@@ -141,7 +148,7 @@ class PagedScan {
     }
     if (is_consumed) {
       lookups.reader.release_windows(source);
-      source.release_rows(range.request);
+      store.release_rows(*query_.scan.table, range.request);
       range.is_complete = next_key.empty();
       range.request.range.begin = next_key;
       range.request.row_limit = 0;

@@ -73,13 +73,22 @@ std::optional<Error> ReadingDecoder::decode_reading(const Table& table, ByteView
     decode_cells(row, cells);
     reading.is_missing = contains_nan(row);
   }
-  if (const std::int64_t site = cells[table.site_column].integer; site != site_) {
+  if (const std::int64_t site = cells[table.site_column].integer; site != get_site(shard_)) {
     return Error{Reason::kInvalidRequest,
-                 fmt::format("a reading of site {} was sent to site {}", site, site_)};
+                 fmt::format("a reading of site {} was sent to site {}", site, get_site(shard_))};
   }
   append_table_prefix(reading.key, table.id);
   for (const ColumnIndex column : table.key_columns) {
     append_key_column(reading.key, cells[column]);
+  }
+  if (const ShardIndex owner =
+          shard_count_ > 1 ? find_key_shard(table, reading.key, shard_count_) : 0;
+      owner != get_shard_index(shard_)) [[unlikely]] {
+    return Error{
+        Reason::kInvalidRequest,
+        fmt::format("reading {} of {} belongs to shard {} of its site, but was sent to shard {}",
+                    format_key(table, get_site(shard_), reading.key), table.name, owner,
+                    get_shard_index(shard_))};
   }
   reading.row = row;
   reading.sampled_at = WallTime(Duration(cells[table.time_column].integer));

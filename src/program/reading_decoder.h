@@ -24,7 +24,9 @@ struct Reading {
 
 class ReadingDecoder {
  public:
-  explicit ReadingDecoder(SiteId site) : site_(site) {}
+  /// It accepts the readings that `shard` owns. Its site has `shard_count` shards.
+  explicit ReadingDecoder(ShardId shard, unsigned shard_count = 1)
+      : shard_(shard), shard_count_(shard_count) {}
 
   /// Fills a new `reading` from the untrusted `row`, with the checks of validate_row().
   /// `reading.row` is valid while `row` is, and until release_rows().
@@ -45,7 +47,8 @@ class ReadingDecoder {
  private:
   std::optional<Error> convert_row(const Table& table, ByteView& row);
 
-  SiteId site_;
+  ShardId shard_;
+  unsigned shard_count_;
   std::vector<Datum> cells_;
   std::size_t used_cell_count_ = 0;
   std::vector<const Rule*> rules_;

@@ -66,7 +66,8 @@ void await_reading(Execution& execution, const Table& table, const ReadingUse& u
   }
   const auto site = static_cast<SiteId>(std::get<std::int64_t>(row[table.site_column]));
   const Key key = make_row_key(table, row);
-  execution.awaited_reading = {site, key, sampled_at, get_validity(table, *execution.context),
+  execution.awaited_reading = {execution.context->get_shard_map().find_owner(site, key), key,
+                               sampled_at, get_validity(table, *execution.context),
                                table.to_stored_expiry(sampled_at)};
   execution.set_error(Reason::kStaleReading, "reading {} of {}, sampled at {}, {}",
                       format_key(table, site, key), table.name, format_timestamp(use.sampled_at),

@@ -116,8 +116,7 @@ void RowStore::reset_subqueries() {
   lookups_->earlier_writes.reset();
 }
 
-[[gnu::always_inline]] inline const std::vector<StoredRow>* RowStore::fetch_rows(
-    const Table& table, const ReadRequest& request) {
+const std::vector<StoredRow>* RowStore::fetch_rows(const Table& table, const ReadRequest& request) {
   if (lookups_ && (lookups_->outer_values != nullptr || lookups_->joined_row != nullptr))
       [[unlikely]] {
     return lookups_->reader.read_rows(table, request);
@@ -128,7 +127,7 @@ void RowStore::reset_subqueries() {
 void RowStore::charge_request(const ReadRequest& request) {
   // A collision only lets the run exceed the limits by one request.
   const std::size_t hash =
-      absl::HashOf(request.site, request.range.begin, request.range.end, request.row_limit,
+      absl::HashOf(request.get_shard(), request.range.begin, request.range.end, request.row_limit,
                    request.is_for_update, request.page_columns, request.sample_filter.index());
   if (absl::c_linear_search(first_request_hashes_, hash)) {
     return;
@@ -166,7 +165,9 @@ const std::vector<StoredRow>* RowStore::request_rows(const ReadRequest& request)
 }
 
 const std::vector<StoredRow>* RowStore::read_committed_row(const RowHandle& row) {
-  return fetch_rows(*row.table, {row.site, {Key(row.key), {}}, 0, row.is_for_update});
+  ReadRequest request{row.site, {Key(row.key), {}}, 0, row.is_for_update};
+  request.shard_index = find_key_shard(*row.table, row.key, get_shard_count(row.site));
+  return fetch_rows(*row.table, request);
 }
 
 Datum* RowStore::decode_row(const Table& table, ByteView row, ColumnMask columns) {
@@ -176,30 +177,42 @@ Datum* RowStore::decode_row(const Table& table, ByteView row, ColumnMask columns
   return cells;
 }
 
-bool RowStore::read_rows(const Table& table, const ReadRequest& request, ColumnMask columns,
-                         RowList& rows, ByteView* next_key) {
-  const std::vector<StoredRow>* stored_rows = nullptr;
-  if (table.kind == TableKind::kDurable && request.range.is_point() && !request.is_optional) {
-    // Once a row is read for update, later reads repeat that request instead of adding one.
-    RowHandle& row = get_handle(table, request.site, request.range.begin);
-    row.is_for_update = row.is_for_update || request.is_for_update;
-    stored_rows = read_committed_row(row);
-  } else {
-    stored_rows = fetch_rows(table, request);
-  }
+bool RowStore::append_rows(const Table& table, const std::vector<StoredRow>* stored_rows,
+                           ColumnMask columns, RowList& rows, ByteView& next_key) {
   if (stored_rows == nullptr || is_unknown(table) ||
       !execution_.charge_steps(stored_rows->size() * (1 + table.columns.size() / 8))) {
     return false;
   }
+  next_key = get_next_key(*stored_rows);
+  for (const StoredRow& stored : get_data_rows(*stored_rows)) {
+    rows.push_back({decode_row(table, stored.row, columns), stored.version,
+                    is_missing_sample(table, stored.row), stored.stored_expiry});
+  }
+  return true;
+}
+
+bool RowStore::read_rows(const Table& table, const ReadRequest& request, ColumnMask columns,
+                         RowList& rows, ByteView* next_key) {
   const bool is_written = absl::c_linear_search(written_tables_, &table);
+  columns = is_written ? kAllColumns : columns;
   const std::size_t first_index = rows.size();
-  const ByteView end_key = get_next_key(*stored_rows);
+  ByteView end_key;
+  bool is_known = false;
+  if (table.kind == TableKind::kDurable && request.range.is_point() && !request.is_optional) {
+    // Once a row is read for update, later reads repeat that request instead of adding one.
+    RowHandle& row = get_handle(table, request.site, request.range.begin);
+    row.is_for_update = row.is_for_update || request.is_for_update;
+    is_known = append_rows(table, read_committed_row(row), columns, rows, end_key);
+  } else if (get_shard_count(request.site) == 1) {
+    is_known = append_rows(table, fetch_rows(table, request), columns, rows, end_key);
+  } else {
+    is_known = merge_shard_rows(table, request, columns, rows, end_key);
+  }
+  if (!is_known) {
+    return false;
+  }
   if (next_key != nullptr) {
     *next_key = end_key;
-  }
-  for (const StoredRow& stored : get_data_rows(*stored_rows)) {
-    rows.push_back({decode_row(table, stored.row, is_written ? kAllColumns : columns),
-                    stored.version, is_missing_sample(table, stored.row), stored.stored_expiry});
   }
   if (is_written && end_key.empty()) {
     overlay_writes(table, request, first_index, rows);

@@ -42,6 +42,9 @@ class RowStore {
   bool read_rows(const Table& table, const ReadRequest& request, ColumnMask columns, RowList& rows,
                  ByteView* next_key = nullptr);
 
+  /// ReadSource::release_rows() for a `request` of read_rows().
+  void release_rows(const Table& table, const ReadRequest& request);
+
   /// ReadSource::read_rows() within the limits of a run.
   const std::vector<StoredRow>* request_rows(const ReadRequest& request);
   [[nodiscard]] ReadSource& get_source() const { return source_; }
@@ -80,6 +83,14 @@ class RowStore {
  private:
   [[nodiscard]] RowHandle* find_handle(SiteId site, ByteView key) const;
   const std::vector<StoredRow>* fetch_rows(const Table& table, const ReadRequest& request);
+  [[nodiscard]] unsigned get_shard_count(SiteId site) const {
+    return execution_.context->get_shard_map().get_shard_count(site);
+  }
+  /// These append committed rows, and return false if those are unknown.
+  bool append_rows(const Table& table, const std::vector<StoredRow>* stored_rows,
+                   ColumnMask columns, RowList& rows, ByteView& next_key);
+  bool merge_shard_rows(const Table& table, const ReadRequest& request, ColumnMask columns,
+                        RowList& rows, ByteView& next_key);
   void reset_subqueries();
   /// Counts `request` toward the limits, unless the run has made it before.
   void charge_request(const ReadRequest& request);

@@ -89,7 +89,8 @@ void encode_work(SortedRows rows, std::span<const SiteTerm> terms, bool is_uncon
 }
 
 /// Fills the first of `rows` from `writes`, with the payloads of updates stored in `payloads`.
-void list_written_rows(const std::vector<Write>& writes, ByteWriter& payloads, SiteRow* rows) {
+void list_written_rows(const std::vector<Write>& writes, const ShardMap& map, ByteWriter& payloads,
+                       SiteRow* rows) {
   payloads.clear();
   absl::FixedArray<std::size_t, kInlineCount> ends(writes.size());
   for (std::size_t index = 0; index < writes.size(); ++index) {
@@ -105,7 +106,7 @@ void list_written_rows(const std::vector<Write>& writes, ByteWriter& payloads, S
                                  ? payloads.get_view().substr(begin, ends[index] - begin)
                                  : ByteView(write.row);
     const bool is_replacement = write.kind == WriteKind::kPut && write.was_deleted;
-    rows[index] = {write.site,
+    rows[index] = {map.find_owner(write.site, write.key),
                    {write.key, is_replacement ? WriteKind::kReplace : write.kind, payload}};
   }
 }
@@ -115,7 +116,8 @@ void list_written_rows(const std::vector<Write>& writes, ByteWriter& payloads, S
 void encode_write_set(SortedRows rows, std::span<SiteTerm> terms, bool is_unconditional,
                       WriteSet& writes) {
   std::ranges::sort(terms, {}, [](const SiteTerm& term) {
-    return std::pair((std::uint64_t{term.row->site} << 32U) | term.guard_index, term.term_index);
+    return std::pair((std::uint64_t{to_number(term.row->shard)} << 32U) | term.guard_index,
+                     term.term_index);
   });
   // A row has at most 7 varints with those of its SiteWork, and a term with those of its share.
   std::size_t max_bytes = (rows.size() + terms.size()) * 7 * kMaxVarintBytes;
@@ -128,27 +130,28 @@ void encode_write_set(SortedRows rows, std::span<SiteTerm> terms, bool is_uncond
   writes.clear();
   auto first_term = terms.begin();
   for (auto first_row = rows.begin(); first_row != rows.end();) {
-    const SiteId site = (*first_row)->site;
+    const ShardId shard = (*first_row)->shard;
     const auto last_row =
-        std::ranges::find_if(first_row, rows.end(), [&](auto* row) { return row->site != site; });
+        std::ranges::find_if(first_row, rows.end(), [&](auto* row) { return row->shard != shard; });
     const auto last_term = std::ranges::find_if(
-        first_term, terms.end(), [&](const SiteTerm& term) { return term.row->site != site; });
+        first_term, terms.end(), [&](const SiteTerm& term) { return term.row->shard != shard; });
     const std::uint32_t begin = get_offset();
     encode_work({first_row, last_row}, {first_term, last_term}, is_unconditional, writer);
-    writes.parts.push_back({get_first_shard(site), begin, get_offset()});
+    writes.parts.push_back({shard, begin, get_offset()});
     first_row = last_row;
     first_term = last_term;
   }
   writes.bytes.write_raw({buffer.data(), get_offset()});
 }
 
-void split_effects(const Effects& effects, bool is_unconditional, WriteSet& writes) {
+void split_effects(const Effects& effects, const ShardMap& map, bool is_unconditional,
+                   WriteSet& writes) {
   std::size_t row_count = effects.writes.size();
   for (const GuardedError& guarded : effects.guards) {
     row_count += guarded.guard.terms.size();
   }
   absl::FixedArray<SiteRow, kInlineCount> rows(row_count);
-  list_written_rows(effects.writes, writes.scratch, rows.data());
+  list_written_rows(effects.writes, map, writes.scratch, rows.data());
   SiteRow* next_row = rows.data() + effects.writes.size();
   absl::InlinedVector<SiteTerm, kInlineCount> terms;
   for (std::uint32_t guard_index = 0; guard_index < effects.guards.size(); ++guard_index) {
@@ -156,7 +159,7 @@ void split_effects(const Effects& effects, bool is_unconditional, WriteSet& writ
     const auto term_count = static_cast<std::uint32_t>(guard.terms.size());
     for (std::uint32_t index = 0; index < term_count; ++index) {
       const GuardTerm& term = guard.terms[index];
-      *next_row = {term.site, {term.key}};
+      *next_row = {map.find_owner(term.site, term.key), {term.key}};
       terms.push_back({next_row++, guard_index, index, term_count, term.column, term.coefficient,
                        guard.constant});
     }
@@ -165,10 +168,10 @@ void split_effects(const Effects& effects, bool is_unconditional, WriteSet& writ
   std::ranges::transform(rows, sorted.begin(), [](const SiteRow& row) { return &row; });
   // Of equal rows, the write has the lowest address, and so is the one that stays.
   std::ranges::sort(sorted, {}, [](const SiteRow* row) {
-    return std::tuple(row->site, row->operation.key, row);
+    return std::tuple(row->shard, row->operation.key, row);
   });
   const auto duplicates = std::ranges::unique(
-      sorted, {}, [](const SiteRow* row) { return std::pair(row->site, row->operation.key); });
+      sorted, {}, [](const SiteRow* row) { return std::pair(row->shard, row->operation.key); });
   encode_write_set({sorted.begin(), duplicates.begin()}, terms, is_unconditional, writes);
 }
 

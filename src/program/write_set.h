@@ -1,4 +1,4 @@
-// An attempt's writes and guards, divided among their sites and encoded.
+// An attempt's writes and guards, divided among their shards and encoded.
 #pragma once
 
 #include <span>
@@ -32,13 +32,13 @@ struct WriteSet {
 };
 
 struct SiteRow {
-  SiteId site = 0;
+  ShardId shard{};
   RowOperation operation;
 };
 
 inline bool precedes_row(const SiteRow& left, const SiteRow& right) {
-  return left.site != right.site ? left.site < right.site
-                                 : left.operation.key < right.operation.key;
+  return left.shard != right.shard ? left.shard < right.shard
+                                   : left.operation.key < right.operation.key;
 }
 
 /// Term `term_index` of the `term_count` terms of a guard.
@@ -57,8 +57,10 @@ struct SiteTerm {
 void encode_write_set(std::span<const SiteRow* const> rows, std::span<SiteTerm> terms,
                       bool is_unconditional, WriteSet& writes);
 
-/// Replaces `writes` by one part for each site that `effects` writes or guards. A guard on one site
-/// is decisive only if `is_unconditional`: the effects depend on no read and no undecided parent.
-void split_effects(const Effects& effects, bool is_unconditional, WriteSet& writes);
+/// Replaces `writes` by one part for each shard that `effects` writes or guards. A guard on one
+/// shard is decisive only if `is_unconditional`: the effects depend on no read and no undecided
+/// parent.
+void split_effects(const Effects& effects, const ShardMap& map, bool is_unconditional,
+                   WriteSet& writes);
 
 }  // namespace firmdb::program

@@ -112,15 +112,21 @@ class PathRun {
           site.integer >= execution_.context->site_count) {
         return false;
       }
-      rows_[index] = {static_cast<SiteId>(site.integer), {build_key(row)}};
+      const ByteView key = build_key(row);
+      rows_[index] = {
+          execution_.context->get_shard_map().find_owner(static_cast<SiteId>(site.integer), key),
+          {key}};
       RowOperation& operation = rows_[index].operation;
       if (row.write_index) {
         operation.kind = path_.writes[*row.write_index].kind;
         operation.payload = payloads[*row.write_index];
       }
     }
+    const auto get_query_order = [&](std::uint32_t index) {
+      return std::pair(get_site(rows_[index].shard), rows_[index].operation.key);
+    };
     return std::ranges::all_of(path_.ordered_rows, [&](const auto& pair) {
-      return precedes_row(rows_[pair.first], rows_[pair.second]);
+      return get_query_order(pair.first) < get_query_order(pair.second);
     });
   }
 

@@ -102,7 +102,8 @@ class ReadingIngest {
   state::SensorStore& sensors_ = context_.state.rows.sensors;
   EpisodeTracker& episodes_;
   TimeRules& time_rules_;
-  program::ReadingDecoder decoder_{context_.get_site()};
+  program::ReadingDecoder decoder_{context_.get_shard(),
+                                   context_.node.topology.get_shard_count(context_.get_site())};
   SampleClock sample_clock_{context_.node};
   /// The valid, unexpired rows of one request.
   std::vector<ValidRow> valid_rows_;

@@ -38,7 +38,7 @@ bool is_expired_early(const program::Table& table, const state::Version& latest)
 
 void TimeRules::adopt_catalog(txn::CatalogPointer catalog) {
   catalog_ = std::move(catalog);
-  next_timer_event_at_ = context_.node.now.monotonic;
+  request_timer_event();
   absl::flat_hash_map<program::TableId, ExpiryIntervals> intervals;
   std::vector<program::KeyRange> ranges;
   for (const auto& table : catalog_->tables) {
@@ -57,8 +57,11 @@ void TimeRules::adopt_catalog(txn::CatalogPointer catalog) {
   }
 }
 
-void TimeRules::handle_clock_step() {
-  if (catalog_) {
+void TimeRules::handle_clock_step() { request_timer_event(); }
+
+void TimeRules::request_timer_event() {
+  // A timer rule fires once for each site, so only the site's first shard has the event.
+  if (catalog_ && get_shard_index(context_.get_shard()) == 0) {
     next_timer_event_at_ = context_.node.now.monotonic;
   }
 }

@@ -35,6 +35,7 @@ class TimeRules {
     bool operator==(const ExpiryIntervals&) const = default;
   };
 
+  void request_timer_event();
   void raise_timer_event();
   void schedule_event(ByteView key, MonotonicTime event_at);
   void handle_timer(const program::Key& key);

@@ -196,7 +196,10 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
 
 void ReplicatedShard::observe_clock(ShardId sender, const site::Envelope& envelope) {
   const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope.message);
-  if (heartbeat == nullptr || heartbeat->site_time <= WallTime()) {
+  // The shards of one site run on the same machines, so they are no witnesses of each other's
+  // clock.
+  if (heartbeat == nullptr || heartbeat->site_time <= WallTime() ||
+      get_site(sender) == node_.id.site) {
     return;
   }
   constexpr Duration kMaxTime = Duration::max() / 4;

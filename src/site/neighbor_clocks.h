@@ -14,12 +14,12 @@ class NeighborClocks {
  public:
   /// `site_time` is the estimated time of `shard` at `now`.
   void observe_time(ShardId shard, WallTime site_time, MonotonicTime now) {
-    Report& report = reports_[shard];
+    Report& report = reports_[get_site(shard)];
     report.site_time = site_time;
     report.received_at = now;
   }
   void observe_step(ShardId shard, const std::optional<ForwardStep>& step) {
-    reports_[shard].step = step;
+    reports_[get_site(shard)].step = step;
   }
 
   /// How far most of the recently heard neighbors are ahead of this site at least. With fewer than
@@ -35,7 +35,7 @@ class NeighborClocks {
   }
   /// The present time of `shard`, if it has recently been heard.
   [[nodiscard]] std::optional<WallTime> estimate_time(ShardId shard, MonotonicTime now) const {
-    const auto report = reports_.find(shard);
+    const auto report = reports_.find(get_site(shard));
     if (report == reports_.end() || now - report->second.received_at >= kReportLifetime) {
       return std::nullopt;
     }
@@ -68,7 +68,7 @@ class NeighborClocks {
   [[nodiscard]] Duration find_lower_median(Instant now, Duration own_value, Function get_value,
                                            Duration max_age = kReportLifetime) const {
     absl::InlinedVector<Duration, 16> values;
-    for (const auto& [shard, report] : reports_) {
+    for (const auto& [site, report] : reports_) {
       if (const Duration age = now.monotonic - report.received_at; age < max_age) {
         values.push_back(get_value(report, report.site_time + age - now.wall));
       }
@@ -81,7 +81,8 @@ class NeighborClocks {
     return values[(values.size() - 1) / 2];
   }
 
-  absl::btree_map<ShardId, Report> reports_;
+  /// A site with several shards is only one witness.
+  absl::btree_map<SiteId, Report> reports_;
 };
 
 }  // namespace firmdb::site

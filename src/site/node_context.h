@@ -67,6 +67,8 @@ struct NodeContext {
   /// By other replica of this site: its boot id, and how far its monotonic clock is behind this
   /// one's.
   absl::btree_map<ReplicaIndex, std::pair<std::string, Duration>> monotonic_lags;
+  /// Derived from `topology`, for program::ShardMap. It is empty if no site has several shards.
+  std::vector<ShardIndex> shard_counts;
 
   /// These count a large task as several typical ones, so that it ends the leader's poll.
   void charge_steps(std::size_t step_count) { work_count += step_count / 512; }

@@ -35,6 +35,11 @@ void SiteRouter::adopt_topology() {
   for (const ShardId shard : node_.topology.list_shards()) {
     peers_.extend_to(shard, Peer{.round_trip = kUnmeasuredRoundTrip});
     histories_.add_peer(shard);
+    if (get_shard_index(shard) > 0) {
+      node_.shard_counts.resize(
+          std::max<std::size_t>(node_.shard_counts.size(), get_site(shard) + 1U), 1);
+      node_.shard_counts[get_site(shard)] = get_shard_index(shard) + 1;
+    }
   }
   peers_[node_.id.get_shard()].round_trip = {};
   next_heartbeat_at_ = {};

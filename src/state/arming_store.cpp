@@ -12,8 +12,9 @@ constexpr WallTime kUnstamped = WallTime::max();
 
 using Entries = std::vector<ArmingHistory::Entry>;
 
+/// Two shards of a site can commit opposite changes in the same microsecond. The disarming wins.
 auto get_order(const program::ArmingChange& change) {
-  return std::pair(change.changed_at, change.origin_site);
+  return std::tuple(change.changed_at, change.origin_site, !change.is_armed);
 }
 
 /// Returns the index that `change` has in `entries`, or would have, and whether it is there.

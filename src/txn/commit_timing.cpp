@@ -1,6 +1,7 @@
 #include "txn/commit_timing.h"
 
 #include "protocol/client_messages.h"
+#include "txn/child_home.h"
 
 namespace firmdb::txn {
 
@@ -73,9 +74,10 @@ Duration estimate_child_lead(const site::LeaderPort& port,
                              const program::WriteSet& writes, Duration decide_time) {
   Duration child_time{};
   for (const program::Trigger& trigger : triggers) {
-    const ShardId home = trigger.is_shadow
-                             ? port.get_shard()
-                             : get_first_shard(trigger.site.value_or(port.get_site()));
+    const ShardId home =
+        trigger.is_shadow
+            ? port.get_shard()
+            : select_child_shard(port.node, trigger.site.value_or(port.get_site()), writes.parts);
     // A participant expects the child, and refuses it on time without a handoff.
     const bool needs_handoff =
         home != port.get_shard() &&

@@ -165,7 +165,8 @@ program::ExecutionContext Execution::make_execution_context(const Transaction& t
       .is_final = !is_interactive || transaction.client->mode == ExecuteMode::kCommit,
       .newer_catalog =
           transaction.catalog != catalogs_.get_latest() ? catalogs_.get_latest() : nullptr,
-      .skipped_sites = transaction.skipped_sites};
+      .skipped_sites = transaction.skipped_sites,
+      .shard_counts = context_.node.shard_counts};
   if (run != nullptr) {
     execution.newer_validities = run->newer_validities;
     execution.latest_event_time = run->latest_event_time;

@@ -30,6 +30,7 @@ struct Execution::BackgroundRun final : program::ReadSource {
         statement(transaction.client ? transaction.client->statement : nullptr),
         code(transaction.program),
         skipped_sites(transaction.skipped_sites),
+        shard_counts(context.shard_counts.begin(), context.shard_counts.end()),
         execution(context),
         created_at(now),
         locks_all_reads(transaction.is_interactive() || transaction.locks_all_reads),
@@ -42,6 +43,7 @@ struct Execution::BackgroundRun final : program::ReadSource {
                         : std::make_shared<program::PagedScans>()) {
     execution.transaction = &info;
     execution.skipped_sites = skipped_sites;
+    execution.shard_counts = shard_counts;
     if (context.disarmed_rules != nullptr) {
       execution.disarmed_rules = &(disarmed_rules = *context.disarmed_rules);
     }
@@ -99,6 +101,7 @@ struct Execution::BackgroundRun final : program::ReadSource {
   std::shared_ptr<const program::Program> statement;
   const program::Program* code;
   std::vector<SiteId> skipped_sites;
+  std::vector<ShardIndex> shard_counts;
   program::RuleIdSet disarmed_rules;
   program::ExecutionContext execution;
   MonotonicTime created_at;

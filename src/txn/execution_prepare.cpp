@@ -1,6 +1,7 @@
 // Plans the commit of an executed attempt, and hands one that writes to the Decider.
 #include "program/readings.h"
 #include "program/rule_shadow.h"
+#include "txn/child_home.h"
 #include "txn/commit_timing.h"
 #include "txn/coordinator.h"
 #include "txn/event_samples.h"
@@ -152,14 +153,16 @@ void Execution::commit_effects(Transaction& transaction) {
   if (transaction.ticket.is_rule_root && !transaction.probe) {
     context_.load.add_fan_out_sample(effects.triggers.size());
   }
+  const program::ShardMap map{transaction.catalog.get(), context_.node.shard_counts};
   if (!effects.triggers.empty()) {
     WrittenRows& rows = attempt.run->written_rows;
     rows.clear();
     for (const program::Write& write : effects.writes) {
-      rows.emplace_back(get_first_shard(write.site), write.key);
+      rows.emplace_back(map.find_owner(write.site, write.key), write.key);
     }
   }
-  program::split_effects(effects, attempt.run->reads.empty() && !attempt.header.parent, writes_);
+  program::split_effects(effects, map, attempt.run->reads.empty() && !attempt.header.parent,
+                         writes_);
   // Freed while they are in the cache.
   effects.writes = std::vector<program::Write>();
   begin_commit(transaction, effects);
@@ -204,9 +207,11 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
       !transaction.needs_exact_reads && context_.node.options.use_intents) {
     require_changed_row(writes_);
   }
+  // An islanded site must commit its own writes, so those need no witness at another site.
   const bool is_local =
-      writes_.parts.empty() ||
-      (writes_.parts.size() == 1 && writes_.parts.front().shard == context_.get_shard());
+      std::ranges::all_of(writes_.parts, [&](const program::WriteSet::Part& part) {
+        return get_site(part.shard) == context_.get_site();
+      });
   const state::ShardList& witnesses = is_local ? kNoWitnesses : context_.router.get_witnesses();
   const WallTime data_deadline = find_earliest_expiry(effects.readings) -
                                  attempt.get_expiry_lead() - context_.node.options.max_clock_error;
@@ -283,7 +288,7 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
   }
   for (const program::Trigger& trigger : effects.triggers) {
     if (trigger.site && !trigger.is_shadow) {
-      delays.add_shard(context_, get_first_shard(*trigger.site));
+      delays.add_shard(context_, select_child_shard(context_.node, *trigger.site, writes_.parts));
     }
   }
   if (transaction.is_declared_read_only()) {

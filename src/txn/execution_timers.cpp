@@ -82,8 +82,8 @@ void Execution::send_requests(Transaction& transaction, std::optional<ShardId> o
     }
   } else if (transaction.stage == Stage::kAwaitingSample) {
     const program::AwaitedReading& reading = *attempt.run->awaited_reading;
-    if (only_shard.value_or(get_first_shard(reading.site)) == get_first_shard(reading.site)) {
-      context_.send_request(get_first_shard(reading.site),
+    if (only_shard.value_or(reading.shard) == reading.shard) {
+      context_.send_request(reading.shard,
                             site::AwaitReading{header.id, reading.key, reading.stored_expiry,
                                                transaction.control_point},
                             header.criticality, header.deadline);

@@ -1,6 +1,7 @@
 #include "txn/firing_factory.h"
 
 #include "state/firing_id.h"
+#include "txn/child_home.h"
 #include "txn/child_keys.h"
 
 namespace firmdb::txn {
@@ -93,9 +94,11 @@ TransactionInfo FiringFactory::make_info(const FiringOrigin& origin, program::Tr
   const SiteId site = trigger.site.value_or(origin.default_site.value_or(context_.get_site()));
   const Criticality criticality = trigger.criticality.value_or(origin.criticality);
   // Another site could not tell that it is in shadow mode if its handoff were lost.
-  const ShardId home = trigger.is_shadow
-                           ? context_.get_shard()
-                           : select_home(origin, get_first_shard(site), deadline, criticality);
+  const ShardId home =
+      trigger.is_shadow
+          ? context_.get_shard()
+          : select_home(origin, select_child_shard(context_.node, site, origin.participants),
+                        deadline, criticality);
   return {.id = origin.predicted_id && get_home_shard(*origin.predicted_id) == home
                     ? *origin.predicted_id
                     : allocate_id(home),
@@ -130,7 +133,7 @@ state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Tr
   const bool is_unexpected =
       home != context_.get_shard() &&
       std::ranges::count(origin.participants, home, &program::WriteSet::Part::shard) == 0;
-  if (home != get_first_shard(site) || is_unexpected || trigger.error) [[unlikely]] {
+  if (get_site(home) != site || is_unexpected || trigger.error) [[unlikely]] {
     program::FiringOptions options = firing.lineage.decode_options();
     options.requested_site = site;
     options.error = std::move(trigger.error);
@@ -185,7 +188,7 @@ FiringOrigin FiringFactory::make_child_origin(const Transaction& parent, WallTim
 bool FiringFactory::is_plain_child(const FiringOrigin& origin,
                                    const program::Trigger& trigger) const {
   return !trigger.is_shadow && !trigger.contingency && !trigger.error &&
-         get_first_shard(trigger.site.value_or(*origin.default_site)) == context_.get_shard();
+         trigger.site.value_or(*origin.default_site) == context_.get_site();
 }
 
 void FiringFactory::pack_child(const FiringOrigin& origin, const TransactionInfo& info,

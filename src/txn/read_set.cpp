@@ -121,15 +121,14 @@ void ReadSet::add_reply(ShardId shard, site::ReadReply& reply) {
   }
 }
 
-bool ReadSet::try_cancel_shard(ShardId shard) {
+bool ReadSet::try_cancel_site(SiteId site) {
   if (std::ranges::any_of(entries_, [&](const auto& entry) {
-        return entry->request.get_shard() == shard &&
-               (entry->read_at || !entry->request.is_optional);
+        return entry->request.site == site && (entry->read_at || !entry->request.is_optional);
       })) {
     return false;
   }
   for (const auto& entry : entries_) {
-    entry->is_cancelled |= entry->request.get_shard() == shard;
+    entry->is_cancelled |= entry->request.site == site;
   }
   return true;
 }

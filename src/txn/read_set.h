@@ -48,9 +48,9 @@ class ReadSet {
   void release_entry(Entry& entry, ByteView next_key);
   /// Stores the rows that `shard` returned for entries that lack them.
   void add_reply(ShardId shard, site::ReadReply& reply);
-  /// Cancels the entries of `shard`. Returns false, without any effect, unless all of them are
+  /// Cancels the entries of `site`. Returns false, without any effect, unless all of them are
   /// optional and lack their rows.
-  bool try_cancel_shard(ShardId shard);
+  bool try_cancel_site(SiteId site);
 
   /// The rows that a run read a round trip ago have left the cache.
   void prefetch_rows() const;

@@ -60,7 +60,8 @@ state::ShardList SiteSkipper::list_awaited_shards(const Transaction& transaction
   state::ShardList optional_sites = run.reads.list_optional_sites();
   std::ranges::sort(optional_sites);
   const auto is_required = [&](ShardId shard) {
-    return shard == context_.get_shard() || !std::ranges::binary_search(optional_sites, shard);
+    return get_site(shard) == context_.get_site() ||
+           !std::ranges::binary_search(optional_sites, shard);
   };
   shards.erase(std::ranges::remove_if(shards, is_required).begin(), shards.end());
   return shards;
@@ -97,13 +98,17 @@ bool SiteSkipper::check_shards(Transaction& transaction) {
   MonotonicTime check_at = MonotonicTime::max();
   std::optional<ShardId> used_shard;
   for (const ShardId shard : list_awaited_shards(transaction)) {
+    // One silent shard makes the transaction skip its whole site.
+    if (std::ranges::binary_search(skipped_sites, get_site(shard))) {
+      continue;
+    }
     if (const MonotonicTime timeout = find_timeout(run.round, shard); timeout > now) {
       check_at = std::min({check_at, timeout, now + kMaxCheckInterval});
       continue;
     }
     // Invariant: no effect of the attempt depends on a row of a site that it skips.
     const bool is_unused = transaction.stage == Stage::kReading && !run.paged_scans &&
-                           run.reads.try_cancel_shard(shard);
+                           run.reads.try_cancel_site(get_site(shard));
     // An interactive transaction cannot run again.
     if (is_unused || !transaction.is_interactive()) {
       skipped_sites.insert(std::ranges::lower_bound(skipped_sites, get_site(shard)),

@@ -16,7 +16,7 @@ TEST(WriteSetTest, EncodesOneSiteWorkForEachSite) {
   effects.guards = {{{{{5, "b", 2, 1}, {3, "g", 1, -1}, {5, "a", 4, 2}}, -11}},
                     {{{{5, "b", 0, 0}}, 7}}};
   WriteSet writes;
-  split_effects(effects, true, writes);
+  split_effects(effects, {}, true, writes);
 
   const Bytes payload = encode_bytes(assignments);
   const std::vector<std::pair<SiteId, SiteWork>> expected = {

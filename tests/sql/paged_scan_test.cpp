@@ -13,10 +13,12 @@ using testing::StartsWith;
 
 constexpr std::int64_t kRowsPerSite = 50;
 
-TestDatabase make_database(std::size_t max_range_rows) {
-  TestDatabase database(R"(
-      CREATE TABLE t (site int, id int, n bigint, s text, PRIMARY KEY (site, id)) WITH (site_column = site);
-      CREATE TABLE u (site int, id int, label text, PRIMARY KEY (site, id)) WITH (site_column = site);
+TestDatabase make_database(std::size_t max_range_rows, int shard_range_size = 1) {
+  TestDatabase database(fmt::format(R"(
+      CREATE TABLE t (site int, id int, n bigint, s text, PRIMARY KEY (site, id))
+        WITH (site_column = site, shard_column = id, shard_range_size = {});
+      CREATE TABLE u (site int, id int, label text, PRIMARY KEY (site, id))
+        WITH (site_column = site, shard_column = id, shard_range_size = 1);
       CREATE PROCEDURE count_around_writes(OUT counts text) LANGUAGE plpgsql AS $$ BEGIN
         counts := '';
         FOR step IN 0..2 LOOP
@@ -26,7 +28,8 @@ TestDatabase make_database(std::size_t max_range_rows) {
           INSERT INTO t VALUES (1, 41 + 2 * step, length(counts)), (2, 1000 + step, 1);
           UPDATE t SET n = n + 100 WHERE site = 3 AND id = 52;
         END LOOP;
-      END $$)");
+      END $$)",
+                                    shard_range_size));
   database.max_range_rows = max_range_rows;
   for (std::int64_t index = 0; index < 6 * kRowsPerSite; ++index) {
     const Value n = index % 13 == 0 ? Value() : Value(index * 37 % 11);
@@ -80,6 +83,22 @@ TEST(PagedScanTest, GivesTheResultsOfUnpagedScans) {
       ASSERT_THAT(expected, Not(StartsWith("ERROR")));
       EXPECT_EQ(paged.run_query(statement), expected);
       ASSERT_EQ(paged.rows, unpaged.rows);
+    }
+  }
+}
+
+TEST(PagedScanTest, SitesWithSeveralShardsGiveTheSameResults) {
+  constexpr std::array<ShardIndex, 5> kShardCounts{4, 3, 1, 16, 2};
+  for (const auto& [max_range_rows, shard_range_size] :
+       {std::pair(2, 3), std::pair(7, 1), std::pair(7, 40), std::pair(1000, 5)}) {
+    TestDatabase unsharded = make_database(program::kMaxReadRows);
+    TestDatabase sharded = make_database(max_range_rows, shard_range_size);
+    sharded.context.shard_counts = kShardCounts;
+    for (const char* statement : kStatements) {
+      SCOPED_TRACE(fmt::format("{} rows a page, ranges of {}: {}", max_range_rows, shard_range_size,
+                               statement));
+      EXPECT_EQ(sharded.run_query(statement), unsharded.run_query(statement));
+      ASSERT_EQ(sharded.rows, unsharded.rows);
     }
   }
 }

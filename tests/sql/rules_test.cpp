@@ -103,7 +103,7 @@ TEST_F(RulesTest, ReadingFiresCheckThatTriggersAction) {
 TEST_F(RulesTest, StaleReadingsFailUnlessSkipped) {
   const auto expired = database.run_transaction("SELECT mw FROM line_flow WHERE mw > 1000").outcome;
   EXPECT_EQ(expired.error.reason, Reason::kStaleReading);
-  EXPECT_EQ(expired.awaited_reading.value().site, 2);
+  EXPECT_EQ(expired.awaited_reading.value().shard, ShardId{2});
   const auto missing = database.run_transaction("CALL check_line(0, 7, 5)").outcome;
   EXPECT_EQ(missing.error.message, "reading (site, line)=(5, 7) of line_flow is missing");
   EXPECT_FALSE(missing.awaited_reading);

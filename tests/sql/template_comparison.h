@@ -46,7 +46,7 @@ inline TemplateComparison compare_template(const program::Program& procedure, co
   }
   EXPECT_TRUE(comparison.is_write_only) << outcome.error.message;
   program::WriteSet expected;
-  split_effects(effects, is_unconditional, expected);
+  split_effects(effects, context.get_shard_map(), is_unconditional, expected);
   EXPECT_EQ(encode_bytes(actual.parts), encode_bytes(expected.parts));
   EXPECT_EQ(actual.bytes.get_view(), expected.bytes.get_view());
   for (std::uint32_t index = 0; index < effects.guards.size(); ++index) {

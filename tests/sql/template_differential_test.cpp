@@ -10,9 +10,10 @@ namespace {
 
 constexpr std::string_view kSchema = R"(
 CREATE TABLE t (site int, id bigint, a int NOT NULL CHECK (a >= -5), b bigint, c smallint, s text,
-    at timestamptz, PRIMARY KEY (site, id), CHECK (a <= b + 20)) WITH (site_column = site);
+    at timestamptz, PRIMARY KEY (site, id), CHECK (a <= b + 20))
+    WITH (site_column = site, shard_column = id, shard_range_size = 1);
 CREATE TABLE u (name text, site int, part int, total bigint NOT NULL, ratio double precision,
-    is_open boolean, PRIMARY KEY (name, site, part)) WITH (site_column = site);
+    is_open boolean, PRIMARY KEY (name, site, part)) WITH (site_column = site, shard_column = name);
 CREATE PROCEDURE withdraw(key bigint, amount bigint, INOUT remaining bigint) LANGUAGE plpgsql AS $$
 BEGIN
     UPDATE t SET b = b - amount WHERE site = key % 3 AND id = key RETURNING b INTO remaining;
@@ -119,6 +120,8 @@ TEST(TemplateDifferentialTest, TemplateEqualsInterpreter) {
     program::ExecutionContext context = database.context;
     context.catalog = database.catalog.get();
     context.transaction = &transaction;
+    constexpr std::array<ShardIndex, 2> kShardCounts{3, 2};
+    context.shard_counts = std::span(kShardCounts).first(iteration % 3);
     for (int run = 0; run < 12; ++run) {
       const Row arguments = generate_arguments(random);
       const auto& procedure = run % 3 == 0 ? *call : *database.catalog->find_procedure("p");

@@ -49,6 +49,10 @@ class DelayedSource : public program::ReadSource {
          request.range.contains(entry->first.second) &&
          (request.row_limit == 0 || answer.size() < request.row_limit);
          ++entry) {
+      if (database_.context.get_shard_map().find_owner(request.site, entry->first.second) !=
+          request.get_shard()) {
+        continue;
+      }
       if (answer.size() == database_.max_range_rows) {
         answer.push_back({entry->first.second, program::kTruncationVersion});
         break;

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "program/write_set.h"
+#include "site/node_context.h"
+
+namespace firmdb::txn {
+
+/// Returns the shard that should run a transaction which `node` triggers for `site`. `participants`
+/// are the parent's: one of those logs the child with its vote, and so needs no handoff. Otherwise
+/// each source always uses the same shard, and different sources use different ones.
+inline ShardId select_child_shard(const site::NodeContext& node, SiteId site,
+                                  std::span<const program::WriteSet::Part> participants) {
+  if (site == node.id.site) [[likely]] {
+    return node.id.get_shard();
+  }
+  for (const program::WriteSet::Part& part : participants) {
+    if (get_site(part.shard) == site) {
+      return part.shard;
+    }
+  }
+  const unsigned shard_count = std::max<unsigned>(node.topology.get_shard_count(site), 1);
+  return make_shard_id(site,
+                       static_cast<ShardIndex>((node.id.site + node.id.shard_index) % shard_count));
+}
+
+}  // namespace firmdb::txn
