@@ -101,3 +101,8 @@ In the fault workloads at a385aa19, `lossy_wan` had one late `outcome_unknown` i
 | Sample `/proc` from outside, or count in the node | In the node, at one more clock reading for each iteration. It works with `--cluster` and on other hosts, and operators get the same metrics. |
 | What counts as a stall | The first version counted every iteration of over 1 ms, which would have called a saturated leader a slow machine. It is now the working time without a CPU, plus wake-ups that are over 1 ms late. |
 | Add a typical log write to the limit, or measure one | Measure it in each round, because a disk's stalls decide the limit's share on time, and not its median. |
+
+## The storm on separate machines, after those changes
+
+**The question.** `contended_hosts` imitates the machines' stalls, and its top class rose from 96% to 99.8%. Does that gain carry over to real machines, whose replicas are also 2 to 3 ms apart, and in which stage are the remaining
+misses? One machine cannot say. The smallest cluster that can is `storm` with a machine for each of its 36 nodes and four for the generators, alternating with 974354f on the same machines.
