@@ -62,7 +62,7 @@ A node counts as a leader if it led at the end of the peak, so 145 elections blu
 
 ## After the changes to the reserve, hedges, elections and transport
 
-`contended_hosts` at e2b56e0b, with the optimization profile, on the same kind of machine. The cells are those of the run with the median share on time. Nothing has run on separate machines yet.
+`contended_hosts` at e2b56e0b, with the optimization profile, on the same kind of machine. The cells are those of the run with the median share on time.
 
 | | Leaders | Followers |
 |---|---|---|
@@ -106,3 +106,35 @@ In the fault workloads at a385aa19, `lossy_wan` had one late `outcome_unknown` i
 
 **The question.** `contended_hosts` imitates the machines' stalls, and its top class rose from 96% to 99.8%. Does that gain carry over to real machines, whose replicas are also 2 to 3 ms apart, and in which stage are the remaining
 misses? One machine cannot say. The smallest cluster that can is `storm` with a machine for each of its 36 nodes and four for the generators, alternating with 974354f on the same machines.
+
+The servers had 4 virtual CPUs and the generators 8. The new build is 97527b03 without link-time optimization or the profile, which 974354f had. Runs are in time order, 85 s apart, and a pair shares its seed.
+All five are void, with 6 to 17 ms of send lag. None had a violation other than late answers.
+
+| Run | Top class, % | Its limit, % | Lowest class, % | Top p50, ms | Bare commit p50 / p99, ms | Elections | Late answers | Most steal on a host, s |
+|---|---|---|---|---|---|---|---|---|
+| New | 99.50 | 100 | 94.3 | 36.4 | 18.7 / 33 | 14 | 47 | 29 |
+| 974354f | 99.49 | | 98.7 | 35.6 | | 14 | 9 | 61 |
+| New | 98.47 | 99.54 | 89.9 | 38.8 | 19.6 / 86 | 13 | 2,137 | 66 |
+| 974354f | 96.07 | | 86.9 | 42.6 | | 29 | 60 | 46 |
+| New | 99.01 | 98.71 | 99.3 | 40.9 | 23.3 / 144 | 20 | 151 | 88 |
+
+**The gain is not shown here.** The machines changed more from one run to the next than the builds differ, as the bare commit's p99 shows. What did change is the kind of miss: 974354f aborted or refused 96 to 98% of its top-class misses, and the new
+build answered 6%, 86% and 25% of them late as commits. So the shorter reserve does cost late answers when a stall outlasts it. Most of the second run's were at site 6, after the decision, and the host of that site's generator had the most steal.
+
+| The first run, p50 / p99 in ms | Reading to check | Votes | Witness | Home's log, and the answer | Total | Limit |
+|---|---|---|---|---|---|---|
+| | 3.0 / 9.1 | 16.5 / 30.0 | 9.7 / 15.9 | 6.2 / 16.3 | 36.4 / 79.7 | 18.7 / 32.7 |
+
+| The same run, % of the main thread: median / 90% / last | Leaders | Followers |
+|---|---|---|
+| Computing and receiving | 42 / 62 / 79 | 11 / 33 / 37 |
+| Sending | 9 / 11 / 12 | 4 / 9 / 11 |
+| Waiting for a message or timer | 43 / 69 / 80 | 83 / 89 / 90 |
+| Of all that, queued for a CPU | 7 / 10 / 11 | 3 / 8 / 11 |
+| Of all that, stalled | 3 / 8 / 10 | 1 / 8 / 15 |
+| Beside it, a log write in flight | 42 / 49 / 62 | 32 / 49 / 53 |
+
+The last sites were the three hot ones, whose machines stalled 4 to 10% of the time. One slowdown of 200 ms there held 256 of the 289 top-class misses.
+
+**The answer.** On one machine the typical action is within 15% of its limit, and the tail is the gap. Here the typical action takes twice the bare commit, because each hop costs over 1 ms and each majority write 3 to 4.
+So the sequential hops and log writes matter more than `contended_hosts` shows. The lowest class was shed as `overload` while the median leader waited 43% of the time.
