@@ -152,6 +152,7 @@ bool Simulation::resolve_outcomes() {
     const std::optional<Decision>& answer = transaction.answer.value;
     if (transaction.deadline + kQuietPeriod / 2 > cluster_.get_time() ||
         (answer && answer->status != Status::kOutcomeUnknown &&
+         answer->error.reason != Reason::kResultUnavailable &&
          !cluster_.get_random().draw_boolean(kKnownOutcomeSampleRatio))) {
       continue;
     }

@@ -8,6 +8,7 @@
 
 #include "bench/cli/commands.h"
 #include "bench/cli/workload_options.h"
+#include "bench/increments/increments.h"
 
 namespace firmdb::bench {
 namespace {
@@ -253,6 +254,36 @@ void add_deployment_commands(CLI::App& program, std::optional<int>& exit_code) {
   });
 }
 
+/// The command runs during parsing and sets `exit_code`.
+void add_increments_command(CLI::App& program, std::optional<int>& exit_code) {
+  const auto arguments = std::make_shared<IncrementsArguments>();
+  CLI::App& command = *program.add_subcommand(
+      "increments", "Measure clients' increments on three sites, with and without RETURNING");
+  add_local_cluster_options(command, arguments->cluster);
+  command.option_defaults()->always_capture_default();
+  command
+      .add_option("--rates", arguments->rates_per_s, "Offered transactions per second of each step")
+      ->delimiter(',')
+      ->check(CLI::Range(1, 5'000'000));
+  command.add_option("--step-seconds", arguments->step_seconds, "Measured time of each step")
+      ->check(CLI::Range(0.1, 10.0));
+  command.add_option("--rows", arguments->rows_per_site, "Rows of each site")
+      ->check(CLI::Range(1, 20'000));
+  command.add_option("--zipf", arguments->zipf_exponent, "Skew of the rows' popularity")
+      ->check(CLI::Range(0.0, 10.0));
+  command.add_option("--timeout-ms", arguments->timeout_ms, "Of each transaction")
+      ->check(CLI::Range(1, 60'000));
+  command.add_option("--server-cores", arguments->server_core_count, "CPUs of the nine nodes")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--threads", arguments->thread_count, "Most generator threads")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--seed", arguments->seed, "Seed of the arrivals and the rows");
+  command.callback([arguments, &exit_code] {
+    exit_code =
+        run_increments(*arguments, catch_interrupts(), std::cout) ? kExitPassed : kExitFailed;
+  });
+}
+
 int run_program(int argument_count, char** arguments) {
   CLI::App program("Runs a workload against FirmDB, scores it and checks its history.",
                    "firmdb-bench");
@@ -275,6 +306,7 @@ int run_program(int argument_count, char** arguments) {
   add_workload_options(*program.add_subcommand("schema", "Print a workload's SQL"), run_arguments);
   std::optional<int> exit_code;
   add_deployment_commands(program, exit_code);
+  add_increments_command(program, exit_code);
   return parse_and_run(program, argument_count, arguments, [&] {
     if (exit_code) {
       return *exit_code;

@@ -8,8 +8,8 @@
 namespace firmdb::bench {
 namespace {
 
-config::ClusterConfig make_config(const Workload& workload, const TestClusterOptions& options) {
-  config::ClusterConfig config = make_workload_config(workload);
+config::ClusterConfig apply_overrides(config::ClusterConfig config,
+                                      const TestClusterOptions& options) {
   config.engine = read_engine_overrides(options.engine_overrides);
   read_overridden_toml(
       "", "--replication", options.replication_overrides,
@@ -56,11 +56,11 @@ TestCluster::Directory::~Directory() {
   }
 }
 
-TestCluster::TestCluster(const Workload& workload, const TestClusterOptions& options,
+TestCluster::TestCluster(config::ClusterConfig config, const TestClusterOptions& options,
                          std::vector<int> cpus)
     : directory_(options),
       cluster_({.cluster_file = directory_.path / "cluster.toml",
-                .config = make_config(workload, options),
+                .config = apply_overrides(std::move(config), options),
                 .executable = options.executable,
                 .cpus = std::move(cpus)}) {}
 

@@ -29,7 +29,10 @@ config::ClusterConfig make_workload_config(const Workload& workload);
 /// Writes the cluster's files but starts no node. Throws std::runtime_error. Not thread-safe.
 class TestCluster {
  public:
-  TestCluster(const Workload& workload, const TestClusterOptions& options, std::vector<int> cpus);
+  TestCluster(config::ClusterConfig config, const TestClusterOptions& options,
+              std::vector<int> cpus);
+  TestCluster(const Workload& workload, const TestClusterOptions& options, std::vector<int> cpus)
+      : TestCluster(make_workload_config(workload), options, std::move(cpus)) {}
   TestCluster(const TestCluster&) = delete;
   TestCluster& operator=(const TestCluster&) = delete;
   ~TestCluster() { cluster_.get_processes().stop_nodes(cluster_.get_config().list_nodes()); }

@@ -37,6 +37,16 @@ struct TransactionOptions {
 struct TransactionResult {
   TransactionId id;
   Decision decision;
+
+  /// Returns the result, or the reason why there is none. With Reason::kResultUnavailable, the
+  /// transaction has committed nevertheless.
+  [[nodiscard]] Result<ResultSet> get_result() const {
+    if (decision.status != Status::kCommitted ||
+        decision.error.reason == Reason::kResultUnavailable) {
+      return decision.error;
+    }
+    return decision.result;
+  }
 };
 
 /// The four counts add up to the number of rows published.

@@ -64,7 +64,10 @@ enum class Reason : std::uint8_t {
   kShadow,
   /// No transaction, but the report of a failed action that its rule will not retry.
   kRetryAbandoned,
-  kMaxValue = kRetryAbandoned,
+  /// It has committed, but a value of its RETURNING clause had not arrived by the deadline. The
+  /// result has no rows until get_outcome() has all values.
+  kResultUnavailable,
+  kMaxValue = kResultUnavailable,
 };
 
 struct Error {
@@ -147,6 +150,7 @@ struct Decision {
   WallTime decided_at;
   Timeline timeline;
   std::vector<ReadingUse> readings;
+  /// It has no rows unless `status` is kCommitted and `error.reason` is not kResultUnavailable.
   ResultSet result;
 };
 

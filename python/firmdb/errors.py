@@ -23,6 +23,10 @@ class OutcomeUnknownError(Error):
     """The transaction may have committed. Client.get_outcome(transaction_id) resolves it."""
 
 
+class ResultUnavailableError(Error):
+    """It has committed, but its rows were late. Client.get_outcome(transaction_id) has them."""
+
+
 class RefusedError(Error):
     """The transaction was not admitted, and wrote nothing."""
 

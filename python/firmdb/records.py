@@ -54,7 +54,10 @@ class Reading:
 
 @dataclass(slots=True)
 class Outcome:
-    """How a transaction ended. `sequence` is None unless the outcome comes from a stream."""
+    """How a transaction ended. `sequence` is None unless the outcome comes from a stream.
+
+    `result` is None unless the transaction has committed with a result that has columns.
+    """
 
     sequence: int | None
     transaction_id: str
@@ -73,6 +76,7 @@ class Outcome:
     firing_reading: Reading | None
     readings: list[Reading]
     skipped_sites: tuple[int, ...] = ()
+    result: Result | None = None
 
 
 @dataclass(slots=True)

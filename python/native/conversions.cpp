@@ -256,6 +256,14 @@ py::object to_python(const ResultSet& result, TransactionId id) {
                                 to_string(id), to_integers(result.skipped_sites));
 }
 
+py::object to_python(const Decision& commit, TransactionId id) {
+  py::object result = to_python(commit.result, id);
+  return commit.error.reason != Reason::kResultUnavailable
+             ? result
+             : py::module_::import("firmdb.unavailable_result")
+                   .attr("UnavailableResult")(result, to_text(commit.error.message));
+}
+
 py::object to_python(const PublishResult& result) {
   return get_constants().publish_result(
       result.accepted_count, result.ignored_count, result.rejected_count,
@@ -276,7 +284,8 @@ py::object to_python(const Outcome& outcome, std::optional<std::uint64_t> sequen
       to_datetime(info.event_time), to_datetime(info.deadline), to_datetime(decision.decided_at),
       static_cast<std::uint64_t>(decision.timestamp),
       firing_reading ? to_reading(*firing_reading) : py::none(), readings,
-      to_integers(decision.result.skipped_sites));
+      to_integers(decision.result.skipped_sites),
+      decision.result.columns.empty() ? py::none() : to_python(decision, info.id));
 }
 
 py::object to_python(const Change& change, std::uint64_t sequence) {

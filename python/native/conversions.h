@@ -20,6 +20,8 @@ Duration to_duration(double seconds);
 /// Rows become tuples, and structs become the classes of firmdb.records.
 py::list to_python(const std::vector<Row>& rows);
 py::object to_python(const ResultSet& result, TransactionId id);
+/// Returns the result of `commit`.
+py::object to_python(const Decision& commit, TransactionId id);
 py::object to_python(const PublishResult& result);
 py::object to_python(const Outcome& outcome, std::optional<std::uint64_t> sequence = std::nullopt);
 py::object to_python(const Change& change, std::uint64_t sequence);

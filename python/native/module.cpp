@@ -108,7 +108,7 @@ py::object get_committed_result(const TransactionResult& result) {
   if (result.decision.status != Status::kCommitted) {
     throw SqlError(result.id, result.decision);
   }
-  return to_python(result.decision.result, result.id);
+  return to_python(result.decision, result.id);
 }
 
 /// pybind11's own range error names neither the parameter nor the range.

@@ -11,7 +11,8 @@ void check_reason(Findings& findings, TransactionId id, const Decision& decision
   const Reason reason = decision.error.reason;
   findings.expect(reason != Reason::kInvalidRequest && reason != Reason::kPermissionDenied &&
                       reason != Reason::kDataError &&
-                      (reason == Reason::kNone) == (decision.status == Status::kCommitted),
+                      (reason == Reason::kNone || reason == Reason::kResultUnavailable) ==
+                          (decision.status == Status::kCommitted),
                   "answer.reason", "{} is valid, but ended with {}", id, decision);
 }
 
@@ -40,6 +41,9 @@ void check_resolution(const Audit& audit, const TransactionRecord& record,
   }
   audit.findings.expect(resolution.status != Status::kOutcomeUnknown, "P2.resolved_after_repair",
                         "get_outcome({}) returned {}", record.id, resolution);
+  audit.findings.expect(resolution.error.reason != Reason::kResultUnavailable || is_retention_small,
+                        "P2.result_after_repair", "get_outcome({}) returned {}", record.id,
+                        resolution);
   if (has_effect(record)) {
     audit.findings.expect(
         resolution.status == Status::kCommitted && resolution.timestamp == record.commit->timestamp,

@@ -135,6 +135,26 @@ bool is_result_equal(const std::vector<Row>& rows, std::optional<std::int64_t> e
                   : rows.empty() || rows == std::vector<Row>{Row(1)};
 }
 
+/// Every copy of the result of `step`: its reply, and for a one-shot call, its recorded outcomes.
+std::vector<const ResultSet*> list_results(const TransactionRecord& record, const Step& step) {
+  std::vector<const ResultSet*> results;
+  if (step.result) {
+    results.push_back(&*step.result);
+  }
+  if (record.client == nullptr || record.client->is_interactive) {
+    return results;
+  }
+  for (const Decision* decision :
+       {record.streamed != nullptr ? &record.streamed->record.decision : nullptr,
+        record.client->resolution ? &*record.client->resolution : nullptr}) {
+    if (decision != nullptr && decision->error.reason == Reason::kNone &&
+        !decision->result.columns.empty()) {
+      results.push_back(&decision->result);
+    }
+  }
+  return results;
+}
+
 void replay_transaction(const Audit& audit, const SerialEntry& entry, Database& database,
                         std::set<TransactionId>& verified_failures) {
   Findings& findings = audit.findings;
@@ -149,11 +169,13 @@ void replay_transaction(const Audit& audit, const SerialEntry& entry, Database& 
   transaction.has_changes = !record.changes.empty();
   for (const Step& step : record.list_steps()) {
     const std::optional<std::int64_t> expected = run_step(step, transaction);
-    if (step.result) {
-      findings.expect(is_result_equal(step.result->rows, expected), "P3.result",
-                      "{} at {}: {} {} returned {}, expected {}", record.id,
-                      entry.decision->timestamp, step.operation->name, step.arguments,
-                      step.result->rows, expected);
+    const auto expected_rows = std::exchange(transaction.returned_rows, std::nullopt);
+    for (const ResultSet* result : list_results(record, step)) {
+      findings.expect(
+          expected_rows ? result->rows == expected_rows : is_result_equal(result->rows, expected),
+          "P3.result", "{} at {}: {} {} returned {}, expected {}", record.id,
+          entry.decision->timestamp, step.operation->name, step.arguments, result->rows,
+          expected_rows.value_or(std::vector<Row>{{expected ? Value(*expected) : Value()}}));
     }
   }
   for (const auto& run_child : transaction.deferred_children) {

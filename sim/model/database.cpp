@@ -37,7 +37,8 @@ std::optional<Row> Database::find_row(const TableKey& key) const {
   const auto& [table, row_key] = key;
   if (table == kAccountTable && accounts.contains(row_key)) {
     const Account& account = accounts.at(row_key);
-    return Row{row_key.site, row_key.id, account.balance, account.used, account.peak, account.tag};
+    return Row{row_key.site, row_key.id,  account.balance, account.used,
+               account.peak, account.tag, account.load};
   }
   if (table == kItemTable && items.contains(row_key)) {
     return Row{row_key.site, row_key.id, items.at(row_key)};

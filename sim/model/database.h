@@ -37,11 +37,14 @@ struct Arguments {
   [[nodiscard]] Arguments rotate_keys() const { return {second, third, first, amount, tag}; }
 };
 
+inline constexpr double kMaxLoad = 12;
+
 struct Account {
   std::int64_t balance = 0;
   std::int64_t used = 0;
   std::int64_t peak = 0;
   std::int64_t tag = 0;
+  double load = kMaxLoad / 2;
 
   bool operator==(const Account&) const = default;
 };
@@ -79,6 +82,8 @@ struct ModelTransaction {
   std::function<std::int64_t(RowKey)> read_sensor;
   /// The first error. Execution continues after it, and its effects are meaningless.
   std::optional<Reason> failure;
+  /// Set by a step whose result has several values. It replaces that of its ModelFunction.
+  std::optional<std::vector<Row>> returned_rows;
   std::vector<ExpectedChild> children;
   std::vector<std::function<void()>> deferred_children;
   /// The engine has reported a change of it. A retry omits its log entry: check_retries().

@@ -1,5 +1,6 @@
 // Operations that read and write rows and readings.
 #include <algorithm>
+#include <set>
 
 #include "sim/model/operations.h"
 
@@ -34,6 +35,40 @@ std::int64_t move_usage(ModelTransaction& transaction, const Arguments& argument
   add_usage(arguments.second, -arguments.amount);
   transaction.database.accounts.at(arguments.first).tag = arguments.tag;
   return arguments.amount;
+}
+
+constexpr std::string_view kMoveLoadSql = R"(
+  UPDATE account SET load = load + p_amount::float8 / 10 WHERE {first};
+  UPDATE account SET load = load - p_amount::float8 / 10, tag = tag + 1 WHERE {second}
+    RETURNING tag INTO p_amount;)";
+
+/// Its sums are inexact, so they depend on the serial order.
+std::int64_t move_load(ModelTransaction& transaction, const Arguments& arguments) {
+  const auto add_load = [&](RowKey key, double amount) {
+    const double load = transaction.database.accounts.at(key).load += amount;
+    transaction.fail_if(load < 0 || load >= kMaxLoad, Reason::kConstraintViolation);
+  };
+  add_load(arguments.first, static_cast<double>(arguments.amount) / 10);
+  add_load(arguments.second, -static_cast<double>(arguments.amount) / 10);
+  return ++transaction.database.accounts.at(arguments.second).tag;
+}
+
+constexpr std::string_view kCreditAccountsSql = R"(
+  UPDATE account SET balance = balance + 1, peak = greatest(peak, $7)
+  WHERE (site, id) IN (($1, $2), ($3, $4), ($5, $6)) RETURNING *)";
+
+/// Its result has values from up to three sites.
+std::int64_t credit_accounts(ModelTransaction& transaction, const Arguments& arguments) {
+  std::vector<Row>& rows = transaction.returned_rows.emplace();
+  auto& accounts = transaction.database.accounts;
+  for (const RowKey key : std::set{arguments.first, arguments.second, arguments.third}) {
+    if (const auto account = accounts.find(key); account != accounts.end()) {
+      ++account->second.balance;
+      account->second.peak = std::max(account->second.peak, arguments.amount);
+      rows.push_back(*transaction.database.find_row({kAccountTable, key}));
+    }
+  }
+  return 0;
 }
 
 constexpr std::string_view kTransferBalanceSql = R"(
@@ -227,6 +262,8 @@ std::int64_t record_level(ModelTransaction& transaction, const Arguments& argume
 constexpr Operation kOperations[] = {
     {"set_tags", kSetTagsSql, set_tags},
     {"move_usage", kMoveUsageSql, move_usage},
+    {"move_load", kMoveLoadSql, move_load},
+    {"credit_accounts", kCreditAccountsSql, credit_accounts, false, 7},
     {"transfer_balance", kTransferBalanceSql, transfer_balance},
     {"tag_if_funded", kTagIfFundedSql, tag_if_funded},
     {"derive_tag", kDeriveTagSql, derive_tag},

@@ -12,7 +12,9 @@ constexpr std::string_view kTablesAndRules = R"(
 CREATE TABLE account (
   site integer, id integer, balance bigint NOT NULL,
   used bigint NOT NULL CHECK (used >= 0 AND used <= {max_used}),
-  peak bigint NOT NULL, tag bigint NOT NULL, PRIMARY KEY (site, id)
+  peak bigint NOT NULL, tag bigint NOT NULL,
+  load float8 NOT NULL DEFAULT {max_load} / 2 CHECK (load >= 0 AND load < {max_load}),
+  PRIMARY KEY (site, id)
 ) WITH (site_column = site);
 CREATE TABLE item (site integer, id integer, amount bigint NOT NULL, PRIMARY KEY (site, id))
   WITH (site_column = site);
@@ -67,7 +69,7 @@ std::string make_schema_script(SiteId site_count) {
       script += make_procedure_script(operation.name);
     }
   }
-  script += fmt::format(kTablesAndRules, "max_used"_a = kMaxUsed,
+  script += fmt::format(kTablesAndRules, "max_used"_a = kMaxUsed, "max_load"_a = kMaxLoad,
                         "validity_ms"_a = kSensorValidity / 1ms, "site_count"_a = site_count);
   const auto add_alarm_rule = [&](AlarmPolicy policy, const std::string& repeat) {
     script += fmt::format(kAlarmRule, "id"_a = static_cast<int>(policy), "repeat"_a = repeat,

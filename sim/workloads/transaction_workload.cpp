@@ -125,7 +125,7 @@ Callback<TransactionResult> TransactionWorkload::make_answer_callback(
     if (decision.status == Status::kCommitted) {
       Timestamp& session_timestamp = session_timestamps_[result.id.get_home()];
       session_timestamp = std::max(session_timestamp, decision.timestamp);
-      if (!transaction.is_interactive) {
+      if (!transaction.is_interactive && decision.error.reason != Reason::kResultUnavailable) {
         transaction.steps.front().result = decision.result;
       }
     }

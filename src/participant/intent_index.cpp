@@ -139,6 +139,10 @@ void IntentIndex::insert_intent(Intent& intent) {
   version_budget_.add_intent(intent);
   row.entries.insert(position, entry);
   ++intent.owner->vote->intent_count;
+  if (!intent.operation.returned_columns.empty()) {
+    ++intent.owner->returning_count;
+    intent.owner->vote->returning_slots |= state::to_mask(intent.owner->header.id.slot);
+  }
   memory_limit_.add_pending_write(intent.operation);
 }
 
@@ -150,6 +154,14 @@ void IntentIndex::remove_intent(Intent& intent) {
     delete static_cast<RowIntents*>(std::exchange(entry.overlay, nullptr));
   }
   --intent.owner->vote->intent_count;
+  if (PreparedAttempt& owner = *intent.owner;
+      !intent.operation.returned_columns.empty() && --owner.returning_count == 0) {
+    const SlotMask slot = state::to_mask(owner.header.id.slot);
+    owner.vote->returning_slots &= ~slot;
+    if (owner.stage == Stage::kCommitted) {
+      returned_slots_[owner.header.id.block] |= slot;
+    }
+  }
   memory_limit_.remove_pending_write(intent.operation);
   version_budget_.remove_intent(intent);
 }

@@ -3,6 +3,8 @@
 // when such a record is applied, so discarding the index loses nothing and repeats nothing.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
 #include <functional>
 
@@ -20,6 +22,15 @@ class IntentIndex {
     absl::InlinedVector<std::unique_ptr<PreparedVote>, 1> votes;
     /// The slots whose ResolveRecord is appended but not applied.
     SlotMask resolving_slots = 0;
+
+    /// The slots that return a column of a write which is neither applied nor aborted.
+    [[nodiscard]] SlotMask get_returning_slots() const {
+      SlotMask slots = 0;
+      for (const std::unique_ptr<PreparedVote>& vote : votes) {
+        slots |= vote->returning_slots;
+      }
+      return slots;
+    }
   };
   using Map = state::StableMap<BlockId, Block>;
   using DeleteListener = std::function<void(ByteView key, Timestamp timestamp)>;
@@ -77,6 +88,9 @@ class IntentIndex {
     return scheduled_intents_.at(index).entry;
   }
   void on_writes_applied(std::size_t write_count);
+  /// on_writes_applied() adds the slots whose last returned value it has produced. The caller
+  /// clears it.
+  absl::btree_map<BlockId, SlotMask>& get_returned_slots() { return returned_slots_; }
   /// on_writes_applied() calls `listener` for each of its rows whose latest version is a delete.
   void set_delete_listener(DeleteListener listener) { delete_listener_ = std::move(listener); }
 
@@ -102,6 +116,7 @@ class IntentIndex {
   VersionBudget version_budget_{rows_};
   Map blocks_;
   DeleteListener delete_listener_;
+  absl::btree_map<BlockId, SlotMask> returned_slots_;
   /// The writes of the appended ApplyRecords, then those of `ready_writes_`.
   std::deque<ScheduledIntent> scheduled_intents_;
   ByteWriter ready_writes_;

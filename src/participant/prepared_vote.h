@@ -47,6 +47,8 @@ struct PreparedAttempt {
   bool is_promised_by_terms = false;
   /// See site::Cause::kPredictionBlocked.
   bool is_predicted = false;
+  /// Of its intents in the IntentIndex that return columns.
+  std::uint32_t returning_count = 0;
   /// The proposal, until the only timestamp at which the attempt can commit is known.
   Timestamp timestamp{};
   /// When a request for recovery must arrive.
@@ -89,6 +91,8 @@ struct PreparedVote {
   /// The fields of its VoteRecord.
   state::BasicVote<Bytes> logged;
   SlotMask undecided_slots = 0;
+  /// Those whose PreparedAttempt::returning_count is not 0.
+  SlotMask returning_slots = 0;
   /// Unset for a vote of an earlier term.
   MonotonicTime voted_at;
   /// Of those in the IntentIndex.

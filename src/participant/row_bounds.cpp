@@ -1,5 +1,6 @@
 #include "participant/row_bounds.h"
 
+#include "program/double_rank.h"
 #include "program/execution_limits.h"
 
 namespace firmdb::participant {
@@ -34,7 +35,22 @@ void widen_interval(Interval& interval, const AssignmentView& addition, int sign
   (amount < 0 ? interval.low : interval.high) += sign * amount;
 }
 
+/// Returns nullptr unless `assignment` adds a double.
+const double* find_double_addend(const AssignmentView& assignment) {
+  return assignment.kind == AssignmentKind::kAddDouble ? std::get_if<double>(&assignment.operand)
+                                                       : nullptr;
+}
+
 }  // namespace
+
+std::optional<std::int64_t> RowBounds::Column::read_number(const state::ValueView& value) {
+  if (const auto* real = std::get_if<double>(&value)) {
+    is_double = true;
+    return program::to_rank(*real);
+  }
+  const auto* integer = std::get_if<std::int64_t>(&value);
+  return integer != nullptr ? std::optional(*integer) : std::nullopt;
+}
 
 RowBounds::Column& RowBounds::get_column(program::ColumnIndex index) {
   while (index >= columns_.size()) {
@@ -45,9 +61,9 @@ RowBounds::Column& RowBounds::get_column(program::ColumnIndex index) {
 
 void RowBounds::add_stored_value(program::ColumnIndex index, const state::ValueView& value) {
   Column& column = get_column(index);
-  if (const auto* integer = std::get_if<std::int64_t>(&value)) {
-    column.lowest_stored = std::min(column.lowest_stored, *integer);
-    column.highest_stored = std::max(column.highest_stored, *integer);
+  if (const std::optional<std::int64_t> number = column.read_number(value)) {
+    column.lowest_stored = std::min(column.lowest_stored, *number);
+    column.highest_stored = std::max(column.highest_stored, *number);
   } else {
     column.may_be_null = true;
   }
@@ -59,8 +75,8 @@ void RowBounds::add_stored_value(program::ColumnIndex index, const state::ValueV
 void RowBounds::add_defaults(const state::RowPadding& padding) {
   state::visit_encoded<state::ValueView>(padding.defaults, [&](auto index, const auto& value) {
     Column& column = get_column(padding.first_column + index);
-    if (const auto* integer = std::get_if<std::int64_t>(&value)) {
-      column.default_value = *integer;
+    if (const std::optional<std::int64_t> number = column.read_number(value)) {
+      column.default_value = number;
     }
   });
 }
@@ -100,6 +116,8 @@ void RowBounds::add_operation(const state::RowOperation& operation) {
         Column& column = get_column(assignment.column);
         column.type_max = *limit;
         widen_interval(column.additions, assignment, 1);
+      } else if (const double* addend = find_double_addend(assignment)) {
+        get_column(assignment.column).double_additions.add_addend(*addend);
       } else {
         add_stored_value(assignment.column, assignment.operand);
       }
@@ -140,12 +158,20 @@ std::optional<Interval> RowBounds::get_interval(program::ColumnIndex column,
     return std::nullopt;
   }
   Interval interval{stored.low + bounds.additions.low, stored.high + bounds.additions.high};
+  DoubleAdditions double_additions = bounds.double_additions;
   if (excluded != nullptr && excluded->kind == WriteKind::kUpdate) {
     state::visit_encoded<AssignmentView>(excluded->payload, [&](auto, const auto& assignment) {
       if (assignment.column == column && get_addition_limit(assignment)) {
         widen_interval(interval, assignment, -1);
+      } else if (const double* addend = find_double_addend(assignment);
+                 addend != nullptr && assignment.column == column) {
+        double_additions.exclude_addend(*addend);
       }
     });
+  }
+  if (bounds.is_double) {
+    return Interval{double_additions.compute_lowest_rank(static_cast<std::int64_t>(stored.low)),
+                    double_additions.compute_highest_rank(static_cast<std::int64_t>(stored.high))};
   }
   return interval;
 }
@@ -212,6 +238,11 @@ std::optional<Interval> GuardEvaluator::evaluate_share(const PreparedAttempt& ow
     }
     sum.low += term.coefficient * (term.coefficient > 0 ? value->low : value->high);
     sum.high += term.coefficient * (term.coefficient > 0 ? value->high : value->low);
+    if (bounds.is_double(term.column)) {
+      // The difference of two ranks can exceed 64 bits. As the guard's only term, it has no other
+      // use than its sign.
+      sum = {std::clamp<WideInteger>(sum.low, -1, 0), std::clamp<WideInteger>(sum.high, -1, 0)};
+    }
   }
   return sum;
 }

@@ -5,6 +5,7 @@
 #include <limits>
 #include <optional>
 
+#include "participant/double_additions.h"
 #include "participant/range_read.h"
 #include "state/row_edit.h"
 
@@ -18,7 +19,8 @@ struct Interval {
   WideInteger high = 0;
 };
 
-/// A column ends as some value that was stored in it, plus a subset of the additions.
+/// A column ends as some value that was stored in it, plus a subset of the additions. A double is
+/// represented by its rank, as in a guard.
 class RowBounds {
  public:
   void reset(ByteView row);
@@ -29,7 +31,10 @@ class RowBounds {
   [[nodiscard]] bool may_overflow() const;
   /// Compares with program::kMaxRowBytes. Exact if no operation was added.
   [[nodiscard]] bool may_exceed_size_limit() const;
-  /// Returns nullopt if the column may hold no integer. The additions of `excluded`, an added
+  [[nodiscard]] bool is_double(program::ColumnIndex column) const {
+    return columns_[column].is_double;
+  }
+  /// Returns nullopt if the column may hold no number. The additions of `excluded`, an added
   /// operation or nullptr, are left out.
   [[nodiscard]] std::optional<Interval> get_interval(program::ColumnIndex column,
                                                      const state::RowOperation* excluded) const;
@@ -37,13 +42,18 @@ class RowBounds {
  private:
   struct Column {
     Interval additions;
+    DoubleAdditions double_additions;
     std::int64_t lowest_stored = std::numeric_limits<std::int64_t>::max();
     std::int64_t highest_stored = std::numeric_limits<std::int64_t>::min();
     std::int64_t type_max = std::numeric_limits<std::int64_t>::max();
     std::size_t max_text_bytes = 0;
     bool may_be_null = false;
-    /// Of an added integer column, if an update has supplied it and it is not NULL.
+    bool is_double = false;
+    /// Of an added number column, if an update has supplied it and it is not NULL.
     std::optional<std::int64_t> default_value;
+
+    /// Returns the integer or the rank of `value`, if it is a number. Sets `is_double`.
+    std::optional<std::int64_t> read_number(const state::ValueView& value);
   };
 
   /// The values that the column may have before additions. `low` exceeds `high` if none is known.

@@ -1,8 +1,8 @@
 #include "participant/running_bounds.h"
 
 #include "participant/row_intents.h"
+#include "program/double_rank.h"
 #include "program/execution_limits.h"
-#include "state/row_edit.h"
 
 namespace firmdb::participant {
 namespace {
@@ -64,12 +64,30 @@ bool can_promise_by_terms(const PreparedAttempt& attempt) {
 
 }  // namespace
 
-bool RunningBounds::Column::add_assignment(AssignmentKind kind,
-                                           std::optional<std::int64_t> operand) {
-  if (!operand) {
-    return false;
+bool RunningBounds::Column::is_within_limits() const {
+  return double_additions ? double_additions->compute_lowest_rank(low) >= min &&
+                                double_additions->compute_highest_rank(high) <= max
+                          : low >= min && high <= max;
+}
+
+bool RunningBounds::Column::add_double_assignment(const state::EncodedAssignment& assignment) {
+  const std::optional<double> operand = state::decode_double(assignment.operand);
+  if (operand && assignment.kind == AssignmentKind::kAddDouble) {
+    double_additions->add_addend(*operand);
+  } else if (operand) {
+    low = std::min(low, program::to_rank(*operand));
+    high = std::max(high, program::to_rank(*operand));
   }
-  if (kind < AssignmentKind::kAdd16 || kind > AssignmentKind::kAdd64) {
+  return operand.has_value();
+}
+
+bool RunningBounds::Column::add_assignment(const state::EncodedAssignment& assignment) {
+  const AssignmentKind kind = assignment.kind;
+  const std::optional<std::int64_t> operand = state::decode_integer(assignment.operand);
+  if (!operand || double_additions) {
+    return double_additions && add_double_assignment(assignment);
+  }
+  if (!assignment.is_integer_addition()) {
     // The column may take this value, and then any of the additions.
     std::int64_t lowest = 0;
     std::int64_t highest = 0;
@@ -102,14 +120,19 @@ RunningBounds::Column* RunningBounds::track_column(program::ColumnIndex index,
       column != columns_.end()) {
     return column;
   }
-  const std::optional<std::int64_t> value = state::read_integer(added.row->get_latest_row(), index);
+  const ByteView cell = state::read_cell(added.row->get_latest_row(), index);
+  const std::optional<double> real = state::decode_double(cell);
+  const std::optional<std::int64_t> value =
+      real ? program::to_rank(*real) : state::decode_integer(cell);
   if (!value || has_replacement_) {
     return nullptr;
   }
   Column& column = columns_.emplace_back(Column{index, *value, *value});
+  if (real) {
+    column.double_additions = std::make_unique<DoubleAdditions>();
+  }
   const auto add_to_column = [&](const state::EncodedAssignment& assignment) {
-    return assignment.column != index ||
-           column.add_assignment(assignment.kind, state::decode_integer(assignment.operand));
+    return assignment.column != index || column.add_assignment(assignment);
   };
   for (const RowIntents::Entry& entry : list_intents(*added.row)) {
     prefetch_object(*entry.intent);
@@ -155,7 +178,7 @@ bool RunningBounds::restart(const Intent& added) {
     }
   }
   const auto track_addition = [&](const state::EncodedAssignment& assignment) {
-    return !assignment.is_addition() || track_column(assignment.column, added) != nullptr;
+    return !assignment.is_integer_addition() || track_column(assignment.column, added) != nullptr;
   };
   const auto require_own_term = [&](const Intent& intent, const auto& term, std::int64_t constant) {
     return intent.row != added.row || require_term(term, constant, added);
@@ -181,18 +204,15 @@ bool RunningBounds::add_operation(const Intent& added) {
     }
   }
   const auto add_to_column = [&](const state::EncodedAssignment& assignment) {
-    if (!assignment.is_addition() &&
+    if (!assignment.is_integer_addition() &&
         std::ranges::count(columns_, assignment.column, &Column::index) == 0) {
       return true;
     }
     Column* column = track_column(assignment.column, added);
-    return column != nullptr &&
-           column->add_assignment(assignment.kind, state::decode_integer(assignment.operand));
+    return column != nullptr && column->add_assignment(assignment);
   };
   return visit_assignments(operation, add_to_column) && max_bytes_ <= program::kMaxRowBytes &&
-         std::ranges::all_of(columns_, [](const Column& column) {
-           return column.low >= column.min && column.high <= column.max;
-         });
+         std::ranges::all_of(columns_, &Column::is_within_limits);
 }
 
 bool RunningBounds::try_admit_attempt(PreparedAttempt& attempt) {

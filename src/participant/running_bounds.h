@@ -3,7 +3,9 @@
 // prove a vote safe, RowBounds decides it exactly and they start again from the row.
 #pragma once
 
+#include "participant/double_additions.h"
 #include "participant/prepared_vote.h"
+#include "state/row_edit.h"
 
 namespace firmdb::participant {
 
@@ -17,7 +19,8 @@ class RunningBounds {
  private:
   struct Column {
     program::ColumnIndex index = 0;
-    /// The column stays within these under every outcome and order of the intents.
+    /// The column stays within these under every outcome and order of the intents. For a double,
+    /// they are ranks, and exclude the `double_additions`.
     std::int64_t low = 0;
     std::int64_t high = 0;
     /// The sums of the negative and of the positive additions.
@@ -26,8 +29,12 @@ class RunningBounds {
     /// What the promises and the column's type require.
     std::int64_t min = std::numeric_limits<std::int64_t>::min();
     std::int64_t max = std::numeric_limits<std::int64_t>::max();
+    /// Set for a double.
+    std::unique_ptr<DoubleAdditions> double_additions;
 
-    bool add_assignment(program::AssignmentKind kind, std::optional<std::int64_t> operand);
+    bool add_assignment(const state::EncodedAssignment& assignment);
+    bool add_double_assignment(const state::EncodedAssignment& assignment);
+    [[nodiscard]] bool is_within_limits() const;
   };
 
   static RunningBounds& get_bounds(const Intent& intent);
@@ -40,7 +47,7 @@ class RunningBounds {
   bool require_term(const program::ShareTerm& term, std::int64_t constant, const Intent& added);
   bool add_operation(const Intent& added);
 
-  /// The columns that an intent adds to or a promise depends on.
+  /// The columns that an intent adds an integer to or a promise depends on.
   absl::InlinedVector<Column, 1> columns_;
   /// Bounds the row's size as program::kMaxRowBytes counts it. 0: the bounds must start again.
   std::size_t max_bytes_ = 0;

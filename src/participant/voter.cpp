@@ -219,7 +219,9 @@ void Voter::handle_resolve(const site::Resolve& message) {
   state::ResolveRecord resolution = message.resolution;
   if (const state::VotedBlock* logged = votes_.get_map().find(resolution.block);
       logged != nullptr && (logged->resolved & resolution.slots) != 0) {
-    acknowledge_slots({resolution.block, logged->resolved & resolution.slots});
+    const IntentIndex::Block* open = intents_.get_blocks().find(resolution.block);
+    acknowledge_slots({resolution.block, logged->resolved & resolution.slots &
+                                             ~(open != nullptr ? open->get_returning_slots() : 0)});
     resolution.slots &= ~logged->resolved;
   }
   conflicts_.release_reservations(resolution.block, resolution.slots);
@@ -262,16 +264,32 @@ void Voter::on_resolution_logged(const state::ResolveRecord& record) {
   if (!record.commit_timestamp) {
     release_slots(record);
   }
+  SlotMask slots = record.slots;
   if (IntentIndex::Block* block = intents_.get_blocks().find(record.block)) {
+    slots &= ~block->get_returning_slots();
     block->resolving_slots &= ~record.slots;
     intents_.erase_if_unused(*block);
   }
-  acknowledge_slots({record.block, record.slots});
+  acknowledge_slots({record.block, slots});
 }
 
-// Invariant (P1): only a logged outcome is acknowledged.
-void Voter::acknowledge_slots(const state::BlockSlots& slots) {
+// Invariant (P1): only a logged outcome is acknowledged. A commit that returns columns is
+// acknowledged only with their values, so its block stays open until home has logged them.
+void Voter::acknowledge_slots(state::BlockSlots slots) {
   constexpr std::ptrdiff_t kMaxMergeDistance = 16;
+  auto& returned = votes_.get_returned_values();
+  if (const state::ReturnedValues* values =
+          returned.size() > 0 ? returned.find(slots.block) : nullptr;
+      values != nullptr && (values->slots & slots.slots) != 0) {
+    port_.send_payload(
+        slots.block.home,
+        site::Returned{slots.block, values->slots & slots.slots, values->select_cells(slots.slots)},
+        values->criticality, std::nullopt);
+    slots.slots &= ~values->slots;
+  }
+  if (slots.slots == 0) {
+    return;
+  }
   std::vector<state::BlockSlots>& blocks = acknowledgements_[slots.block.home].blocks;
   const auto same =
       std::ranges::find(blocks.end() - std::min(std::ssize(blocks), kMaxMergeDistance),
@@ -288,6 +306,10 @@ void Voter::handle_shard_event(const site::ShardEvent& event) {
 
 MonotonicTime Voter::poll() {
   intents_.append_ready_writes(port_.log);
+  for (const auto& [block, slots] : intents_.get_returned_slots()) {
+    acknowledge_slots({block, slots});
+  }
+  intents_.get_returned_slots().clear();
   if (port_.node.now.monotonic >= acknowledge_at_) {
     for (auto& [home, message] : acknowledgements_) {
       port_.send_completion(home, std::move(message));

@@ -57,7 +57,7 @@ class Voter {
   /// Returns a task that votes on `attempt` alone, with a new proposal.
   sched::RunQueue::Task make_retry_task(const PreparedAttempt& attempt, bool is_memory_final);
   void release_slots(const state::ResolveRecord& resolution);
-  void acknowledge_slots(const state::BlockSlots& slots);
+  void acknowledge_slots(state::BlockSlots slots);
 
   site::LeaderPort& port_;
   state::VoteStore& votes_;

@@ -25,6 +25,12 @@ struct RowView {
 };
 using RowList = absl::InlinedVector<RowView, 8>;
 
+/// A cell of Execution::result, counted row by row, whose value is symbolic.
+struct SymbolicCell {
+  std::uint32_t index = 0;
+  Datum value;
+};
+
 /// The first failure is kept in `error`. A function that fails returns an unknown datum, which
 /// propagates like one that awaits a row, so callers need no separate error path.
 /// Invariant: a run that reads rows never clears `error`, because its caches and effects have been
@@ -35,6 +41,8 @@ struct Execution {
   Effects* effects = nullptr;
   RowStore* store = nullptr;
   ResultSet* result = nullptr;
+  /// Until finish_result().
+  std::vector<SymbolicCell> symbolic_cells;
   /// Set only while a write template is compiled.
   TemplateRecorder* recorder = nullptr;
 

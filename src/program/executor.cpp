@@ -3,8 +3,8 @@
 #include "base/codec.h"
 #include "program/guards.h"
 #include "program/interpreter.h"
-#include "program/queries.h"
 #include "program/readings.h"
+#include "program/result.h"
 #include "program/row_store.h"
 
 namespace firmdb::program {
@@ -94,16 +94,11 @@ ExecutionResult run_program(const Program& program, const Row& arguments,
     const bool is_hold_off_free = has_hold_off && check_hold_off(execution);
     Datum* const variables = bind_arguments(execution, program, arguments);
     run_code(execution, *program.code, variables);
-    absl::InlinedVector<Datum, 8> outputs;
-    for (const Slot slot : program.code->output_slots) {
-      outputs.push_back(variables[slot]);
-    }
-    if (!outputs.empty() && !execution.is_suspended) {
-      append_result_row(execution, outputs);
-    }
+    append_output_parameters(execution, *program.code, variables);
     if (context.is_final) {
       run_deferred_children(execution);
     }
+    finish_result(execution);
     effects.owns_hold_off = has_hold_off && !effects.writes.empty();
     if (effects.owns_hold_off && is_hold_off_free) {
       start_hold_off(execution);

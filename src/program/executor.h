@@ -88,6 +88,8 @@ struct Effects {
   /// See ExecutionContext::skips_inserts.
   bool has_skipped_insert = false;
   std::vector<ArmingChange> arming_changes;
+  /// The cells of the result that are NULL in place of a Write::returned_columns value.
+  ReturnedTotals returned;
 };
 
 struct ExecutionContext {
@@ -138,6 +140,8 @@ struct ExecutionContext {
   const RuleIdSet* disarmed_rules = nullptr;
   /// As in ShardMap.
   std::span<const ShardIndex> shard_counts;
+  /// The result may be completed after the commit, so Write::returned_columns may replace reads.
+  bool can_return_late = false;
 
   [[nodiscard]] ShardMap get_shard_map() const { return {catalog, shard_counts}; }
 };

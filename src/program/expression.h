@@ -83,6 +83,9 @@ enum class Operation : std::uint8_t {
   kTrigonometric,
   kAtan2,
   kAtan2Degrees,
+  /// Only for guards (double_rank.h): to_rank() plus an offset, and find_lowest_augend_rank().
+  kRank,
+  kLowestAugendRank,
   kConcatenate,
   kLike,
   kLength,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "program/double_guards.h"
 #include "program/evaluator.h"
 #include "program/row_store.h"
 #include "program/template_recorder.h"
@@ -64,6 +65,9 @@ bool add_linear_form(Execution& execution, Guard& guard, Datum value, std::int32
   switch (symbol.operation) {
     case Operation::kCast:
       return add_linear_form(execution, guard, symbol.left, scale);
+    case Operation::kLeast:
+    case Operation::kGreatest:
+      return false;
     case Operation::kNegate:
       return add_linear_form(execution, guard, symbol.left, scale, -1);
     case Operation::kMultiply:
@@ -79,10 +83,14 @@ bool add_linear_form(Execution& execution, Guard& guard, Datum value, std::int32
 
 /// Appends the guard `smaller` <= `larger`, or < if `is_strict`.
 bool add_inequality(Execution& execution, Datum smaller, Datum larger, bool is_strict) {
+  Inequality inequality{smaller, larger, is_strict};
+  if (!convert_to_ranks(execution, inequality)) {
+    return false;
+  }
   Guard& guard = execution.effects->guards.emplace_back().guard;
-  guard.constant = is_strict ? -1 : 0;
-  return add_linear_form(execution, guard, larger, 1) &&
-         add_linear_form(execution, guard, smaller, -1);
+  guard.constant = inequality.is_strict ? -1 : 0;
+  return add_linear_form(execution, guard, inequality.larger, 1) &&
+         add_linear_form(execution, guard, inequality.smaller, -1);
 }
 
 bool add_condition(Execution& execution, const Symbol& symbol, bool expected) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "program/double_guards.h"
 #include "program/evaluator.h"
 #include "program/guards.h"
 #include "program/operators.h"
@@ -56,7 +57,9 @@ bool compose_assignments(Execution& execution, const Assignment& earlier, Type t
   if (next.kind == AssignmentKind::kSet) {
     return true;
   }
-  if (earlier.kind != AssignmentKind::kSet && earlier.kind != next.kind) {
+  // Two roundings differ from one.
+  if (earlier.kind != AssignmentKind::kSet &&
+      (earlier.kind != next.kind || next.kind == AssignmentKind::kAddDouble)) {
     return false;
   }
   next.operand = to_value(apply_assignment(execution, next, type, to_datum(earlier.operand)));
@@ -78,6 +81,12 @@ bool evaluate_assignments(Execution& execution, const Query& query, RowHandle& r
     // A large value needs the rest of the row to check kMaxRowBytes.
     if (operand.is_unknown() || (operand.is_null() && (column.is_not_null || !is_set)) ||
         operand.text_bytes * columns.size() > kMaxRowBytes) {
+      return false;
+    }
+    if (update.intent_kind == AssignmentKind::kAddDouble &&
+        !is_safe_addend(execution, execution.recorder == nullptr
+                                       ? operand
+                                       : execution.recorder->get_operand(operand))) {
       return false;
     }
     Assignment& assignment = assignments.emplace_back();
@@ -177,6 +186,8 @@ bool try_update_lazily(Execution& execution, const Query& query, RowHandle& row,
   execution.store->assign_columns(row, std::move(assignments));
   if (has_outputs) {
     result.rows.push_back({outputs});
+    row.returning_query = &query;
+    row.returned_values = outputs;
   }
   result.found = combine_conditions(execution, Operation::kOr, result.found, found);
   ++result.affected_row_count;

@@ -133,13 +133,15 @@ enum class AssignmentKind : std::uint8_t {
   /// least() and greatest() of integers. NULL becomes the operand.
   kMin,
   kMax,
-  kMaxValue = kMax,
+  /// Adds a double below kDoubleAddendLimit in magnitude, and rounds to nearest. NULL stays NULL.
+  kAddDouble,
+  kMaxValue = kAddDouble,
 };
 
 struct Assignment {
   ColumnIndex column = 0;
   AssignmentKind kind = AssignmentKind::kSet;
-  /// An int64_t unless `kind` is kSet.
+  /// An int64_t unless `kind` is kSet or kAddDouble.
   Value operand;
 };
 
@@ -156,6 +158,20 @@ enum class WriteKind : std::uint8_t {
   kMaxValue = kReplace,
 };
 
+/// Asks a site for a column's value just after it has applied an update; NULL if the row is absent.
+struct ReturnedColumn {
+  ColumnIndex column = 0;
+  /// The cell of the transaction's result that it fills, counted row by row.
+  std::uint32_t cell_index = 0;
+};
+
+/// The ReturnedColumn values of one transaction.
+struct ReturnedTotals {
+  std::uint32_t cell_count = 0;
+  /// Bounds the encoding of their values.
+  std::uint32_t max_bytes = 0;
+};
+
 /// A transaction's whole effect on one row, applied in commit timestamp order.
 struct Write {
   SiteId site = 0;
@@ -167,10 +183,13 @@ struct Write {
   EncodedRow row;
   /// The transaction has deleted the row, whether or not it has inserted it again.
   bool was_deleted = false;
+  /// Concatenated ReturnedColumn values.
+  Bytes returned_columns;
 };
 
-/// `coefficient` times an integer column's value just before the transaction's own writes.
-/// A coefficient of 0 requires only that the row exists, and `column` is then ignored.
+/// `coefficient` times a column's value just before the transaction's own writes. A double counts
+/// as its rank (double_rank.h), and is the only term of its guard. A coefficient of 0 requires only
+/// that the row exists, and `column` is then ignored.
 struct GuardTerm {
   SiteId site = 0;
   Key key;

@@ -1,5 +1,6 @@
 #include "program/operators.h"
 
+#include "program/double_rank.h"
 #include "program/symbol.h"
 #include "program/trigonometry.h"
 
@@ -50,6 +51,10 @@ Datum apply_operator(Execution& execution, Operation operation, Type type, Datum
     case Operation::kAtan2:
     case Operation::kAtan2Degrees:
       return apply_trigonometry(execution, operation, left, right);
+    case Operation::kRank:
+      return make_integer(to_rank(left.real) + right.integer);
+    case Operation::kLowestAugendRank:
+      return make_integer(find_lowest_augend_rank(left.integer, right.real));
     default:
       return operation >= Operation::kConcatenate
                  ? apply_text_operator(execution, operation, left, right)

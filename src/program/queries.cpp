@@ -1,6 +1,7 @@
 #include "program/queries.h"
 
 #include "program/record_fields.h"
+#include "program/result.h"
 #include "program/symbol.h"
 
 namespace firmdb::program {
@@ -36,16 +37,6 @@ void assign_targets(Execution& execution, const RunQuery& statement, const Query
 }
 
 }  // namespace
-
-void append_result_row(Execution& execution, std::span<Datum> cells) {
-  resolve_cells(execution, cells);
-  for (const Datum cell : cells) {
-    execution.charge_result_bytes(get_max_encoded_bytes(cell));
-  }
-  if (!execution.error) {
-    execution.result->rows.push_back(to_row(cells));
-  }
-}
 
 void run_query_statement(Execution& execution, const RunQuery& statement) {
   QueryResult result;

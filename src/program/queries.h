@@ -41,7 +41,4 @@ inline void assign_variables(Execution& execution, std::span<const Slot> targets
 /// Runs a query statement, and stores its result in variables or in Execution::result.
 void run_query_statement(Execution& execution, const RunQuery& statement);
 
-/// Appends a row to Execution::result.
-void append_result_row(Execution& execution, std::span<Datum> cells);
-
 }  // namespace firmdb::program

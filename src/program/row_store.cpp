@@ -274,6 +274,7 @@ void RowStore::edit_write(RowHandle& row, WriteKind kind, Editor edit) {
     insert_table(written_tables_, row.table);
     execution_.check_written_rows(writes_.size());
   }
+  row.returning_query = nullptr;
   Write& write = writes_[*row.write_index];
   edit(write);
   write.kind = kind;

@@ -20,6 +20,9 @@ struct RowHandle {
   std::size_t upsert_step = 0;
   /// Index in Effects::writes.
   std::optional<std::uint32_t> write_index;
+  /// If its last write is an intent with RETURNING: that query, and the values of its outputs.
+  const Query* returning_query = nullptr;
+  const Datum* returned_values = nullptr;
 };
 
 class RowStore {

@@ -16,11 +16,62 @@ struct RowOperation {
   std::optional<WriteKind> kind;
   /// The encoded assignments of an update and then its Table::row_padding, or else a whole row.
   ByteView payload;
+  /// As in Write.
+  ByteView returned_columns;
 
+  /// The byte after the key.
+  enum Form : std::uint8_t { kWithoutKind, kWithKind, kWithReturnedColumns };
+
+  [[nodiscard]] Form get_form() const {
+    return !returned_columns.empty() ? kWithReturnedColumns : kind ? kWithKind : kWithoutKind;
+  }
   [[nodiscard]] bool has_whole_row() const {
     return kind == WriteKind::kPut || kind == WriteKind::kReplace;
   }
 };
+
+[[gnu::always_inline]] inline RowOperation read_row_operation(ByteReader& reader) {
+  RowOperation operation{.key = reader.read_sized()};
+  const std::uint8_t form = reader.read_byte();
+  if (form != RowOperation::kWithoutKind) {
+    const std::uint64_t kind = reader.read_varint();
+    if (kind > static_cast<std::uint64_t>(WriteKind::kMaxValue)) [[unlikely]] {
+      reader.set_failed();
+    }
+    operation.kind = static_cast<WriteKind>(kind);
+  }
+  operation.payload = reader.read_sized();
+  if (form == RowOperation::kWithReturnedColumns) {
+    operation.returned_columns = reader.read_sized();
+  }
+  return operation;
+}
+
+/// `Writer` is like a ByteWriter.
+template <typename Writer>
+[[gnu::always_inline]] inline void write_row_operation(Writer& writer,
+                                                       const RowOperation& operation) {
+  const auto write_sized = [&](ByteView bytes) {
+    writer.write_varint(bytes.size());
+    writer.write_raw(bytes);
+  };
+  write_sized(operation.key);
+  writer.write_varint(operation.get_form());
+  if (operation.kind) {
+    writer.write_varint(static_cast<std::uint8_t>(*operation.kind));
+  }
+  write_sized(operation.payload);
+  if (!operation.returned_columns.empty()) {
+    write_sized(operation.returned_columns);
+  }
+}
+
+inline void encode_to(ByteWriter& writer, const RowOperation& operation) {
+  write_row_operation(writer, operation);
+}
+inline void decode_from(ByteReader& reader, RowOperation& operation) {
+  operation = read_row_operation(reader);
+}
 
 struct ShareTerm {
   /// Index into SiteWork::rows.

@@ -1,6 +1,7 @@
 #include "program/symbol.h"
 
 #include "program/added_columns.h"
+#include "program/double_guards.h"
 #include "program/operators.h"
 #include "program/row_store.h"
 #include "program/template_recorder.h"
@@ -31,6 +32,8 @@ bool can_delay(Operation operation, Type type, Datum left, Datum right) {
       return is_integer_operand(left) && is_integer_operand(right) &&
              (left.is_known() || right.is_known());
     case Operation::kAccumulate:
+    case Operation::kLeast:
+    case Operation::kGreatest:
     case Operation::kEqual:
     case Operation::kNotEqual:
     case Operation::kLess:
@@ -100,7 +103,9 @@ bool resolve_cells(Execution& execution, std::span<Datum> cells) {
 Datum apply_symbolic_operator(Execution& execution, Operation operation, Type type, Datum left,
                               Datum right) {
   const unsigned node_count = 1 + count_nodes(left) + count_nodes(right);
-  if (node_count > kMaxSymbolNodes || !can_delay(operation, type, left, right)) {
+  if (node_count > kMaxSymbolNodes ||
+      (!can_delay(operation, type, left, right) &&
+       !can_delay_double_operator(execution, operation, left, right))) {
     return apply_exactly(execution, operation, type, left, right);
   }
   return make_symbolic(execution, {.kind = SymbolKind::kOperator,

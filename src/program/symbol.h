@@ -15,7 +15,8 @@ enum class SymbolKind : std::uint8_t {
   kExists,
   /// `left` if `row` exists, otherwise NULL.
   kIfExists,
-  /// `operation` applied to `left` and `right`: linear integer arithmetic, a comparison or logic.
+  /// `operation` applied to `left` and `right`: linear integer arithmetic, least() or greatest() of
+  /// integers, an addition to a double, a comparison or logic.
   kOperator,
   /// Only while a write template is compiled: the register `column`, which is not NULL.
   kRegister,

@@ -33,6 +33,8 @@ struct TemplateWrite {
   std::vector<TemplateOperand> operands;
   /// Table::row_padding, for an update.
   Bytes row_padding;
+  /// As in Write.
+  Bytes returned_columns;
 
   bool operator==(const TemplateWrite&) const = default;
 };
@@ -79,6 +81,11 @@ struct TemplatePath {
   std::size_t term_count = 0;
   /// Pairs of indexes into `rows` that must be in site and key order, as a query visits them.
   std::vector<std::pair<std::uint32_t, std::uint32_t>> ordered_rows;
+  /// Without its columns. The cells of `result_registers` are NULL.
+  ResultSet result;
+  /// Pairs of a cell's index, counted row by row, and its value.
+  std::vector<std::pair<std::uint32_t, Register>> result_registers;
+  ReturnedTotals returned;
 
   /// A bound on the encoding of one value, below which the interpreter reaches no limit on bytes.
   std::size_t max_value_bytes = 0;

@@ -1,4 +1,5 @@
 #include "program/interpreter.h"
+#include "program/result.h"
 #include "program/template_recorder.h"
 #include "program/write_template.h"
 
@@ -23,22 +24,33 @@ bool merge_guard_errors(const std::vector<GuardedError>& guards, std::vector<Err
   return true;
 }
 
+/// Returns nullptr unless `code` is one query, whose rows are its result.
+const Query* find_top_level_query(const Code& code) {
+  const auto* const run = code.body.empty() ? nullptr : std::get_if<RunQuery>(&code.body[0].node);
+  return run != nullptr && run->is_top_level ? run->query.get() : nullptr;
+}
+
 /// Adds the path that `assumptions` select, unless it needs the interpreter. Returns its steps.
 std::size_t trace_path(const Program& program, std::vector<bool>& assumptions,
                        std::size_t max_steps, WriteTemplate& compiled) {
   const Catalog empty_catalog;
-  const ExecutionContext context{.catalog = &empty_catalog};
+  const ExecutionContext context{.catalog = &empty_catalog, .can_return_late = true};
   Effects effects;
+  ResultSet result;
   Execution execution;
+  execution.result = &result;
   execution.context = &context;
   execution.effects = &effects;
   execution.max_steps = max_steps;
   execution.can_defer_selects = true;
-  TemplateRecorder recorder(execution, assumptions);
+  TemplateRecorder recorder(execution, assumptions, find_top_level_query(*program.code) != nullptr);
   execution.recorder = &recorder;
   RowStore store(execution, recorder);
   execution.store = &store;
-  run_code(execution, *program.code, recorder.get_values().bind_parameters(*program.code));
+  Datum* const variables = recorder.get_values().bind_parameters(*program.code);
+  run_code(execution, *program.code, variables);
+  append_output_parameters(execution, *program.code, variables);
+  finish_result(execution);
   std::unique_ptr<const TemplatePath> path = recorder.finish_path();
   if (path != nullptr && merge_guard_errors(effects.guards, compiled.guard_errors)) {
     compiled.paths.push_back(std::move(path));
@@ -57,17 +69,13 @@ bool advance_assumptions(std::vector<bool>& assumptions) {
   return !assumptions.empty();
 }
 
-bool has_result(const Code& code) {
-  return !code.output_slots.empty() || std::ranges::any_of(code.body, [](const Statement& item) {
-    const auto* const query = std::get_if<RunQuery>(&item.node);
-    return query != nullptr && query->is_top_level;
-  });
-}
-
 }  // namespace
 
 std::shared_ptr<const WriteTemplate> compile_write_template(const Program& program) {
-  if (!program.can_write || has_result(*program.code)) {
+  // A statement without parameters is seldom repeated.
+  const Query* const query = find_top_level_query(*program.code);
+  if (!program.can_write ||
+      (query != nullptr && (!query->can_skip_reads || program.code->parameters.empty()))) {
     return nullptr;
   }
   auto compiled = std::make_shared<WriteTemplate>();

@@ -65,8 +65,9 @@ bool TemplateRecorder::record_scan(const Scan& scan, ReadPlan& plan) {
     reject_path();
     return false;
   }
-  // The order of an update's rows matters only for the indexes of its guards.
-  const bool is_ordered = !scan.is_for_update || !table.code->checks.empty();
+  // The order of an update's rows matters only for the indexes of its guards and for a statement's
+  // result.
+  const bool is_ordered = !scan.is_for_update || !table.code->checks.empty() || is_statement_;
   for (const KeyPattern& pattern : scan.patterns) {
     if (pattern.site == nullptr || pattern.prefix.size() != table.key_columns.size()) {
       reject_path();
@@ -125,7 +126,9 @@ void TemplateRecorder::record_addend(Datum value, std::int32_t scale) {
 void TemplateRecorder::add_write(const Write& write) {
   const std::uint32_t row_index = get_row_index(write.key);
   TemplateWrite recorded =
-      write.kind == WriteKind::kPut ? puts_.at(row_index) : TemplateWrite{.row_padding = write.row};
+      write.kind == WriteKind::kPut
+          ? puts_.at(row_index)
+          : TemplateWrite{.row_padding = write.row, .returned_columns = write.returned_columns};
   for (const Assignment& assignment : write.assignments) {
     const Register value = require_register(get_operand(to_datum(assignment.operand)));
     recorded.operands.push_back({assignment.column, assignment.kind, value});
@@ -168,6 +171,11 @@ std::unique_ptr<const TemplatePath> TemplateRecorder::finish_path() {
   path_->max_value_bytes = std::min({kMaxRowBytes / max_column_count_,
                                      (kMaxWrittenBytes - padding_bytes) / (1 + path_->value_count),
                                      kMaxGuardBytes / (1 + guard_value_count)});
+  path_->max_value_bytes =
+      std::min(path_->max_value_bytes,
+               (kMaxResultBytes - execution_.result_bytes) / (1 + path_->result_registers.size()));
+  path_->result = std::move(*execution_.result);
+  path_->returned = effects.returned;
   path_->base_step_count = execution_.step_count;
   return std::move(path_);
 }

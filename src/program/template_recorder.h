@@ -11,8 +11,11 @@ namespace firmdb::program {
 /// It is also the trace's ReadSource, because a read rejects the path.
 class TemplateRecorder final : public ReadSource {
  public:
-  TemplateRecorder(Execution& execution, std::vector<bool>& assumptions)
-      : execution_(execution), values_(execution, *path_, assumptions) {}
+  /// `is_statement`: the program is one query, whose rows are its result.
+  TemplateRecorder(Execution& execution, std::vector<bool>& assumptions, bool is_statement)
+      : execution_(execution),
+        values_(execution, *path_, assumptions),
+        is_statement_(is_statement) {}
 
   TemplateValues& get_values() { return values_; }
 
@@ -30,6 +33,10 @@ class TemplateRecorder final : public ReadSource {
   [[nodiscard]] Datum get_operand(Datum placeholder) const;
   /// Adds `scale` * `value` to the constant of the last guard of the effects.
   void record_addend(Datum value, std::int32_t scale);
+  /// `cell.value` is a register.
+  void record_result_cell(const SymbolicCell& cell) {
+    path_->result_registers.emplace_back(cell.index, require_register(cell.value));
+  }
 
   /// Returns null if the path was rejected. Call it once, after the run.
   std::unique_ptr<const TemplatePath> finish_path();
@@ -44,6 +51,7 @@ class TemplateRecorder final : public ReadSource {
   Execution& execution_;
   std::unique_ptr<TemplatePath> path_ = std::make_unique<TemplatePath>();
   TemplateValues values_;
+  bool is_statement_;
   /// By row index: the columns of its last INSERT.
   absl::flat_hash_map<std::uint32_t, TemplateWrite> puts_;
   std::size_t max_column_count_ = 1;

@@ -26,10 +26,7 @@ struct UncheckedWriter {
     write_varint((static_cast<std::uint64_t>(value) << 1U) ^
                  static_cast<std::uint64_t>(value >> 63));
   }
-  void write_text(ByteView text) {
-    write_varint(text.size());
-    cursor = std::copy(text.begin(), text.end(), cursor);
-  }
+  void write_raw(ByteView bytes) { cursor = std::copy(bytes.begin(), bytes.end(), cursor); }
 };
 
 std::uint32_t find_row_index(SortedRows rows, const SiteRow& row) {
@@ -64,13 +61,7 @@ void encode_work(SortedRows rows, std::span<const SiteTerm> terms, bool is_uncon
                  UncheckedWriter& writer) {
   writer.write_varint(rows.size());
   for (const SiteRow* row : rows) {
-    const auto& [key, kind, payload] = row->operation;
-    writer.write_text(key);
-    writer.write_varint(kind ? 1 : 0);
-    if (kind) {
-      writer.write_varint(static_cast<std::uint8_t>(*kind));
-    }
-    writer.write_text(payload);
+    write_row_operation(writer, row->operation);
   }
   const auto is_share_end = [&](std::size_t end) {
     return end == terms.size() || terms[end].guard_index != terms[end - 1].guard_index;
@@ -107,7 +98,8 @@ void list_written_rows(const std::vector<Write>& writes, const ShardMap& map, By
                                  : ByteView(write.row);
     const bool is_replacement = write.kind == WriteKind::kPut && write.was_deleted;
     rows[index] = {map.find_owner(write.site, write.key),
-                   {write.key, is_replacement ? WriteKind::kReplace : write.kind, payload}};
+                   {write.key, is_replacement ? WriteKind::kReplace : write.kind, payload,
+                    write.returned_columns}};
   }
 }
 
@@ -122,7 +114,8 @@ void encode_write_set(SortedRows rows, std::span<SiteTerm> terms, bool is_uncond
   // A row has at most 7 varints with those of its SiteWork, and a term with those of its share.
   std::size_t max_bytes = (rows.size() + terms.size()) * 7 * kMaxVarintBytes;
   for (const SiteRow* row : rows) {
-    max_bytes += row->operation.key.size() + row->operation.payload.size();
+    max_bytes += row->operation.key.size() + row->operation.payload.size() +
+                 row->operation.returned_columns.size();
   }
   absl::FixedArray<char, kInlineBytes> buffer(max_bytes);
   UncheckedWriter writer{buffer.data()};
@@ -173,6 +166,7 @@ void split_effects(const Effects& effects, const ShardMap& map, bool is_uncondit
   const auto duplicates = std::ranges::unique(
       sorted, {}, [](const SiteRow* row) { return std::pair(row->shard, row->operation.key); });
   encode_write_set({sorted.begin(), duplicates.begin()}, terms, is_unconditional, writes);
+  writes.returned = effects.returned;
 }
 
 }  // namespace firmdb::program

@@ -21,6 +21,9 @@ struct WriteSet {
   absl::InlinedVector<Part, 8> parts;
   ByteWriter bytes;
   ByteWriter scratch;
+  ReturnedTotals returned;
+  /// Set only by run_write_template().
+  ResultSet result;
 
   void clear() {
     parts.erase(parts.begin(), parts.end());

@@ -44,7 +44,21 @@ class PathRun {
       return false;
     }
     encode_write_set(used_rows_, terms_, is_unconditional, writes);
+    writes.returned = path_.returned;
     return true;
+  }
+
+  void build_result(const Program& program, ResultSet& result) const {
+    result.affected_row_count = path_.result.affected_row_count;
+    if (program.result_columns.empty() && result.columns.empty()) {
+      return;
+    }
+    result.columns = program.result_columns;
+    result.rows = path_.result.rows;
+    for (const auto& [index, value] : path_.result_registers) {
+      store_value(registers_[value],
+                  result.rows[index / result.columns.size()][index % result.columns.size()]);
+    }
   }
 
  private:
@@ -120,6 +134,7 @@ class PathRun {
       if (row.write_index) {
         operation.kind = path_.writes[*row.write_index].kind;
         operation.payload = payloads[*row.write_index];
+        operation.returned_columns = path_.writes[*row.write_index].returned_columns;
       }
     }
     const auto get_query_order = [&](std::uint32_t index) {
@@ -183,7 +198,7 @@ class PathRun {
 
 bool run_write_template(const Program& program, const Row& arguments,
                         const ExecutionContext& context, bool is_unconditional, WriteSet& writes) {
-  if (program.write_template == nullptr || !context.use_intents) {
+  if (program.write_template == nullptr || !context.use_intents || !context.is_final) {
     return false;
   }
   Execution execution;
@@ -197,7 +212,9 @@ bool run_write_template(const Program& program, const Row& arguments,
   }
   for (const auto& path : program.write_template->paths) {
     if (PathRun run(execution, *path, values); run.run_steps()) {
-      return run.build_write_set(is_unconditional, writes);
+      run.build_result(program, writes.result);
+      return (path->returned.cell_count == 0 || context.can_return_late) &&
+             run.build_write_set(is_unconditional, writes);
     }
   }
   return false;

@@ -10,9 +10,9 @@ namespace firmdb::program {
 /// be compiled.
 std::shared_ptr<const WriteTemplate> compile_write_template(const Program& program);
 
-/// Returns true if execute_program() on empty effects would complete with no read, trigger, reading
-/// or result. `writes` is then what split_effects() would give. Otherwise `writes` is unspecified,
-/// and the caller runs the interpreter. `arguments` is untrusted.
+/// Returns true if execute_program() on empty effects would complete with no read, trigger or
+/// reading. `writes` is then what split_effects() would give, with the result. Otherwise `writes`
+/// is unspecified, and the caller runs the interpreter. `arguments` is untrusted.
 bool run_write_template(const Program& program, const Row& arguments,
                         const ExecutionContext& context, bool is_unconditional, WriteSet& writes);
 

@@ -74,6 +74,11 @@ class SectionWriter {
     for (const ReadingUse& reading : decision.readings) {
       write_reading("read", reading);
     }
+    for (const Row& row : decision.result.rows) {
+      std::vector<std::string> values;
+      std::ranges::transform(row, std::back_inserter(values), program::format_value);
+      write_field("returned", fmt::format("({})", fmt::join(values, ", ")));
+    }
     if (const std::vector<SiteId>& sites = decision.result.skipped_sites; !sites.empty()) {
       write_field("skipped sites", fmt::to_string(fmt::join(sites, ", ")));
     }

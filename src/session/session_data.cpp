@@ -43,6 +43,11 @@ ResultSet Session::execute_query(const sql::Statement& statement, Row parameters
   if (result.decision.status != Status::kCommitted) {
     throw SqlError(result.id, result.decision);
   }
+  if (result.decision.error.reason == Reason::kResultUnavailable) {
+    // A client would take an error for a failed commit, and might repeat the statement.
+    frontend.send_warning(fmt::format("no rows are returned: {} (transaction {})",
+                                      result.decision.error.message, to_string(result.id)));
+  }
   return std::move(result.decision.result);
 }
 

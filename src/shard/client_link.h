@@ -54,13 +54,19 @@ class ClientLink {
                          Criticality criticality) {
     const bool is_prompt = is_prompt_answer(peer, encoded);
     send_result(peer, encoded, answer.id, std::nullopt, criticality, kCompletionPriority);
-    std::vector<ReadingUse>& readings = answer.decision.readings;
-    if (is_prompt || readings.size() <= kAbridgedReadingCount) {
-      return;
+    if (!is_prompt && answer.decision.readings.size() > kAbridgedReadingCount) {
+      send_abridged_answer(peer, std::move(answer), criticality);
     }
-    std::ranges::partial_sort(readings, readings.begin() + kAbridgedReadingCount, {},
-                              &ReadingUse::expires_at);
-    readings.resize(kAbridgedReadingCount);
+  }
+
+  /// Sends what the client reports if the complete answer does not arrive in time.
+  void send_abridged_answer(PeerId peer, protocol::Answer answer, Criticality criticality) {
+    if (std::vector<ReadingUse>& readings = answer.decision.readings;
+        readings.size() > kAbridgedReadingCount) {
+      std::ranges::partial_sort(readings, readings.begin() + kAbridgedReadingCount, {},
+                                &ReadingUse::expires_at);
+      readings.resize(kAbridgedReadingCount);
+    }
     answer.is_abridged = true;
     if (const ByteView abridged = encode_reply(answer); is_prompt_answer(peer, abridged)) {
       send_result(peer, abridged, answer.id, kAbridgedAnswerStep, criticality, kCompletionPriority);

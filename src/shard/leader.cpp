@@ -165,6 +165,10 @@ void Leader::handle_site_message(ShardId sender, site::Message& message) {
           [&](site::Validated& body) { execution.handle_validated(sender, body); },
           [&](site::Resolve& body) { voter_.handle_resolve(body); },
           [&](site::Resolved& body) { decider.handle_resolved(sender, body); },
+          [&](site::Returned& body) {
+            coordinator_.get_results().handle_values(sender, body);
+            decider.handle_resolved(sender, {{{body.block, body.slots}}});
+          },
           [&](site::Inquire& body) { decider.handle_inquiry(sender, body); },
           [&](site::Unlock& body) { conflicts_.handle_unlock(body); },
           [&](site::BallotMessage& body) {

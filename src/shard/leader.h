@@ -94,7 +94,11 @@ class Leader final : public state::StateObserver {
                        const state::DeciderState& decider) override {
     coordinator_.get_decider().on_slots_chosen(id, slots, decider);
   }
+  void on_results_awaited(const state::BlockSlots& slots) override {
+    coordinator_.get_results().on_results_awaited(slots);
+  }
   void on_block_forgotten(const state::BlockId& id) override {
+    coordinator_.get_results().on_block_forgotten(id);
     coordinator_.get_decider().on_block_forgotten(id);
   }
   void on_firing_logged(const state::Firing& firing) override;

@@ -66,6 +66,7 @@ Handling TransactionService::handle_execute(const Caller& caller, protocol::Exec
       return Handling::kDone;
     }
     transaction->client->peer = caller.peer;
+    coordinator_.get_results().report_commit(transaction->attempt.header.id);
     return continue_transaction(caller, *transaction, request);
   }
   if (has_other_owner(caller, id, transaction != nullptr)) {
@@ -200,6 +201,9 @@ Handling TransactionService::start_transaction(const Caller& caller, protocol::E
       (!transaction.is_interactive() && step->program != nullptr && step->program->is_read_only);
   if (request.mode == ExecuteMode::kCall && step->program != nullptr) {
     transaction.info.procedure = std::move(request.text);
+  }
+  if (inherited != nullptr) {
+    coordinator_.get_results().report_commit(inherited->attempt.header.id);
   }
   run_step(transaction, request, std::move(*step));
   return Handling::kDone;

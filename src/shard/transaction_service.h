@@ -25,6 +25,10 @@ class TransactionService final : public txn::ClientListener {
 
   void on_statement_done(txn::Transaction& transaction) override;
   void on_decision(const txn::Transaction& transaction, Decision decision, bool is_logged) override;
+  void on_incomplete_commit(const txn::Transaction& transaction, Decision decision) override {
+    link_.send_abridged_answer(transaction.client->peer, {transaction.info.id, std::move(decision)},
+                               transaction.info.criticality);
+  }
 
  private:
   /// What a request asks to run, or why it cannot run.

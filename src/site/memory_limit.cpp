@@ -51,7 +51,7 @@ std::int64_t compute_growth(ByteView key, ByteView old_row, ByteView new_row,
   return is_only_encoding_longer ? 0 : growth;
 }
 
-/// True for an update that only adds to integers.
+/// True for an update that only adds to numbers.
 bool is_addition(const state::RowOperation& operation) {
   bool result = operation.kind == WriteKind::kUpdate;
   if (result) {
@@ -59,7 +59,7 @@ bool is_addition(const state::RowOperation& operation) {
         operation.payload, [&](auto, const auto& assignment) {
           using enum program::AssignmentKind;
           result = result && (assignment.kind == kAdd16 || assignment.kind == kAdd32 ||
-                              assignment.kind == kAdd64);
+                              assignment.kind == kAdd64 || assignment.kind == kAddDouble);
         });
   }
   return result;

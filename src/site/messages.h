@@ -254,6 +254,14 @@ struct Resolved {
   std::vector<state::BlockSlots> blocks;
 };
 
+/// Replaces Resolved for committed slots that return columns, once their writes are applied.
+struct Returned {
+  BlockId block;
+  SlotMask slots = 0;
+  /// Concatenated state::ReturnedCell values: all that the sender has for `slots`.
+  Bytes cells;
+};
+
 /// From a participant that holds intents to their home. Answered by Resolve, once that applies.
 struct Inquire {
   std::vector<state::BlockSlots> blocks;
@@ -342,7 +350,7 @@ using Message =
     std::variant<Heartbeat, Read, ReadReply, AwaitReading, Prepare, YesVote, Rejection, Validate,
                  Validated, Resolve, Resolved, Inquire, Unlock, BallotMessage, Recover, Handoff,
                  HandoffLogged, CatalogRequest, state::CatalogChunk, Relayed, ArmingRequest,
-                 state::ArmingPage, HandoffRelease, ArmingReply, state::Watermark>;
+                 state::ArmingPage, HandoffRelease, ArmingReply, state::Watermark, Returned>;
 
 struct Envelope {
   Channel channel = Channel::kSite;

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "program/key_ranges.h"
+#include "program/result.h"
 #include "program/rule_index.h"
 #include "sql/expression_builder.h"
 
@@ -30,10 +31,14 @@ const Expression* extract_increment(Scope& scope, const Expression& value,
   if (amount->columns != 0) {
     return nullptr;
   }
+  const bool is_double = value.type == Type::kDouble;
   if (is_column(base, column)) {
-    return is_sum ? amount : make_operation(scope, Operation::kNegate, Type::kBigint, {amount});
+    return is_sum ? amount
+                  : make_operation(scope, Operation::kNegate,
+                                   is_double ? Type::kDouble : Type::kBigint, {amount});
   }
-  const Expression* const rest = extract_increment(scope, base, column);
+  // The additions of doubles are not associative.
+  const Expression* const rest = is_double ? nullptr : extract_increment(scope, base, column);
   return rest == nullptr ? nullptr
                          : make_operation(scope, value.operation, Type::kBigint, {rest, amount});
 }
@@ -53,6 +58,10 @@ void derive_intent(Scope& scope, Type type, ColumnUpdate& update) {
   }
   if (value->operation == Operation::kCast && value->type == type) {
     value = value->operands[0];
+  }
+  if (type == Type::kDouble && value->type == Type::kDouble) {
+    update.intent_kind = AssignmentKind::kAddDouble;
+    update.intent_operand = extract_increment(scope, *value, update.column);
   }
   if (!is_integer_type(type) || !is_integer_type(value->type)) {
     return;
@@ -103,7 +112,8 @@ bool can_update_lazily(const Query& query) {
          (rules == nullptr || !rules->has_rules(program::RuleEvent::kUpdate)) &&
          // A key that needs a filter may turn out to be a range.
          (scan.filter == nullptr || (query.not_found_error && !has_converted_key(scan))) &&
-         (scan.patterns.size() == 1 || (scan.filter == nullptr && query.outputs.empty()));
+         (scan.patterns.size() == 1 ||
+          (scan.filter == nullptr && (query.outputs.empty() || query.requires_rows)));
 }
 
 bool depends_on_result(const Expression* expression, const program::RunQuery& statement) {
@@ -156,6 +166,12 @@ bool can_skip_reads(const Query& query) {
              : query.kind == program::QueryKind::kUpdate && can_update_lazily(query);
 }
 
+bool can_return_late(const Query& query) {
+  return absl::c_all_of(query.outputs, [&](const Expression* output) {
+    return query.kind == program::QueryKind::kUpdate && program::find_bare_column(*output);
+  });
+}
+
 void IntentAnalysis::add_assignment(Slot target, std::span<const Slot> sources) {
   absl::c_copy(sources, std::back_inserter(sources_[target]));
 }
@@ -164,19 +180,27 @@ void IntentAnalysis::add_query(const program::RunQuery& statement) {
   queries_.emplace_back(statement.query.get(), statement.targets);
 }
 
-void IntentAnalysis::mark_queries(std::vector<Slot> exact_slots) {
+absl::flat_hash_set<Slot> IntentAnalysis::collect_sources(std::vector<Slot> slots) {
   absl::flat_hash_set<Slot> visited;
-  while (!exact_slots.empty()) {
-    const Slot slot = exact_slots.back();
-    exact_slots.pop_back();
+  while (!slots.empty()) {
+    const Slot slot = slots.back();
+    slots.pop_back();
     if (visited.insert(slot).second) {
-      absl::c_copy(sources_[slot], std::back_inserter(exact_slots));
+      absl::c_copy(sources_[slot], std::back_inserter(slots));
     }
   }
+  return visited;
+}
+
+void IntentAnalysis::mark_queries(std::vector<Slot> exact_slots, std::vector<Slot> output_slots) {
+  const absl::flat_hash_set<Slot> exact = collect_sources(std::move(exact_slots));
+  const absl::flat_hash_set<Slot> returned = collect_sources(std::move(output_slots));
   for (const auto& [query, targets] : queries_) {
-    query->can_skip_reads = can_skip_reads(*query) && absl::c_none_of(targets, [&](Slot target) {
-                              return visited.contains(target);
-                            });
+    const bool is_late = can_return_late(*query);
+    query->can_skip_reads =
+        can_skip_reads(*query) && absl::c_none_of(targets, [&](Slot target) {
+          return exact.contains(target) || (!is_late && returned.contains(target));
+        });
   }
 }
 

@@ -11,6 +11,9 @@ void derive_intents(Scope& scope, Query& query);
 /// Whether the shape of `query` permits Query::can_skip_reads.
 bool can_skip_reads(const Query& query);
 
+/// Whether `query` is an UPDATE whose outputs its sites can send after the commit, or has none.
+bool can_return_late(const Query& query);
+
 /// Decides Query::can_skip_reads for the queries of one procedure. The executor resolves a symbolic
 /// value wherever it must, so this only affects speed: a value that is certain to be resolved is
 /// better read at once, in parallel with other reads.
@@ -21,9 +24,12 @@ class IntentAnalysis {
   /// `statement.query` must stay alive until mark_queries().
   void add_query(const program::RunQuery& statement);
   /// `exact_slots` are the variables that are used outside assignments and guard conditions.
-  void mark_queries(std::vector<Slot> exact_slots);
+  void mark_queries(std::vector<Slot> exact_slots, std::vector<Slot> output_slots);
 
  private:
+  /// Returns `slots` and all variables that flow into them.
+  absl::flat_hash_set<Slot> collect_sources(std::vector<Slot> slots);
+
   absl::flat_hash_map<Slot, std::vector<Slot>> sources_;
   std::vector<std::pair<Query*, std::vector<Slot>>> queries_;
 };

@@ -18,8 +18,7 @@ void PlpgsqlCompiler::compile_body() {
   if (!cursor_.peek_token().text.empty()) {
     cursor_.throw_syntax_error("the end of the body");
   }
-  std::ranges::copy(scope_.code->output_slots, std::back_inserter(scope_.used_slots));
-  analysis_.mark_queries(std::move(scope_.used_slots));
+  analysis_.mark_queries(std::move(scope_.used_slots), scope_.code->output_slots);
   records_.add_field_checks(scope_);
 }
 

@@ -56,7 +56,7 @@ void compile_top_level_query(Scope& scope, const Node& statement, Program& compi
       query->outputs[index] = coerce_expression(scope, query->outputs[index], columns[index].type);
     }
     query->requires_rows = true;
-    query->can_skip_reads = columns.empty() && can_skip_reads(*query);
+    query->can_skip_reads = can_return_late(*query) && can_skip_reads(*query);
     compiled.result_columns = std::move(columns);
     scope.code->body.push_back(
         {program::RunQuery{.query = std::move(query), .is_top_level = true}});

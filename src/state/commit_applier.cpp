@@ -37,16 +37,23 @@ void complete_commits(ApplyContext& context, const HomeBlock& block, SlotMask sl
   // Every later leader must order the children after a commit that recovery chose.
   context.state.clock.ceiling = std::max(context.state.clock.ceiling, value.timestamp);
   absl::InlinedVector<HomeSlot, kTypicalSlotCount> committed;
+  const CommitRecord commit = record != nullptr ? *record : CommitRecord{.value = value};
+  SlotMask returning_slots = 0;
   for (const Slot index : SlotRange(slots)) {
-    committed.push_back(block.decode_slot(index));
+    if (count_returned_cells(committed.emplace_back(block.decode_slot(index))) > 0) {
+      committed.pop_back();
+      returning_slots |= to_mask(index);
+    }
+  }
+  if (returning_slots != 0) {
+    AwaitedResults& awaited = context.state.awaited_results.find_or_insert(block.block.header.id);
+    awaited.slots |= returning_slots;
+    awaited.commits.emplace_back(commit).slots = returning_slots;
+    context.observer.on_results_awaited({block.block.header.id, returning_slots});
   }
   prefetch_firings(context, committed);
   for (const HomeSlot& slot : committed) {
-    Verdict verdict{Status::kCommitted, {}, value.timestamp, value.decided_at, slot.timeline};
-    if (record != nullptr) {
-      verdict.timeline.voted = record->voted_at - slot.timeline.started_at;
-      verdict.timeline.proposed = record->proposed_at - slot.timeline.started_at;
-    }
+    Verdict verdict = make_commit_verdict(slot, commit);
     Completion completion;
     if (ByteReader reader(slot.completion); !reader.is_at_end()) {
       decode_from(reader, completion);
@@ -121,6 +128,8 @@ void apply_record(ApplyContext& context, const WatermarkRecord& record) {
     const Watermark& watermark = context.state.watermarks.by_home[added.floor.home];
     context.state.votes.get_map().drop_closed(
         watermark, [](const VotedBlock& block) { return !block.votes.empty(); });
+    context.state.votes.get_returned_values().drop_closed(
+        watermark, [](const ReturnedValues&) { return false; });
     context.state.witnessed_blocks.drop_closed(watermark,
                                                [](const WitnessedBlock&) { return false; });
   }
@@ -177,6 +186,11 @@ void apply_record(ApplyContext& context, const BallotRecord& record) {
 
 void apply_record(ApplyContext& context, const ForgetRecord& record) {
   for (const BlockId& id : record.blocks) {
+    if (context.state.awaited_results.size() > 0) {
+      // A participant has acknowledged a commit without its values: it has dropped their table.
+      apply_record(context, ResultRecord{id, kAllSlots});
+      erase_key(context.state.awaited_results, id);
+    }
     erase_key(context.state.home_blocks, id);
     context.observer.on_block_forgotten(id);
   }

@@ -114,12 +114,28 @@ struct UnknownOutcomeRecord {
   WallTime reported_at;
 };
 
+/// A participant's value for a program::ReturnedColumn.
+struct ReturnedCell {
+  Slot slot = 0;
+  std::uint32_t index = 0;
+  /// An encoded Value.
+  ByteView value;
+};
+
+/// Completes the results of committed slots that return columns. One without `cells` is overdue.
+struct ResultRecord {
+  BlockId block;
+  SlotMask slots = 0;
+  /// Concatenated ReturnedCell values, ordered by slot and index: all or none of each slot's.
+  ByteView cells;
+};
+
 /// New tags: 66 to 77.
 using CommitRecords =
     TaggedVariant<Tagged<4, VoteRecord>, Tagged<5, ResolveRecord>, Tagged<6, ApplyRecord>,
                   Tagged<7, WatermarkRecord>, Tagged<9, CommitRecord>, Tagged<10, BallotRecord>,
                   Tagged<12, ForgetRecord>, Tagged<25, UnknownOutcomeRecord>,
-                  Tagged<46, FenceRecord>, Tagged<66, BlockRecord>>;
+                  Tagged<46, FenceRecord>, Tagged<66, BlockRecord>, Tagged<77, ResultRecord>>;
 
 struct ApplyContext;
 void apply_record(ApplyContext& context, const VoteRecord& record);
@@ -132,5 +148,6 @@ void apply_record(ApplyContext& context, const BallotRecord& record);
 void apply_record(ApplyContext& context, const ForgetRecord& record);
 void apply_record(ApplyContext& context, const UnknownOutcomeRecord& record);
 void apply_record(ApplyContext& context, const FenceRecord& record);
+void apply_record(ApplyContext& context, const ResultRecord& record);
 
 }  // namespace firmdb::state

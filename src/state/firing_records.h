@@ -28,6 +28,8 @@ inline Verdict make_overload_verdict(WallTime refused_at) {
 
 /// What home records with a transaction's verdict.
 struct Completion {
+  /// The cells of the result that participants send after the commit. They are NULL in `output`.
+  std::uint32_t returned_cell_count = 0;
   /// An encoded Description for a client transaction; a firing has its own.
   Bytes description;
   /// The encoded `readings` and `result` of the Decision, or empty if there are none.

@@ -47,8 +47,7 @@ TransactionId peek_outcome_id(ByteView outcome) {
   return id;
 }
 
-ByteView OutcomeStore::add_outcome(const TransactionId& id, ByteView description,
-                                   const Verdict& verdict, ByteView output) {
+void OutcomeStore::encode_outcome(ByteView description, const Verdict& verdict, ByteView output) {
   scratch_.clear();
   scratch_.write_raw(description);
   append_verdict(scratch_, verdict);
@@ -57,6 +56,19 @@ ByteView OutcomeStore::add_outcome(const TransactionId& id, ByteView description
   } else {
     scratch_.write_raw(output);
   }
+}
+
+void OutcomeStore::add_late_outcome(const TransactionId& id, ByteView description,
+                                    const Verdict& verdict, ByteView output) {
+  encode_outcome(description, verdict, output);
+  late_records.append_record(scratch_.get_view(), make_tag(id));
+  while (late_records.evict_block()) {
+  }
+}
+
+ByteView OutcomeStore::add_outcome(const TransactionId& id, ByteView description,
+                                   const Verdict& verdict, ByteView output) {
+  encode_outcome(description, verdict, output);
   records.append_record(scratch_.get_view(), make_tag(id));
   while (const auto block = records.evict_block()) {
     keep_statuses(*block);
@@ -68,8 +80,17 @@ ByteView OutcomeStore::add_outcome(const TransactionId& id, ByteView description
 }
 
 std::optional<Outcome> OutcomeStore::find_outcome(const TransactionId& id) const {
-  const std::optional<ByteView> record = records.find_newest(make_tag(id), encode_bytes(id));
-  return record ? decode_bytes<Outcome>(*record) : std::nullopt;
+  const auto find_in = [&](const RecordRing& ring) {
+    const std::optional<ByteView> record = ring.find_newest(make_tag(id), encode_bytes(id));
+    return record ? decode_bytes<Outcome>(*record) : std::nullopt;
+  };
+  std::optional<Outcome> outcome = find_in(records);
+  if (outcome && outcome->decision.error.reason == Reason::kResultUnavailable) {
+    if (std::optional<Outcome> complete = find_in(late_records)) {
+      return complete;
+    }
+  }
+  return outcome;
 }
 
 std::optional<std::uint64_t> OutcomeStore::find_sequence(const TransactionId& id) const {

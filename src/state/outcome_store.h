@@ -47,12 +47,17 @@ struct OutcomeStore {
 
   explicit OutcomeStore(std::size_t capacity_bytes)
       : records(capacity_bytes),
+        late_records(capacity_bytes / kCommitDivisor),
         max_status_bytes_(capacity_bytes / kStatusDivisor),
         max_commit_bytes_(capacity_bytes / kCommitDivisor) {}
 
   /// `description` and `output` are as in Completion. Returns the encoded Outcome.
   ByteView add_outcome(const TransactionId& id, ByteView description, const Verdict& verdict,
                        ByteView output);
+  /// The same for a commit whose record has Reason::kResultUnavailable. It does not enter the
+  /// stream.
+  void add_late_outcome(const TransactionId& id, ByteView description, const Verdict& verdict,
+                        ByteView output);
   [[nodiscard]] std::optional<Outcome> find_outcome(const TransactionId& id) const;
   [[nodiscard]] std::optional<std::uint64_t> find_sequence(const TransactionId& id) const;
   /// Returns the status, reason and timestamp of a client's transaction whose record is evicted.
@@ -79,6 +84,8 @@ struct OutcomeStore {
 
   /// Encoded Outcome values.
   RecordRing records;
+  /// Those of add_late_outcome().
+  RecordRing late_records;
   /// The client transactions that have an outcome, so that none runs twice.
   ExpiringMap<TransactionId> client_tombstones;
   /// The role of each client transaction that has a record.
@@ -94,6 +101,8 @@ struct OutcomeStore {
   static constexpr std::size_t kStatusDivisor = 16;
   static constexpr std::size_t kCommitDivisor = 8;
 
+  /// Replaces the contents of `scratch_` by an Outcome.
+  void encode_outcome(ByteView description, const Verdict& verdict, ByteView output);
   void keep_commit(const Outcome& outcome);
   void keep_statuses(const RecordBlock& evicted);
   /// Keeps the entries whose deadline is after `cutoff`, in a new block.

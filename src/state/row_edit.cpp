@@ -7,20 +7,35 @@ namespace {
 
 using program::AssignmentKind;
 
+char* store_double_sum(char* output, ByteView current, ByteView operand) {
+  const std::optional<double> value = decode_double(current);
+  const std::optional<double> addend = decode_double(operand);
+  if (!value || !addend) {
+    return store_raw(output, current);
+  }
+  *output = kValueTag<double>;
+  return store_fixed64(output + 1, std::bit_cast<std::uint64_t>(*value + *addend));
+}
+
 /// Stores at most a tag and a varint, or else `current` or the operand.
 char* store_assigned_value(char* output, ByteView current, const EncodedAssignment& assignment) {
+  if (assignment.kind == AssignmentKind::kAddDouble) {
+    return store_double_sum(output, current, assignment.operand);
+  }
   const std::optional<std::int64_t> operand =
       assignment.kind == AssignmentKind::kSet ? std::nullopt : decode_integer(assignment.operand);
   const std::optional<std::int64_t> value = operand ? decode_integer(current) : std::nullopt;
   if (!value) {
-    return store_raw(output, operand && assignment.is_addition() ? current : assignment.operand);
+    return store_raw(output,
+                     operand && assignment.is_integer_addition() ? current : assignment.operand);
   }
   // The vote excluded overflow in every order of the row's intents.
-  const std::int64_t result =
-      assignment.is_addition() ? static_cast<std::int64_t>(static_cast<std::uint64_t>(*value) +
-                                                           static_cast<std::uint64_t>(*operand))
-      : assignment.kind == AssignmentKind::kMin ? std::min(*value, *operand)
-                                                : std::max(*value, *operand);
+  const std::int64_t result = assignment.is_integer_addition()
+                                  ? static_cast<std::int64_t>(static_cast<std::uint64_t>(*value) +
+                                                              static_cast<std::uint64_t>(*operand))
+                              : assignment.kind == AssignmentKind::kMin
+                                  ? std::min(*value, *operand)
+                                  : std::max(*value, *operand);
   *output = kValueTag<std::int64_t>;
   return store_varint(output + 1, encode_zigzag(result));
 }
@@ -67,15 +82,16 @@ RowPadding read_row_padding(ByteView payload) {
   return reader.has_failed() ? RowPadding{} : RowPadding{first_column, reader.get_remaining()};
 }
 
-std::optional<std::int64_t> read_integer(ByteView row, program::ColumnIndex column) {
+ByteView read_cell(ByteView row, program::ColumnIndex column) {
+  static constexpr char kEncodedNull = kValueTag<Null>;
   ByteReader reader(row);
   if (column >= reader.read_varint()) {
-    return std::nullopt;
+    return {&kEncodedNull, 1};
   }
   for (program::ColumnIndex index = 0; index < column; ++index) {
     read_encoded_value(reader);
   }
-  return decode_integer(read_encoded_value(reader));
+  return read_encoded_value(reader);
 }
 
 // The assignments are sorted by column, so one pass copies the other columns' bytes around them.

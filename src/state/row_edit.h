@@ -25,7 +25,7 @@ struct EncodedAssignment {
   program::AssignmentKind kind = program::AssignmentKind::kSet;
   ByteView operand;
 
-  [[nodiscard]] bool is_addition() const {
+  [[nodiscard]] bool is_integer_addition() const {
     return kind >= program::AssignmentKind::kAdd16 && kind <= program::AssignmentKind::kAdd64;
   }
 };
@@ -66,6 +66,15 @@ inline std::optional<std::int64_t> decode_integer(ByteView value) {
   return decode_zigzag(reader.read_varint());
 }
 
+/// Returns nullopt unless the encoded `value` is a double.
+inline std::optional<double> decode_double(ByteView value) {
+  ByteReader reader(value);
+  if (reader.read_byte() != kValueTag<double>) {
+    return std::nullopt;
+  }
+  return std::bit_cast<double>(reader.read_fixed64());
+}
+
 /// Calls `visit(index, element)` for each element of an encoded sequence.
 template <typename Element, typename Visitor>
 void visit_encoded(ByteView sequence, Visitor visit) {
@@ -91,8 +100,13 @@ struct RowPadding {
 /// `payload` is that of an update. The result is empty if its table has no added column.
 RowPadding read_row_padding(ByteView payload);
 
+/// Returns the encoded value of `column`, which is NULL if `row` is empty or lacks it.
+ByteView read_cell(ByteView row, program::ColumnIndex column);
+
 /// Returns nullopt if `row` is empty or the column does not hold an integer.
-std::optional<std::int64_t> read_integer(ByteView row, program::ColumnIndex column);
+inline std::optional<std::int64_t> read_integer(ByteView row, program::ColumnIndex column) {
+  return decode_integer(read_cell(row, column));
+}
 
 /// Returns `row` after the write `operation`. An empty row is an absent one. The result points into
 /// `scratch` or `operation`, and `row` must not point into `scratch`.

@@ -59,6 +59,8 @@ class StateObserver {
   /// The on_outcome_logged() of each committed slot follows.
   virtual void on_slots_chosen(const BlockId& /*id*/, SlotMask /*slots*/,
                                const DeciderState& /*state*/) {}
+  /// Follows on_slots_chosen() for committed slots whose outcome waits for a ResultRecord.
+  virtual void on_results_awaited(const BlockSlots& /*slots*/) {}
   virtual void on_block_forgotten(const BlockId& /*id*/) {}
   /// Not called for a rule's firing whose home is this site.
   virtual void on_firing_logged(const Firing& /*firing*/) {}
@@ -117,6 +119,7 @@ struct ShardState {
   RecordRing changes;
   VoteStore votes{rows, changes};
   StableMap<BlockId, HomeBlock> home_blocks;
+  StableMap<BlockId, AwaitedResults> awaited_results;
   BlockMap<WitnessedBlock> witnessed_blocks;
   WatermarkTable watermarks;
   /// Firings without an outcome, and those whose handoff is not done.

@@ -1,11 +1,13 @@
 // Reads the `work` of a prepare or a vote in place. Every replica does that for each write, so
-// these inline the formats of SlotHeader and RowOperation, and skip what the caller does not need.
+// these inline the format of SlotHeader, and skip what the caller does not need.
 #pragma once
 
 #include "base/codec.h"
 #include "state/attempt.h"
 
 namespace firmdb::state {
+
+using program::read_row_operation;
 
 /// Returns the bytes of the TransactionId that it skips.
 [[gnu::always_inline]] inline ByteView read_encoded_id(ByteReader& reader) {
@@ -45,19 +47,6 @@ namespace firmdb::state {
     read_encoded_id(reader);
   }
   return reader.read_sized();
-}
-
-[[gnu::always_inline]] inline RowOperation read_row_operation(ByteReader& reader) {
-  RowOperation operation{.key = reader.read_sized()};
-  if (reader.read_byte() != 0) {
-    const std::uint64_t kind = reader.read_varint();
-    if (kind > static_cast<std::uint64_t>(program::WriteKind::kMaxValue)) [[unlikely]] {
-      reader.set_failed();
-    }
-    operation.kind = static_cast<program::WriteKind>(kind);
-  }
-  operation.payload = reader.read_sized();
-  return operation;
 }
 
 }  // namespace firmdb::state

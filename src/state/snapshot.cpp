@@ -43,6 +43,17 @@ struct ItemLoader {
   void operator()(MapItem<BlockId, HomeBlock>& item) const {
     state.home_blocks.find_or_insert(item.key) = std::move(item.value);
   }
+  void operator()(MapItem<BlockId, ReturnedValues>& item) const {
+    state.votes.get_returned_values().find_or_insert(item.key) = std::move(item.value);
+  }
+  void operator()(MapItem<BlockId, AwaitedResults>& item) const {
+    state.awaited_results.find_or_insert(item.key) = std::move(item.value);
+  }
+  void operator()(LateOutcomesItem& item) const {
+    if (!state.outcomes.late_records.restore_block(std::move(item.block))) {
+      reader.set_failed();
+    }
+  }
   void operator()(MapItem<BlockId, WitnessedBlock>& item) const {
     state.witnessed_blocks.find_or_insert(item.key) = std::move(item.value);
   }
@@ -329,6 +340,8 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   add_sensors(state.rows.sensors);
   add_map(state.home_blocks, save_entry);
   add_map(state.witnessed_blocks, save_entry);
+  add_map(state.votes.get_returned_values(), save_entry);
+  add_map(state.awaited_results, save_entry);
   add_map(state.firings, save_entry);
   add_map(state.expected_firings, save_entry);
   add_map(state.episodes, save_entry);
@@ -345,6 +358,7 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   add_map(state.arming.get_history_map(), save_entry);
   add_shared<BlockItem>(false, state.changes.share_blocks());
   add_shared<BlockItem>(true, state.outcomes.records.share_blocks());
+  add_shared<LateOutcomesItem>(std::monostate(), state.outcomes.late_records.share_blocks());
   add_cursors(state);
   add_events(state.events);
   add_client_state(state);

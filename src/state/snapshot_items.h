@@ -30,6 +30,12 @@ struct BlockItem {
   RecordBlock block;
 };
 
+/// A part of OutcomeStore::late_records.
+struct LateOutcomesItem {
+  std::monostate key;
+  RecordBlock block;
+};
+
 struct BatchItem {
   bool is_committed = false;
   RuleChangeBatch batch;
@@ -78,6 +84,9 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<58, AbandonedAction>,                         //
                               Tagged<59, MapItem<TransactionId, HandedFamily>>,    //
                               Tagged<66, MapItem<BlockId, HomeBlock>>,             //
+                              Tagged<75, LateOutcomesItem>,                        //
+                              Tagged<76, MapItem<BlockId, ReturnedValues>>,        //
+                              Tagged<77, MapItem<BlockId, AwaitedResults>>,        //
                               Tagged<78, MapItem<TransactionId, Firing>>,          //
                               Tagged<94, EventPolicy>,                             //
                               Tagged<95, CursorPolicy>,                            //

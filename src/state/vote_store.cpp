@@ -209,6 +209,12 @@ void VoteStore::apply_write(const PendingWrite& write) {
   FIRMDB_ASSERT(timestamp >= row.timestamp);
   const ByteView old_row = row.get_latest_row();
   const ByteView new_row = apply_operation(old_row, write.operation, row_scratch_);
+  if (!write.operation.returned_columns.empty()) {
+    const BlockHeader& header = write.vote->vote.header;
+    ReturnedValues& values = returned_values_.find_or_insert(header.id);
+    values.criticality = header.criticality;
+    values.add_row(write.logged->slot, write.operation, new_row, scratch_);
+  }
   if (old_row.empty() && new_row.empty()) {
     if (rows_.sensors.find_table(write.operation.key) != nullptr) {
       // Like a sample, it is no change of the stream. The version tells the leader of the delete.

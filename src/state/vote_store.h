@@ -6,6 +6,7 @@
 
 #include "state/block_map.h"
 #include "state/record_ring.h"
+#include "state/returned_values.h"
 #include "state/row_store.h"
 
 namespace firmdb::state {
@@ -63,6 +64,7 @@ class VoteStore {
   void stamp_hold_offs(WallTime time);
 
   Map& get_map() { return blocks_; }
+  BlockMap<ReturnedValues>& get_returned_values() { return returned_values_; }
 
  private:
   struct PendingWrite {
@@ -82,6 +84,7 @@ class VoteStore {
   RowStore& rows_;
   RecordRing& changes_;
   Map blocks_;
+  BlockMap<ReturnedValues> returned_values_;
   std::vector<VotedBlock*> finished_blocks_;
   /// Empty between log entries.
   std::vector<RowEntry*> unstamped_hold_offs_;

@@ -24,6 +24,7 @@ Coordinator::Coordinator(site::LeaderContext& context, const CatalogCache& catal
       listener_(listener),
       execution_({context, catalogs, firings, *this, admission_, decider_}) {
   decider_.inherit_blocks();
+  results_.inherit_results([this](const state::AttemptHeader& header) { inherit_attempt(header); });
   context_.state.firings.visit_all([&](const state::Firing& firing) {
     if (get_home_shard(firing.id) == context_.get_shard()) {
       context_.node.metrics.increment(Counter::kInheritedFirings);
@@ -382,7 +383,7 @@ void Coordinator::resend_to_shard(ShardId shard) {
 MonotonicTime Coordinator::poll() {
   const MonotonicTime backlog_time = admission_.poll();
   const MonotonicTime decider_time = decider_.poll();
-  return std::min({backlog_time, decider_time, execution_.poll()});
+  return std::min({backlog_time, decider_time, execution_.poll(), results_.poll()});
 }
 
 }  // namespace firmdb::txn

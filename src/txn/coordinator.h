@@ -5,6 +5,7 @@
 
 #include "sched/restart_budget.h"
 #include "txn/execution.h"
+#include "txn/result_collector.h"
 
 namespace firmdb::txn {
 
@@ -16,6 +17,8 @@ class ClientListener {
   /// The result is `transaction.attempt.run->result`.
   virtual void on_statement_done(Transaction& transaction) = 0;
   virtual void on_decision(const Transaction& transaction, Decision decision, bool is_logged) = 0;
+  /// Its commit is logged, but on_decision() waits for values that `decision` lacks.
+  virtual void on_incomplete_commit(const Transaction& transaction, Decision decision) = 0;
 };
 
 class Coordinator final : private DeciderListener {
@@ -27,6 +30,7 @@ class Coordinator final : private DeciderListener {
   Admission& get_admission() { return admission_; }
   Execution& get_execution() { return execution_; }
   Decider& get_decider() { return decider_; }
+  ResultCollector& get_results() { return results_; }
   [[nodiscard]] const FiringBacklog& get_backlog() const { return admission_.get_backlog(); }
 
   /// Starts a firing that is logged, or whose record is appended.
@@ -138,6 +142,12 @@ class Coordinator final : private DeciderListener {
   Decider decider_{context_, context_.state.home_blocks, context_.load, *this};
   Admission admission_{context_, *this, execution_};
   Execution execution_;
+  ResultCollector results_{context_, [this](const TransactionId& id, Decision decision) {
+                             if (const Transaction* owner = find_transaction(id);
+                                 owner != nullptr && owner->client) {
+                               listener_.on_incomplete_commit(*owner, std::move(decision));
+                             }
+                           }};
 };
 
 }  // namespace firmdb::txn

@@ -166,7 +166,8 @@ program::ExecutionContext Execution::make_execution_context(const Transaction& t
       .newer_catalog =
           transaction.catalog != catalogs_.get_latest() ? catalogs_.get_latest() : nullptr,
       .skipped_sites = transaction.skipped_sites,
-      .shard_counts = context_.node.shard_counts};
+      .shard_counts = context_.node.shard_counts,
+      .can_return_late = transaction.client != nullptr};
   if (run != nullptr) {
     execution.newer_validities = run->newer_validities;
     execution.latest_event_time = run->latest_event_time;
@@ -269,6 +270,9 @@ bool Execution::try_run_template(Transaction& transaction) {
     return false;
   }
   static const program::Effects kNoEffects;
+  if (transaction.client || !writes_.result.columns.empty()) {
+    transaction.attempt.get_run().result = std::exchange(writes_.result, {});
+  }
   begin_commit(transaction, kNoEffects);
   return true;
 }

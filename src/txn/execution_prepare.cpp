@@ -375,6 +375,7 @@ bool Execution::check_freshness(Transaction& transaction, const program::Effects
 bool Execution::build_completion(Transaction& transaction, WallTime data_deadline) {
   Run& run = transaction.attempt.get_run();
   state::Completion& completion = run.completion;
+  completion.returned_cell_count = writes_.returned.cell_count;
   completion.batches.clear();
   completion.unpacked_children = firings_.make_children(
       transaction, std::min(data_deadline, transaction.lineage.data_deadline), writes_.parts,

@@ -9,6 +9,9 @@ namespace {
 constexpr std::size_t kTypicalSlotCount = 16;
 constexpr std::size_t kTypicalParticipantCount = 8;
 constexpr std::size_t kInitialBufferBytes = 1000;
+/// Returned text is seldom near its bound, so that only limits a block's values to 32 times its
+/// size.
+constexpr std::size_t kReturnedBytesDivisor = 32;
 
 void append_bytes(Bytes& buffer, ByteView bytes) {
   if (buffer.empty()) {
@@ -58,7 +61,8 @@ Slot OpenBlock::add_slot(Transaction& owner, const AttemptPlan& plan,
                encode_temporary(state::HomeSlot{slot_header.transaction, slot_header.deadline,
                                                 plan.timeline, plan.completion},
                                 scratch));
-  byte_count += scratch.size() + writes.bytes.size();
+  byte_count +=
+      scratch.size() + writes.bytes.size() + (writes.returned.max_bytes / kReturnedBytesDivisor);
   const std::size_t header_bytes = encode_temporary(slot_header, scratch).size();
   for (const program::WriteSet::Part& part : writes.parts) {
     Participant* participant = find_participant(part.shard);

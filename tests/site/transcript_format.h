@@ -7,6 +7,8 @@
 #include <boost/core/demangle.hpp>
 
 #include "site/messages.h"
+#include "state/returned_values.h"
+#include "state/row_edit.h"
 
 namespace firmdb::site {
 
@@ -95,6 +97,13 @@ struct LineFormatter {
   std::string operator()(const Resolve& body) const { return (*this)(body.resolution); }
   std::string operator()(const Resolved& body) const {
     return "Resolved" + format_list(body.blocks, format_slots);
+  }
+  std::string operator()(const Returned& body) const {
+    std::string text = "Returned " + format_slots({body.block, body.slots});
+    state::visit_cells(body.cells, [&](const state::ReturnedCell& cell, ByteView) {
+      text += fmt::format(" {}", state::decode_integer(cell.value).value());
+    });
+    return text;
   }
   std::string operator()(const Inquire& body) const {
     return "Inquire" + format_list(body.blocks, format_slots);

@@ -20,7 +20,7 @@ class CountingSource : public program::ReadSource {
 
 struct TemplateComparison {
   bool is_template_used = false;
-  /// The interpreter completed with nothing but writes and guards.
+  /// The interpreter completed with nothing but writes, guards and a result.
   bool is_write_only = false;
   std::size_t guard_count = 0;
   std::size_t step_count = 0;
@@ -38,8 +38,7 @@ inline TemplateComparison compare_template(const program::Program& procedure, co
       run_write_template(procedure, arguments, context, is_unconditional, actual),
       outcome.status == program::ExecutionStatus::kCompleted && source.read_count == 0 &&
           effects.triggers.empty() && effects.deferred.empty() && !effects.inline_criticality &&
-          !effects.inline_deadline && outcome.result.rows.empty() &&
-          outcome.result.affected_row_count == 0,
+          !effects.inline_deadline,
       effects.guards.size(), outcome.step_count};
   if (!comparison.is_template_used) {
     return comparison;
@@ -48,6 +47,8 @@ inline TemplateComparison compare_template(const program::Program& procedure, co
   program::WriteSet expected;
   split_effects(effects, context.get_shard_map(), is_unconditional, expected);
   EXPECT_EQ(encode_bytes(actual.parts), encode_bytes(expected.parts));
+  EXPECT_EQ(encode_bytes(actual.result), encode_bytes(outcome.result));
+  EXPECT_EQ(encode_bytes(actual.returned), encode_bytes(expected.returned));
   EXPECT_EQ(actual.bytes.get_view(), expected.bytes.get_view());
   for (std::uint32_t index = 0; index < effects.guards.size(); ++index) {
     const Error error = get_template_guard_error(procedure, index);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "program/double_rank.h"
 #include "program/paged_scan.h"
 #include "program/value_text.h"
 
@@ -85,7 +86,11 @@ std::optional<bool> evaluate_guard(const TestDatabase::Rows& rows, const program
       return std::nullopt;
     }
     if (term.coefficient != 0) {
-      sum += __int128_t{term.coefficient} * std::get<std::int64_t>(row->second[term.column]);
+      const Value& cell = row->second[term.column];
+      const auto* real = std::get_if<double>(&cell);
+      EXPECT_TRUE(real == nullptr || guard.terms.size() == 1);
+      sum += __int128_t{term.coefficient} *
+             (real != nullptr ? program::to_rank(*real) : std::get<std::int64_t>(cell));
     }
   }
   return sum >= 0;
@@ -94,7 +99,11 @@ std::optional<bool> evaluate_guard(const TestDatabase::Rows& rows, const program
 /// Returns false on overflow.
 bool try_assign(const program::Assignment& assignment, Value& cell) {
   const AssignmentKind kind = assignment.kind;
-  if (kind == AssignmentKind::kSet || (kind >= AssignmentKind::kMin && cell == Value())) {
+  if (kind == AssignmentKind::kAddDouble) {
+    if (auto* real = std::get_if<double>(&cell)) {
+      *real += std::get<double>(assignment.operand);
+    }
+  } else if (kind == AssignmentKind::kSet || (kind >= AssignmentKind::kMin && cell == Value())) {
     cell = assignment.operand;
   } else if (kind >= AssignmentKind::kMin) {
     cell = kind == AssignmentKind::kMin ? std::min(cell, assignment.operand)
@@ -105,6 +114,22 @@ bool try_assign(const program::Assignment& assignment, Value& cell) {
            (kind != AssignmentKind::kAdd32 || std::in_range<std::int32_t>(*number));
   }
   return true;
+}
+
+void fill_returned_cells(const TestDatabase::Rows& rows, Transaction& transaction) {
+  ResultSet& result = transaction.outcome.result;
+  std::uint32_t cell_count = 0;
+  for (const program::Write& write : transaction.effects.writes) {
+    const auto row = rows.find({write.site, write.key});
+    for (ByteReader reader(write.returned_columns); !reader.is_at_end(); ++cell_count) {
+      program::ReturnedColumn returned;
+      decode_from(reader, returned);
+      result.rows.at(returned.cell_index / result.columns.size())
+          .at(returned.cell_index % result.columns.size()) =
+          row != rows.end() ? row->second.at(returned.column) : Value();
+    }
+  }
+  EXPECT_EQ(cell_count, transaction.effects.returned.cell_count);
 }
 
 }  // namespace
@@ -163,7 +188,9 @@ Transaction TestDatabase::run_statement(std::string_view statement, const Row& a
 }
 
 Transaction TestDatabase::run_transaction(std::string_view statement, const Row& arguments) {
+  context.can_return_late = true;
   Transaction transaction = run_statement(statement, arguments);
+  context.can_return_late = false;
   if (transaction.outcome.status == ExecutionStatus::kCompleted && !try_commit(transaction)) {
     EXPECT_TRUE(std::exchange(context.use_intents, false));
     transaction = run_statement(statement, arguments);
@@ -199,6 +226,7 @@ bool TestDatabase::try_commit(Transaction& transaction) {
     }
   }
   rows = std::move(next);
+  fill_returned_cells(rows, transaction);
   return true;
 }
 

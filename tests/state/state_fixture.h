@@ -11,6 +11,8 @@ struct TestWrite {
   /// nullopt: the row is only guarded.
   std::optional<program::AssignmentKind> kind = program::AssignmentKind::kSet;
   std::int64_t operand = 0;
+  /// The row's column is the first cell of the result.
+  bool is_returned = false;
 };
 
 struct TestSlot {
@@ -34,6 +36,8 @@ inline Bytes encode_slots(const std::vector<TestSlot>& slots) {
         operation.kind = program::WriteKind::kUpdate;
         operation.payload = payloads.emplace_back(
             encode_bytes(std::vector{program::Assignment{0, *write.kind, write.operand}}));
+        operation.returned_columns = payloads.emplace_back(
+            write.is_returned ? encode_bytes(program::ReturnedColumn()) : Bytes());
       }
     }
     if (slot.guard) {
