@@ -28,19 +28,20 @@ Context::Context(NodeId node, ReplicaIndex replica_count, const ReplicaOptions& 
       store(log_store),
       log(log_store, options.max_cached_log_bytes),
       health(options),
-      site_(node.site),
+      shard_(node.get_shard()),
       network_(network),
       random_(random_seed),
       token_(draw_nonce()),
       restart_epoch_(draw_nonce()) {}
 
 std::size_t Context::get_backlog_bytes(ReplicaIndex peer) const {
-  return network_.get_backlog_bytes(to_peer_id({site_, peer}));
+  return network_.get_backlog_bytes(to_peer_id(make_node_id(shard_, peer)));
 }
 
 void Context::record_round_trip(ReplicaIndex peer, Duration sample, Duration peer_max_round_trip) {
   const Duration least_sample = std::min(sample, round_trips_[peer].value_or(sample));
-  round_trips_[peer] = network_.get_round_trip(to_peer_id({site_, peer})).value_or(least_sample);
+  round_trips_[peer] =
+      network_.get_round_trip(to_peer_id(make_node_id(shard_, peer))).value_or(least_sample);
   const Duration base = base_round_trips_[peer].value_or(sample);
   base_round_trips_[peer] = std::min(sample, base + (base / 4) + std::chrono::microseconds(10));
   max_round_trip_ = **std::max_element(round_trips_.begin(), round_trips_.end());

@@ -48,7 +48,7 @@ class Context {
                                      .site_incarnation = log.get_site_incarnation(),
                                      .file_state = log.get_reported_file_state(kIsProbe)});
     encode_alternative<MessageBody>(buffer_, body);
-    network_.send_message(to_peer_id({site_, peer}), buffer_.get_view(), send_options);
+    network_.send_message(to_peer_id(make_node_id(shard_, peer)), buffer_.get_view(), send_options);
     ++counters.sent_messages;
   }
   [[nodiscard]] std::size_t get_backlog_bytes(ReplicaIndex peer) const;
@@ -115,7 +115,7 @@ class Context {
   RunningTime next_poll;
 
  private:
-  SiteId site_;
+  ShardId shard_;
   Network& network_;
   std::mt19937_64 random_;
   ByteWriter buffer_;
