@@ -9,7 +9,7 @@ using ErrorCallback = Callback<std::optional<Error>>;
 class SimulatedClient final : public Client {
  public:
   SimulatedClient(sim::Cluster& cluster, SimulatedThread& thread, SiteId home_site)
-      : site_count_(cluster.get_site_count()),
+      : topology_(cluster.get_world().topology),
         thread_(thread),
         process_(cluster.add_client(home_site)) {}
 
@@ -82,13 +82,14 @@ class SimulatedClient final : public Client {
   void drop_cursor(SiteId site, std::string cursor, ErrorCallback callback) override {
     run_request(&ClientCore::update_cursor, callback, site, cursor, std::nullopt);
   }
-  void get_node_status(SiteId site, std::uint8_t replica,
-                       Callback<Result<NodeStatus>> callback) override {
-    run_request(&ClientCore::get_node_status, callback, NodeId{site, replica});
+  void get_shard_status(SiteId site, ShardIndex shard_index, std::uint8_t replica,
+                        Callback<Result<NodeStatus>> callback) override {
+    run_request(&ClientCore::get_node_status, callback, NodeId{site, replica, shard_index});
   }
-  void transfer_leadership(SiteId site, std::optional<std::uint8_t> target,
-                           ErrorCallback callback) override {
-    run_request(&ClientCore::transfer_leadership, callback, site, target);
+  void transfer_shard_leadership(SiteId site, ShardIndex shard_index,
+                                 std::optional<std::uint8_t> target,
+                                 ErrorCallback callback) override {
+    run_request(&ClientCore::transfer_leadership, callback, site, shard_index, target);
   }
   void mark_restored(SiteId site, Timestamp backup_timestamp, ErrorCallback callback) override {
     run_request(&ClientCore::mark_restored, callback, site, backup_timestamp);
@@ -106,7 +107,10 @@ class SimulatedClient final : public Client {
     run_request(&ClientCore::describe_snapshot, callback, request);
   }
 
-  [[nodiscard]] SiteId get_site_count() const override { return site_count_; }
+  [[nodiscard]] SiteId get_site_count() const override { return topology_.get_site_count(); }
+  [[nodiscard]] ShardIndex get_shard_count(SiteId site) const override {
+    return topology_.get_shard_count(site);
+  }
   [[nodiscard]] SiteId get_home_site() const override { return process_.get_home(); }
   [[nodiscard]] WallTime get_site_time() const override {
     const Instant now = process_.get_process().read_clocks();
@@ -156,7 +160,7 @@ class SimulatedClient final : public Client {
     return stream;
   }
 
-  const SiteId site_count_;
+  const Topology& topology_;
   SimulatedThread& thread_;
   sim::ClientProcess& process_;
 };

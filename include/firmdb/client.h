@@ -43,8 +43,8 @@ struct ClientOptions {
   std::string acting_role;
   /// nullptr: the client starts its own thread.
   std::shared_ptr<IoThread> io_thread;
-  /// How long connect() waits for the home site's leader. With 0 it does not wait, and transactions
-  /// are refused until a leader has answered.
+  /// How long connect() waits for a leader of the home site. With 0 it does not wait, and
+  /// transactions are refused until a leader has answered.
   Duration connect_timeout = std::chrono::seconds(10);
   /// Timeout of the operations that are not transactions.
   Duration request_timeout = std::chrono::seconds(10);
@@ -121,11 +121,20 @@ class Client {
   virtual void drop_cursor(SiteId site, std::string cursor,
                            Callback<std::optional<Error>> callback) = 0;
 
-  virtual void get_node_status(SiteId site, std::uint8_t replica,
-                               Callback<Result<NodeStatus>> callback) = 0;
+  virtual void get_shard_status(SiteId site, ShardIndex shard_index, std::uint8_t replica,
+                                Callback<Result<NodeStatus>> callback) = 0;
   /// Succeeds when the handover starts. `target` nullopt: the most up-to-date follower.
-  virtual void transfer_leadership(SiteId site, std::optional<std::uint8_t> target,
-                                   Callback<std::optional<Error>> callback) = 0;
+  virtual void transfer_shard_leadership(SiteId site, ShardIndex shard_index,
+                                         std::optional<std::uint8_t> target,
+                                         Callback<std::optional<Error>> callback) = 0;
+  /// These two address the first shard of `site`.
+  void get_node_status(SiteId site, std::uint8_t replica, Callback<Result<NodeStatus>> callback) {
+    get_shard_status(site, 0, replica, std::move(callback));
+  }
+  void transfer_leadership(SiteId site, std::optional<std::uint8_t> target,
+                           Callback<std::optional<Error>> callback) {
+    transfer_shard_leadership(site, 0, target, std::move(callback));
+  }
   /// For administrators. Tells `site` that it receives the backup of `backup_timestamp`, so that
   /// get_outcome() does not report the transactions in that backup as having had no effect.
   virtual void mark_restored(SiteId site, Timestamp backup_timestamp,
@@ -142,6 +151,8 @@ class Client {
                                  Callback<Result<SnapshotState>> callback) = 0;
 
   [[nodiscard]] virtual SiteId get_site_count() const = 0;
+  /// 0 if `site` does not exist.
+  [[nodiscard]] virtual ShardIndex get_shard_count(SiteId site) const = 0;
   [[nodiscard]] virtual SiteId get_home_site() const = 0;
   /// An estimate of the home site's clock, which deadlines and freshness refer to.
   [[nodiscard]] virtual WallTime get_site_time() const = 0;

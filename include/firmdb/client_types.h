@@ -32,6 +32,9 @@ struct TransactionOptions {
   /// If not 0, identifies the tables and procedures that a SQL session described its statement
   /// with. A site that has others refuses the transaction with Reason::kCatalogChanged.
   std::uint64_t schema_digest = 0;
+  /// The shard of the home site that should coordinate the transaction, modulo their count; best is
+  /// the one with its rows. Another takes over while it has no leader. nullopt: each in turn.
+  std::optional<ShardIndex> home_shard;
 };
 
 struct TransactionResult {
@@ -123,9 +126,10 @@ struct SnapshotRequest {
   Timestamp timestamp{};
   /// 0, or SnapshotState::page_end.
   std::uint64_t after_arming_sequence = 0;
+  ShardIndex shard_index = 0;
 };
 
-/// What a backup needs of a site besides its rows. Only `timestamp` and the rows are versioned, so
+/// What a backup needs of a shard besides its rows. Only `timestamp` and the rows are versioned, so
 /// the other fields hold for the snapshot only if they are equal before and after its timestamp.
 struct SnapshotState {
   /// Of a rule's changes, the one with the greatest `changed_at` and `origin_site` applies.
@@ -151,6 +155,8 @@ struct SnapshotState {
   /// backward step, both differ from `timestamp`.
   WallTime site_time;
   WallTime steady_time;
+  /// By site and shard index. `incarnations` has only those of the first shards.
+  std::vector<std::vector<std::uint32_t>> shard_incarnations;
 };
 
 struct NodeStatus {
@@ -190,12 +196,16 @@ struct NodeStatus {
 
 enum class StreamId : std::uint64_t {};
 
+/// For each shard of a site, the next sequence number of its own stream.
+using StreamPosition = std::vector<std::uint64_t>;
+
 struct StreamOptions {
   /// nullopt: the home site.
   std::optional<SiteId> site;
   /// To resume, pass the last processed sequence number plus 1. A number from another stream, site
   /// or cluster fails with Reason::kInvalidRequest. 0: the stream's first record. nullopt: the end
-  /// of the stream at the first on_live().
+  /// of the stream at the first on_live(). Other numbers fail once several shards of the site have
+  /// records in the stream.
   std::optional<std::uint64_t> start_sequence;
   /// If not empty, the stream resumes at the site's stored cursor of this name, which
   /// Client::acknowledge_cursor() advances. `start_sequence` only positions a new cursor.
@@ -203,6 +213,9 @@ struct StreamOptions {
   /// For a `cursor` of the change stream: the tables whose changes it delivers and retains. They
   /// replace those of its earlier subscriptions. Empty: all that the role may read.
   std::vector<std::string> tables;
+  /// If not empty, the stream resumes at this value of StreamHandler::on_position(), whatever
+  /// `start_sequence` is and wherever `cursor` is.
+  StreamPosition start_position;
 };
 
 /// Receives each record of one site's stream once and in order, across leader changes. Any of the
@@ -218,6 +231,8 @@ struct StreamHandler {
   std::function<void()> on_silence;
   /// The subscription was rejected or the client was closed. No call follows.
   std::function<void(const Error& error)> on_error;
+  /// Precedes each on_record(), on_gap() and on_live() with the position after that event.
+  std::function<void(const StreamPosition& position)> on_position;
 };
 
 inline constexpr Duration kStreamSilenceTimeout = std::chrono::milliseconds(200);

@@ -29,7 +29,7 @@ struct StreamSilence {};
 template <typename Record>
 class StreamReader {
  public:
-  /// One for each function of StreamHandler.
+  /// One for each function of StreamHandler but on_position().
   using Event = std::variant<StreamRecord<Record>, StreamGap, StreamLive, StreamSilence, Error>;
   static constexpr std::size_t kMaxQueuedEvents = 16'384;
 
@@ -62,17 +62,16 @@ class StreamReader {
     std::condition_variable has_events;
     std::deque<Event> events;
     std::optional<StreamId> stream;
-    /// The sequence number after the last queued event.
-    std::optional<std::uint64_t> next_sequence;
+    /// After the last queued event. Only the I/O thread uses it until `is_suspended` is set.
+    StreamPosition position;
     bool is_suspended = false;
 
-    void push_event(Event&& event, std::optional<std::uint64_t> sequence_after = std::nullopt) {
+    void push_event(Event&& event) {
       const std::lock_guard lock(mutex);
       if (is_suspended) {
         return;
       }
       events.push_back(std::move(event));
-      next_sequence = sequence_after ? sequence_after : next_sequence;
       is_suspended = events.size() >= kMaxQueuedEvents;
       if (is_suspended && stream) {
         client->cancel_stream(*stream);
@@ -86,8 +85,8 @@ class StreamReader {
     queue_->has_events.wait_for(lock, timeout, [&] { return !queue_->events.empty(); });
     events_.swap(queue_->events);
     if (queue_->is_suspended) {
-      if (queue_->next_sequence) {
-        options_ = {options_.site, queue_->next_sequence};
+      if (!queue_->position.empty()) {
+        options_.start_position = queue_->position;
       }
       lock.unlock();
       client_.cancel_stream(*queue_->stream);
@@ -100,14 +99,19 @@ class StreamReader {
     queue->client = &client_;
     StreamHandler<Record> handler{
         [queue](std::uint64_t sequence, Record&& record) {
-          queue->push_event(StreamRecord<Record>{sequence, std::move(record)}, sequence + 1);
+          queue->push_event(StreamRecord<Record>{sequence, std::move(record)});
         },
         [queue](std::uint64_t first, std::uint64_t count) {
-          queue->push_event(StreamGap{first, count}, first + count);
+          queue->push_event(StreamGap{first, count});
         },
-        [queue](std::uint64_t next) { queue->push_event(StreamLive{next}, next); },
+        [queue](std::uint64_t next) { queue->push_event(StreamLive{next}); },
         [queue] { queue->push_event(StreamSilence{}); },
-        [queue](const Error& error) { queue->push_event(error); }};
+        [queue](const Error& error) { queue->push_event(error); },
+        [queue](const StreamPosition& position) {
+          if (!queue->is_suspended) {
+            queue->position = position;
+          }
+        }};
     const std::lock_guard lock(queue->mutex);
     if constexpr (std::is_same_v<Record, Outcome>) {
       queue->stream = client_.follow_outcomes(options_, std::move(handler));

@@ -6,10 +6,10 @@
 
 #include "client/catalog_fetch.h"
 #include "client/definitions.h"
+#include "client/home_shards.h"
 #include "client/publisher.h"
-#include "client/site_clock.h"
+#include "client/site_scan.h"
 #include "client/stream_table.h"
-#include "client/transaction_table.h"
 #include "protocol/forwarding.h"
 
 namespace firmdb::client {
@@ -23,25 +23,6 @@ constexpr Duration kMinClockCorrection = std::chrono::milliseconds(1);
 constexpr Duration kMaxAnnouncementDelay = std::chrono::milliseconds(20);
 /// Spreads the Hellos of all clients after a step.
 constexpr Duration kMaxClockRefinementDelay = std::chrono::seconds(1);
-
-Result<ScanPage> to_scan_page(protocol::ScanReply& reply) {
-  if (reply.error) {
-    return std::move(*reply.error);
-  }
-  ScanPage page{.timestamp = reply.timestamp,
-                .next_key = std::move(reply.next_key),
-                .table_id = reply.table_id,
-                .site_count = reply.site_count};
-  page.rows.reserve(reply.rows.size());
-  for (const program::EncodedRow& encoded : reply.rows) {
-    std::optional<Row> row = decode_bytes<Row>(encoded);
-    if (!row) {
-      return Error{Reason::kDataError, "the scan reply has a malformed row"};
-    }
-    page.rows.push_back(std::move(*row));
-  }
-  return page;
-}
 
 NodeStatus to_node_status(protocol::StatusReply& reply, protocol::Term term) {
   return {std::move(reply.role),         static_cast<std::uint32_t>(term),
@@ -64,9 +45,11 @@ class Core final : public ClientCore {
     const MonotonicTime start =
         options.start_time ? std::chrono::time_point_cast<Duration>(*options.start_time) : now;
     const MonotonicTime deadline = start + std::clamp(options.timeout, Duration{}, 2 * kMaxTimeout);
-    const std::optional<WallTime> site_deadline = clock_.get_steady_time(deadline);
     const std::uint64_t nonce = next_nonce_.fetch_add(1, std::memory_order_relaxed);
-    return {.id = TransactionId::make_for_client(home_, nonce, site_deadline.value_or(WallTime{})),
+    const HomeShard& home = homes_.select_shard(options.home_shard ? *options.home_shard : nonce);
+    const std::optional<WallTime> site_deadline = home.clock.get_steady_time(deadline);
+    return {.id = TransactionId::make_for_client(home_, nonce, site_deadline.value_or(WallTime{}),
+                                                 get_shard_index(home.id)),
             .deadline = deadline,
             .criticality = options.criticality,
             .is_read_only = options.is_read_only,
@@ -78,38 +61,40 @@ class Core final : public ClientCore {
   void call_procedure(const TransactionTicket& ticket, std::string procedure, Row arguments,
                       Callback<TransactionResult> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    transactions_.submit_transaction(ticket, ExecuteMode::kCall, std::move(procedure),
-                                     std::move(arguments), std::move(callback));
+    homes_.get_transactions(ticket.id).submit_transaction(
+        ticket, ExecuteMode::kCall, std::move(procedure), std::move(arguments),
+        std::move(callback));
   }
 
   void execute_sql(const TransactionTicket& ticket, std::string statement, Row parameters,
                    Callback<TransactionResult> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    transactions_.submit_transaction(ticket, ExecuteMode::kAutocommit, std::move(statement),
-                                     std::move(parameters), std::move(callback));
+    homes_.get_transactions(ticket.id).submit_transaction(
+        ticket, ExecuteMode::kAutocommit, std::move(statement), std::move(parameters),
+        std::move(callback));
   }
 
   void begin_transaction(const TransactionTicket& ticket, Callback<TransactionResult> callback,
                          Instant now) override {
     context_.set_time(now.monotonic);
-    transactions_.begin_transaction(ticket, std::move(callback));
+    homes_.get_transactions(ticket.id).begin_transaction(ticket, std::move(callback));
   }
 
   void execute_statement(TransactionId id, std::string statement, Row parameters,
                          Callback<Result<ResultSet>> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    transactions_.execute_statement(id, std::move(statement), std::move(parameters),
-                                    std::move(callback));
+    homes_.get_transactions(id).execute_statement(id, std::move(statement), std::move(parameters),
+                                                  std::move(callback));
   }
 
   void commit_transaction(TransactionId id, Instant now) override {
     context_.set_time(now.monotonic);
-    transactions_.end_transaction(id, ExecuteMode::kCommit);
+    homes_.get_transactions(id).end_transaction(id, ExecuteMode::kCommit);
   }
 
   void rollback_transaction(TransactionId id, Instant now) override {
     context_.set_time(now.monotonic);
-    transactions_.end_transaction(id, ExecuteMode::kRollback);
+    homes_.get_transactions(id).end_transaction(id, ExecuteMode::kRollback);
   }
 
   void publish_readings(std::string table, std::vector<Row> rows, Callback<PublishResult> callback,
@@ -127,13 +112,20 @@ class Core final : public ClientCore {
 
   void get_outcome(TransactionId id, Callback<Result<Outcome>> callback, Instant now) override {
     context_.set_time(now.monotonic);
+    const auto shard = find_shard(id.get_home(), id.get_home_shard_index(), callback);
+    if (!shard) {
+      return;
+    }
+    const HomeShard* const home = homes_.find_shard(*shard);
     requests_.submit_request<protocol::OutcomeReply>(
-        {.site = id.get_home()},
-        protocol::GetOutcome{
-            .id = id, .is_closed = has_created(id, next_nonce_) && !transactions_.is_open(id)},
-        adapt_callback(std::move(callback), [this, id](protocol::OutcomeReply& reply) {
+        {.shard = *shard},
+        protocol::GetOutcome{.id = id,
+                             .is_closed = home != nullptr && has_created(id, get_ticket_count()) &&
+                                          !home->transactions.is_open(id)},
+        adapt_callback(std::move(callback), [this, id, home](protocol::OutcomeReply& reply) {
           Decision& decision = reply.outcome.decision;
-          if (decision.error.reason == Reason::kNoEffect && has_created(id, history_nonce_)) {
+          if (decision.error.reason == Reason::kNoEffect && home != nullptr &&
+              has_created(id, home->lost_ticket_count)) {
             decision = {Status::kOutcomeUnknown,
                         {Reason::kNotRetained,
                          "the site has been erased or restored since the transaction started"}};
@@ -166,62 +158,70 @@ class Core final : public ClientCore {
 
   void scan_table(ScanRequest request, Callback<Result<ScanPage>> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    requests_.submit_request<protocol::ScanReply>(
-        {.site = request.site},
-        protocol::Scan{.table = std::move(request.table),
-                       .timestamp = request.timestamp,
-                       .start_key = std::move(request.start_key),
-                       .table_id = request.table_id,
-                       .min_timestamp = transactions_.get_min_timestamp()},
-        adapt_callback(std::move(callback), to_scan_page));
+    if (find_shard(request.site, 0, callback)) {
+      scan_site(context_, requests_, std::move(request), std::move(callback));
+    }
   }
 
   void describe_snapshot(SnapshotRequest request, Callback<Result<SnapshotState>> callback,
                          Instant now) override {
     context_.set_time(now.monotonic);
-    requests_.submit_request<protocol::SnapshotReply>(
-        {.site = request.site},
-        protocol::DescribeSnapshot{.timestamp = request.timestamp,
-                                   .after_arming_sequence = request.after_arming_sequence},
-        adapt_callback(std::move(callback), [](protocol::SnapshotReply& reply) {
-          return reply.error ? Result<SnapshotState>(std::move(*reply.error))
-                             : std::move(reply.state);
-        }));
+    if (const auto shard = find_shard(request.site, request.shard_index, callback)) {
+      requests_.submit_request<protocol::SnapshotReply>(
+          {.shard = *shard},
+          protocol::DescribeSnapshot{.timestamp = request.timestamp,
+                                     .after_arming_sequence = request.after_arming_sequence},
+          adapt_callback(std::move(callback), [](protocol::SnapshotReply& reply) {
+            return reply.error ? Result<SnapshotState>(std::move(*reply.error))
+                               : std::move(reply.state);
+          }));
+    }
   }
 
   void get_node_status(NodeId node, Callback<Result<NodeStatus>> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    requests_.submit_request<protocol::StatusReply>(
-        {.site = node.site, .replica = node.replica}, protocol::GetStatus{},
-        adapt_callback(std::move(callback), [this, node](protocol::StatusReply& reply) {
-          return to_node_status(reply,
-                                context_.use_session(node.site).get_replica_term(node.replica));
-        }));
+    if (const auto shard = find_shard(node.site, node.shard_index, callback)) {
+      requests_.submit_request<protocol::StatusReply>(
+          {.shard = *shard, .replica = node.replica}, protocol::GetStatus{},
+          adapt_callback(std::move(callback), [this, node](protocol::StatusReply& reply) {
+            return to_node_status(
+                reply, context_.use_session(node.get_shard()).get_replica_term(node.replica));
+          }));
+    }
   }
 
-  void transfer_leadership(SiteId site, std::optional<ReplicaIndex> target,
+  void transfer_leadership(SiteId site, ShardIndex shard_index, std::optional<ReplicaIndex> target,
                            Callback<std::optional<Error>> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    submit_command({.site = site, .priority = kControlPriority, .ends_term = !target},
-                   protocol::TransferLeadership{.target = target}, std::move(callback));
+    if (const auto shard = find_shard(site, shard_index, callback)) {
+      requests_.submit_command(
+          {.shard = *shard, .priority = kControlPriority, .ends_term = !target},
+          protocol::TransferLeadership{.target = target}, std::move(callback));
+    }
   }
 
   void mark_restored(SiteId site, Timestamp backup_timestamp,
                      Callback<std::optional<Error>> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    submit_command({.site = site},
-                   protocol::MarkRestored{.backup_timestamp = backup_timestamp,
-                                          .min_catalog_version = context_.get_catalog_version()},
-                   std::move(callback));
+    if (find_shard(site, 0, callback)) {
+      requests_.submit_site_command(
+          site, 0,
+          protocol::MarkRestored{.backup_timestamp = backup_timestamp,
+                                 .min_catalog_version = context_.get_catalog_version()},
+          std::move(callback));
+    }
   }
 
   void restore_episodes(SiteId site, std::vector<Row> rows, Callback<std::optional<Error>> callback,
                         Instant now) override {
     context_.set_time(now.monotonic);
-    submit_command({.site = site},
-                   protocol::RestoreEpisodes{.rows = std::move(rows),
-                                             .min_catalog_version = context_.get_catalog_version()},
-                   std::move(callback));
+    if (find_shard(site, 0, callback)) {
+      requests_.submit_site_command(
+          site, 0,
+          protocol::RestoreEpisodes{.rows = std::move(rows),
+                                    .min_catalog_version = context_.get_catalog_version()},
+          std::move(callback));
+    }
   }
 
   StreamId create_stream_id() override { return StreamId{requests_.create_request_id()}; }
@@ -246,21 +246,18 @@ class Core final : public ClientCore {
   void update_cursor(SiteId site, std::string cursor, std::optional<std::uint64_t> sequence,
                      Callback<std::optional<Error>> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    if (std::optional<Error> error =
-            sequence ? streams_.check_acknowledgement(site, cursor) : std::nullopt) {
-      context_.defer_callback(std::move(callback), std::move(error));
-      return;
+    if (find_shard(site, 0, callback)) {
+      streams_.update_cursor(site, cursor, sequence, std::move(callback));
     }
-    submit_command({.site = site, .priority = kCompletionPriority},
-                   protocol::UpdateCursor{.name = std::move(cursor), .sequence = sequence},
-                   std::move(callback));
   }
 
   void close(Instant now) override {
     context_.set_time(now.monotonic);
     publisher_.close();
     context_.set_closed();
-    transactions_.close();
+    for (HomeShard& home : homes_) {
+      home.transactions.close();
+    }
     requests_.close();
     streams_.close();
     context_.defer_callback(std::exchange(connect_callback_, nullptr), make_closed_error());
@@ -276,7 +273,7 @@ class Core final : public ClientCore {
   }
 
   [[nodiscard]] std::optional<WallTime> get_site_time(MonotonicTime now) const override {
-    return clock_.get_site_time(now);
+    return homes_.select_shard(0).clock.get_site_time(now);
   }
 
   [[nodiscard]] std::uint64_t get_catalog_version() const override {
@@ -290,20 +287,20 @@ class Core final : public ClientCore {
   [[nodiscard]] LayoutReport get_layout_report() const override { return layout_report_; }
 
   void on_connect(PeerId peer, std::string_view /*identity*/, Instant now) override {
-    if (SiteSession* session = context_.find_session(peer)) {
+    if (ShardSession* session = context_.find_session(peer)) {
       session->send_hello({to_node_id(peer).replica}, now.monotonic);
     }
   }
 
   void on_disconnect(PeerId peer, Instant /*now*/) override {
-    if (SiteSession* session = context_.find_session(peer)) {
+    if (ShardSession* session = context_.find_session(peer)) {
       session->handle_disconnect(to_node_id(peer).replica);
     }
   }
 
   void on_message(PeerId peer, ByteView message, Instant now) override {
     context_.set_time(now.monotonic);
-    SiteSession* session = context_.find_session(peer);
+    ShardSession* session = context_.find_session(peer);
     const bool is_forwarded =
         static_cast<Channel>(ByteReader(message).read_byte()) == Channel::kForwarded;
     if (is_forwarded) [[unlikely]] {
@@ -315,21 +312,27 @@ class Core final : public ClientCore {
     if (session != nullptr && envelope && envelope->channel == Channel::kClient) {
       const Route route{to_node_id(peer).replica, is_forwarded};
       session->record_reply(route, envelope->term, context_.get_time());
-      dispatch_reply(*session, to_node_id(peer), route, envelope->term, envelope->body);
+      dispatch_reply(*session, to_node_id(peer).get_shard(), route, envelope->term, envelope->body);
     }
   }
 
   MonotonicTime poll(Instant now) override {
     context_.set_time(now.monotonic);
-    transactions_.run_timers();
+    for (HomeShard& home : homes_) {
+      home.transactions.run_timers();
+    }
     requests_.run_timers();
     streams_.run_timers();
     publisher_.poll();
     report_connection();
     context_.run_deferred_callbacks();
-    const MonotonicTime next_time =
-        std::min({context_.poll_sessions(), transactions_.get_next_time(),
-                  requests_.get_next_time(), streams_.get_next_time()});
+    MonotonicTime next_time =
+        std::min({context_.poll_sessions(), requests_.get_next_time(), streams_.get_next_time()});
+    for (HomeShard& home : homes_) {
+      next_time = std::min(next_time, home.transactions.get_next_time());
+      home.is_ready.store(home.session.has_leader() && home.clock.has_sample(),
+                          std::memory_order_relaxed);
+    }
     if (context_.take_outage_flag()) {
       publisher_.handle_outage();
     }
@@ -369,58 +372,55 @@ class Core final : public ClientCore {
         });
   }
 
-  /// Sends a request that changes something and is answered by an Acknowledgement.
-  template <typename Message>
-  void submit_command(const RequestOptions& options, Message message,
-                      Callback<std::optional<Error>> callback) {
-    requests_.submit_request<protocol::Acknowledgement>(
-        options, std::move(message),
-        [callback = std::move(callback)](Result<protocol::Acknowledgement> result) {
-          auto* error = std::get_if<Error>(&result);
-          invoke_if_set(callback,
-                        error != nullptr
-                            ? to_command_error(std::move(*error), "the request may take effect")
-                            : std::move(std::get<protocol::Acknowledgement>(result).error));
-        });
+  /// Returns nullopt, and passes the error to `callback`, if there is no such shard.
+  template <typename T>
+  std::optional<ShardId> find_shard(SiteId site, std::size_t shard_index, Callback<T>& callback) {
+    Result<ShardId> shard = context_.find_shard(site, shard_index);
+    if (auto* error = std::get_if<Error>(&shard)) {
+      context_.defer_callback(std::move(callback), T(std::move(*error)));
+      return std::nullopt;
+    }
+    return std::get<ShardId>(shard);
   }
 
-  /// Forgets what `site` said before it was erased or returned to older files. No earlier request
-  /// is sent again, because its effect may be in the data without the site's knowledge.
-  void handle_history_loss(SiteId site) {
-    if (site == home_ || site == protocol::kCatalogSite) {
+  /// Forgets what `shard` said before it was erased or returned to older files. No earlier request
+  /// is sent again, because its effect may be in the data without the shard's knowledge.
+  void handle_history_loss(ShardId shard) {
+    HomeShard* const home = homes_.find_shard(shard);
+    if (home != nullptr || shard == protocol::kCatalogShard) {
       context_.reset_catalog_version();
     }
     ++history_loss_count_;
-    requests_.expire_requests(site);
+    requests_.expire_requests(shard);
     tables_.reset_tables();
-    streams_.handle_history_loss(site);
-    if (site == home_) {
-      history_nonce_ = next_nonce_;
-      transactions_.handle_history_loss();
+    streams_.handle_history_loss(shard);
+    if (home != nullptr) {
+      home->lost_ticket_count = get_ticket_count();
+      home->transactions.handle_history_loss();
     }
   }
 
-  void dispatch_reply(SiteSession& session, NodeId node, Route route, protocol::Term term,
+  void dispatch_reply(ShardSession& session, ShardId shard, Route route, protocol::Term term,
                       protocol::Reply& reply) {
     const auto dispatch = [&]<typename Message>(Message& message) {
       if constexpr (std::is_same_v<Message, protocol::Answer>) {
-        transactions_.handle_answer(term, message);
+        homes_.get_transactions(message.id).handle_answer(term, message);
       } else if constexpr (std::is_same_v<Message, protocol::StatementReply>) {
-        transactions_.handle_statement_reply(term, message);
+        homes_.get_transactions(message.id).handle_statement_reply(term, message);
       } else if constexpr (std::is_same_v<Message, protocol::StreamBatch>) {
-        transactions_.observe_timestamp(message.clock);
-        streams_.handle_batch(session, message);
+        context_.observe_timestamp(message.clock);
+        streams_.handle_batch(shard, session, message);
       } else if constexpr (std::is_same_v<Message, protocol::LeaderInfo>) {
-        handle_leader_info(session, node, route, term, message);
+        handle_leader_info(session, shard, route, term, message);
       } else if constexpr (std::is_same_v<Message, protocol::DefineReply>) {
         // A later term may have received the script too, and may apply it.
         if (!message.error || term >= session.get_leader_term()) {
-          requests_.handle_reply(node.site, message.request_id, reply);
+          requests_.handle_reply(shard, message.request_id, reply);
         }
       } else if (!std::is_same_v<Message, protocol::Acknowledgement> ||
                  !requests_.was_sent_after(message.request_id, term)) {
         // A later leader ignores late copies of a command only once it has answered one.
-        requests_.handle_reply(node.site, message.request_id, reply);
+        requests_.handle_reply(shard, message.request_id, reply);
       }
     };
     if (const auto* message = std::get_if<protocol::Acknowledgement>(&reply);
@@ -430,57 +430,68 @@ class Core final : public ClientCore {
     std::visit(dispatch, reply);
   }
 
-  void handle_leader_info(SiteSession& session, NodeId node, Route route, protocol::Term term,
-                          const protocol::LeaderInfo& info) {
+  void handle_leader_info(ShardSession& session, ShardId shard, Route route, protocol::Term term,
+                          protocol::LeaderInfo& info) {
     if (session.detect_history_loss(term, info, context_.get_time())) {
-      handle_history_loss(node.site);
+      handle_history_loss(shard);
     }
     if (info.is_history_lost) {
       return;
     }
+    // The client would otherwise miss the rows and stream records of the shards that it lacks.
+    if (const ShardIndex count = context_.get_shard_count(get_site(shard));
+        !info.error && info.shard_count != count) {
+      info.error = {Reason::kInvalidRequest,
+                    fmt::format("site {} has {} shards, but this client connected with a cluster "
+                                "file that gives it {}: connect again with the current file",
+                                get_site(shard), info.shard_count, count)};
+    }
     layout_report_ = {info.layout, context_.get_time() + std::clamp(info.hello_interval, Duration(),
                                                                     protocol::kMaxHelloInterval)};
     const bool can_send = session.handle_leader_info(route, term, info);
-    if (node.site == home_ && info.is_leader && !info.error && term == session.get_leader_term()) {
+    HomeShard* const home = homes_.find_shard(shard);
+    if (home != nullptr && info.is_leader && !info.error && term == session.get_leader_term()) {
       context_.observe_catalog_version(info.catalog_version);
       publisher_.refresh_routes();
-      clock_.set_step_offset(session.get_step_offset().value_or(Duration()));
+      home->clock.set_step_offset(session.get_step_offset().value_or(Duration()));
       if (info.hello_sent_at) {
-        clock_.add_sample(*info.hello_sent_at, info.steady_time, context_.get_time());
+        home->clock.add_sample(*info.hello_sent_at, info.steady_time, context_.get_time());
       } else if (!session.is_active()) {
-        check_announced_time(session, info.steady_time);
+        check_announced_time(session, home->clock, info.steady_time);
       }
     }
     if (can_send) {
-      streams_.resubscribe_at(node.site);
-      requests_.resend_requests(node.site);
-      if (node.site == home_) {
-        transactions_.resend_requests();
+      streams_.resubscribe_at(shard);
+      requests_.resend_requests(shard);
+      if (home != nullptr) {
+        home->transactions.resend_requests();
       }
     }
   }
 
   /// Follows a step of site time without the Hello that an active session is about to send.
-  void check_announced_time(SiteSession& session, WallTime steady_time) {
+  void check_announced_time(ShardSession& session, SiteClock& clock, WallTime steady_time) {
     const MonotonicTime now = context_.get_time();
-    const std::optional<WallTime> estimate = clock_.get_steady_time(now);
+    const std::optional<WallTime> estimate = clock.get_steady_time(now);
     if (!estimate || *estimate - kMaxAnnouncementDelay - session.get_round_trip() > steady_time) {
       session.request_clock_sample(now, protocol::kMinHelloInterval);
     } else if (*estimate + kMinClockCorrection < steady_time) {
       // The announcement's delay is unknown, so the estimate may remain behind by that much.
-      clock_.add_sample(now - session.get_round_trip(), steady_time, now);
+      clock.add_sample(now - session.get_round_trip(), steady_time, now);
       session.request_clock_sample(now, kMaxClockRefinementDelay);
     }
   }
 
   void report_connection() {
-    if (!get_site_time(context_.get_time())) {
-      context_.use_session(home_).record_waiting_request(context_.get_time());
+    for (HomeShard& home : homes_) {
+      if (!home.clock.has_sample()) {
+        home.session.record_waiting_request(context_.get_time());
+      }
     }
     if (!connect_callback_) {
       return;
     }
-    std::optional<Error> error = context_.use_session(home_).get_rejection();
+    std::optional<Error> error = context_.use_home_session().get_rejection();
     if (!error && !get_site_time(context_.get_time())) {
       if (context_.get_time() < connect_expiry_) {
         return;
@@ -491,30 +502,30 @@ class Core final : public ClientCore {
     context_.defer_callback(std::exchange(connect_callback_, nullptr), std::move(error));
   }
 
-  /// Whether this client created `id` before `end_nonce`.
-  [[nodiscard]] bool has_created(TransactionId id, std::uint64_t end_nonce) const {
+  [[nodiscard]] std::uint64_t get_ticket_count() const { return next_nonce_ - first_nonce_; }
+
+  /// Whether `id`, which is homed at the home site, is among the first `ticket_count` of this
+  /// client.
+  [[nodiscard]] bool has_created(TransactionId id, std::uint64_t ticket_count) const {
     const std::uint64_t first_origin =
         TransactionId::make_for_client(home_, first_nonce_, {}).origin;
     const std::uint64_t ticket_index =
         ((id.origin - first_origin) & ~TransactionId::kClientBit) >> kSiteBits;
-    return id.is_from_client() && id.get_home() == home_ && ticket_index < end_nonce - first_nonce_;
+    return id.is_from_client() && ticket_index < ticket_count;
   }
 
   const SiteId home_;
   std::mt19937_64 random_;
   const std::uint64_t first_nonce_;
   std::atomic<std::uint64_t> next_nonce_;
-  /// The first nonce after the home site last lost its history.
-  std::uint64_t history_nonce_ = first_nonce_;
   std::atomic<std::uint64_t> history_loss_count_ = 0;
   LayoutReport layout_report_;
   Context context_;
-  SiteClock clock_;
-  TransactionTable transactions_{context_};
+  HomeShards homes_{context_};
   RequestTable requests_{context_};
   TableCache tables_{context_, requests_};
   Publisher publisher_{context_, requests_, tables_};
-  StreamTable streams_{context_, tables_};
+  StreamTable streams_{context_, requests_, tables_};
   Callback<std::optional<Error>> connect_callback_;
   MonotonicTime connect_expiry_;
 };

@@ -15,7 +15,7 @@
 namespace firmdb::client {
 
 struct CoreOptions {
-  /// Only the number of sites and of their replicas is used.
+  /// Only the numbers of sites, shards and replicas are used.
   Topology topology;
   SiteId home_site = 0;
   /// Must differ among all clients, including restarts of the same one.
@@ -78,7 +78,8 @@ class ClientCore : public Actor {
   virtual void scan_table(ScanRequest request, Callback<Result<ScanPage>> callback,
                           Instant now) = 0;
   virtual void get_node_status(NodeId node, Callback<Result<NodeStatus>> callback, Instant now) = 0;
-  virtual void transfer_leadership(SiteId site, std::optional<ReplicaIndex> target,
+  virtual void transfer_leadership(SiteId site, ShardIndex shard_index,
+                                   std::optional<ReplicaIndex> target,
                                    Callback<std::optional<Error>> callback, Instant now) = 0;
   virtual void mark_restored(SiteId site, Timestamp backup_timestamp,
                              Callback<std::optional<Error>> callback, Instant now) = 0;
@@ -103,7 +104,7 @@ class ClientCore : public Actor {
   /// Ends every unfinished operation as if it had timed out. Later operations are refused.
   virtual void close(Instant now) = 0;
 
-  /// Reports success once the home site's leader has accepted this client, or else the rejection
+  /// Reports success once a leader of the home site has accepted this client, or else the rejection
   /// or the timeout. Transactions that start before that are refused.
   virtual void wait_until_connected(Duration timeout, Callback<std::optional<Error>> callback,
                                     Instant now) = 0;

@@ -17,28 +17,37 @@ constexpr std::size_t kMaxEnvelopeBytes = 6;
 Context::Context(CoreOptions options, Network& network)
     : options_(std::move(options)), network_(network) {
   FIRMDB_ASSERT(!check_site(options_.home_site));
-  use_session(options_.home_site);
 }
 
-SiteSession& Context::use_session(SiteId site) {
-  SessionEntry*& entry = active_sessions_[site];
+ShardSession& Context::use_session(ShardId shard) {
+  SessionEntry*& entry = active_sessions_[shard];
   if (entry == nullptr) {
-    SiteSession session(site, options_.topology[get_first_shard(site)].replica_locations.size(),
-                        options_.acting_role, options_.acting_role_id, options_.random_seed,
-                        network_);
-    entry = &sessions_.try_emplace(site, SessionEntry{std::move(session)}).first->second;
+    ShardSession session(shard, options_.topology[shard].replica_locations.size(),
+                         options_.acting_role, options_.acting_role_id, options_.random_seed,
+                         network_);
+    entry = &sessions_.try_emplace(shard, SessionEntry{std::move(session)}).first->second;
     entry->session.reset_reachability();
   }
   entry->used_at = now_;
   return entry->session;
 }
 
-SiteSession* Context::find_session(PeerId peer) {
+ShardId Context::select_shard(SiteId site) const {
+  for (ShardIndex index = 0; index < get_shard_count(site); ++index) {
+    const auto found = active_sessions_.find(make_shard_id(site, index));
+    if (found != active_sessions_.end() && found->second->session.has_leader()) {
+      return found->first;
+    }
+  }
+  return make_shard_id(site, 0);
+}
+
+ShardSession* Context::find_session(PeerId peer) {
   if (!is_node(peer)) {
     return nullptr;
   }
   const NodeId node = to_node_id(peer);
-  const auto found = sessions_.find(node.site);
+  const auto found = sessions_.find(node.get_shard());
   if (found == sessions_.end() || node.replica >= found->second.session.get_replica_count()) {
     return nullptr;
   }
@@ -47,10 +56,11 @@ SiteSession* Context::find_session(PeerId peer) {
 
 MonotonicTime Context::poll_sessions() {
   std::erase_if(active_sessions_, [&](const auto& item) {
-    return item.first != options_.home_site && now_ - item.second->used_at > kSessionIdleTimeout;
+    return get_site(item.first) != options_.home_site &&
+           now_ - item.second->used_at > kSessionIdleTimeout;
   });
   MonotonicTime next_time = MonotonicTime::max();
-  for (const auto& [site, entry] : active_sessions_) {
+  for (const auto& [shard, entry] : active_sessions_) {
     const bool was_unreachable = entry->session.is_unreachable();
     next_time = std::min(next_time, entry->session.poll(now_));
     has_new_outage_ = has_new_outage_ || (!was_unreachable && entry->session.is_unreachable());
@@ -68,17 +78,26 @@ std::optional<Error> check_site(std::int64_t site, std::size_t site_count) {
 }
 
 std::optional<Error> Context::check_site(std::int64_t site) const {
-  return client::check_site(site, options_.topology.size());
+  return client::check_site(site, options_.topology.get_site_count());
 }
 
-std::optional<Error> Context::admit_operation(SiteId site) {
+Result<ShardId> Context::find_shard(SiteId site, std::size_t shard_index) const {
+  if (auto error = check_site(site)) {
+    return std::move(*error);
+  }
+  if (shard_index >= get_shard_count(site)) {
+    return Error{Reason::kInvalidRequest,
+                 fmt::format("shard {} does not exist: site {} has shards 0 to {}", shard_index,
+                             site, get_shard_count(site) - 1)};
+  }
+  return make_shard_id(site, static_cast<ShardIndex>(shard_index));
+}
+
+std::optional<Error> Context::admit_operation(ShardId shard) {
   if (is_closed_) {
     return make_closed_error();
   }
-  if (auto error = check_site(site)) {
-    return error;
-  }
-  if (const auto& rejection = use_session(site).get_rejection()) {
+  if (const auto& rejection = use_session(shard).get_rejection()) {
     return rejection;
   }
   if (outstanding_count_ >= options_.max_outstanding_requests) {

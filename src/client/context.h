@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "client/client_core.h"
-#include "client/site_session.h"
+#include "client/shard_session.h"
 
 namespace firmdb::client {
 
@@ -25,18 +25,27 @@ class Context {
   [[nodiscard]] MonotonicTime get_time() const { return now_; }
   void set_time(MonotonicTime now) { now_ = now; }
 
-  /// Opens the session if necessary and keeps it active. The reference stays valid. Requires a site
-  /// that passed check_site().
-  SiteSession& use_session(SiteId site);
-  /// Returns nullptr unless `peer` is a replica of a site with a session.
-  SiteSession* find_session(PeerId peer);
+  /// Opens the session if necessary and keeps it active. The reference stays valid. Requires a
+  /// shard of the cluster.
+  ShardSession& use_session(ShardId shard);
+  /// For requests that any shard of `site` can answer: its first one with a known leader, or else
+  /// its first one.
+  [[nodiscard]] ShardId select_shard(SiteId site) const;
+  ShardSession& use_home_session() { return use_session(select_shard(options_.home_site)); }
+  /// Returns nullptr unless `peer` is a replica of a shard with a session.
+  ShardSession* find_session(PeerId peer);
   MonotonicTime poll_sessions();
   /// Returns true if a session has become unreachable since the last call.
   bool take_outage_flag() { return std::exchange(has_new_outage_, false); }
 
   [[nodiscard]] std::optional<Error> check_site(std::int64_t site) const;
-  /// Counts one more outstanding operation at `site`, or returns the reason to refuse it.
-  std::optional<Error> admit_operation(SiteId site);
+  /// Thread-safe. Requires a site that passed check_site().
+  [[nodiscard]] ShardIndex get_shard_count(SiteId site) const {
+    return options_.topology.get_shard_count(site);
+  }
+  [[nodiscard]] Result<ShardId> find_shard(SiteId site, std::size_t shard_index) const;
+  /// Counts one more outstanding operation at `shard`, or returns the reason to refuse it.
+  std::optional<Error> admit_operation(ShardId shard);
   void release_operation() { --outstanding_count_; }
   void set_closed() { is_closed_ = true; }
 
@@ -67,9 +76,16 @@ class Context {
   void observe_catalog_version(program::CatalogVersion version);
   void reset_catalog_version() { catalog_version_ = 0; }
 
+  /// Orders the client's later transactions and scans after `timestamp`, on every shard.
+  void observe_timestamp(Timestamp timestamp) {
+    min_timestamp_ = std::max(min_timestamp_, timestamp);
+  }
+  [[nodiscard]] Timestamp get_min_timestamp() const { return min_timestamp_; }
+  void reset_min_timestamp() { min_timestamp_ = {}; }
+
  private:
   struct SessionEntry {
-    SiteSession session;
+    ShardSession session;
     MonotonicTime used_at;
   };
 
@@ -79,9 +95,10 @@ class Context {
   Network& network_;
   MonotonicTime now_;
   ByteWriter writer_;
-  std::map<SiteId, SessionEntry> sessions_;
-  /// The sessions that send Hellos: the home site's and the recently used ones.
-  std::map<SiteId, SessionEntry*> active_sessions_;
+  std::map<ShardId, SessionEntry> sessions_;
+  /// The sessions that send Hellos: those of the home site and the recently used ones.
+  std::map<ShardId, SessionEntry*> active_sessions_;
+  Timestamp min_timestamp_{};
   std::size_t outstanding_count_ = 0;
   bool is_closed_ = false;
   bool has_new_outage_ = false;

@@ -13,14 +13,14 @@ constexpr Duration kPropagationTimeout = std::chrono::seconds(5);
 struct Propagation {
   DefinitionResult result;
   Callback<Result<DefinitionResult>> callback;
-  std::size_t outstanding_site_count = 0;
+  std::size_t outstanding_shard_count = 0;
   std::set<SiteId> unconfirmed_sites;
 
-  void finish_site(SiteId site, bool is_confirmed) {
+  void finish_shard(ShardId shard, bool is_confirmed) {
     if (!is_confirmed) {
-      unconfirmed_sites.insert(site);
+      unconfirmed_sites.insert(get_site(shard));
     }
-    if (--outstanding_site_count > 0) {
+    if (--outstanding_shard_count > 0) {
       return;
     }
     if (!unconfirmed_sites.empty()) {
@@ -37,20 +37,21 @@ void wait_for_sites(Context& context, RequestTable& requests, TableCache& tables
                     DefinitionResult result, Callback<Result<DefinitionResult>> callback) {
   const CoreOptions& options = context.get_options();
   const protocol::GetCatalog request{.min_catalog_version = result.catalog_version};
-  const auto site_count = static_cast<SiteId>(options.topology.size());
+  const std::vector<ShardId> shards = options.topology.list_shards();
   const auto propagation = std::make_shared<Propagation>(
-      Propagation{std::move(result), std::move(callback), site_count});
-  for (SiteId site = 0; site < site_count; ++site) {
+      Propagation{std::move(result), std::move(callback), shards.size()});
+  for (const ShardId shard : shards) {
     requests.submit_request<protocol::CatalogReply>(
-        {.site = site, .timeout = std::min(kPropagationTimeout, options.request_timeout)}, request,
-        [&context, &tables, propagation, site](const Result<protocol::CatalogReply>& reply) {
+        {.shard = shard, .timeout = std::min(kPropagationTimeout, options.request_timeout)},
+        request,
+        [&context, &tables, propagation, shard](const Result<protocol::CatalogReply>& reply) {
           const bool is_confirmed = !std::holds_alternative<Error>(reply);
           // An isolated home would hold every request that requires a version which it lacks.
-          if (is_confirmed && site == context.get_options().home_site) {
+          if (is_confirmed && get_site(shard) == context.get_options().home_site) {
             context.observe_catalog_version(propagation->result.catalog_version);
             tables.invalidate_tables(propagation->result.catalog_version);
           }
-          propagation->finish_site(site, is_confirmed);
+          propagation->finish_shard(shard, is_confirmed);
         });
   }
 }
@@ -75,7 +76,7 @@ void submit_definitions(Context& context, RequestTable& requests, TableCache& ta
                         Callback<Result<DefinitionResult>> callback) {
   request.timeout = timeout;
   requests.submit_request<protocol::DefineReply>(
-      {.site = protocol::kCatalogSite, .timeout = timeout}, std::move(request),
+      {.shard = protocol::kCatalogShard, .timeout = timeout}, std::move(request),
       [&context, &requests, &tables,
        callback = std::move(callback)](Result<protocol::DefineReply> response) {
         if (auto* error = std::get_if<Error>(&response)) {

@@ -1,4 +1,4 @@
-// Decides when a SiteSession sends its next round of Hellos: journal/many-clients.md.
+// Decides when a ShardSession sends its next round of Hellos: journal/many-clients.md.
 //
 // A session is active while it watches the leader for a transaction or a stream, and always if the
 // site has so few clients that it allows protocol::kMinHelloInterval. It then sends a round at that

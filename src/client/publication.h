@@ -20,7 +20,7 @@ struct Sample {
   std::uint64_t sequence = 0;
   /// See protocol::PublishedRow.
   std::optional<WallTime> predecessor_time;
-  SiteId site = 0;
+  ShardId shard{};
   /// A copy of an earlier request may still store the sample.
   bool was_sent = false;
 };
@@ -30,14 +30,14 @@ struct Publication {
     std::vector<Sample> samples;
     std::size_t byte_count = 0;
   };
-  struct SiteQueue {
+  struct ShardQueue {
     std::list<Batch> unsent_batches;
     std::size_t in_flight_count = 0;
     /// The samples that are unsent, held or in flight.
     std::size_t pending_row_count = 0;
     /// A sample of a later publication waits for one of these.
     bool has_successor = false;
-    /// Rows were not queued because the site is unreachable.
+    /// Rows were not queued because the shard is unreachable.
     bool has_refused_rows = false;
     /// See protocol::Publish.
     std::optional<Duration> step_offset;
@@ -65,11 +65,11 @@ struct Publication {
   std::uint32_t column_count = 0;
   std::uint32_t column_hash = 0;
   ByteWriter encoded_rows;
-  absl::btree_map<SiteId, SiteQueue> queues;
+  absl::btree_map<ShardId, ShardQueue> queues;
 
   void queue_sample(const Sample& sample) {
     constexpr std::size_t kMaxBatchBytes = protocol::kMaxRequestBytes / 4;
-    std::list<Batch>& batches = queues[sample.site].unsent_batches;
+    std::list<Batch>& batches = queues[sample.shard].unsent_batches;
     if (batches.empty() || batches.back().samples.size() == protocol::kMaxPublishRows ||
         batches.back().byte_count + sample.row_bytes > kMaxBatchBytes) {
       batches.emplace_back();

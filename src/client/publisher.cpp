@@ -5,12 +5,13 @@
 #include "program/column_hash.h"
 #include "program/datum.h"
 #include "program/operators.h"
+#include "program/shard_map.h"
 #include "program/value_text.h"
 
 namespace firmdb::client {
 namespace {
 
-/// For one publication and site. An urgent reading waits behind these at the leader.
+/// For one publication and shard. An urgent reading waits behind these at the leader.
 constexpr std::size_t kMaxBatchesInFlight = 4;
 /// Bounds on the background, so that an unreachable site cannot use up the client's resources.
 constexpr std::size_t kMaxBackgroundBytes = std::size_t{64} << 20U;
@@ -87,11 +88,14 @@ PublishResult make_result(const Publication& publication) {
   if (result.rejected_count + result.unacknowledged_count == 0) {
     return result;
   }
-  for (const auto& [site, queue] : publication.queues) {
+  for (const auto& [shard, queue] : publication.queues) {
     if (queue.pending_row_count > 0 || queue.has_refused_rows) {
-      result.unreachable_sites.push_back(site);
+      result.unreachable_sites.push_back(get_site(shard));
     }
   }
+  std::ranges::sort(result.unreachable_sites);
+  result.unreachable_sites.erase(std::ranges::unique(result.unreachable_sites).begin(),
+                                 result.unreachable_sites.end());
   if (!result.error && !result.unreachable_sites.empty()) {
     result.error = {Reason::kSiteUnreachable,
                     fmt::format("site {} is unreachable", result.unreachable_sites.front())};
@@ -122,7 +126,7 @@ void Publisher::publish_readings(std::string table, std::vector<std::string> col
                                [&](const Row& row) { return has_row_length(*route->table, row); });
   };
   if (route == nullptr || unrouted_.contains(publication->table) ||
-      (!fits_route() && !context_.use_session(context_.get_options().home_site).is_unreachable())) {
+      (!fits_route() && !context_.use_home_session().is_unreachable())) {
     wait_for_route(publication, std::move(rows));
     return;
   }
@@ -139,7 +143,7 @@ void Publisher::refresh_routes() {
 
 void Publisher::wait_for_route(const PublicationPointer& publication, std::vector<Row> rows) {
   const SiteId home = context_.get_options().home_site;
-  if (auto error = context_.admit_operation(home)) {
+  if (auto error = context_.admit_operation(context_.select_shard(home))) {
     reject_all_rows(*publication, std::move(*error));
     return;
   }
@@ -187,10 +191,13 @@ std::optional<Error> Publisher::encode_row(Publication& publication, const Row& 
   if (auto error = context_.check_site(*site)) {
     return error;
   }
+  const auto site_id = static_cast<SiteId>(*site);
+  const auto shard_index = static_cast<ShardIndex>(
+      program::find_row_shard(table, row, context_.get_shard_count(site_id)));
   Sample& sample = samples.emplace_back(Sample{.row_offset = publication.encoded_rows.size(),
                                                .sensor = table.id,
                                                .sampled_at = to_sample_time(row[table.time_column]),
-                                               .site = static_cast<SiteId>(*site)});
+                                               .shard = make_shard_id(site_id, shard_index)});
   encode_to(publication.encoded_rows, row);
   sample.row_bytes = publication.encoded_rows.size() - sample.row_offset;
   for (const program::ColumnIndex column : table.primary_key) {
@@ -262,13 +269,13 @@ bool Publisher::queue_rows(UnroutedPublication& unrouted) {
       reject_row(*error);
     }
   }
-  for (auto& [site, queue] : publication->queues) {
+  for (auto& [shard, queue] : publication->queues) {
     if (!queue.step_offset) {
-      SiteSession& session = context_.use_session(site);
+      ShardSession& session = context_.use_session(shard);
       session.raise_rank(protocol::kPublisherRank);
       queue.step_offset = session.get_step_offset();
     }
-    send_batches(publication, site);
+    send_batches(publication, shard);
   }
   if (unrouted.next_index < rows.size()) {
     return false;
@@ -281,14 +288,14 @@ bool Publisher::queue_rows(UnroutedPublication& unrouted) {
 
 std::optional<Error> Publisher::add_sample(const PublicationPointer& publication,
                                            const Sample& sample) {
-  Publication::SiteQueue& queue = publication->queues[sample.site];
+  Publication::ShardQueue& queue = publication->queues[sample.shard];
   const bool is_background_full =
       background_bytes_ >= kMaxBackgroundBytes ||
       background_request_count_ >=
           context_.get_options().max_outstanding_requests / kBackgroundRequestDivisor;
-  if (is_background_full && context_.use_session(sample.site).is_unreachable()) {
+  if (is_background_full && context_.use_session(sample.shard).is_unreachable()) {
     queue.has_refused_rows = true;
-    return context_.use_session(sample.site).make_unreachable_error();
+    return context_.use_session(sample.shard).make_unreachable_error();
   }
   expedite_predecessor(sample);
   if (!order_.add_sample(publication, sample)) {
@@ -302,12 +309,12 @@ void Publisher::expedite_predecessor(const Sample& sample) {
   const std::optional<std::uint64_t> id = order_.find_predecessor(sample);
   const auto predecessor = id ? unreported_.find(*id) : unreported_.end();
   if (predecessor != unreported_.end() &&
-      !std::exchange(predecessor->second->queues[sample.site].has_successor, true)) {
-    send_batches(predecessor->second, sample.site);
+      !std::exchange(predecessor->second->queues[sample.shard].has_successor, true)) {
+    send_batches(predecessor->second, sample.shard);
   }
 }
 
-bool Publisher::is_waiting_for_reachable_site(const Publication& publication) const {
+bool Publisher::is_waiting_for_reachable_shard(const Publication& publication) const {
   return std::ranges::any_of(publication.queues, [&](const auto& entry) {
     return entry.second.pending_row_count > 0 &&
            !context_.use_session(entry.first).is_unreachable();
@@ -328,13 +335,13 @@ void Publisher::update_progress(Publication& publication) {
     return;
   }
   if (!is_finished) {
-    if (is_waiting_for_reachable_site(publication)) {
+    if (is_waiting_for_reachable_shard(publication)) {
       return;
     }
     request_count = 0;
-    for (const auto& [site, queue] : publication.queues) {
+    for (const auto& [shard, queue] : publication.queues) {
       *request_count += queue.in_flight_count;
-      publication.keep_first_error(context_.use_session(site).get_rejection());
+      publication.keep_first_error(context_.use_session(shard).get_rejection());
     }
     background_request_count_ += *request_count;
     background_bytes_ += get_memory_bytes(publication);
@@ -344,7 +351,7 @@ void Publisher::update_progress(Publication& publication) {
 }
 
 void Publisher::handle_outage() {
-  if (context_.use_session(context_.get_options().home_site).is_unreachable()) {
+  if (context_.use_home_session().is_unreachable()) {
     // route_next() erases entries.
     for (auto entry = unrouted_.begin(); entry != unrouted_.end();) {
       const std::string table = (entry++)->first;
@@ -368,8 +375,8 @@ MonotonicTime Publisher::get_expiry(const Publication& publication) const {
                   context_.get_options().request_timeout);
 }
 
-void Publisher::send_batches(const PublicationPointer& publication, SiteId site) {
-  Publication::SiteQueue& queue = publication->queues.at(site);
+void Publisher::send_batches(const PublicationPointer& publication, ShardId shard) {
+  Publication::ShardQueue& queue = publication->queues.at(shard);
   std::list<Publication::Batch>& batches = queue.unsent_batches;
   const std::size_t window_size = kMaxBatchesInFlight * (queue.has_successor ? 2 : 1);
   for (; !batches.empty() && queue.in_flight_count < window_size; batches.pop_front()) {
@@ -382,7 +389,7 @@ void Publisher::send_batches(const PublicationPointer& publication, SiteId site)
                                                  sample.predecessor_time});
     }
     requests_.submit_request<protocol::PublishReply>(
-        {.site = site,
+        {.shard = shard,
          .priority = kCompletionPriority,
          .timeout = get_expiry(*publication) - context_.get_time()},
         protocol::Publish{.min_catalog_version = publication->min_catalog_version,
@@ -391,21 +398,21 @@ void Publisher::send_batches(const PublicationPointer& publication, SiteId site)
                           .step_offset = queue.step_offset,
                           .column_count = publication->column_count,
                           .column_hash = publication->column_hash,
-                          .first_term = context_.use_session(site).get_leader_term(),
+                          .first_term = context_.use_session(shard).get_leader_term(),
                           .published_at = publication->published_at},
-        [this, publication, site, samples](const Result<protocol::PublishReply>& response) {
-          handle_response(publication, site, *samples, response);
+        [this, publication, shard, samples](const Result<protocol::PublishReply>& response) {
+          handle_response(publication, shard, *samples, response);
         });
   }
 }
 
-void Publisher::handle_response(const PublicationPointer& publication, SiteId site,
+void Publisher::handle_response(const PublicationPointer& publication, ShardId shard,
                                 std::vector<Sample>& samples,
                                 const Result<protocol::PublishReply>& response) {
   PublishResult& result = publication->result;
-  Publication::SiteQueue& queue = publication->queues.at(site);
+  Publication::ShardQueue& queue = publication->queues.at(shard);
   --queue.in_flight_count;
-  SampleOrder::QueueList released{{publication, site}};
+  SampleOrder::QueueList released{{publication, shard}};
   for (const Sample& sample : samples) {
     order_.prefetch_sensor(sample);
   }
@@ -423,7 +430,7 @@ void Publisher::handle_response(const PublicationPointer& publication, SiteId si
     publication->keep_first_error(reply->error);
     if (reply->error && reply->error->reason == Reason::kCatalogChanged) {
       tables_.forget_route(publication->table);
-      tables_.refresh_tables(site);
+      tables_.refresh_tables(get_site(shard));
     }
   } else {
     const auto& error = std::get<Error>(response);
@@ -444,8 +451,8 @@ void Publisher::handle_response(const PublicationPointer& publication, SiteId si
     queue.pending_row_count -= samples.size();
     publication->keep_first_error(error);
   }
-  for (const auto& [next, next_site] : released) {
-    send_batches(next, next_site);
+  for (const auto& [next, next_shard] : released) {
+    send_batches(next, next_shard);
   }
   update_progress(*publication);
 }

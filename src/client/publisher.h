@@ -1,4 +1,4 @@
-// Splits a batch of readings by site and size, and adds up the replies.
+// Splits a batch of readings by shard and size, and adds up the replies.
 #pragma once
 
 #include <deque>
@@ -48,14 +48,14 @@ class Publisher {
   /// The site cannot store `sample` before its predecessor, so this widens that one's window.
   void expedite_predecessor(const Sample& sample);
   [[nodiscard]] MonotonicTime get_expiry(const Publication& publication) const;
-  void send_batches(const PublicationPointer& publication, SiteId site);
-  void handle_response(const PublicationPointer& publication, SiteId site,
+  void send_batches(const PublicationPointer& publication, ShardId shard);
+  void handle_response(const PublicationPointer& publication, ShardId shard,
                        std::vector<Sample>& samples,
                        const Result<protocol::PublishReply>& response);
   void reject_all_rows(Publication& publication, Error error);
   /// Returns the reason if `sample` cannot be queued.
   std::optional<Error> add_sample(const PublicationPointer& publication, const Sample& sample);
-  [[nodiscard]] bool is_waiting_for_reachable_site(const Publication& publication) const;
+  [[nodiscard]] bool is_waiting_for_reachable_shard(const Publication& publication) const;
   /// Reports the result once no reachable site has a pending row. The other rows are then still
   /// sent, in the background, until they expire.
   void update_progress(Publication& publication);

@@ -2,17 +2,29 @@
 
 #include <fmt/format.h>
 
+#include "config/cluster_config.h"
+
 namespace firmdb::client {
+
+Callback<Result<protocol::Acknowledgement>> RequestTable::adapt_command_callback(
+    Callback<std::optional<Error>> callback) {
+  return [callback = std::move(callback)](Result<protocol::Acknowledgement>&& result) {
+    auto* error = std::get_if<Error>(&result);
+    invoke_if_set(callback, error != nullptr
+                                ? to_command_error(std::move(*error), "the request may take effect")
+                                : std::move(std::get<protocol::Acknowledgement>(result).error));
+  };
+}
 
 void RequestTable::add_entry(protocol::RequestId id, Entry entry, std::optional<Error> error) {
   const RequestOptions& options = entry.options;
-  if (options.replica && !context_.check_site(options.site) &&
-      *options.replica >= context_.use_session(options.site).get_replica_count()) {
+  if (options.replica &&
+      *options.replica >= context_.use_session(options.shard).get_replica_count()) {
     error = Error{Reason::kInvalidRequest,
-                  fmt::format("site {} has no replica {}", options.site, *options.replica)};
+                  fmt::format("site {} has no replica {}", options.shard, *options.replica)};
   }
   if (!error) {
-    error = context_.admit_operation(options.site);
+    error = context_.admit_operation(options.shard);
   }
   if (error) {
     context_.defer_callback(std::move(entry.callback), std::move(*error));
@@ -25,12 +37,12 @@ void RequestTable::add_entry(protocol::RequestId id, Entry entry, std::optional<
 
 bool RequestTable::has_ended_term(const Entry& entry) {
   return entry.options.ends_term && entry.sent_epoch != 0 &&
-         context_.use_session(entry.options.site).get_leader_term() > entry.sent_term;
+         context_.use_session(entry.options.shard).get_leader_term() > entry.sent_term;
 }
 
 void RequestTable::send_request(protocol::RequestId id, Entry& entry) {
   const MonotonicTime now = context_.get_time();
-  SiteSession& session = context_.use_session(entry.options.site);
+  ShardSession& session = context_.use_session(entry.options.shard);
   const SendOptions options{.priority = entry.options.priority,
                             .lifetime = std::min<Duration>(entry.expiry - now, kMaxTimeout),
                             .is_urgent = true};
@@ -59,9 +71,9 @@ void RequestTable::send_request(protocol::RequestId id, Entry& entry) {
   timers_.set_timer(id, entry, std::min(resend_time, entry.expiry));
 }
 
-void RequestTable::handle_reply(SiteId site, protocol::RequestId id, protocol::Reply& reply) {
+void RequestTable::handle_reply(ShardId shard, protocol::RequestId id, protocol::Reply& reply) {
   const auto found = entries_.find(id);
-  if (found == entries_.end() || found->second.options.site != site ||
+  if (found == entries_.end() || found->second.options.shard != shard ||
       found->second.reply_index != reply.index()) {
     return;
   }
@@ -76,19 +88,20 @@ bool RequestTable::was_sent_after(protocol::RequestId id, protocol::Term term) c
   return found != entries_.end() && found->second.sent_term > term;
 }
 
-void RequestTable::resend_requests(SiteId site) {
+void RequestTable::resend_requests(ShardId shard) {
   for (auto& [id, entry] : entries_) {
-    if (entry.options.site == site && entry.sent_epoch != context_.use_session(site).get_epoch()) {
+    if (entry.options.shard == shard &&
+        entry.sent_epoch != context_.use_session(shard).get_epoch()) {
       entry.resend_interval = kFirstResendInterval;
       send_request(id, entry);
     }
   }
 }
 
-void RequestTable::expire_requests(SiteId site) {
+void RequestTable::expire_requests(ShardId shard) {
   std::vector<protocol::RequestId> ids;
   for (const auto& [id, entry] : entries_) {
-    if (entry.options.site == site) {
+    if (entry.options.shard == shard) {
       ids.push_back(id);
     }
   }
@@ -118,7 +131,7 @@ void RequestTable::run_timers() {
     Entry& entry = entries_.at(*id);
     if (has_ended_term(entry)) {
       protocol::Reply reply = protocol::Acknowledgement{*id};
-      handle_reply(entry.options.site, *id, reply);
+      handle_reply(entry.options.shard, *id, reply);
     } else if (context_.get_time() >= entry.expiry) {
       expire_entry(*id);
     } else {
@@ -131,14 +144,15 @@ void RequestTable::run_timers() {
 void RequestTable::expire_entry(protocol::RequestId id) {
   auto node = entries_.extract(id);
   Entry& entry = node.mapped();
-  const SiteId site = entry.options.site;
-  const std::string receiver = entry.options.replica
-                                   ? fmt::format("node {}.{}", site, *entry.options.replica)
-                                   : fmt::format("site {}", site);
+  const ShardId shard = entry.options.shard;
+  const std::string receiver =
+      entry.options.replica
+          ? fmt::format("node {}", config::format_node(make_node_id(shard, *entry.options.replica)))
+          : fmt::format("site {}", shard);
   context_.release_operation();
   context_.defer_callback(
       std::move(entry.callback),
-      entry.sent_epoch == 0 ? context_.use_session(site).make_unreachable_error()
+      entry.sent_epoch == 0 ? context_.use_session(shard).make_unreachable_error()
                             : Error{Reason::kDeadlineMissed,
                                     fmt::format("{} did not reply before the timeout", receiver)});
 }

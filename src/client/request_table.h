@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include "client/context.h"
+#include "client/result_collector.h"
 #include "client/timer_heap.h"
 
 namespace firmdb::client {
@@ -12,7 +13,7 @@ namespace firmdb::client {
 inline constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
 struct RequestOptions {
-  SiteId site = 0;
+  ShardId shard{};
   /// nullopt: the leader.
   std::optional<ReplicaIndex> replica;
   Priority priority = 0;
@@ -50,13 +51,32 @@ class RequestTable {
     add_entry(message.request_id, std::move(entry), std::move(error));
   }
 
-  void handle_reply(SiteId site, protocol::RequestId id, protocol::Reply& reply);
+  /// For a request that changes something and is answered by an Acknowledgement.
+  template <typename Message>
+  void submit_command(const RequestOptions& options, Message message,
+                      Callback<std::optional<Error>> callback) {
+    submit_request<protocol::Acknowledgement>(options, std::move(message),
+                                              adapt_command_callback(std::move(callback)));
+  }
+  /// Sends `message` to every shard of `site`, which must exist, and reports the first error.
+  template <typename Message>
+  void submit_site_command(SiteId site, Priority priority, const Message& message,
+                           Callback<std::optional<Error>> callback) {
+    const ShardIndex shard_count = context_.get_shard_count(site);
+    const auto results = collect_first_error(shard_count, std::move(callback));
+    for (ShardIndex index = 0; index < shard_count; ++index) {
+      submit_command({.shard = make_shard_id(site, index), .priority = priority}, message,
+                     results.get_callback(index));
+    }
+  }
+
+  void handle_reply(ShardId shard, protocol::RequestId id, protocol::Reply& reply);
   /// Whether request `id` has been sent to the leader of a later term than `term`.
   [[nodiscard]] bool was_sent_after(protocol::RequestId id, protocol::Term term) const;
-  /// Sends, oldest first, what the current leader of `site` has not been sent.
-  void resend_requests(SiteId site);
-  /// Ends the requests to `site` as if they had timed out.
-  void expire_requests(SiteId site);
+  /// Sends, oldest first, what the current leader of `shard` has not been sent.
+  void resend_requests(ShardId shard);
+  /// Ends the requests to `shard` as if they had timed out.
+  void expire_requests(ShardId shard);
   void run_timers();
   /// Calls `retry` from run_timers() after kRetryDelay, or from close().
   void schedule_retry(std::function<void()> retry);
@@ -77,6 +97,8 @@ class RequestTable {
   };
   using Map = absl::btree_map<protocol::RequestId, Entry>;
 
+  static Callback<Result<protocol::Acknowledgement>> adapt_command_callback(
+      Callback<std::optional<Error>> callback);
   void add_entry(protocol::RequestId id, Entry entry, std::optional<Error> error);
   void send_request(protocol::RequestId id, Entry& entry);
   /// Whether the term that an `ends_term` request was sent to is over.

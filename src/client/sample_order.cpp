@@ -56,7 +56,7 @@ void SampleOrder::finish_sample(const PublicationPointer& publication, Sample sa
   for (HeldSample& held : node.mapped()) {
     held_bytes_ -= get_memory_bytes(held.sample);
     queue_sample(*held.publication, held.sample);
-    released.emplace_back(std::move(held.publication), held.sample.site);
+    released.emplace_back(std::move(held.publication), held.sample.shard);
   }
 }
 

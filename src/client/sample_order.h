@@ -9,8 +9,8 @@ namespace firmdb::client {
 
 class SampleOrder {
  public:
-  /// A publication and a site for which it may have unsent batches.
-  using QueueList = std::vector<std::pair<PublicationPointer, SiteId>>;
+  /// A publication and a shard for which it may have unsent batches.
+  using QueueList = std::vector<std::pair<PublicationPointer, ShardId>>;
 
   /// Starts the cache miss that the next call for the sensor of `sample` would wait for.
   void prefetch_sensor(const Sample& sample) const {

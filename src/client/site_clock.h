@@ -15,6 +15,9 @@ class SiteClock {
   void add_sample(MonotonicTime sent_at, WallTime steady_time, MonotonicTime received_at);
   /// See protocol::LeaderInfo.
   void set_step_offset(Duration offset) { step_offset_.store(offset, std::memory_order_relaxed); }
+  [[nodiscard]] bool has_sample() const {
+    return offset_.load(std::memory_order_relaxed) != kUnknownOffset;
+  }
   /// These return nullopt before the first sample.
   [[nodiscard]] std::optional<WallTime> get_steady_time(MonotonicTime time) const;
   [[nodiscard]] std::optional<WallTime> get_site_time(MonotonicTime time) const;

@@ -8,17 +8,18 @@ namespace {
 /// `decode` fills a Record from its bytes and returns a DeliveryStatus.
 template <typename Record, typename Decode>
 StreamSink make_sink(StreamHandler<Record> handler, Decode decode) {
-  auto deliver = [on_record = std::move(handler.on_record), decode](std::uint64_t sequence,
-                                                                    ByteView bytes) {
+  auto deliver = [on_record = std::move(handler.on_record), decode](
+                     ByteView bytes, absl::FunctionRef<std::uint64_t()> take_sequence) {
     Record record;
     const DeliveryStatus status = decode(bytes, record);
     if (status == DeliveryStatus::kDelivered) {
-      invoke_if_set(on_record, sequence, std::move(record));
+      invoke_if_set(on_record, take_sequence(), std::move(record));
     }
     return status;
   };
-  return {std::move(deliver), std::move(handler.on_gap), std::move(handler.on_live),
-          std::move(handler.on_silence), std::move(handler.on_error)};
+  return {std::move(deliver),          std::move(handler.on_gap),
+          std::move(handler.on_live),  std::move(handler.on_silence),
+          std::move(handler.on_error), std::move(handler.on_position)};
 }
 
 template <typename T>
@@ -70,27 +71,57 @@ void StreamTable::follow_changes(StreamId id, const StreamOptions& options,
              }));
 }
 
+std::optional<Error> StreamTable::check_options(SiteId site, protocol::StreamKind kind,
+                                                const StreamOptions& options) const {
+  if (!options.tables.empty() &&
+      (options.cursor.empty() || kind != protocol::StreamKind::kChanges)) {
+    return Error{Reason::kInvalidRequest, "tables requires a cursor of the change stream"};
+  }
+  if (auto error = context_.check_site(site)) {
+    return error;
+  }
+  const std::size_t shard_count = context_.get_shard_count(site);
+  if (!options.start_position.empty() && options.start_position.size() != shard_count) {
+    return Error{Reason::kInvalidRequest,
+                 fmt::format("start_position has {} numbers, but the shard count of site {} is {}",
+                             options.start_position.size(), site, shard_count)};
+  }
+  if (shard_count > 1 && options.start_position.empty() && !options.cursor.empty() &&
+      options.start_sequence.value_or(0) != 0) {
+    return Error{
+        Reason::kInvalidRequest,
+        fmt::format(
+            "site {} has {} shards, so a cursor cannot start at start_sequence {}: pass 0 or none",
+            site, shard_count, *options.start_sequence)};
+  }
+  return std::nullopt;
+}
+
 void StreamTable::add_stream(StreamId id, protocol::StreamKind kind, const StreamOptions& options,
                              StreamSink sink) {
   const SiteId site = options.site.value_or(context_.get_options().home_site);
-  if (!options.tables.empty() &&
-      (options.cursor.empty() || kind != protocol::StreamKind::kChanges)) {
-    context_.defer_callback(
-        std::move(sink.on_error),
-        Error{Reason::kInvalidRequest, "tables requires a cursor of the change stream"});
-    return;
+  std::optional<Error> error = check_options(site, kind, options);
+  if (!error) {
+    error = context_.admit_operation(context_.select_shard(site));
   }
-  if (auto error = context_.admit_operation(site)) {
+  if (error) {
     context_.defer_callback(std::move(sink.on_error), std::move(*error));
     return;
   }
-  protocol::Subscribe subscription{static_cast<protocol::RequestId>(id),
-                                   kind,
-                                   options.start_sequence,
-                                   options.cursor,
-                                   options.tables,
-                                   context_.get_catalog_version()};
-  streams_.try_emplace(id, context_, site, std::move(subscription), std::move(sink));
+  const protocol::Subscribe subscription{static_cast<protocol::RequestId>(id),
+                                         kind,
+                                         options.start_sequence,
+                                         options.cursor,
+                                         options.tables,
+                                         context_.get_catalog_version()};
+  std::shared_ptr<CursorPositions> cursor;
+  if (!options.cursor.empty() && context_.get_shard_count(site) > 1) {
+    cursor =
+        merged_cursors_.try_emplace({site, options.cursor}, std::make_shared<CursorPositions>())
+            .first->second;
+  }
+  streams_.try_emplace(id, context_, site, subscription, options.start_position, std::move(cursor),
+                       std::move(sink));
 }
 
 void StreamTable::cancel_stream(StreamId id) {
@@ -99,14 +130,16 @@ void StreamTable::cancel_stream(StreamId id) {
   }
 }
 
-void StreamTable::handle_batch(SiteSession& session, const protocol::StreamBatch& batch) {
-  if (const auto found = streams_.find(StreamId{batch.request_id}); found != streams_.end()) {
-    Stream& stream = found->second;
-    if (const auto reopened = reopened_cursors_.find(stream.get_site());
+void StreamTable::handle_batch(ShardId shard, ShardSession& session,
+                               const protocol::StreamBatch& batch) {
+  const auto found = streams_.find(StreamId{batch.request_id});
+  if (ShardStream* stream =
+          found != streams_.end() ? found->second.find_shard_stream(shard) : nullptr) {
+    if (const auto reopened = reopened_cursors_.find(get_site(shard));
         reopened != reopened_cursors_.end()) {
-      reopened->second.insert(stream.get_unresolved_cursor());
+      reopened->second.insert(stream->get_unresolved_cursor());
     }
-    stream.handle_batch(batch);
+    stream->handle_batch(batch);
   } else {
     // The Unsubscribe was lost, or overtaken by a Subscribe.
     session.send_request(encode_bytes(protocol::Request(protocol::Unsubscribe{batch.request_id})),
@@ -120,16 +153,76 @@ void StreamTable::handle_rejection(StreamId id, const Error& error) {
   }
 }
 
-void StreamTable::resubscribe_at(SiteId site) {
+void StreamTable::resubscribe_at(ShardId shard) {
   for (auto& [id, stream] : streams_) {
-    stream.resubscribe_at(site);
+    if (ShardStream* shard_stream = stream.find_shard_stream(shard)) {
+      shard_stream->resubscribe();
+    }
   }
 }
 
-void StreamTable::handle_history_loss(SiteId site) {
-  reopened_cursors_[site].clear();
+void StreamTable::handle_history_loss(ShardId shard) {
+  reopened_cursors_[get_site(shard)].clear();
   for (auto& [id, stream] : streams_) {
-    stream.handle_history_loss(site);
+    if (ShardStream* shard_stream = stream.find_shard_stream(shard)) {
+      shard_stream->handle_history_loss();
+    }
+  }
+}
+
+void StreamTable::update_cursor(SiteId site, const std::string& cursor,
+                                std::optional<std::uint64_t> sequence,
+                                Callback<std::optional<Error>> callback) {
+  if (!sequence) {
+    merged_cursors_.erase({site, cursor});
+  } else if (std::optional<Error> error = check_acknowledgement(site, cursor)) {
+    context_.defer_callback(std::move(callback), std::move(error));
+    return;
+  } else if (context_.get_shard_count(site) > 1) {
+    acknowledge_merged_cursor(site, cursor, *sequence, std::move(callback));
+    return;
+  }
+  requests_.submit_site_command(site, kCompletionPriority,
+                                protocol::UpdateCursor{.name = cursor, .sequence = sequence},
+                                std::move(callback));
+}
+
+void StreamTable::acknowledge_merged_cursor(SiteId site, const std::string& cursor,
+                                            std::uint64_t sequence,
+                                            Callback<std::optional<Error>> callback) {
+  const auto found = merged_cursors_.find({site, cursor});
+  const std::optional<StreamPosition> update =
+      found != merged_cursors_.end() && sequence < UINT64_MAX
+          ? found->second->find_update(sequence + 1)
+          : std::nullopt;
+  if (!update) {
+    context_.defer_callback(
+        std::move(callback),
+        Error{Reason::kInvalidRequest,
+              fmt::format("this client has not received sequence {} through cursor \"{}\": site {} "
+                          "has several shards, so only the client that follows a cursor can "
+                          "acknowledge its records",
+                          sequence, cursor, site)});
+    return;
+  }
+  const auto results = collect_first_error(
+      update->size(), [positions = found->second, sequence, update,
+                       callback = std::move(callback)](std::optional<Error>&& error) {
+        if (!error) {
+          positions->confirm_update(sequence + 1, *update);
+        }
+        invoke_if_set(callback, std::move(error));
+      });
+  for (std::size_t index = 0; index < update->size(); ++index) {
+    if (const std::uint64_t next_sequence = (*update)[index]; next_sequence == 0) {
+      context_.defer_callback(results.get_callback(index), std::optional<Error>());
+    } else {
+      requests_.submit_command(
+          {.shard = make_shard_id(site, static_cast<ShardIndex>(index)),
+           .priority = kCompletionPriority},
+          protocol::UpdateCursor{.name = cursor, .sequence = next_sequence - 1},
+          results.get_callback(index));
+    }
   }
 }
 

@@ -21,7 +21,7 @@ void TableCache::request_tables(SiteId site) {
   // A site that lags behind home still has the tables of its own changes.
   const bool is_home = site == context_.get_options().home_site;
   requests_.submit_request<protocol::CatalogReply>(
-      {.site = site, .priority = kCompletionPriority},
+      {.shard = context_.select_shard(site), .priority = kCompletionPriority},
       protocol::GetCatalog{.min_catalog_version =
                                is_home ? std::max(version_, context_.get_catalog_version())
                                        : version_},

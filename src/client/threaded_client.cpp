@@ -18,9 +18,9 @@ using net::read_monotonic_clock;
 /// Only a publication uses the wall clock.
 Instant read_instant() { return {read_monotonic_clock()}; }
 
-CoreOptions make_core_options(const config::ClusterConfig& cluster, const ClientOptions& options) {
+CoreOptions make_core_options(const Topology& topology, const ClientOptions& options) {
   std::random_device entropy;
-  return {.topology = config::derive_topology(cluster),
+  return {.topology = topology,
           .home_site = options.home_site,
           .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy),
           .acting_role = options.acting_role,
@@ -33,14 +33,14 @@ class ThreadedClient final : public Client, private IoSource {
  public:
   ThreadedClient(const config::ClusterConfig& cluster, const ClientOptions& options,
                  AddressWatcher address_watcher)
-      : site_count_(static_cast<SiteId>(cluster.sites.size())),
+      : topology_(config::derive_topology(cluster)),
         home_site_(options.home_site),
         address_watcher_(std::move(address_watcher)),
         loop_(std::static_pointer_cast<IoLoop>(options.io_thread ? options.io_thread
                                                                  : IoThread::create())),
         endpoint_(config::make_client_endpoint_options(
             cluster, options.role, options.location.value_or(options.home_site))),
-        core_(create_client_core(make_core_options(cluster, options), endpoint_)) {
+        core_(create_client_core(make_core_options(topology_, options), endpoint_)) {
     endpoint_.set_error_handler([this](std::string_view cause) {
       transport_error_ = cause;
       transport_error_time_ = read_monotonic_clock();
@@ -165,12 +165,12 @@ class ThreadedClient final : public Client, private IoSource {
                     std::optional<std::uint64_t>(), std::move(callback));
   }
 
-  void get_node_status(SiteId site, std::uint8_t replica,
-                       Callback<Result<NodeStatus>> callback) override {
+  void get_shard_status(SiteId site, ShardIndex shard_index, std::uint8_t replica,
+                        Callback<Result<NodeStatus>> callback) override {
     // The endpoint reports one error a second, so that of this request can precede it.
     const MonotonicTime min_error_time = read_monotonic_clock() - std::chrono::seconds(2);
     enqueue_command(
-        &ClientCore::get_node_status, NodeId{site, replica},
+        &ClientCore::get_node_status, NodeId{site, replica, shard_index},
         [this, min_error_time, callback = std::move(callback)](Result<NodeStatus>&& status) {
           append_transport_error(std::get_if<Error>(&status), min_error_time);
           if (callback) {
@@ -179,9 +179,11 @@ class ThreadedClient final : public Client, private IoSource {
         });
   }
 
-  void transfer_leadership(SiteId site, std::optional<std::uint8_t> target,
-                           Callback<std::optional<Error>> callback) override {
-    enqueue_command(&ClientCore::transfer_leadership, site, target, std::move(callback));
+  void transfer_shard_leadership(SiteId site, ShardIndex shard_index,
+                                 std::optional<std::uint8_t> target,
+                                 Callback<std::optional<Error>> callback) override {
+    enqueue_command(&ClientCore::transfer_leadership, site, shard_index, target,
+                    std::move(callback));
   }
 
   void mark_restored(SiteId site, Timestamp backup_timestamp,
@@ -204,7 +206,10 @@ class ThreadedClient final : public Client, private IoSource {
     enqueue_command(&ClientCore::describe_snapshot, request, std::move(callback));
   }
 
-  [[nodiscard]] SiteId get_site_count() const override { return site_count_; }
+  [[nodiscard]] SiteId get_site_count() const override { return topology_.get_site_count(); }
+  [[nodiscard]] ShardIndex get_shard_count(SiteId site) const override {
+    return topology_.get_shard_count(site);
+  }
   [[nodiscard]] SiteId get_home_site() const override { return home_site_; }
 
   [[nodiscard]] WallTime get_site_time() const override {
@@ -281,7 +286,7 @@ class ThreadedClient final : public Client, private IoSource {
     return endpoint_.run_iteration(*core_);
   }
 
-  const SiteId site_count_;
+  const Topology topology_;
   const SiteId home_site_;
   AddressWatcher address_watcher_;
   const std::shared_ptr<IoLoop> loop_;

@@ -53,8 +53,8 @@ std::optional<Error> check_ticket(const TransactionTicket& ticket, MonotonicTime
 
 }  // namespace
 
-TransactionTable::TransactionTable(Context& context)
-    : context_(context), session_(context.use_session(context.get_options().home_site)) {}
+TransactionTable::TransactionTable(Context& context, ShardId shard)
+    : context_(context), session_(context.use_session(shard)) {}
 
 TransactionTable::Entry* TransactionTable::add_entry(const TransactionTicket& ticket,
                                                      Callback<TransactionResult> callback) {
@@ -67,7 +67,7 @@ TransactionTable::Entry* TransactionTable::add_entry(const TransactionTicket& ti
     error = {Reason::kOverload};
   }
   if (!error) {
-    error = context_.admit_operation(ticket.id.get_home());
+    error = context_.admit_operation(get_home_shard(ticket.id));
   }
   if (error) {
     context_.defer_callback(std::move(callback),
@@ -140,7 +140,7 @@ void TransactionTable::start_step(Entry& entry, ExecuteMode mode, std::string te
                                   .mode = mode,
                                   .step = entry.step_count++,
                                   .criticality = entry.ticket.criticality,
-                                  .min_timestamp = min_timestamp_,
+                                  .min_timestamp = context_.get_min_timestamp(),
                                   .min_catalog_version = context_.get_catalog_version(),
                                   .text = std::move(text),
                                   .arguments = std::move(arguments),
@@ -241,7 +241,7 @@ void TransactionTable::handle_answer(protocol::Term term, protocol::Answer& answ
     return;
   }
   if (answer.decision.status == Status::kCommitted) {
-    observe_timestamp(answer.decision.timestamp);
+    context_.observe_timestamp(answer.decision.timestamp);
   }
   if (answer.decision.error.reason == Reason::kOverload &&
       answer.decision.timeline.attempt_count == 0) {
@@ -331,10 +331,10 @@ void TransactionTable::expire_entry(const Entry& entry) {
   if (entry.abridged_decision) {
     finish_locally({id, *entry.abridged_decision});
   } else if (entry.may_commit) {
-    finish_locally(
-        id, Status::kOutcomeUnknown,
-        {Reason::kSiteUnreachable,
-         fmt::format("site {} did not answer; the transaction may have committed", id.get_home())});
+    finish_locally(id, Status::kOutcomeUnknown,
+                   {Reason::kSiteUnreachable,
+                    fmt::format("site {} did not answer; the transaction may have committed",
+                                get_home_shard(id))});
   } else if (entry.sent_term == protocol::Term{} && entry.step_count > 0) {
     finish_locally(id, Status::kRefused, session_.make_unreachable_error());
   } else {
@@ -364,7 +364,7 @@ std::vector<TransactionId> TransactionTable::list_ids() const {
 }
 
 void TransactionTable::handle_history_loss() {
-  min_timestamp_ = {};
+  context_.reset_min_timestamp();
   for (const TransactionId id : list_ids()) {
     finish_locally(id, entries_.at(id).may_commit ? Status::kOutcomeUnknown : Status::kAborted,
                    {Reason::kLeaderChanged,

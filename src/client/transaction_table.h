@@ -1,4 +1,5 @@
-// The client's unfinished transactions: sending, resending, and exactly one answer for each.
+// The client's unfinished transactions at one home shard: sending, resending, and exactly one
+// answer for each.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -11,7 +12,7 @@ namespace firmdb::client {
 
 class TransactionTable {
  public:
-  explicit TransactionTable(Context& context);
+  TransactionTable(Context& context, ShardId shard);
 
   /// Starts a whole transaction; `mode` is kCall or kAutocommit.
   void submit_transaction(const TransactionTicket& ticket, protocol::ExecuteMode mode,
@@ -22,12 +23,6 @@ class TransactionTable {
   /// `mode` is kCommit or kRollback.
   void end_transaction(TransactionId id, protocol::ExecuteMode mode);
   [[nodiscard]] bool is_open(TransactionId id) const { return entries_.contains(id); }
-
-  /// Orders the client's later transactions and scans after `timestamp`.
-  void observe_timestamp(Timestamp timestamp) {
-    min_timestamp_ = std::max(min_timestamp_, timestamp);
-  }
-  [[nodiscard]] Timestamp get_min_timestamp() const { return min_timestamp_; }
 
   void handle_answer(protocol::Term term, protocol::Answer& answer);
   void handle_statement_reply(protocol::Term term, protocol::StatementReply& reply);
@@ -80,10 +75,9 @@ class TransactionTable {
   void finish_locally(TransactionResult result);
 
   Context& context_;
-  SiteSession& session_;
+  ShardSession& session_;
   Map entries_;
   TimerHeap<Map> timers_{entries_};
-  Timestamp min_timestamp_{};
   /// Until `shedding_until_`, transactions up to this criticality are refused without being sent.
   Criticality shed_criticality_ = 0;
   MonotonicTime shedding_until_ = MonotonicTime::min();

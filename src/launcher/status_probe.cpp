@@ -29,8 +29,8 @@ StatusProbe::StatusProbe(const std::filesystem::path& cluster_file, std::string 
 std::vector<NodeReport> StatusProbe::query_nodes(const std::vector<NodeId>& nodes) const {
   std::vector<Future<NodeReport>> futures;
   for (const NodeId node : nodes) {
-    client_->get_node_status(
-        node.site, node.replica,
+    client_->get_shard_status(
+        node.site, node.shard_index, node.replica,
         [node, sent_at = net::read_wall_clock(),
          callback = futures.emplace_back().get_callback()](Result<NodeStatus>&& status) {
           callback({node, std::move(status), sent_at, net::read_wall_clock()});

@@ -1,4 +1,4 @@
-// Messages between a client and the replicas of a site. On the wire each is the byte
+// Messages between a client and the replicas of a shard. On the wire each is the byte
 // Channel::kClient, a term, and a Request or Reply, encoded by base/codec.h.
 //
 // A request's term names the leader that the client addresses. Except for Hello and GetStatus, a
@@ -103,6 +103,8 @@ struct LeaderInfo {
   ClusterLayout layout;
   /// The time between this client's Hellos while it has no open transaction or stream.
   Duration hello_interval = kMinHelloInterval;
+  /// That of the sender's site.
+  ShardIndex shard_count = 1;
 };
 
 struct PublishedRow {
@@ -112,7 +114,7 @@ struct PublishedRow {
   std::optional<WallTime> predecessor_time;
 };
 
-/// At most kMaxPublishRows rows, all of the addressed site. Answered by PublishReply.
+/// At most kMaxPublishRows rows, all of the addressed shard. Answered by PublishReply.
 struct Publish {
   RequestId request_id = 0;
   program::CatalogVersion min_catalog_version = 0;
@@ -249,7 +251,7 @@ struct CatalogReply {
   program::CatalogSource source;
 };
 
-/// Sent to id.get_home().
+/// Sent to get_home_shard(id).
 struct GetOutcome {
   RequestId request_id = 0;
   TransactionId id;
@@ -263,7 +265,7 @@ struct OutcomeReply {
   Outcome outcome;
 };
 
-/// A site numbers the records of each stream consecutively, identically on all of its replicas.
+/// A shard numbers the records of each stream consecutively, identically on all of its replicas.
 /// Each stream starts at its own random origin, so a sequence number also identifies its stream.
 enum class StreamKind : std::uint8_t {
   /// Outcome records: every triggered transaction homed at the site, and every client
@@ -422,6 +424,10 @@ struct MarkRestored {
   program::CatalogVersion min_catalog_version = 0;
 };
 
+/// In a system table, the numbers of a shard's events, locks and failed actions start at its index
+/// times this.
+inline constexpr std::int64_t kShardNumberStep = 1'000'000'000'000'000;
+
 /// An administrator's Scan of this name, which is no identifier of a table, reads the episodes.
 inline constexpr std::string_view kEpisodeTable = "firmdb episodes";
 
@@ -430,7 +436,8 @@ struct EpisodeColumn {
   enum : std::uint8_t { kSite, kRule, kTable, kState, kFirstKeyColumn };
 };
 
-/// Administrators only. Adds rows of kEpisodeTable, with the ids that their rules are about to get.
+/// Administrators only. Adds those rows of kEpisodeTable whose sensors the shard owns, with the ids
+/// that their rules are about to get.
 struct RestoreEpisodes {
   RequestId request_id = 0;
   std::vector<Row> rows;

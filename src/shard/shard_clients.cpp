@@ -178,7 +178,8 @@ protocol::LeaderInfo ReplicatedShard::make_leader_info(protocol::ClientRank rank
           .min_timeout = txn::estimate_min_timeout(node_, router_),
           .step_offset = is_early ? state_->clock.step_offset : node_.steps.get_offset(),
           .layout = configured_layout_,
-          .hello_interval = clients_.get_hello_interval(rank)};
+          .hello_interval = clients_.get_hello_interval(rank),
+          .shard_count = node_.topology.get_shard_count(node_.id.site)};
 }
 
 void ReplicatedShard::handle_hello(PeerId peer, Login login, const protocol::Hello& hello) {

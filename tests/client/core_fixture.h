@@ -31,6 +31,17 @@ class CoreFixture : public testing::Test, private Network {
   /// The site's clock minus the monotonic clock. The client's wall clock stays at 0.
   static constexpr Duration kSiteOffset = 1000h;
 
+  explicit CoreFixture(ShardIndex home_shard_count = 1) {
+    const ShardTopology shard{.replica_locations = {0, 0, 0}};
+    topology_ = Topology(3, shard);
+    topology_.extend_to(make_shard_id(kHome, home_shard_count - 1), shard);
+    core_ = create_client_core({.topology = topology_,
+                                .home_site = kHome,
+                                .random_seed = 1,
+                                .max_outstanding_requests = kMaxOutstandingRequests},
+                               *this);
+  }
+
   /// Returns the requests of one type that were sent since the last call.
   template <typename Message>
   std::vector<Sent<Message>> take_requests() {
@@ -56,7 +67,8 @@ class CoreFixture : public testing::Test, private Network {
                   protocol::LeaderInfo{
                       .is_leader = true,
                       .hello_sent_at = now_.monotonic,
-                      .steady_time = WallTime(now_.monotonic.time_since_epoch() + kSiteOffset)});
+                      .steady_time = WallTime(now_.monotonic.time_since_epoch() + kSiteOffset),
+                      .shard_count = topology_.get_shard_count(node.site)});
   }
 
   /// Polls at exactly the times that the core asks for.
@@ -69,12 +81,8 @@ class CoreFixture : public testing::Test, private Network {
   }
 
   Instant now_{MonotonicTime(1h), WallTime{}};
-  std::unique_ptr<ClientCore> core_ =
-      create_client_core({.topology = Topology(3, {.replica_locations = {0, 0, 0}}),
-                          .home_site = kHome,
-                          .random_seed = 1,
-                          .max_outstanding_requests = kMaxOutstandingRequests},
-                         *this);
+  Topology topology_;
+  std::unique_ptr<ClientCore> core_;
 
  private:
   void send_message(PeerId peer, ByteView message, const SendOptions& options) override {

@@ -77,8 +77,8 @@ TEST_F(LateRequestTest, TransferWhoseReplyIsLostHappensOnce) {
   const NodeId leader = get_leader(0).get_id();
   const std::uint64_t leadership_count = get_counter("leaderships");
   drop_replies(leader);
-  EXPECT_FALSE(clients[0]->run_request<std::optional<Error>>(&ClientCore::transfer_leadership,
-                                                             SiteId{0}, std::nullopt));
+  EXPECT_FALSE(clients[0]->run_request<std::optional<Error>>(
+      &ClientCore::transfer_leadership, SiteId{0}, ShardIndex{0}, std::nullopt));
   run_for(1s);
   EXPECT_EQ(get_counter("leaderships"), leadership_count + 1);
 }

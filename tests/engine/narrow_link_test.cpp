@@ -220,7 +220,8 @@ class NarrowReplicaLinkTest : public NarrowLinkTest {
 TEST_F(NarrowReplicaLinkTest, FollowerReceivesALargeEntry) {
   if (get_leader(0).get_id() == kRemoteNode) {
     clients[0]->run_request<std::optional<Error>>(&client::ClientCore::transfer_leadership,
-                                                  SiteId{0}, std::optional<ReplicaIndex>(0));
+                                                  SiteId{0}, ShardIndex{0},
+                                                  std::optional<ReplicaIndex>(0));
     run_for(1s);
   }
   ASSERT_NE(get_leader(0).get_id(), kRemoteNode);

@@ -34,7 +34,7 @@ void start_operations(ClientCore& core, Instant now, int& unfinished_count) {
   core.fetch_catalog(make_callback(), now);
   core.scan_table({}, make_callback(), now);
   core.get_node_status({}, make_callback(), now);
-  core.transfer_leadership(0, {}, make_callback(), now);
+  core.transfer_leadership(0, 0, {}, make_callback(), now);
   core.follow_outcomes(core.create_stream_id(), {}, {.on_error = make_callback()}, now);
   core.follow_changes(core.create_stream_id(), {}, {.on_error = make_callback()}, now);
 }

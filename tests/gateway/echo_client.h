@@ -68,11 +68,12 @@ class EchoClient : public Client {
     callback(Error{});
   }
   void scan_table(ScanRequest, Callback<Result<ScanPage>> callback) override { callback(Error{}); }
-  void get_node_status(SiteId, std::uint8_t, Callback<Result<NodeStatus>> callback) override {
+  void get_shard_status(SiteId, ShardIndex, std::uint8_t,
+                        Callback<Result<NodeStatus>> callback) override {
     callback(Error{});
   }
-  void transfer_leadership(SiteId, std::optional<std::uint8_t>,
-                           Callback<std::optional<Error>> callback) override {
+  void transfer_shard_leadership(SiteId, ShardIndex, std::optional<std::uint8_t>,
+                                 Callback<std::optional<Error>> callback) override {
     callback(Error{});
   }
   StreamId follow_outcomes(const StreamOptions&, StreamHandler<Outcome>) override { return {}; }
@@ -87,6 +88,7 @@ class EchoClient : public Client {
   }
 
   [[nodiscard]] SiteId get_site_count() const override { return 1; }
+  [[nodiscard]] ShardIndex get_shard_count(SiteId) const override { return 1; }
   [[nodiscard]] SiteId get_home_site() const override { return 0; }
   [[nodiscard]] WallTime get_site_time() const override { return {}; }
   [[nodiscard]] std::uint64_t get_catalog_version() const override { return 0; }

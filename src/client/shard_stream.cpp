@@ -1,4 +1,4 @@
-#include "client/stream.h"
+#include "client/shard_stream.h"
 
 #include <fmt/format.h>
 
@@ -13,44 +13,46 @@ constexpr std::size_t kMaxBufferedBytes = std::size_t{4} << 20U;
 
 }  // namespace
 
-Stream::Stream(Context& context, SiteId site, protocol::Subscribe subscription, StreamSink sink)
+ShardStream::ShardStream(Context& context, ShardId shard, protocol::Subscribe subscription,
+                         ShardStreamListener& listener)
     : context_(context),
-      site_(site),
+      shard_(shard),
       subscription_(std::move(subscription)),
-      sink_(std::move(sink)),
+      listener_(listener),
       silence_time_(context.get_time() + kStreamSilenceTimeout) {
   send_subscription();
 }
 
 template <typename Message>
-bool Stream::send_message(const Message& message) {
-  return context_.use_session(site_).send_request(
+bool ShardStream::send_message(const Message& message) {
+  return context_.use_session(shard_).send_request(
       encode_bytes(protocol::Request(message)),
       {.priority = kCompletionPriority, .lifetime = kResubscribeInterval, .is_urgent = true});
 }
 
-void Stream::send_subscription() {
+void ShardStream::send_subscription() {
   if (send_message(subscription_)) {
-    subscribed_epoch_ = context_.use_session(site_).get_epoch();
+    subscribed_epoch_ = context_.use_session(shard_).get_epoch();
   }
   resubscribe_time_ = context_.get_time() + kResubscribeInterval;
 }
 
-void Stream::resubscribe_at(SiteId site) {
-  if (!has_ended_ && site == site_ && subscribed_epoch_ != context_.use_session(site).get_epoch()) {
+void ShardStream::resubscribe() {
+  if (!has_ended_ && subscribed_epoch_ != context_.use_session(shard_).get_epoch()) {
     send_subscription();
   }
 }
 
-void Stream::handle_history_loss(SiteId site) {
-  if (site == site_ && subscription_.start_sequence.value_or(0) != 0) {
-    fail({Reason::kInvalidRequest,
-          fmt::format("site {} has been erased or restored, so sequence {} is of another stream",
-                      site_, *subscription_.start_sequence)});
+void ShardStream::handle_history_loss() {
+  if (subscription_.start_sequence.value_or(0) != 0) {
+    listener_.fail(
+        {Reason::kInvalidRequest,
+         fmt::format("site {} has been erased or restored, so sequence {} is of another stream",
+                     shard_, *subscription_.start_sequence)});
   }
 }
 
-void Stream::handle_batch(const protocol::StreamBatch& batch) {
+void ShardStream::handle_batch(const protocol::StreamBatch& batch) {
   if (has_ended_ || batch.get_start_sequence() > batch.first_sequence) {
     return;
   }
@@ -58,7 +60,7 @@ void Stream::handle_batch(const protocol::StreamBatch& batch) {
     subscription_.start_sequence = batch.first_sequence;
     subscription_.is_cursor_open = true;
     send_subscription();
-    initial_missed_count_ = batch.missed_count;
+    has_restore_gap_ = batch.missed_count > 0;
     return;
   }
   const MonotonicTime now = context_.get_time();
@@ -69,14 +71,11 @@ void Stream::handle_batch(const protocol::StreamBatch& batch) {
   subscription_.start_sequence = expected;
   silence_time_ = now + kStreamSilenceTimeout;
   if (!std::exchange(is_live_, true)) {
-    invoke_if_set(sink_.on_live, expected);
-  }
-  if (const std::uint64_t count = std::exchange(initial_missed_count_, 0);
-      count > 0 && !has_ended_) {
-    invoke_if_set(sink_.on_gap, expected - count, count);
+    listener_.handle_live(get_shard_index(shard_), expected, batch.origin,
+                          std::exchange(has_restore_gap_, false));
   }
 
-  // Another copy of a deferred record would not help, and could delay what the sink waits for.
+  // Another copy of a deferred record would not help, and could delay what the listener waits for.
   const auto is_deferred = [&] { return retry_time_ != MonotonicTime::max(); };
   const bool is_delivered =
       batch.get_start_sequence() <= expected && !is_deferred() && deliver_batch(batch);
@@ -88,12 +87,12 @@ void Stream::handle_batch(const protocol::StreamBatch& batch) {
     resubscribe_time_ = now + kResubscribeInterval;
   }
   if (!is_complete && !is_deferred()) {
-    const Duration round_trip = context_.use_session(site_).get_round_trip();
+    const Duration round_trip = context_.use_session(shard_).get_round_trip();
     resubscribe_time_ = std::min(resubscribe_time_, now + kHoleTimeout + 2 * round_trip);
   }
 }
 
-void Stream::buffer_batch(const protocol::StreamBatch& batch) {
+void ShardStream::buffer_batch(const protocol::StreamBatch& batch) {
   const std::uint64_t start = batch.get_start_sequence();
   if ((!batch.records.empty() || batch.hidden_count > 0) && buffered_bytes_ < kMaxBufferedBytes &&
       !buffered_batches_.contains(start)) {
@@ -101,20 +100,26 @@ void Stream::buffer_batch(const protocol::StreamBatch& batch) {
   }
 }
 
-bool Stream::deliver_batch(const protocol::StreamBatch& batch) {
+bool ShardStream::deliver_batch(const protocol::StreamBatch& batch) {
   std::uint64_t& next = *subscription_.start_sequence;
+  if (!listener_.has_started() && batch.first_sequence + batch.records.size() > next) {
+    retry_time_ = context_.get_time() + kRetryInterval;
+    return false;
+  }
+  const ShardIndex index = get_shard_index(shard_);
   if (batch.first_sequence > next && !has_ended_) {
     if (batch.missed_count > 0) {
-      invoke_if_set(sink_.on_gap, next, batch.first_sequence - next);
+      listener_.handle_gap(index, next, batch.first_sequence - next);
     }
     next = batch.first_sequence;
   }
   for (; !has_ended_ && next - batch.first_sequence < batch.records.size(); ++next) {
     const ByteView record = batch.records[next - batch.first_sequence];
     const DeliveryStatus status =
-        record.empty() ? DeliveryStatus::kDelivered : sink_.deliver_record(next, record);
+        record.empty() ? DeliveryStatus::kDelivered : listener_.deliver_record(index, next, record);
     if (status == DeliveryStatus::kMalformed) {
-      fail({Reason::kDataError, fmt::format("record {} from site {} is malformed", next, site_)});
+      listener_.fail(
+          {Reason::kDataError, fmt::format("record {} from site {} is malformed", next, shard_)});
     }
     if (status == DeliveryStatus::kRetryLater) {
       retry_time_ = context_.get_time() + kRetryInterval;
@@ -126,7 +131,7 @@ bool Stream::deliver_batch(const protocol::StreamBatch& batch) {
   return !has_ended_;
 }
 
-bool Stream::deliver_buffered_batches() {
+bool ShardStream::deliver_buffered_batches() {
   while (!buffered_batches_.empty() &&
          buffered_batches_.begin()->first <= *subscription_.start_sequence) {
     const Bytes& encoded = buffered_batches_.begin()->second;
@@ -139,12 +144,12 @@ bool Stream::deliver_buffered_batches() {
   return buffered_batches_.empty();
 }
 
-void Stream::run_timers() {
+void ShardStream::run_timers() {
   if (has_ended_) {
     return;
   }
   // A stream depends on the session to learn of a new leader.
-  context_.use_session(site_).watch_leader(protocol::kSubscriberRank, context_.get_time());
+  context_.use_session(shard_).watch_leader(protocol::kSubscriberRank, context_.get_time());
   if (context_.get_time() >= retry_time_) {
     retry_time_ = MonotonicTime::max();
     deliver_buffered_batches();
@@ -158,24 +163,17 @@ void Stream::run_timers() {
   if (context_.get_time() >= silence_time_) {
     silence_time_ = MonotonicTime::max();
     is_live_ = false;
-    invoke_if_set(sink_.on_silence);
+    listener_.handle_silence(get_shard_index(shard_));
   }
 }
 
-MonotonicTime Stream::get_next_time() const {
+MonotonicTime ShardStream::get_next_time() const {
   return std::min({resubscribe_time_, retry_time_, silence_time_});
 }
 
-void Stream::cancel() {
+void ShardStream::cancel() {
   if (!std::exchange(has_ended_, true)) {
     send_message(protocol::Unsubscribe{subscription_.request_id});
-  }
-}
-
-void Stream::fail(Error error) {
-  if (!has_ended_) {
-    cancel();
-    context_.defer_callback(sink_.on_error, std::move(error));
   }
 }
 

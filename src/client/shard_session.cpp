@@ -1,4 +1,4 @@
-#include "client/site_session.h"
+#include "client/shard_session.h"
 
 #include <fmt/format.h>
 
@@ -28,17 +28,17 @@ constexpr Duration kMinLookupSilence = 5ms;
 
 }  // namespace
 
-SiteSession::SiteSession(SiteId site, std::size_t replica_count, std::string acting_role,
-                         std::uint32_t acting_role_id, std::uint64_t client_id, Network& network)
-    : site_(site),
+ShardSession::ShardSession(ShardId shard, std::size_t replica_count, std::string acting_role,
+                           std::uint32_t acting_role_id, std::uint64_t client_id, Network& network)
+    : shard_(shard),
       acting_role_(std::move(acting_role)),
       acting_role_id_(acting_role_id),
       client_id_(client_id),
       network_(network),
       replicas_(replica_count),
-      schedule_(client_id + site) {}
+      schedule_(client_id + to_number(shard)) {}
 
-void SiteSession::record_reply(Route route, protocol::Term term, MonotonicTime now) {
+void ShardSession::record_reply(Route route, protocol::Term term, MonotonicTime now) {
   if (!route.is_forwarded) {
     replicas_[route.replica].term = term;
     replicas_[route.replica].replied_at = now;
@@ -51,7 +51,7 @@ void SiteSession::record_reply(Route route, protocol::Term term, MonotonicTime n
   }
 }
 
-void SiteSession::watch_leader(protocol::ClientRank rank, MonotonicTime now) {
+void ShardSession::watch_leader(protocol::ClientRank rank, MonotonicTime now) {
   const bool was_active = schedule_.is_active();
   schedule_.record_watch(now);
   if (rank > rank_ && schedule_.get_idle_interval() > kHelloInterval) {
@@ -71,7 +71,7 @@ void SiteSession::watch_leader(protocol::ClientRank rank, MonotonicTime now) {
   }
 }
 
-void SiteSession::raise_rank(protocol::ClientRank rank) {
+void ShardSession::raise_rank(protocol::ClientRank rank) {
   if (rank > rank_) {
     rank_ = rank;
     for (Replica& replica : replicas_) {
@@ -80,36 +80,38 @@ void SiteSession::raise_rank(protocol::ClientRank rank) {
   }
 }
 
-void SiteSession::record_waiting_request(MonotonicTime now) {
+void ShardSession::record_waiting_request(MonotonicTime now) {
   if (schedule_.request_probe(now)) {
     silent_time_ = silent_time_ ? std::optional(Duration()) : std::nullopt;
     leaderless_time_ = {};
   }
 }
 
-bool SiteSession::should_withhold_copies(MonotonicTime now) const {
+bool ShardSession::should_withhold_copies(MonotonicTime now) const {
   return !schedule_.is_active() && leader_ && now - leader_replied_at_ >= kHelloInterval &&
-         network_.get_backlog_bytes(to_peer_id({site_, leader_->replica})) > 0;
+         network_.get_backlog_bytes(to_peer_id(make_node_id(shard_, leader_->replica))) > 0;
 }
 
-MonotonicTime SiteSession::get_silence_deadline() const {
+MonotonicTime ShardSession::get_silence_deadline() const {
   return last_reply_time_ + kHelloInterval + get_hello_timeout();
 }
 
-bool SiteSession::is_unreachable() const {
+bool ShardSession::is_unreachable() const {
   return !leader_ && (silent_time_ >= kMaxSilentTime + (2 * round_trip_) ||
                       leaderless_time_ >= kMaxLeaderlessTime + (2 * round_trip_));
 }
 
-void SiteSession::reset_reachability() {
+void ShardSession::reset_reachability() {
   silent_time_.reset();
   leaderless_time_ = {};
 }
 
-Duration SiteSession::get_hello_timeout() const { return (kHelloInterval / 2) + (2 * round_trip_); }
+Duration ShardSession::get_hello_timeout() const {
+  return (kHelloInterval / 2) + (2 * round_trip_);
+}
 
-bool SiteSession::detect_history_loss(protocol::Term term, const protocol::LeaderInfo& info,
-                                      MonotonicTime now) {
+bool ShardSession::detect_history_loss(protocol::Term term, const protocol::LeaderInfo& info,
+                                       MonotonicTime now) {
   if (!info.history || !info.hello_sent_at || *info.hello_sent_at <= history_lost_at_) {
     return false;
   }
@@ -126,7 +128,7 @@ bool SiteSession::detect_history_loss(protocol::Term term, const protocol::Leade
   return info.is_history_lost;
 }
 
-bool SiteSession::record_hello_result(ReplicaIndex replica, const protocol::LeaderInfo& info) {
+bool ShardSession::record_hello_result(ReplicaIndex replica, const protocol::LeaderInfo& info) {
   Replica& sender = replicas_[replica];
   const bool is_newly_accepted = !info.error && !sender.has_accepted_hello;
   sender.has_accepted_hello = !info.error;
@@ -135,8 +137,8 @@ bool SiteSession::record_hello_result(ReplicaIndex replica, const protocol::Lead
   return is_newly_accepted;
 }
 
-bool SiteSession::handle_leader_info(Route route, protocol::Term term,
-                                     const protocol::LeaderInfo& info) {
+bool ShardSession::handle_leader_info(Route route, protocol::Term term,
+                                      const protocol::LeaderInfo& info) {
   const bool is_newly_accepted = !route.is_forwarded && record_hello_result(route.replica, info);
   const Duration hello_time =
       info.hello_sent_at
@@ -193,7 +195,7 @@ bool SiteSession::handle_leader_info(Route route, protocol::Term term,
   return true;
 }
 
-void SiteSession::update_rejection(const protocol::LeaderInfo& info) {
+void ShardSession::update_rejection(const protocol::LeaderInfo& info) {
   const auto rejection_count = std::ranges::count_if(replicas_, &Replica::has_rejected_hello);
   const bool has_majority = 2 * rejection_count > std::ssize(replicas_);
   if (info.is_leader || (info.error && has_majority && !leader_) || rejection_count == 0) {
@@ -201,7 +203,7 @@ void SiteSession::update_rejection(const protocol::LeaderInfo& info) {
   }
 }
 
-void SiteSession::handle_disconnect(ReplicaIndex replica) {
+void ShardSession::handle_disconnect(ReplicaIndex replica) {
   if (std::exchange(replicas_[replica].has_accepted_hello, false)) {
     // The replica may have restarted, and can be elected at any time.
     schedule_.request_active_round();
@@ -213,17 +215,17 @@ void SiteSession::handle_disconnect(ReplicaIndex replica) {
   }
 }
 
-void SiteSession::forget_leader() {
+void ShardSession::forget_leader() {
   ++epoch_;
   restart_search();
 }
 
-void SiteSession::restart_search() {
+void ShardSession::restart_search() {
   leader_.reset();
   schedule_.restart_search();
 }
 
-void SiteSession::send_hello(Route route, MonotonicTime now, bool is_best_effort) {
+void ShardSession::send_hello(Route route, MonotonicTime now, bool is_best_effort) {
   protocol::encode_envelope<protocol::Request>(
       writer_, leader_term_,
       protocol::Hello{acting_role_, now, acting_role_id_, history_, client_id_, rank_,
@@ -233,8 +235,8 @@ void SiteSession::send_hello(Route route, MonotonicTime now, bool is_best_effort
                         .is_urgent = true});
 }
 
-void SiteSession::send_envelope(Route route, SendOptions options, bool is_lookup) {
-  const PeerId peer = to_peer_id({site_, route.replica});
+void ShardSession::send_envelope(Route route, SendOptions options, bool is_lookup) {
+  const PeerId peer = to_peer_id(make_node_id(shard_, route.replica));
   options.deduplication_key = kContentKey;
   if (route.is_forwarded) [[unlikely]] {
     network_.send_message(
@@ -247,10 +249,10 @@ void SiteSession::send_envelope(Route route, SendOptions options, bool is_lookup
   }
 }
 
-void SiteSession::check_leader(MonotonicTime now) {
+void ShardSession::check_leader(MonotonicTime now) {
   if (!leader_->is_forwarded) {
-    round_trip_ =
-        network_.get_round_trip(to_peer_id({site_, leader_->replica})).value_or(Duration{});
+    round_trip_ = network_.get_round_trip(to_peer_id(make_node_id(shard_, leader_->replica)))
+                      .value_or(Duration{});
   }
   unanswered_since_ = unanswered_since_.value_or(now);
   hello_unanswered_since_ = hello_unanswered_since_.value_or(now);
@@ -262,20 +264,20 @@ void SiteSession::check_leader(MonotonicTime now) {
   }
 }
 
-void SiteSession::keep_forwarded_connection(MonotonicTime now) {
+void ShardSession::keep_forwarded_connection(MonotonicTime now) {
   if (leader_ && leader_->is_forwarded) {
     schedule_.request_passive_round(now, kMaxForwardedHelloInterval);
   }
 }
 
-bool SiteSession::can_forward(const Replica& replica, MonotonicTime now) const {
+bool ShardSession::can_forward(const Replica& replica, MonotonicTime now) const {
   const bool has_replied = schedule_.is_active()
                                ? now - replica.replied_at < kMaxSilentTime + (2 * round_trip_)
                                : replica.replied_at >= direct_round_at_;
   return replicas_.size() > 1 && replica.has_accepted_hello && has_replied;
 }
 
-void SiteSession::send_round(MonotonicTime now, bool is_probe) {
+void ShardSession::send_round(MonotonicTime now, bool is_probe) {
   const bool is_best_effort = !schedule_.is_active();
   // A direct Hello may start a handshake, which a leader cannot do with all clients at once.
   if (is_best_effort && !is_probe && leader_ && leader_->is_forwarded &&
@@ -299,7 +301,7 @@ void SiteSession::send_round(MonotonicTime now, bool is_probe) {
   direct_round_at_ = now;
 }
 
-MonotonicTime SiteSession::poll(MonotonicTime now) {
+MonotonicTime ShardSession::poll(MonotonicTime now) {
   if (const MonotonicTime round_time = schedule_.get_next_round_time(); now < round_time) {
     return round_time;
   }
@@ -321,8 +323,8 @@ MonotonicTime SiteSession::poll(MonotonicTime now) {
   return schedule_.get_next_round_time();
 }
 
-bool SiteSession::send_request(ByteView request, const SendOptions& options,
-                               std::optional<ReplicaIndex> replica) {
+bool ShardSession::send_request(ByteView request, const SendOptions& options,
+                                std::optional<ReplicaIndex> replica) {
   const std::optional<Route> route = replica ? Route{*replica} : leader_;
   if (!route || !replicas_[route->replica].has_accepted_hello) {
     return false;
@@ -332,7 +334,7 @@ bool SiteSession::send_request(ByteView request, const SendOptions& options,
   return true;
 }
 
-void SiteSession::send_lookup(ByteView request, const SendOptions& options, MonotonicTime now) {
+void ShardSession::send_lookup(ByteView request, const SendOptions& options, MonotonicTime now) {
   if (now - replicas_[last_route_.replica].replied_at < kMinLookupSilence) {
     return;
   }
@@ -349,17 +351,17 @@ void SiteSession::send_lookup(ByteView request, const SendOptions& options, Mono
   }
 }
 
-void SiteSession::encode_request(ByteView request) {
+void ShardSession::encode_request(ByteView request) {
   writer_.clear();
   encode_to(writer_, Channel::kClient);
   encode_to(writer_, leader_term_);
   writer_.write_raw(request);
 }
 
-Error SiteSession::make_unreachable_error() const {
+Error ShardSession::make_unreachable_error() const {
   return rejection_.value_or(
       Error{Reason::kSiteUnreachable,
-            fmt::format("the request was not sent: no reply from its node at site {}", site_)});
+            fmt::format("the request was not sent: no reply from its node at site {}", shard_)});
 }
 
 }  // namespace firmdb::client

@@ -1,4 +1,4 @@
-// Tracks the leader of one site by its announcements, and by exchanging Hello and LeaderInfo with
+// Tracks the leader of one shard by its announcements, and by exchanging Hello and LeaderInfo with
 // all of its replicas. While the leader does not answer directly, a follower forwards the messages.
 #pragma once
 
@@ -23,10 +23,10 @@ struct Route {
   bool operator==(const Route&) const = default;
 };
 
-class SiteSession {
+class ShardSession {
  public:
-  SiteSession(SiteId site, std::size_t replica_count, std::string acting_role,
-              std::uint32_t acting_role_id, std::uint64_t client_id, Network& network);
+  ShardSession(ShardId shard, std::size_t replica_count, std::string acting_role,
+               std::uint32_t acting_role_id, std::uint64_t client_id, Network& network);
 
   /// Records any reply. Call it before handle_leader_info().
   void record_reply(Route route, protocol::Term term, MonotonicTime now);
@@ -64,6 +64,7 @@ class SiteSession {
   [[nodiscard]] bool should_withhold_copies(MonotonicTime now) const;
   /// Whether the next Hello is at most protocol::kMinHelloInterval away.
   [[nodiscard]] bool is_active() const { return schedule_.is_active(); }
+  [[nodiscard]] bool has_leader() const { return leader_.has_value(); }
   /// The term of the latest known leader.
   [[nodiscard]] protocol::Term get_leader_term() const { return leader_term_; }
   [[nodiscard]] protocol::Term get_replica_term(ReplicaIndex replica) const {
@@ -113,7 +114,7 @@ class SiteSession {
   void restart_search();
   void update_rejection(const protocol::LeaderInfo& info);
 
-  SiteId site_;
+  ShardId shard_;
   std::string acting_role_;
   std::uint32_t acting_role_id_;
   std::uint64_t client_id_;
