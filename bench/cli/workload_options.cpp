@@ -21,6 +21,17 @@ void add_workload_options(CLI::App& command, RunArguments& arguments) {
       .add_option("--variant", arguments.variants, "Change the kind of actions; may be repeated")
       ->check(CLI::IsMember(list_variant_names()))
       ->allow_extra_args(false);
+  command
+      .add_option_function<std::string>(
+          "--shards",
+          [&arguments](const std::string& counts) {
+            arguments.overrides.push_back(fmt::format("cluster.shards='{}'", counts));
+          },
+          "Give these sites several shards, and split their sensor and plan tables")
+      ->type_name("SITE=COUNT,...");
+  command.add_flag_callback(
+      "--shard-keys", [&arguments] { arguments.overrides.emplace_back("keys.sharded=true"); },
+      "With --shards, split the table that the actions write too");
   std::map<std::string, Coupling> couplings;
   for (const Coupling coupling :
        {Coupling::kParallel, Coupling::kSequential, Coupling::kImmediate, Coupling::kDeferred}) {

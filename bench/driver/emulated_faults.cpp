@@ -29,8 +29,8 @@ void EmulatedFaults::remove_fault(const Fault& fault) {
 void EmulatedFaults::apply_conditions() const {
   const ClusterSpec& cluster = trace_.workload.cluster;
   for (SiteId site = 0; site < cluster.site_count; ++site) {
-    for (ReplicaIndex replica = 0; replica < cluster.replica_count; ++replica) {
-      apply_node_conditions({site, replica});
+    for (std::size_t index = 0; index < cluster.get_node_count(site); ++index) {
+      apply_node_conditions(cluster.get_node(site, index));
     }
     for (const SiteId peer : trace_.sites[site].nearest_sites) {
       apply_link_conditions(site, peer);
@@ -40,8 +40,9 @@ void EmulatedFaults::apply_conditions() const {
 
 void EmulatedFaults::apply_node_conditions(NodeId node) const {
   const ClusterSpec& cluster = trace_.workload.cluster;
-  Duration clock_offset = Random(trace_.seed, Stream::kClockSkew, node.site, node.replica)
-                              .draw_uniform(Range<Duration>{-max_clock_skew_, max_clock_skew_});
+  Duration clock_offset =
+      Random(trace_.seed, Stream::kClockSkew, to_number(node.get_shard()), node.replica)
+          .draw_uniform(Range<Duration>{-max_clock_skew_, max_clock_skew_});
   Duration fsync_time = cluster.fsync_time;
   for (const auto& [fault, nodes] : active_faults_) {
     if (absl::c_linear_search(nodes, node)) {

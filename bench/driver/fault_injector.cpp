@@ -101,8 +101,9 @@ std::vector<NodeId> FaultInjector::resolve_targets(const Fault& fault) {
     });
     return nodes;
   }
-  for (const SiteId site : fault.sites) {
-    if (const std::optional<NodeId> node = resolve_replica(fault.target, site)) {
+  for (const ShardId shard : cluster_.get_config().list_shards()) {
+    if (const std::optional<NodeId> node =
+            fault.has_site(get_site(shard)) ? resolve_replica(fault.target, shard) : std::nullopt) {
       nodes.push_back(*node);
     }
   }
@@ -111,18 +112,20 @@ std::vector<NodeId> FaultInjector::resolve_targets(const Fault& fault) {
 
 // Only leaders coordinate, so kCoordinator is kLeader. During an election, the lowest-numbered live
 // replica stands in for the leader, unless the replicas are on several hosts, which could disagree.
-std::optional<NodeId> FaultInjector::resolve_replica(FaultTarget target, SiteId site) {
+std::optional<NodeId> FaultInjector::resolve_replica(FaultTarget target, ShardId shard) {
   std::vector<NodeId> replicas = cluster_.get_processes().list_active_nodes();
-  std::erase_if(replicas, [&](NodeId node) { return node.site != site; });
+  std::erase_if(replicas, [&](NodeId node) { return node.get_shard() != shard; });
   if (replicas.empty()) {
     return std::nullopt;
   }
-  if (std::ranges::count(cluster_.get_local_nodes(), site, &NodeId::site) <
-      std::ssize(cluster_.get_config().sites[site].shards.front())) {
-    return target == FaultTarget::kFollower ? resolve_distributed_follower(replicas)
-                                            : cluster_.find_leader(site);
+  if (std::ranges::count(cluster_.get_local_nodes(), shard, &NodeId::get_shard) <
+      std::ssize(cluster_.get_config().get_replicas(shard))) {
+    return target == FaultTarget::kFollower
+               ? resolve_distributed_follower(replicas)
+               : cluster_.find_leader(get_site(shard), get_shard_index(shard));
   }
-  const NodeId leader = cluster_.find_leader(site).value_or(replicas.front());
+  const NodeId leader =
+      cluster_.find_leader(get_site(shard), get_shard_index(shard)).value_or(replicas.front());
   if (target != FaultTarget::kFollower) {
     return leader;
   }
@@ -130,12 +133,13 @@ std::optional<NodeId> FaultInjector::resolve_replica(FaultTarget target, SiteId 
   return replicas.empty() ? std::nullopt : std::optional(replicas.front());
 }
 
-/// Returns the site's lowest-numbered live follower, if it is one of this host's `active_replicas`.
+/// Returns the shard's lowest-numbered live follower, if it is one of this host's
+/// `active_replicas`.
 std::optional<NodeId> FaultInjector::resolve_distributed_follower(
     const std::vector<NodeId>& active_replicas) {
   std::vector<NodeId> candidates;
-  for (NodeId node{active_replicas.back().site, 0}; node <= active_replicas.back();
-       ++node.replica) {
+  for (NodeId node = make_node_id(active_replicas.back().get_shard(), 0);
+       node <= active_replicas.back(); ++node.replica) {
     if (absl::c_linear_search(active_replicas, node) ||
         !absl::c_linear_search(cluster_.get_local_nodes(), node)) {
       candidates.push_back(node);

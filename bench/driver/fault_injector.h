@@ -41,7 +41,7 @@ class FaultInjector {
 
   Interval run_fault(const Fault& fault);
   std::vector<NodeId> resolve_targets(const Fault& fault);
-  std::optional<NodeId> resolve_replica(FaultTarget target, SiteId site);
+  std::optional<NodeId> resolve_replica(FaultTarget target, ShardId shard);
   std::optional<NodeId> resolve_distributed_follower(const std::vector<NodeId>& active_replicas);
   void record_targets(const Fault& fault, const std::vector<NodeId>& nodes);
   [[nodiscard]] std::uint32_t get_fault_index(const Fault& fault) const;

@@ -105,6 +105,7 @@ void LoadGenerator::start_check(std::uint32_t index) {
   const SensorList sensors = draw_check_readings(trace_, context_.site, index);
   check.attempt = {.start = trace_.sites[context_.site].check_times[index], .subject = index};
   check.procedure = get_check_procedure(sensors.size());
+  check.home_shard = find_sensor_shard(trace_, sensors.front());
   check.arguments.clear();
   for (const SensorIndex sensor : sensors) {
     check.arguments.emplace_back(encode_sensor(trace_, sensor));
@@ -118,6 +119,7 @@ void LoadGenerator::submit_check(PendingCheck& check) {
   TransactionOptions options =
       context_.make_options({start, start + trace_.workload.checks.deadline}, kCheckCriticality);
   options.is_read_only = true;
+  options.home_shard = check.home_shard;
   context_.client.call_procedure(
       check.procedure, check.arguments, options,
       [this, &check](const TransactionResult& result) { record_check(check, result); });

@@ -22,6 +22,7 @@ class LoadGenerator {
     SubmittedRecord attempt;
     std::string procedure;
     Row arguments;
+    ShardIndex home_shard = 0;
   };
 
   void send_due_work();

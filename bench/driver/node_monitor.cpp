@@ -23,10 +23,10 @@ void UsageSampler::append_sample(const NodeStatus& status, Duration time,
                      before_restart_.written_bytes + static_cast<std::uint64_t>(written_bytes)});
 }
 
-void NodeMonitor::add_site(Client& client, ReplicaIndex replica_count) {
-  for (ReplicaIndex replica = 0; replica < replica_count; ++replica) {
+void NodeMonitor::add_site(Client& client, const ClusterSpec& spec) {
+  for (std::size_t index = 0; index < spec.get_node_count(client.get_home_site()); ++index) {
     Node& node = *nodes_.emplace_back(std::make_shared<Node>());
-    node.id = {client.get_home_site(), replica};
+    node.id = spec.get_node(client.get_home_site(), index);
     node.client = &client;
   }
 }
@@ -48,8 +48,9 @@ void NodeMonitor::sample_nodes(Duration time) {
     if (!uses_metrics && !is_first && !samples_roles_ && !starts_peak && !ends_peak) {
       continue;
     }
-    node->client->get_node_status(
-        node->id.site, node->id.replica, [=](const Result<NodeStatus>& result) {
+    node->client->get_shard_status(
+        node->id.site, node->id.shard_index, node->id.replica,
+        [=](const Result<NodeStatus>& result) {
           const auto* const status = std::get_if<NodeStatus>(&result);
           const std::scoped_lock lock(node->mutex);
           if (status == nullptr) {
@@ -77,7 +78,8 @@ std::map<SiteId, std::vector<NodeRecord>> NodeMonitor::finish_records() {
   std::vector<Future<Result<NodeStatus>>> statuses(nodes_.size());
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const Node& node = *nodes_[index];
-    node.client->get_node_status(node.id.site, node.id.replica, statuses[index].get_callback());
+    node.client->get_shard_status(node.id.site, node.id.shard_index, node.id.replica,
+                                  statuses[index].get_callback());
   }
   std::map<SiteId, std::vector<NodeRecord>> records;
   for (std::size_t index = 0; index < nodes_.size(); ++index) {

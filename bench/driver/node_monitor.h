@@ -29,13 +29,13 @@ class NodeMonitor {
   NodeMonitor(launcher::LocalCluster* cluster, bool samples_roles, Interval peak)
       : cluster_(cluster), samples_roles_(samples_roles), peak_(peak) {}
 
-  /// Adds the replicas of the client's home site.
-  void add_site(Client& client, ReplicaIndex replica_count);
+  /// Adds the nodes of the client's home site.
+  void add_site(Client& client, const ClusterSpec& spec);
 
   /// Does not wait for any node. The first call also records each node's initial status, and
   /// those at both ends of the peak its status then.
   void sample_nodes(Duration time);
-  /// Waits for the final status of each node, and returns the records by site and replica.
+  /// Waits for the final status of each node, and returns the records by site.
   std::map<SiteId, std::vector<NodeRecord>> finish_records();
 
  private:

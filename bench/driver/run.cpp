@@ -56,6 +56,7 @@ class Runner {
       start_cluster();
     }
     std::vector<SiteConnection> connections = connect_sites(sites);
+    std::vector<std::vector<SiteConnection>> stream_connections = connect_streams(sites);
     load_database(connections);
     if (options_.start_time && net::read_wall_clock() + kStartDelay > *options_.start_time) {
       throw std::runtime_error(fmt::format(
@@ -66,9 +67,9 @@ class Runner {
                          workload_.warmup);
     drivers_.resize(connections.size());
     run_concurrently(drivers_.size(), [&](std::size_t index) {
-      drivers_[index] =
-          std::make_unique<SiteDriver>(trace_, clock, std::move(connections[index]),
-                                       std::move(records[index]), std::move(*feeds[index]));
+      drivers_[index] = std::make_unique<SiteDriver>(
+          trace_, clock, std::move(connections[index]), std::move(records[index]),
+          std::move(*feeds[index]), std::move(stream_connections[index]));
       drivers_[index]->follow_streams();
     });
     // An action changes rows at other sites, so every stream must be live before any load starts.
@@ -118,16 +119,31 @@ class Runner {
     }
     std::vector<SiteConnection> connections(sites.size());
     run_concurrently(sites.size(), [&](std::size_t index) {
-      const ClientOptions client_options{
-          .cluster_file =
-              cluster_ ? cluster_->get_cluster().get_cluster_file() : options_.cluster_file,
-          .home_site = sites[index],
-          .io_thread = threads[index % threads.size()]};
-      connections[index] = {client_options.io_thread,
-                            get_or_throw(Client::connect(client_options),
-                                         fmt::format("connecting to site {}", sites[index]))};
+      connections[index] = connect_site(sites[index], threads[index % threads.size()]);
     });
     return connections;
+  }
+
+  /// The streams of a site with several shards are more than its load's thread could also record.
+  std::vector<std::vector<SiteConnection>> connect_streams(const std::vector<SiteId>& sites) {
+    const ScopedAffinity affinity(cpus_.generator_cpus);
+    std::vector<std::vector<SiteConnection>> connections(sites.size());
+    for (std::size_t index = 0; index < sites.size(); ++index) {
+      connections[index].resize(workload_.cluster.get_shard_count(sites[index]) > 1 ? 2 : 0);
+      absl::c_generate(connections[index],
+                       [&] { return connect_site(sites[index], IoThread::create()); });
+    }
+    return connections;
+  }
+
+  SiteConnection connect_site(SiteId site, const std::shared_ptr<IoThread>& thread) {
+    const ClientOptions client_options{
+        .cluster_file =
+            cluster_ ? cluster_->get_cluster().get_cluster_file() : options_.cluster_file,
+        .home_site = site,
+        .io_thread = thread};
+    return {thread, get_or_throw(Client::connect(client_options),
+                                 fmt::format("connecting to site {}", site))};
   }
 
   void load_database(const std::vector<SiteConnection>& connections) const {
@@ -155,7 +171,7 @@ class Runner {
     NodeMonitor monitor(cluster_ ? &cluster_->get_cluster() : nullptr, options_.samples_roles,
                         find_peak(workload_));
     for (const auto& driver : drivers_) {
-      monitor.add_site(driver->get_client(), workload_.cluster.replica_count);
+      monitor.add_site(driver->get_client(), workload_.cluster);
     }
     follow_progress(clock, monitor);
 
@@ -204,7 +220,7 @@ class Runner {
     for (std::size_t index = 0; index < kProgressCounters.size(); ++index) {
       std::uint64_t total = 0;
       for (const auto& driver : drivers_) {
-        total += driver->get_progress().*kProgressCounters[index];
+        total += driver->get_progress(kProgressCounters[index]);
       }
       log_ << fmt::format("{:>12}", total - std::exchange(printed_totals_[index], total));
     }
@@ -232,6 +248,13 @@ void validate_external_cluster(const Workload& workload, const RunOptions& optio
                                     spec.site_count, spec.replica_count,
                                     options.cluster_file.string(), config.sites.size(),
                                     config.sites[0].shards.front().size()));
+  }
+  for (SiteId site = 0; site < spec.site_count; ++site) {
+    if (config.sites[site].shards.size() != spec.get_shard_count(site)) {
+      throw WorkloadError(fmt::format("site {0} of {1} has {2} shards: pass --shards {0}={2}", site,
+                                      options.cluster_file.string(),
+                                      config.sites[site].shards.size()));
+    }
   }
   if (options.generator_count > spec.site_count) {
     throw WorkloadError(fmt::format("{} generators are more than the {} sites",

@@ -1,6 +1,7 @@
 // What the parts of one site's driver share.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
@@ -31,9 +32,9 @@ struct SiteContext {
   SiteProgress progress;
   /// The first failure that makes the record incomplete; empty if there is none.
   std::string failure;
-  /// The latest client transaction on the outcome stream, and on the change stream.
-  TransactionId last_streamed_outcome;
-  TransactionId last_streamed_change;
+  /// The client transactions on the outcome stream, and the number of streamed changes of each.
+  absl::flat_hash_set<TransactionId> streamed_outcomes;
+  absl::flat_hash_map<TransactionId, std::uint32_t> streamed_change_counts;
   /// Transactions answered with outcome_unknown whose outcome is still unknown.
   absl::flat_hash_set<TransactionId> unresolved_ids;
 

@@ -14,6 +14,59 @@ using std::chrono::seconds;
 constexpr Duration kPollInterval = std::chrono::milliseconds(10);
 /// After the last deadline, no lock may be left this long.
 constexpr Duration kLockReleaseTimeout = seconds(2);
+constexpr std::uint32_t kKeysPerProbe = 128;
+
+void run_on_io_thread(SiteContext& context, const std::function<void()>& task) {
+  Future<bool> is_done;
+  context.io_thread.schedule_task({}, [&task, set_done = is_done.get_callback()] {
+    task();
+    set_done(true);
+  });
+  is_done.wait_for_result();
+}
+
+/// Polls `condition` on the I/O thread. Returns false if it does not hold by `deadline`.
+bool wait_until(SiteContext& context, const std::function<bool()>& condition, Duration deadline) {
+  for (bool holds = false;; context.clock.sleep_for(kPollInterval)) {
+    run_on_io_thread(context, [&] { holds = condition(); });
+    if (holds || context.clock.get_time() > deadline) {
+      return holds;
+    }
+  }
+}
+
+SiteRecord take_record(SiteContext& context) {
+  SiteRecord record;
+  std::string failure;
+  run_on_io_thread(context, [&] {
+    context.cancel_tasks();
+    record = std::exchange(context.record, {});
+    failure = context.failure;
+  });
+  if (!failure.empty()) {
+    throw std::runtime_error(failure);
+  }
+  return record;
+}
+
+/// Moves into `record` what the two stream connections have recorded.
+void add_stream_records(SiteRecord& record, SiteRecord outcomes, SiteRecord changes) {
+  const auto reading_offset = static_cast<std::uint32_t>(record.readings.size());
+  for (std::vector<FiredRecord>* list : {&outcomes.firing_checks, &outcomes.actions}) {
+    for (FiredRecord& fired : *list) {
+      fired.answer.first_reading += reading_offset;
+    }
+  }
+  for (AnswerRecord& notice : outcomes.unknown_notices) {
+    notice.first_reading += reading_offset;
+  }
+  record.readings.insert(record.readings.end(), outcomes.readings.begin(), outcomes.readings.end());
+  record.firing_checks = std::move(outcomes.firing_checks);
+  record.actions = std::move(outcomes.actions);
+  record.unknown_notices = std::move(outcomes.unknown_notices);
+  record.changes = std::move(changes.changes);
+  record.missed_record_count = outcomes.missed_record_count + changes.missed_record_count;
+}
 
 }  // namespace
 
@@ -36,25 +89,46 @@ Duration get_quiet_time(const Trace& trace) {
 }
 
 SiteDriver::SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection connection,
-                       SiteRecord record, FeedCursor feed)
+                       SiteRecord record, FeedCursor feed,
+                       std::vector<SiteConnection> stream_connections)
     : connection_(std::move(connection)),
+      stream_connections_(std::move(stream_connections)),
       context_{trace,
                clock,
                connection_.client->get_home_site(),
                *connection_.client,
                *connection_.io_thread,
                std::move(record)},
-      load_(context_, std::move(feed)) {}
-
-SiteDriver::~SiteDriver() {
-  run_on_io_thread([this] { context_.cancel_tasks(); });
-  connection_.client.reset();
+      load_(context_, std::move(feed)) {
+  for (const SiteConnection& stream : stream_connections_) {
+    stream_contexts_.emplace_back(trace, clock, context_.site, *stream.client, *stream.io_thread);
+  }
+  if (!stream_contexts_.empty()) {
+    SiteRecord& outcomes = get_outcome_context().record;
+    outcomes.firing_checks.swap(context_.record.firing_checks);
+    outcomes.actions.swap(context_.record.actions);
+    outcomes.readings.reserve(context_.record.readings.capacity());
+    get_change_context().record.changes.swap(context_.record.changes);
+  }
 }
 
-void SiteDriver::follow_streams() { start_recording(context_); }
+SiteDriver::~SiteDriver() {
+  run_on_io_thread(context_, [this] { context_.cancel_tasks(); });
+  connection_.client.reset();
+  for (SiteConnection& stream : stream_connections_) {
+    stream.client.reset();
+  }
+}
+
+std::uint64_t SiteDriver::get_progress(std::atomic<std::uint64_t> SiteProgress::* counter) const {
+  return context_.progress.*counter +
+         (stream_contexts_.empty() ? 0 : (stream_contexts_.front().progress.*counter).load());
+}
+
+void SiteDriver::follow_streams() { start_recording(get_outcome_context(), get_change_context()); }
 
 void SiteDriver::start_run(const ProbePlan& plan) {
-  run_on_io_thread([&] {
+  run_on_io_thread(context_, [&] {
     load_.start_load();
     for (const PlannedAudit& audit : plan.audits) {
       if (audit.site == context_.site) {
@@ -73,59 +147,57 @@ void SiteDriver::start_run(const ProbePlan& plan) {
 }
 
 SiteRecord SiteDriver::finish_run() {
-  // The last probe is the last record of both streams, so its arrival shows that they are drained.
-  const std::optional<TransactionId> last_probe = probe_all_keys();
-  const auto are_streams_drained = [&] {
-    return context_.last_streamed_outcome == last_probe &&
-           context_.last_streamed_change == last_probe;
-  };
-  const Duration deadline = context_.clock.get_time() + kResolutionTimeout;
-  if (last_probe && !wait_until(are_streams_drained, deadline)) {
-    throw std::runtime_error(
-        fmt::format("the streams of site {} did not deliver committed transaction {}",
-                    context_.site, to_string(*last_probe)));
+  if (probe_all_keys()) {
+    drain_streams();
   }
-  wait_until([&] { return context_.unresolved_ids.empty(); }, deadline);
+  const Duration deadline = context_.clock.get_time() + kResolutionTimeout;
+  for (SiteContext* context : {&context_, &get_outcome_context()}) {
+    wait_until(*context, [&] { return context->unresolved_ids.empty(); }, deadline);
+  }
   std::vector<KeyState> final_rows =
       scan_keys(context_.client, context_.trace, context_.site, context_.clock.get_epoch());
-  SiteRecord record;
-  std::string failure;
-  run_on_io_thread([&] {
-    context_.cancel_tasks();
-    record = std::exchange(context_.record, {});
-    failure = context_.failure;
-  });
-  if (!failure.empty()) {
-    throw std::runtime_error(failure);
+  SiteRecord record = take_record(context_);
+  if (!stream_contexts_.empty()) {
+    add_stream_records(record, take_record(get_outcome_context()),
+                       take_record(get_change_context()));
   }
   record.final_rows = std::move(final_rows);
   return record;
 }
 
-void SiteDriver::run_on_io_thread(const std::function<void()>& task) const {
-  Future<bool> is_done;
-  connection_.io_thread->schedule_task({}, [&task, set_done = is_done.get_callback()] {
-    task();
-    set_done(true);
-  });
-  is_done.wait_for_result();
-}
-
-bool SiteDriver::wait_until(const std::function<bool()>& condition, Duration deadline) const {
-  for (bool holds = false;; context_.clock.sleep_for(kPollInterval)) {
-    run_on_io_thread([&] { holds = condition(); });
-    if (holds || context_.clock.get_time() > deadline) {
-      return holds;
+// A new probe at each shard is the last record of its outcome stream. Its keys are on every shard
+// that has any, so its changes are the last of their streams.
+void SiteDriver::drain_streams() {
+  const Workload& workload = context_.trace.workload;
+  const std::uint32_t key_count = std::min(kKeysPerProbe, workload.keys.per_site);
+  SiteContext& outcomes = get_outcome_context();
+  SiteContext& changes = get_change_context();
+  for (ShardIndex index = 0; index < workload.cluster.get_shard_count(context_.site); ++index) {
+    const std::optional<TransactionId> id = probe_keys(0, key_count, index);
+    if (!id) {
+      return;
+    }
+    const Duration deadline = context_.clock.get_time() + kResolutionTimeout;
+    if (!wait_until(
+            outcomes, [&] { return outcomes.streamed_outcomes.contains(*id); }, deadline) ||
+        !wait_until(
+            changes, [&] { return changes.streamed_change_counts[*id] >= key_count; }, deadline)) {
+      throw std::runtime_error(
+          fmt::format("the streams of site {} did not deliver committed transaction {}",
+                      context_.site, to_string(*id)));
     }
   }
 }
 
-void SiteDriver::submit_probe(ProbeRecord probe, Callback<AnswerRecord> callback) {
+void SiteDriver::submit_probe(ProbeRecord probe, Callback<AnswerRecord> callback,
+                              std::optional<ShardIndex> home_shard) {
+  TransactionOptions options = context_.make_options(probe.interval, kBackgroundCriticality);
+  options.home_shard = home_shard;
   context_.client.call_procedure(
       std::string(kProbeProcedure),
       {std::int64_t{context_.site}, encode_key(context_.trace, {context_.site, probe.first_key}),
        encode_key(context_.trace, {context_.site, probe.last_key}), Null{}},
-      context_.make_options(probe.interval, kBackgroundCriticality),
+      options,
       [this, probe, callback = std::move(callback)](const TransactionResult& result) mutable {
         probe.answer = context_.record_result(result);
         context_.record.probes.push_back(probe);
@@ -156,27 +228,31 @@ void SiteDriver::submit_audit(Interval interval) {
       context_.make_options(interval, kMaxCriticality), record_audit);
 }
 
-std::optional<TransactionId> SiteDriver::probe_all_keys() {
-  constexpr std::uint32_t kKeysPerProbe = 128;
-  const Workload& workload = context_.trace.workload;
+std::optional<TransactionId> SiteDriver::probe_keys(std::uint32_t first_key, std::uint32_t end_key,
+                                                    std::optional<ShardIndex> home_shard) {
   const Duration conclusive_at = get_quiet_time(context_.trace) + kLockReleaseTimeout;
-  std::optional<TransactionId> last_probe;
-  for (std::uint32_t first_key = 0; first_key < workload.keys.per_site;) {
+  for (;; context_.clock.sleep_for(kPollInterval)) {
     const Duration now = context_.clock.get_time();
-    const std::uint32_t end_key = std::min(first_key + kKeysPerProbe, workload.keys.per_site);
     Future<AnswerRecord> future;
     submit_probe({{}, {now, now + seconds(1)}, first_key, end_key - 1, now >= conclusive_at},
-                 future.get_callback());
+                 future.get_callback(), home_shard);
     if (const AnswerRecord answer = future.wait_for_result(); answer.status == Status::kCommitted) {
-      last_probe = answer.id;
-      first_key = end_key;
-    } else if (now >= conclusive_at) {
+      return answer.id;
+    }
+    if (now >= conclusive_at) {
       return std::nullopt;
-    } else {
-      context_.clock.sleep_for(kPollInterval);
     }
   }
-  return last_probe;
+}
+
+bool SiteDriver::probe_all_keys() {
+  const std::uint32_t key_count = context_.trace.workload.keys.per_site;
+  for (std::uint32_t first_key = 0; first_key < key_count; first_key += kKeysPerProbe) {
+    if (!probe_keys(first_key, std::min(first_key + kKeysPerProbe, key_count), std::nullopt)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace firmdb::bench

@@ -1,6 +1,8 @@
 // Drives and records one site for one run.
 #pragma once
 
+#include <deque>
+
 #include "bench/driver/load_generator.h"
 #include "bench/score/probe_plan.h"
 
@@ -18,9 +20,12 @@ Duration get_quiet_time(const Trace& trace);
 /// Its methods block, must not be called on the I/O thread, and throw std::runtime_error.
 class SiteDriver {
  public:
-  /// `trace` must outlive the driver. `record` comes from allocate_record().
+  /// `trace` must outlive the driver. `record` comes from allocate_record(). `stream_connections`
+  /// is empty, or has one for the outcomes and one for the changes, which then do not delay the
+  /// load.
   SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection connection,
-             SiteRecord record, FeedCursor feed);
+             SiteRecord record, FeedCursor feed,
+             std::vector<SiteConnection> stream_connections = {});
   SiteDriver(const SiteDriver&) = delete;
   SiteDriver& operator=(const SiteDriver&) = delete;
   ~SiteDriver();
@@ -32,21 +37,35 @@ class SiteDriver {
   /// Probes every key, drains the streams and reads the final rows. Call after get_quiet_time().
   SiteRecord finish_run();
 
-  [[nodiscard]] const SiteProgress& get_progress() const { return context_.progress; }
+  /// Thread-safe.
+  [[nodiscard]] std::uint64_t get_progress(
+      std::atomic<std::uint64_t> SiteProgress::* counter) const;
   [[nodiscard]] Client& get_client() const { return *connection_.client; }
 
  private:
-  void run_on_io_thread(const std::function<void()>& task) const;
-  /// Polls `condition` on the I/O thread. Returns false if it does not hold by `deadline`.
-  bool wait_until(const std::function<bool()>& condition, Duration deadline) const;
+  SiteContext& get_outcome_context() {
+    return stream_contexts_.empty() ? context_ : stream_contexts_.front();
+  }
+  SiteContext& get_change_context() {
+    return stream_contexts_.empty() ? context_ : stream_contexts_.back();
+  }
   /// Thread-safe. `callback` receives the answer after it is recorded.
-  void submit_probe(ProbeRecord probe, Callback<AnswerRecord> callback);
+  void submit_probe(ProbeRecord probe, Callback<AnswerRecord> callback,
+                    std::optional<ShardIndex> home_shard = std::nullopt);
   void submit_audit(Interval interval);
-  /// Returns the id of the last probe, or nullopt if a probe failed conclusively.
-  std::optional<TransactionId> probe_all_keys();
+  /// Repeats a probe of the keys [first_key, end_key) until it commits, or fails conclusively.
+  std::optional<TransactionId> probe_keys(std::uint32_t first_key, std::uint32_t end_key,
+                                          std::optional<ShardIndex> home_shard);
+  /// Returns false if a probe failed conclusively.
+  bool probe_all_keys();
+  /// Waits until both streams have delivered everything that precedes this call.
+  void drain_streams();
 
   SiteConnection connection_;
+  std::vector<SiteConnection> stream_connections_;
   SiteContext context_;
+  /// One for each of `stream_connections_`.
+  std::deque<SiteContext> stream_contexts_;
   LoadGenerator load_;
 };
 

@@ -16,7 +16,7 @@ std::int32_t to_microseconds(Duration duration) {
 void record_outcome(SiteContext& context, const Outcome& outcome) {
   const TransactionInfo& info = outcome.info;
   if (info.id.is_from_client()) {
-    context.last_streamed_outcome = info.id;
+    context.streamed_outcomes.insert(info.id);
     return;
   }
   if (outcome.decision.status == Status::kOutcomeUnknown) {
@@ -46,7 +46,7 @@ void record_outcome(SiteContext& context, const Outcome& outcome) {
 
 void record_change(SiteContext& context, const Change& change) {
   if (change.transaction.is_from_client()) {
-    context.last_streamed_change = change.transaction;
+    ++context.streamed_change_counts[change.transaction];
   }
   if (change.table == kKeyTable) {
     context.record.changes.push_back(
@@ -82,17 +82,17 @@ StreamHandler<Record> make_handler(SiteContext& context, std::string_view name,
 
 }  // namespace
 
-void start_recording(SiteContext& context) {
+void start_recording(SiteContext& outcome_context, SiteContext& change_context) {
   constexpr std::chrono::seconds kTimeout(10);
   std::array<std::future<void>, 2> streams;
-  context.client.follow_outcomes(
-      {}, make_handler(context, "outcome stream", record_outcome, streams[0]));
-  context.client.follow_changes({},
-                                make_handler(context, "change stream", record_change, streams[1]));
+  outcome_context.client.follow_outcomes(
+      {}, make_handler(outcome_context, "outcome stream", record_outcome, streams[0]));
+  change_context.client.follow_changes(
+      {}, make_handler(change_context, "change stream", record_change, streams[1]));
   for (const std::future<void>& is_live : streams) {
     if (is_live.wait_for(kTimeout) != std::future_status::ready) {
       throw std::runtime_error(fmt::format("the streams of site {} did not start within {} s",
-                                           context.site, kTimeout.count()));
+                                           outcome_context.site, kTimeout.count()));
     }
   }
 }

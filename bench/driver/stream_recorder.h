@@ -6,7 +6,7 @@
 namespace firmdb::bench {
 
 /// Subscribes to both streams at their ends and waits until they are live, so it must not be called
-/// on the I/O thread. Throws std::runtime_error if they do not start.
-void start_recording(SiteContext& context);
+/// on an I/O thread. Throws std::runtime_error if they do not start.
+void start_recording(SiteContext& outcome_context, SiteContext& change_context);
 
 }  // namespace firmdb::bench

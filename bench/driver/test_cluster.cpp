@@ -36,7 +36,8 @@ config::ClusterConfig make_workload_config(const Workload& workload) {
        .replica_count = workload.cluster.replica_count,
        .placement = workload.cluster.spans_sites ? config::Placement::kNearestSites
                                                  : config::Placement::kSameSite,
-       .first_port = 0},
+       .first_port = 0,
+       .shard_counts = workload.cluster.shard_counts},
       workload.network);
 }
 

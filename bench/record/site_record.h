@@ -246,7 +246,7 @@ struct SiteRecord {
   /// Entry n counts the requests and readings sent n * kSendLagResolution after their scheduled
   /// time; the last entry also counts all later ones.
   std::vector<std::uint64_t> send_lag_counts;
-  /// Indexed by replica.
+  /// Indexed as by ClusterSpec::get_node().
   std::vector<NodeRecord> nodes;
   std::uint64_t published_count = 0;
   /// Readings that were rejected or never acknowledged.

@@ -100,9 +100,10 @@ std::vector<std::string> list_host_void_reasons(const Workload& workload,
     const std::vector<NodeId> nodes = list_fault_targets(history, index);
     for (const SiteId site : fault.sites) {
       const auto node_count = std::ranges::count(nodes, site, &NodeId::site);
-      if (fault.target != FaultTarget::kAll && node_count != 1) {
-        reasons.push_back(fmt::format("the fault at {} ms hit {} replicas of site {} instead of 1",
-                                      to_milliseconds(fault.start), node_count, site));
+      const ShardIndex shard_count = workload.cluster.get_shard_count(site);
+      if (fault.target != FaultTarget::kAll && node_count != shard_count) {
+        reasons.push_back(fmt::format("the fault at {} ms hit {} replicas of site {} instead of {}",
+                                      to_milliseconds(fault.start), node_count, site, shard_count));
       }
     }
   }

@@ -107,10 +107,10 @@ Json describe_servers(const Workload& workload, const RunRecord& record,
   std::uint64_t disk_bytes = 0;
   for (const SiteRecord& site : record) {
     leader_changes.push_back(count_leader_changes(site));
-    for (std::size_t replica = 0; replica < site.nodes.size(); ++replica) {
+    for (std::size_t index = 0; index < site.nodes.size(); ++index) {
       nodes.push_back(
-          describe_node({site.site, static_cast<ReplicaIndex>(replica)}, site.nodes[replica]));
-      disk_bytes += site.nodes[replica].disk_bytes;
+          describe_node(workload.cluster.get_node(site.site, index), site.nodes[index]));
+      disk_bytes += site.nodes[index].disk_bytes;
     }
   }
   return {

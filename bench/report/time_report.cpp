@@ -110,7 +110,7 @@ std::string explain_site(const Workload& workload, SiteId site, const std::vecto
     return describe_spread(nodes, field, "node")["p50"].get<double>();
   };
   if (std::ranges::count(nodes, Json(site), [](const Json& node) { return node["site"]; }) <
-      workload.cluster.replica_count) {
+      static_cast<std::ptrdiff_t>(workload.cluster.get_node_count(site))) {
     return "a fault: a node was restarted or did not answer";
   }
   const double busy = find_largest("busy");
@@ -147,9 +147,9 @@ Json describe_time(const Workload& workload, const RunRecord& record,
                    const std::vector<OriginScore>& origins) {
   std::vector<Json> nodes;
   for (const SiteRecord& site : record) {
-    for (std::size_t replica = 0; replica < site.nodes.size(); ++replica) {
+    for (std::size_t index = 0; index < site.nodes.size(); ++index) {
       Json node =
-          describe_node_time({site.site, static_cast<ReplicaIndex>(replica)}, site.nodes[replica]);
+          describe_node_time(workload.cluster.get_node(site.site, index), site.nodes[index]);
       if (!node.is_null()) {
         nodes.push_back(std::move(node));
       }

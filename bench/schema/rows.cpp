@@ -86,6 +86,12 @@ Integer encode_sensor(const Trace& trace, SensorIndex sensor) {
          site;
 }
 
+ShardIndex find_sensor_shard(const Trace& trace, SensorIndex sensor) {
+  const SiteId site = trace.sensors[sensor].site;
+  return static_cast<ShardIndex>((sensor - trace.sites[site].first_sensor) %
+                                 trace.workload.cluster.get_shard_count(site));
+}
+
 SensorIndex decode_sensor(const Trace& trace, const Value& code) {
   const Integer number = std::get<Integer>(code);
   const SiteTrace& site = trace.sites.at(number % trace.workload.cluster.site_count);

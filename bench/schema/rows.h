@@ -18,6 +18,8 @@ constexpr std::int32_t get_background_writer(std::uint32_t index) {
 
 Value encode_key(const Trace& trace, KeyId key);
 std::int64_t encode_sensor(const Trace& trace, SensorIndex sensor);
+/// The shard of its site that has the sensor and its plan.
+ShardIndex find_sensor_shard(const Trace& trace, SensorIndex sensor);
 
 /// The decoders throw std::exception for a value that the schema cannot produce.
 SensorIndex decode_sensor(const Trace& trace, const Value& code);

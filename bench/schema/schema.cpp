@@ -31,7 +31,23 @@ std::string format_table(std::string_view name, std::string_view columns, std::s
       name, columns, key, options);
 }
 
+/// Splits a table by `column`, unless the workload has no shards.
+std::string format_split(const Workload& workload, std::string_view column,
+                         std::optional<std::size_t> range_size) {
+  if (workload.cluster.shard_counts.empty()) {
+    return "";
+  }
+  return fmt::format(", shard_column = {}{}", column,
+                     range_size ? fmt::format(", shard_range_size = {}", *range_size) : "");
+}
+
 std::string make_tables(const Workload& workload) {
+  // The codes of a site's consecutive keys, or sensors, are one range apart: find_sensor_shard().
+  const std::size_t key_step = workload.cluster.site_count;
+  const std::size_t sensor_step = key_step * workload.sensors.size();
+  const std::string key_split =
+      format_split(workload, "id", workload.keys.is_text ? std::nullopt : std::optional(key_step));
+  const std::string plan_split = format_split(workload, "sensor", sensor_step);
   const std::string operand_columns =
       "amount bigint" + repeat_key_fields(workload, ", {name} {type}", get_max_key_count(workload));
   const std::string action_columns = "id integer, shape integer, descendant_escalation smallint" +
@@ -42,20 +58,21 @@ std::string make_tables(const Workload& workload) {
           fmt::format("id {}, used bigint NOT NULL CHECK (used <= {}), balance bigint "
                       "NOT NULL,\n    writer integer, writer_time timestamptz, payload text",
                       get_key_type(workload), workload.keys.limit),
-          "id") +
+          "id", workload.keys.is_sharded ? key_split : "") +
       format_table(kRulePlanTable,
                    "sensor bigint, rolls_back boolean" +
                        repeat_pattern(", s# bigint", 0, workload.checks.readings.max),
-                   "sensor") +
+                   "sensor", plan_split) +
       format_table(kActionPlanTable,
                    "sensor bigint, " + action_columns +
                        repeat_pattern(", d# interval", 0, workload.classes.size()),
-                   "sensor, id") +
+                   "sensor, id", plan_split) +
       format_table(kChildPlanTable,
                    "parent integer, " + action_columns + ", origin integer, escalation integer",
-                   "parent, id");
+                   "parent, id", format_split(workload, "parent", std::nullopt));
   if (workload.actions.reads_plan) {
-    script += format_table(kKeyPlanTable, "id integer, " + operand_columns, "id");
+    script += format_table(kKeyPlanTable, "id integer, " + operand_columns, "id",
+                           format_split(workload, "id", std::nullopt));
   }
   for (std::size_t group = 0; group < workload.sensors.size(); ++group) {
     script +=
@@ -64,8 +81,9 @@ std::string make_tables(const Workload& workload) {
                                  "descendant_escalation smallint,\n    sampled_at timestamptz{}",
                                  get_padding_bytes(workload) > 0 ? ", padding text" : ""),
                      "id",
-                     fmt::format(", time_column = sampled_at, valid_for = '{}us'",
-                                 workload.sensors[group].ttl.count()));
+                     fmt::format(", time_column = sampled_at, valid_for = '{}us'{}",
+                                 workload.sensors[group].ttl.count(),
+                                 format_split(workload, "id", sensor_step)));
   }
   return script;
 }

@@ -6,15 +6,18 @@ namespace {
 sim::FaultInjector::Nodes select_targets(sim::Cluster& cluster, const Fault& fault) {
   sim::FaultInjector::Nodes targets;
   for (const SiteId site : fault.sites) {
-    const sim::Node* leader = cluster.find_leader(site);
     if (fault.target == FaultTarget::kAll) {
       std::ranges::copy(cluster.list_nodes_at(site), std::back_inserter(targets));
       continue;
     }
-    for (sim::Node* node : cluster.list_replicas(site)) {
-      if (leader == nullptr || (node == leader) != (fault.target == FaultTarget::kFollower)) {
-        targets.push_back(node);
-        break;
+    for (ShardIndex index = 0; index < cluster.get_world().topology.get_shard_count(site);
+         ++index) {
+      const sim::Node* leader = cluster.find_leader(site, index);
+      for (sim::Node* node : cluster.list_replicas(site, index)) {
+        if (leader == nullptr || (node == leader) != (fault.target == FaultTarget::kFollower)) {
+          targets.push_back(node);
+          break;
+        }
       }
     }
   }

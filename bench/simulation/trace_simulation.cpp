@@ -36,7 +36,8 @@ sim::ClusterOptions make_cluster_options(const Trace& trace, const SimulationOpt
                               .neighbor_count = workload.cluster.site_count,
                               .links = std::move(links),
                               .max_clock_offset = workload.cluster.clock_skew,
-                              .engine = options.engine};
+                              .engine = options.engine,
+                              .shard_counts = workload.cluster.shard_counts};
   if (options.imitates_servers) {
     cluster.sync_delay = 800us;
     cluster.replication.leader_sync_interval = 20ms;

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/actor.h"
 #include "bench/workload/random.h"
 #include "config/network_config.h"
 #include "firmdb/types.h"
@@ -36,6 +37,20 @@ struct ClusterSpec {
   std::uint32_t max_server_cores = 0;
   Duration fsync_time{};
   Duration clock_skew{};
+  /// By site; empty if `shards` is not given.
+  std::vector<ShardIndex> shard_counts;
+
+  [[nodiscard]] ShardIndex get_shard_count(SiteId site) const {
+    return shard_counts.empty() ? 1 : shard_counts[site];
+  }
+  /// The node at `index` among those of `site`, which are ordered by shard and then by replica.
+  [[nodiscard]] NodeId get_node(SiteId site, std::size_t index) const {
+    return {site, static_cast<ReplicaIndex>(index % replica_count),
+            static_cast<ShardIndex>(index / replica_count)};
+  }
+  [[nodiscard]] std::size_t get_node_count(SiteId site) const {
+    return std::size_t{get_shard_count(site)} * replica_count;
+  }
 };
 
 struct SensorGroup {
@@ -104,6 +119,7 @@ struct KeySpec {
   double zipf = 0;
   std::int64_t limit = 0;
   std::int64_t initial_balance = 0;
+  bool is_sharded = false;
   /// Only apply_variant() sets these.
   bool is_text = false;
   bool has_update_rule = false;

@@ -7,6 +7,7 @@
 #include "base/actor.h"
 #include "bench/workload/fields.h"
 #include "bench/workload/toml_override.h"
+#include "config/cluster_config.h"
 #include "program/execution_limits.h"
 
 namespace firmdb::bench {
@@ -48,6 +49,14 @@ void read_cluster(TomlTable& table, Workload& workload) {
   cluster.max_server_cores = read_count(table, "max_server_cores", 1, 1'000'000);
   cluster.fsync_time = read_time(table, "fsync_ms");
   cluster.clock_skew = read_time(table, "clock_skew_ms");
+  if (const std::optional<TomlValue> shards = table.find_value("shards")) {
+    const std::string text = shards->get_string();
+    try {
+      cluster.shard_counts = config::parse_shard_counts(text, cluster.site_count);
+    } catch (const config::ConfigError& error) {
+      shards->throw_error(fmt::format("is invalid: {}", error.what()));
+    }
+  }
 }
 
 void read_network(TomlTable& table, Workload& workload) {
@@ -80,6 +89,12 @@ void read_keys(TomlTable& table, Workload& workload) {
       .limit = table.get_value("limit").get_integer<std::int64_t>(0, kMaxBalance),
       .initial_balance =
           table.get_value("initial_balance").get_integer<std::int64_t>(-kMaxBalance, kMaxBalance)};
+  if (const std::optional<TomlValue> sharded = table.find_value("sharded")) {
+    workload.keys.is_sharded = sharded->get_boolean();
+    if (workload.keys.is_sharded && workload.cluster.shard_counts.empty()) {
+      sharded->throw_error("needs cluster.shards, which --shards sets");
+    }
+  }
 }
 
 Range<std::uint32_t> read_site_range(TomlTable& table, const Workload& workload) {

@@ -33,11 +33,11 @@ class CommandTest : public test_support::ClusterFixture {
         .executable = test_support::get_firmdb_program()};
   }
 
-  void expect_safe_run() const {
+  void expect_safe_run(std::size_t node_count = 4) const {
     SCOPED_TRACE(log.str());
     const Json run = read_run_report(arguments.output.report_file);
     expect_safe_history(run);
-    EXPECT_EQ(run["servers"]["nodes"].size(), 4);
+    EXPECT_EQ(run["servers"]["nodes"].size(), node_count);
   }
 
   RunArguments arguments;
@@ -61,6 +61,13 @@ TEST_F(CommandTest, FindsThePlansOfGrandchildrenUnderImmediateCoupling) {
   arguments.options.schema.coupling = Coupling::kImmediate;
   execute_run(arguments, log);
   expect_safe_run();
+}
+
+TEST_F(CommandTest, ChecksTheHistoryOfASiteWithSeveralShards) {
+  arguments.overrides.insert(arguments.overrides.end(),
+                             {"cluster.shards='1=3'", "keys.sharded=true"});
+  execute_run(arguments, log);
+  expect_safe_run(6);
 }
 
 TEST_F(CommandTest, ChecksTheHistoryOfEachVariantOnOneCluster) {
