@@ -4,7 +4,9 @@ from firmdb.errors import Error
 from firmdb.records import Change, Outcome, PublishResult, Result, Row, Value
 
 class TransactionOptions:
-    def __init__(self, timeout: float, criticality: int, read_only: bool, /) -> None: ...
+    def __init__(
+        self, timeout: float, criticality: int, read_only: bool, home_shard: int | None, /
+    ) -> None: ...
 
 class Client:
     def __init__(self, cluster_file: str, site: int, role: str, timeout: float, /) -> None: ...

@@ -34,7 +34,8 @@ class Client:
     """Thread-safe. Methods release the GIL while they wait. All timeouts are in seconds.
 
     A transaction's deadline is `timeout` after its start; `criticality` is 0 to 15. A `read_only`
-    transaction aborts if it writes or triggers, and never raises OutcomeUnknownError.
+    transaction aborts if it writes or triggers, and never raises OutcomeUnknownError. The shards of
+    the home site coordinate transactions in turn, unless `home_shard` names one.
     """
 
     def __init__(
@@ -86,9 +87,10 @@ class Client:
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         criticality: int = 0,
         read_only: bool = False,
+        home_shard: int | None = None,
     ) -> Result:
         """Run `procedure` as one transaction. Returns only if it has committed."""
-        options = _native.TransactionOptions(timeout, criticality, read_only)
+        options = _native.TransactionOptions(timeout, criticality, read_only, home_shard)
         return self._get_native().call_procedure(procedure, arguments, options)
 
     def execute_sql(
@@ -99,9 +101,10 @@ class Client:
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         criticality: int = 0,
         read_only: bool = False,
+        home_shard: int | None = None,
     ) -> Result:
         """Run one SELECT, INSERT, UPDATE, DELETE, CALL or DO with parameters $1, $2, ..."""
-        options = _native.TransactionOptions(timeout, criticality, read_only)
+        options = _native.TransactionOptions(timeout, criticality, read_only, home_shard)
         return self._get_native().execute_sql(statement, parameters, options)
 
     def begin_transaction(
@@ -110,9 +113,10 @@ class Client:
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         criticality: int = 0,
         read_only: bool = False,
+        home_shard: int | None = None,
     ) -> Transaction:
         """Start an interactive transaction, for use in a `with` statement."""
-        options = _native.TransactionOptions(timeout, criticality, read_only)
+        options = _native.TransactionOptions(timeout, criticality, read_only, home_shard)
         return Transaction(_native.Transaction(self._get_native(), options))
 
     def apply_definitions(self, script: str) -> None:

@@ -54,7 +54,7 @@ class Stream(Generic[Record]):
                 if index == self._next_index:
                     self._next_index, self.is_live = index + 1, True
             elif index == self._next_index:
-                self._next_index, self.is_live = index + 1, True
+                self._next_index = index + 1
                 return event
 
     def acknowledge(self, processed: Record | StreamGapError) -> None:

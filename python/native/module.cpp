@@ -218,11 +218,17 @@ void drop_cursor(const ClientPointer& client, std::int64_t site, std::string cur
 
 void bind_client(py::module_& module) {
   py::class_<TransactionOptions>(module, "TransactionOptions")
-      .def(py::init([](double timeout, std::int64_t criticality, bool is_read_only) {
-        return TransactionOptions{
+      .def(py::init([](double timeout, std::int64_t criticality, bool is_read_only,
+                       std::optional<std::int64_t> home_shard) {
+        TransactionOptions options{
             to_duration(timeout),
             narrow_argument<Criticality>("criticality", criticality, kMaxCriticality),
             is_read_only};
+        if (home_shard) {
+          options.home_shard =
+              narrow_argument<ShardIndex>("home_shard", *home_shard, kMaxShardCount - 1);
+        }
+        return options;
       }));
   py::class_<Client, ClientPointer>(module, "Client")
       .def(py::init(&connect_client))

@@ -6,14 +6,38 @@
 
 #include "backup/row_loader.h"
 #include "client/definitions.h"
+#include "client/row_size.h"
 #include "program/rule_set.h"
 #include "protocol/client_messages.h"
 #include "session/sql_error.h"
 #include "sql/compiler.h"
 
 namespace firmdb::backup {
+namespace {
 
 using Kind = CatalogDefinition::Kind;
+
+/// `rows` are of one site. The pages of all its shards together can exceed a request.
+void send_episodes(Client& client, std::vector<Row> rows) {
+  std::vector<Row> part;
+  std::size_t byte_count = 0;
+  for (Row& row : rows) {
+    const bool is_last = &row == &rows.back();
+    const auto site =
+        static_cast<SiteId>(std::get<std::int64_t>(row[protocol::EpisodeColumn::kSite]));
+    byte_count += client::get_max_encoded_size(part.emplace_back(std::move(row)));
+    if (byte_count >= protocol::kMaxRequestBytes / 4 || is_last) {
+      Future<std::optional<Error>> result;
+      client.restore_episodes(site, std::exchange(part, {}), result.get_callback());
+      if (const std::optional<Error> error = result.wait_for_result()) {
+        throw session::SqlError(*error);
+      }
+      byte_count = 0;
+    }
+  }
+}
+
+}  // namespace
 
 DefinitionLoader::DefinitionLoader(Client& client, const BackupHeader& header)
     : client_(client),
@@ -95,15 +119,7 @@ void DefinitionLoader::load_episodes(std::vector<RowBatch> episodes,
         rows.push_back(std::move(row));
       }
     }
-    if (rows.empty()) {
-      continue;
-    }
-    const auto site = static_cast<SiteId>(std::get<std::int64_t>(rows[0][EpisodeColumn::kSite]));
-    Future<std::optional<Error>> result;
-    client_.restore_episodes(site, std::move(rows), result.get_callback());
-    if (const std::optional<Error> error = result.wait_for_result()) {
-      throw session::SqlError(*error);
-    }
+    send_episodes(client_, std::move(rows));
   }
 }
 

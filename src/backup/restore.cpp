@@ -20,6 +20,17 @@ void verify_checksums(BackupReader reader) {
   }
 }
 
+bool has_had_definitions(Client& client, SiteId site) {
+  for (ShardIndex index = 0; index < client.get_shard_count(site); ++index) {
+    Future<Result<SnapshotState>> state;
+    client.describe_snapshot({.site = site, .shard_index = index}, state.get_callback());
+    if (session::get_or_throw(state.wait_for_result()).catalog_version != 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void check_target_cluster(Client& client, const BackupHeader& header) {
   if (client.get_site_count() < header.site_count) {
     throw std::runtime_error(fmt::format("the backup has {} sites, but the cluster has only {}",
@@ -38,9 +49,7 @@ void check_target_cluster(Client& client, const BackupHeader& header) {
   }
   // Only the home site may have lost its disks.
   for (SiteId site = 0; site < client.get_site_count(); ++site) {
-    Future<Result<SnapshotState>> state;
-    client.describe_snapshot({site}, state.get_callback());
-    if (session::get_or_throw(state.wait_for_result()).catalog_version != 0) {
+    if (has_had_definitions(client, site)) {
       throw std::runtime_error(fmt::format(
           "the cluster is not new: site {} has had definitions, and may have commits that the "
           "backup lacks; save them with `firmdb backup --skip-site`, and restore into a new "

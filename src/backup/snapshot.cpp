@@ -14,10 +14,25 @@ namespace {
 constexpr int kMaxAttempts = 50;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
+/// 0 if the sender of `state` does not know it.
+std::uint32_t get_incarnation(const SnapshotState& state, ShardId shard) {
+  const SiteId site = get_site(shard);
+  const ShardIndex index = get_shard_index(shard);
+  return site < state.shard_incarnations.size() && index < state.shard_incarnations[site].size()
+             ? state.shard_incarnations[site][index]
+             : 0;
+}
+
 }  // namespace
 
 Snapshot::Snapshot(Client& client, std::vector<SiteId> sites)
-    : client_(client), sites_(std::move(sites)), arming_sequences_(sites_.size()) {
+    : client_(client), sites_(std::move(sites)) {
+  for (const SiteId site : sites_) {
+    for (ShardIndex index = 0; index < client.get_shard_count(site); ++index) {
+      shards_.push_back(make_shard_id(site, index));
+    }
+  }
+  arming_sequences_.resize(shards_.size());
   header_.site_count = client.get_site_count();
   fetch_catalog();
   for (int attempt = 1;; ++attempt) {
@@ -41,23 +56,24 @@ Snapshot::Snapshot(Client& client, std::vector<SiteId> sites)
 
 void Snapshot::renew_if_due() {
   if (std::chrono::steady_clock::now() >= renewal_time_) {
-    describe_sites(header_.timestamp);
+    describe_shards(header_.timestamp);
   }
 }
 
-std::vector<SnapshotState> Snapshot::describe_sites(Timestamp timestamp) {
+std::vector<SnapshotState> Snapshot::describe_shards(Timestamp timestamp) {
   renewal_time_ = std::chrono::steady_clock::now() + protocol::kScanRetention / 4;
-  std::vector<Future<Result<SnapshotState>>> futures(sites_.size());
-  for (std::size_t index = 0; index < sites_.size(); ++index) {
-    client_.describe_snapshot({sites_[index], timestamp, arming_sequences_[index]},
+  std::vector<Future<Result<SnapshotState>>> futures(shards_.size());
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    client_.describe_snapshot({get_site(shards_[index]), timestamp, arming_sequences_[index],
+                               get_shard_index(shards_[index])},
                               futures[index].get_callback());
   }
   std::vector<SnapshotState> states;
-  for (std::size_t index = 0; index < sites_.size(); ++index) {
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
     Result<SnapshotState> result = futures[index].wait_for_result();
     if (const auto* error = std::get_if<Error>(&result)) {
       throw session::SqlError(
-          Error{error->reason, fmt::format("site {}: {}", sites_[index], error->message)});
+          Error{error->reason, fmt::format("site {}: {}", shards_[index], error->message)});
     }
     states.push_back(std::get<SnapshotState>(std::move(result)));
   }
@@ -65,8 +81,8 @@ std::vector<SnapshotState> Snapshot::describe_sites(Timestamp timestamp) {
 }
 
 void Snapshot::check_membership(const std::vector<SnapshotState>& states) const {
-  // By site: its incarnation, and the first site that named it.
-  std::map<std::size_t, std::pair<std::uint32_t, SiteId>> incarnations;
+  // By shard: its incarnation, and the first shard that named it.
+  std::map<ShardId, std::pair<std::uint32_t, ShardId>> incarnations;
   for (std::size_t index = 0; index < states.size(); ++index) {
     const SnapshotState& state = states[index];
     const std::size_t site_count =
@@ -74,19 +90,20 @@ void Snapshot::check_membership(const std::vector<SnapshotState>& states) const 
     if (site_count > header_.site_count) {
       throw std::runtime_error(fmt::format(
           "site {} knows {} sites, but the cluster file has {}: use the current cluster file",
-          sites_[index], site_count, header_.site_count));
+          shards_[index], site_count, header_.site_count));
     }
-    for (const SiteId site : sites_) {
-      if (site >= state.incarnations.size() || state.incarnations[site] == 0) {
+    for (const ShardId shard : shards_) {
+      const std::uint32_t incarnation = get_incarnation(state, shard);
+      if (incarnation == 0) {
         continue;
       }
       const auto [known, observer] =
-          incarnations.try_emplace(site, state.incarnations[site], sites_[index]).first->second;
-      if (known != state.incarnations[site]) {
+          incarnations.try_emplace(shard, incarnation, shards_[index]).first->second;
+      if (known != incarnation) {
         throw std::runtime_error(fmt::format(
             "sites {} and {} know different incarnations of site {}, which has started on empty "
             "disks; `--skip-site {}` saves the other sites",
-            observer, sites_[index], site, site));
+            observer, shards_[index], shard, get_site(shard)));
       }
     }
   }
@@ -109,7 +126,7 @@ Timestamp Snapshot::fetch_arming() {
   };
   Timestamp timestamp{};
   for (bool has_more = true; std::exchange(has_more, false);) {
-    const std::vector<SnapshotState> states = describe_sites(Timestamp{});
+    const std::vector<SnapshotState> states = describe_shards(Timestamp{});
     check_membership(states);
     for (std::size_t index = 0; index < states.size(); ++index) {
       header_.site_time = std::max(header_.site_time, states[index].site_time);
@@ -130,8 +147,8 @@ std::string Snapshot::try_choose_timestamp() {
   header_.timestamp = fetch_arming();
   // Once every site has seen the timestamp, no new transaction commits at or below it. Only then
   // does a site's state show all DDL and arming that such a commit can depend on or include.
-  describe_sites(header_.timestamp);
-  const std::vector<SnapshotState> states = describe_sites(header_.timestamp);
+  describe_shards(header_.timestamp);
+  const std::vector<SnapshotState> states = describe_shards(header_.timestamp);
   check_membership(states);
   for (std::size_t index = 0; index < states.size(); ++index) {
     const SnapshotState& state = states[index];
@@ -139,11 +156,11 @@ std::string Snapshot::try_choose_timestamp() {
       if (state.catalog_version > version) {
         fetch_catalog();
       }
-      return fmt::format("site {} has catalog version {}, and site {} had {}", sites_[index],
+      return fmt::format("site {} has catalog version {}, and site {} had {}", shards_[index],
                          state.catalog_version, client_.get_home_site(), version);
     }
     if (state.is_arming_undecided || state.last_arming_sequence != arming_sequences_[index]) {
-      return fmt::format("site {} is arming or disarming a rule", sites_[index]);
+      return fmt::format("site {} is arming or disarming a rule", shards_[index]);
     }
   }
   return {};

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "backup/backup_file.h"
+#include "base/shard_id.h"
 #include "firmdb/blocking.h"
 #include "program/catalog.h"
 
@@ -24,8 +25,8 @@ class Snapshot {
   void renew_if_due();
 
  private:
-  /// Returns one state for each of `sites_`.
-  std::vector<SnapshotState> describe_sites(Timestamp timestamp);
+  /// Returns one state for each of `shards_`.
+  std::vector<SnapshotState> describe_shards(Timestamp timestamp);
   void check_membership(const std::vector<SnapshotState>& states) const;
   void fetch_catalog();
   /// Reads the sites' arming changes, and returns a timestamp after them.
@@ -35,11 +36,13 @@ class Snapshot {
 
   Client& client_;
   std::vector<SiteId> sites_;
+  /// All those of `sites_`.
+  std::vector<ShardId> shards_;
   BackupHeader header_;
   std::shared_ptr<const program::Catalog> tables_;
   /// By rule id, the latest change of any site.
   std::map<std::uint32_t, SnapshotState::ArmingChange> arming_;
-  /// For each of `sites_`, the last change that `arming_` includes.
+  /// For each of `shards_`, the last change that `arming_` includes.
   std::vector<std::uint64_t> arming_sequences_;
   std::chrono::steady_clock::time_point renewal_time_;
 };

@@ -24,6 +24,17 @@ std::vector<std::string> list_peer_filters(const Mapping& mapping, Duration stan
   return topic_filters;
 }
 
+void check_command_tables(const Mapping& mapping, const Client& client) {
+  for (const CommandMapping& command : mapping.commands) {
+    if (command.table->is_sharded() && client.get_shard_count(client.get_home_site()) > 1) {
+      throw std::runtime_error(fmt::format(
+          "command table {} has a shard_column, so its changes at site {} have no single order "
+          "that a device could check with `sequence`: create it without one",
+          command.table->name, client.get_home_site()));
+    }
+  }
+}
+
 }  // namespace
 
 struct Actuator::Mailbox {
@@ -60,6 +71,7 @@ Actuator::Actuator(boost::asio::io_context& io_context, const Mapping& mapping,
                },
            .on_ready = [this] { send_publications(); },
            .on_closed = [this] { queue_.requeue_publications(); }}) {
+  check_command_tables(mapping, context.client);
   mailbox_->io_context = &io_context;
   follow_cursor();
   acknowledge_periodically();
@@ -116,7 +128,9 @@ void Actuator::follow_cursor() {
        }),
        .on_error = bind_handler([name](const Error& error) {
          throw std::runtime_error(fmt::format("cannot follow {}: {}", name, error.message));
-       })});
+       }),
+       .on_position = bind_handler(
+           [this](const StreamPosition& position) { first_shard_position_ = position.front(); })});
 }
 
 void Actuator::handle_change(std::uint64_t sequence, const Change& change) {
@@ -127,7 +141,8 @@ void Actuator::handle_change(std::uint64_t sequence, const Change& change) {
   } catch (const std::exception& error) {
     context_.metrics.report_error("table " + change.table, "catalog", error.what());
   }
-  queue_.add_change(sequence, change, table.get(), context_.client.get_site_time());
+  queue_.add_change(sequence, change, table.get(), context_.client.get_site_time(),
+                    first_shard_position_ - 1);
   if (queue_.get_pending_count() >= kMaxPendingCommands) {
     context_.client.cancel_stream(*std::exchange(stream_, std::nullopt));
     ++subscription_number_;

@@ -37,6 +37,9 @@ class Actuator {
   std::optional<StreamId> stream_;
   /// Records of an earlier subscription are ignored.
   std::uint64_t subscription_number_ = 0;
+  /// Devices compare a command's number with earlier ones. Unlike the merged stream's number, the
+  /// first shard's is the same in every delivery and for a standby.
+  std::uint64_t first_shard_position_ = 0;
   std::optional<std::uint64_t> acknowledged_sequence_;
   bool is_acknowledging_ = false;
   BrokerConnection connection_;

@@ -39,7 +39,8 @@ const CommandMapping* CommandQueue::find_command(const Change& change) const {
 }
 
 void CommandQueue::add_change(std::uint64_t sequence, const Change& change,
-                              const program::Table* table, WallTime now) {
+                              const program::Table* table, WallTime now,
+                              std::optional<std::uint64_t> shard_sequence) {
   last_sequence_ = sequence;
   first_sequence_ = std::min(first_sequence_, sequence);
   const CommandMapping* command = find_command(change);
@@ -47,12 +48,17 @@ void CommandQueue::add_change(std::uint64_t sequence, const Change& change,
     return;
   }
   Entry& entry = entries_[sequence];
-  entry.message.payload = format_json(make_command_object(*command, site_, sequence, change));
+  entry.message.payload =
+      format_json(make_command_object(*command, site_, shard_sequence.value_or(sequence), change));
   entry.deadline = change.deadline + command->grace;
   entry.send_time = now + std::clamp((entry.deadline - now) / 2, Duration(), standby_delay_);
   try {
     if (table != nullptr && !has_columns(*table, command->table->columns)) {
       throw MessageError("the table was replaced by one with other columns; restart the connector");
+    }
+    if (table != nullptr && table->is_sharded() && !command->table->is_sharded()) {
+      throw MessageError(
+          "the table was replaced by one with a shard_column; restart the connector");
     }
     entry.message.topic = make_command_topic(*command, change.row);
     unsent_commands_.insert(sequence);

@@ -38,7 +38,7 @@ class CommandQueue {
   /// These two take the stream's records in order. `table` is the present definition of
   /// `change.table`, or nullptr if that is unknown.
   void add_change(std::uint64_t sequence, const Change& change, const program::Table* table,
-                  WallTime now);
+                  WallTime now, std::optional<std::uint64_t> shard_sequence = std::nullopt);
   void add_gap(std::uint64_t first_sequence, std::uint64_t missed_count);
   /// The broker has delivered another process's command.
   void handle_peer_message(const Message& message);

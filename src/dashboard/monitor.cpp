@@ -17,6 +17,7 @@ namespace {
 
 Json describe_node(const config::ReplicaConfig& replica, const launcher::NodeReport& report) {
   Json node = {{"name", config::format_node(report.node)},
+               {"shard", report.node.shard_index},
                {"address", config::format_address(replica.address)},
                {"role", report.get_role()}};
   if (const auto* status = std::get_if<NodeStatus>(&report.status)) {
@@ -29,6 +30,23 @@ Json describe_node(const config::ReplicaConfig& replica, const launcher::NodeRep
     }
   }
   return node;
+}
+
+/// `site` has its "nodes". It gets a "leader", the index of the first shard's, only if no element
+/// of `leaders`, by shard index, is missing. Its "admission_level" is the highest among them.
+void describe_leaders(const std::vector<std::optional<NodeId>>& leaders, Json& site) {
+  double admission_level = 0;
+  for (const Json& node : site["nodes"]) {
+    const std::optional<NodeId>& leader = leaders.at(node["shard"].get<std::size_t>());
+    if (leader && node["name"] == config::format_node(*leader)) {
+      admission_level = std::max(admission_level, node.value("admission_level", 0.0));
+    }
+  }
+  site["shard_count"] = leaders.size();
+  site["admission_level"] = admission_level;
+  if (std::ranges::all_of(leaders, &std::optional<NodeId>::has_value)) {
+    site["leader"] = leaders.front()->replica;
+  }
 }
 
 }  // namespace
@@ -117,11 +135,12 @@ Json Monitor::describe_sites(const std::vector<launcher::NodeReport>& reports) c
     sites[report.node.site]["nodes"].push_back(
         describe_node(config_.get_replica(report.node), report));
   }
+  std::vector<std::vector<std::optional<NodeId>>> leaders(sites.size());
+  for (const ShardId shard : config_.list_shards()) {
+    leaders[get_site(shard)].push_back(launcher::find_reported_leader(reports, shard));
+  }
   for (std::size_t site = 0; site < sites.size(); ++site) {
-    if (const auto leader =
-            launcher::find_reported_leader(reports, get_first_shard(static_cast<SiteId>(site)))) {
-      sites[site]["leader"] = leader->replica;
-    }
+    describe_leaders(leaders[site], sites[site]);
   }
   for (const auto& [site, interval] : latest_readings_) {
     sites[site]["latest_readings"] = interval;

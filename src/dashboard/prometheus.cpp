@@ -75,9 +75,19 @@ std::string format_samples(const std::vector<Metric>& samples,
 }
 
 std::string format_prometheus_metrics(const std::vector<launcher::NodeReport>& reports) {
+  std::set<SiteId> sharded_sites;
+  for (const launcher::NodeReport& report : reports) {
+    if (report.node.shard_index > 0) {
+      sharded_sites.insert(report.node.site);
+    }
+  }
   std::vector<Metric> samples;
   for (const launcher::NodeReport& report : reports) {
     for (Metric& metric : list_node_metrics(report)) {
+      if (sharded_sites.contains(report.node.site)) {
+        metric.labels.insert(metric.labels.begin(),
+                             {"shard", fmt::to_string(report.node.shard_index)});
+      }
       metric.labels.insert(metric.labels.begin(),
                            {{"site", fmt::to_string(report.node.site)},
                             {"replica", fmt::to_string(report.node.replica)}});

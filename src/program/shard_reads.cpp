@@ -1,6 +1,7 @@
 // The methods of RowStore that read a key range at a site with several shards.
 #include "program/key.h"
 #include "program/row_store.h"
+#include "program/system_rows.h"
 
 namespace firmdb::program {
 namespace {
@@ -62,6 +63,8 @@ bool RowStore::merge_shard_rows(const Table& table, const ReadRequest& request, 
                    [&](const RowView& row) { return encode_key(table, row.cells) < next_key; }),
                rows.end());
   }
+  combine_system_rows(table, count_leading_columns(columns, table.columns.size()), first_index,
+                      rows);
   if (request.row_limit != 0 && rows.size() - first_index >= request.row_limit) {
     rows.resize(first_index + request.row_limit);
     next_key = {};

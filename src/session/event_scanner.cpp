@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/client_messages.h"
 #include "session/sql_error.h"
 
 namespace firmdb::session {
@@ -21,12 +22,15 @@ std::vector<Row> take_rows(TransactionResult&& result) {
 
 }  // namespace
 
-std::optional<std::int64_t> EventScanner::fetch_end_sequence() {
-  const std::vector<Row> rows = take_rows(BlockingClient(client_).execute_sql(
-      "SELECT 1 + event_count + evicted_by_age + evicted_by_size FROM firmdb_event_logs "
-      "WHERE site = $1 AND name = $2",
-      {std::int64_t{site_}, table_.name}, kQueryOptions));
-  return rows.empty() ? std::nullopt : std::optional(std::get<std::int64_t>(rows[0].at(0)));
+void EventScanner::fetch_logs() {
+  for (const Row& row : take_rows(BlockingClient(client_).execute_sql(
+           "SELECT first_sequence, event_count + evicted_by_age + evicted_by_size "
+           "FROM firmdb_event_logs WHERE site = $1 AND name = $2",
+           {std::int64_t{site_}, table_.name}, kQueryOptions))) {
+    const std::int64_t first_retained = std::get<std::int64_t>(row.at(0));
+    const std::int64_t origin = first_retained - (first_retained % protocol::kShardNumberStep) + 1;
+    logs_.push_back({origin, origin + std::get<std::int64_t>(row.at(1))});
+  }
 }
 
 std::vector<Row> EventScanner::fetch_rows() {
@@ -35,7 +39,8 @@ std::vector<Row> EventScanner::fetch_rows() {
         fmt::format("SELECT * FROM {} WHERE site = $1 AND sequence >= $2 AND sequence < $3 "
                     "ORDER BY sequence LIMIT {}",
                     table_.name, row_limit),
-        {std::int64_t{site_}, next_sequence_, *end_sequence_}, kQueryOptions);
+        {std::int64_t{site_}, logs_.front().next_sequence, logs_.front().end_sequence},
+        kQueryOptions);
     if (result.decision.error.reason != Reason::kLimitExceeded || row_limit == 1) {
       return take_rows(std::move(result));
     }
@@ -43,10 +48,11 @@ std::vector<Row> EventScanner::fetch_rows() {
 }
 
 void EventScanner::skip_evicted_events(std::int64_t end_sequence) {
-  if (end_sequence > next_sequence_) {
-    evicted_ = {evicted_.event_count == 0 ? next_sequence_ : evicted_.first_sequence,
-                end_sequence - 1, evicted_.event_count + (end_sequence - next_sequence_)};
-    next_sequence_ = end_sequence;
+  std::int64_t& next_sequence = logs_.front().next_sequence;
+  if (end_sequence > next_sequence) {
+    evicted_ = {evicted_.event_count == 0 ? next_sequence : evicted_.first_sequence,
+                end_sequence - 1, evicted_.event_count + (end_sequence - next_sequence)};
+    next_sequence = end_sequence;
   }
 }
 
@@ -61,23 +67,23 @@ void EventScanner::report_evicted_events() {
 }
 
 std::optional<std::vector<Row>> EventScanner::read_page() {
-  if (!end_sequence_) {
-    end_sequence_ = fetch_end_sequence();
+  if (logs_.empty()) {
+    fetch_logs();
   }
-  if (!end_sequence_) {
+  if (logs_.empty()) {
     return std::nullopt;
   }
+  ShardLog& log = logs_.front();
   std::vector<Row> rows = fetch_rows();
   for (const Row& row : rows) {
     skip_evicted_events(std::get<std::int64_t>(row.at(kSequenceColumn)));
-    ++next_sequence_;
+    ++log.next_sequence;
   }
-  if (rows.empty() || next_sequence_ == *end_sequence_) {
-    skip_evicted_events(*end_sequence_);
+  if (rows.empty() || log.next_sequence == log.end_sequence) {
+    skip_evicted_events(log.end_sequence);
     report_evicted_events();
-    ++site_;
-    next_sequence_ = 1;
-    end_sequence_.reset();
+    logs_.pop_front();
+    site_ += logs_.empty() ? 1 : 0;
   }
   return rows;
 }

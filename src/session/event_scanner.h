@@ -1,6 +1,8 @@
 // Reads an event log of all sites, in pages of one query each. Methods block, and throw SqlError.
 #pragma once
 
+#include <deque>
+
 #include "firmdb/blocking.h"
 #include "program/catalog.h"
 #include "session/frontend.h"
@@ -25,8 +27,13 @@ class EventScanner {
     std::int64_t event_count = 0;
   };
 
-  /// Returns nullopt if `site_` does not exist. The client's cluster file may lack added sites.
-  std::optional<std::int64_t> fetch_end_sequence();
+  struct ShardLog {
+    std::int64_t next_sequence = 0;
+    std::int64_t end_sequence = 0;
+  };
+
+  /// Finds none if `site_` does not exist. The client's cluster file may lack added sites.
+  void fetch_logs();
   std::vector<Row> fetch_rows();
   void skip_evicted_events(std::int64_t end_sequence);
   void report_evicted_events();
@@ -35,10 +42,9 @@ class EventScanner {
   const program::Table& table_;
   Frontend& frontend_;
   SiteId site_ = 0;
-  std::int64_t next_sequence_ = 1;
-  /// nullopt before the first page of `site_`.
-  std::optional<std::int64_t> end_sequence_;
-  /// Those of `site_` before `next_sequence_`.
+  /// The unfinished logs of `site_`, in shard order. Empty before its first page.
+  std::deque<ShardLog> logs_;
+  /// Those of the first of `logs_` before its `next_sequence`.
   EvictedEvents evicted_;
 };
 

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/milliseconds.h"
+#include "base/shard_id.h"
 #include "firmdb/blocking.h"
 #include "program/value_text.h"
 #include "session/sql_error.h"
@@ -176,7 +177,7 @@ std::string format_explanation(const std::vector<Outcome>& ancestry) {
   std::string text;
   for (const Outcome& outcome : ancestry) {
     text += fmt::format("{} {} at site {}\n", text.empty() ? "transaction" : "\nancestor",
-                        to_string(outcome.info.id), outcome.info.id.get_home());
+                        to_string(outcome.info.id), get_home_shard(outcome.info.id));
     SectionWriter(outcome, text).write_section();
   }
   return text;

@@ -1,5 +1,6 @@
 #include "shard/cursor_lag.h"
 
+#include "shard/stream_access.h"
 #include "shard/stream_view.h"
 
 namespace firmdb::shard {
@@ -116,11 +117,15 @@ participant::SystemScan::Generator make_cursor_generator(const TableSource& sour
       std::vector<std::string_view> tables;
       std::ranges::transform(get_table_filter(state.cursor_tables, name),
                              std::back_inserter(tables), &state::NamedTable::name);
+      // The sum over the site's shards is then the number in the merged stream.
+      const std::uint64_t origin = get_shard_index(source.context.get_shard()) > 0
+                                       ? get_stream(state, cursor).get_origin()
+                                       : 0;
       return Row{source.get_site(),
                  name,
                  cursor.role,
                  to_text(cursor.is_outcomes ? "outcomes" : "changes"),
-                 to_bigint(cursor.next_sequence),
+                 to_bigint(cursor.next_sequence - origin),
                  to_timestamp(cursor.acknowledged_at),
                  to_bigint(lag.record_count),
                  lag.age,

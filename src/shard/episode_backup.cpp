@@ -2,6 +2,7 @@
 
 #include "program/key.h"
 #include "program/rule_set.h"
+#include "program/shard_map.h"
 #include "shard/stream_access.h"
 
 namespace firmdb::shard {
@@ -195,8 +196,14 @@ void restore_episodes(site::LeaderContext& context, ClientLink& link, const Call
       records.clear();
     }
   }
+  // Every shard of the site receives the rows.
+  const unsigned shard_count = context.node.topology.get_shard_count(context.get_site());
   for (const state::RestoredEpisodeRecord& record : records) {
-    context.log.append_record(record);
+    const program::Table& table = *caller.catalog->find_table(program::get_table_id(record.key));
+    if (program::find_key_shard(table, record.key, shard_count) ==
+        get_shard_index(context.get_shard())) {
+      context.log.append_record(record);
+    }
   }
   send_confirmed_reply(context.log, link, caller.peer, std::move(reply));
 }

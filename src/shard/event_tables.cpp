@@ -119,16 +119,17 @@ SystemScan::Generator make_event_generator(const TableSource& source, state::Eve
   const std::uint64_t end = ring.get_end_sequence();
   const auto sequences = std::views::iota(static_cast<std::int64_t>(ring.get_first_sequence()),
                                           static_cast<std::int64_t>(end));
-  const auto first = std::ranges::partition_point(
-      sequences, [&](std::int64_t sequence) { return source.make_key(sequence) < range.begin; });
+  const auto first = std::ranges::partition_point(sequences, [&](std::int64_t sequence) {
+    return source.make_key(source.to_site_number(sequence)) < range.begin;
+  });
   EventReader reader(ring, first == sequences.end() ? end : static_cast<std::uint64_t>(*first));
   return [source, kind, end, reader](SystemScan& scan) mutable {
     const std::optional<state::NumberedRecord> event = reader.read_event();
     return event && event->sequence < end &&
            scan.emit_row(
-               source.make_key(to_bigint(event->sequence)),
+               source.make_key(source.to_site_number(event->sequence)),
                [&](program::ColumnMask columns) {
-                 Row row{source.get_site(), to_bigint(event->sequence)};
+                 Row row{source.get_site(), source.to_site_number(event->sequence)};
                  if (kind == state::EventLogKind::kFirings) {
                    append_firing_columns(event->bytes, columns, row);
                  } else {
@@ -144,6 +145,11 @@ SystemScan::Generator make_event_log_generator(const TableSource& source) {
     const state::EventStore& events = source.context.state.events;
     const state::EventPolicy& policy = events.policy;
     for (const state::EventLogKind kind : state::kEventLogKinds) {
+      // A site's rule changes are those of its first shard.
+      if (kind == state::EventLogKind::kRuleChanges &&
+          get_shard_index(source.context.get_shard()) > 0) {
+        continue;
+      }
       const state::EventRing& ring = events.get_ring(kind);
       const state::EventTotals& totals = ring.get_totals();
       const Value name = to_text(get_event_table_name(kind));
@@ -155,7 +161,7 @@ SystemScan::Generator make_event_log_generator(const TableSource& source) {
                    is_recording ? Value(policy.configured_at) : Value(),
                    to_bigint(policy.max_bytes),
                    policy.max_age,
-                   to_bigint(ring.get_first_sequence()),
+                   source.to_site_number(ring.get_first_sequence()),
                    to_bigint(ring.get_event_count()),
                    to_bigint(ring.get_byte_count()),
                    to_bigint(totals.evicted_by_age_count),

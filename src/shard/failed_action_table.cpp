@@ -59,7 +59,7 @@ class FailedActionGenerator {
     if (table == nullptr) {
       return;
     }
-    const std::int64_t action_index = next_action_index_++;
+    const std::int64_t action_index = source_.to_site_number(next_action_index_++);
     scan.add_row(source_.make_key(action_index), [&] {
       const program::Rule* const rule = source_.catalog->rules->find_rule(episode.rule);
       const rules::ActionName name = rules::make_action_name(rule, entry.key);
@@ -85,7 +85,7 @@ class FailedActionGenerator {
   TableSource source_;
   bool has_visited_open_episodes_ = false;
   std::size_t next_slot_ = 0;
-  std::int64_t next_action_index_ = 0;
+  std::uint64_t next_action_index_ = 0;
 };
 
 }  // namespace

@@ -169,7 +169,7 @@ class LockGenerator {
 
   void add_lock(SystemScan& scan, const state::AttemptHeader& header,
                 const program::KeyRange& range, std::string_view mode) {
-    const std::int64_t lock_index = next_lock_index_++;
+    const std::int64_t lock_index = source_.to_site_number(next_lock_index_++);
     scan.add_row(source_.make_key(lock_index), [&] {
       // The table may have been dropped, or be newer than this site's catalog.
       const Table* table = source_.catalog->find_table(program::get_table_id(range.begin));
@@ -197,7 +197,7 @@ class LockGenerator {
   state::AttemptId holder_id_;
   std::size_t holder_lock_count_ = 0;
   std::size_t next_intent_slot_ = 0;
-  std::int64_t next_lock_index_ = 0;
+  std::uint64_t next_lock_index_ = 0;
 };
 
 Row make_transaction_row(const TableSource& source, const Outcome& outcome) {
@@ -222,7 +222,7 @@ SystemScan::Generator make_transaction_generator(const TableSource& source, Outc
   if (range.is_point()) {
     const auto id = parse_transaction_id(source.decode_text_key(range.begin));
     return [source, &outcomes, &service, id](SystemScan& scan) {
-      if (!id || id->get_home() != source.context.get_site()) {
+      if (!id || get_home_shard(*id) != source.context.get_shard()) {
         return false;
       }
       scan.add_row(source.make_key(to_string(*id)), [&] {
@@ -245,7 +245,7 @@ SystemScan::Generator make_transaction_generator(const TableSource& source, Outc
     // The notice of an unconfirmed handoff is never replaced here, because its home has the
     // outcome.
     if (const TransactionId id = state::peek_outcome_id(record);
-        id.get_home() == source.context.get_site()) {
+        get_home_shard(id) == source.context.get_shard()) {
       scan.add_row(source.make_key(to_string(id)),
                    [&] { return make_transaction_row(source, *decode_bytes<Outcome>(record)); });
     }

@@ -156,6 +156,9 @@ void TableService::handle_describe(const Caller& caller,
         reply.state.catalog_version = context_.state.catalog.get_version();
         reply.state.site_count = context_.node.get_site_count();
         reply.state.incarnations = context_.state.incarnations.list_site_incarnations();
+        for (const auto& site : context_.state.incarnations.by_shard) {
+          reply.state.shard_incarnations.emplace_back(site.begin(), site.end());
+        }
         reply.state.last_arming_sequence = context_.state.arming.get_last_sequence();
         reply.state.is_arming_undecided = is_arming_undecided();
         link_.send_reply(peer, reply, 0);

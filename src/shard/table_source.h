@@ -4,6 +4,7 @@
 #include "participant/system_scan.h"
 #include "program/key.h"
 #include "program/value_text.h"
+#include "protocol/client_messages.h"
 #include "site/leader_context.h"
 
 namespace firmdb::shard {
@@ -14,6 +15,11 @@ struct TableSource {
   const program::Table& table;
 
   [[nodiscard]] Value get_site() const { return std::int64_t{context.get_site()}; }
+  /// Makes a number that this shard gives to a row unique within its site.
+  [[nodiscard]] std::int64_t to_site_number(std::uint64_t number) const {
+    return (get_shard_index(context.get_shard()) * protocol::kShardNumberStep) +
+           static_cast<std::int64_t>(number);
+  }
 
   /// A system table's primary key is the site and one other column.
   [[nodiscard]] program::Key make_key(const Value& column) const {

@@ -31,6 +31,7 @@ class Device {
                         const std::lock_guard lock(mutex_);
                         events_.push_back(fmt::format("{} {}", object.value("reason", "sent"),
                                                       object.at("row").at("step").dump()));
+                        sequences_.push_back(std::stoull(object.at("sequence").get<std::string>()));
                       },
                   .on_reply = [](int, int) {},
                   .on_closed = [](const std::string&) {}}) {
@@ -49,10 +50,16 @@ class Device {
     return events_;
   }
 
+  std::vector<std::uint64_t> get_sequences() {
+    const std::lock_guard lock(mutex_);
+    return sequences_;
+  }
+
  private:
   std::atomic<bool> is_ready_ = false;
   std::mutex mutex_;
   std::vector<std::string> events_;
+  std::vector<std::uint64_t> sequences_;
   BrokerSession session_;
 };
 
@@ -272,6 +279,30 @@ TEST_F(MqttConnectorTest, SendsABacklogBeyondItsQueueOnceAndInOrder) {
   for (int index = 0; index < kCommandCount; ++index) {
     ASSERT_EQ(events[index], fmt::format("sent {}", index + 1));
   }
+}
+
+TEST_F(MqttConnectorTest, AtASiteWithShardsNumbersCommandsByTheFirstShardAlone) {
+  config::ClusterConfig config = test_support::make_test_config(1, 1);
+  config.sites[0].shards.push_back(config.sites[0].shards[0]);
+  start_cluster(std::move(config));
+  apply_definitions(fmt::format(
+      "{} CREATE TABLE split (site integer, breaker integer, PRIMARY KEY (site, breaker)) "
+      "WITH (site_column = site, shard_column = breaker, shard_range_size = 1)",
+      kTestSchema));
+  start_broker();
+  start_actuator("actuator");
+  commit_command(1);
+  commit_statement("INSERT INTO split VALUES (0, 1), (0, 3)");
+  wait_for_acknowledgement();
+  commit_command(2);
+  device_->wait_for_event("sent 2");
+  const std::vector<std::uint64_t> sequences = device_->get_sequences();
+  EXPECT_THAT(sequences, ElementsAre(sequences.at(0), sequences.at(0) + 1));
+
+  start_connector(
+      "split", "mqtt",
+      make_mapping(absl::StrReplaceAll(kBreakerCommand, {{"\"command\"", "\"split\""}})));
+  wait_for_output("split", "command table split has a shard_column");
 }
 
 TEST_F(MqttConnectorTest, ExitsIfTheSiteRefusesTheCursor) {

@@ -34,10 +34,14 @@ DO ALSO SELECT trigger_transaction(add_load(NEW.site, NEW.line, 1),
 """
 
 
-def format_cluster_file() -> str:
+def format_cluster_file(shard_counts: tuple[int, ...] = (1, 1, 1), first_port: int = 7400) -> str:
     # Concurrent test programs use different loopback addresses, so their ports cannot collide.
     host = ipaddress.IPv4Address("127.64.0.0") + os.getpid()
-    sites = "".join(f'[[sites]]\nreplicas = ["{host}:{7400 + site}"]\n' for site in range(3))
+    sites = ""
+    for site, shard_count in enumerate(shard_counts):
+        shards = [f'["{host}:{first_port + site + 100 * index}"]' for index in range(shard_count)]
+        entry = f"replicas = {shards[0]}" if shard_count == 1 else f"shards = [{', '.join(shards)}]"
+        sites += f"[[sites]]\n{entry}\n"
     return f"""{sites}
         [process]
         pin_leaders = false
@@ -63,6 +67,7 @@ class ClusterTestCase(unittest.TestCase):
     directory: Path
     cluster_file: Path
     engine_options = ""
+    shard_counts = (1, 1, 1)
 
     @classmethod
     def setUpClass(cls) -> None:
@@ -74,7 +79,8 @@ class ClusterTestCase(unittest.TestCase):
     def start_cluster(cls, data_archive: Path | None = None) -> None:
         cls.directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         cls.cluster_file = cls.directory / "cluster.toml"
-        cls.cluster_file.write_text(f"{format_cluster_file()}\n[engine]\n{cls.engine_options}\n")
+        sites = format_cluster_file(cls.shard_counts)
+        cls.cluster_file.write_text(f"{sites}\n[engine]\n{cls.engine_options}\n")
         if data_archive:
             shutil.unpack_archive(data_archive, cls.directory)
         cls.start_service("Ready", "up", "--gateway-port=0", "--dashboard-port=0")

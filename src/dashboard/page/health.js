@@ -29,7 +29,7 @@ function listClassProblems(state) {
 }
 
 function listSheddingProblems({ sites }) {
-  const levels = sites.map((site) => site.nodes[site.leader]?.admission_level).filter(Boolean);
+  const levels = sites.map((site) => site.admission_level).filter(Boolean);
   const text =
     `shedding at ${levels.length} of ${sites.length} sites, ` +
     `below criticality ${Math.max(...levels)}`;

@@ -27,26 +27,35 @@ function createFreshness(interval, timeMs) {
   return createElement("div", "", text);
 }
 
-function createAdmission(leader) {
-  if (!leader) {
-    return createElement("div", "alarm", "no leader");
+function createAdmission(site) {
+  if (site.leader === undefined) {
+    const text = site.shard_count > 1 ? "a shard has no leader" : "no leader";
+    return createElement("div", "alarm", text);
   }
-  return leader.admission_level > 0
-    ? createElement("div", "warning", `shedding below criticality ${leader.admission_level}`)
+  return site.admission_level > 0
+    ? createElement("div", "warning", `shedding below criticality ${site.admission_level}`)
     : createElement("div", "muted", "admitting all classes");
+}
+
+function createShards(site) {
+  return Array.from({ length: site.shard_count }, (_, shard) => {
+    const nodes = site.nodes.filter((node) => node.shard === shard);
+    return createElement("div", "nodes", ...nodes.map(createNode));
+  });
 }
 
 export function renderSites(state) {
   const cards = state.sites.map((site, index) => {
     const leader = site.nodes[site.leader];
-    const term = createElement("small", "", leader ? `term ${leader.term}` : "");
+    const term = leader ? `term ${leader.term}` : "";
+    const summary = site.shard_count > 1 ? `${site.shard_count} shards` : term;
     return createElement(
       "div",
       "site",
-      createElement("h3", "", `Site ${index}`, term),
-      createElement("div", "nodes", ...site.nodes.map(createNode)),
+      createElement("h3", "", `Site ${index}`, createElement("small", "", summary)),
+      ...createShards(site),
       createFreshness(site.latest_readings, state.time_ms),
-      createAdmission(leader),
+      createAdmission(site),
     );
   });
   replaceContent("sites", ...cards);
