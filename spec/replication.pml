@@ -16,7 +16,7 @@ mtype = {
   no_joint_configuration, joint_needs_only_old, joint_needs_only_new, leave_uncommitted_joint,
   learner_counts, removed_leader_counts_itself,
   floor_from_own_configuration, floor_only_from_old, floor_only_from_new,
-  nonmember_counts_itself, three_voters_keep_epoch, retire_at_commit, retire_with_few_retained,
+  nonmember_counts_itself, three_voters_keep_epoch, promise_broken, retire_at_commit, retire_with_few_retained,
   /* Cases. */
   commit_without_leader_disk, entry_truncated, caught_up_by_copy, damaged_replica_elected,
   floor_entry_replaced, reply_outlives_restart, epoch_discards_replies, joint_entry_truncated,

@@ -39,6 +39,10 @@ replication::RecoveredLog Disk::take_recovered_log() {
                                 image_.has_discarded_data,
                                 image_.file_state};
   for (const DiskImage::Entry& entry : image_.entries) {
+    if (entry.configuration) {
+      log.configurations.push_back(
+          {LogIndex{image_.first_index + log.entry_terms.size()}, *entry.configuration});
+    }
     log.entry_terms.push_back(entry.term);
   }
   return log;
@@ -54,15 +58,24 @@ WriteSequence Disk::write_term(replication::Term term) {
 }
 
 WriteSequence Disk::append_entry(LogPosition position, ByteView payload) {
-  appended_bytes_ += payload.size();
-  return queue_write([position, payload = Bytes(payload)](DiskImage& image) mutable {
-    const auto index = static_cast<std::uint64_t>(position.index);
+  return queue_entry(position.index, {position.term, Bytes(payload)});
+}
+
+WriteSequence Disk::append_configuration(LogPosition position, ByteView payload,
+                                         const replication::Configuration& configuration) {
+  return queue_entry(position.index, {position.term, Bytes(payload), configuration});
+}
+
+WriteSequence Disk::queue_entry(LogIndex log_index, DiskImage::Entry entry) {
+  appended_bytes_ += entry.payload.size();
+  return queue_write([log_index, entry = std::move(entry)](DiskImage& image) mutable {
+    const auto index = static_cast<std::uint64_t>(log_index);
     if (image.entries.empty() || index < image.first_index) {
       image.first_index = index;
     }
     FIRMDB_ASSERT(index <= image.first_index + image.entries.size());
     image.entries.resize(index - image.first_index);
-    image.entries.push_back({position.term, std::move(payload)});
+    image.entries.push_back(std::move(entry));
   });
 }
 
@@ -82,10 +95,10 @@ void Disk::compact_log(LogIndex last_index) {
   state_.compacted_index = std::max(state_.compacted_index, static_cast<std::uint64_t>(last_index));
 }
 
-void Disk::begin_checkpoint(LogPosition position) {
+void Disk::begin_checkpoint(LogPosition position, const replication::Configuration& configuration) {
   FIRMDB_ASSERT(!state_.is_checkpoint_finishing);
   FIRMDB_ASSERT(position.index > image_.checkpoint.info.position.index);
-  state_.next_checkpoint = {.info = {.position = position}};
+  state_.next_checkpoint = {.info = {.position = position, .configuration = configuration}};
 }
 
 void Disk::write_checkpoint_chunk(ByteView chunk) {

@@ -16,6 +16,7 @@ struct DiskImage {
   struct Entry {
     replication::Term term{};
     Bytes payload;
+    std::optional<replication::Configuration> configuration;
   };
   struct Checkpoint {
     replication::CheckpointInfo info;
@@ -67,10 +68,14 @@ class Disk final : public replication::LogStore {
   replication::WriteSequence write_term(replication::Term term) override;
   replication::WriteSequence append_entry(replication::LogPosition position,
                                           ByteView payload) override;
+  replication::WriteSequence append_configuration(
+      replication::LogPosition position, ByteView payload,
+      const replication::Configuration& configuration) override;
   replication::WriteSequence clear_log() override;
   void flush_writes() override;
   void compact_log(replication::LogIndex last_index) override;
-  void begin_checkpoint(replication::LogPosition position) override;
+  void begin_checkpoint(replication::LogPosition position,
+                        const replication::Configuration& configuration) override;
   void write_checkpoint_chunk(ByteView chunk) override;
   void finish_checkpoint() override;
   std::optional<ByteView> read_entry(ReplicaIndex reader,
@@ -96,6 +101,7 @@ class Disk final : public replication::LogStore {
   };
 
   replication::WriteSequence queue_write(Write write);
+  replication::WriteSequence queue_entry(replication::LogIndex log_index, DiskImage::Entry entry);
   void start_sync();
   /// Runs `completion` after about one sync delay, unless the disk fails first. Returns that time.
   MonotonicTime schedule_completion(std::function<void()> completion);

@@ -2,7 +2,7 @@
 
 /* A removed voter may have the only log that can win, until the entry that removes it is committed. */
 #define MAY_CAMPAIGN(replica) \
-  (IS_CAUGHT_UP(replica) && HAS(VOTERS | ALL_VOTERS(CONFIGURATION(replica)), replica))
+  (IS_CAUGHT_UP(replica) && (CHANGES > 1 || HAS(VOTERS | ALL_VOTERS(CONFIGURATION(replica)), replica)))
 
 inline count_votes(replica) {
   if

@@ -14,7 +14,9 @@ inline check_replies(replica) {
   configuration = LAST_ENTRY(
     (MUTATED(floor_from_own_configuration) -> log[replica] : MAX(reply_log[replica], log[replica])));
   if
-  :: (MUTATED(floor_only_from_new) || HAS_ENOUGH_REPLIES(replica, old_voters[configuration])) &&
+  :: (MUTATED(promise_broken) || MUTATED(floor_from_majority) ||
+      CONTAINS(replies[replica] | BIT(replica), promised_replies[replica])) &&
+     (MUTATED(floor_only_from_new) || HAS_ENOUGH_REPLIES(replica, old_voters[configuration])) &&
      (MUTATED(floor_only_from_old) || HAS_ENOUGH_REPLIES(replica, new_voters[configuration])) ->
     REACH(configuration_adopted, old_voters[configuration] != old_voters[LAST_ENTRY(log[replica])]);
     REACH(removed_member_on_old_disk,
@@ -26,6 +28,7 @@ inline check_replies(replica) {
     replies[replica] = 0;
     changed_epochs[replica] = 0;
     unverified_replies[replica] = 0;
+    promised_replies[replica] = 0;
     check_floor(replica)
   :: else -> skip
   fi
@@ -66,9 +69,15 @@ inline restart_on_old_disk(replica, entry) {
   restart_replica(replica)
 }
 
-#define KEEPS_EPOCH(peer) \
-  (MUTATED(answer_keeps_epoch) || \
-   ((CHANGES == 0 || MUTATED(three_voters_keep_epoch)) && \
+/* One of three voters must hear both others anyway, and its probes promise that. */
+#define KNOWN_CONFIGURATION(replica) LAST_ENTRY(MAX(reply_log[replica], log[replica]))
+#define PROMISE(replica) \
+  (!IS_JOINT(KNOWN_CONFIGURATION(replica)) && COUNT(new_voters[KNOWN_CONFIGURATION(replica)]) == 3 && \
+   HAS(new_voters[KNOWN_CONFIGURATION(replica)], replica) -> new_voters[KNOWN_CONFIGURATION(replica)] : 0)
+/* `peer` changes its epoch before its next message to any `receiver` outside the promise. */
+#define KEEPS_EPOCH(peer, replica, receiver) \
+  (MUTATED(answer_keeps_epoch) || HAS(PROMISE(replica), receiver) || \
+   (MUTATED(three_voters_keep_epoch) && \
     !IS_JOINT(CONFIGURATION(peer)) && COUNT(new_voters[CONFIGURATION(peer)]) <= 3))
 
 /* `peer` changes its epoch, and discards what the earlier process of `replica` has sent to it. */
@@ -77,7 +86,7 @@ inline observe_restart(peer, replica) {
     if
     :: !IS_CAUGHT_UP(inner_index) || !HAS(replies[inner_index], replica) -> skip
     :: else ->
-      WHEN(inner_index != peer && !HAS(replies[inner_index], peer) && !KEEPS_EPOCH(peer),
+      WHEN(inner_index != peer && !HAS(replies[inner_index], peer) && !KEEPS_EPOCH(peer, replica, inner_index),
            ADD(changed_epochs[inner_index], peer));
       WHEN(inner_index == peer, REMOVE(replies[inner_index], replica));
       WHEN(replies[inner_index] == 0, clear_replies(inner_index))
@@ -92,6 +101,7 @@ inline observe_restart(peer, replica) {
 inline collect_probe_reply(replica, peer) {
   observe_restart(peer, replica);
   ADD(replies[replica], peer);
+  promised_replies[replica] = promised_replies[replica] | PROMISE(replica);
   REMOVE(changed_epochs[replica], peer);
   WHEN(!IS_CAUGHT_UP(peer), ADD(unverified_replies[replica], peer));
   reply_log[replica] = MAX(reply_log[replica], log[peer]);

@@ -58,6 +58,8 @@ byte changed_epochs[REPLICAS];
 short reply_log[REPLICAS];
 /* The respondents that were not caught up. */
 byte unverified_replies[REPLICAS];
+/* The replicas that a restart has promised its respondents to hear. */
+byte promised_replies[REPLICAS];
 
 /* By term: the leader's log, of which any part may still be in transit, and its committed prefix. */
 short leader_log[TERMS + 1];
@@ -101,6 +103,7 @@ inline clear_replies(replica) {
   replies[replica] = 0;
   changed_epochs[replica] = 0;
   reply_log[replica] = 0;
+  promised_replies[replica] = 0;
   unverified_replies[replica] = 0
 }
 

@@ -12,11 +12,13 @@ hidden int sort_key[REPLICAS], swapped, holder;
 inline swap_replicas() {
   SWAP(sort_key); SWAP(role); SWAP(term); SWAP(may_vote); SWAP(log); SWAP(synced_log);
   SWAP(replies); SWAP(changed_epochs); SWAP(reply_log); SWAP(unverified_replies); SWAP(stored_entries);
+  SWAP(promised_replies);
   SWAP_BITS(damaged_replicas);
   SWAP_BITS(repaired_replicas);
   for (holder : 0 .. REPLICAS - 1) {
     SWAP_BITS(replies[holder]);
     SWAP_BITS(changed_epochs[holder]);
+    SWAP_BITS(promised_replies[holder]);
     SWAP_BITS(unverified_replies[holder])
   }
 }

@@ -31,7 +31,9 @@ void Checkpointer::poll(bool should_defer) {
     snapshot_index_ = applier_.get_applied_index();
     applied_bytes_at_snapshot_ = applier_.get_applied_bytes();
     stagger_percent_ = context_.draw_random(kMaxStaggerPercent);
-    context_.store.begin_checkpoint(context_.log.get_position(*snapshot_index_));
+    context_.store.begin_checkpoint(
+        context_.log.get_position(*snapshot_index_),
+        context_.log.find_configuration(*snapshot_index_).configuration);
     state_machine_.begin_snapshot();
     context_.request_poll();
   }
@@ -86,7 +88,8 @@ void Checkpointer::store_received_chunk() {
     return;
   }
   if (transfer_->stored_count == 0) {
-    context_.store.begin_checkpoint(transfer_->checkpoint.position);
+    context_.store.begin_checkpoint(transfer_->checkpoint.position,
+                                    transfer_->checkpoint.configuration);
   }
   context_.store.write_checkpoint_chunk(*chunk);
   if (++transfer_->stored_count == transfer_->checkpoint.chunk_count) {

@@ -3,36 +3,22 @@
 #include "base/assert.h"
 
 namespace firmdb::replication {
-namespace {
 
-std::vector<ReplicaIndex> list_peers(ReplicaIndex self, ReplicaIndex replica_count) {
-  FIRMDB_ASSERT(replica_count % 2 == 1 && replica_count <= kMaxReplicaCount);
-  FIRMDB_ASSERT(self < replica_count);
-  std::vector<ReplicaIndex> peers;
-  for (ReplicaIndex index = 0; index < replica_count; ++index) {
-    if (index != self) {
-      peers.push_back(index);
-    }
-  }
-  return peers;
-}
-
-}  // namespace
-
-Context::Context(NodeId node, ReplicaIndex replica_count, const ReplicaOptions& replica_options,
+Context::Context(NodeId node, ReplicaSet listed, const ReplicaOptions& replica_options,
                  std::uint64_t random_seed, Network& network, LogStore& log_store)
     : self(node.replica),
-      peers(list_peers(node.replica, replica_count)),
-      quorum_size(replica_count / 2U + 1),
+      listed_replicas(listed),
       options(replica_options),
       store(log_store),
-      log(log_store, options.max_cached_log_bytes),
+      log(log_store, options.max_cached_log_bytes, listed),
       health(options),
       shard_(node.get_shard()),
       network_(network),
       random_(random_seed),
       token_(draw_nonce()),
-      restart_epoch_(draw_nonce()) {}
+      restart_epoch_(draw_nonce()) {
+  FIRMDB_ASSERT(listed.contains(self));
+}
 
 std::size_t Context::get_backlog_bytes(ReplicaIndex peer) const {
   return network_.get_backlog_bytes(to_peer_id(make_node_id(shard_, peer)));
@@ -44,9 +30,15 @@ void Context::record_round_trip(ReplicaIndex peer, Duration sample, Duration pee
       network_.get_round_trip(to_peer_id(make_node_id(shard_, peer))).value_or(least_sample);
   const Duration base = base_round_trips_[peer].value_or(sample);
   base_round_trips_[peer] = std::min(sample, base + (base / 4) + std::chrono::microseconds(10));
-  max_round_trip_ = **std::max_element(round_trips_.begin(), round_trips_.end());
   peer_max_round_trips_[peer] = std::min(peer_max_round_trip, options.max_election_timeout);
-  shard_round_trip_ = std::max(max_round_trip_, std::ranges::max(peer_max_round_trips_));
+  max_round_trip_ = max_base_round_trip_ = shard_round_trip_ = {};
+  for (const ReplicaIndex voter : get_other_voters()) {
+    max_round_trip_ = std::max(max_round_trip_, round_trips_[voter].value_or(Duration()));
+    max_base_round_trip_ =
+        std::max(max_base_round_trip_, base_round_trips_[voter].value_or(Duration()));
+    shard_round_trip_ =
+        std::max({shard_round_trip_, max_round_trip_, peer_max_round_trips_[voter]});
+  }
 }
 
 Duration Context::get_round_trip(ReplicaIndex peer) const {
@@ -58,18 +50,25 @@ Duration Context::get_election_timeout() const {
 }
 
 bool Context::observe_restart_epoch(ReplicaIndex peer, std::uint64_t epoch) {
-  if (std::exchange(peer_epochs_[peer], epoch) == epoch) {
+  const std::uint64_t previous = std::exchange(peer_epochs_[peer], epoch);
+  if (previous == epoch) {
     return false;
   }
   epoch_tokens_[peer] = issue_token();
+  if (!is_restart_epoch_outdated(peer, previous)) {
+    process_tokens_[peer] = epoch_tokens_[peer];
+  }
   return true;
 }
 
-bool Context::observe_incarnation(ReplicaIndex peer, std::uint64_t incarnation) {
+// Invariant: whoever gets a later message of this replica knows of the restart, or sees a new
+// epoch. Even among three voters, the leader may be a removed replica that `peer` never asks.
+bool Context::observe_probe(ReplicaIndex peer, const Probe& probe) {
+  const std::uint64_t incarnation = probe.incarnation;
   const std::uint64_t previous = std::exchange(peer_incarnations_[peer], incarnation);
-  // One of three replicas recovers only after both peers have seen its new epoch.
-  if (previous != incarnation && peers.size() > 2) {
-    change_restart_epoch();
+  const ReplicaSet promise = probe.promised_respondents;
+  if (std::exchange(peer_promises_[peer], promise) != promise || previous != incarnation) {
+    epoch_recipients_ = epoch_recipients_ & promise;
   }
   return previous != incarnation && previous != 0;
 }

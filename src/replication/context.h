@@ -25,6 +25,7 @@ struct Counters {
   std::uint64_t checkpoints_written = 0;
   std::uint64_t checkpoints_received = 0;
   std::uint64_t log_copies = 0;
+  std::uint64_t membership_changes = 0;
   std::uint64_t proposed_bytes = 0;
   std::uint64_t sent_messages = 0;
   std::uint64_t malformed_messages = 0;
@@ -32,15 +33,25 @@ struct Counters {
 
 inline constexpr SendOptions kControlSend{.priority = kControlPriority, .is_urgent = true};
 
+/// A restart epoch starts at a random value, and then grows slowly.
+inline bool is_same_process(std::uint64_t first_epoch, std::uint64_t second_epoch) {
+  constexpr std::uint64_t kMaxChangeCount = 1U << 16U;
+  return std::max(first_epoch, second_epoch) - std::min(first_epoch, second_epoch) <=
+         kMaxChangeCount;
+}
+
 class Context {
  public:
-  Context(NodeId node, ReplicaIndex replica_count, const ReplicaOptions& replica_options,
+  Context(NodeId node, ReplicaSet listed, const ReplicaOptions& replica_options,
           std::uint64_t random_seed, Network& network, LogStore& log_store);
 
   template <typename Body>
   void send_message(ReplicaIndex peer, const Body& body,
                     const SendOptions& send_options = kControlSend, CopyId copy_id = kNoCopy) {
     constexpr bool kIsProbe = std::is_same_v<Body, Probe> || std::is_same_v<Body, ProbeReply>;
+    if (!epoch_recipients_.contains(peer)) [[unlikely]] {
+      change_restart_epoch();
+    }
     buffer_.clear();
     encode_to(buffer_, MessageHeader{.term = log.get_term(),
                                      .restart_epoch = restart_epoch_,
@@ -53,14 +64,26 @@ class Context {
   }
   [[nodiscard]] std::size_t get_backlog_bytes(ReplicaIndex peer) const;
 
+  [[nodiscard]] const Configuration& get_configuration() const { return log.get_configuration(); }
+  /// The replicas that this one probes: the listed ones and the members.
+  [[nodiscard]] ReplicaSet get_peers() const {
+    return (listed_replicas | get_configuration().get_members()) - make_replica_set({self});
+  }
+  [[nodiscard]] ReplicaSet get_other_voters() const {
+    return get_configuration().get_voters() - make_replica_set({self});
+  }
+  /// Continues across streams, because a replica can be removed and added in one term.
+  std::uint64_t issue_append_sequence(ReplicaIndex peer) { return append_counts_[peer]++; }
+
   void record_round_trip(ReplicaIndex peer, Duration sample, Duration peer_max_round_trip);
   [[nodiscard]] Duration get_round_trip(ReplicaIndex peer) const;
+  /// To any voter.
   [[nodiscard]] Duration get_max_round_trip() const { return max_round_trip_; }
   /// The same without the stalls and the queueing that only some probes meet.
   [[nodiscard]] Duration get_max_base_round_trip() const {
-    return std::min(max_round_trip_, std::ranges::max(base_round_trips_).value_or(Duration()));
+    return std::min(max_round_trip_, max_base_round_trip_);
   }
-  /// The longest round trip between any two replicas.
+  /// The longest round trip between any two voters.
   [[nodiscard]] Duration get_shard_round_trip() const { return shard_round_trip_; }
   /// Includes the backoff.
   [[nodiscard]] Duration get_election_timeout() const;
@@ -70,6 +93,9 @@ class Context {
   /// The token that was issued at the last change of the restart epoch of `peer`. A reply of `peer`
   /// counts only in a quorum whose replies all echo this token or a later one.
   [[nodiscard]] Token get_epoch_token(ReplicaIndex peer) const { return epoch_tokens_[peer]; }
+  /// The same for the last change that came from another process. It suffices in a quorum of only
+  /// `peer` and this replica.
+  [[nodiscard]] Token get_process_token(ReplicaIndex peer) const { return process_tokens_[peer]; }
   /// True if a reply with `token` counts in any quorum.
   [[nodiscard]] bool is_token_valid(Token token) const {
     return token >= std::ranges::max(epoch_tokens_) && token <= token_;
@@ -88,11 +114,15 @@ class Context {
   /// Returns true if the epoch changed. The caller must then discard all votes, and the
   /// acknowledgement of `peer`, because their senders may have restarted and forgotten them.
   bool observe_restart_epoch(ReplicaIndex peer, std::uint64_t epoch);
-  /// Changes this replica's restart epoch if `incarnation` is new and another peer may not know it.
-  /// Returns true if `peer` has restarted since an earlier call.
-  bool observe_incarnation(ReplicaIndex peer, std::uint64_t incarnation);
+  /// If `probe` is of a new incarnation, this replica's restart epoch changes before its next
+  /// message to a replica outside Probe::promised_respondents. Returns true if `peer` has restarted
+  /// since an earlier call.
+  bool observe_probe(ReplicaIndex peer, const Probe& probe);
   /// Makes the peers discard this replica's earlier votes and acknowledgements.
-  void change_restart_epoch() { ++restart_epoch_; }
+  void change_restart_epoch() {
+    ++restart_epoch_;
+    epoch_recipients_ = make_replica_range(kMaxReplicaCount);
+  }
 
   /// Uniform from 0 to bound - 1.
   std::uint64_t draw_random(std::uint64_t bound) { return random_() % bound; }
@@ -105,8 +135,8 @@ class Context {
   bool check_deadline(RunningTime deadline);
 
   const ReplicaIndex self;
-  const std::vector<ReplicaIndex> peers;
-  const std::size_t quorum_size;
+  /// Those in the cluster file, whether or not they are members.
+  ReplicaSet listed_replicas;
   const ReplicaOptions options;
   LogStore& store;
   EntryLog log;
@@ -121,12 +151,18 @@ class Context {
   ByteWriter buffer_;
   Token token_;
   PerReplica<Token> epoch_tokens_{};
+  PerReplica<Token> process_tokens_{};
   std::uint64_t restart_epoch_;
+  /// The replicas that may still be sent `restart_epoch_`.
+  ReplicaSet epoch_recipients_ = make_replica_range(kMaxReplicaCount);
+  PerReplica<ReplicaSet> peer_promises_{};
   PerReplica<std::uint64_t> peer_epochs_{};
   PerReplica<std::uint64_t> peer_incarnations_{};
   PerReplica<std::optional<Duration>> round_trips_{};
   PerReplica<std::optional<Duration>> base_round_trips_{};
+  PerReplica<std::uint64_t> append_counts_{};
   Duration max_round_trip_{};
+  Duration max_base_round_trip_{};
   PerReplica<Duration> peer_max_round_trips_{};
   Duration shard_round_trip_{};
 };

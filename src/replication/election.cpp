@@ -9,7 +9,14 @@ constexpr SendOptions kVoteSend{
 }  // namespace
 
 Election::Election(Context& context)
-    : context_(context), last_leader_(static_cast<ReplicaIndex>(context.peers.size())) {}
+    : context_(context), last_leader_(std::ranges::max(context.get_configuration().get_voters())) {}
+
+void Election::set_eligible(bool is_eligible) {
+  is_eligible_ = is_eligible;
+  if (!is_eligible) {
+    pre_vote_.reset();
+  }
+}
 
 void Election::on_floor_learned() {
   voted_for_ = context_.self;
@@ -71,6 +78,10 @@ void Election::on_quorum_lost() {
 }
 
 void Election::on_vote_request(ReplicaIndex candidate, const VoteRequest& request) {
+  if (request.last_position < context_.log.get_last_position() &&
+      !context_.get_other_voters().contains(candidate)) {
+    return;  // It has missed its removal, and its timeout shows nothing about the leader.
+  }
   if (request.is_pre_vote) {
     pre_vote_requests_[candidate] = request;
   } else if (voted_for_.value_or(candidate) == candidate &&
@@ -126,17 +137,19 @@ void Election::record_participation() {
 void Election::answer_pre_vote_requests() {
   // The requesters have not voted for this candidate, which yields only if it cannot win or its
   // votes are overdue.
-  const auto refusal_count = std::ranges::count_if(
-      pre_vote_requests_, [](const auto& request) { return request.has_value(); });
-  if (vote_ && !pre_vote_ && std::cmp_less(refusal_count, context_.quorum_size) &&
+  ReplicaSet requesters;
+  for (ReplicaIndex peer = 0; peer < kMaxReplicaCount; ++peer) {
+    requesters.assign(peer, pre_vote_requests_[peer].has_value());
+  }
+  const Configuration& configuration = context_.get_configuration();
+  if (vote_ && !pre_vote_ && configuration.is_quorum(configuration.get_voters() - requesters) &&
       !context_.check_deadline(vote_->durable_at + (2 * get_stagger_interval()))) {
     return;
   }
   // Rivals in a term without a leader compare their logs at once, or both would win the pre-vote.
   const bool has_rivals = pre_vote_ && !voted_for_ && last_leader_term_ != context_.log.get_term();
-  for (const ReplicaIndex peer : context_.peers) {
-    if (pre_vote_requests_[peer] && !early_vote_ &&
-        (has_rivals || context_.check_deadline(get_silence_deadline()))) {
+  for (const ReplicaIndex peer : requesters) {
+    if (!early_vote_ && (has_rivals || context_.check_deadline(get_silence_deadline()))) {
       answer_pre_vote_request(peer, *std::exchange(pre_vote_requests_[peer], std::nullopt));
     }
   }
@@ -145,7 +158,7 @@ void Election::answer_pre_vote_requests() {
 void Election::answer_pre_vote_request(ReplicaIndex candidate, const VoteRequest& request) {
   const RunningTime now = context_.get_time();
   const LogPosition threshold = context_.log.get_last_position();
-  const bool is_only_alternative = context_.quorum_size == 2 && last_leader_ != context_.self;
+  const bool is_only_alternative = is_any_pair_quorum() && last_leader_ != context_.self;
   if (request.last_position < threshold && !is_candidate() &&
       (!is_impaired_ || is_only_alternative)) {
     start_pre_vote();
@@ -158,7 +171,7 @@ void Election::answer_pre_vote_request(ReplicaIndex candidate, const VoteRequest
     if (pre_vote_ && request.token != granted_pre_vote_token_) {
       // The request shows that `candidate` would grant this replica's, unless a grant is in
       // transit.
-      pre_vote_->grants.set(candidate);
+      pre_vote_->grants.insert(candidate);
     }
     return;
   }
@@ -167,7 +180,8 @@ void Election::answer_pre_vote_request(ReplicaIndex candidate, const VoteRequest
   // compare their logs in a pre-vote.
   const bool has_lost_leader =
       last_leader_term_ == context_.log.get_term() && last_leader_term_ != Term{};
-  if (context_.quorum_size == 2 && has_lost_leader &&
+  if (context_.get_configuration().is_quorum(make_replica_set({context_.self, candidate})) &&
+      has_lost_leader &&
       (!pre_vote_ || request.last_position > threshold ||
        get_rank(candidate) < get_rank(context_.self))) {
     early_vote_ = {candidate, request.token};
@@ -190,14 +204,14 @@ void Election::on_vote_grant(ReplicaIndex voter, const VoteGrant& grant) {
   std::optional<Ballot>& ballot = grant.is_pre_vote ? pre_vote_ : vote_;
   if (ballot && grant.token >= ballot->first_token &&
       (grant.is_pre_vote || context_.is_token_valid(grant.token))) {
-    ballot->grants.set(voter);
+    ballot->grants.insert(voter);
   }
 }
 
 // Safety does not depend on pre-votes, so they stay.
 void Election::discard_grants() {
   if (vote_) {
-    vote_->grants.reset();
+    vote_->grants = {};
     vote_->next_request = {};
   }
 }
@@ -243,13 +257,17 @@ Election::Outcome Election::poll() {
 
 // A longer silence without a new term means that only this replica has lost the leader.
 bool Election::is_election_likely() {
-  return last_leader_term_ == context_.log.get_term() &&
+  return is_eligible_ && last_leader_term_ == context_.log.get_term() &&
          context_.check_deadline(get_silence_deadline()) &&
          context_.get_time() < last_contact_ + (2 * context_.get_election_timeout()) +
                                    context_.get_shard_round_trip();
 }
 
 void Election::start_pre_vote() {
+  if (!is_eligible_) {
+    record_participation();  // Otherwise is_in_progress() would never end.
+    return;
+  }
   pre_vote_ = open_ballot();
   const Term next_term = get_next_term(context_.log.get_term());
   if (std::exchange(requested_term_, next_term) != next_term) {
@@ -282,28 +300,34 @@ bool Election::poll_ballot(Ballot& ballot, bool is_pre_vote) {
     ballot.next_request = context_.get_time() + context_.options.heartbeat_interval;
     context_.request_poll_at(ballot.next_request);
     const VoteRequest request{context_.get_token(), is_pre_vote, context_.log.get_last_position()};
-    for (const ReplicaIndex peer : context_.peers) {
-      if (!ballot.grants.test(peer)) {
-        context_.send_message(peer, request, kVoteSend);
-      }
+    for (const ReplicaIndex peer : context_.get_other_voters() - ballot.grants) {
+      context_.send_message(peer, request, kVoteSend);
     }
   }
-  ballot.grants.set(context_.self, is_pre_vote || context_.log.is_term_durable());
-  return ballot.grants.count() >= context_.quorum_size;
+  ballot.grants.assign(context_.self, is_pre_vote || context_.log.is_term_durable());
+  return context_.get_configuration().is_quorum(ballot.grants);
+}
+
+bool Election::is_any_pair_quorum() const {
+  return context_.get_configuration().get_voters().size() <= 3;
 }
 
 int Election::get_rank(ReplicaIndex replica) const {
-  const int replica_count = static_cast<int>(context_.peers.size()) + 1;
-  return (replica + replica_count - last_leader_ - 1) % replica_count;
+  const auto get_distance = [&](ReplicaIndex other) {
+    return (other + kMaxReplicaCount - last_leader_ - 1) % kMaxReplicaCount;
+  };
+  return static_cast<int>(std::ranges::count_if(
+      context_.get_configuration().get_voters(),
+      [&](ReplicaIndex voter) { return get_distance(voter) < get_distance(replica); }));
 }
 
 RunningTime Election::get_deadline() const {
-  const int replica_count = static_cast<int>(context_.peers.size()) + 1;
+  const auto voter_count = static_cast<int>(context_.get_configuration().get_voters().size());
   const Duration impairment_delay =
-      (replica_count * context_.options.heartbeat_interval) + (2 * context_.get_max_round_trip());
+      (voter_count * context_.options.heartbeat_interval) + (2 * context_.get_max_round_trip());
   // The requests of two followers may cross, because each counts as a grant for the better one.
-  const Duration stagger = get_stagger_interval() -
-                           (context_.quorum_size == 2 ? context_.get_max_round_trip() : Duration());
+  const Duration stagger =
+      get_stagger_interval() - (is_any_pair_quorum() ? context_.get_max_round_trip() : Duration());
   const Duration delay =
       (get_rank(context_.self) * stagger) + (is_impaired_ ? impairment_delay : Duration());
   // The first pre-vote request travels during the timeout, since its receiver checks that too.

@@ -3,8 +3,6 @@
 // Write-before-send: a vote, including the candidate's own, counts only once its term is durable.
 #pragma once
 
-#include <bitset>
-
 #include "replication/context.h"
 
 namespace firmdb::replication {
@@ -28,6 +26,8 @@ class Election {
   void discard_grants();
   /// An impaired replica delays its candidacy, so that it leads only if no other can.
   void set_impaired(bool is_impaired) { is_impaired_ = is_impaired; }
+  /// Any replica votes, but only one that may be a voter campaigns.
+  void set_eligible(bool is_eligible);
 
   enum class Outcome : std::uint8_t { kNone, kWonPreVote, kWonVote, kGrantsEarlyVote };
   Outcome poll();
@@ -57,7 +57,7 @@ class Election {
     RunningTime durable_at = RunningTime::max();
     /// Another candidate of the term has a shorter log, or an equal log and a higher index.
     bool has_weaker_rival = false;
-    std::bitset<kMaxReplicaCount> grants;
+    ReplicaSet grants;
   };
 
   /// A pre-vote request that is answered with the vote of the next term.
@@ -78,7 +78,9 @@ class Election {
   Ballot open_ballot();
   /// Sends the requests that are due. Returns true if a majority has granted.
   bool poll_ballot(Ballot& ballot, bool is_pre_vote);
-  /// 0 for the replica after the last leader, which itself has the highest rank.
+  /// True with at most three voters.
+  [[nodiscard]] bool is_any_pair_quorum() const;
+  /// 0 for the voter after the last leader, which itself has the highest rank.
   [[nodiscard]] int get_rank(ReplicaIndex replica) const;
   [[nodiscard]] RunningTime get_deadline() const;
   [[nodiscard]] Duration get_stagger_interval() const;
@@ -116,6 +118,7 @@ class Election {
   std::optional<ReplicaIndex> suspected_leader_;
   RunningTime suspected_at_;
   bool is_impaired_ = false;
+  bool is_eligible_ = false;
 };
 
 }  // namespace firmdb::replication

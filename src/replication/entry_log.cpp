@@ -4,12 +4,14 @@
 
 namespace firmdb::replication {
 
-EntryLog::EntryLog(LogStore& store, std::size_t max_cached_bytes)
-    : store_(store), max_cached_bytes_(max_cached_bytes) {
+EntryLog::EntryLog(LogStore& store, std::size_t max_cached_bytes, ReplicaSet listed_replicas)
+    : store_(store),
+      max_cached_bytes_(max_cached_bytes),
+      configurations_{{LogIndex{}, make_stable_configuration(listed_replicas)}} {
   const RecoveredLog recovered = store_.take_recovered_log();
   progress_ = store_.poll_progress();
   are_writes_deferred_ = recovered.has_discarded_data;
-  restart_at(progress_.checkpoint.position);
+  restart_at(progress_.checkpoint);
   load_entries(recovered);
   durable_index_ = last_index_;
   term_ = recovered.term;
@@ -36,6 +38,11 @@ void EntryLog::load_entries(const RecoveredLog& recovered) {
       extend_terms({term, index});
     }
     index = index + 1;
+  }
+  for (const ConfigurationEntry& entry : recovered.configurations) {
+    if (continues_base && entry.index > base.index) {
+      configurations_.push_back(entry);
+    }
   }
   if (!continues_base && !recovered.entry_terms.empty()) {
     clear_store();
@@ -78,7 +85,7 @@ void EntryLog::poll_store() {
 void EntryLog::adopt_checkpoint() {
   const LogPosition position = progress_.checkpoint.position;
   if (!contains_position(position)) {
-    restart_at(position);
+    restart_at(progress_.checkpoint);
     clear_store();
   }
   raise_commit_index(position.index);
@@ -98,6 +105,10 @@ void EntryLog::evict_entries() {
     term_starts_.pop_front();
   }
   term_starts_.front().index = base;
+  while (configurations_.size() > 1 && configurations_[1].index <= base) {
+    configurations_.erase(configurations_.begin());
+  }
+  configurations_.front().index = base;
 }
 
 void EntryLog::flush_writes() {
@@ -132,7 +143,8 @@ void EntryLog::set_next_term_reserved(bool is_reserved) {
   }
 }
 
-void EntryLog::append_entry(LogPosition position, ByteView payload) {
+void EntryLog::append_entry(LogPosition position, ByteView payload,
+                            const std::optional<Configuration>& configuration) {
   FIRMDB_ASSERT(position.index > commit_index_ && position.index <= last_index_ + 1);
   if (position.index <= last_index_) {
     truncate_after(position.index - 1);
@@ -141,7 +153,12 @@ void EntryLog::append_entry(LogPosition position, ByteView payload) {
   const std::size_t cost = get_entry_cost(payload);
   cache_.emplace_back(payload);
   cached_bytes_ += cost;
-  last_sequence_ = store_.append_entry(position, payload);
+  if (configuration) [[unlikely]] {
+    configurations_.push_back({position.index, *configuration});
+    last_sequence_ = store_.append_configuration(position, payload, *configuration);
+  } else {
+    last_sequence_ = store_.append_entry(position, payload);
+  }
   pending_writes_.push_back({last_sequence_, position.index, cost});
   unsynced_bytes_ += cost;
 }
@@ -162,16 +179,22 @@ void EntryLog::truncate_after(LogIndex index) {
   while (!term_starts_.empty() && term_starts_.back().index > index) {
     term_starts_.pop_back();
   }
+  while (configurations_.size() > 1 && configurations_.back().index > index) {
+    configurations_.pop_back();
+  }
   durable_index_ = std::min(durable_index_, index);
   for (PendingWrite& write : pending_writes_) {
     write.index = std::min(write.index, index);
   }
 }
 
-void EntryLog::restart_at(LogPosition base) {
+void EntryLog::restart_at(const CheckpointInfo& base) {
   truncate_after(LogIndex{});
-  term_starts_ = {base};
-  last_index_ = base.index;
+  term_starts_ = {base.position};
+  last_index_ = base.position.index;
+  if (last_index_ != LogIndex{}) {
+    configurations_ = {{last_index_, base.configuration}};
+  }
 }
 
 std::optional<ByteView> EntryLog::read_entry(ReplicaIndex reader, LogIndex index) {
@@ -191,6 +214,12 @@ LogPosition EntryLog::get_position(LogIndex index) const {
   const auto start = std::find_if(term_starts_.rbegin(), term_starts_.rend(),
                                   [&](LogPosition first) { return first.index <= index; });
   return {start->term, index};
+}
+
+const ConfigurationEntry& EntryLog::find_configuration(LogIndex index) const {
+  FIRMDB_ASSERT(index >= get_base_index());
+  return *std::find_if(configurations_.rbegin(), configurations_.rend(),
+                       [&](const ConfigurationEntry& entry) { return entry.index <= index; });
 }
 
 bool EntryLog::contains_position(LogPosition position) const {

@@ -17,7 +17,8 @@ constexpr Term get_next_term(Term term) { return Term{static_cast<std::uint32_t>
 class EntryLog {
  public:
   /// Loads the recovered log, and discards it unless it continues the recovered checkpoint.
-  EntryLog(LogStore& store, std::size_t max_cached_bytes);
+  /// While the log is empty, its voters are `listed_replicas`.
+  EntryLog(LogStore& store, std::size_t max_cached_bytes, ReplicaSet listed_replicas);
 
   /// Adopts the store's progress and evicts entries. Invalidates the results of read_entry().
   void poll_store();
@@ -45,7 +46,8 @@ class EntryLog {
   /// A restart would enter it, so the caller ends the reservation once no election is likely.
   void set_next_term_reserved(bool is_reserved);
   /// Replaces the entries at and after position.index, none of which may be committed.
-  void append_entry(LogPosition position, ByteView payload);
+  void append_entry(LogPosition position, ByteView payload,
+                    const std::optional<Configuration>& configuration);
   void raise_commit_index(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
 
   /// Returns nullopt while the store loads the entry. `index` is above get_base_index().
@@ -55,6 +57,15 @@ class EntryLog {
   [[nodiscard]] bool contains_position(LogPosition position) const;
   /// Upper bound of the last index at which this log equals a log that ends at `other`.
   [[nodiscard]] LogIndex find_match_bound(LogPosition other) const;
+
+  /// That of the last entry which has one, committed or not.
+  [[nodiscard]] const Configuration& get_configuration() const {
+    return configurations_.back().configuration;
+  }
+  /// The index of that entry, or get_base_index() if it is compacted.
+  [[nodiscard]] LogIndex get_configuration_index() const { return configurations_.back().index; }
+  /// The configuration in effect at `index`, which is at least get_base_index().
+  [[nodiscard]] const ConfigurationEntry& find_configuration(LogIndex index) const;
 
   [[nodiscard]] SiteIncarnation get_site_incarnation() const { return site_incarnation_; }
   [[nodiscard]] const FileState& get_file_state() const { return file_state_; }
@@ -90,7 +101,7 @@ class EntryLog {
   void load_entries(const RecoveredLog& recovered);
   void extend_terms(LogPosition position);
   void truncate_after(LogIndex index);
-  void restart_at(LogPosition base);
+  void restart_at(const CheckpointInfo& base);
   void adopt_checkpoint();
   void evict_entries();
   [[nodiscard]] LogIndex get_last_uncached_index() const { return last_index_ - cache_.size(); }
@@ -106,6 +117,8 @@ class EntryLog {
   Term term_{};
   /// The base position, then the first entry of each later term.
   std::deque<LogPosition> term_starts_;
+  /// The configuration at the base, then each later entry that has one.
+  std::vector<ConfigurationEntry> configurations_;
   LogIndex last_index_{};
   LogIndex durable_index_{};
   LogIndex commit_index_{};

@@ -42,13 +42,15 @@ void FileStatusTracker::follow_leader(ReplicaIndex leader) {
 // Invariant: a majority has stored a branch as the next one before any replica applies its record.
 // So it recognizes that replica after a crash, which the earlier branch's other disks do not.
 bool FileStatusTracker::is_branch_announced(BranchId next_branch, bool needs_all) const {
-  const auto count = 1 + std::ranges::count_if(context_.peers, [&](ReplicaIndex peer) {
-                       return has_branch(peer_states_[peer], next_branch);
-                     });
+  ReplicaSet informed = make_replica_set({context_.self});
+  for (const ReplicaIndex peer : context_.get_other_voters()) {
+    informed.assign(peer, has_branch(peer_states_[peer], next_branch));
+  }
+  const Configuration& configuration = context_.get_configuration();
   const bool is_overdue = !needs_all && context_.get_time() >= announced_at_ + kAnnouncementTimeout;
   return has_branch(context_.log.get_reported_file_state(), next_branch) &&
-         std::cmp_greater_equal(count,
-                                is_overdue ? context_.quorum_size : context_.peers.size() + 1);
+         (is_overdue ? configuration.is_quorum(informed)
+                     : informed.includes(configuration.get_voters()));
 }
 
 // The floor has every committed entry unless a majority has lost files. An empty floor is that of a
@@ -68,7 +70,8 @@ bool FileStatusTracker::check_other_branch(ReplicaIndex peer, std::uint64_t rest
   if (is_known && (has_branch(own, other.branch) || has_branch(own, other.next_branch))) {
     same_branch_epochs_[peer] = restart_epoch;
   }
-  const bool is_other = is_known && same_branch_epochs_[peer] != restart_epoch;
+  const bool is_other = is_known && !(same_branch_epochs_[peer] &&
+                                      is_same_process(*same_branch_epochs_[peer], restart_epoch));
   if (is_other && have_diverged(own.lineage, other.lineage)) {
     diverged_branches_[peer] = other.branch;
   }
@@ -80,7 +83,11 @@ bool FileStatusTracker::check_other_branch(ReplicaIndex peer, std::uint64_t rest
 
 std::strong_ordering FileStatusTracker::compare_generation() const {
   const std::uint32_t own = get_generation(context_.log.get_file_state().branch);
-  return own <=> std::ranges::max(other_generations_).value_or(own);
+  std::optional<std::uint32_t> highest;
+  for (const ReplicaIndex peer : context_.get_peers()) {
+    highest = std::max(highest, other_generations_[peer]);
+  }
+  return own <=> highest.value_or(own);
 }
 
 void FileStatusTracker::observe_applied_state(FileState state, bool is_leader) {
@@ -100,16 +107,17 @@ void FileStatusTracker::observe_applied_state(FileState state, bool is_leader) {
 }
 
 bool FileStatusTracker::has_unverified_majority() const {
-  std::size_t count = 0;
-  for (std::size_t replica = 0; replica <= context_.peers.size(); ++replica) {
+  ReplicaSet unverified;
+  for (const ReplicaIndex replica :
+       context_.get_other_voters() | make_replica_set({context_.self})) {
     const FileStatus status =
         replica == context_.self ? get_status() : peer_states_[replica].status;
     if (status == FileStatus::kMajorityUnverified) {
       return true;
     }
-    count += status == FileStatus::kUnverified ? 1 : 0;
+    unverified.assign(replica, status == FileStatus::kUnverified);
   }
-  return count >= context_.quorum_size;
+  return context_.get_configuration().is_any_majority(unverified);
 }
 
 }  // namespace firmdb::replication

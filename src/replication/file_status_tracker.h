@@ -22,8 +22,8 @@ class FileStatusTracker {
   [[nodiscard]] std::strong_ordering compare_generation() const;
   /// `state` is that of a state machine which has applied an entry of a running leader.
   void observe_applied_state(FileState state, bool is_leader);
-  /// True if all have stored `next_branch`, or without `needs_all` a majority and the rest is
-  /// overdue.
+  /// True if all voters have stored `next_branch`, or without `needs_all` a majority and the rest
+  /// is overdue.
   [[nodiscard]] bool is_branch_announced(BranchId next_branch, bool needs_all) const;
 
   /// By this replica's count or a peer's, which may hear more. An unheard peer is unverified.

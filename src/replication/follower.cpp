@@ -58,7 +58,8 @@ void Follower::accept_entries(const Append& append) {
     const EntryView& entry = append.entries[offset];
     const LogPosition position{entry.term, matched_index_ + 1};
     const Term previous_term = offset == 0 ? append.previous.term : append.entries[offset - 1].term;
-    if (entry.term > log.get_term() || entry.term < previous_term) {
+    if (entry.term > log.get_term() || entry.term < previous_term ||
+        (entry.configuration && !entry.configuration->is_known())) {
       ++context_.counters.malformed_messages;
       return;
     }
@@ -68,7 +69,7 @@ void Follower::accept_entries(const Append& append) {
     }
     if (!log.contains_position(position)) {
       context_.counters.truncations += position.index <= log.get_last_index() ? 1 : 0;
-      log.append_entry(position, entry.payload);
+      log.append_entry(position, entry.payload, entry.configuration);
     }
     matched_index_ = position.index;
     unacknowledged_bytes_ += get_entry_cost(entry.payload);
@@ -78,7 +79,8 @@ void Follower::accept_entries(const Append& append) {
 void Follower::on_checkpoint_chunk(const CheckpointChunk& chunk) {
   const LogPosition position = chunk.checkpoint.position;
   if (chunk.chunk_index >= chunk.checkpoint.chunk_count ||
-      position.term > context_.log.get_term() || position.index > kMaxLogIndex) {
+      position.term > context_.log.get_term() || position.index > kMaxLogIndex ||
+      !chunk.checkpoint.configuration.is_known()) {
     ++context_.counters.malformed_messages;
   } else if (context_.log.contains_position(position)) {
     matched_index_ = std::max(matched_index_, position.index);

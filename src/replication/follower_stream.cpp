@@ -38,7 +38,7 @@ void FollowerStream::on_ack(const Ack& ack) {
   if (ack.readiness != Readiness::kRecovering) {
     last_voter_contact_ = last_contact_;
   }
-  if (ack.token < context_.get_epoch_token(peer_) || ack.token > context_.get_token()) {
+  if (ack.token < context_.get_process_token(peer_) || ack.token > context_.get_token()) {
     return;
   }
   ack_ = ack;
@@ -145,7 +145,10 @@ std::size_t FollowerStream::send_entries(Append append, Priority priority) {
     if (!payload) {
       break;
     }
-    append.entries.push_back({log.get_position(index).term, *payload});
+    const ConfigurationEntry& latest = log.find_configuration(index);
+    append.entries.push_back(
+        {log.get_position(index).term, *payload,
+         latest.index == index ? std::optional(latest.configuration) : std::nullopt});
     cost += get_entry_cost(*payload);
   }
   if (cost != 0) {
@@ -178,7 +181,7 @@ std::size_t FollowerStream::send_chunk(Priority priority) {
 
 void FollowerStream::send_append(Append& append, const SendOptions& options) {
   append.token = sent_token_ = context_.get_token();
-  append.sequence = append_count_++;
+  append.sequence = context_.issue_append_sequence(peer_);
   append.previous = context_.log.get_position(sent_index_);
   context_.send_message(peer_, append, options, copy_id_);
   if (options.priority != kCatchUpPriority) {

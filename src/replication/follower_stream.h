@@ -60,7 +60,6 @@ class FollowerStream {
   std::optional<Transfer> transfer_;
   SendWindow window_;
   Token sent_token_ = 0;
-  std::uint64_t append_count_ = 0;
   RunningTime last_send_;
   /// The catch-up rate permits the next message at this time.
   RunningTime next_throttled_send_;

@@ -42,7 +42,7 @@ class HomeLinkMonitor {
 
   /// A peer that has kept reaching the home replica while this one has not.
   [[nodiscard]] std::optional<ReplicaIndex> find_connected_peer() const {
-    for (const ReplicaIndex peer : context_.peers) {
+    for (const ReplicaIndex peer : context_.get_other_voters()) {
       // Two replicas observe a stop or a restart up to one probe interval apart.
       if (const std::optional<CutReports>& reports = cut_reports_[peer];
           reports && reports->last_at >= reports->first_at + get_timeout() &&

@@ -16,6 +16,21 @@ Duration get_reply_timeout(const Context& context) {
   return (context.options.heartbeat_interval / 2) + (2 * context.get_max_round_trip());
 }
 
+/// The greatest of `values` that a majority of `voters` has reached.
+template <typename Value>
+Value get_majority_value(const PerReplica<Value>& values, ReplicaSet voters) {
+  PerReplica<Value> sorted{};
+  // An insertion sort: each poll does this several times, for a few values.
+  std::size_t count = 0;
+  for (const ReplicaIndex voter : voters) {
+    sorted[count] = values[voter];
+    for (std::size_t index = count++; index > 0 && sorted[index - 1] < sorted[index]; --index) {
+      std::swap(sorted[index - 1], sorted[index]);
+    }
+  }
+  return sorted[count / 2];
+}
+
 }  // namespace
 
 Leader::Leader(Context& context, ConfirmationRounds& rounds, ByteView first_entry)
@@ -23,24 +38,39 @@ Leader::Leader(Context& context, ConfirmationRounds& rounds, ByteView first_entr
       rounds_(rounds),
       first_index_(context.log.get_last_index() + 1),
       round_token_(context.issue_token()) {
-  for (const ReplicaIndex peer : context_.peers) {
-    streams_.emplace_back(context_, peer);
+  update_streams();
+  // An empty log has only the voters of this replica's cluster file.
+  propose_entry(first_entry, first_index_ == LogIndex{1}
+                                 ? std::optional(context_.get_configuration())
+                                 : std::nullopt);
+}
+
+void Leader::update_streams() {
+  const ReplicaSet members = context_.get_configuration().get_members();
+  streams_.remove_if(
+      [&](const FollowerStream& stream) { return !members.contains(stream.get_peer()); });
+  for (const ReplicaIndex peer : members) {
+    if (peer != context_.self && find_stream(peer) == nullptr) {
+      streams_.emplace_back(context_, peer);
+    }
   }
-  propose_entry(first_entry);
+}
+
+FollowerStream* Leader::find_stream(ReplicaIndex peer) {
+  const auto stream = std::ranges::find(streams_, peer, &FollowerStream::get_peer);
+  return stream != streams_.end() ? &*stream : nullptr;
 }
 
 template <typename Value, typename Getter>
 Value Leader::get_quorum_value(Value own_value, Getter get_value) const {
-  PerReplica<Value> values{own_value};
-  // An insertion sort: each poll does this several times, for at most five values.
-  std::size_t count = 1;
+  PerReplica<Value> values{};
+  values[context_.self] = own_value;
   for (const FollowerStream& stream : streams_) {
-    values[count] = get_value(stream);
-    for (std::size_t index = count++; index > 0 && values[index - 1] < values[index]; --index) {
-      std::swap(values[index - 1], values[index]);
-    }
+    values[stream.get_peer()] = get_value(stream);
   }
-  return values[context_.quorum_size - 1];
+  const auto [old_voters, new_voters] = context_.get_configuration().get_voter_sets();
+  const Value value = get_majority_value(values, new_voters);
+  return old_voters == new_voters ? value : std::min(value, get_majority_value(values, old_voters));
 }
 
 // Invariant: a follower that has answered a restarted peer has a new epoch, so its acknowledgement
@@ -50,6 +80,12 @@ Value Leader::get_acknowledged_value(Value own_value, Value Ack::* field) const 
   Value value = streams_.empty() ? own_value : Value{};
   for (const FollowerStream& latest : streams_) {
     const Token token = context_.get_epoch_token(latest.get_peer());
+    // Alone with the leader, it needs no new token. So a restart delays no commit of three voters.
+    if (const Ack& ack = latest.get_voter_ack();
+        ack.token < token && context_.get_configuration().is_quorum(
+                                 make_replica_set({context_.self, latest.get_peer()}))) {
+      value = std::max(value, std::min(own_value, ack.*field));
+    }
     const auto get_value = [&](const FollowerStream& stream) {
       const Ack& ack = stream.get_voter_ack();
       return context_.get_epoch_token(stream.get_peer()) <= token && ack.token >= token ? ack.*field
@@ -60,9 +96,13 @@ Value Leader::get_acknowledged_value(Value own_value, Value Ack::* field) const 
   return value;
 }
 
-void Leader::propose_entry(ByteView payload) {
+void Leader::propose_entry(ByteView payload, const std::optional<Configuration>& configuration) {
   EntryLog& log = context_.log;
-  log.append_entry({log.get_term(), log.get_last_index() + 1}, payload);
+  log.append_entry({log.get_term(), log.get_last_index() + 1}, payload, configuration);
+  if (configuration) [[unlikely]] {
+    update_streams();
+    context_.request_poll();
+  }
   const std::size_t cost = get_entry_cost(payload);
   proposed_bytes_ += cost;
   uncommitted_.push_back({cost, context_.get_time()});
@@ -71,8 +111,16 @@ void Leader::propose_entry(ByteView payload) {
 }
 
 void Leader::on_ack(ReplicaIndex peer, const Ack& ack) {
-  get_stream(peer).on_ack(ack);
-  confirm_round();
+  if (FollowerStream* const stream = find_stream(peer)) {
+    stream->on_ack(ack);
+    confirm_round();
+  }
+}
+
+void Leader::discard_ack(ReplicaIndex peer) {
+  if (FollowerStream* const stream = find_stream(peer)) {
+    stream->discard_ack();
+  }
 }
 
 void Leader::confirm_round() {
@@ -108,8 +156,9 @@ void Leader::send_messages() {
     round_token_ = context_.issue_token();
     confirm_round();
   }
-  const std::size_t current_count =
-      count_current_followers() + (context_.health.is_disk_stalled() ? 0 : 1);
+  ReplicaSet current = list_current_followers();
+  current.assign(context_.self, !context_.health.is_disk_stalled());
+  const bool has_current_quorum = context_.get_configuration().is_quorum(current);
   const RunningTime quorum_contact = get_quorum_contact();
   const Duration ack_delay = get_constant_ack_delay();
   // Jitter must not hold back entries, so they continue briefly without `has_quorum`. They stop
@@ -124,7 +173,7 @@ void Leader::send_messages() {
       heartbeat.handover_index = context_.log.get_last_index();
     }
     stream.send_messages(heartbeat, can_send_data, proposed_bytes_,
-                         current_count >= context_.quorum_size);
+                         has_current_quorum || !is_voter(stream));
   }
   proposed_bytes_ = 0;
 }
@@ -134,7 +183,8 @@ void Leader::flush_writes() {
   const Duration interval = context_.options.leader_sync_interval;
   // If all followers are late, so is the shared disk, and more syncs would slow it further.
   const auto is_ahead = [&](const FollowerStream& stream) {
-    return stream.get_voter_ack().durable_index > context_.log.get_commit_index();
+    return stream.get_voter_ack().durable_index > context_.log.get_commit_index() &&
+           is_voter(stream);
   };
   if (!uncommitted_.empty() &&
       now - uncommitted_.front().proposed_at >
@@ -143,7 +193,7 @@ void Leader::flush_writes() {
       std::ranges::any_of(streams_, is_ahead)) {
     eager_sync_end_ = std::max(eager_sync_end_, now + kEagerSyncPeriod);
   }
-  const bool has_follower_quorum = count_current_followers() >= context_.quorum_size;
+  const bool has_follower_quorum = context_.get_configuration().is_quorum(list_current_followers());
   if (!has_follower_quorum && context_.log.get_commit_index() > first_index_) {
     eager_sync_end_ = now + kEagerSyncPeriodAfterSilence;
   }
@@ -154,10 +204,13 @@ void Leader::flush_writes() {
   }
 }
 
-std::size_t Leader::count_current_followers() const {
-  return std::count_if(streams_.begin(), streams_.end(), [&](const FollowerStream& stream) {
-    return is_contact_recent(stream.get_voter_contact()) && !stream.is_catching_up();
-  });
+ReplicaSet Leader::list_current_followers() const {
+  ReplicaSet followers;
+  for (const FollowerStream& stream : streams_) {
+    followers.assign(stream.get_peer(),
+                     is_contact_recent(stream.get_voter_contact()) && !stream.is_catching_up());
+  }
+  return followers;
 }
 
 std::optional<ReplicaIndex> Leader::find_successor(std::optional<ReplicaIndex> target,
@@ -167,8 +220,8 @@ std::optional<ReplicaIndex> Leader::find_successor(std::optional<ReplicaIndex> t
   for (const FollowerStream& stream : streams_) {
     const std::pair score(stream.get_voter_ack().readiness, stream.get_voter_ack().durable_index);
     if (target.value_or(stream.get_peer()) == stream.get_peer() && score > best_score &&
-        is_contact_recent(stream.get_voter_contact()) && !stream.is_catching_up() &&
-        stream.get_voter_ack().durable_index >= first_index_) {
+        is_voter(stream) && is_contact_recent(stream.get_voter_contact()) &&
+        !stream.is_catching_up() && stream.get_voter_ack().durable_index >= first_index_) {
       successor = stream.get_peer();
       best_score = score;
     }
@@ -187,7 +240,7 @@ void Leader::start_handover(ReplicaIndex successor) {
 void Leader::replace_silent_successor() {
   std::optional<ReplicaIndex> replacement;
   for (const FollowerStream& stream : streams_) {
-    if (stream.get_voter_ack().token < handover_->token) {
+    if (stream.get_voter_ack().token < handover_->token || !is_voter(stream)) {
       continue;
     }
     if (stream.get_peer() == handover_->successor) {

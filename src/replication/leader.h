@@ -1,10 +1,13 @@
-// The leader of one term: commitment, confirmation rounds and handover.
+// The leader of one term: commitment, confirmation rounds, handover and membership changes.
 //
 // Entries are sent without waiting for the local write. The leader's disk counts toward a majority
 // like any other, and is not required.
 #pragma once
 
+#include <list>
+
 #include "replication/follower_stream.h"
+#include "replication/membership.h"
 
 namespace firmdb::replication {
 
@@ -20,15 +23,23 @@ class Leader {
   /// Appends `first_entry`, which starts the term.
   Leader(Context& context, ConfirmationRounds& rounds, ByteView first_entry);
 
-  void propose_entry(ByteView payload);
+  void propose_entry(ByteView payload, const std::optional<Configuration>& configuration = {});
   void on_ack(ReplicaIndex peer, const Ack& ack);
-  void discard_ack(ReplicaIndex peer) { get_stream(peer).discard_ack(); }
+  void discard_ack(ReplicaIndex peer);
   void advance_commit_index();
   void send_messages();
   /// Flushes the log, unless leader_sync_interval defers that.
   void flush_writes();
 
-  /// A follower that can take over at once: `target`, or the best one for nullopt.
+  /// See Replica::change_members().
+  std::optional<std::string> change_members(const MembershipChange& change);
+  /// Appends the next phase of a change in progress, if it is due.
+  void advance_membership_change();
+  /// The term's first entry and that of the configuration are committed.
+  [[nodiscard]] bool is_configuration_committed() const;
+  [[nodiscard]] MemberProgress get_member_progress() const;
+
+  /// A voter that can take over at once: `target`, or the best one for nullopt.
   [[nodiscard]] std::optional<ReplicaIndex> find_successor(std::optional<ReplicaIndex> target,
                                                            Readiness min_readiness) const;
   /// No entry may be proposed afterwards.
@@ -42,7 +53,7 @@ class Leader {
   /// The cost of the entries proposed since the last send_messages().
   [[nodiscard]] std::size_t get_proposed_bytes() const { return proposed_bytes_; }
   [[nodiscard]] bool is_serving_catch_up() const;
-  [[nodiscard]] const std::vector<FollowerStream>& get_streams() const { return streams_; }
+  [[nodiscard]] const std::list<FollowerStream>& get_streams() const { return streams_; }
 
  private:
   struct UncommittedEntry {
@@ -58,17 +69,20 @@ class Leader {
   };
 
   void replace_silent_successor();
-  /// The greatest value that a majority has reached.
+  /// The greatest value that a quorum has reached.
   template <typename Value, typename Getter>
   Value get_quorum_value(Value own_value, Getter get_value) const;
   /// The same for a `field` of acknowledgements that no restart separates.
   template <typename Value>
   Value get_acknowledged_value(Value own_value, Value Ack::* field) const;
-  FollowerStream& get_stream(ReplicaIndex peer) {
-    return streams_[peer < context_.self ? peer : peer - 1];
-  }
+  /// Null unless `peer` is a member.
+  FollowerStream* find_stream(ReplicaIndex peer);
+  void update_streams();
   void confirm_round();
-  [[nodiscard]] std::size_t count_current_followers() const;
+  [[nodiscard]] ReplicaSet list_current_followers() const;
+  [[nodiscard]] bool is_voter(const FollowerStream& stream) const {
+    return context_.get_other_voters().contains(stream.get_peer());
+  }
   [[nodiscard]] RunningTime get_quorum_contact() const;
   /// The part of the round trip that does not lengthen the interval between acknowledgements. It is
   /// 0 within one site.
@@ -77,7 +91,8 @@ class Leader {
 
   Context& context_;
   ConfirmationRounds& rounds_;
-  std::vector<FollowerStream> streams_;
+  /// One for each other member.
+  std::list<FollowerStream> streams_;
   LogIndex first_index_;
   Token round_token_;
   std::size_t proposed_bytes_ = 0;

@@ -4,7 +4,7 @@
 // polls the replica, which calls poll_progress() before it reads.
 //
 // What a crash may lose:
-// - Log writes (write_term, append_entry, clear_log) form one sequence. A crash keeps a prefix of
+// - Log writes (write_term, the appends, clear_log) form one sequence. A crash keeps a prefix of
 //   it that includes every write up to the last reported durable_sequence.
 // - A checkpoint is atomic and not ordered with log writes. A crash keeps the last reported
 //   checkpoint, or a later one for which finish_checkpoint() was called.
@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "base/actor.h"
+#include "replication/configuration.h"
 #include "replication/state_machine.h"
 
 namespace firmdb::replication {
@@ -34,6 +35,12 @@ struct LogPosition {
 /// Counts the log writes since the store was opened: the first write returns 1.
 using WriteSequence = std::uint64_t;
 
+/// The configuration that the entry at `index` starts. Entry 1 has one.
+struct ConfigurationEntry {
+  LogIndex index{};
+  Configuration configuration;
+};
+
 /// What survived the last shutdown or crash. It need not be consistent with the checkpoint.
 struct RecoveredLog {
   /// The whole hard state. No vote is stored: a restarted replica never votes in this term.
@@ -45,6 +52,8 @@ struct RecoveredLog {
   /// This or an earlier start found corruption, and LogStore::remove_discarded_data() is still due.
   bool has_discarded_data = false;
   FileState file_state;
+  /// Of the entries in `entry_terms`, in order.
+  std::vector<ConfigurationEntry> configurations;
 
   /// True if the entries after `checkpoint` follow from it. Otherwise they are to be discarded.
   [[nodiscard]] bool continues_checkpoint(LogPosition checkpoint) const {
@@ -71,6 +80,8 @@ struct CheckpointInfo {
   std::uint64_t chunk_count = 0;
   /// Total size of the chunks.
   std::uint64_t byte_count = 0;
+  /// The one in effect at `position`.
+  Configuration configuration;
 
   bool operator==(const CheckpointInfo&) const = default;
 };
@@ -109,6 +120,9 @@ class LogStore {
   /// Atomically removes the entries at and after position.index and appends a copy of `payload`,
   /// which may be empty. Unless the log is empty, position.index is at most the last index + 1.
   virtual WriteSequence append_entry(LogPosition position, ByteView payload) = 0;
+  /// The same for an entry that starts `configuration`.
+  virtual WriteSequence append_configuration(LogPosition position, ByteView payload,
+                                             const Configuration& configuration) = 0;
   /// Removes all entries and keeps the term.
   virtual WriteSequence clear_log() = 0;
   /// Starts making all earlier log writes durable. Without it they may never become durable.
@@ -119,7 +133,7 @@ class LogStore {
 
   /// Starts a checkpoint above the current one and discards any unfinished one. Not called between
   /// finish_checkpoint() and the report of that checkpoint.
-  virtual void begin_checkpoint(LogPosition position) = 0;
+  virtual void begin_checkpoint(LogPosition position, const Configuration& configuration) = 0;
   /// Copies `chunk`, which may be empty. Called at most once per report of can_write_chunk.
   virtual void write_checkpoint_chunk(ByteView chunk) = 0;
   /// Starts making the checkpoint, which has at least one chunk, durable.

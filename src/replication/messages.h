@@ -21,6 +21,9 @@ struct Probe {
   Duration clock_base{};
   /// The end of the sender's log, if it has restarted and has no floor yet.
   std::optional<LogPosition> restart_position;
+  /// The sender counts the reply toward its floor only once all of these have answered too. They
+  /// then know of its restart, so the recipient keeps its epoch while it sends only to them.
+  ReplicaSet promised_respondents;
 };
 
 struct ProbeReply {
@@ -45,6 +48,8 @@ struct ProbeReply {
   bool offers_log = false;
   /// The sender is unverified, and its log would replace the entry at `probe.restart_position`.
   bool is_unverified_fork = false;
+  /// That of the log which ends at `last_position`.
+  Configuration configuration;
 };
 
 /// A pre-vote asks about the term after the sender's and changes no durable state.
@@ -65,8 +70,9 @@ struct TermNotice {};
 
 struct EntryView {
   Term term{};
-  /// May be empty in the entry that starts a term.
+  /// May be empty in an entry that starts a term or a configuration.
   ByteView payload;
+  std::optional<Configuration> configuration;
 };
 
 /// Without entries it is a heartbeat.
@@ -79,7 +85,7 @@ struct Append {
   std::optional<LogIndex> handover_index;
   LogPosition previous;
   absl::InlinedVector<EntryView, 4> entries;
-  /// Counts the messages to one follower in one term. A late duplicate resets no election timer.
+  /// Counts the messages to one follower. A late duplicate resets no election timer.
   std::uint64_t sequence = 0;
 };
 

@@ -5,12 +5,6 @@ namespace {
 
 constexpr std::size_t kMaxEpochCount = 64;
 
-bool is_same_process(std::uint64_t first_epoch, std::uint64_t second_epoch) {
-  constexpr std::uint64_t kMaxChangeCount = 1U << 16U;
-  return std::max(first_epoch, second_epoch) - std::min(first_epoch, second_epoch) <=
-         kMaxChangeCount;
-}
-
 }  // namespace
 
 // Invariant: a process is replaced only by one that ran after it was heard, so a late reply of a

@@ -1,7 +1,7 @@
 // Fences a replica's process that keeps running after another has taken its index, as on a replaced
 // machine. Otherwise two peers with different addresses for it could form disjoint majorities.
 //
-// A process is named by its restart epoch, which starts at a random value and then grows slowly.
+// A process is named by its restart epoch.
 #pragma once
 
 #include "replication/context.h"

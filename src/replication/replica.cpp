@@ -4,11 +4,11 @@
 
 namespace firmdb::replication {
 
-Replica::Replica(NodeId node, ReplicaIndex replica_count, const ReplicaOptions& options,
+Replica::Replica(NodeId node, ReplicaSet listed_replicas, const ReplicaOptions& options,
                  std::uint64_t random_seed, Network& network, LogStore& store,
                  StateMachine& state_machine)
-    : core_(std::make_unique<ReplicaCore>(node, replica_count, options, random_seed, network, store,
-                                          state_machine)) {}
+    : core_(std::make_unique<ReplicaCore>(node, listed_replicas, options, random_seed, network,
+                                          store, state_machine)) {}
 
 Replica::~Replica() = default;
 
@@ -39,6 +39,14 @@ void Replica::transfer_leadership(std::optional<ReplicaIndex> target, std::strin
 void Replica::set_preferred_leader(std::optional<ReplicaIndex> replica) {
   core_->set_preferred_leader(replica);
 }
+
+void Replica::set_listed_replicas(ReplicaSet replicas) { core_->set_listed_replicas(replicas); }
+
+std::optional<std::string> Replica::change_members(const MembershipChange& change) {
+  return core_->change_members(change);
+}
+
+const Configuration& Replica::get_configuration() const { return core_->get_configuration(); }
 
 void Replica::begin_shutdown() { core_->begin_shutdown(); }
 

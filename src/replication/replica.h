@@ -18,13 +18,18 @@
 namespace firmdb::replication {
 
 struct ReplicaStatus {
-  /// "recovering", "lagging", "follower", "candidate", "leader" or "failed".
+  /// "recovering", "lagging", "follower", "candidate", "leader", "learner", "nonmember" or
+  /// "failed".
   std::string_view role;
   LogIndex checkpoint_index{};
   LogIndex applied_index{};
   LogIndex commit_index{};
   LogIndex last_index{};
   Duration election_timeout{};
+  Configuration configuration;
+  /// Leaders only: `configuration` is committed, and the replicas that its next phase waits for.
+  bool is_configuration_committed = false;
+  ReplicaSet awaited_replicas;
   std::vector<std::string> warnings;
   /// Event counts since the replica started.
   std::vector<std::pair<std::string_view, std::uint64_t>> counters;
@@ -34,9 +39,10 @@ class ReplicaCore;
 
 class Replica : public ReplicatedLog {
  public:
-  /// `replica_count` is 1, 3 or 5. `random_seed` must differ between starts of the same node. The
+  /// `listed_replicas` are those in the cluster file, with `node`. If all of their logs are empty,
+  /// they become the first voters. `random_seed` must differ between starts of the same node. The
   /// three references must outlive the replica. Does not call `state_machine`.
-  Replica(NodeId node, ReplicaIndex replica_count, const ReplicaOptions& options,
+  Replica(NodeId node, ReplicaSet listed_replicas, const ReplicaOptions& options,
           std::uint64_t random_seed, Network& network, LogStore& store,
           StateMachine& state_machine);
   ~Replica() override;
@@ -63,6 +69,12 @@ class Replica : public ReplicatedLog {
                            std::string_view cause = "transfer_requested");
   /// Replaces ReplicaOptions::preferred_leader.
   void set_preferred_leader(std::optional<ReplicaIndex> replica);
+  void set_listed_replicas(ReplicaSet replicas);
+  /// Starts `change`, or returns why it is refused. Only a leader whose configuration is committed
+  /// does either, so the caller repeats the call until get_configuration() shows the change.
+  std::optional<std::string> change_members(const MembershipChange& change);
+  /// That of this replica's log, committed or not.
+  [[nodiscard]] const Configuration& get_configuration() const;
   /// From now on, this replica is no successor, and hands over whenever it leads.
   void begin_shutdown();
 
@@ -75,10 +87,10 @@ class Replica : public ReplicatedLog {
   /// Without `needs_all`, a majority suffices after a timeout.
   [[nodiscard]] bool is_branch_announced(BranchId next_branch, bool needs_all) const;
 
-  /// The median of the replicas' wall clocks. It is not monotonic: it may move within the range of
+  /// The median of the voters' wall clocks. It is not monotonic: it may move within the range of
   /// the correct clocks.
   [[nodiscard]] WallTime get_site_time(Instant now) const;
-  /// The longest measured round trip between any two replicas.
+  /// The longest measured round trip between any two voters.
   [[nodiscard]] Duration get_shard_round_trip() const;
   /// See HealthMonitor::get_recurring_stall_time().
   [[nodiscard]] Duration get_recurring_stall_time() const;

@@ -14,10 +14,10 @@ constexpr std::string_view kCpuStarved = "cpu_starved";
 
 }  // namespace
 
-ReplicaCore::ReplicaCore(NodeId node, ReplicaIndex replica_count, const ReplicaOptions& options,
+ReplicaCore::ReplicaCore(NodeId node, ReplicaSet listed_replicas, const ReplicaOptions& options,
                          std::uint64_t random_seed, Network& network, LogStore& store,
                          StateMachine& state_machine)
-    : context_(node, replica_count, options, random_seed, network, store),
+    : context_(node, listed_replicas, options, random_seed, network, store),
       state_machine_(state_machine),
       site_clock_(context_),
       home_link_(context_),
@@ -72,7 +72,7 @@ void ReplicaCore::run_steps() {
     log.remove_discarded_data();
     file_statuses_.on_caught_up();
   }
-  site_clock_.send_probes(now_, !recovery_.has_floor());
+  site_clock_.send_probes(now_, !recovery_.has_floor(), recovery_.get_promised_respondents());
   poll_copies();
   if (auto* follower = std::get_if<Follower>(&role_)) {
     follower->poll(get_readiness());
@@ -134,6 +134,7 @@ void ReplicaCore::poll_election() {
     return;
   }
   election_.set_impaired(is_impaired() || applier_.has_backlog());
+  election_.set_eligible(may_campaign());
   const Election::Outcome outcome = election_.poll();
   if (outcome == Election::Outcome::kWonPreVote) {
     start_election();
@@ -158,6 +159,7 @@ void ReplicaCore::poll_leader(Leader& leader) {
   if (!leader.is_handing_over()) {
     consider_handover(leader);
   }
+  leader.advance_membership_change();
   if (!is_serving_ && !leader.is_handing_over() &&
       applier_.get_applied_index() >= leader.get_first_index()) {
     is_serving_ = true;
@@ -174,6 +176,11 @@ void ReplicaCore::consider_handover(Leader& leader) {
     cause = is_stopping_ ? cause : transfer_request_.cause;
     successor = leader.find_successor(is_stopping_ ? std::nullopt : transfer_request_.target,
                                       Readiness::kImpaired);
+  } else if (!get_configuration().get_voters().contains(context_.self)) {
+    cause = "removed";
+    if (leader.is_configuration_committed()) {
+      successor = leader.find_successor(std::nullopt, Readiness::kImpaired);
+    }
   } else if (is_lagging_ && is_handover_faster(leader)) {
     cause = "lagging";
     successor = leader.find_successor(std::nullopt, Readiness::kImpaired);
@@ -237,6 +244,26 @@ void ReplicaCore::transfer_leadership(std::optional<ReplicaIndex> target, std::s
   if (std::holds_alternative<Leader>(role_) && target != context_.self) {
     transfer_request_ = {target, context_.get_time() + kTransferRequestLifetime, cause};
   }
+}
+
+std::optional<std::string> ReplicaCore::change_members(const MembershipChange& change) {
+  auto* const leader = std::get_if<Leader>(&role_);
+  return leader != nullptr ? leader->change_members(change) : std::nullopt;
+}
+
+bool ReplicaCore::is_excluded() const {
+  return context_.get_time() < exclusion_.expiry &&
+         context_.log.get_last_position() < exclusion_.position;
+}
+
+// Until the entry that removes a voter is committed, its log may be the only one that can win.
+bool ReplicaCore::may_campaign() const {
+  const Configuration& configuration = get_configuration();
+  const bool is_committed =
+      context_.log.get_commit_index() >= context_.log.get_configuration_index();
+  return (configuration.get_voters().contains(context_.self) ||
+          (configuration.old_voters.contains(context_.self) && !is_committed)) &&
+         !is_excluded();
 }
 
 void ReplicaCore::enter_term(Term term) {

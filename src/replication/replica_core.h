@@ -1,8 +1,6 @@
 // The implementation of Replica: routes messages to the parts and changes roles.
 #pragma once
 
-#include <bitset>
-
 #include "replication/election.h"
 #include "replication/file_status_tracker.h"
 #include "replication/follower.h"
@@ -18,7 +16,7 @@ namespace firmdb::replication {
 
 class ReplicaCore {
  public:
-  ReplicaCore(NodeId node, ReplicaIndex replica_count, const ReplicaOptions& options,
+  ReplicaCore(NodeId node, ReplicaSet listed_replicas, const ReplicaOptions& options,
               std::uint64_t random_seed, Network& network, LogStore& store,
               StateMachine& state_machine);
 
@@ -30,6 +28,11 @@ class ReplicaCore {
   void transfer_leadership(std::optional<ReplicaIndex> target, std::string_view cause);
   void set_preferred_leader(std::optional<ReplicaIndex> replica) {
     home_link_.set_home_replica(replica);
+  }
+  void set_listed_replicas(ReplicaSet replicas) { context_.listed_replicas = replicas; }
+  std::optional<std::string> change_members(const MembershipChange& change);
+  [[nodiscard]] const Configuration& get_configuration() const {
+    return context_.get_configuration();
   }
   bool take_majority_restart() { return recovery_.take_majority_restart(); }
   void begin_shutdown() { is_stopping_ = true; }
@@ -72,13 +75,18 @@ class ReplicaCore {
     RunningTime expiry;
     std::string_view cause;
   };
+  /// A voter has reported a log, ending at `position`, in which this replica is no member.
+  struct Exclusion {
+    LogPosition position;
+    RunningTime expiry;
+  };
 
   /// Makes a peer with the disk of another site incarnation look like one with an empty disk that
   /// never catches up. Returns false if `message` must have no effect.
   bool mask_foreign_disk(ReplicaIndex from, Message& message);
   [[nodiscard]] bool has_foreign_disk() const {
     // A majority of an earlier branch must not outvote the only replica that has the later commits.
-    return foreign_peers_.count() >= context_.quorum_size ||
+    return get_configuration().is_any_majority(foreign_peers_) ||
            (!recovery_.is_caught_up() && std::is_lt(file_statuses_.compare_generation()));
   }
   void handle_message(ReplicaIndex from, const Probe& probe);
@@ -114,6 +122,9 @@ class ReplicaCore {
   void enter_failed_state(std::string cause);
   [[nodiscard]] std::optional<std::string_view> find_impairment() const;
   [[nodiscard]] bool is_impaired() const { return find_impairment().has_value(); }
+  /// No leader sends the log to this replica, so its own configuration may never show that.
+  [[nodiscard]] bool is_excluded() const;
+  [[nodiscard]] bool may_campaign() const;
   [[nodiscard]] Readiness get_readiness() const;
   [[nodiscard]] std::string_view get_role_name() const;
   [[nodiscard]] std::vector<std::string> list_warnings() const;
@@ -134,7 +145,8 @@ class ReplicaCore {
   /// When a message of a replaced process last arrived.
   PerReplica<std::optional<MonotonicTime>> replaced_heard_at_{};
   /// The peers whose last message named another site incarnation than this replica's.
-  std::bitset<kMaxReplicaCount> foreign_peers_;
+  ReplicaSet foreign_peers_;
+  Exclusion exclusion_;
   /// Between on_leadership_gained() and on_leadership_lost().
   bool is_serving_ = false;
   /// The applier has a backlog that started before this replica served. A later one is due to the

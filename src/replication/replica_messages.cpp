@@ -16,7 +16,7 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
   }
   std::optional<Message> message = decode_bytes<Message>(encoded);
   if (!message || message->header.channel != Channel::kReplication ||
-      message->header.term > kMaxTerm || from == context_.self || from > context_.peers.size()) {
+      message->header.term > kMaxTerm || from == context_.self || from >= kMaxReplicaCount) {
     ++context_.counters.malformed_messages;
     return;
   }
@@ -32,8 +32,13 @@ void ReplicaCore::on_message(ReplicaIndex from, ByteView encoded, Instant now) {
   context_.health.advance_time(now.monotonic);
   const MessageBody& body = message->body;
   const bool is_stale = message->header.term < get_term();
+  // A leader's entries count toward no quorum, and one that is dropped waits for a retransmission.
+  if (std::holds_alternative<Append>(body) && message->header.copy_id == kNoCopy &&
+      context_.is_restart_epoch_outdated(from, message->header.restart_epoch)) {
+    message->header.restart_epoch = context_.get_restart_epoch(from);
+  }
   if (context_.is_restart_epoch_current(from, message->header.restart_epoch)) {
-    if (!foreign_peers_[from]) {
+    if (!foreign_peers_.contains(from)) {
       election_.on_peer_heard(from);
     }
   } else if (should_ignore_epoch(from, *message)) {
@@ -67,14 +72,15 @@ bool ReplicaCore::mask_foreign_disk(ReplicaIndex from, Message& message) {
       get_leader() == from ? context_.log.get_file_state() : message.header.file_state;
   const bool is_other_branch = file_statuses_.check_other_branch(
       from, message.header.restart_epoch, own == other ? state : FileState{});
-  foreign_peers_[from] = (own != 0 && other != 0 && own != other) || is_other_branch;
-  if (!foreign_peers_[from]) {
+  foreign_peers_.assign(from, (own != 0 && other != 0 && own != other) || is_other_branch);
+  if (!foreign_peers_.contains(from)) {
     return true;
   }
   message.header.term = get_term();
   message.header.file_state = {FileStatus::kUnverified};
   if (auto* reply = std::get_if<ProbeReply>(&message.body)) {
     reply->last_position = {};
+    reply->configuration = {};
     reply->is_caught_up = false;
     reply->has_discarded_data = true;
   }
@@ -127,7 +133,7 @@ void ReplicaCore::consider_copy(ReplicaIndex candidate, LogPosition target) {
 void ReplicaCore::handle_message(ReplicaIndex from, const Probe& probe) {
   // Everything sent after this reply carries an epoch that reveals the peer's restart. A quorum
   // therefore never combines it with a vote or acknowledgement of the peer's earlier incarnation.
-  if (context_.observe_incarnation(from, probe.incarnation)) {
+  if (context_.observe_probe(from, probe)) {
     recovery_.on_peer_restarted(from);
   }
   site_clock_.on_probe(from, probe);
@@ -141,7 +147,8 @@ void ReplicaCore::handle_message(ReplicaIndex from, const Probe& probe) {
                    .max_round_trip = context_.get_max_round_trip(),
                    .reaches_home = home_link_.reaches_home(),
                    .site_time_offset = site_clock_.get_site_time(now_) - now_.wall,
-                   .has_discarded_data = is_foreign || context_.log.has_discarded_data()};
+                   .has_discarded_data = is_foreign || context_.log.has_discarded_data(),
+                   .configuration = is_foreign ? Configuration{} : get_configuration()};
   reply.offers_log =
       reply.is_caught_up && !context_.log.is_term_durable() && election_.is_leader_silent();
   if (const std::optional<LogPosition>& position = probe.restart_position) {
@@ -160,7 +167,7 @@ void ReplicaCore::track_replacements(ReplicaIndex from, const ProbeReply& reply)
   for (const std::uint64_t epoch : reply.replaced_epochs) {
     replaced_processes_.add_epoch(epoch);
   }
-  for (const ReplicaIndex peer : context_.peers) {
+  for (const ReplicaIndex peer : context_.get_peers()) {
     if (replaced_processes_.is_respondent_replaced(peer)) {
       recovery_.forget_reply(peer);
     }
@@ -174,9 +181,15 @@ void ReplicaCore::handle_message(ReplicaIndex from, const ProbeReply& reply) {
   track_replacements(from, reply);
   const bool had_floor = recovery_.has_floor();
   // Older copies elect a leader before they have stored a branch that separates them from this log.
-  if (!had_floor && reply.is_unverified_fork && !foreign_peers_[from] &&
+  if (!had_floor && reply.is_unverified_fork && !foreign_peers_.contains(from) &&
       context_.log.get_file_state().status == FileStatus::kVerified) {
     return;
+  }
+  if (reply.configuration.get_voters().contains(from) &&
+      !reply.configuration.get_members().contains(context_.self) &&
+      reply.last_position > context_.log.get_last_position()) {
+    exclusion_ = {reply.last_position,
+                  context_.get_time() + (3 * context_.options.clock_probe_interval)};
   }
   home_link_.on_probe_reply(from, reply);
   recovery_.on_probe_reply(from, reply);

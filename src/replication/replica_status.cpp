@@ -27,8 +27,14 @@ std::string_view ReplicaCore::get_role_name() const {
   if (std::holds_alternative<Leader>(role_)) {
     return "leader";
   }
+  if (is_excluded()) {
+    return "nonmember";
+  }
   if (!recovery_.is_caught_up()) {
     return "recovering";
+  }
+  if (!get_configuration().get_voters().contains(context_.self)) {
+    return get_configuration().new_voters.contains(context_.self) ? "learner" : "nonmember";
   }
   if (election_.is_candidate()) {
     return "candidate";
@@ -64,10 +70,21 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
     warnings.emplace_back(
         "a majority of the replicas has discarded corrupt or foreign data, so commits may be "
         "missing: see \"Corrupt files\" in docs/operations.md");
+  } else if (!recovery_.has_floor() && recovery_.has_conflicting_first_voters()) {
+    warnings.emplace_back(
+        "the replicas of this new site were started with different lists of replicas: restart them "
+        "with one cluster file");
   } else if (!recovery_.has_floor()) {
-    warnings.emplace_back("waiting for more replicas to report their logs after a restart");
+    const ReplicaSet silent = recovery_.list_silent_replicas();
+    warnings.push_back("waiting for more replicas to report their logs after a restart" +
+                       (silent.empty() ? "" : ": no reply from " + format_replicas(silent)));
   }
-  for (const ReplicaIndex peer : context_.peers) {
+  if (const ReplicaSet unlisted = get_configuration().get_voters() - context_.listed_replicas;
+      !unlisted.empty() && recovery_.is_caught_up() && !is_excluded()) {
+    warnings.push_back(
+        fmt::format("the cluster file lacks the voting {}", format_replicas(unlisted)));
+  }
+  for (const ReplicaIndex peer : context_.get_peers()) {
     if (const auto& heard_at = replaced_heard_at_[peer];
         heard_at && now_.monotonic - *heard_at < std::chrono::seconds(1)) {
       warnings.push_back(fmt::format(
@@ -109,12 +126,19 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
 ReplicaStatus ReplicaCore::get_status() const {
   const EntryLog& log = context_.log;
   const Counters& counters = context_.counters;
+  const auto* const leader = std::get_if<Leader>(&role_);
   return {.role = get_role_name(),
           .checkpoint_index = log.get_progress().checkpoint.position.index,
           .applied_index = applier_.get_applied_index(),
           .commit_index = log.get_commit_index(),
           .last_index = log.get_last_index(),
           .election_timeout = context_.get_election_timeout(),
+          .configuration = get_configuration(),
+          .is_configuration_committed = leader != nullptr && leader->is_configuration_committed(),
+          .awaited_replicas =
+              leader != nullptr
+                  ? list_awaited_replicas(get_configuration(), leader->get_member_progress())
+                  : ReplicaSet(),
           .warnings = list_warnings(),
           .counters = {{"pre_votes", counters.pre_votes},
                        {"elections", counters.elections},
@@ -125,6 +149,7 @@ ReplicaStatus ReplicaCore::get_status() const {
                        {"checkpoints_written", counters.checkpoints_written},
                        {"checkpoints_received", counters.checkpoints_received},
                        {"log_copies", counters.log_copies},
+                       {"membership_changes", counters.membership_changes},
                        {"proposed_bytes", counters.proposed_bytes},
                        {"messages_sent", counters.sent_messages},
                        {"messages_malformed", counters.malformed_messages}}};

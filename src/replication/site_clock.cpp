@@ -15,19 +15,20 @@ constexpr Duration kMaxWallTime = Duration::max() / 8;
 
 SiteClock::SiteClock(Context& context) : context_(context), incarnation_(context.draw_nonce()) {}
 
-void SiteClock::send_probes(Instant now, bool is_urgent) {
+void SiteClock::send_probes(Instant now, bool is_urgent, ReplicaSet promised_respondents) {
   const ReplicaOptions& options = context_.options;
   if (!is_local_clock_wrong(now)) {
     local_clock_right_at_ = context_.get_time();
   }
   const bool must_announce_step = has_stepped(announced_base_, get_clock_base(now));
-  for (const ReplicaIndex peer : context_.peers) {
+  for (const ReplicaIndex peer : context_.get_peers()) {
     PeerClock& clock = peer_clocks_[peer];
     if (must_announce_step || context_.get_time() >= clock.next_probe) {
       announced_base_ = get_clock_base(now);
       context_.send_message(
           peer, Probe{incarnation_, now.monotonic, announced_base_,
-                      is_urgent ? std::optional(context_.log.get_last_position()) : std::nullopt});
+                      is_urgent ? std::optional(context_.log.get_last_position()) : std::nullopt,
+                      promised_respondents});
       clock.next_probe = context_.get_time() +
                          (is_urgent ? options.min_election_timeout : options.clock_probe_interval);
       update_bounds(now, get_site_offset(now));
@@ -71,6 +72,7 @@ bool SiteClock::on_probe_reply(ReplicaIndex peer, const ProbeReply& reply, Insta
   update_bounds(now, reply.is_caught_up ? std::clamp(get_site_offset(now), reported_offset - error,
                                                      reported_offset + error)
                                         : get_site_offset(now));
+  has_settled_ = has_settled_ || (reply.is_caught_up && clock.sample);
   return true;
 }
 
@@ -120,13 +122,21 @@ void SiteClock::update_bounds(Instant now, Duration unheard_offset) {
   const RunningTime oldest_valid =
       context_.get_time() - kSampleLifetimeProbes * context_.options.clock_probe_interval;
   std::vector<Duration> offsets;
-  for (const ReplicaIndex peer : context_.peers) {
+  for (const ReplicaIndex peer : context_.get_other_voters()) {
     std::optional<Sample>& sample = peer_clocks_[peer].sample;
     if (sample && sample->measured_at < oldest_valid) {
       sample.reset();
     }
     const Duration default_offset = peer_clocks_[peer].has_replied ? site_offset : unheard_offset;
     offsets.push_back(sample ? sample->offset : default_offset);
+  }
+  if (offsets.empty()) {
+    bounds_.reset();
+    return;
+  }
+  // An even number of clocks has no median, so the previous site time is added.
+  if (offsets.size() % 2 == 1) {
+    offsets.push_back(has_settled_ ? site_offset : unheard_offset);
   }
   std::sort(offsets.begin(), offsets.end());
   bounds_ = {offsets[offsets.size() / 2 - 1], offsets[offsets.size() / 2]};

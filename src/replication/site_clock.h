@@ -1,4 +1,4 @@
-// Probes the peers and computes site time: the median of the replicas' wall clocks.
+// Probes the peers and computes site time: the median of the voters' wall clocks and this one.
 //
 // A peer's clock is kept as an offset from the local monotonic clock, so a step of the local wall
 // clock changes only one input of the median. A peer without a recent measurement counts as the
@@ -18,7 +18,7 @@ class SiteClock {
 
   /// Sends the probes that are due. Recovery needs their replies too: `is_urgent` repeats them
   /// quickly.
-  void send_probes(Instant now, bool is_urgent);
+  void send_probes(Instant now, bool is_urgent, ReplicaSet promised_respondents);
   void on_probe(ReplicaIndex peer, const Probe& probe);
   /// Returns false if `reply` answers a probe of another incarnation.
   bool on_probe_reply(ReplicaIndex peer, const ProbeReply& reply, Instant now);
@@ -60,6 +60,8 @@ class SiteClock {
   PerReplica<PeerClock> peer_clocks_{};
   /// The two middle offsets of the peers. Clamping the local clock to them gives the median.
   std::optional<std::pair<Duration, Duration>> bounds_;
+  /// A caught-up peer has replied, so site time is more than the local clock.
+  bool has_settled_ = false;
   Duration announced_base_{};
   RunningTime local_clock_right_at_;
 };

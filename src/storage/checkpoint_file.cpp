@@ -8,9 +8,8 @@ constexpr std::size_t kReadAheadBytes = std::size_t{512} << 10U;
 }  // namespace
 
 CheckpointWriter::CheckpointWriter(const std::filesystem::path& path,
-                                   replication::LogPosition position)
-    : file_(File::open_direct(path)),
-      checkpoint_{path, {.salt = generate_salt(), .info = {position}}} {}
+                                   const replication::CheckpointInfo& info)
+    : file_(File::open_direct(path)), checkpoint_{path, {.salt = generate_salt(), .info = info}} {}
 
 void CheckpointWriter::write_chunk(ByteView chunk) {
   blocks_.clear();
@@ -33,10 +32,17 @@ CheckpointFile CheckpointWriter::finish_file() {
   return checkpoint_;
 }
 
+std::optional<CheckpointHeader> parse_checkpoint_header(ByteView block) {
+  const std::optional<CheckpointHeader> header = parse_header<CheckpointHeader>(block);
+  // The configuration is an optional last field.
+  return header ? header
+                : parse_header<CheckpointHeader>(block, encode_bytes(replication::Configuration()));
+}
+
 std::optional<CheckpointFile> verify_checkpoint(const std::filesystem::path& path) {
   const File file = File::open_direct(path);
   const std::uint64_t file_size = file.get_size();
-  const auto header = parse_header<CheckpointHeader>(get_view(file.read_at(0, kBlockBytes)));
+  const auto header = parse_checkpoint_header(get_view(file.read_at(0, kBlockBytes)));
   if (!header || header->info.chunk_count == 0) {
     return std::nullopt;
   }

@@ -25,7 +25,8 @@ struct CheckpointFile {
 /// Overwrites a file. The header is written last, so an interrupted checkpoint is never valid.
 class CheckpointWriter {
  public:
-  CheckpointWriter(const std::filesystem::path& path, replication::LogPosition position);
+  /// `info` has no chunks yet.
+  CheckpointWriter(const std::filesystem::path& path, const replication::CheckpointInfo& info);
 
   void write_chunk(ByteView chunk);
   CheckpointFile finish_file();
@@ -36,6 +37,8 @@ class CheckpointWriter {
   AlignedBuffer blocks_;
 };
 
+/// Returns nullopt unless `block` starts with a valid header. Its configuration may be unknown.
+std::optional<CheckpointHeader> parse_checkpoint_header(ByteView block);
 /// Reads the whole file. Returns nullopt if its header or any chunk is not valid.
 std::optional<CheckpointFile> verify_checkpoint(const std::filesystem::path& path);
 /// Reads the chunk at `first_chunk_index` and some that follow, up to the first invalid one.

@@ -19,7 +19,7 @@ CheckpointScan scan_checkpoints(const std::filesystem::path& directory) {
       continue;
     }
     const AlignedBuffer block = File::open_direct(path).read_at(0, kBlockBytes);
-    const auto header = parse_header<CheckpointHeader>(get_view(block));
+    const auto header = parse_checkpoint_header(get_view(block));
     if (header && header->info.position > newest.header.info.position) {
       newest = {path, *header};
     } else if (!header && !is_header_blank(get_view(block))) {
@@ -47,9 +47,9 @@ CheckpointStore::CheckpointStore(std::filesystem::path directory, CheckpointFile
       background_(background),
       current_(std::make_shared<CheckpointFile>(std::move(latest))) {}
 
-void CheckpointStore::begin_checkpoint(replication::LogPosition position) {
+void CheckpointStore::begin_checkpoint(const replication::CheckpointInfo& info) {
   const std::string_view name = kFileNames[current_->path.filename() == kFileNames[0] ? 1 : 0];
-  background_.post_task([this, name, position] { writer_.emplace(directory_ / name, position); });
+  background_.post_task([this, name, info] { writer_.emplace(directory_ / name, info); });
 }
 
 void CheckpointStore::write_chunk(ByteView chunk) {

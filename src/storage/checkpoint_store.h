@@ -21,7 +21,7 @@ class CheckpointStore {
   /// `background` must stop before this object is destroyed.
   CheckpointStore(std::filesystem::path directory, CheckpointFile latest, WorkerThread& background);
 
-  void begin_checkpoint(replication::LogPosition position);
+  void begin_checkpoint(const replication::CheckpointInfo& info);
   void write_chunk(ByteView chunk);
   void finish_checkpoint();
   [[nodiscard]] bool can_write_chunk() const;

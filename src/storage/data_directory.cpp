@@ -27,7 +27,7 @@ std::string format_identity(const FileLogStoreOptions& options, int version = kF
           : fmt::format(", shard {} of {}", options.node.shard_index, options.shard_count);
   return fmt::format("FirmDB format {}, cluster \"{}\", site {}{}, replica {}, replica count {}",
                      version, absl::Utf8SafeCEscape(options.cluster_name), options.node.site, shard,
-                     options.node.replica, options.replica_count);
+                     options.node.replica, read_first_replica_count(options));
 }
 
 /// Returns an empty string for a line that the file lacks.
@@ -100,6 +100,14 @@ File open_data_directory(const FileLogStoreOptions& options) {
   }
   throw std::runtime_error(fmt::format("its IDENTITY file says [{}], but this node is [{}]", stored,
                                        format_identity(options)));
+}
+
+ReplicaIndex read_first_replica_count(const FileLogStoreOptions& options) {
+  const std::string line = read_identity_line(options, 0);
+  unsigned count = 0;
+  const bool is_stored = absl::SimpleAtoi(line.substr(line.rfind(' ') + 1), &count) && count > 0 &&
+                         count <= kMaxReplicaCount;
+  return is_stored ? static_cast<ReplicaIndex>(count) : options.replica_count;
 }
 
 bool has_earlier_format(const FileLogStoreOptions& options) {

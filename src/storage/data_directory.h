@@ -7,7 +7,7 @@
 namespace firmdb::storage {
 
 /// Returns the locked directory. Throws std::runtime_error if another process has locked it, or if
-/// it belongs to another cluster, node or replica count, or has an unknown format version.
+/// it belongs to another cluster or node, or has an unknown format version.
 File open_data_directory(const FileLogStoreOptions& options);
 
 // These require the open directory.
@@ -27,6 +27,8 @@ void check_files_exist(const FileLogStoreOptions& options, const File& directory
 /// Durably replaces the file `target`. `format_contents` gets the path of the new file.
 void replace_file(const std::filesystem::path& target,
                   const std::function<std::string(const std::filesystem::path&)>& format_contents);
+/// FileLogStoreOptions::replica_count when the directory was created.
+ReplicaIndex read_first_replica_count(const FileLogStoreOptions& options);
 /// Returns 0 if none is stored.
 replication::SiteIncarnation read_site_incarnation(const FileLogStoreOptions& options);
 /// Durably stores `incarnation` and the current format version, which earlier builds refuse.

@@ -13,6 +13,7 @@
 namespace firmdb::storage {
 namespace {
 
+using replication::Configuration;
 using replication::WriteSequence;
 
 constexpr Duration kFileCheckInterval = std::chrono::milliseconds(200);
@@ -97,6 +98,20 @@ std::string describe_corruption(const LogScan& log_scan, const CheckpointScan& c
   return log_scan.corruption;
 }
 
+/// Gives a first entry or a checkpoint without a configuration the voters that IDENTITY names.
+void add_first_configuration(ReplicaIndex replica_count, replication::RecoveredLog& log,
+                             replication::CheckpointInfo& checkpoint) {
+  const Configuration first =
+      replication::make_stable_configuration(make_replica_range(replica_count));
+  if (checkpoint.chunk_count != 0 && !checkpoint.configuration.is_known()) {
+    checkpoint.configuration = first;
+  }
+  if (!log.entry_terms.empty() && log.first_index == LogIndex{1} &&
+      (log.configurations.empty() || log.configurations.front().index != LogIndex{1})) {
+    log.configurations.insert(log.configurations.begin(), {LogIndex{1}, first});
+  }
+}
+
 class DirectoryStore final : public FileLogStore {
  public:
   explicit DirectoryStore(const FileLogStoreOptions& options)
@@ -112,7 +127,8 @@ class DirectoryStore final : public FileLogStore {
     CheckpointScan checkpoint_scan = scan_checkpoints(options.directory);
     LogScan log_scan =
         scan_log(options.directory, checkpoint_scan.latest.header.info.position, segments_);
-    const bool is_sole_replica = options.replica_count == 1;
+    const ReplicaIndex first_replica_count = read_first_replica_count(options);
+    const bool is_sole_replica = options.replica_count == 1 || first_replica_count == 1;
     if (is_sole_replica && log_scan.corruption.empty()) {
       log_scan.corruption = describe_lost_end(options.directory, log_scan.tail);
     }
@@ -131,6 +147,7 @@ class DirectoryStore final : public FileLogStore {
     }
     log_scan.log.site_incarnation = read_site_incarnation(options);
     discard_unusable_files(log_scan, checkpoint_scan);
+    add_first_configuration(first_replica_count, log_scan.log, checkpoint_scan.latest.header.info);
     log_scan.log.has_discarded_data = std::filesystem::exists(get_discarded_directory(options));
     log_scan.log.file_state = renew_status_file(
         options.directory,
@@ -184,11 +201,17 @@ class DirectoryStore final : public FileLogStore {
   WriteSequence append_entry(LogPosition position, ByteView payload) override {
     return writer_->append_record(EntryRecord{position, payload});
   }
+  WriteSequence append_configuration(LogPosition position, ByteView payload,
+                                     const Configuration& configuration) override {
+    return writer_->append_record(ConfigurationRecord{{position, payload}, configuration});
+  }
   WriteSequence clear_log() override { return writer_->append_record(ClearRecord{}); }
   void flush_writes() override { writer_->flush_records(); }
   void compact_log(LogIndex last_index) override { segments_.recycle_segments(last_index); }
 
-  void begin_checkpoint(LogPosition position) override { checkpoints_->begin_checkpoint(position); }
+  void begin_checkpoint(LogPosition position, const Configuration& configuration) override {
+    checkpoints_->begin_checkpoint({.position = position, .configuration = configuration});
+  }
   void write_checkpoint_chunk(ByteView chunk) override { checkpoints_->write_chunk(chunk); }
   void finish_checkpoint() override { checkpoints_->finish_checkpoint(); }
 
@@ -223,6 +246,7 @@ class DirectoryStore final : public FileLogStore {
     if (has_gap(log_scan.log, checkpoint_scan)) {
       std::ranges::copy(segments_.forget_segments(), std::back_inserter(log_scan.unusable_files));
       log_scan.log.entry_terms.clear();
+      log_scan.log.configurations.clear();
       log_scan.tail.path.clear();
       log_scan.broken_segment.clear();
     }

@@ -18,11 +18,11 @@ namespace firmdb::storage {
 struct FileLogStoreOptions {
   /// Created if it is missing, and locked while the store is open.
   std::string directory;
-  /// The next four fields are recorded in a new directory and must match an existing one.
+  /// These two and `shard_count` are recorded in a new directory and must match an existing one.
   std::string cluster_name;
   NodeId node;
-  /// With 1, a corrupt directory is an error, because no peer has another copy. Otherwise the
-  /// corrupt part is discarded and get_recovery_warning() describes it.
+  /// That of the cluster file. With 1, a corrupt directory is an error, because no peer has another
+  /// copy. Otherwise the corrupt part is discarded and get_recovery_warning() describes it.
   ReplicaIndex replica_count = 1;
   /// Of the node's site. It decides which rows the shard owns.
   ShardIndex shard_count = 1;

@@ -27,10 +27,12 @@ void append_header(AlignedBuffer& buffer, const Header& header) {
   append_frame(buffer, Header::kMagic, encode_bytes(header));
 }
 
+/// `missing_fields` is decoded after the payload.
 template <typename Header>
-std::optional<Header> parse_header(ByteView bytes) {
+std::optional<Header> parse_header(ByteView bytes, ByteView missing_fields = {}) {
   const std::optional<ByteView> payload = parse_frame(bytes, Header::kMagic);
-  const std::optional<Header> header = payload ? decode_bytes<Header>(*payload) : std::nullopt;
+  const std::optional<Header> header =
+      payload ? decode_bytes<Header>(Bytes(*payload).append(missing_fields)) : std::nullopt;
   return header && header->version == kFileVersion ? header : std::nullopt;
 }
 

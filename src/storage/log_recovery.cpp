@@ -50,8 +50,15 @@ void replay_records(const ParsedSegment& segment, Chain& chain) {
   replication::RecoveredLog& log = chain.log;
   log.term = std::max(log.term, segment.header.term);
   for (const LogRecord& record : segment.records) {
-    if (const EntryRecord* entry = replay_record(record, log.first_index, log.entry_terms)) {
+    const EntryRecord* entry = replay_record(record, log.first_index, log.entry_terms);
+    std::erase_if(log.configurations, [&](const replication::ConfigurationEntry& item) {
+      return item.index < log.first_index || item.index >= log.first_index + log.entry_terms.size();
+    });
+    if (entry != nullptr) {
       log.entry_terms.push_back(entry->position.term);
+      if (const auto* configured = std::get_if<ConfigurationRecord>(&record)) {
+        log.configurations.push_back({entry->position.index, configured->configuration});
+      }
     } else if (const auto* term_record = std::get_if<TermRecord>(&record)) {
       log.term = term_record->term;
     } else {

@@ -38,7 +38,17 @@ struct TermRecord {
   Term term{};
 };
 struct ClearRecord {};
-using LogRecord = std::variant<EntryRecord, TermRecord, ClearRecord>;
+struct ConfigurationRecord {
+  EntryRecord entry;
+  replication::Configuration configuration;
+};
+using LogRecord = std::variant<EntryRecord, TermRecord, ClearRecord, ConfigurationRecord>;
+
+/// The entry that `record` appends, or null.
+inline const EntryRecord* find_entry(const LogRecord& record) {
+  const auto* configured = std::get_if<ConfigurationRecord>(&record);
+  return configured != nullptr ? &configured->entry : std::get_if<EntryRecord>(&record);
+}
 
 struct ParsedSegment {
   SegmentHeader header;
@@ -60,7 +70,7 @@ bool has_frame_after_end(ByteView bytes, const ParsedSegment& segment);
 template <typename Element>
 const EntryRecord* replay_record(const LogRecord& record, LogIndex& first_index,
                                  std::vector<Element>& entries) {
-  const auto* entry = std::get_if<EntryRecord>(&record);
+  const EntryRecord* entry = find_entry(record);
   if (entry != nullptr) {
     const LogIndex index = entry->position.index;
     if (index < first_index || index - first_index > entries.size()) {

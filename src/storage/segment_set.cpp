@@ -39,7 +39,7 @@ void SegmentSet::index_records(const std::vector<LogRecord>& records) {
   const std::lock_guard lock(mutex_);
   Segment& last = segments_.back();
   for (const LogRecord& record : records) {
-    if (const auto* entry = std::get_if<EntryRecord>(&record)) {
+    if (const EntryRecord* entry = find_entry(record)) {
       last.min_index = std::min(last.min_index, entry->position.index);
       last.max_index = std::max(last.max_index, entry->position.index);
     } else if (std::holds_alternative<ClearRecord>(record)) {

@@ -36,10 +36,15 @@ class Environment final : public Network, public LogStore, public StateMachine {
   WriteSequence append_entry(LogPosition, ByteView) override {
     return ++progress_.durable_sequence;
   }
+  WriteSequence append_configuration(LogPosition, ByteView, const Configuration&) override {
+    return ++progress_.durable_sequence;
+  }
   WriteSequence clear_log() override { return ++progress_.durable_sequence; }
   void flush_writes() override {}
   void compact_log(LogIndex) override {}
-  void begin_checkpoint(LogPosition position) override { next_checkpoint_ = {position}; }
+  void begin_checkpoint(LogPosition position, const Configuration& configuration) override {
+    next_checkpoint_ = {.position = position, .configuration = configuration};
+  }
   void write_checkpoint_chunk(ByteView) override { ++next_checkpoint_.chunk_count; }
   void finish_checkpoint() override { progress_.checkpoint = next_checkpoint_; }
   std::optional<ByteView> read_entry(ReplicaIndex, LogPosition) override { return "entry"; }
@@ -90,7 +95,7 @@ Bytes complete_message(Message message, const Environment& environment) {
 void run_script(FuzzedDataProvider& input) {
   Environment environment;
   const ReplicaOptions options{.max_cached_log_bytes = 100, .checkpoint_log_bytes = 100};
-  Replica replica({}, 3, options, 1, environment, environment, environment);
+  Replica replica({}, make_replica_range(3), options, 1, environment, environment, environment);
   Instant now{};
   // A prefix of these messages leaves the replica recovering, follower, candidate or leader.
   std::vector<MessageBody> prelude{ProbeReply{}, VoteGrant{.is_pre_vote = true}, VoteGrant{},
@@ -119,6 +124,11 @@ void run_script(FuzzedDataProvider& input) {
     if ((flags & 4U) != 0 && environment.is_leader) {
       replica.propose_entry("entry");
       replica.request_confirmation();
+    }
+    if (flags == 0) {
+      replica.set_listed_replicas(make_replica_range(kMaxReplicaCount));
+      replica.change_members(
+          {{input.ConsumeIntegral<std::uint8_t>()}, {input.ConsumeIntegral<std::uint8_t>()}});
     }
   }
 }

@@ -32,7 +32,7 @@ class FileStoreTest : public testing::Test, private Network {
     stores_[index] =
         std::get<0>(storage::open_file_log_store({.directory = directory, .segment_bytes = 16384}));
     const ReplicaOptions options{.max_cached_log_bytes = 2000, .checkpoint_log_bytes = 60000};
-    nodes_[index].emplace(index, kReplicaCount, options, ++start_count_ << 32U,
+    nodes_[index].emplace(index, make_replica_range(kReplicaCount), options, ++start_count_ << 32U,
                           static_cast<Network&>(*this), *stores_[index], load_, checker_);
   }
 

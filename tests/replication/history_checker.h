@@ -34,12 +34,12 @@ class HistoryChecker {
                    "two leaders in one term");
   }
 
-  /// Log matching: a position determines its payload and its predecessor.
+  /// Log matching: a position determines its contents and its predecessor.
   void record_append(const Append& append) {
     LogPosition previous = append.previous;
     for (const EntryView& entry : append.entries) {
       const LogPosition position{entry.term, previous.index + 1};
-      const std::pair contents(previous.term, std::hash<ByteView>()(entry.payload));
+      const std::pair contents(previous.term, std::hash<ByteView>()(encode_bytes(entry)));
       check_property(entries_.try_emplace(position, contents).first->second == contents,
                      "two entries at one position");
       previous = position;

@@ -1,7 +1,7 @@
 // Random combinations of faults. FIRMDB_FIRST_SEED and FIRMDB_SEED_COUNT select other seeds.
 #include <gtest/gtest.h>
 
-#include "tests/replication/test_shard.h"
+#include "tests/replication/random_operator.h"
 
 namespace firmdb::replication {
 namespace {
@@ -32,7 +32,8 @@ TestShardOptions draw_options(std::uint64_t seed) {
 
 class FaultInjector {
  public:
-  explicit FaultInjector(TestShard& shard) : shard_(shard), random_(shard.random) {}
+  FaultInjector(TestShard& shard, DamageTracker& damage)
+      : shard_(shard), random_(shard.random), damage_(damage) {}
 
   void inject_fault() {
     Machine& machine = draw_machine();
@@ -43,7 +44,7 @@ class FaultInjector {
         break;
       case 1:
         restart_machine(machine, duration);
-        damage_disk(machine);
+        damage_.damage_disk(machine);
         break;
       case 2:
         restart_most_machines(duration);
@@ -58,7 +59,7 @@ class FaultInjector {
             2 * duration, [&machine, duration] { machine.disk.add_sync_delay(-duration); });
         break;
       case 5:
-        backups_[machine.index] = machine.disk.get_image();
+        damage_.take_backup(machine);
         break;
       case 6:
         if (machine.node) {
@@ -95,30 +96,10 @@ class FaultInjector {
       if (random_.draw_boolean(0.8)) {
         restart_machine(machine, random_.draw_duration(0ms, max_delay));
         if (random_.draw_boolean(0.3)) {
-          damage_disk(machine);
+          damage_.damage_disk(machine);
         }
       }
     }
-  }
-
-  /// Keeps the replicas that have lost data and not caught up to a minority.
-  void damage_disk(Machine& machine) {
-    std::erase_if(damaged_, [&](ReplicaIndex index) {
-      const std::string_view role = shard_.machines[index].get_role();
-      return role == "lagging" || role == "follower" || role == "candidate" || role == "leader";
-    });
-    if (!damaged_.contains(machine.index) && damaged_.size() >= shard_.machines.size() / 2) {
-      return;
-    }
-    damaged_.insert(machine.index);
-    sim::DiskImage corrupt = machine.disk.get_image();
-    if (random_.draw_boolean(0.5)) {
-      corrupt.entries.resize(random_.draw_integer(0, std::ssize(corrupt.entries)));
-    } else {
-      corrupt.checkpoint = {};
-    }
-    machine.disk.set_image(
-        random_.draw_choice({sim::DiskImage{}, backups_[machine.index], corrupt}));
   }
 
   void cut_links(const Machine& machine, Duration duration) {
@@ -135,24 +116,38 @@ class FaultInjector {
 
   TestShard& shard_;
   sim::Random& random_;
-  std::map<ReplicaIndex, sim::DiskImage> backups_;
-  std::set<ReplicaIndex> damaged_;
+  DamageTracker& damage_;
 };
 
-void run_seed(std::uint64_t seed, std::map<std::string_view, std::uint64_t>& totals) {
-  TestShard shard(draw_options(seed));
-  FaultInjector injector(shard);
+using Totals = std::map<std::string_view, std::uint64_t>;
+
+void run_seed(std::uint64_t seed, bool changes_members, Totals& totals) {
+  TestShardOptions options = draw_options(seed);
+  if (changes_members) {
+    options.replica_count = 2 + (seed % 4);
+    options.spare_count = std::min(2, kMaxReplicaCount - options.replica_count);
+  }
+  TestShard shard(options);
+  DamageTracker damage(shard);
+  FaultInjector injector(shard, damage);
+  RandomOperator shard_operator(shard, damage);
+  if (changes_members) {
+    shard_operator.start_changes();
+  }
   const auto mean_interval = shard.random.draw_choice<Duration>({10ms, 40ms, 100ms});
   for (int count = 0; count < 40; ++count) {
     shard.scheduler.run_for(shard.random.draw_exponential(mean_interval));
     injector.inject_fault();
   }
   totals["commits_during_faults"] += shard.checker.get_commit_count();
+  totals["changes_during_faults"] += shard_operator.get_change_count();
+  shard_operator.stop_changes();
   shard.options.loss_ratio = std::min(shard.options.loss_ratio, 0.01);
   shard.scheduler.run_for(500ms);
   const std::uint64_t commit_count = shard.checker.get_commit_count();
   shard.wait_until([&] { return shard.checker.get_commit_count() > commit_count + 10; });
   shard.options.load.proposal_interval = {};
+  shard.wait_until([&] { return shard_operator.is_idle(); });
   shard.wait_until_stable();
   for (const Machine& machine : shard.machines) {
     if (machine.node) {
@@ -168,12 +163,12 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-TEST(RandomFaultTest, StaysSafeAndMakesProgressAfterRepair) {
+Totals run_seeds(bool changes_members) {
   const std::uint64_t first_seed = read_environment_number("FIRMDB_FIRST_SEED", 1);
   const std::uint64_t seed_count = read_environment_number("FIRMDB_SEED_COUNT", 200);
-  std::map<std::string_view, std::uint64_t> totals;
+  Totals totals;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    EXPECT_NO_THROW(run_seed(seed, totals)) << "seed " << seed;
+    EXPECT_NO_THROW(run_seed(seed, changes_members, totals)) << "seed " << seed;
   }
   for (const char* name :
        {"commits_during_faults", "handovers", "step_downs", "log_truncations", "rewinds",
@@ -182,6 +177,15 @@ TEST(RandomFaultTest, StaysSafeAndMakesProgressAfterRepair) {
     std::cout << name << ": " << totals[name] << "\n";
   }
   EXPECT_EQ(totals["messages_malformed"], 0);
+  return totals;
+}
+
+TEST(RandomFaultTest, StaysSafeAndMakesProgressAfterRepair) { run_seeds(false); }
+
+TEST(RandomFaultTest, StaysSafeAndCompletesMembershipChanges) {
+  const std::uint64_t change_count = run_seeds(true)["changes_during_faults"];
+  EXPECT_GT(change_count, 0);
+  std::cout << "changes_during_faults: " << change_count << "\n";
 }
 
 }  // namespace

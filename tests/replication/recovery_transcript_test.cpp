@@ -128,7 +128,7 @@ TEST_F(RecoveryTranscriptTest, CopiesFromTheMostUpToDateCandidateThatReachesTheF
   report_floor(3, make_position(1, 10));
   EXPECT_EQ(request_pre_vote(1, 3, make_position(1, 9)), kNoCopy);
   const CopyId first_id = request_pre_vote(1, 3, make_position(1, 10));
-  const CheckpointInfo checkpoint{make_position(1, 5), 3, 3};
+  const CheckpointInfo checkpoint{make_position(1, 5), 3, 3, kThreeVoters};
   receive_message(1, 3, CheckpointChunk{checkpoint, 0, "a"}, kAfterSync, first_id);
   EXPECT_EQ(find_sent<Ack>(1).value().chunk_count, 1);
 

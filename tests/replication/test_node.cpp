@@ -2,13 +2,13 @@
 
 namespace firmdb::replication {
 
-TestNode::TestNode(ReplicaIndex index, ReplicaIndex replica_count, const ReplicaOptions& options,
+TestNode::TestNode(ReplicaIndex index, ReplicaSet listed_replicas, const ReplicaOptions& options,
                    std::uint64_t seed, Network& network, LogStore& store, const TestLoad& load,
                    HistoryChecker& checker)
     : load_(load),
       checker_(checker),
       process_id_(seed),
-      replica_({0, index}, replica_count, options, seed, network, store, *this),
+      replica_({0, index}, listed_replicas, options, seed, network, store, *this),
       next_id_(seed) {}
 
 void TestNode::on_message(PeerId peer, ByteView message, Instant now) {

@@ -28,7 +28,7 @@ struct SnapshotChunk {
 
 class TestNode final : public Actor, private StateMachine {
  public:
-  TestNode(ReplicaIndex index, ReplicaIndex replica_count, const ReplicaOptions& options,
+  TestNode(ReplicaIndex index, ReplicaSet listed_replicas, const ReplicaOptions& options,
            std::uint64_t seed, Network& network, LogStore& store, const TestLoad& load,
            HistoryChecker& checker);
 
@@ -38,6 +38,7 @@ class TestNode final : public Actor, private StateMachine {
   MonotonicTime poll(Instant now) override;
 
   [[nodiscard]] Replica& get_replica() { return replica_; }
+  [[nodiscard]] const Replica& get_replica() const { return replica_; }
   [[nodiscard]] ReplicaStatus get_status() const { return replica_.get_status(); }
   [[nodiscard]] bool is_serving() const { return is_serving_; }
   [[nodiscard]] std::uint64_t get_process_id() const { return process_id_; }

@@ -11,11 +11,11 @@ Machine::Machine(TestShard& shard, ReplicaIndex replica_index)
       shard_(shard) {}
 
 void Machine::start_node() {
-  if (!node) {
+  if (!node && shard_.listed_replicas.contains(index)) {
     const TestShardOptions& options = shard_.options;
     commit_count_at_start_ = shard_.checker.get_commit_count();
     has_sent_voter_ack_ = false;
-    node.emplace(index, options.replica_count, options.replica, shard_.random.draw_bits(),
+    node.emplace(index, shard_.listed_replicas, options.replica, shard_.random.draw_bits(),
                  static_cast<Network&>(*this), disk, options.load, shard_.checker);
     process.start(*node, [this] { return node->get_work_count(); });
   }
@@ -30,6 +30,13 @@ void Machine::crash_node() {
 }
 
 std::string_view Machine::get_role() const { return node ? node->get_status().role : "stopped"; }
+
+bool Machine::has_completed(const MembershipChange& change) const {
+  const Configuration& configuration = node->get_replica().get_configuration();
+  return configuration.phase == ChangePhase::kStable &&
+         change.is_applied_to(configuration.new_voters) &&
+         node->get_status().is_configuration_committed;
+}
 
 void Machine::check_caught_up() const {
   const sim::DiskImage& image = disk.get_image();
@@ -83,15 +90,45 @@ std::optional<Duration> Machine::get_round_trip(PeerId /*peer*/) const {
 }
 
 TestShard::TestShard(const TestShardOptions& shard_options)
-    : options(shard_options), random(options.seed) {
-  for (ReplicaIndex index = 0; index < options.replica_count; ++index) {
+    : options(shard_options),
+      random(options.seed),
+      listed_replicas(make_replica_range(options.replica_count)) {
+  for (ReplicaIndex index = 0; index < options.replica_count + options.spare_count; ++index) {
     machines.emplace_back(*this, index).start_node();
   }
 }
 
+void TestShard::set_listed_replicas(ReplicaSet replicas) {
+  listed_replicas = replicas;
+  for (Machine& machine : machines) {
+    if (!replicas.contains(machine.index)) {
+      machine.crash_node();
+    } else if (machine.node) {
+      machine.node->get_replica().set_listed_replicas(replicas);
+    }
+  }
+}
+
+void TestShard::change_members(const MembershipChange& change) {
+  set_listed_replicas(listed_replicas | change.added);
+  for (const ReplicaIndex replica : change.added) {
+    machines[replica].start_node();
+  }
+  wait_until([&] {
+    Machine* const leader = find_leader();
+    if (leader == nullptr) {
+      return false;
+    }
+    if (const auto reason = leader->node->get_replica().change_members(change)) {
+      throw std::logic_error(*reason);
+    }
+    return leader->has_completed(change);
+  });
+}
+
 void TestShard::deliver_message(const SentMessage& message, Duration delay) {
   scheduler.schedule_after(delay, [this, message] {
-    machines[message.to].process.post_event([message](Actor& actor, Instant now) {
+    machines.at(message.to).process.post_event([message](Actor& actor, Instant now) {
       actor.on_message(to_peer_id({0, message.from}), message.encoded, now);
     });
   });
@@ -133,8 +170,11 @@ void TestShard::wait_until(const std::function<bool()>& condition) {
   for (const Machine& machine : machines) {
     const ReplicaStatus status = machine.node ? machine.node->get_status() : ReplicaStatus{};
     description += fmt::format(
-        "\nreplica {}: {}, commit_index {}, last_index {}, {}", machine.index, machine.get_role(),
-        fmt::underlying(status.commit_index), fmt::underlying(status.last_index), status.counters);
+        "\nreplica {}: {}, commit_index {}, last_index {}, voters {} to {} in phase {}, {}, {}",
+        machine.index, machine.get_role(), fmt::underlying(status.commit_index),
+        fmt::underlying(status.last_index), status.configuration.old_voters.mask,
+        status.configuration.new_voters.mask, fmt::underlying(status.configuration.phase),
+        status.warnings, status.counters);
   }
   throw std::logic_error(description);
 }
@@ -144,9 +184,10 @@ Machine& TestShard::wait_until_stable() {
   wait_until([&] {
     const Machine* leader = find_leader();
     return leader != nullptr && std::all_of(machines.begin(), machines.end(), [&](Machine& peer) {
-             return !peer.node || (peer.node->get_applied_count() >= commit_count &&
-                                   peer.node->get_replica().get_leader() == leader->index &&
-                                   peer.get_role() != "recovering");
+             return !peer.node || peer.get_role() == "nonmember" ||
+                    (peer.node->get_applied_count() >= commit_count &&
+                     peer.node->get_replica().get_leader() == leader->index &&
+                     peer.get_role() != "recovering");
            });
   });
   return *find_leader();

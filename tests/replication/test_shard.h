@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 struct TestShardOptions {
   std::uint64_t seed = 1;
   ReplicaIndex replica_count = 3;
+  /// Further machines, which are neither started nor listed at first.
+  ReplicaIndex spare_count = 0;
   Duration round_trip = 200us;
   Duration jitter = 20us;
   Duration sync_delay = 500us;
@@ -34,6 +36,8 @@ class TestShard {
     void start_node();
     void crash_node();
     [[nodiscard]] std::string_view get_role() const;
+    /// Requires a running node.
+    [[nodiscard]] bool has_completed(const MembershipChange& change) const;
 
     const ReplicaIndex index;
     sim::Process process;
@@ -58,9 +62,11 @@ class TestShard {
     Bytes encoded;
   };
 
-  /// Starts all nodes with empty disks.
+  /// Starts the first voters with empty disks.
   explicit TestShard(const TestShardOptions& shard_options);
 
+  /// Edits the cluster file of every node, and stops those that it no longer lists.
+  void set_listed_replicas(ReplicaSet replicas);
   void deliver_message(const SentMessage& message, Duration delay = {});
   /// Drops what `machine` sends, what it receives, or both.
   void isolate_machine(const Machine& machine, bool drops_output = true, bool drops_input = true);
@@ -75,6 +81,8 @@ class TestShard {
   /// Waits until every started node follows one serving leader and has applied what is committed at
   /// the time of the call. Returns the leader.
   Machine& wait_until_stable();
+  /// Lists and starts the added machines, and repeats the request until the change is complete.
+  void change_members(const MembershipChange& change);
   /// Returns the time until a machine other than `old_leader` serves.
   Duration wait_for_failover(const Machine& old_leader);
   /// Runs for `duration` and returns the longest time without a commit.
@@ -85,6 +93,8 @@ class TestShard {
   sim::Scheduler scheduler;
   HistoryChecker checker;
   std::deque<Machine> machines;
+  /// The replicas in the cluster file. No other one can start.
+  ReplicaSet listed_replicas;
   /// Pairs of sender and receiver.
   std::set<std::pair<ReplicaIndex, ReplicaIndex>> cut_links;
   /// If set, a message for which it returns true is not delivered.

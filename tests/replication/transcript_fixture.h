@@ -11,6 +11,8 @@ inline LogPosition make_position(std::uint32_t term, std::uint64_t index) {
   return {Term{term}, LogIndex{index}};
 }
 
+inline const Configuration kThreeVoters = make_stable_configuration(make_replica_range(3));
+
 class TranscriptTest : public testing::Test {
  protected:
   static constexpr Duration kBeforeSync = 100us;
@@ -77,7 +79,7 @@ class TranscriptTest : public testing::Test {
   TestShard shard_{{.load = {.proposal_interval = 0ms}}};
   Machine& machine_ = shard_.machines[0];
   std::deque<TestShard::SentMessage> sent_;
-  std::array<std::uint64_t, 3> restart_epochs_{1, 1, 1};
+  std::array<std::uint64_t, 5> restart_epochs_{1, 1, 1, 1, 1};
   CopyId last_copy_id_ = kNoCopy;
 };
 

@@ -123,7 +123,7 @@ TEST_F(TranscriptTest, CommitsAnEarlierTermsEntryOnlyWithOneOfItsOwn) {
 
 TEST_F(TranscriptTest, DoesNotMixTheChunksOfTwoLeaders) {
   answer_probe(wait_for_probe(), 0);
-  const CheckpointInfo checkpoint{make_position(1, 10), 3, 3};
+  const CheckpointInfo checkpoint{make_position(1, 10), 3, 3, kThreeVoters};
   receive_message(1, 1, Append{});
   receive_message(1, 1, CheckpointChunk{checkpoint, 0, "a"});
   EXPECT_EQ(find_sent<Ack>(1).value().chunk_count, 1);
@@ -139,7 +139,8 @@ TEST_F(TranscriptTest, DiscardsADivergentLogThatOutlivesAReceivedCheckpoint) {
     answer_probe(wait_for_probe(), 0);
     receive_message(1, 1, Append{.entries = {{Term{1}, "a"}, {Term{1}, "b"}, {Term{1}, "c"}}});
     receive_message(2, 2, Append{});
-    receive_message(2, 2, CheckpointChunk{{make_position(2, 2), 1}, 0, chunk}, kBeforeSync);
+    receive_message(2, 2, CheckpointChunk{{make_position(2, 2), 1, 0, kThreeVoters}, 0, chunk},
+                    kBeforeSync);
     shard_.wait_until([&] { return machine_.node->get_status().checkpoint_index == LogIndex{2}; });
     machine_.crash_node();
     machine_.start_node();

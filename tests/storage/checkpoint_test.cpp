@@ -15,7 +15,8 @@ TEST_F(CheckpointTest, RecoversTheLatestCheckpoint) {
   write_checkpoint(30, chunks);
   EXPECT_EQ(read_chunk(0), "first");
   reopen_store();
-  const replication::CheckpointInfo expected{{Term{1}, LogIndex{30}}, 5, (2 << 20) + 4081};
+  const replication::CheckpointInfo expected{
+      {Term{1}, LogIndex{30}}, 5, (2 << 20) + 4081, kConfiguration};
   EXPECT_EQ(store_->poll_progress().checkpoint, expected);
   for (std::size_t index = 0; index < chunks.size(); ++index) {
     EXPECT_TRUE(read_chunk(index) == chunks[index]) << index;

@@ -203,11 +203,33 @@ TEST_F(LogTest, RefusesALockedOrForeignDirectory) {
   options_.node.replica = 2;
   EXPECT_THAT(try_reopen(), testing::AllOf(HasSubstr("site 4, replica 1"), HasSubstr("replica 2")));
   options_.node.replica = 1;
-  options_.replica_count = 5;
-  EXPECT_THAT(try_reopen(), HasSubstr("replica count 3"));
-  options_.replica_count = 3;
   options_.cluster_name = "other";
   EXPECT_THAT(try_reopen(), HasSubstr("cluster \"grid\""));
+}
+
+TEST_F(LogTest, FirstConfigurationIsTheStoredReplicaCountAndNotTheClusterFiles) {
+  reopen_store();
+  write_entries(1, 1, 2);
+  options_.replica_count = 5;
+  reopen_store();
+  ASSERT_EQ(recovered_.configurations.size(), 1);
+  EXPECT_EQ(recovered_.configurations[0].index, LogIndex{1});
+  EXPECT_EQ(recovered_.configurations[0].configuration,
+            replication::make_stable_configuration(make_replica_range(3)));
+}
+
+TEST_F(LogTest, RecoversAConfigurationUntilItsEntryIsReplaced) {
+  reopen_store();
+  write_entries(1, 1, 20);
+  sync_through(store_->append_configuration({Term{1}, LogIndex{21}}, "payload", kConfiguration));
+  write_entries(1, 22, 40);
+  reopen_store();
+  EXPECT_EQ(read_entry(1, 21), "payload");
+  EXPECT_EQ(recovered_.configurations.back().index, LogIndex{21});
+  EXPECT_EQ(recovered_.configurations.back().configuration, kConfiguration);
+  write_entries(2, 21, 21);
+  reopen_store();
+  EXPECT_EQ(recovered_.configurations.back().index, LogIndex{1});
 }
 
 class FormatVersionTest : public StoreFixture {

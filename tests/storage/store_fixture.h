@@ -17,6 +17,9 @@ using replication::LogIndex;
 using replication::LogPosition;
 using replication::Term;
 
+inline constexpr replication::Configuration kConfiguration{
+    make_replica_range(3), make_replica_set({1, 2, 4}), replication::ChangePhase::kJoint};
+
 class StoreFixture : public testing::Test {
  protected:
   StoreFixture() {
@@ -82,7 +85,7 @@ class StoreFixture : public testing::Test {
   }
 
   void write_chunks(std::uint64_t index, const std::vector<Bytes>& chunks) {
-    store_->begin_checkpoint({Term{1}, LogIndex{index}});
+    store_->begin_checkpoint({Term{1}, LogIndex{index}}, kConfiguration);
     for (const Bytes& chunk : chunks) {
       wait_until([](const auto& progress) { return progress.can_write_chunk; });
       store_->write_checkpoint_chunk(chunk);
