@@ -444,7 +444,8 @@ Duration SiteRouter::get_min_round_trip(ShardId shard) const {
   if (!peers_.contains(shard)) {
     return kUnmeasuredRoundTrip;
   }
-  return std::min(peers_[shard].round_trip, peers_[shard].path_delay.get_base_delay());
+  const Peer& peer = peers_[shard];
+  return std::min(peer.round_trip, peer.path_delay.get_lasting_delay(get_stall_allowance(shard)));
 }
 
 Duration SiteRouter::get_witness_round_trip(ShardId first, ShardId second) const {

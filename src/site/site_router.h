@@ -118,7 +118,7 @@ class SiteRouter {
   std::vector<ShardEvent> take_events() { return std::exchange(events_, {}); }
 
   [[nodiscard]] Duration get_round_trip(ShardId shard) const;
-  /// The round trip without the queueing of the last second.
+  /// The round trip without stalls, and without queueing that has not lasted for four heartbeats.
   [[nodiscard]] Duration get_min_round_trip(ShardId shard) const;
   /// The same between `first` and `second`, as `first` reports it; 0 if it does not.
   [[nodiscard]] Duration get_reported_round_trip(ShardId first, ShardId second) const;

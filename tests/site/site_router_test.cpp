@@ -225,11 +225,18 @@ TEST_F(QueueingPathTest, ANarrowLinkRaisesTheAdmissionLevelUpToTheTopClass) {
 }
 
 TEST_F(QueueingPathTest, TreatsALastingDelayAsALongerRoute) {
+  run_for(60ms, 20ms);
+  EXPECT_EQ(router_.get_min_round_trip(ShardId{1}), 1ms);
+  run_for(20ms, 20ms);
+  EXPECT_EQ(router_.get_min_round_trip(ShardId{1}), 21ms);
+  run_for(2120ms, 20ms);
+  EXPECT_EQ(count_broadcasts(), 100);
+}
+
+TEST_F(QueueingPathTest, IgnoresALastingDelayThatStallsExplain) {
+  node_.recurring_stall_time = 18ms;
   run_for(900ms, 20ms);
   EXPECT_EQ(router_.get_min_round_trip(ShardId{1}), 1ms);
-  run_for(1300ms, 20ms);
-  EXPECT_EQ(router_.get_min_round_trip(ShardId{1}), 21ms);
-  EXPECT_EQ(count_broadcasts(), 100);
 }
 
 }  // namespace
