@@ -68,10 +68,13 @@ void Election::on_leader_contact(ReplicaIndex leader) {
 }
 
 // The leader has already waited for two heartbeat intervals without hearing a majority. Its first
-// report does not count, because this replica's reply to it may restore the majority.
+// report does not count, because this replica's reply to it may restore the majority. Between sites
+// it does, because that happens before the pre-vote request arrives.
 void Election::on_quorum_lost() {
   quorum_lost_at_ = quorum_lost_at_.value_or(context_.get_time());
-  if (!is_candidate() && context_.get_time() >= *quorum_lost_at_ + get_stagger_interval()) {
+  if (!is_candidate() &&
+      (context_.get_time() >= *quorum_lost_at_ + get_stagger_interval() ||
+       context_.get_max_base_round_trip() > context_.options.heartbeat_interval)) {
     timer_start_ =
         std::min(timer_start_, last_contact_ - (context_.options.min_election_timeout / 3));
   }
@@ -117,8 +120,11 @@ Duration Election::get_delay_allowance() const {
   return context_.get_max_round_trip() / (last_leader_term_ == context_.log.get_term() ? 2 : 1);
 }
 
+// A heartbeat without a quorum shows that no delay explains the lack of one with a quorum.
 RunningTime Election::get_silence_deadline() const {
-  return last_contact_ + context_.options.min_election_timeout * 2 / 3 + get_delay_allowance();
+  const bool has_lost_quorum = quorum_lost_at_ && last_leader_term_ == context_.log.get_term();
+  return last_contact_ + context_.options.min_election_timeout * 2 / 3 +
+         (has_lost_quorum ? Duration() : get_delay_allowance());
 }
 
 bool Election::is_leader_silent() const { return context_.get_time() >= get_silence_deadline(); }

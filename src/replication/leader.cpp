@@ -163,7 +163,7 @@ void Leader::send_messages() {
   const Duration ack_delay = get_constant_ack_delay();
   // Jitter must not hold back entries, so they continue briefly without `has_quorum`. They stop
   // before the first pre-vote, or a leader that cannot receive would outdate the candidates' logs.
-  const Duration data_grace = std::min(ack_delay, context_.options.heartbeat_interval * 3 / 2);
+  const Duration data_grace = std::min(ack_delay, context_.options.heartbeat_interval / 2);
   const bool can_send_data = is_contact_recent(quorum_contact - ack_delay + data_grace);
   Append heartbeat{.commit_index = context_.log.get_commit_index(),
                    .has_quorum = is_contact_recent(quorum_contact - ack_delay)};

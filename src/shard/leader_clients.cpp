@@ -42,7 +42,7 @@ MonotonicTime find_overdue_time(const protocol::Request& request,
   const Duration lead = execute->is_read_only
                             ? Duration()
                             : txn::estimate_failover_lead(txn::estimate_timing(context, {}, {}),
-                                                          {context, context.get_shard()});
+                                                          {context, context.get_shard()}, true);
   const Instant now = context.node.now;
   const WallTime deadline =
       std::clamp(context.node.get_deadline(execute->id), now.wall, now.wall + (2 * kMaxTimeout));

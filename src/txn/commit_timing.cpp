@@ -69,29 +69,48 @@ Duration add_queueing_delay(const site::LeaderPort& port, const state::ShardList
              : base_lead + queueing_time;
 }
 
+std::optional<ShardId> find_handoff_shard(const site::LeaderPort& port,
+                                          const program::Trigger& trigger,
+                                          const program::WriteSet& writes) {
+  const ShardId home =
+      trigger.is_shadow
+          ? port.get_shard()
+          : select_child_shard(port.node, trigger.site.value_or(port.get_site()), writes.parts);
+  // A participant expects the child, and refuses it on time without a handoff.
+  const bool needs_handoff =
+      home != port.get_shard() &&
+      std::ranges::count(writes.parts, home, &program::WriteSet::Part::shard) == 0;
+  return needs_handoff ? std::optional(home) : std::nullopt;
+}
+
 Duration estimate_child_lead(const site::LeaderPort& port,
                              const std::vector<program::Trigger>& triggers,
                              const program::WriteSet& writes, Duration decide_time) {
   Duration child_time{};
   for (const program::Trigger& trigger : triggers) {
-    const ShardId home =
-        trigger.is_shadow
-            ? port.get_shard()
-            : select_child_shard(port.node, trigger.site.value_or(port.get_site()), writes.parts);
-    // A participant expects the child, and refuses it on time without a handoff.
-    const bool needs_handoff =
-        home != port.get_shard() &&
-        std::ranges::count(writes.parts, home, &program::WriteSet::Part::shard) == 0;
+    const std::optional<ShardId> home = find_handoff_shard(port, trigger, writes);
     // The outcome, a handoff and a contingency each take one log write, and one more is a margin.
-    const int write_count = 2 + (needs_handoff ? 1 : 0) + (trigger.contingency ? 1 : 0);
+    const int write_count = 2 + (home ? 1 : 0) + (trigger.contingency ? 1 : 0);
     const Duration handoff_time =
-        needs_handoff ? port.router.get_min_round_trip(home) + site::kFailoverGrace : Duration();
+        home ? port.router.get_min_round_trip(*home) + site::kFailoverGrace : Duration();
     child_time = std::max(child_time, handoff_time + (write_count * port.log.get_base_latency()));
   }
   return decide_time + child_time - kAnswerGrace + port.node.options.max_clock_error;
 }
 
-Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& delays) {
+Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& delays,
+                                bool is_from_client) {
+  if (!timing.has_witnesses && delays.successor_delay > Duration()) {
+    // A leader that fails before it has sent its decision leaves its successor an abort to log. One
+    // that fails later, by at most a log write, leaves the decision itself. It never leaves both.
+    // The answer takes six hops, each of which has jitter.
+    constexpr Duration kJitterMargin = std::chrono::microseconds(3500);
+    const Duration answer_time =
+        delays.write_time + kJitterMargin + (is_from_client ? protocol::kAnswerMargin : Duration());
+    const Duration release_time = timing.decide_time + (timing.vote_time / 2);
+    return delays.reserved_time + delays.successor_delay + std::max(answer_time, release_time) -
+           kAnswerGrace;
+  }
   // Home's leader fails just before the decision is logged, or earlier, and its successor logs it.
   const Duration decide_time = std::max(timing.decide_time, delays.write_time);
   const Duration release_time =

@@ -37,6 +37,11 @@ CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
 Duration add_queueing_delay(const site::LeaderPort& port, const state::ShardList& witnesses,
                             Duration base_lead, bool is_top_class);
 
+/// The child's home, if it learns of the child only from the handoff after its parent's commit.
+std::optional<ShardId> find_handoff_shard(const site::LeaderPort& port,
+                                          const program::Trigger& trigger,
+                                          const program::WriteSet& writes);
+
 /// The control lead with which every child in `triggers` has a recorded outcome within kAnswerGrace
 /// after its parent's deadline. `decide_time` is CommitTiming::decide_time.
 Duration estimate_child_lead(const site::LeaderPort& port,
@@ -44,8 +49,10 @@ Duration estimate_child_lead(const site::LeaderPort& port,
                              const program::WriteSet& writes, Duration decide_time);
 
 /// The control lead with which the answer and the lock release come within kAnswerGrace after the
-/// transaction's deadline, although one of the leaders of `delays` fails.
-Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& delays);
+/// transaction's deadline, although one of the leaders of `delays` fails. A client stops waiting
+/// for its answer protocol::kAnswerMargin sooner.
+Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& delays,
+                                bool is_from_client = false);
 
 /// The further control lead, for a second fault or a slow leader, of a transaction that has
 /// `usable_time` from its event to its control point. It is 0 if that is little more than a commit

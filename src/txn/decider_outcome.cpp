@@ -50,6 +50,7 @@ void Decider::drop_slots(OpenBlock& block, SlotMask slots) {
        .step = state::BallotStep::kLearn,
        .input = {.accepted = state::Acceptance{state::kRevokeBallot}, .is_chosen = true}},
       port_.get_shard()});
+  port_.log.expedite_top_class(block.header.criticality);
   for (const Participant& participant : block.participants) {
     send_resolve(block, participant, slots, std::nullopt, std::nullopt);
   }

@@ -40,11 +40,14 @@ struct ControlLeads {
 ControlLeads estimate_control_leads(const site::LeaderContext& context,
                                     const std::vector<program::Trigger>& triggers,
                                     const program::WriteSet& writes, const CommitTiming& timing,
-                                    const ShardDelays& delays) {
+                                    const ShardDelays& delays, bool is_from_client) {
   const Duration child_lead = estimate_child_lead(context, triggers, writes, timing.decide_time);
   ControlLeads leads{std::max(timing.control_lead, child_lead),
-                     estimate_failover_lead(timing, delays)};
-  if (!triggers.empty()) {
+                     estimate_failover_lead(timing, delays, is_from_client)};
+  // Any other child that is too late for a failover is refused in the entry that creates it.
+  if (std::ranges::any_of(triggers, [&](const program::Trigger& trigger) {
+        return !delays.spans_sites() || find_handoff_shard(context, trigger, writes);
+      })) {
     // `child_lead` allows for one failover within a site.
     leads.failover_lead = std::max(leads.failover_lead,
                                    child_lead + delays.reserved_time -
@@ -77,6 +80,34 @@ Duration estimate_child_freshness(const site::NodeContext& node, const Transacti
   return node.now.wall + time < check.info.deadline ? time : Duration();
 }
 
+/// The longest present round trip to a participant.
+Duration find_max_round_trip(const site::LeaderContext& context, const program::WriteSet& writes) {
+  Duration round_trip{};
+  for (const program::WriteSet::Part& part : writes.parts) {
+    if (part.shard != context.get_shard()) {
+      round_trip = std::max(round_trip, context.router.get_round_trip(part.shard));
+    }
+  }
+  return round_trip;
+}
+
+/// Whether `child` lacks the time for its check's reads and then its votes, a retransmission of
+/// each, and batching.
+bool has_short_deadline(const Transaction& child, Duration vote_time, WallTime control_point) {
+  return control_point - child.info.event_time < 5 * vote_time;
+}
+
+/// Whether a predicted `child` must neither preempt nor wait. In the top class, a second attempt
+/// that would be late is worse than the less critical work that a wrong guess aborts.
+bool should_yield(const site::LeaderContext& context, const Transaction& child,
+                  const program::WriteSet& writes) {
+  return child.is_predicted &&
+         !(context.node.policy.is_top(child.attempt.header.criticality) &&
+           has_short_deadline(child,
+                              find_max_round_trip(context, writes) + context.log.get_latency(),
+                              child.control_point));
+}
+
 /// Adds a planned commit to its rule's statistics, if `child` is a direct child of a rule's check.
 void record_child_timing(site::LeaderContext& context, const Transaction& child,
                          Duration needed_time, Duration vote_time, WallTime control_point) {
@@ -86,8 +117,7 @@ void record_child_timing(site::LeaderContext& context, const Transaction& child,
   site::RuleStatistics& statistics = context.node.rule_statistics[child.lineage.root_rule];
   const MonotonicTime now = context.node.now.monotonic;
   statistics.child_time.add_sample(needed_time + (2 * context.log.get_latency()), now);
-  // The check's reads and the votes, a retransmission of each, and batching.
-  if (control_point - child.info.event_time < 5 * vote_time) {
+  if (has_short_deadline(child, vote_time, control_point)) {
     statistics.predictor.record_short_deadline(child.ticket.criticality, now);
   }
 }
@@ -107,14 +137,9 @@ Timestamp choose_max_timestamp(const site::LeaderContext& context, const Transac
                                const program::WriteSet& writes, bool has_children) {
   // Above the lead of a new leader's timestamps, and below what a site accepts from a client.
   constexpr Duration kMaxTimestampLead = std::chrono::milliseconds(150);
-  Duration round_trip{};
-  for (const program::WriteSet::Part& part : writes.parts) {
-    if (part.shard != context.get_shard()) {
-      round_trip = std::max(round_trip, context.router.get_round_trip(part.shard));
-    }
-  }
   // Twice the time of its votes and a validation. Children need an unknown part of the rest.
-  const Duration needed_time = 4 * (round_trip + (2 * context.log.get_latency()));
+  const Duration needed_time =
+      4 * (find_max_round_trip(context, writes) + (2 * context.log.get_latency()));
   const bool prefers_validation = !has_children && transaction.info.criticality < kMaxCriticality &&
                                   context.node.now.wall + needed_time < transaction.control_point;
   return prefers_validation ? Timestamp{} : context.log.get_physical_timestamp(kMaxTimestampLead);
@@ -254,7 +279,7 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
        .remote_children = remote_children,
        .needs_validation = run != nullptr && !run->reads.empty(),
        .has_children = has_children,
-       .is_predicted = transaction.is_predicted,
+       .is_predicted = should_yield(context_, transaction, writes_),
        .fence_work = make_fence_work(context_, transaction, writes_, has_children)},
       witnesses, writes_);
   skipper_.watch_round(transaction);
@@ -302,7 +327,8 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
       estimate_timing(context_, min_round_trip, witnesses, relayed_round_trip);
 
   const bool is_top_class = context_.node.policy.is_top(attempt.header.criticality);
-  ControlLeads leads = estimate_control_leads(context_, effects.triggers, writes_, timing, delays);
+  ControlLeads leads = estimate_control_leads(context_, effects.triggers, writes_, timing, delays,
+                                              info.id.is_from_client());
   leads.attempt_lead = add_queueing_delay(context_, witnesses, leads.attempt_lead, is_top_class);
   leads.failover_lead = add_queueing_delay(context_, witnesses, leads.failover_lead, is_top_class);
   WallTime control_point =

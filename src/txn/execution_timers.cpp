@@ -28,8 +28,9 @@ void Execution::set_initial_control_point(Transaction& transaction) {
   }
   const Duration reserve = transaction.get_contingency_reserve();
   const WallTime deadline = transaction.info.deadline - reserve;
-  const Duration lead =
-      std::max(timing.control_lead, estimate_failover_lead(timing, delays) - reserve);
+  const Duration lead = std::max(
+      timing.control_lead,
+      estimate_failover_lead(timing, delays, transaction.info.id.is_from_client()) - reserve);
   set_control_point(
       transaction, deadline,
       lead + compute_fault_reserve(deadline - lead - transaction.info.event_time, delays));

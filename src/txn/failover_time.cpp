@@ -7,7 +7,27 @@ constexpr Duration kSyncTime = std::chrono::milliseconds(2);
 /// SiteRouter::get_failover_time() covers disk writes of up to this time.
 constexpr Duration kElectionWriteTime = std::chrono::milliseconds(4);
 
+Duration measure_successor_delay(const site::LeaderPort& port) {
+  const Duration max_round_trip = port.router.get_replica_round_trip(port.get_shard());
+  const std::size_t replica_count =
+      max_round_trip > Duration() ? port.node.get_own_topology().replica_locations.size() : 0;
+  Duration round_trip{};
+  for (std::size_t index = 0; index < replica_count; ++index) {
+    if (const auto replica = static_cast<ReplicaIndex>(index); replica != port.node.id.replica) {
+      const PeerId follower = to_peer_id(make_node_id(port.get_shard(), replica));
+      round_trip =
+          std::max(round_trip, port.node.network.get_round_trip(follower).value_or(max_round_trip));
+    }
+  }
+  return std::min(round_trip, max_round_trip) / 2;
+}
+
 }  // namespace
+
+ShardDelays::ShardDelays(const site::LeaderPort& port, ShardId home)
+    : successor_delay(measure_successor_delay(port)) {
+  add_shard(port, home);
+}
 
 void ShardDelays::add_shard(const site::LeaderPort& port, ShardId shard) {
   if (!port.node.topology.contains(shard)) {
@@ -20,7 +40,11 @@ void ShardDelays::add_shard(const site::LeaderPort& port, ShardId shard) {
     // An election writes the term and then the first entry, and each can wait for a running sync.
     const Duration extra_time =
         4 * std::max(port.log.get_disk_time() - kElectionWriteTime, Duration());
-    failover_time = std::max(failover_time, election_time + extra_time);
+    // `election_time` has half of `round_trip` for the last heartbeat.
+    const Duration saved_time = successor_delay > Duration()
+                                    ? std::max((round_trip / 2) - successor_delay, Duration())
+                                    : Duration();
+    failover_time = std::max(failover_time, election_time + extra_time - saved_time);
   }
   reserved_time = failover_time * port.node.options.reserved_failover_count;
   write_time = std::max(port.log.get_base_latency(),

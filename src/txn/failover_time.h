@@ -15,8 +15,11 @@ struct ShardDelays {
   Duration reserved_time{};
   /// A log write, also if the leader's nearest replicas have failed.
   Duration write_time{};
+  /// From home's leader to its farthest follower, one way; 0 unless home spans sites.
+  Duration successor_delay{};
 
-  ShardDelays(const site::LeaderPort& port, ShardId shard) { add_shard(port, shard); }
+  /// `home` is the shard of `port`.
+  ShardDelays(const site::LeaderPort& port, ShardId home);
   /// Ignores a `shard` that is not in the topology.
   void add_shard(const site::LeaderPort& port, ShardId shard);
   /// For a transaction whose client can answer by itself if a leader fails.

@@ -151,6 +151,18 @@ TEST_F(PredictionTest, ReadOfADurableRowDoesNotDeadlockThroughAnotherWriter) {
   EXPECT_LT(writer.get_latency(), 5 * kRoundTrip);
 }
 
+TEST_F(PredictionTest, ChildWithoutTimeForASecondAttemptPreemptsLessCriticalWork) {
+  define_check(kShedIfHigh);
+  define_rule("overload", "WHERE NEW.mw >= 1000",
+              "check_far_end(), criticality => 15, deadline => '38ms'");
+  const Submission block = begin_transaction(3, {1s});
+  run_statement(block, "SELECT load_kw FROM feeder WHERE site = 3 AND id = 0 FOR UPDATE");
+  fire_check(1000);
+  EXPECT_THAT(get_only_outcome("shed_pair").decision, is_committed());
+  expect_prediction_counts(1, 1);
+  EXPECT_THAT(commit_transaction(block), is_aborted(Reason::kConflict));
+}
+
 TEST_F(PredictionTest, RuleThatFindsNothingToDoStopsPredicting) {
   define_check(kShedIfHigh);
   for (int index = 0; index < 20; ++index) {

@@ -400,7 +400,9 @@ TEST_F(OneFailoverReserveTest, RefusesARequestForAMissingCatalogBeforeTheReserve
   run_for(60ms);
   const Submission call = submit_call(3, "shed", {3, 0, 1}, {150ms});
   EXPECT_THAT(wait_for_answer(call), ends_with(Status::kRefused, Reason::kDeadlineMissed));
-  EXPECT_LT(call.answer->completed_at, call.deadline - (4 * kRoundTrip));
+  // A failover, the successor's log write and its answer, less the grace.
+  constexpr Duration kReservedTime = 15ms + (7 * kRoundTrip / 2) + 8ms - kAnswerGrace;
+  EXPECT_LT(call.answer->completed_at, call.deadline - kReservedTime);
 }
 
 TEST_F(NoFailoverReserveTest, CommitsWithAShortDeadline) {

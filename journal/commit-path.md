@@ -1,0 +1,53 @@
+# The commit path under stalls and short deadlines
+
+Simulated figures are from `firmdb-simbench --imitate-servers --work-cost-us 4`, with a temporary dump of each action's stage times. Short runs have 2 to 4.5 s at the
+workload's peak, 14,000 sensors and 2,000 checks/s.
+
+## A link that has become slower
+
+`lossy_wan.toml` had one `outcome_unknown` in two of six real runs, 0.15 to 0.3 s after 12 ms were added to the round trips of its origin. The suspects were the
+hedge budget and the reserve at base delays. The whole workload did not fail in the simulator, because it needs a proposal within a few milliseconds of its control point.
+A sweep over deadlines does: with links that had become slower 80 ms earlier, `FiringSweepTest` had 218 unknown answers, and outcomes 22 ms after their deadlines.
+
+The base was the least sample of one to two seconds, so home planned its revocation with a round trip that was 12 ms too short. A queue and a longer route differ in
+their duration, so four heartbeats in succession now replace the base, unless a recurring stall explains them. The sweep then has no unknown answer. Planning at present
+delays would also have fixed it, but that is what cost 3 points under stalls (`stalls.md`). For the first 80 ms, the old base still applies.
+
+## What misses 30 ms
+
+**Wrong guess:** the length of the path. In the simulator, the p99.9 of direct actions was 28 ms and every miss of 23 in 10,713 had another cause. Its predicted child had met
+the lock of a background transaction, had yielded, and had started again after its check, 8 ms later. That happens to one action in 450.
+
+| Option | Verdict |
+|---|---|
+| The child waits until it is adopted | The adoption takes as long to arrive as a second prepare. |
+| It votes beside the lock, which is revoked at its commit | Meanwhile the holder's next statement could see the child's write at another site. |
+| Every predicted child preempts | That aborted an operator's block for nothing (`bugs/rules_wrong_prediction_aborts_operator.md`). |
+| **Only one of the top class that has no time for a second attempt** | Chosen: 99.785% became 100%. |
+
+## Three centers
+
+With replicas at three sites, the control point was 31 ms before the deadline, and votes take up to 19 ms after the reading. So 50 ms had 39% in the simulator.
+
+The proposal was witnesses in place of that reserve. They would add 11 ms to each commit, and release only the locks: a fired transaction's answer has a position in home's
+stream, so it would still wait for home's failover. I therefore measured what a failover really takes, with `FiringSweepTest`. These are the latest outcomes, in ms after the deadline, where 20 is allowed:
+
+| Reserve | Control lead | Leader dies | Leader cannot receive |
+|---|---|---|---|
+| Before | 31 | 6.9 | 13.7 |
+| The longer of two cases, and not their sum | 22.6 | 15.2 | 21.5 |
+| And a faster election after lost input | 22.6 | 15.2 | 14.2 |
+
+- **Two cases.** The formula had the decision's log write, the failover, and then the successor's log write. Without witnesses no fault needs all three. A leader that has sent the decision leaves its successor
+  nothing to write, and one that has not sent it failed before the control point.
+- **The real distance.** The last heartbeat and the answer travel between home and a follower, 2.3 ms, and were counted at half of the round trip between the followers, 3.6 ms.
+- **Lost input.** The followers ignored a leader's first report for a round trip, which between sites is longer than the timeout that it shortens. When I removed that, nothing changed:
+  the leader's last entries then outdated the pre-vote request. They now stop 2.5 ms sooner.
+- **Children.** A parent reserved a failover for each child. Only a handoff needs that, because any other late child is refused in the entry that creates it. Every check has children, so this alone would have kept the old control point.
+
+With 0.2 ms of jitter and 125,000 transactions/s at one site, the first formula left a client's answers 0 to 0.5 ms late. Clients give up 3 ms early, so their transactions now reserve that too.
+
+The short run of `three_centers.toml` went from 52% to 99.79% of the eligible top class. Two thirds of the misses are the 35 ms around the loss of the center, which weigh a third as much in the full workload.
+
+Not built: a successor that serves from its election, because the vote can prove that its whole log is committed. It would have to hold every abort until its first entry is committed, since the old leader's
+last entry can still win a later term. That saves 8 ms in one case and 3.5 in the other, so 3.5 ms in all.
