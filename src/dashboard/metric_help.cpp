@@ -20,6 +20,7 @@ constexpr auto kMetricHelp = std::to_array<MetricHelp>({
     {"firmdb_commit_slack_seconds", "Time from a commit decision to its deadline, by criticality"},
     {"firmdb_admission_level", "Criticality below which the leader refuses work"},
     {"firmdb_cpu_shortage_ratio", "From 0 to 1, as the leader waits longer for a CPU"},
+    {"firmdb_credits", "How many transactions below the top class may be in progress"},
     {"firmdb_queued_tasks", "Tasks in the leader's run queue"},
     {"firmdb_held_firings", "Firings that wait for admission"},
     {"firmdb_open_transactions", "Unfinished transactions that the leader coordinates"},

@@ -5,7 +5,10 @@
 
 namespace firmdb::sched {
 
-/// Work below this criticality is refused. 0 admits everything.
+/// A queue that is older than this holds a backlog, and not just a batch.
+inline constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(25);
+
+/// Work below this criticality is shed. At 0, none is.
 using AdmissionLevel = std::uint8_t;
 
 struct LoadPolicy {

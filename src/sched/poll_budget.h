@@ -14,8 +14,16 @@ class PollBudget {
   std::uint64_t begin_poll(MonotonicTime now, std::uint64_t work_count);
   /// With `has_ready_tasks`, the time until the next poll is CPU time.
   void end_poll(bool has_ready_tasks) { is_saturated_ = has_ready_tasks; }
+  /// The time of a unit of work while tasks are ready. It includes the thread's other work and its
+  /// waits for a CPU. Unlike a rate of completions, it is right before a burst and in a stall.
+  [[nodiscard]] std::chrono::nanoseconds get_work_cost() const;
 
  private:
+  void measure_cost(Duration interval, std::uint64_t work_count);
+
+  /// Exponentially decaying sums over the intervals after saturated polls.
+  double busy_time_us_ = 0;
+  double busy_work_count_ = 0;
   std::uint64_t work_limit_ = kMaxWorkCount;
   bool is_saturated_ = false;
   MonotonicTime last_poll_at_;

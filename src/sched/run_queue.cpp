@@ -3,18 +3,12 @@
 namespace firmdb::sched {
 namespace {
 
-/// The top class is refused only if its backlog is also this long, which a pause alone cannot
-/// cause.
-constexpr std::size_t kMaxTopBacklog = 512;
-/// The same at twice the delay: each new transaction may have many children.
-constexpr std::size_t kMaxOldTopBacklog = 32;
 constexpr std::size_t kBaseCapacity = 16'384;
 constexpr std::size_t kCapacityPerCriticality = 2'048;
 
 }  // namespace
 
-void RunQueue::push_task(Criticality criticality, WallTime deadline, MonotonicTime now, Task task,
-                         Progress progress) {
+void RunQueue::push_task(Criticality criticality, WallTime deadline, MonotonicTime now, Task task) {
   if (free_slots_.empty()) {
     free_slots_.push_back(static_cast<std::uint32_t>(tasks_.size()));
     tasks_.emplace_back();
@@ -26,9 +20,7 @@ void RunQueue::push_task(Criticality criticality, WallTime deadline, MonotonicTi
   top_criticality_.update_level(criticality, now);
   recent_criticality_.update_level(criticality, now);
 
-  const unsigned index = policy_ == SchedulingPolicy::kCriticality
-                             ? (2U * criticality) + static_cast<unsigned>(progress)
-                             : 0;
+  const unsigned index = policy_ == SchedulingPolicy::kCriticality ? criticality : 0;
   Level& level = levels_[index];
   if (level.entries.empty()) {
     level.waiting_since = now;
@@ -58,46 +50,27 @@ RunQueue::Task RunQueue::pop_task() {
 }
 
 void RunQueue::pause_last_level(MonotonicTime time) {
-  if (policy_ == SchedulingPolicy::kCriticality && last_level_ / 2 < get_top_criticality()) {
-    paused_level_ = last_level_ | 1U;
+  if (policy_ == SchedulingPolicy::kCriticality && last_level_ < get_top_criticality()) {
+    paused_level_ = last_level_;
     paused_until_ = time;
   }
 }
 
-Admission RunQueue::get_admission(Instant now, Duration stall_time) const {
-  const Criticality top = get_top_criticality();
-  AdmissionLevel min_level = 0;
-  for (auto end = static_cast<unsigned>(std::bit_width(occupied_levels_)); end > 0; --end) {
-    const Level& level = levels_[end - 1];
-    if (level.entries.empty()) {
-      continue;
-    }
-    const auto criticality = static_cast<Criticality>((end - 1) / 2);
-    const Duration time_left = WallTime(level.entries.front().order) - now.wall;
-    const Duration max_delay = policy_ == SchedulingPolicy::kCriticality && criticality < top
-                                   ? std::clamp(time_left, kMaxQueueDelay, 2 * kMaxQueueDelay)
-                                   : kMaxQueueDelay;
-    const Duration total_delay = now.monotonic - level.waiting_since;
-    if (total_delay <= max_delay + stall_time) {
-      continue;
-    }
-    // The backlog of a stall takes about as long again to drain. Less critical work would starve
-    // meanwhile, so only that is refused. The top class's own backlog drains at once.
-    const Duration delay = total_delay - (2 * stall_time);
-    if (delay <= max_delay) {
-      min_level = std::max<AdmissionLevel>(min_level, criticality < top ? criticality : 0);
-      continue;
-    }
-    if (policy_ != SchedulingPolicy::kCriticality) {
-      return {kMaxCriticality + 1, kMaxCriticality};
-    }
-    const bool can_refuse_top =
-        level.entries.size() > (delay > 2 * kMaxQueueDelay ? kMaxOldTopBacklog : kMaxTopBacklog);
-    return {std::max(min_level,
-                     std::min<AdmissionLevel>(criticality + 1, top + (can_refuse_top ? 1 : 0))),
-            std::max(min_level, std::min<AdmissionLevel>(end / 2, top))};
+std::size_t RunQueue::count_tasks(unsigned min_criticality) const {
+  std::size_t count = 0;
+  for (unsigned index = min_criticality; (occupied_levels_ >> index) != 0; ++index) {
+    count += levels_[index].entries.size();
   }
-  return {min_level, min_level};
+  return count;
+}
+
+AdmissionLevel RunQueue::get_overdue_level(MonotonicTime now, Duration max_delay) const {
+  auto end = static_cast<AdmissionLevel>(std::bit_width(occupied_levels_));
+  while (end > 0 &&
+         (levels_[end - 1].entries.empty() || now - levels_[end - 1].waiting_since <= max_delay)) {
+    --end;
+  }
+  return end;
 }
 
 bool RunQueue::has_capacity(Criticality criticality) const {

@@ -1,4 +1,4 @@
-// The tasks that wait for a shard's thread, ordered by criticality, progress and then deadline.
+// The tasks that wait for a shard's thread, ordered by criticality and then deadline.
 #pragma once
 
 #include <algorithm>
@@ -13,26 +13,13 @@
 
 namespace firmdb::sched {
 
-/// As in LoadPolicy.
-struct Admission {
-  AdmissionLevel level = 0;
-  AdmissionLevel remote_level = 0;
-};
-
-/// A transaction waits before it has cost anything, and then runs to its end.
-enum class Progress : std::uint8_t { kNew, kStarted };
-
-/// Below the top class, twice this is tolerated while the next task has more time left.
-inline constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(25);
-
 class RunQueue {
  public:
   using Task = std::function<void()>;
 
   explicit RunQueue(SchedulingPolicy policy) : policy_(policy) {}
 
-  void push_task(Criticality criticality, WallTime deadline, MonotonicTime now, Task task,
-                 Progress progress = Progress::kStarted);
+  void push_task(Criticality criticality, WallTime deadline, MonotonicTime now, Task task);
   /// Requires a non-empty queue.
   Task pop_task();
 
@@ -58,17 +45,15 @@ class RunQueue {
   /// True if the next task has the top criticality, or if the policy ignores criticalities.
   [[nodiscard]] bool is_next_task_top() const {
     return policy_ != SchedulingPolicy::kCriticality ||
-           (occupied_levels_ >> (2U * get_top_criticality())) != 0;
+           (occupied_levels_ >> get_top_criticality()) != 0;
   }
-  /// Counts the started work of the recent criticality.
   [[nodiscard]] std::size_t count_top_tasks() const {
-    return levels_[(2 * get_recent_criticality()) + 1].entries.size();
+    return count_tasks(get_recent_criticality());
   }
+  [[nodiscard]] std::size_t count_tasks(unsigned min_criticality) const;
 
-  /// One above the highest criticality whose tasks wait too long. It depends only on the present
-  /// queue, so it rises within a burst and falls as soon as the backlog is gone.
-  /// `stall_time` is the length of this process's recurring stalls.
-  [[nodiscard]] Admission get_admission(Instant now, Duration stall_time = {}) const;
+  /// One above the highest criticality whose tasks wait for over `max_delay`, or 0.
+  [[nodiscard]] AdmissionLevel get_overdue_level(MonotonicTime now, Duration max_delay) const;
   /// The bound on the queue's length, which is higher for more critical work.
   [[nodiscard]] bool has_capacity(Criticality criticality) const;
 
@@ -90,8 +75,8 @@ class RunQueue {
   SchedulingPolicy policy_;
   PeakLevel top_criticality_{std::chrono::minutes(1)};
   PeakLevel recent_criticality_{std::chrono::seconds(1)};
-  /// Indexed by 2 x criticality + progress.
-  std::array<Level, std::size_t{2} * (kMaxCriticality + 1)> levels_;
+  /// Indexed by criticality.
+  std::array<Level, kMaxCriticality + 1> levels_;
   /// Bit `i` is set if `levels_[i]` is not empty.
   std::uint32_t occupied_levels_ = 0;
   unsigned last_level_ = 0;

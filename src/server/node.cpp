@@ -121,7 +121,6 @@ class Node {
             .should_clear_rollback = settings.should_clear_rollback,
             .accepts_unverified_files = settings.accepts_unverified_files,
             .is_added_at_upgrade = settings.is_added_at_upgrade,
-            .shares_cpus = settings.shares_cpus,
             .boot_id = read_boot_id(),
             .extend_status = [this](protocol::StatusReply& status) {
               append_runtime_metrics(endpoint_, *log_store_, status.metrics);

@@ -279,15 +279,6 @@ void Leader::run_tasks() {
   }
 }
 
-void Leader::update_policy() {
-  const MonotonicTime now = context_.node.now.monotonic;
-  context_.node.policy = context_.load.update_policy(
-      now, {context_.queue.get_admission(context_.node.now, context_.node.recurring_stall_time),
-            context_.queue.get_top_criticality(), coordinator_.get_backlog().get_max_criticality(),
-            context_.router.get_max_admission_level(), context_.node.network.get_cpu_shortage(),
-            context_.queue.get_recent_criticality()});
-}
-
 void Leader::send_long_watermark() {
   constexpr Duration kInterval = std::chrono::seconds(1);
   if (context_.node.now.monotonic < long_watermark_at_) {
@@ -326,7 +317,7 @@ MonotonicTime Leader::poll() {
   handle_queued_messages();
   adopt_compiled_catalog();
   catalog_service_.update_role_version(catalog_);
-  update_policy();
+  coordinator_.get_admission().update_policy(poll_budget_.get_work_cost());
   const MonotonicTime heartbeat_at = send_heartbeats();
   handle_shard_events();
   arming_.poll();
@@ -368,7 +359,8 @@ void Leader::describe_load(protocol::StatusReply& status) const {
   add_gauge("firmdb_cpu_shortage_ratio", context_.node.network.get_cpu_shortage());
   add_gauge("firmdb_admission_level", context_.node.policy.admission_level);
   add_gauge("firmdb_queued_tasks", context_.queue.size());
-  add_gauge("firmdb_held_firings", coordinator_.get_backlog().size());
+  add_gauge("firmdb_held_firings", coordinator_.get_admission().count_waiting_firings());
+  add_gauge("firmdb_credits", coordinator_.get_admission().get_credit_limit());
   add_gauge("firmdb_open_transactions", coordinator_.get_transaction_count());
   add_gauge("firmdb_log_latency_seconds",
             std::chrono::duration<double>(context_.log.get_latency()).count());

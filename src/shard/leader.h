@@ -141,7 +141,6 @@ class Leader final : public state::StateObserver {
   void deliver_local_messages();
   [[nodiscard]] MonotonicTime get_next_task_time() const;
   void run_tasks();
-  void update_policy();
   /// Returns when to call it again.
   MonotonicTime send_heartbeats();
   /// For more open blocks than a heartbeat lists.

@@ -55,7 +55,6 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
       should_clear_rollback_(options.should_clear_rollback),
       accepts_unverified_files_(options.accepts_unverified_files),
       is_added_at_upgrade_(options.is_added_at_upgrade) {
-  node_.shares_cpus = options.shares_cpus;
   node_.boot_id = std::move(options.boot_id);
   attach_state();
 }

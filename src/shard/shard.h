@@ -26,8 +26,6 @@ struct ShardOptions {
   bool accepts_unverified_files = false;
   /// An empty site takes the incarnation that sites of data format 2 expect after their upgrade.
   bool is_added_at_upgrade = false;
-  /// The leaders of other sites compete for this node's CPUs.
-  bool shares_cpus = false;
   /// Equal for processes whose monotonic clocks have the same origin. Empty if it is unknown.
   std::string boot_id;
   /// If set, adds the runtime's metrics and warnings to each reply to GetStatus.

@@ -1,7 +1,7 @@
 // What a leader's services share. It and they are destroyed when the term ends.
 #pragma once
 
-#include "sched/load_controller.h"
+#include "sched/run_queue.h"
 #include "site/leader_port.h"
 #include "site/memory_limit.h"
 #include "state/shard_state.h"
@@ -12,7 +12,6 @@ struct LeaderContext : LeaderPort {
   state::ShardState& state;
   BackgroundExecutor& background;
   sched::RunQueue queue;
-  sched::LoadController load{node.shares_cpus};
   MemoryLimit memory_limit{node.options, node.id.site, state.rows};
   /// For encode_temporary().
   ByteWriter scratch;

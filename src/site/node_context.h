@@ -52,8 +52,6 @@ struct NodeContext {
   Duration replica_round_trip{};
   /// See replication::HealthMonitor::get_recurring_stall_time().
   Duration recurring_stall_time{};
-  /// See ShardOptions::shares_cpus.
-  bool shares_cpus = false;
   /// When this node last appended the first entry of a term.
   MonotonicTime elected_at;
   /// For a leader: no later catalog version that it has compiled changes a role.

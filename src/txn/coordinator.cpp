@@ -60,7 +60,6 @@ Transaction& Coordinator::add_transaction(TransactionInfo&& info) {
   restart_budget_.add_transaction();
   transaction.ticket = {std::min(transaction.info.criticality, kMaxCriticality),
                         transaction.info.depth == 0 && !transaction.info.id.is_from_client()};
-  context_.load.add_transaction(transaction.ticket);
   return transaction;
 }
 
@@ -92,6 +91,12 @@ void Coordinator::start_firing(const state::Firing& firing, const state::Demand&
   Transaction& transaction = add_firing(firing, firing.decode_info());
   transaction.merge_demand(demand);
   admission_.submit_transaction(transaction);
+}
+
+void Coordinator::start_admitted_firing(const state::Firing& firing, const state::Demand& demand) {
+  Transaction& transaction = add_firing(firing, firing.decode_info());
+  transaction.merge_demand(demand);
+  admission_.submit_transaction(transaction, false);
 }
 
 void Coordinator::end_firing(const state::Firing& firing, Status status, Error error) {
@@ -148,6 +153,7 @@ void Coordinator::restart_transaction(Transaction& transaction, Error error_if_d
 
 void Coordinator::release_attempt(Transaction& transaction) {
   FIRMDB_ASSERT(transaction.stage < Stage::kAwaitingParent);
+  admission_.cancel_wait(transaction);
   Attempt& attempt = transaction.attempt;
   if (attempt.header.id.has_slot()) {
     decider_.drop_attempt(std::exchange(attempt.header.id, {}));
@@ -320,7 +326,7 @@ void Coordinator::on_outcome_logged(const TransactionId& id, const state::Verdic
 }
 
 void Coordinator::discard_transaction(Transaction& transaction) {
-  context_.load.remove_transaction(transaction.ticket);
+  admission_.release_credits(transaction);
   transactions_.erase(transaction);
 }
 
@@ -350,7 +356,10 @@ void Coordinator::impose_demand(const TransactionId& id, const state::Demand& de
   for (std::size_t index = 0; attempt.run && index < attempt.run->early_children.size(); ++index) {
     impose_demand(attempt.run->early_children[index], demand);
   }
-  if (is_raised) {
+  if (is_raised && transaction->stage == Stage::kAwaitingCredit) {
+    admission_.cancel_wait(*transaction);
+    admission_.submit_transaction(*transaction, true);
+  } else if (is_raised) {
     execution_.raise_attempt(*transaction);
   }
 }

@@ -31,15 +31,17 @@ class Coordinator final : private DeciderListener {
   Execution& get_execution() { return execution_; }
   Decider& get_decider() { return decider_; }
   ResultCollector& get_results() { return results_; }
-  [[nodiscard]] const FiringBacklog& get_backlog() const { return admission_.get_backlog(); }
+  [[nodiscard]] const Admission& get_admission() const { return admission_; }
 
   /// Starts a firing that is logged, or whose record is appended.
   void start_firing(const state::Firing& firing, const state::Demand& demand = {});
+  /// The same without a wait for a credit.
+  void start_admitted_firing(const state::Firing& firing, const state::Demand& demand);
   /// Records the outcome of such a firing without running it.
   void end_firing(const state::Firing& firing, Status status, Error error);
   /// Runs `firing` with its effects discarded. `callback` is called once, unless the term ends.
   void start_probe(const state::Firing& firing, ProbeCallback callback);
-  /// Applies `demand` to a started or held firing and to the children that it starts.
+  /// Applies `demand` to a started or waiting firing and to the children that it starts.
   void impose_demand(const TransactionId& id, const state::Demand& demand);
   /// Returns false after aborting a transaction that is superseded.
   bool check_demand(Transaction& transaction);
@@ -139,7 +141,7 @@ class Coordinator final : private DeciderListener {
   /// That of the latest firing with one, for its siblings.
   std::shared_ptr<const state::EpisodeLink> recent_link_;
   sched::RestartBudget restart_budget_;
-  Decider decider_{context_, context_.state.home_blocks, context_.load, *this};
+  Decider decider_{context_, context_.state.home_blocks, *this};
   Admission admission_{context_, *this, execution_};
   Execution execution_;
   ResultCollector results_{context_, [this](const TransactionId& id, Decision decision) {

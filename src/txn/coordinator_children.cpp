@@ -65,13 +65,10 @@ void Coordinator::start_parallel_child(Transaction& parent, Transaction& child, 
   if (parent.demand.criticality > parent.info.criticality || parent.demand.is_superseded) {
     child.demand = parent.demand;
   }
-  // The parent may have been admitted only for the sake of a more critical child.
-  if (child.get_criticality() <
-      std::min(parent.info.criticality, context_.node.policy.admission_level)) {
-    refuse_transaction(child, {Reason::kOverload});
-  } else {
-    admission_.submit_transaction(child);
-  }
+  // Its children replace the credits that it has reserved for them. It may have been admitted only
+  // for the sake of a more critical one.
+  admission_.release_credits(parent);
+  admission_.submit_transaction(child, child.get_criticality() < parent.info.criticality);
 }
 
 // Invariant (P4): the contingency's records follow its primary's FinishRecord in the log.

@@ -5,7 +5,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include "sched/load_controller.h"
 #include "sched/timer_queue.h"
 #include "site/leader_port.h"
 #include "state/decided_blocks.h"
@@ -39,9 +38,8 @@ class Decider {
   using LoggedBlocks = state::StableMap<BlockId, state::HomeBlock>;
 
   /// The references must outlive the decider.
-  Decider(site::LeaderPort& port, LoggedBlocks& logged_blocks, sched::LoadController& load,
-          DeciderListener& listener)
-      : port_(port), logged_blocks_(logged_blocks), load_(load), listener_(listener) {}
+  Decider(site::LeaderPort& port, LoggedBlocks& logged_blocks, DeciderListener& listener)
+      : port_(port), logged_blocks_(logged_blocks), listener_(listener) {}
 
   /// Takes over the blocks of earlier terms, the most critical first. Call it once, first.
   void inherit_blocks();
@@ -147,7 +145,6 @@ class Decider {
 
   site::LeaderPort& port_;
   LoggedBlocks& logged_blocks_;
-  sched::LoadController& load_;
   DeciderListener& listener_;
   /// Until their ForgetRecord is applied.
   absl::btree_map<BlockId, std::unique_ptr<OpenBlock>> blocks_;

@@ -135,10 +135,6 @@ void Decider::handle_report(ShardId witness, const state::BallotRequest& report)
   if (other.accepted && other.accepted->commit) {
     if (const SlotMask accepted = timely_slots & block->get_slots(SlotStage::kProposed);
         accepted != 0) {
-      load_.add_delay_sample(get_time() -
-                                 block->slots[state::get_first_slot(accepted)].proposed_at -
-                                 port_.router.get_round_trip(witness),
-                             port_.router.get_stall_allowance(witness));
       accept_commit(*block, accepted);
       slots &= ~accepted;
     }

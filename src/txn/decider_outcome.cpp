@@ -118,9 +118,6 @@ void Decider::on_slots_chosen(const BlockId& id, SlotMask slots,
   if (is_late) {
     // The record of the outcome follows.
     port_.log.expedite_entry(block.get_earliest_deadline(slots));
-  } else if (block.header.witnesses.empty() && id.term == port_.term) {
-    load_.add_delay_sample(get_time() - block.slots[state::get_first_slot(slots)].proposed_at,
-                           port_.node.recurring_stall_time);
   }
   for (Participant& participant : block.participants) {
     participant.unacknowledged_slots |= slots & participant.prepare.slots;

@@ -176,7 +176,7 @@ void Execution::commit_effects(Transaction& transaction) {
     raise_criticality(effects, attempt.header.criticality);
   }
   if (transaction.ticket.is_rule_root && !transaction.probe) {
-    context_.load.add_fan_out_sample(effects.triggers.size());
+    admission_.record_fan_out(transaction, effects.triggers.size());
   }
   const program::ShardMap map{transaction.catalog.get(), context_.node.shard_counts};
   if (!effects.triggers.empty()) {

@@ -1,7 +1,7 @@
 // The state that a home leader keeps in memory for a transaction without a recorded outcome.
 #pragma once
 
-#include "sched/load_controller.h"
+#include "sched/credit_pool.h"
 #include "txn/catalog_cache.h"
 #include "txn/read_set.h"
 
@@ -12,6 +12,7 @@ using state::AttemptId;
 enum class Stage : std::uint8_t {
   /// Waits for a client request.
   kIdle,
+  kAwaitingCredit,
   kQueued,
   kAwaitingCatalog,
   /// Its run is on the background thread, or waits for it.
@@ -183,6 +184,14 @@ struct Probe {
   ProbeResult result;
 };
 
+/// What Admission knows about a transaction.
+struct Ticket {
+  /// Its own, without any demand.
+  Criticality criticality = 0;
+  bool is_rule_root = false;
+  sched::Credits credits;
+};
+
 struct Transaction {
   Stage stage = Stage::kIdle;
   ParentState parent_state = ParentState::kLogged;
@@ -192,7 +201,7 @@ struct Transaction {
   /// Its parent has not triggered it yet.
   bool is_predicted = false;
   TransactionInfo info;
-  sched::LoadController::Ticket ticket;
+  Ticket ticket;
   state::Lineage lineage;
   /// Siblings share an equal one.
   std::shared_ptr<const state::EpisodeLink> episode;

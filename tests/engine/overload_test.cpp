@@ -61,16 +61,20 @@ class QueueExpiryTest : public EngineTest {
   QueueExpiryTest() : EngineTest([](ClusterOptions& options) { options.replica_count = 1; }) {}
 };
 
-// The last call reaches its control point before it has waited for sched::kMaxQueueDelay.
+// The top class's backlog is already older than the wait that the last call can afford.
 TEST_F(QueueExpiryTest, ShedTransactionThatExpiresInTheQueueIsRefused) {
   faults.slow_cpus(cluster.list_replicas(0), 30us, 500ms);
   for (int count = 0; count < 400; ++count) {
     submit_call(0, "shed_pair", {0, -1}, {500ms, kMaxCriticality});
   }
-  run_for(15ms);
-  const Submission call = submit_call(0, "shed_pair", {0, -1}, {22ms, 1});
+  run_for(5ms);
+  const Submission call = submit_call(0, "shed_pair", {0, -1}, {60ms, 1});
+  run_for(10ms);
+  const Submission last_call = submit_call(0, "shed_pair", {0, -1}, {22ms, 1});
   EXPECT_THAT(wait_for_answer(call), ends_with(Status::kRefused, Reason::kOverload));
-  EXPECT_GT(call.get_latency(), 10ms);
+  EXPECT_GT(call.get_latency(), 30ms);
+  EXPECT_THAT(wait_for_answer(last_call), ends_with(Status::kRefused, Reason::kOverload));
+  EXPECT_LT(last_call.get_latency(), 3ms);
 }
 
 }  // namespace

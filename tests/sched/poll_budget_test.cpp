@@ -36,6 +36,20 @@ TEST_F(PollBudgetTest, IgnoresIdleTime) {
   EXPECT_EQ(run_polls(20, 3000us / PollBudget::kMaxWorkCount, false), PollBudget::kMaxWorkCount);
 }
 
+TEST_F(PollBudgetTest, MeasuresTheCostWhileSaturatedAndForgetsItWhileIdle) {
+  const auto initial_cost = budget.get_work_cost();
+  run_polls(200, 50us);
+  EXPECT_NEAR(budget.get_work_cost() / 1.0us, 50, 20);
+  run_polls(100, 10ms, false);
+  EXPECT_NEAR(budget.get_work_cost() / 1.0us, initial_cost / 1.0us, 0.1);
+}
+
+TEST_F(PollBudgetTest, OneStallBarelyChangesTheCost) {
+  const auto initial_cost = budget.get_work_cost();
+  run_polls(2, 1ms);
+  EXPECT_LT(budget.get_work_cost(), 2 * initial_cost);
+}
+
 TEST_F(PollBudgetTest, LongIdleTimeLimitsOnlyOnePoll) {
   run_polls(20, 1ms, false);
   EXPECT_EQ(run_polls(2, 1us), PollBudget::kMaxWorkCount);

@@ -47,47 +47,20 @@ TEST(RunQueue, PauseDoesNotDelayMoreCriticalTasks) {
   EXPECT_EQ(queue.get_ready_time(), MonotonicTime::min());
 }
 
-TEST(RunQueue, RefusesTheTopClassOnlyBehindALongAndOldBacklog) {
-  RunQueue queue = make_queue_with_top_class();
-  queue.push_task(4, {}, {}, [] {});
-  EXPECT_EQ(queue.get_admission({MonotonicTime(30ms)}).level, 5);
-  queue.push_task(kMaxCriticality, {}, {}, [] {});
-  EXPECT_EQ(queue.get_admission({MonotonicTime(30ms)}).level, kMaxCriticality);
-  for (int count = 0; count < 600; ++count) {
-    queue.push_task(kMaxCriticality, {}, {}, [] {});
-  }
-  EXPECT_EQ(queue.get_admission({MonotonicTime(10ms)}).level, 0);
-  EXPECT_EQ(queue.get_admission({MonotonicTime(30ms)}).level, kMaxCriticality + 1);
-}
-
-TEST(RunQueue, ToleratesALongerDelayWhileTheNextTaskHasMoreTimeLeft) {
-  RunQueue queue = make_queue_with_top_class();
-  const auto get_level_at = [&](Duration time) {
-    return queue.get_admission({MonotonicTime(time), WallTime(time)}).level;
-  };
-  queue.push_task(4, WallTime(10s), {}, [] {});
-  EXPECT_EQ(get_level_at(50ms), 0);
-  EXPECT_EQ(get_level_at(51ms), 5);
-  queue.push_task(4, WallTime(80ms), {}, [] {});
-  EXPECT_EQ(get_level_at(40ms), 0);
-  EXPECT_EQ(get_level_at(41ms), 5);
-  queue.push_task(kMaxCriticality, WallTime(10s), {}, [] {});
-  EXPECT_EQ(get_level_at(26ms), kMaxCriticality);
-}
-
-TEST(RunQueue, ToleratesARecurringStallAndThenRefusesLessCriticalWorkFirst) {
-  RunQueue queue = make_queue_with_top_class();
-  queue.push_task(4, {}, {}, [] {});
-  EXPECT_EQ(queue.get_admission({MonotonicTime(41ms)}, 16ms).level, 0);
-  EXPECT_EQ(queue.get_admission({MonotonicTime(42ms)}, 16ms).level, 4);
-  EXPECT_EQ(queue.get_admission({MonotonicTime(57ms)}, 16ms).level, 4);
-  EXPECT_EQ(queue.get_admission({MonotonicTime(58ms)}, 16ms).level, 5);
+TEST(RunQueue, CountsTasksAndFindsTheMostCriticalOverdueOne) {
+  RunQueue queue(SchedulingPolicy::kCriticality);
+  queue.push_task(4, {}, MonotonicTime(0ms), [] {});
+  queue.push_task(9, {}, MonotonicTime(10ms), [] {});
+  EXPECT_EQ(queue.count_tasks(4), 2);
+  EXPECT_EQ(queue.count_tasks(5), 1);
+  EXPECT_EQ(queue.get_overdue_level(MonotonicTime(25ms), 25ms), 0);
+  EXPECT_EQ(queue.get_overdue_level(MonotonicTime(26ms), 25ms), 5);
+  EXPECT_EQ(queue.get_overdue_level(MonotonicTime(36ms), 25ms), 10);
 }
 
 TEST(RunQueue, TheTopClassIsTheHighestOfTheLastMinute) {
   RunQueue queue(SchedulingPolicy::kCriticality);
   queue.push_task(12, {}, {}, [] {});
-  EXPECT_EQ(queue.get_admission({MonotonicTime(30ms)}).level, 12);
   queue.push_task(4, {}, MonotonicTime(59s), [] {});
   EXPECT_EQ(queue.get_top_criticality(), 12);
   queue.push_task(4, {}, MonotonicTime(60s), [] {});
@@ -103,27 +76,6 @@ TEST(RestartBudget, DeniesLessCriticalWorkFirstAndRefills) {
     budget.add_transaction();
   }
   EXPECT_TRUE(budget.try_restart(0, kMaxCriticality));
-}
-
-TEST(RunQueue, StartedWorkPrecedesNewWorkOfItsCriticalityOnly) {
-  RunQueue queue(SchedulingPolicy::kCriticality);
-  std::string order;
-  queue.push_task(3, WallTime(10ms), {}, [&] { order += 'a'; }, Progress::kNew);
-  queue.push_task(3, WallTime(90ms), {}, [&] { order += 'b'; }, Progress::kStarted);
-  queue.push_task(4, WallTime(99ms), {}, [&] { order += 'c'; }, Progress::kNew);
-  while (!queue.empty()) {
-    queue.pop_task()();
-  }
-  EXPECT_EQ(order, "cba");
-}
-
-TEST(RunQueue, OtherSitesShedACriticalityOnlyIfItsStartedWorkWaits) {
-  RunQueue queue = make_queue_with_top_class();
-  queue.push_task(4, {}, {}, [] {}, Progress::kNew);
-  EXPECT_EQ(queue.get_admission({MonotonicTime(30ms)}).level, 5);
-  EXPECT_EQ(queue.get_admission({MonotonicTime(30ms)}).remote_level, 4);
-  queue.push_task(4, {}, {}, [] {}, Progress::kStarted);
-  EXPECT_EQ(queue.get_admission({MonotonicTime(30ms)}).remote_level, 5);
 }
 
 TEST(PeakLevel, RisesAtOnceAndFallsAfterTheHoldTime) {

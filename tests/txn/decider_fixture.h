@@ -83,7 +83,7 @@ struct DeciderTest : site::TranscriptTest, DeciderListener {
   void replace_leader() {
     decider.reset();
     start_term();
-    decider.emplace(*port, state.home_blocks, load, *this);
+    decider.emplace(*port, state.home_blocks, *this);
     decider->inherit_blocks();
   }
 
@@ -131,8 +131,7 @@ struct DeciderTest : site::TranscriptTest, DeciderListener {
   BlockId block = make_id(1);
   std::deque<Transaction> owners;
   Lines events;
-  sched::LoadController load;
-  std::optional<Decider> decider{std::in_place, *port, state.home_blocks, load, *this};
+  std::optional<Decider> decider{std::in_place, *port, state.home_blocks, *this};
 };
 
 }  // namespace firmdb::txn

@@ -1,0 +1,63 @@
+#include "sched/credit_pool.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace firmdb::sched {
+namespace {
+
+/// A low estimate of a transaction's NodeContext::work_count, so that credits never idle a CPU.
+constexpr double kWorkPerTransaction = 12;
+/// A ready task shows that the thread is behind, whatever the estimate says.
+constexpr std::size_t kCreditsPerTask = 8;
+constexpr double kTopClassFactor = 2;
+/// The share of the lower classes' credits that a full CPU shortage removes.
+constexpr double kShortageFactor = 0.25;
+constexpr double kMinCreditCount = 32;
+
+}  // namespace
+
+void CreditPool::update_limits(MonotonicTime now, std::chrono::nanoseconds work_cost,
+                               double cpu_shortage) {
+  for (std::uint32_t count = 0; count < kLifetimeEpochs && now >= epoch_end_; ++count) {
+    epoch_end_ += kEpochLength;
+    const Counts returned = std::exchange(epoch_counts_[++epoch_ % kLifetimeEpochs], {});
+    std::ranges::transform(held_counts_, returned, held_counts_.begin(), std::minus());
+  }
+  if (now >= epoch_end_) {
+    epoch_end_ = now + kEpochLength;
+  }
+  const double count = std::max(
+      (kLifetimeEpochs * kEpochLength) / (kWorkPerTransaction * work_cost), kMinCreditCount);
+  top_limit_ = static_cast<std::size_t>(kTopClassFactor * count);
+  lower_limit_ = static_cast<std::size_t>(count * (1 - (kShortageFactor * cpu_shortage)));
+}
+
+Credits CreditPool::take_credits(Criticality criticality, std::size_t count) {
+  const Credits credits{
+      epoch_, static_cast<std::uint16_t>(std::min<std::size_t>(count, UINT16_MAX)), criticality};
+  held_counts_.at(criticality) += credits.count;
+  epoch_counts_[epoch_ % kLifetimeEpochs][criticality] += credits.count;
+  return credits;
+}
+
+void CreditPool::release_credits(Credits& credits) {
+  if (is_held(credits)) {
+    held_counts_[credits.criticality] -= credits.count;
+    epoch_counts_[credits.epoch % kLifetimeEpochs][credits.criticality] -= credits.count;
+  }
+  credits.count = 0;
+}
+
+bool CreditPool::has_free_credit(Criticality criticality, bool is_top,
+                                 std::size_t task_count) const {
+  return count_held_credits(criticality) + (kCreditsPerTask * task_count) <
+         (is_top ? top_limit_ : lower_limit_);
+}
+
+std::size_t CreditPool::count_held_credits(Criticality min_criticality) const {
+  return std::reduce(held_counts_.begin() + min_criticality, held_counts_.end());
+}
+
+}  // namespace firmdb::sched

@@ -1,0 +1,54 @@
+#include "sched/credit_pool.h"
+
+#include <gtest/gtest.h>
+
+namespace firmdb::sched {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct CreditPoolTest : testing::Test {
+  CreditPoolTest() { pool.update_limits(MonotonicTime(1s), 4us, 0); }
+
+  std::size_t compute_limit(std::chrono::nanoseconds work_cost, double cpu_shortage) {
+    pool.update_limits(MonotonicTime(1s), work_cost, cpu_shortage);
+    return pool.get_limit();
+  }
+
+  CreditPool pool;
+};
+
+TEST_F(CreditPoolTest, LimitFollowsTheCostAndTheCpuShortageDownToAFloor) {
+  const std::size_t limit = compute_limit(4us, 0);
+  EXPECT_EQ(compute_limit(8us, 0), limit / 2);
+  EXPECT_LT(compute_limit(4us, 1), limit);
+  EXPECT_GT(compute_limit(1s, 1), 0);
+}
+
+TEST_F(CreditPoolTest, LessCriticalWorkTakesNoCreditFromMoreCriticalWork) {
+  Credits credits = pool.take_credits(5, pool.get_limit());
+  EXPECT_FALSE(pool.has_free_credit(4, false, 0));
+  EXPECT_FALSE(pool.has_free_credit(5, false, 0));
+  EXPECT_TRUE(pool.has_free_credit(5, true, 0));
+  EXPECT_TRUE(pool.has_free_credit(6, false, 0));
+  pool.release_credits(credits);
+  EXPECT_TRUE(pool.has_free_credit(4, false, 0));
+}
+
+TEST_F(CreditPoolTest, ReadyTasksHoldCredits) {
+  EXPECT_FALSE(pool.has_free_credit(kMaxCriticality, true, pool.get_limit()));
+}
+
+TEST_F(CreditPoolTest, CreditsOfAWaitingTransactionReturnOnce) {
+  Credits credits = pool.take_credits(5, 7);
+  pool.update_limits(MonotonicTime(1s + 27ms), 4us, 0);
+  EXPECT_EQ(pool.count_held_credits(0), 7);
+  pool.update_limits(MonotonicTime(1s + 32ms), 4us, 0);
+  EXPECT_EQ(pool.count_held_credits(0), 0);
+  pool.take_credits(5, 3);
+  pool.release_credits(credits);
+  EXPECT_EQ(pool.count_held_credits(0), 3);
+}
+
+}  // namespace
+}  // namespace firmdb::sched
