@@ -2,10 +2,15 @@
 
 #include <absl/algorithm/container.h>
 
+#include <ranges>
 #include <thread>
 
+#include "bench/record/parallel.h"
 #include "bench/schema/rows.h"
+#include "client/definitions.h"
 #include "firmdb/blocking.h"
+#include "program/shard_map.h"
+#include "sql/compiler.h"
 
 namespace firmdb::bench {
 namespace {
@@ -58,8 +63,8 @@ std::string make_insert_statement(std::string_view table, std::size_t row_count,
 }
 
 /// The statement is idempotent, so it is repeated whatever became of an earlier attempt.
-void insert_rows(Client& client, std::string_view table, std::span<const Row> rows,
-                 const std::function<void()>& check_abort) {
+void insert_rows(Client& client, ShardIndex shard_index, std::string_view table,
+                 std::span<const Row> rows, const std::function<void()>& check_abort) {
   constexpr int kMaxAttemptCount = 20;
   const std::string statement = make_insert_statement(table, rows.size(), rows.front().size());
   Row parameters;
@@ -68,7 +73,9 @@ void insert_rows(Client& client, std::string_view table, std::span<const Row> ro
   }
   for (int attempt_count = 1;; ++attempt_count) {
     check_abort();
-    const Decision decision = BlockingClient(client).execute_sql(statement, parameters).decision;
+    const Decision decision = BlockingClient(client)
+                                  .execute_sql(statement, parameters, {.home_shard = shard_index})
+                                  .decision;
     if (decision.status == Status::kCommitted) {
       return;
     }
@@ -79,6 +86,29 @@ void insert_rows(Client& client, std::string_view table, std::span<const Row> ro
     }
     std::this_thread::sleep_for(kRetryInterval);
   }
+}
+
+/// Returns the rows of each shard of the client's home site, so that each insert stays on one.
+std::vector<std::vector<TableRows>> split_by_shard(Client& client, std::vector<TableRows> tables) {
+  std::vector<std::vector<TableRows>> shards(client.get_shard_count(client.get_home_site()));
+  CatalogSnapshot snapshot =
+      get_or_throw(BlockingClient(client).fetch_catalog(), "fetching the catalog");
+  std::erase_if(snapshot.definitions, [](const CatalogDefinition& definition) {
+    return definition.kind != Kind::kTable;
+  });
+  const auto catalog = get_or_throw(
+      sql::compile_catalog(client::to_catalog_source(std::move(snapshot))), "compiling the tables");
+  for (auto& [name, rows] : tables) {
+    for (std::vector<TableRows>& shard : shards) {
+      shard.push_back({name});
+    }
+    const program::Table* const table = catalog->find_table(name);
+    for (Row& row : rows) {
+      const ShardIndex index = program::find_row_shard(*table, row, shards.size());
+      shards[index].back().rows.push_back(std::move(row));
+    }
+  }
+  return shards;
 }
 
 }  // namespace
@@ -109,17 +139,26 @@ void wait_for_schema(Client& client, std::int64_t run_id, WallTime deadline,
   }
 }
 
-void load_site_rows(Client& client, const Trace& trace, const std::function<void()>& check_abort) {
+void load_site_rows(Client& client, const Trace& trace, bool uses_threads,
+                    const std::function<void()>& check_abort) {
   constexpr std::size_t kMaxBatchRows = 128;
   constexpr std::size_t kMaxBatchPayloadBytes = std::size_t{256} << 10U;
   const std::size_t batch_rows =
       std::min(kMaxBatchRows, kMaxBatchPayloadBytes / (trace.workload.actions.value_bytes + 1));
-  for (const auto& [table, rows] : make_initial_rows(trace, client.get_home_site())) {
-    for (std::size_t first = 0; first < rows.size(); first += batch_rows) {
-      insert_rows(client, table,
-                  std::span(rows).subspan(first, std::min(batch_rows, rows.size() - first)),
-                  check_abort);
+  const auto shards = split_by_shard(client, make_initial_rows(trace, client.get_home_site()));
+  const auto load_shard = [&](std::size_t index) {
+    for (const auto& [table, rows] : shards[index]) {
+      for (std::size_t first = 0; first < rows.size(); first += batch_rows) {
+        insert_rows(client, static_cast<ShardIndex>(index), table,
+                    std::span(rows).subspan(first, std::min(batch_rows, rows.size() - first)),
+                    check_abort);
+      }
     }
+  };
+  if (uses_threads) {
+    run_concurrently(shards.size(), load_shard);
+  } else {
+    std::ranges::for_each(std::views::iota(std::size_t{0}, shards.size()), load_shard);
   }
 }
 

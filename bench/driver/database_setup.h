@@ -29,7 +29,9 @@ void wait_for_schema(Client& client, std::int64_t run_id, WallTime deadline,
                      const std::function<void()>& check_abort);
 
 /// Inserts the keys and plans of the client's home site.
-void load_site_rows(Client& client, const Trace& trace, const std::function<void()>& check_abort);
+/// With `uses_threads`, which a simulated client forbids, the shards are loaded concurrently.
+void load_site_rows(Client& client, const Trace& trace, bool uses_threads,
+                    const std::function<void()>& check_abort);
 /// Reads the key table of `site` at one timestamp. `epoch` is the end of warm-up.
 std::vector<KeyState> scan_keys(Client& client, const Trace& trace, SiteId site, WallTime epoch);
 

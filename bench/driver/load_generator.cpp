@@ -17,11 +17,16 @@ constexpr std::size_t kPreparationStepSize = 128;
 
 }  // namespace
 
-LoadGenerator::LoadGenerator(SiteContext& context, FeedCursor feed)
+LoadGenerator::LoadGenerator(SiteContext& context, FeedCursor feed, bool runs_transactions)
     : context_(context),
       trace_(context.trace),
       end_(get_feed_end(trace_)),
-      feed_(trace_, std::move(feed), context.clock.get_epoch()) {}
+      feed_(trace_, std::move(feed), context.clock.get_epoch()) {
+  if (!runs_transactions) {
+    next_check_ = static_cast<std::uint32_t>(trace_.sites[context.site].check_times.size());
+    next_background_ = static_cast<std::uint32_t>(trace_.background.size());
+  }
+}
 
 void LoadGenerator::start_load() {
   feed_.prepare_readings(kPreparationLead - trace_.workload.warmup,

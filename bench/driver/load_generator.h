@@ -11,7 +11,8 @@ namespace firmdb::bench {
 /// Used only on the context's I/O thread. It must outlive the context's client.
 class LoadGenerator {
  public:
-  LoadGenerator(SiteContext& context, FeedCursor feed);
+  /// Without `runs_transactions`, it only publishes `feed`.
+  LoadGenerator(SiteContext& context, FeedCursor feed, bool runs_transactions = true);
 
   /// Schedules the whole load, from the start of warm-up to the end of the feed.
   void start_load();

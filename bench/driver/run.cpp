@@ -12,6 +12,7 @@
 #include "bench/driver/node_monitor.h"
 #include "bench/driver/site_driver.h"
 #include "bench/record/parallel.h"
+#include "bench/schema/rows.h"
 #include "net/clocks.h"
 #include "server/process_tuning.h"
 
@@ -32,6 +33,19 @@ constexpr std::array kProgressCounters{
     &SiteProgress::failed_check_count, &SiteProgress::committed_action_count,
     &SiteProgress::failed_action_count};
 
+/// Returns no feed for a site with one shard, whose single thread also publishes.
+std::vector<FeedCursor> split_feed(const Trace& trace, SiteId site) {
+  constexpr unsigned kFeedCount = 2;
+  std::vector<FeedCursor> feeds;
+  for (unsigned part = 0; part < kFeedCount && trace.workload.cluster.get_shard_count(site) > 1;
+       ++part) {
+    feeds.emplace_back(trace, site, [&](SensorIndex sensor) {
+      return find_sensor_shard(trace, sensor) % kFeedCount == part;
+    });
+  }
+  return feeds;
+}
+
 class Runner {
  public:
   Runner(const Trace& trace, const RunOptions& options, std::ostream& log)
@@ -48,15 +62,20 @@ class Runner {
     // Both take longer than kStartDelay for a long trace.
     RunRecord records(sites.size());
     std::vector<std::optional<FeedCursor>> feeds(sites.size());
+    std::vector<ExtraConnections> extras(sites.size());
     run_in_parallel(sites.size(), [&](std::size_t index) {
       records[index] = allocate_record(trace_, sites[index]);
-      feeds[index].emplace(trace_, sites[index]);
+      extras[index].feeds = split_feed(trace_, sites[index]);
+      feeds[index].emplace(trace_, sites[index],
+                           [&](SensorIndex) { return extras[index].feeds.empty(); });
     });
     if (options_.cluster_file.empty()) {
       start_cluster();
     }
     std::vector<SiteConnection> connections = connect_sites(sites);
-    std::vector<std::vector<SiteConnection>> stream_connections = connect_streams(sites);
+    for (std::size_t index = 0; index < sites.size(); ++index) {
+      add_connections(sites[index], extras[index]);
+    }
     load_database(connections);
     if (options_.start_time && net::read_wall_clock() + kStartDelay > *options_.start_time) {
       throw std::runtime_error(fmt::format(
@@ -69,7 +88,7 @@ class Runner {
     run_concurrently(drivers_.size(), [&](std::size_t index) {
       drivers_[index] = std::make_unique<SiteDriver>(
           trace_, clock, std::move(connections[index]), std::move(records[index]),
-          std::move(*feeds[index]), std::move(stream_connections[index]));
+          std::move(*feeds[index]), std::move(extras[index]));
       drivers_[index]->follow_streams();
     });
     // An action changes rows at other sites, so every stream must be live before any load starts.
@@ -113,10 +132,7 @@ class Runner {
     std::vector<std::shared_ptr<IoThread>> threads(std::min<std::size_t>(
         sites.size(),
         options_.thread_count > 0 ? options_.thread_count : cpus_.generator_thread_count));
-    absl::c_generate(threads, IoThread::create);
-    for (const auto& thread : threads) {
-      thread->schedule_task({}, [] { server::prefault_heap(kPrefaultedHeapBytes); });
-    }
+    absl::c_generate(threads, create_thread);
     std::vector<SiteConnection> connections(sites.size());
     run_concurrently(sites.size(), [&](std::size_t index) {
       connections[index] = connect_site(sites[index], threads[index % threads.size()]);
@@ -124,16 +140,17 @@ class Runner {
     return connections;
   }
 
-  /// The streams of a site with several shards are more than its load's thread could also record.
-  std::vector<std::vector<SiteConnection>> connect_streams(const std::vector<SiteId>& sites) {
+  void add_connections(SiteId site, ExtraConnections& extra) {
     const ScopedAffinity affinity(cpus_.generator_cpus);
-    std::vector<std::vector<SiteConnection>> connections(sites.size());
-    for (std::size_t index = 0; index < sites.size(); ++index) {
-      connections[index].resize(workload_.cluster.get_shard_count(sites[index]) > 1 ? 2 : 0);
-      absl::c_generate(connections[index],
-                       [&] { return connect_site(sites[index], IoThread::create()); });
-    }
-    return connections;
+    extra.connections.resize(
+        extra.feeds.empty() ? 0 : ExtraConnections::kStreamCount + extra.feeds.size());
+    absl::c_generate(extra.connections, [&] { return connect_site(site, create_thread()); });
+  }
+
+  static std::shared_ptr<IoThread> create_thread() {
+    std::shared_ptr<IoThread> thread = IoThread::create();
+    thread->schedule_task({}, [] { server::prefault_heap(kPrefaultedHeapBytes); });
+    return thread;
   }
 
   SiteConnection connect_site(SiteId site, const std::shared_ptr<IoThread>& thread) {
@@ -158,7 +175,7 @@ class Runner {
     const auto check_abort = [this] { check_interrupt(options_.is_interrupted); };
     run_concurrently(connections.size(), [&](std::size_t index) {
       wait_for_schema(*connections[index].client, run_id, start_time, check_abort);
-      load_site_rows(*connections[index].client, trace_, check_abort);
+      load_site_rows(*connections[index].client, trace_, true, check_abort);
     });
   }
 

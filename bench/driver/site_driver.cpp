@@ -68,6 +68,17 @@ void add_stream_records(SiteRecord& record, SiteRecord outcomes, SiteRecord chan
   record.missed_record_count = outcomes.missed_record_count + changes.missed_record_count;
 }
 
+void add_feed_record(SiteRecord& record, const SiteRecord& feed) {
+  record.published_count += feed.published_count;
+  record.unacknowledged_count += feed.unacknowledged_count;
+  record.ingest_gaps.insert(record.ingest_gaps.end(), feed.ingest_gaps.begin(),
+                            feed.ingest_gaps.end());
+  std::ranges::sort(record.ingest_gaps, {}, &Interval::begin);
+  std::vector<std::uint64_t>& counts = record.send_lag_counts;
+  counts.resize(std::max(counts.size(), feed.send_lag_counts.size()));
+  std::ranges::transform(feed.send_lag_counts, counts, counts.begin(), std::plus());
+}
+
 }  // namespace
 
 Duration get_quiet_time(const Trace& trace) {
@@ -89,10 +100,9 @@ Duration get_quiet_time(const Trace& trace) {
 }
 
 SiteDriver::SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection connection,
-                       SiteRecord record, FeedCursor feed,
-                       std::vector<SiteConnection> stream_connections)
+                       SiteRecord record, FeedCursor feed, ExtraConnections extra)
     : connection_(std::move(connection)),
-      stream_connections_(std::move(stream_connections)),
+      extra_connections_(std::move(extra.connections)),
       context_{trace,
                clock,
                connection_.client->get_home_site(),
@@ -100,10 +110,14 @@ SiteDriver::SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection
                *connection_.io_thread,
                std::move(record)},
       load_(context_, std::move(feed)) {
-  for (const SiteConnection& stream : stream_connections_) {
-    stream_contexts_.emplace_back(trace, clock, context_.site, *stream.client, *stream.io_thread);
+  for (const SiteConnection& each : extra_connections_) {
+    extra_contexts_.emplace_back(trace, clock, context_.site, *each.client, *each.io_thread);
   }
-  if (!stream_contexts_.empty()) {
+  for (std::size_t index = 0; index < extra.feeds.size(); ++index) {
+    extra_loads_.emplace_back(extra_contexts_[ExtraConnections::kStreamCount + index],
+                              std::move(extra.feeds[index]), false);
+  }
+  if (!extra_contexts_.empty()) {
     SiteRecord& outcomes = get_outcome_context().record;
     outcomes.firing_checks.swap(context_.record.firing_checks);
     outcomes.actions.swap(context_.record.actions);
@@ -115,19 +129,27 @@ SiteDriver::SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection
 SiteDriver::~SiteDriver() {
   run_on_io_thread(context_, [this] { context_.cancel_tasks(); });
   connection_.client.reset();
-  for (SiteConnection& stream : stream_connections_) {
-    stream.client.reset();
+  for (std::size_t index = 0; index < extra_contexts_.size(); ++index) {
+    run_on_io_thread(extra_contexts_[index], [&] { extra_contexts_[index].cancel_tasks(); });
+    extra_connections_[index].client.reset();
   }
 }
 
 std::uint64_t SiteDriver::get_progress(std::atomic<std::uint64_t> SiteProgress::* counter) const {
-  return context_.progress.*counter +
-         (stream_contexts_.empty() ? 0 : (stream_contexts_.front().progress.*counter).load());
+  std::uint64_t count = context_.progress.*counter;
+  for (const SiteContext& context : extra_contexts_) {
+    count += context.progress.*counter;
+  }
+  return count;
 }
 
 void SiteDriver::follow_streams() { start_recording(get_outcome_context(), get_change_context()); }
 
 void SiteDriver::start_run(const ProbePlan& plan) {
+  for (std::size_t index = 0; index < extra_loads_.size(); ++index) {
+    run_on_io_thread(extra_contexts_[ExtraConnections::kStreamCount + index],
+                     [&] { extra_loads_[index].start_load(); });
+  }
   run_on_io_thread(context_, [&] {
     load_.start_load();
     for (const PlannedAudit& audit : plan.audits) {
@@ -157,9 +179,13 @@ SiteRecord SiteDriver::finish_run() {
   std::vector<KeyState> final_rows =
       scan_keys(context_.client, context_.trace, context_.site, context_.clock.get_epoch());
   SiteRecord record = take_record(context_);
-  if (!stream_contexts_.empty()) {
+  if (!extra_contexts_.empty()) {
     add_stream_records(record, take_record(get_outcome_context()),
                        take_record(get_change_context()));
+  }
+  for (std::size_t index = ExtraConnections::kStreamCount; index < extra_contexts_.size();
+       ++index) {
+    add_feed_record(record, take_record(extra_contexts_[index]));
   }
   record.final_rows = std::move(final_rows);
   return record;

@@ -14,18 +14,24 @@ struct SiteConnection {
   std::unique_ptr<Client> client;
 };
 
+/// For a site whose streams and feed are too much for one thread.
+struct ExtraConnections {
+  static constexpr std::size_t kStreamCount = 2;
+
+  /// Empty, or those of the outcomes, of the changes, and of each of `feeds`.
+  std::vector<SiteConnection> connections;
+  std::vector<FeedCursor> feeds;
+};
+
 /// The time at which the last deadline has passed and the last fault has ended.
 Duration get_quiet_time(const Trace& trace);
 
 /// Its methods block, must not be called on the I/O thread, and throw std::runtime_error.
 class SiteDriver {
  public:
-  /// `trace` must outlive the driver. `record` comes from allocate_record(). `stream_connections`
-  /// is empty, or has one for the outcomes and one for the changes, which then do not delay the
-  /// load.
+  /// `trace` must outlive the driver. `record` comes from allocate_record().
   SiteDriver(const Trace& trace, const RunClock& clock, SiteConnection connection,
-             SiteRecord record, FeedCursor feed,
-             std::vector<SiteConnection> stream_connections = {});
+             SiteRecord record, FeedCursor feed, ExtraConnections extra = {});
   SiteDriver(const SiteDriver&) = delete;
   SiteDriver& operator=(const SiteDriver&) = delete;
   ~SiteDriver();
@@ -44,10 +50,10 @@ class SiteDriver {
 
  private:
   SiteContext& get_outcome_context() {
-    return stream_contexts_.empty() ? context_ : stream_contexts_.front();
+    return extra_contexts_.empty() ? context_ : extra_contexts_[0];
   }
   SiteContext& get_change_context() {
-    return stream_contexts_.empty() ? context_ : stream_contexts_.back();
+    return extra_contexts_.empty() ? context_ : extra_contexts_[1];
   }
   /// Thread-safe. `callback` receives the answer after it is recorded.
   void submit_probe(ProbeRecord probe, Callback<AnswerRecord> callback,
@@ -62,11 +68,13 @@ class SiteDriver {
   void drain_streams();
 
   SiteConnection connection_;
-  std::vector<SiteConnection> stream_connections_;
+  std::vector<SiteConnection> extra_connections_;
   SiteContext context_;
-  /// One for each of `stream_connections_`.
-  std::deque<SiteContext> stream_contexts_;
+  /// One for each of `extra_connections_`.
+  std::deque<SiteContext> extra_contexts_;
   LoadGenerator load_;
+  /// Those of the last `extra_contexts_`.
+  std::deque<LoadGenerator> extra_loads_;
 };
 
 }  // namespace firmdb::bench

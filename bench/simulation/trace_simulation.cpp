@@ -64,7 +64,7 @@ TraceSimulation::TraceSimulation(const Trace& trace, const SimulationOptions& op
   thread_->sleep_until(thread_->get_steady_time() + kStartupTime);
   install_schema(*connections_.front().client, trace.workload, options.schema, 0);
   for (const SiteConnection& connection : connections_) {
-    load_site_rows(*connection.client, trace, [] {});
+    load_site_rows(*connection.client, trace, false, [] {});
   }
   epoch_ = cluster_.get_time() + kSubscriptionTimePerSite * cluster_.get_site_count() +
            trace.workload.warmup;

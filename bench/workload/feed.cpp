@@ -89,29 +89,46 @@ void list_deliveries(const Trace& trace, SensorIndex sensor, Duration begin, Dur
   }
 }
 
-FeedCursor::FeedCursor(const Trace& trace, SiteId site) : trace_(trace), end_(get_feed_end(trace)) {
+FeedCursor::FeedCursor(const Trace& trace, SiteId site,
+                       const std::function<bool(SensorIndex)>& is_included)
+    : trace_(trace), end_(get_feed_end(trace)), cycles_(trace.workload.sensors.size()) {
   for (std::uint32_t offset = 0; offset < trace.sites[site].sensor_count; ++offset) {
     const SensorIndex sensor = trace.sites[site].first_sensor + offset;
-    samples_.push({get_sample_time(trace, sensor, 0), sensor, 0});
+    if (is_included && !is_included(sensor)) {
+      continue;
+    }
+    cycles_[trace.sensors[sensor].group].sensors.push_back(sensor);
     for (const EventIndex event : trace.sensors[sensor].events) {
       event_starts_.push_back(make_event_start(trace, trace.events[event]));
       event_ends_.push_back(make_delivery(trace, sensor, trace.events[event].cleared_at));
     }
+  }
+  std::erase_if(cycles_, [](const SampleCycle& cycle) { return cycle.sensors.empty(); });
+  for (SampleCycle& cycle : cycles_) {
+    std::ranges::stable_sort(cycle.sensors, {},
+                             [&](SensorIndex sensor) { return trace.sensors[sensor].phase; });
+    cycle.sampled_at = get_sample_time(trace, cycle.sensors.front(), 0);
   }
   std::ranges::sort(event_starts_, std::greater{});
   std::ranges::sort(event_ends_, std::greater{});
 }
 
 bool FeedCursor::generate_sample(Duration time) {
-  const NextSample sample = samples_.top();
-  if (sample.sampled_at > time || sample.sampled_at >= end_) {
+  constexpr std::size_t kPrefetchDistance = 8;
+  const auto cycle = std::ranges::min_element(cycles_, {}, &SampleCycle::sampled_at);
+  if (cycle == cycles_.end() || cycle->sampled_at > time || cycle->sampled_at >= end_) {
     return false;
   }
-  samples_.pop();
-  samples_.push({get_sample_time(trace_, sample.sensor, sample.number + 1), sample.sensor,
-                 sample.number + 1});
-  for_each_copy(trace_, sample.sensor, sample.sampled_at,
+  const std::vector<SensorIndex>& sensors = cycle->sensors;
+  for_each_copy(trace_, sensors[cycle->index], cycle->sampled_at,
                 [&](const Delivery& delivery) { in_transit_.push(delivery); });
+  if (++cycle->index == sensors.size()) {
+    cycle->index = 0;
+    ++cycle->number;
+  }
+  __builtin_prefetch(
+      &trace_.sensors[sensors[std::min(cycle->index + kPrefetchDistance, sensors.size() - 1)]]);
+  cycle->sampled_at = get_sample_time(trace_, sensors[cycle->index], cycle->number);
   return true;
 }
 

@@ -1,6 +1,7 @@
 // The sensor feed of a trace. Samples are recomputed from the seed, so the feed takes no memory.
 #pragma once
 
+#include <functional>
 #include <queue>
 #include <vector>
 
@@ -31,7 +32,9 @@ void list_deliveries(const Trace& trace, SensorIndex sensor, Duration begin, Dur
 /// Iterates over one site's deliveries in time order. Not thread-safe; `trace` must outlive it.
 class FeedCursor {
  public:
-  FeedCursor(const Trace& trace, SiteId site);
+  /// Unless `is_included` is empty, it selects among the sensors of `site`.
+  FeedCursor(const Trace& trace, SiteId site,
+             const std::function<bool(SensorIndex)>& is_included = nullptr);
 
   /// Does one step of the work of take_deliveries(`time`) in advance. Returns false if every sample
   /// up to `time` is already generated.
@@ -42,20 +45,22 @@ class FeedCursor {
   [[nodiscard]] Duration get_next_event_time() const;
 
  private:
-  /// The next periodic sample of a sensor.
-  struct NextSample {
-    Duration sampled_at{};
-    SensorIndex sensor = 0;
+  /// The sensors of a group share a period, so their samples repeat in one order.
+  struct SampleCycle {
+    /// Ordered by phase.
+    std::vector<SensorIndex> sensors;
+    /// The next sample: its sensor's index in `sensors`, its number and its time.
+    std::size_t index = 0;
     std::int64_t number = 0;
-
-    auto operator<=>(const NextSample&) const = default;
+    Duration sampled_at{};
   };
   template <typename T>
   using MinHeap = std::priority_queue<T, std::vector<T>, std::greater<>>;
 
   const Trace& trace_;
   Duration end_;
-  MinHeap<NextSample> samples_;
+  /// One for each group with a sensor.
+  std::vector<SampleCycle> cycles_;
   MinHeap<Delivery> in_transit_;
   /// The extra readings of all events, latest first.
   std::vector<Delivery> event_starts_;
