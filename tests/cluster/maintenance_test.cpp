@@ -96,6 +96,19 @@ TEST_F(MaintenanceTest, IgnoresAnInvalidClusterFile) {
   verify_transfers();
 }
 
+TEST_F(MaintenanceTest, TransfersTheLeadershipOfOneShard) {
+  config::ClusterConfig config = make_test_config(1, 3);
+  config.sites[0].shards.push_back(config.sites[0].shards[0]);
+  start_cluster(std::move(config));
+  for (const std::string target : {"1", "2"}) {
+    EXPECT_TRUE(wait_until([&] {
+      return run_cluster_command({"transfer-leadership", "--site=0", "--shard=1", "--to", target})
+                 .output == fmt::format("Node 0-1.{} leads site 0-1.\n", target);
+    }));
+    EXPECT_TRUE(wait_for_log_text(*config::parse_node("0-1." + target), "leadership_gained"));
+  }
+}
+
 TEST_F(MaintenanceTest, TransfersLeadershipToEachReplica) {
   start_loaded_cluster(make_test_config(1, 3));
   for (const std::string target : {"0", "1", "2"}) {

@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "firmdb/stream_reader.h"
 #include "tests/support/cluster_fixture.h"
 
@@ -69,6 +71,42 @@ TEST_F(StreamCursorTest, CursorFromBeforeARestoreIsRefused) {
   insert_commands(3, 10);
   expect_refusal<Change>(0, change_cursor);
   expect_refusal<Outcome>(0, outcome_cursor);
+}
+
+TEST_F(StreamCursorTest, SuspendedReaderKeepsItsPositionAndItsTables) {
+  constexpr std::size_t kRowCount = StreamReader<Change>::kMaxQueuedEvents + 2000;
+  config::ClusterConfig config = make_test_config(1, 1);
+  config.sites[0].shards.push_back(config.sites[0].shards[0]);
+  start_cluster(std::move(config));
+  for (const char* table : {"command", "note"}) {
+    apply_definitions(
+        fmt::format("CREATE TABLE {} (site integer, id integer, PRIMARY KEY (site, id)) "
+                    "WITH (site_column = site, shard_column = id)",
+                    table));
+  }
+  StreamReader<Change> reader(get_client(), {.cursor = "bay", .tables = {"command"}});
+  while (!std::holds_alternative<StreamLive>(reader.read_event(kTestTimeout).value())) {
+  }
+  for (std::size_t first = 0; first < kRowCount; first += 1000) {
+    std::vector<std::string> rows;
+    for (std::size_t id = first; id < std::min(first + 1000, kRowCount); ++id) {
+      rows.push_back(fmt::format("(0, {})", id));
+    }
+    commit_statement(fmt::format("INSERT INTO note VALUES {}", rows.front()));
+    commit_statement(fmt::format("INSERT INTO command VALUES {}", fmt::join(rows, ",")));
+  }
+  std::set<std::int64_t> ids;
+  std::uint64_t last_sequence = 0;
+  while (ids.size() < kRowCount) {
+    const auto event = reader.read_event(kTestTimeout).value();
+    if (const auto* change = std::get_if<StreamRecord<Change>>(&event)) {
+      ASSERT_EQ(change->record.table, "command");
+      ASSERT_TRUE(ids.insert(std::get<std::int64_t>(change->record.row.at(1))).second);
+      ASSERT_LT(last_sequence, change->sequence);
+      last_sequence = change->sequence;
+    }
+  }
+  EXPECT_FALSE(BlockingClient(get_client()).acknowledge_cursor(0, "bay", last_sequence));
 }
 
 TEST_F(StreamCursorTest, CursorOfAnotherSiteOrStreamIsRefused) {
