@@ -19,6 +19,7 @@ constexpr std::array kVariantNames{
 struct CommandOptions {
   std::string seeds;
   Variant variant = Variant::kStandard;
+  double sharded_ratio = kDefaultShardedRatio;
   SiteId scale_site_count = 0;
   unsigned job_count = std::max(1U, std::thread::hardware_concurrency());
   std::int64_t duration_ms = kDefaultLoadDuration / 1ms;
@@ -49,7 +50,8 @@ int run_seed_range(const CommandOptions& options) {
   std::uint64_t seed_count = 0;
   std::set<std::uint64_t> failed_seeds;
   const auto run_seed = [&](std::uint64_t seed) {
-    Scenario scenario = draw_scenario(seed, options.duration_ms * 1ms, options.variant);
+    Scenario scenario =
+        draw_scenario(seed, options.duration_ms * 1ms, options.variant, options.sharded_ratio);
     scenario.cluster.is_tracing = options.is_tracing;
     return Simulation(scenario).run();
   };
@@ -76,9 +78,10 @@ int run_seed_range(const CommandOptions& options) {
   }
   fmt::print(
       "{} of {} seeds failed; reproduce with: firmdb-sim --seeds {} --variant {} --duration-ms {} "
-      "--trace\n",
+      "--sharded-ratio {} --trace\n",
       failed_seeds.size(), seed_count, *failed_seeds.begin(),
-      kVariantNames.at(static_cast<std::size_t>(options.variant)), options.duration_ms);
+      kVariantNames.at(static_cast<std::size_t>(options.variant)), options.duration_ms,
+      options.sharded_ratio);
   return 1;
 }
 
@@ -118,6 +121,10 @@ int main(int argc, char** argv) {
                    "Report the cost per node of this many sites")
       ->check(CLI::Range(2U, firmdb::kMaxSiteCount));
   firmdb::sim::add_variant_option(app, options.variant);
+  app.add_option("--sharded-ratio", options.sharded_ratio,
+                 "Share of the seeds whose sites have 1 to 4 shards")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
   app.add_option("--jobs", options.job_count, "Number of processes")->check(CLI::Range(1, 1'000));
   app.add_option("--duration-ms", options.duration_ms, "Simulated time under load for each seed")
       ->check(CLI::Range(1, 3'600'000))

@@ -1,5 +1,7 @@
 #include "sim/scenario.h"
 
+#include "sim/workloads/meter_workload.h"
+
 namespace firmdb::sim {
 namespace {
 
@@ -194,9 +196,25 @@ void use_short_deadlines(Random& random, int fault_count, Scenario& scenario) {
   }
 }
 
+void use_shards(Random& random, Scenario& scenario) {
+  std::vector<ShardIndex>& counts = scenario.cluster.shard_counts;
+  for (SiteId site = 0; site < scenario.cluster.site_count; ++site) {
+    counts.push_back(random.draw_choice<ShardIndex>({1, 1, 1, 2, 3, 4}));
+  }
+  ShardIndex& count = counts[random.draw_integer(0, std::ssize(counts) - 1)];
+  count = std::max(count, random.draw_choice<ShardIndex>({2, 3, 4}));
+  for (const std::string_view table :
+       {kAccountTable, kItemTable, kSensorTable, kLogTable, kMeterTable}) {
+    if (random.draw_boolean(0.8)) {
+      scenario.shard_range_sizes[table] = random.draw_choice({1, 1, 2});
+    }
+  }
+}
+
 }  // namespace
 
-Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant variant) {
+Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant variant,
+                       double sharded_ratio) {
   Random random(seed);
   const auto scale = static_cast<int>(std::max<std::int64_t>(1, load_duration / 1s));
   Scenario scenario{draw_cluster(random), load_duration, draw_transactions(random)};
@@ -233,6 +251,9 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
     use_partitions(random, scenario);
   } else if (variant == Variant::kOneFault || variant == Variant::kTwoFaults) {
     use_short_deadlines(random, variant == Variant::kOneFault ? 1 : 2, scenario);
+  }
+  if (random.draw_boolean(sharded_ratio)) {
+    use_shards(random, scenario);
   }
   return scenario;
 }

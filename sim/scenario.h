@@ -1,6 +1,7 @@
 // Draws a topology, options, workloads and faults from a seed.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "sim/faults/fault_generator.h"
@@ -10,6 +11,8 @@
 namespace firmdb::sim {
 
 inline constexpr Duration kDefaultLoadDuration = 800ms;
+/// The share of the seeds whose sites draw 1 to 4 shards.
+inline constexpr double kDefaultShardedRatio = 0.25;
 
 struct Scenario {
   ClusterOptions cluster;
@@ -31,6 +34,8 @@ struct Scenario {
   bool has_retries = false;
   /// Adds the table and workload of sim/workloads/meter_workload.h.
   bool has_meters = false;
+  /// The `shard_range_size` of each table that has `id` as its shard column.
+  std::map<std::string_view, std::int64_t> shard_range_sizes;
 };
 
 /// A change to the scenario that a seed draws.
@@ -59,6 +64,7 @@ enum class Variant : std::uint8_t {
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of
 /// them rarely reaches the states that a few of them lead to.
 Scenario draw_scenario(std::uint64_t seed, Duration load_duration = kDefaultLoadDuration,
-                       Variant variant = Variant::kStandard);
+                       Variant variant = Variant::kStandard,
+                       double sharded_ratio = kDefaultShardedRatio);
 
 }  // namespace firmdb::sim

@@ -39,8 +39,8 @@ SimulationResult Simulation::run() {
     wait_for_load_timestamps();
     start_workloads(cluster_.get_time() + scenario_.load_duration);
     cluster_.get_scheduler().run_for(scenario_.load_duration);
-    if (retire_meters() && drain_work() && probe_sites() && wait_for_replicas() &&
-        resolve_outcomes() && scan_final_rows()) {
+    if (retire_meters() && drain_work() && probe_sites() && wait_for_subscribers() &&
+        wait_for_replicas() && resolve_outcomes() && scan_final_rows()) {
       const Audit audit(history_, injector_.get_log(), scenario_.cluster, findings_);
       check_history(audit);
       check_overdue_locks(audit, lock_monitor_.get_overdue_locks());
@@ -144,8 +144,11 @@ void Simulation::schedule_burst(WallTime end_time) {
   cluster_.get_scheduler().schedule_after(delay, [this, &random] {
     // A slow leader is overloaded by a burst that is cheap to simulate.
     const SiteId site = cluster_.draw_site();
-    injector_.slow_cpus(cluster_.list_replicas(site), random.draw_duration(10us, 150us), 100ms);
-    transactions_.submit_burst(site, static_cast<int>(random.draw_integer(90, 300)));
+    const ShardIndex shard_index = cluster_.draw_shard_index(site);
+    injector_.slow_cpus(cluster_.list_replicas(site, shard_index),
+                        random.draw_duration(10us, 150us), 100ms);
+    transactions_.submit_burst(make_shard_id(site, shard_index),
+                               static_cast<int>(random.draw_integer(90, 300)));
   });
 }
 
@@ -186,7 +189,14 @@ bool Simulation::define_retry_rules() {
                           "{}", result);
 }
 
-bool Simulation::apply_script(const std::string& script) {
+bool Simulation::apply_script(std::string script) {
+  for (const auto& [table, range_size] : scenario_.shard_range_sizes) {
+    if (const std::size_t start = script.find(fmt::format("CREATE TABLE {} ", table));
+        start != std::string::npos) {
+      script.insert(script.find("site_column", start),
+                    fmt::format("shard_column = id, shard_range_size = {}, ", range_size));
+    }
+  }
   const auto result = clients_.front()->run_request<Result<DefinitionResult>>(
       &ClientCore::apply_definitions, script);
   return findings_.expect(std::holds_alternative<DefinitionResult>(result), "progress.definitions",

@@ -37,13 +37,15 @@ class Simulation {
   bool drain_work();
   bool resolve_outcomes();
   bool probe_sites();
+  bool wait_for_subscribers();
   bool scan_final_rows();
   bool wait_for_replicas();
 
   /// Runs the simulation until `condition` holds, which must happen within kProgressTimeout.
   bool expect_progress(std::string_view check, const std::function<bool()>& condition);
   bool define_retry_rules();
-  bool apply_script(const std::string& script);
+  /// Adds the scenario's shard options to the tables that `script` creates.
+  bool apply_script(std::string script);
 
   Scenario scenario_;
   History history_;

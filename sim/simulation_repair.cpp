@@ -21,8 +21,8 @@ WallTime get_last_record_time(const History& history) {
 }
 
 bool has_idle_leaders(Cluster& cluster) {
-  for (SiteId site = 0; site < cluster.get_site_count(); ++site) {
-    const Node* leader = cluster.find_leader(site);
+  for (const ShardId shard : cluster.get_world().topology.list_shards()) {
+    const Node* leader = cluster.find_leader(get_site(shard), get_shard_index(shard));
     if (leader == nullptr || !leader->get_shard().list_locks().empty()) {
       return false;
     }
@@ -47,12 +47,22 @@ bool scan_table(ClientProcess& client, std::string_view table, std::map<TableKey
   return true;
 }
 
-bool scan_events(ClientProcess& client, std::vector<Row>& rows) {
+bool scan_events(ClientProcess& client, ShardIndex shard_count,
+                 std::map<ShardId, std::vector<Row>>& events) {
   const auto result = client.run_request<TransactionResult>(
       &ClientCore::execute_sql, client.create_ticket({.is_read_only = true}),
-      "SELECT id, status, decided_at, firing_reading IS NULL FROM firmdb_events WHERE site = $1",
+      "SELECT id, status, decided_at, firing_reading IS NULL, sequence FROM firmdb_events WHERE "
+      "site "
+      "= $1",
       Row{std::int64_t{client.get_home()}});
-  rows = result.decision.result.rows;
+  for (ShardIndex index = 0; index < shard_count; ++index) {
+    std::vector<Row>& rows = events[make_shard_id(client.get_home(), index)] = {};
+    for (const Row& row : result.decision.result.rows) {
+      if (std::get<std::int64_t>(row.back()) / protocol::kShardNumberStep == index) {
+        rows.emplace_back(row.begin(), row.end() - 1);
+      }
+    }
+  }
   return result.decision.status == Status::kCommitted;
 }
 
@@ -90,45 +100,66 @@ bool Simulation::drain_work() {
 }
 
 bool Simulation::probe_sites() {
-  // A streamed probe also proves that the subscriber has all earlier records.
-  std::vector<const ClientTransaction*> probes(clients_.size());
-  const auto probe_site = [&](SiteId site) {
-    const ClientTransaction*& probe = probes[site];
-    if (probe == nullptr ||
+  // A streamed probe also proves that the subscriber has all earlier outcomes.
+  std::map<ShardId, const ClientTransaction*> probes;
+  const auto probe_shard = [&](ShardId shard) {
+    const SiteId site = get_site(shard);
+    const ClientTransaction*& probe = probes[shard];
+    if (probe == nullptr || get_home_shard(probe->id) != shard ||
         (probe->answer.value && probe->answer.value->status != Status::kCommitted)) {
       const Arguments arguments{{site, 0}, {cluster_.draw_site(), 1}, {cluster_.draw_site(), 2}};
-      probe = &transactions_.submit_call(site, {&get_operation("set_tags"), arguments}, {300ms});
+      probe = &transactions_.submit_call(site, {&get_operation("set_tags"), arguments},
+                                         {.timeout = 300ms, .home_shard = get_shard_index(shard)});
     }
-    const Subscription& subscription = history_.subscriptions[site];
-    return std::ranges::any_of(
-               subscription.outcomes.entries,
-               [&](const auto& entry) { return entry.record.info.id == probe->id; }) &&
-           std::ranges::any_of(subscription.changes.entries, [&](const auto& entry) {
-             return entry.record.transaction == probe->id;
-           });
+    return std::ranges::any_of(history_.subscriptions[site].outcomes.entries,
+                               [&](const auto& entry) {
+                                 return entry.record.info.id == probe->id &&
+                                        entry.record.decision.status == Status::kCommitted;
+                               });
   };
   return expect_progress("progress.commit_after_repair", [&] {
     bool is_finished = true;
-    for (SiteId site = 0; site < cluster_.get_site_count(); ++site) {
-      is_finished &= probe_site(site);
+    for (const ShardId shard : get_fault_log().get_shards()) {
+      is_finished &= probe_shard(shard);
     }
     return is_finished && has_idle_leaders(cluster_);
   });
 }
 
+// Compares each subscriber's position in the change stream with that of a new subscription.
+bool Simulation::wait_for_subscribers() {
+  return std::ranges::all_of(history_.subscriptions, [this](const Subscription& subscription) {
+    ClientProcess& client = *clients_[subscription.site];
+    const auto end = std::make_shared<StreamPosition>();
+    const StreamId stream = client.create_stream_id();
+    client.invoke(&ClientCore::follow_changes, stream, StreamOptions{subscription.site},
+                  StreamHandler<Change>{
+                      .on_position = [end](const StreamPosition& position) { *end = position; }});
+    const bool has_caught_up = expect_progress("progress.streams_catch_up", [&] {
+      return !end->empty() && has_idle_leaders(cluster_) &&
+             std::ranges::equal(*end, subscription.changes.tracker.position, std::less_equal());
+    });
+    client.invoke(&ClientCore::cancel_stream, stream);
+    return has_caught_up;
+  });
+}
+
 bool Simulation::wait_for_replicas() {
-  std::map<SiteId, std::uint64_t> applied_indexes;
+  std::map<ShardId, std::uint64_t> applied_indexes;
   program::CatalogVersion catalog_version = 0;
   std::vector<Node*> lagging_nodes;
-  for (SiteId site = 0; site < cluster_.get_site_count(); ++site) {
-    const protocol::StatusReply status = cluster_.find_leader(site)->get_shard().get_status();
-    applied_indexes[site] = status.applied_index;
+  for (const ShardId shard : get_fault_log().get_shards()) {
+    const SiteId site = get_site(shard);
+    const protocol::StatusReply status =
+        cluster_.find_leader(site, get_shard_index(shard))->get_shard().get_status();
+    applied_indexes[shard] = status.applied_index;
     catalog_version = std::max(catalog_version, status.catalog_version);
-    std::ranges::copy(cluster_.list_replicas(site), std::back_inserter(lagging_nodes));
+    std::ranges::copy(cluster_.list_replicas(site, get_shard_index(shard)),
+                      std::back_inserter(lagging_nodes));
   }
   const auto is_caught_up = [&](const Node* node) {
     const protocol::StatusReply status = node->get_shard().get_status();
-    return status.applied_index >= applied_indexes[node->get_id().site] &&
+    return status.applied_index >= applied_indexes[node->get_id().get_shard()] &&
            status.catalog_version >= catalog_version;
   };
   const bool have_caught_up = expect_progress("progress.replicas_catch_up", [&] {
@@ -181,7 +212,8 @@ bool Simulation::scan_final_rows() {
              scan_table(*client, kItemTable, history_.final_rows) &&
              (!scenario_.has_retries || scan_table(*client, kLogTable, history_.final_rows)) &&
              (!scenario_.cluster.engine.event_log_criticality ||
-              scan_events(*client, history_.final_events[client->get_home()]));
+              scan_events(*client, cluster_.get_shard_count(client->get_home()),
+                          history_.final_events));
     });
   });
 }

@@ -108,7 +108,8 @@ bool Audit::is_history_complete() const {
 
 std::string Audit::describe_faults(TimeWindow window) const {
   std::string description =
-      fmt::format("; {} sites, {} replicas, {}", options.site_count, options.replica_count,
+      fmt::format("; {} sites, {} shards, {} replicas, {}", options.site_count,
+                  faults.get_shards().size(), options.replica_count,
                   options.placement == Placement::kSameSite ? "same_site" : "nearest_sites");
   for (const FaultRecord* fault : faults.list_faults(window)) {
     description += fmt::format("; at {} {}", format_time(fault->begin), fault->description);
@@ -117,11 +118,11 @@ std::string Audit::describe_faults(TimeWindow window) const {
 }
 
 bool Audit::are_clocks_correct(WallTime time) const {
-  std::map<SiteId, std::set<ReplicaIndex>> stepped_replicas;
+  std::map<ShardId, std::set<ReplicaIndex>> stepped_replicas;
   for (const FaultRecord* fault : faults.list_faults({kStartTime, time})) {
     if (fault->name == kClockStepFault) {
       for (const NodeId node : fault->nodes) {
-        stepped_replicas[node.site].insert(node.replica);
+        stepped_replicas[node.get_shard()].insert(node.replica);
       }
     }
   }

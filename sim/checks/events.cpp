@@ -7,11 +7,12 @@ void check_events(const Audit& audit) {
     return;
   }
   const std::optional<Criticality>& min_criticality = audit.options.engine.event_log_criticality;
-  for (const auto& [site, events] : audit.history.final_events) {
+  for (const auto& [shard, events] : audit.history.final_events) {
     auto event = events.begin();
-    for (const auto& entry : audit.history.subscriptions.at(site).outcomes.entries) {
+    for (const auto& entry : audit.history.subscriptions.at(get_site(shard)).outcomes.entries) {
       const Outcome& outcome = entry.record;
-      if (outcome.decision.status == Status::kOutcomeUnknown) {
+      if (outcome.decision.status == Status::kOutcomeUnknown ||
+          entry.source.shard_index != get_shard_index(shard)) {
         continue;
       }
       const bool is_report = outcome.decision.error.reason == Reason::kRetryAbandoned;
@@ -22,13 +23,13 @@ void check_events(const Audit& audit) {
       if (is_report ||
           (!outcome.info.id.is_from_client() && outcome.info.criticality >= min_criticality)) {
         audit.findings.expect(is_recorded && *event == expected, "events.completeness",
-                              "the event log of site {} lacks or misstates {}", site, outcome);
+                              "the event log of shard {} lacks or misstates {}", shard, outcome);
       }
       event += is_recorded ? 1 : 0;
     }
     audit.findings.expect(event == events.end(), "events.order",
-                          "the event log of site {} has {} events that match no outcome in order",
-                          site, events.end() - event);
+                          "the event log of shard {} has {} events that match no outcome in order",
+                          shard, events.end() - event);
   }
 }
 

@@ -49,12 +49,11 @@ void LockMonitor::start() {
 void check_overdue_locks(const Audit& audit, const std::vector<OverdueLock>& overdue_locks) {
   for (const OverdueLock& overdue : overdue_locks) {
     const TimeWindow window{overdue.lock.deadline, overdue.observed_at};
-    const auto has_path = [&](SiteId site) {
-      return audit.faults.has_path(overdue.node.site, site, window);
+    const auto has_path = [&](ShardId decider) {
+      return audit.faults.has_path(overdue.node.get_shard(), decider, window);
     };
-    std::vector<SiteId> deciders;
-    std::ranges::transform(overdue.lock.witnesses, std::back_inserter(deciders), get_site);
-    deciders.push_back(overdue.lock.transaction.get_home());
+    std::vector<ShardId> deciders(overdue.lock.witnesses.begin(), overdue.lock.witnesses.end());
+    deciders.push_back(get_home_shard(overdue.lock.transaction));
     const WallTime limit =
         find_checked_deadline(audit, overdue) + kAnswerGrace + audit.options.max_clock_offset;
     const bool is_excused = overdue.observed_at <= limit ||

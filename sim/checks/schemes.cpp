@@ -96,8 +96,8 @@ void check_previous_samples(const Audit& audit, const StoredRun& run,
   }
 }
 
-/// True if no replica of `site` can measure a clock step at `time`.
-bool is_site_down(const Audit& audit, SiteId site, WallTime time) {
+/// True if no replica of `shard` can measure a clock step at `time`.
+bool is_shard_down(const Audit& audit, ShardId shard, WallTime time) {
   // A restarted replica has no site time until its peers have answered its first probes.
   constexpr Duration kStartupTime = 20ms;
   std::set<NodeId> stopped_nodes;
@@ -107,18 +107,20 @@ bool is_site_down(const Audit& audit, SiteId site, WallTime time) {
       stopped_nodes.insert(fault->nodes.begin(), fault->nodes.end());
     }
   }
-  return std::ranges::count(stopped_nodes, site, &NodeId::site) == audit.options.replica_count;
+  return std::ranges::count(stopped_nodes, shard, &NodeId::get_shard) ==
+         audit.options.replica_count;
 }
 
-/// The sum of the forward steps in `window` that a majority of site 0, which stores the hold-offs,
-/// made while the site was down. It cannot distinguish them from a downtime.
+/// The sum of the forward steps in `window` that a majority of shard 0, which stores the hold-offs,
+/// made while the shard was down. It cannot distinguish them from a downtime.
 Duration sum_unobserved_steps(const Audit& audit, TimeWindow window) {
   Duration sum{};
   for (const FaultRecord* step : audit.faults.list_faults(window)) {
     const WallTime time = step->forward_step_at.value_or(WallTime());
     if (time >= window.begin && time <= window.end &&
-        2 * std::ranges::count(step->nodes, 0, &NodeId::site) > audit.options.replica_count &&
-        is_site_down(audit, 0, time)) {
+        2 * std::ranges::count(step->nodes, ShardId{}, &NodeId::get_shard) >
+            audit.options.replica_count &&
+        is_shard_down(audit, ShardId{}, time)) {
       sum += step->forward_step;
     }
   }

@@ -13,12 +13,15 @@ void compare_streams(Findings& findings, const StreamHistory<Record>& reference,
     findings.expect(*reference.origin == *stream.origin, "stream.agreement",
                     "the stream starts at both {} and {}", *reference.origin, *stream.origin);
   }
+  std::map<ShardSequence, const Record*> records;
+  for (const Entry& entry : reference.entries) {
+    records[entry.source] = &entry.record;
+  }
   for (const Entry& entry : stream.entries) {
-    const auto other =
-        std::ranges::lower_bound(reference.entries, entry.sequence, {}, &Entry::sequence);
-    if (other != reference.entries.end() && other->sequence == entry.sequence) {
-      findings.expect(encode_bytes(other->record) == encode_bytes(entry.record), "stream.agreement",
-                      "record {} is both {} and {}", entry.sequence, other->record, entry.record);
+    if (const auto other = records.find(entry.source); other != records.end()) {
+      findings.expect(encode_bytes(*other->second) == encode_bytes(entry.record),
+                      "stream.agreement", "record {} is both {} and {}", entry.source,
+                      *other->second, entry.record);
     }
   }
 }
@@ -38,28 +41,30 @@ void check_order(Findings& findings, const Subscription& subscription) {
 }
 
 template <typename Record>
-void check_cursor(const Audit& audit, const CursorHistory<Record>& cursor,
+void check_cursor(const Audit& audit, const std::vector<CursorHistory<Record>>& shards,
                   const StreamHistory<Record>& reference) {
   Findings& findings = audit.findings;
   const bool is_retention_small =
       audit.options.engine.cursor_retention_bytes < EngineOptions{}.cursor_retention_bytes;
-  findings.expect(!cursor.has_error, "cursor.continuity", "a cursor's subscription failed");
-  findings.expect(is_retention_small || cursor.unacknowledged_gap_count == 0, "cursor.retention",
-                  "a cursor had {} gaps below its limit", cursor.unacknowledged_gap_count);
+  for (const CursorHistory<Record>& cursor : shards) {
+    findings.expect(is_retention_small || cursor.unacknowledged_gap_count == 0, "cursor.retention",
+                    "a cursor had {} gaps below its limit", cursor.unacknowledged_gap_count);
+  }
   for (const auto& entry : reference.entries) {
-    const auto received = cursor.records.find(entry.sequence);
+    const CursorHistory<Record>& cursor = shards.at(entry.source.shard_index);
+    const std::uint64_t sequence = entry.source.sequence;
+    const auto received = cursor.records.find(sequence);
     const bool is_followed = audit.history.actuator->is_followed(entry.record);
     if (received != cursor.records.end()) {
       findings.expect(is_followed && encode_bytes(received->second) == encode_bytes(entry.record),
                       "cursor.agreement", "a cursor delivered {} as record {}, which is {}",
-                      received->second, entry.sequence, entry.record);
-    } else if (is_followed && entry.sequence >= cursor.start_sequence &&
-               entry.sequence < cursor.end_sequence) {
+                      received->second, entry.source, entry.record);
+    } else if (is_followed && sequence >= cursor.start_sequence && sequence < cursor.end_sequence) {
       const bool is_in_gap = std::ranges::any_of(cursor.gaps, [&](const auto& gap) {
-        return gap.first <= entry.sequence && entry.sequence < gap.second;
+        return gap.first <= sequence && sequence < gap.second;
       });
       findings.expect(is_retention_small && is_in_gap, "cursor.completeness",
-                      "a cursor did not deliver record {}, {}", entry.sequence, entry.record);
+                      "a cursor did not deliver record {}, {}", entry.source, entry.record);
     }
   }
 }
@@ -79,6 +84,8 @@ void check_streams(const Audit& audit) {
   if (const auto& actuator = audit.history.actuator;
       actuator && actuator->site < audit.history.subscriptions.size()) {
     const Subscription& reference = audit.history.subscriptions.at(actuator->site);
+    audit.findings.expect(!actuator->has_error, "cursor.continuity",
+                          "a cursor's subscription failed");
     check_cursor(audit, actuator->outcomes, reference.outcomes);
     check_cursor(audit, actuator->changes, reference.changes);
   }

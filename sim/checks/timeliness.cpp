@@ -6,14 +6,17 @@ namespace firmdb::sim {
 namespace {
 
 /// True if `home` can reach a deciding quorum throughout `window`, whichever witnesses it chose.
-bool can_decide(const Audit& audit, SiteId home, TimeWindow window) {
-  int unavailable_count = 0;
-  for (SiteId site = 0; site < audit.options.site_count; ++site) {
-    unavailable_count += audit.faults.has_path(home, site, window) ? 0 : 1;
+bool can_decide(const Audit& audit, ShardId home, TimeWindow window) {
+  std::set<SiteId> unavailable_sites;
+  for (const ShardId shard : audit.faults.get_shards()) {
+    if (!is_same_site(shard, home) && !audit.faults.has_path(home, shard, window)) {
+      unavailable_sites.insert(get_site(shard));
+    }
   }
   const int max_unavailable_count = audit.options.site_count >= 3 ? 1 : 0;
-  return audit.faults.is_site_available(home, window) &&
-         unavailable_count <= max_unavailable_count && audit.is_timing_bounded(window.end);
+  return audit.faults.is_shard_available(home, window) &&
+         std::ssize(unavailable_sites) <= max_unavailable_count &&
+         audit.is_timing_bounded(window.end);
 }
 
 void check_answer_time(const Audit& audit, const ClientTransaction& transaction) {
@@ -24,7 +27,7 @@ void check_answer_time(const Audit& audit, const ClientTransaction& transaction)
                              transaction.deadline, answered_at)) {
     return;
   }
-  const SiteId home = transaction.id.get_home();
+  const ShardId home = get_home_shard(transaction.id);
   if (const TimeWindow window{transaction.submitted_at, limit}; can_decide(audit, home, window)) {
     audit.expect_in_time(answer->status != Status::kOutcomeUnknown, window, "P2.answer_is_known",
                          "{} with deadline {} was answered outcome_unknown", transaction.id,
@@ -48,7 +51,7 @@ WallTime find_firing_time(const Audit& audit, const Outcome& outcome) {
   WallTime fired_at = parent->commit->decided_at;
   // A witness can accept a commit that its home learns only after a repair.
   if (parent->streamed != nullptr && !is_announced(*parent, info) &&
-      !can_decide(audit, parent->id.get_home(), {fired_at, parent->streamed->received_at})) {
+      !can_decide(audit, get_home_shard(parent->id), {fired_at, parent->streamed->received_at})) {
     fired_at = std::max(fired_at, parent->streamed->received_at);
   }
   // A contingency has the position of its primary, and is fired by that one's outcome.
@@ -68,8 +71,8 @@ void check_outcome_time(const Audit& audit, const TransactionRecord& record) {
   const WallTime fired_at = find_firing_time(audit, entry.record);
   const TimeWindow window{info.event_time, std::max(info.deadline, fired_at) + kAnswerGrace +
                                                audit.options.max_clock_offset};
-  const SiteId home = info.id.get_home();
-  const SiteId source = get_site(state::get_firing_source(info.id));
+  const ShardId home = get_home_shard(info.id);
+  const ShardId source = state::get_firing_source(info.id);
   const bool is_known_at_home =
       source == home || (info.parent && is_announced(audit.transactions.at(*info.parent), info)) ||
       (can_decide(audit, source, window) && audit.faults.has_path(source, home, window));
@@ -86,7 +89,7 @@ void check_outcome_time(const Audit& audit, const TransactionRecord& record) {
                            info.deadline, notice->received_at);
     }
   }
-  if (!is_known_at_home || !audit.faults.is_site_available(home, window)) {
+  if (!is_known_at_home || !audit.faults.is_shard_available(home, window)) {
     return;
   }
   const bool may_be_unknown = record.unknown_notice != nullptr && !can_decide(audit, home, window);

@@ -79,11 +79,25 @@ void FaultGenerator::on_message_sent(const Host& sender, ByteView message) {
 
 Node& FaultGenerator::draw_node() {
   const SiteId site = random_.draw_boolean(0.4) ? last_site_ : cluster_.draw_site();
-  Node* const leader = cluster_.find_leader(site);
+  const ShardIndex shard_index = cluster_.draw_shard_index(site);
+  Node* const leader = cluster_.find_leader(site, shard_index);
   if (leader != nullptr && random_.draw_boolean(0.7)) {
     return *leader;
   }
-  return *random_.draw_element(cluster_.list_replicas(site));
+  return *random_.draw_element(cluster_.list_replicas(site, shard_index));
+}
+
+FaultInjector::Nodes FaultGenerator::draw_failing_nodes(Node& node) {
+  NodeId id = node.get_id();
+  const ShardIndex shard_count = cluster_.get_shard_count(id.site);
+  if (shard_count == 1 || random_.draw_boolean(0.4)) {
+    return {&node};
+  }
+  FaultInjector::Nodes nodes;
+  for (id.shard_index = 0; id.shard_index < shard_count; ++id.shard_index) {
+    nodes.push_back(&cluster_.get_node(id));
+  }
+  return nodes;
 }
 
 void FaultGenerator::inject_fault(Node& node) {
@@ -95,7 +109,7 @@ void FaultGenerator::inject_fault(Node& node) {
   const Duration duration =
       random_.draw_duration(500us, random_.draw_boolean(0.3) ? 30ms : options_.max_duration);
   if (kind < FaultKind::kSitePause) {
-    inject_node_fault(kind, node, duration);
+    inject_node_fault(kind, draw_failing_nodes(node), duration);
   } else {
     inject_site_fault(kind, node.get_location(), duration);
   }
@@ -104,38 +118,49 @@ void FaultGenerator::inject_fault(Node& node) {
   schedule_next_fault();
 }
 
-void FaultGenerator::inject_node_fault(FaultKind kind, Node& node, Duration duration) {
+void FaultGenerator::inject_node_fault(FaultKind kind, const FaultInjector::Nodes& nodes,
+                                       Duration duration) {
   const Duration stall = random_.draw_duration(2ms, 40ms);
   const Direction direction = draw_direction();
+  const auto for_each_node = [&](const std::function<void(Node&)>& inject) {
+    for (Node* node : nodes) {
+      inject(*node);
+    }
+  };
   switch (kind) {
     case FaultKind::kPause:
-      return injector_.pause_nodes({&node}, duration);
+      return injector_.pause_nodes(nodes, duration);
     case FaultKind::kKill:
-      return injector_.kill_nodes({&node}, duration);
+      return injector_.kill_nodes(nodes, duration);
     case FaultKind::kPowerLoss:
-      return injector_.cut_power({&node}, duration);
+      return injector_.cut_power(nodes, duration);
     case FaultKind::kEmptyDisk:
-      return lose_disk(node, {}, duration);
+      return for_each_node([&](Node& node) { lose_disk(node, {}, duration); });
     case FaultKind::kOldDisk:
-      return lose_disk(node, disk_copies_[node.get_id()], duration);
+      return for_each_node(
+          [&](Node& node) { lose_disk(node, disk_copies_[node.get_id()], duration); });
     case FaultKind::kFailedDisk:
-      return injector_.fail_disk(node, duration);
+      return for_each_node([&](Node& node) { injector_.fail_disk(node, duration); });
     case FaultKind::kSlowDisk:
-      return injector_.slow_disks({&node}, 4 * stall, duration);
+      return injector_.slow_disks(nodes, 4 * stall, duration);
     case FaultKind::kSlowCpu:
-      return injector_.slow_cpus({&node}, stall / 100, duration);
+      return injector_.slow_cpus(nodes, stall / 100, duration);
     case FaultKind::kPeriodicPause:
-      return injector_.pause_periodically(node, stall, random_.draw_duration(1ms, 20ms), duration);
+      return for_each_node([&, run_time = random_.draw_duration(1ms, 20ms)](Node& node) {
+        injector_.pause_periodically(node, stall, run_time, duration);
+      });
     case FaultKind::kClockStep:
-      return step_clock(node, duration);
+      return step_machine_clock(nodes, duration);
     case FaultKind::kNodePartition:
-      return injector_.isolate_node(node, direction, random_.draw_boolean(0.5), duration);
+      return for_each_node([&, includes_clients = random_.draw_boolean(0.5)](Node& node) {
+        injector_.isolate_node(node, direction, includes_clients, duration);
+      });
     case FaultKind::kReplicaPartition:
-      return injector_.isolate_from_replicas(node, duration);
+      return for_each_node([&](Node& node) { injector_.isolate_from_replicas(node, duration); });
     case FaultKind::kLeadershipTransfer:
-      return injector_.transfer_leadership(node);
+      return for_each_node([&](Node& node) { injector_.transfer_leadership(node); });
     default:
-      return injector_.reset_sessions(node);
+      return for_each_node([&](Node& node) { injector_.reset_sessions(node); });
   }
 }
 
@@ -182,11 +207,13 @@ void FaultGenerator::lose_disk(Node& node, DiskImage image, Duration duration) {
   }
 }
 
-void FaultGenerator::step_clock(Node& node, Duration duration) {
+void FaultGenerator::step_machine_clock(const FaultInjector::Nodes& nodes, Duration duration) {
   const bool is_large =
-      random_.draw_boolean(0.5) && add_to_minority(stepped_replicas_, node.get_id());
+      random_.draw_boolean(0.5) && std::ranges::all_of(nodes, [this](const Node* node) {
+        return add_to_minority(stepped_replicas_, node->get_id());
+      });
   const Duration step = is_large ? Duration(8h) : 50ms;
-  injector_.step_clocks({&node}, random_.draw_choice({step, -step}), duration);
+  injector_.step_clocks(nodes, random_.draw_choice({step, -step}), duration);
 }
 
 void FaultGenerator::step_clocks(const FaultInjector::Nodes& nodes, Duration duration) {
@@ -195,7 +222,7 @@ void FaultGenerator::step_clocks(const FaultInjector::Nodes& nodes, Duration dur
 }
 
 bool FaultGenerator::add_to_minority(ReplicaSets& sets, NodeId node) const {
-  std::set<ReplicaIndex>& replicas = sets[node.site];
+  std::set<ReplicaIndex>& replicas = sets[node.get_shard()];
   if (replicas.size() < cluster_.get_options().replica_count / 2U) {
     replicas.insert(node.replica);
   }

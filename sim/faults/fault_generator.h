@@ -57,16 +57,18 @@ class FaultGenerator {
   void start(WallTime end_time);
 
  private:
-  using ReplicaSets = std::map<SiteId, std::set<ReplicaIndex>>;
+  using ReplicaSets = std::map<ShardId, std::set<ReplicaIndex>>;
 
   void schedule_next_fault();
   void on_message_sent(const Host& sender, ByteView message);
   Node& draw_node();
+  /// Returns `node`, or the nodes of its machine: the same replica of each of its site's shards.
+  FaultInjector::Nodes draw_failing_nodes(Node& node);
   void inject_fault(Node& node);
-  void inject_node_fault(FaultKind kind, Node& node, Duration duration);
+  void inject_node_fault(FaultKind kind, const FaultInjector::Nodes& nodes, Duration duration);
   void inject_site_fault(FaultKind kind, SiteId location, Duration duration);
   void lose_disk(Node& node, DiskImage image, Duration duration);
-  void step_clock(Node& node, Duration duration);
+  void step_machine_clock(const FaultInjector::Nodes& nodes, Duration duration);
   /// Steps all of `nodes` by one random amount, within a few milliseconds of each other.
   void step_clocks(const FaultInjector::Nodes& nodes, Duration duration);
   /// Returns false if adding `node` would make its shard's set a majority.

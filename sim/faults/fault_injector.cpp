@@ -119,7 +119,7 @@ void FaultInjector::isolate_from_replicas(Node& node, Duration duration) {
   log_fault("replica_partition", {&node}, duration);
   inject_link_fault({[id = node.get_id()](const Host& sender, const Host& receiver) {
                       return sender.node && receiver.node &&
-                             sender.node->site == receiver.node->site &&
+                             sender.node->get_shard() == receiver.node->get_shard() &&
                              (sender.node == id || receiver.node == id);
                     }},
                     duration);
@@ -165,23 +165,24 @@ void FaultInjector::watch_link_cut(const LinkFault& cut, WallTime repair_time,
   const auto is_cut = [&](SiteId first, SiteId second) {
     return cut.matches({first}, {second}) || cut.matches({second}, {first});
   };
-  std::vector<SiteId> leader_locations;
-  for (SiteId site = 0; site < cluster_.get_site_count(); ++site) {
-    const Node* leader = cluster_.find_leader(site);
+  std::vector<std::pair<ShardId, SiteId>> leader_locations;
+  for (const ShardId shard : log_.get_shards()) {
+    const SiteId site = get_site(shard);
+    const Node* leader = cluster_.find_leader(site, get_shard_index(shard));
     const SiteId location = leader != nullptr ? leader->get_location() : site;
-    for (SiteId other = 0; other < site; ++other) {
-      if (is_cut(leader_locations[other], location)) {
-        record.cut_pairs.emplace(other, site);
+    for (const auto& [other, other_location] : leader_locations) {
+      if (is_cut(other_location, location)) {
+        record.cut_pairs.insert(std::minmax(other, shard));
       }
     }
-    leader_locations.push_back(location);
+    leader_locations.emplace_back(shard, location);
     // Nothing relays the messages of clients, or those between a shard's replicas.
     if (is_cut(site, location) && !absl::c_linear_search(record.locations, site)) {
       record.locations.push_back(site);
     }
     // Of two replicas that are cut apart, one that does not lead counts as faulty.
     std::vector<SiteId> connected_locations{location};
-    for (const Node* node : cluster_.list_replicas(site)) {
+    for (const Node* node : cluster_.list_replicas(site, get_shard_index(shard))) {
       if (absl::c_none_of(connected_locations, std::bind_front(is_cut, node->get_location()))) {
         connected_locations.push_back(node->get_location());
       } else if (!absl::c_linear_search(record.nodes, node->get_id())) {

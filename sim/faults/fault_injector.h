@@ -20,7 +20,9 @@ class FaultInjector {
   using Nodes = std::vector<Node*>;
 
   explicit FaultInjector(Cluster& cluster)
-      : cluster_(cluster), log_(cluster.get_site_count(), cluster.get_options().replica_count) {}
+      : cluster_(cluster),
+        log_(cluster.get_site_count(), cluster.get_options().replica_count,
+             cluster.get_options().shard_counts) {}
 
   void pause_nodes(const Nodes& nodes, Duration duration);
   void kill_nodes(const Nodes& nodes, Duration duration);

@@ -57,6 +57,14 @@ class Cluster {
   Scheduler& get_scheduler() { return world_.scheduler; }
   Random& get_random() { return world_.random; }
   SiteId draw_site() { return world_.random.draw_integer(0, options_.site_count - 1); }
+  [[nodiscard]] ShardIndex get_shard_count(SiteId site) const {
+    return world_.topology.get_shard_count(site);
+  }
+  /// Consumes no random number if `site` has one shard.
+  ShardIndex draw_shard_index(SiteId site) {
+    return get_shard_count(site) == 1 ? 0
+                                      : world_.random.draw_integer(0, get_shard_count(site) - 1);
+  }
 
  private:
   ClusterOptions options_;

@@ -1,6 +1,6 @@
 #include "sim/workloads/actuator.h"
 
-#include <ranges>
+#include <algorithm>
 
 namespace firmdb::sim {
 namespace {
@@ -12,15 +12,14 @@ constexpr auto kOutcomeCursor = "outcomes";
 constexpr auto kChangeCursor = "changes";
 
 template <typename Record>
-bool has_last_record(const ActuatorHistory& actuator, const CursorHistory<Record>& cursor,
-                     const StreamHistory<Record>& reference) {
-  for (const auto& entry : reference.entries | std::views::reverse) {
-    if (actuator.is_followed(entry.record)) {
-      return cursor.has_error || entry.sequence < cursor.start_sequence ||
-             entry.sequence < cursor.end_sequence;
-    }
-  }
-  return true;
+bool has_last_records(const ActuatorHistory& actuator,
+                      const std::vector<CursorHistory<Record>>& shards,
+                      const StreamHistory<Record>& reference) {
+  return actuator.has_error || std::ranges::all_of(reference.entries, [&](const auto& entry) {
+           const CursorHistory<Record>& cursor = shards.at(entry.source.shard_index);
+           return !actuator.is_followed(entry.record) ||
+                  entry.source.sequence < std::max(cursor.start_sequence, cursor.end_sequence);
+         });
 }
 
 }  // namespace
@@ -34,32 +33,44 @@ Actuator::Actuator(Cluster& cluster, ActuatorHistory& history)
 }
 
 template <typename Record>
-StreamHandler<Record> Actuator::make_handler(CursorHistory<Record>& history,
+StreamHandler<Record> Actuator::make_handler(std::vector<CursorHistory<Record>>& shards,
                                              const std::string& cursor) {
+  const auto tracker = std::make_shared<PositionTracker>();
   StreamHandler<Record> handler;
-  handler.on_record = [this, &history, cursor](std::uint64_t sequence, Record&& record) {
-    history.records.insert_or_assign(sequence, std::move(record));
-    history.end_sequence = std::max(history.end_sequence, sequence + 1);
+  handler.on_position = [tracker](const StreamPosition& position) {
+    tracker->set_position(position);
+  };
+  handler.on_record = [this, &shards, cursor, tracker](std::uint64_t sequence, Record&& record) {
+    CursorHistory<Record>& history = shards.at(tracker->last_record.shard_index);
+    history.records.insert_or_assign(tracker->last_record.sequence, std::move(record));
+    history.end_sequence = std::max(history.end_sequence, tracker->last_record.sequence + 1);
     if (cluster_.get_random().draw_boolean(kAcknowledgementRatio)) {
-      history.acknowledged_end = std::max(history.acknowledged_end, sequence + 1);
+      for (std::size_t index = 0; index < shards.size(); ++index) {
+        shards[index].acknowledged_end =
+            std::max(shards[index].acknowledged_end, tracker->position[index]);
+      }
       cluster_.get_scheduler().schedule_after({}, [this, cursor, sequence] {
         client_.start_request<std::optional<Error>>(&ClientCore::update_cursor, history_.site,
                                                     cursor, std::optional(sequence));
       });
     }
   };
-  handler.on_gap = [&history](std::uint64_t first_sequence, std::uint64_t missed_count) {
+  handler.on_gap = [&shards, tracker](std::uint64_t, std::uint64_t missed_count) {
+    CursorHistory<Record>& history = shards.at(tracker->last_record.shard_index);
+    const std::uint64_t end_sequence = tracker->last_record.sequence + 1;
     // An acknowledgement from before an outage can arrive after the cursor was opened again.
-    if (first_sequence >= history.acknowledged_end) {
+    if (end_sequence - missed_count >= history.acknowledged_end) {
       ++history.unacknowledged_gap_count;
     }
-    history.gaps.emplace_back(first_sequence, first_sequence + missed_count);
-    history.end_sequence = std::max(history.end_sequence, first_sequence + missed_count);
+    history.gaps.emplace_back(end_sequence - missed_count, end_sequence);
+    history.end_sequence = std::max(history.end_sequence, end_sequence);
   };
-  handler.on_live = [&history](std::uint64_t next_sequence) {
-    history.start_sequence = history.start_sequence.value_or(next_sequence);
+  handler.on_live = [&shards, tracker](std::uint64_t) {
+    while (shards.size() < tracker->position.size()) {
+      shards.push_back({tracker->position[shards.size()]});
+    }
   };
-  handler.on_error = [&history](const Error&) { history.has_error = true; };
+  handler.on_error = [this](const Error&) { history_.has_error = true; };
   return handler;
 }
 
@@ -96,8 +107,8 @@ void Actuator::schedule_outages(WallTime end_time) {
 }
 
 bool Actuator::has_caught_up(const Subscription& reference) const {
-  return has_last_record(history_, history_.outcomes, reference.outcomes) &&
-         has_last_record(history_, history_.changes, reference.changes);
+  return has_last_records(history_, history_.outcomes, reference.outcomes) &&
+         has_last_records(history_, history_.changes, reference.changes);
 }
 
 }  // namespace firmdb::sim

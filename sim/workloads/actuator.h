@@ -12,7 +12,7 @@ class Actuator {
   Actuator(Cluster& cluster, ActuatorHistory& history);
 
   [[nodiscard]] bool is_live() const {
-    return history_.outcomes.start_sequence && history_.changes.start_sequence;
+    return !history_.outcomes.empty() && !history_.changes.empty();
   }
   /// Stops and resumes at random times, and stays up from `end_time` on.
   void schedule_outages(WallTime end_time);
@@ -21,7 +21,8 @@ class Actuator {
 
  private:
   template <typename Record>
-  StreamHandler<Record> make_handler(CursorHistory<Record>& history, const std::string& cursor);
+  StreamHandler<Record> make_handler(std::vector<CursorHistory<Record>>& shards,
+                                     const std::string& cursor);
   void open_cursors();
 
   Cluster& cluster_;

@@ -80,12 +80,37 @@ struct MeterQuery {
   [[nodiscard]] bool is_retirement() const { return kind >= MeterQueryKind::kRetireOne; }
 };
 
+/// A record's number in its shard's own stream. Subscribers merge a site's streams differently.
+struct ShardSequence {
+  ShardIndex shard_index = 0;
+  std::uint64_t sequence = 0;
+
+  auto operator<=>(const ShardSequence&) const = default;
+};
+
+/// Follows StreamHandler::on_position().
+struct PositionTracker {
+  StreamPosition position;
+  /// The last record that the latest event covers.
+  ShardSequence last_record;
+
+  void set_position(const StreamPosition& next) {
+    for (std::size_t index = 0; index < position.size(); ++index) {
+      if (next[index] != position[index]) {
+        last_record = {static_cast<ShardIndex>(index), next[index] - 1};
+      }
+    }
+    position = next;
+  }
+};
+
 template <typename Record>
 struct StreamHistory {
   struct Entry {
     std::uint64_t sequence = 0;
     WallTime received_at;
     Record record;
+    ShardSequence source;
   };
 
   /// The first sequence number of the stream, once it is live.
@@ -94,6 +119,7 @@ struct StreamHistory {
   std::uint64_t missed_count = 0;
   /// A record or gap did not start at the next sequence number, or the subscription failed.
   bool is_broken = false;
+  PositionTracker tracker;
 
   [[nodiscard]] std::uint64_t get_next_sequence() const {
     return origin.value_or(0) + entries.size() + missed_count;
@@ -107,11 +133,11 @@ struct Subscription {
   StreamHistory<Change> changes;
 };
 
-/// What all subscriptions to one cursor received.
+/// What all subscriptions to one cursor received from one shard.
 template <typename Record>
 struct CursorHistory {
-  /// The position of the new cursor, once it is live.
-  std::optional<std::uint64_t> start_sequence;
+  /// The position of the new cursor.
+  std::uint64_t start_sequence = 0;
   /// The end of the last record or gap.
   std::uint64_t end_sequence = 0;
   /// The end of the last record whose acknowledgement was sent.
@@ -120,15 +146,16 @@ struct CursorHistory {
   /// The start and the end of each.
   std::vector<std::pair<std::uint64_t, std::uint64_t>> gaps;
   std::size_t unacknowledged_gap_count = 0;
-  bool has_error = false;
 };
 
 struct ActuatorHistory {
   SiteId site = 0;
   /// What its cursor of the change stream names. Empty: all tables.
   std::string_view table;
-  CursorHistory<Outcome> outcomes;
-  CursorHistory<Change> changes;
+  /// By shard index, once the cursors are live.
+  std::vector<CursorHistory<Outcome>> outcomes;
+  std::vector<CursorHistory<Change>> changes;
+  bool has_error = false;
 
   [[nodiscard]] static bool is_followed(const Outcome& /*outcome*/) { return true; }
   [[nodiscard]] bool is_followed(const Change& change) const {
@@ -155,9 +182,9 @@ struct History {
   std::vector<Future<Result<DefinitionResult>>> definitions;
   /// The rows scanned after repair.
   std::map<TableKey, Row> final_rows;
-  /// Each site's event log after repair, if it is on: id, status, decided_at, and whether
+  /// Each shard's event log after repair, if it is on: id, status, decided_at, and whether
   /// firing_reading is NULL.
-  std::map<SiteId, std::vector<Row>> final_events;
+  std::map<ShardId, std::vector<Row>> final_events;
 };
 
 }  // namespace firmdb::sim

@@ -11,6 +11,7 @@ inline constexpr Duration kMeterValidity = 300ms;
 /// It has no condition, and fires once in each episode.
 inline constexpr std::string_view kMeterRegistrationRule = "meter_registration";
 /// That of every rule on the meters.
+inline constexpr std::string_view kMeterTable = "meter";
 inline constexpr std::string_view kMeterProcedure = "note_meter";
 
 /// With `has_expiry_rule`, a silent meter fires until it is retired.

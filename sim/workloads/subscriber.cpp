@@ -13,7 +13,8 @@ StreamHandler<Record> make_handler(Cluster& cluster, StreamHistory<Record>& stre
       trace.print_event("stream record {} {}", sequence, format_value(record));
     }
     stream.is_broken |= sequence != stream.get_next_sequence();
-    stream.entries.push_back({sequence, cluster.get_time(), std::move(record)});
+    stream.entries.push_back(
+        {sequence, cluster.get_time(), std::move(record), stream.tracker.last_record});
   };
   handler.on_gap = [&](std::uint64_t first_sequence, std::uint64_t missed_count) {
     stream.is_broken |= first_sequence != stream.get_next_sequence();
@@ -23,6 +24,9 @@ StreamHandler<Record> make_handler(Cluster& cluster, StreamHistory<Record>& stre
     stream.origin = stream.origin.value_or(next_sequence);
   };
   handler.on_error = [&](const Error&) { stream.is_broken = true; };
+  handler.on_position = [&](const StreamPosition& position) {
+    stream.tracker.set_position(position);
+  };
   return handler;
 }
 

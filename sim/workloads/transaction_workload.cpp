@@ -49,13 +49,14 @@ void TransactionWorkload::start(WallTime end_time) {
   });
 }
 
-void TransactionWorkload::submit_burst(SiteId home, int count) {
+void TransactionWorkload::submit_burst(ShardId home, int count) {
   TransactionOptions options = draw_options();
+  options.home_shard = get_shard_index(home);
   for (int index = 0; index < count; ++index) {
-    Step step = draw_step(home);
+    Step step = draw_step(get_site(home));
     step.operation = &get_operation("set_tags");
     options.criticality = random_.draw_choice<Criticality>({1, 8, kMaxCriticality});
-    submit_call(home, step, options);
+    submit_call(get_site(home), step, options);
     history_.transactions.back().burst = burst_count_;
   }
   ++burst_count_;

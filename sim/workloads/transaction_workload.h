@@ -29,7 +29,7 @@ class TransactionWorkload {
 
   void start(WallTime end_time);
   /// Submits `count` calls at once that differ only in their keys and criticality.
-  void submit_burst(SiteId home, int count);
+  void submit_burst(ShardId home, int count);
   /// Submits `count` random calls of one criticality, each with its own deadline.
   void submit_batch(SiteId home, int count);
   const ClientTransaction& submit_call(SiteId home, const Step& step, TransactionOptions options);

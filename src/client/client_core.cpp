@@ -410,6 +410,11 @@ class Core final : public ClientCore {
       } else if constexpr (std::is_same_v<Message, protocol::StreamBatch>) {
         context_.observe_timestamp(message.clock);
         streams_.handle_batch(shard, session, message);
+      } else if constexpr (std::is_same_v<Message, protocol::PublishReply>) {
+        if (get_site(shard) == context_.get_options().home_site) {
+          context_.observe_timestamp(message.clock);
+        }
+        requests_.handle_reply(shard, message.request_id, reply);
       } else if constexpr (std::is_same_v<Message, protocol::LeaderInfo>) {
         handle_leader_info(session, shard, route, term, message);
       } else if constexpr (std::is_same_v<Message, protocol::DefineReply>) {

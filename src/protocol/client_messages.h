@@ -151,6 +151,9 @@ struct PublishReply {
   std::vector<std::uint32_t> early_indexes;
   /// The ignored rows that had expired.
   std::uint32_t expired_count = 0;
+  /// At a site with several shards: at least the versions of the rows. The client's next
+  /// transaction may run at a shard whose clock is behind.
+  Timestamp clock{};
 };
 
 enum class ExecuteMode : std::uint8_t {

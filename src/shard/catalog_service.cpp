@@ -147,6 +147,9 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
     return Handling::kDeferred;
   }
   change->warnings = list_deadline_warnings(*encoded);
+  if (!context_.node.shard_counts.empty()) {
+    std::ranges::copy(encoded->shard_warnings, std::back_inserter(change->warnings));
+  }
   appended_version_ = encoded->version;
   if (encoded->is_complete) {
     appended_end_ = {encoded->version, 0};

@@ -128,6 +128,9 @@ void PublishService::release_replies() {
        awaiting_log_.pop_front()) {
     pacing_.finish_request(awaiting_log_.front().peer, context_.node.now.monotonic,
                            context_.log.get_latency());
+    if (context_.node.topology.get_shard_count(context_.get_site()) > 1) {
+      awaiting_log_.front().reply.clock = context_.log.get_clock();
+    }
     link_.send_reply(awaiting_log_.front().peer, awaiting_log_.front().reply,
                      std::max<Priority>(context_.node.policy.top_criticality, 1) - 1);
   }

@@ -1,6 +1,7 @@
 #include "sql/catalog_changes.h"
 
 #include "base/codec.h"
+#include "program/code.h"
 #include "program/rule_set.h"
 #include "sql/catalog_builder.h"
 #include "sql/rule_changes.h"
@@ -14,6 +15,35 @@ using program::Definition;
 
 constexpr std::size_t kMaxListedDeadlines = 20;
 constexpr std::size_t kMinObsoleteBytes = std::size_t{4} << 10U;
+
+/// Only a check's rows at its own shard can predict its children.
+std::vector<std::string> list_shard_warnings(const AppliedScript& applied) {
+  constexpr std::size_t kMaxWarningCount = 20;
+  const program::Catalog& catalog = *applied.catalog;
+  std::vector<std::string> warnings;
+  for (const Definition& definition : applied.change.source.definitions) {
+    const program::Rule* rule = catalog.rules->find_rule(definition.id);
+    if (rule == nullptr || warnings.size() >= kMaxWarningCount) {
+      continue;
+    }
+    const program::Table& sensors = *catalog.find_table(rule->table);
+    const program::Program& check = *catalog.find_procedure(rule->procedure);
+    if (sensors.kind != program::TableKind::kReading || check.can_write || check.is_read_only) {
+      continue;
+    }
+    for (const program::TableId id : check.code->selected_tables) {
+      if (const program::Table* plan = catalog.find_table(id);
+          plan != nullptr && plan->kind == program::TableKind::kDurable &&
+          plan->shard_range_size != sensors.shard_range_size) {
+        warnings.push_back(fmt::format(
+            R"(the actions of rule "{}" may start a round trip later: its check reads "{}", which is not split like "{}")",
+            rule->name, plan->name, sensors.name));
+        break;
+      }
+    }
+  }
+  return warnings;
+}
 
 std::vector<std::pair<Duration, std::string>> list_shortest_deadlines(
     const AppliedScript& applied) {
@@ -39,7 +69,8 @@ EncodedChange encode_change(const Catalog& previous, const AppliedScript& applie
                         .next_id = catalog.source.next_id,
                         .shortest_deadlines = list_shortest_deadlines(applied),
                         .rule_changes = list_rule_changes(previous, applied),
-                        .changed_rights = program::list_changed_rights(previous, catalog)};
+                        .changed_rights = program::list_changed_rights(previous, catalog),
+                        .shard_warnings = list_shard_warnings(applied)};
   for (const auto& table : catalog.tables) {
     encoded.table_ids.push_back(table->id);
   }

@@ -21,6 +21,8 @@ struct EncodedChange {
   std::vector<std::pair<Duration, std::string>> shortest_deadlines;
   std::vector<program::RuleChange> rule_changes;
   std::vector<program::ArmingRights> changed_rights;
+  /// For a cluster with several shards at a site: about new and changed rules.
+  std::vector<std::string> shard_warnings;
 };
 
 /// Applies `script` to `catalog`, which `stored_bytes` of changes define. The result is complete if

@@ -24,11 +24,12 @@ set_tests_properties(sim.sensor_retirement PROPERTIES PROCESSORS 2 TIMEOUT 1200)
 add_test(NAME sim.partitions COMMAND firmdb-sim --variant partitions --seeds 1..30 --jobs 2)
 set_tests_properties(sim.partitions PROPERTIES PROCESSORS 2 TIMEOUT 1200)
 
-add_test(NAME sim.locks_released_while_home_sheds COMMAND firmdb-sim --seeds 3029539)
+add_test(NAME sim.locks_released_while_home_sheds COMMAND firmdb-sim --seeds 3029539 --sharded-ratio 0)
 
 add_test(NAME sim.determinism_across_processes
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/compare_hashes.sh $<TARGET_FILE:firmdb-sim> 1..20)
 
 firmdb_add_python_test(sim.mutations_apply mutations PYTHONPATH=${PROJECT_SOURCE_DIR}/sim/mutations)
 # A reader commits at a timestamp of a site whose clock was ahead, and its home then loses power.
-add_test(NAME sim.session_order_after_a_clock_step COMMAND firmdb-sim --seeds 43052852)
+add_test(NAME sim.session_order_after_a_clock_step
+         COMMAND firmdb-sim --seeds 43052852 --sharded-ratio 0)
