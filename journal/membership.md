@@ -1,8 +1,8 @@
-# Membership changes, model-checked before they are built
+# Membership changes
 
 ## Problem
 
-A shard's replicas are fixed. The proposal was learners and joint consensus, as in Raft. But Raft trusts every disk, and FirmDB lets a minority
+A shard's replicas were fixed. The proposal was learners and joint consensus, as in Raft. But Raft trusts every disk, and FirmDB lets a minority
 restart on old or empty ones. An old disk also has an old *configuration*, so a restarting replica does not know whom it must ask.
 The proposed invariant was:
 
@@ -18,7 +18,7 @@ disk until it has caught up, and *unverified* from any start until then.
 1. **The existing protocol could lose a commit** with three replicas and three restarts. It is [fixed](bugs/storage_restarted_leader_lowers_floor.md).
 2. **The proposal's floor rule holds** within the bounds below, if every voter set that was ever appended keeps its bound on damaged replicas.
 3. **Its fault assumption is too weak.** Counting *removed* replicas toward the old set is not enough: the old set's bound also binds the retained ones.
-4. **The epoch must change at every answer**, not only while the configuration is joint.
+4. **The epoch must change for everyone whom the restarted replica may not ask**, not only while the configuration is joint.
 
 | Counterexample | Steps | Rule that excludes it |
 |---|---|---|
@@ -45,13 +45,13 @@ The names are the mutations that fail without a rule. "Not modelled" marks what 
 **Restart**
 
 6. After each reply, take the configuration from the greatest log among the replies and the replica's own (`floor_from_own_configuration`).
-   So replies carry configurations and addresses, and learners and removed replicas may answer too. The floor and the term are the greatest of all counted replies.
+   So replies carry configurations, and learners and removed replicas may answer too. The floor and the term are the greatest of all counted replies.
 7. For **each** set of that configuration (`floor_only_from_old`, `floor_only_from_new`), n − quorum + 1 + min(unverified, quorum − 1) members must have answered.
    Both counts include only members of that set (`unverified_peers_not_counted`), and the replica itself only if it is one (`nonmember_counts_itself`).
 8. If any counted respondent is unverified, all counted replies answer probes sent after the last epoch change
    (`unverified_replies_from_any_time`, `caught_up_replies_from_any_time`).
-9. **Every** replica changes its epoch when it first answers a restarted peer, whatever its configuration (`three_voters_keep_epoch`).
-   Delete the condition `peers.size() > 2` in `Context::observe_incarnation`. A restart then delays commits by a round trip with three replicas too.
+9. **Every** replica changes its epoch when it first answers a restarted peer, whatever its own configuration (`three_voters_keep_epoch`). It may keep the epoch
+   toward the replicas that the peer's probe promises to hear, and the reply then counts only once those have answered (`promise_broken`). [Why](#the-cost-of-rule-9).
 10. A learner restarts by the same rules, because it may have been a voter on a newer disk. It neither votes nor counts until it has caught up.
 
 **Fault bound**
@@ -67,6 +67,42 @@ The names are the mutations that fail without a rule. "Not modelled" marks what 
     Successive single moves probably end in the same state, once too few of an earlier set remain (not modelled).
 14. An empty disk has the shard's *first* configuration in the model. So a joining replica must never take a voter set from an edited cluster file: three empty
     replicas would start a second shard. A removed replica should keep a tombstone instead of an empty directory (both not modelled).
+
+## The implementation
+
+| Decision | Chosen | Rejected, and why |
+|---|---|---|
+| Configuration | Two voter sets and a phase (`learning`, `joint`, `retiring`, `stable`), 3 bytes. Any leader derives the next step from it, so the command keeps no state. | A command that drives the steps: an interrupted one would leave a joint configuration. The model's two entries are `joint` and `retiring`; the other two change no quorum. |
+| Member ids | Eight indexes that may be reused, so a set is one byte. To the model, a reused index is a restart on an empty disk. | Ids that never repeat: every array, certificate and directory name is by index. |
+| Addresses | Stay in the cluster file, which nodes and clients already reload. `replica add` refuses until every node that answers has the same nodes in its file. | In the log: other sites and clients would need a second way to learn them, and to trust them. |
+| First voters | Entry 1 carries them. The store supplies them for formats 2 to 4, from `IDENTITY`. | Taking them from the cluster file for a log without a configuration: a learner that has copied a prefix of an old log would count itself as a voter. |
+| Rules 13 and 14 | A replica that hears no caught-up peer waits for **every replica in its cluster file**, and empty logs count only if their lists agree. The file is thus the record outside the disks. Changes from or to one voter, and those that keep no majority, are refused. | A tombstone alone: an old disk has none. The rule only removes behaviors from the model, so it is tested but not modelled. Its price: after a power loss of the whole site, a listed node that is dead must return or leave the file. |
+| A removed leader | Leads until `retiring` is committed, and then hands over. | A handover first: it could not go to the new replica, which may be the one at the site's location. |
+| Even counts of clocks | The previous site time is one more input of the median. | The lower median follows one clock's backward step among two. |
+
+Found while building, each with a test:
+
+- **A learner can have the greatest log** after a power loss, and never campaigns, so no voter could reach that floor. The floor now omits nonvoters, unless that would change the voter sets. In the model, their replies simply have not arrived.
+- **A removed replica may never learn of its removal.** It would campaign for ever, so it also believes a voter's probe reply that has a greater log without it.
+- **A retained voter that is dead blocks rule 12**, and would block its own removal. A change that removes all awaited replicas may therefore start in `retiring`.
+
+One case stays outside the guarantee: a removed replica that was cut off, keeps running and stays in the cluster file through further moves, together with old disks of the other first voters.
+
+### The cost of rule 9
+
+As first modelled, the rule changed the epoch at every restart. Longest gap between commits when a follower of three restarts, with 10 ms round trips, over 10 simulated seeds:
+
+| Version | Gap |
+|---|---|
+| Before | Under 2 ms |
+| The epoch always changes | 10.7 to 16.2 ms |
+| Also: an acknowledgement needs no new token in a quorum of only its sender and the leader, as in the model | Under 2 ms in 9 seeds, and 12.3 ms in one |
+| Also: an append with an overtaken epoch is accepted. Dropping it had cost a retransmission. | Under 2 ms |
+| Also: the probe's promise | Under 2 ms, and no epoch changes among three voters |
+
+The promise gained nothing more there. It was added so that an unchanged shard sends exactly the messages that it sent before: it keeps its votes and log copies through a peer's restart, and its seeded
+tests remain evidence. Without it, three of 1,851 engine tests failed; with other seeds, the same three also fail on the old code, in 6, 8 and 17 of 40.
+Two simpler conditions for keeping the epoch were refuted on paper: "the own log has only the first configuration", and "every retained voter has stored `learning`". In both, a new voter wins a term with a vote that its sender has forgotten.
 
 ## Abstractions
 
@@ -91,6 +127,7 @@ Sorting interchangeable replicas after each step reduced five replicas (2 terms,
 ## Searches
 
 All are exhaustive and find no error. "Proposals" are in addition to each term's first entry and the configuration entries. A is the first leader.
+The rows "Run once" predate the promise of rule 9.
 
 | Search | Voters | Terms | Proposals | Restarts | States |
 |---|---|---|---|---|---|
@@ -100,14 +137,14 @@ All are exhaustive and find no error. "Proposals" are in addition to each term's
 | `three_replicas_with_proposal` | 3 | 3 | 1 | 2 | 1,416,181 |
 | `five_replicas_with_election` | 5 | 2 | 0 | 2 | 1,474,788 |
 | `four_replicas` | 4 | 1 | 1 | 3 | 567,963 |
-| `move_follower` | ABC to ABD | 1 | 0 | 2 | 638,915 |
-| `move_leader` | ABC to BCD | 1 | 1 | 2 | 5,880,821 |
-| `move_with_election` | ABC to BCD | 2 | 0 | 1 | 1,329,569 |
-| `two_changes` | AB, then two changes among C and ABC | 2 | 0 | 2 | 2,998,411 |
-| `three_to_five` | ABC to ABCDE | 1 | 0 | 2 | 6,584,270 |
-| `five_to_three` | ABCDE to ABC | 1 | 0 | 2 | 4,199,023 |
-| `three_to_two` | ABC to BC | 2 | 0 | 3 | 1,643,197 |
-| `one_to_three` | A to ABC, where A is never damaged | 2 | 0 | 3 | 1,924,305 |
+| `move_follower` | ABC to ABD | 1 | 0 | 2 | 745,280 |
+| `move_leader` | ABC to BCD | 1 | 1 | 2 | 6,826,167 |
+| `move_with_election` | ABC to BCD | 2 | 0 | 1 | 1,454,205 |
+| `two_changes` | AB, then two changes among C and ABC | 2 | 0 | 2 | 3,143,440 |
+| `three_to_five` | ABC to ABCDE | 1 | 0 | 2 | 6,896,519 |
+| `five_to_three` | ABCDE to ABC | 1 | 0 | 2 | 4,844,863 |
+| `three_to_two` | ABC to BC | 2 | 0 | 3 | 1,764,035 |
+| `one_to_three` | A to ABC, where A is never damaged | 2 | 0 | 3 | 1,936,030 |
 | Run once | 3 | 3 | 0 | 5 | 2,697,655 |
 | Run once | AB to BC | 2 | 0 | 4 | 4,831,163 |
 | Run once | ABC to BCD | 1 | 0 | 3 | 12,483,150 |

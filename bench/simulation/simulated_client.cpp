@@ -91,6 +91,11 @@ class SimulatedClient final : public Client {
                                  ErrorCallback callback) override {
     run_request(&ClientCore::transfer_leadership, callback, site, shard_index, target);
   }
+  void change_replicas(SiteId site, ShardIndex shard_index, std::vector<std::uint8_t> added,
+                       std::vector<std::uint8_t> removed, ErrorCallback callback) override {
+    run_request(&ClientCore::change_replicas, callback, site, shard_index, std::move(added),
+                std::move(removed));
+  }
   void mark_restored(SiteId site, Timestamp backup_timestamp, ErrorCallback callback) override {
     run_request(&ClientCore::mark_restored, callback, site, backup_timestamp);
   }

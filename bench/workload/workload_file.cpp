@@ -1,4 +1,5 @@
 #include "bench/workload/workload_file.h"
+#include "replication/configuration.h"
 
 #include <absl/algorithm/container.h>
 
@@ -29,7 +30,7 @@ void read_cluster(TomlTable& table, Workload& workload) {
   ClusterSpec& cluster = workload.cluster;
   cluster.site_count = table.get_value("sites").get_integer<SiteId>(1, kMaxSiteCount);
   const TomlValue replicas = table.get_value("replicas");
-  cluster.replica_count = replicas.get_integer<std::uint8_t>(1, kMaxReplicaCount);
+  cluster.replica_count = replicas.get_integer<std::uint8_t>(1, replication::kMaxVoterCount);
   if (cluster.replica_count % 2 == 0) {
     replicas.throw_error("must be 1, 3 or 5");
   }

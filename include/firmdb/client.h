@@ -127,6 +127,11 @@ class Client {
   virtual void transfer_shard_leadership(SiteId site, ShardIndex shard_index,
                                          std::optional<std::uint8_t> target,
                                          Callback<std::optional<Error>> callback) = 0;
+  /// For administrators. Asks the leader to change the shard's voters, and fails if that is unsafe.
+  /// A failover can lose the request, so repeat it until NodeStatus::membership shows the change.
+  virtual void change_replicas(SiteId site, ShardIndex shard_index, std::vector<std::uint8_t> added,
+                               std::vector<std::uint8_t> removed,
+                               Callback<std::optional<Error>> callback) = 0;
   /// These two address the first shard of `site`.
   void get_node_status(SiteId site, std::uint8_t replica, Callback<Result<NodeStatus>> callback) {
     get_shard_status(site, 0, replica, std::move(callback));

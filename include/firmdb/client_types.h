@@ -179,7 +179,20 @@ struct NodeStatus {
     bool has_parent = false;
   };
 
-  /// "leader", "follower", "candidate", "lagging", "recovering" or "rolled_back".
+  /// The replicas of the node's shard, as its log has them: docs/replication.md#membership.
+  struct Membership {
+    /// Equal, unless a change is in progress.
+    std::vector<std::uint8_t> old_voters;
+    std::vector<std::uint8_t> voters;
+    /// "stable", "learning", "joint" or "retiring".
+    std::string phase;
+    /// Leaders only: the phase is committed, and the replicas that the next one waits for.
+    bool is_committed = false;
+    std::vector<std::uint8_t> awaited_replicas;
+  };
+
+  /// "leader", "follower", "candidate", "lagging", "recovering", "learner", "nonmember" or
+  /// "rolled_back".
   std::string role;
   std::uint32_t term = 0;
   std::uint64_t applied_index = 0;
@@ -192,6 +205,9 @@ struct NodeStatus {
   std::vector<Action> latest_actions;
   /// Leaders only: up to 10 rows of firmdb_rule_warnings, as text.
   std::vector<std::string> rule_warnings;
+  Membership membership;
+  /// Equal among nodes whose cluster files list the same nodes.
+  std::uint64_t layout_digest = 0;
 };
 
 enum class StreamId : std::uint64_t {};

@@ -16,9 +16,11 @@ Topology make_topology(const ClusterOptions& options) {
       return std::tuple(other != site, options.links.get_round_trip(site, other), other);
     });
     ShardTopology shard;
-    for (ReplicaIndex replica = 0; replica < options.replica_count; ++replica) {
+    for (ReplicaIndex replica = 0; replica < options.replica_count + options.spare_count;
+         ++replica) {
+      shard.removed_replicas.assign(replica, replica >= options.replica_count);
       shard.replica_locations.push_back(
-          options.placement == Placement::kSameSite ? site : sites.at(replica));
+          options.placement == Placement::kSameSite ? site : sites[replica % sites.size()]);
     }
     topology.emplace_back(site < options.shard_counts.size() ? options.shard_counts[site] : 1U,
                           shard);
@@ -36,7 +38,8 @@ Cluster::Cluster(const ClusterOptions& options)
   world_.topology = make_topology(options);
   for (const ShardId shard : world_.topology.list_shards()) {
     first_node_indexes_.extend_to(shard, nodes_.size());
-    for (ReplicaIndex replica = 0; replica < options.replica_count; ++replica) {
+    for (ReplicaIndex replica = 0; replica < options.replica_count + options.spare_count;
+         ++replica) {
       const shard::ShardOptions shard_options{
           .node = make_node_id(shard, replica),
           .engine = options.engine,
@@ -70,10 +73,30 @@ Node* Cluster::find_leader(SiteId site, ShardIndex shard_index) {
   return leader;
 }
 
+void Cluster::set_replicas(ShardId shard, ReplicaSet replicas) {
+  ShardTopology& topology = world_.topology[shard];
+  const ReplicaSet previous = topology.get_replicas();
+  topology.removed_replicas = make_replica_range(topology.replica_locations.size()) - replicas;
+  for (const ReplicaIndex replica : previous - replicas) {
+    get_node(make_node_id(shard, replica)).crash();
+  }
+  for (Node& node : nodes_) {
+    node.get_process().post_event(
+        [this, &node](Actor&, Instant) { node.get_shard().update_topology(world_.topology); });
+  }
+  for (ClientProcess& client : clients_) {
+    client.invoke(&client::ClientCore::update_replicas, world_.topology);
+  }
+  for (const ReplicaIndex replica : replicas - previous) {
+    get_node(make_node_id(shard, replica)).start();
+  }
+}
+
 std::vector<Node*> Cluster::list_replicas(SiteId site, ShardIndex shard_index) {
-  std::vector<Node*> replicas(options_.replica_count);
-  for (ReplicaIndex replica = 0; replica < options_.replica_count; ++replica) {
-    replicas[replica] = &get_node({site, replica, shard_index});
+  std::vector<Node*> replicas;
+  for (const ReplicaIndex replica :
+       world_.topology[make_shard_id(site, shard_index)].get_replicas()) {
+    replicas.push_back(&get_node({site, replica, shard_index}));
   }
   return replicas;
 }
@@ -81,7 +104,7 @@ std::vector<Node*> Cluster::list_replicas(SiteId site, ShardIndex shard_index) {
 std::vector<Node*> Cluster::list_nodes_at(SiteId location) {
   std::vector<Node*> nodes;
   for (Node& node : nodes_) {
-    if (node.get_location() == location) {
+    if (node.get_location() == location && node.is_listed()) {
       nodes.push_back(&node);
     }
   }

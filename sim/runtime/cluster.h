@@ -29,6 +29,8 @@ struct ClusterOptions {
   Duration hello_interval_per_client = shard::ShardOptions().hello_interval_per_client;
   /// By site. The sites beyond its end have one shard.
   std::vector<ShardIndex> shard_counts;
+  /// Further nodes of each shard, which run only while Cluster::set_replicas() lists them.
+  ReplicaIndex spare_count = 0;
 };
 
 class Cluster {
@@ -42,6 +44,8 @@ class Cluster {
   /// The running leader with the most applied entries, or nullptr.
   Node* find_leader(SiteId site, ShardIndex shard_index = 0);
   Node& get_node(NodeId id) { return nodes_[first_node_indexes_[id.get_shard()] + id.replica]; }
+  /// Edits every copy of the cluster file, and starts or stops the nodes that enter or leave it.
+  void set_replicas(ShardId shard, ReplicaSet replicas);
   std::vector<Node*> list_replicas(SiteId site, ShardIndex shard_index = 0);
   /// Includes the replicas of other sites' shards.
   std::vector<Node*> list_nodes_at(SiteId location);

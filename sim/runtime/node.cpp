@@ -33,7 +33,7 @@ Node::Node(World& world, shard::ShardOptions options, Duration sync_delay)
       disk_(process_, world.random, sync_delay) {}
 
 void Node::start() {
-  if (shard_) {
+  if (shard_ || !is_listed()) {
     return;
   }
   world_.trace.print_event("{} starts", endpoint_.get_name());

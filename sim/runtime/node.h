@@ -19,7 +19,7 @@ class Node {
   /// `options.topology` and `options.random_seed` are taken from `world` at each start.
   Node(World& world, shard::ShardOptions options, Duration sync_delay);
 
-  /// Starts the replica on the current disk. Does nothing if it is started.
+  /// Starts the replica on the current disk. Does nothing if it is started or not listed.
   void start();
   /// Does nothing if the replica is stopped.
   void crash(bool is_power_loss = false);
@@ -29,6 +29,9 @@ class Node {
 
   [[nodiscard]] NodeId get_id() const { return options_.node; }
   [[nodiscard]] SiteId get_location() const { return endpoint_.get_host().location; }
+  [[nodiscard]] bool is_listed() const {
+    return world_.topology[get_id().get_shard()].get_replicas().contains(get_id().replica);
+  }
   [[nodiscard]] bool is_running_leader() const {
     return process_.is_running() && shard_->is_leader();
   }

@@ -22,7 +22,8 @@ struct Instant {
 };
 
 using ReplicaIndex = std::uint8_t;
-inline constexpr ReplicaIndex kMaxReplicaCount = 5;
+/// Bounds a shard's replica indexes, which can have gaps.
+inline constexpr ReplicaIndex kMaxReplicaCount = 8;
 
 /// A replica slot. The cluster file maps it to an address, which may change.
 struct NodeId {

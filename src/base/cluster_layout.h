@@ -1,5 +1,4 @@
-// The part of a topology that a running cluster may only extend: each site's shard and replica
-// counts.
+// Which nodes a cluster file lists. Clients adopt only a file whose layout the nodes have accepted.
 #pragma once
 
 #include "base/engine_options.h"
@@ -19,7 +18,7 @@ inline ClusterLayout compute_layout(const Topology& topology, std::uint32_t site
   ClusterLayout layout{site_count};
   for (const ShardId shard : topology.list_shards()) {
     if (get_site(shard) < site_count) {
-      layout.digest += (to_number(shard) << 8U) + topology[shard].replica_locations.size();
+      layout.digest += (to_number(shard) << 8U) + topology[shard].get_replicas().mask;
       layout.digest *= kMultiplier;
     }
   }

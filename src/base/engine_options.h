@@ -4,17 +4,39 @@
 #include <optional>
 #include <vector>
 
-#include "base/actor.h"
+#include "base/replica_set.h"
 
 namespace firmdb {
 
 struct ShardTopology {
-  /// The site at which each replica of this shard is located: 1, 3 or 5 entries.
+  /// The site at which each replica of this shard is located, by ReplicaIndex.
   std::vector<SiteId> replica_locations;
   /// Other sites' shards to keep sessions with before any transaction needs them, nearest first.
   /// The witnesses are chosen among these and the shards in use, so it has at least two entries if
   /// possible.
   std::vector<ShardId> neighbors;
+  /// The indexes of `replica_locations` that have no replica.
+  ReplicaSet removed_replicas;
+
+  /// The replicas that the cluster file lists. The shard's log says which of them vote.
+  [[nodiscard]] ReplicaSet get_replicas() const {
+    return make_replica_range(replica_locations.size()) - removed_replicas;
+  }
+  [[nodiscard]] ReplicaSet list_replicas_at(SiteId location) const {
+    ReplicaSet replicas;
+    for (const ReplicaIndex replica : get_replicas()) {
+      replicas.assign(replica, replica_locations[replica] == location);
+    }
+    return replicas;
+  }
+  /// The most of `replicas` that share a location.
+  [[nodiscard]] std::size_t count_colocated(ReplicaSet replicas) const {
+    std::size_t count = 0;
+    for (const ReplicaIndex replica : replicas& get_replicas()) {
+      count = std::max(count, (list_replicas_at(replica_locations[replica]) & replicas).size());
+    }
+    return count;
+  }
 };
 
 using Topology = ShardVector<ShardTopology>;

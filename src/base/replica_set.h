@@ -4,6 +4,8 @@
 #include <bit>
 #include <initializer_list>
 #include <iterator>
+#include <limits>
+#include <vector>
 
 #include "base/actor.h"
 
@@ -15,6 +17,8 @@ struct ReplicaSet {
     using iterator_category = std::forward_iterator_tag;
     using value_type = ReplicaIndex;
     using difference_type = std::ptrdiff_t;
+    using pointer = void;
+    using reference = ReplicaIndex;
 
     unsigned remaining = 0;
 
@@ -52,6 +56,8 @@ struct ReplicaSet {
     return (*this & replicas).size() >= get_quorum_size();
   }
 
+  [[nodiscard]] std::vector<ReplicaIndex> to_vector() const { return {begin(), end()}; }
+
   /// Requires replica < kMaxReplicaCount.
   constexpr void insert(ReplicaIndex replica) { mask |= 1U << replica; }
   constexpr void erase(ReplicaIndex replica) { mask &= ~(1U << replica); }
@@ -71,9 +77,11 @@ struct ReplicaSet {
   bool operator==(const ReplicaSet&) const = default;
 };
 
-static_assert(kMaxReplicaCount <= 8);
+static_assert(kMaxReplicaCount == std::numeric_limits<decltype(ReplicaSet::mask)>::digits);
 
-constexpr ReplicaSet make_replica_set(std::initializer_list<ReplicaIndex> replicas) {
+/// Requires indexes below kMaxReplicaCount.
+template <typename Range = std::initializer_list<ReplicaIndex>>
+constexpr ReplicaSet make_replica_set(const Range& replicas) {
   ReplicaSet set;
   for (const ReplicaIndex replica : replicas) {
     set.insert(replica);

@@ -24,16 +24,16 @@ void run_host_nodes(const std::filesystem::path& cluster_file, const std::string
   const config::ClusterConfig config = config::load_cluster_config(cluster_file);
   const std::vector<NodeId> nodes = config.list_host_nodes(host);
   if (nodes.empty()) {
-    throw std::runtime_error(
-        fmt::format("no replica in {} has the host \"{}\"; the first has \"{}\"",
-                    cluster_file.string(), host, config.get_replica({}).address.host));
+    throw std::runtime_error(fmt::format(
+        "no replica in {} has the host \"{}\"; the first has \"{}\"", cluster_file.string(), host,
+        config.get_replica(config.list_nodes().front()).address.host));
   }
   server::block_control_signals();
   launcher::NodeProcesses processes({.cluster_file = cluster_file}, config, nodes);
   for (const NodeId node : nodes) {
     processes.start_node(node);
   }
-  supervise_nodes(processes, nodes);
+  supervise_nodes(processes, nodes, {cluster_file, config}, host);
 }
 
 void run_node_command(const NodeArguments& arguments) {
@@ -52,7 +52,7 @@ void add_node_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("node", "Run one node, or all nodes of one host");
   command.footer(
       "Logs JSON lines to standard error. SIGTERM hands over leadership and exits. SIGHUP, or a\n"
-      "change of the cluster file, reloads addresses and added sites.");
+      "change of the cluster file, reloads addresses, replicas and added sites.");
   add_cluster_option(command, arguments->cluster_file);
   CLI::App& selection = *command.add_option_group("Nodes")->require_option(1);
   CLI::Option* const node = add_node_option(selection, arguments->node, "Run this node");

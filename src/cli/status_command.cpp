@@ -61,6 +61,11 @@ Json make_node_json(const config::ReplicaConfig& replica, const NodeReport& repo
     node["term"] = status->term;
     node["applied_index"] = status->applied_index;
     node["catalog_version"] = status->catalog_version;
+    const NodeStatus::Membership& membership = status->membership;
+    node["membership"] = {{"voters", membership.voters},
+                          {"old_voters", membership.old_voters},
+                          {"phase", membership.phase},
+                          {"awaited_replicas", membership.awaited_replicas}};
     node["warnings"] = status->warnings;
     node["unreachable_sites"] = status->unreachable_sites;
     for (const NodeStatus::Metric& metric : status->metrics) {

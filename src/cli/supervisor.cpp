@@ -5,6 +5,7 @@
 
 #include <climits>
 
+#include "net/credentials.h"
 #include "server/control_signals.h"
 
 namespace firmdb::cli {
@@ -17,7 +18,36 @@ void report_event(const std::string& message) {
   }
 }
 
-void supervise_nodes(launcher::NodeProcesses& processes, const std::vector<NodeId>& nodes,
+namespace {
+
+void follow_replica_lists(launcher::NodeProcesses& processes, launcher::ReplicaListWatcher& watcher,
+                          const std::optional<std::string>& host, std::vector<NodeId>& nodes) {
+  const std::optional<config::ClusterConfig> previous = watcher.reload_if_changed();
+  if (!previous) {
+    return;
+  }
+  const config::ClusterConfig& config = watcher.get_config();
+  std::erase_if(nodes, [&](NodeId node) {
+    if (!config.has_node(node)) {
+      report_event("stopping node " + config::format_node(node) +
+                   ", which has left the cluster file");
+      processes.stop_nodes({node});
+    }
+    return !config.has_node(node);
+  });
+  for (const NodeId node : host ? config.list_host_nodes(*host) : config.list_nodes()) {
+    if (!previous->has_node(node)) {
+      report_event("starting node " + config::format_node(node) +
+                   ", which has entered the cluster file");
+      nodes.push_back(node);
+    }
+  }
+}
+
+}  // namespace
+
+void supervise_nodes(launcher::NodeProcesses& processes, std::vector<NodeId> nodes,
+                     launcher::ReplicaListWatcher watcher, const std::optional<std::string>& host,
                      const std::function<void()>& on_tick) {
   using server::ControlSignal;
   constexpr Duration kTickInterval = std::chrono::seconds(1);
@@ -29,10 +59,14 @@ void supervise_nodes(launcher::NodeProcesses& processes, const std::vector<NodeI
     for (const launcher::NodeExit& exit : processes.collect_exits()) {
       report_event("restarting a node: " + exit.description);
     }
+    follow_replica_lists(processes, watcher, host, nodes);
     // The failure to start one node must not end the others. The next tick tries again.
     for (const NodeId node : nodes) {
       try {
         if (!processes.has_process(node)) {
+          if (!host) {
+            net::issue_node_certificate(watcher.get_config().credentials_directory, node);
+          }
           processes.start_node(node);
         }
       } catch (const std::runtime_error& error) {

@@ -71,7 +71,7 @@ bool matches_layout(const config::ClusterConfig& config, const LayoutOptions& la
          (!layout.replica_count || std::ranges::all_of(config.list_shards(), has_replica_count)) &&
          (!layout.shard_counts || has_shard_counts(*layout.shard_counts)) &&
          (layout.first_port.value_or(0) == 0 ||
-          layout.first_port == config.get_replica({}).address.port);
+          layout.first_port == config.get_replica(config.list_nodes().front()).address.port);
 }
 
 /// Returns the configuration to write, or nullopt to use the existing cluster file.
@@ -168,6 +168,7 @@ void run_up_command(UpArguments& arguments) {
              cluster.get_log_directory().string());
   std::fflush(stdout);
   supervise_nodes(cluster.get_processes(), nodes,
+                  {cluster.get_cluster_file(), cluster.get_config()}, std::nullopt,
                   [&] { report_service_exits(arguments.services); });
   fmt::print("Stopped.\n");
 }

@@ -1,5 +1,5 @@
-// Keeps an endpoint's node addresses equal to the cluster file's, so that a long-lived client
-// follows a replica that is replaced at a new address.
+// Keeps a client's replicas and their addresses equal to the cluster file's, so that a long-lived
+// client follows a replica that is added, removed or replaced.
 #pragma once
 
 #include <filesystem>
@@ -17,9 +17,10 @@ class AddressWatcher {
 
   /// Call it on the endpoint's thread. Checks the modification time at most once a second, and
   /// parses a changed file in the background. Like the nodes, it ignores a file that has another
-  /// cluster name or does not extend their layout. Once they are silent, the cluster may have been
-  /// replaced, so a file may also extend the layout that this client started with.
-  void poll(net::Endpoint& endpoint, const LayoutReport& report, MonotonicTime now);
+  /// cluster name or does not extend their layout, until that layout changes. Once they are silent,
+  /// the cluster may have been replaced, so a file may also extend the layout that this client
+  /// started with.
+  void poll(net::Endpoint& endpoint, ClientCore& core, MonotonicTime now);
 
  private:
   [[nodiscard]] std::filesystem::file_time_type read_modification_time() const;
@@ -28,6 +29,7 @@ class AddressWatcher {
   std::filesystem::file_time_type modification_time_;
   std::string cluster_name_;
   ClusterLayout initial_layout_;
+  ClusterLayout checked_layout_;
   bool is_cluster_silent_ = false;
   MonotonicTime next_check_time_;
 };

@@ -25,11 +25,17 @@ constexpr Duration kMaxAnnouncementDelay = std::chrono::milliseconds(20);
 constexpr Duration kMaxClockRefinementDelay = std::chrono::seconds(1);
 
 NodeStatus to_node_status(protocol::StatusReply& reply, protocol::Term term) {
-  return {std::move(reply.role),         static_cast<std::uint32_t>(term),
-          reply.applied_index,           reply.catalog_version,
-          std::move(reply.warnings),     std::move(reply.unreachable_sites),
-          std::move(reply.metrics),      std::move(reply.latest_actions),
-          std::move(reply.rule_warnings)};
+  return {std::move(reply.role),
+          static_cast<std::uint32_t>(term),
+          reply.applied_index,
+          reply.catalog_version,
+          std::move(reply.warnings),
+          std::move(reply.unreachable_sites),
+          std::move(reply.metrics),
+          std::move(reply.latest_actions),
+          std::move(reply.rule_warnings),
+          std::move(reply.membership),
+          reply.layout_digest};
 }
 
 class Core final : public ClientCore {
@@ -198,6 +204,22 @@ class Core final : public ClientCore {
           {.shard = *shard, .priority = kControlPriority, .ends_term = !target},
           protocol::TransferLeadership{.target = target}, std::move(callback));
     }
+  }
+
+  void change_replicas(SiteId site, ShardIndex shard_index, std::vector<ReplicaIndex> added,
+                       std::vector<ReplicaIndex> removed, Callback<std::optional<Error>> callback,
+                       Instant now) override {
+    context_.set_time(now.monotonic);
+    if (const auto shard = find_shard(site, shard_index, callback)) {
+      requests_.submit_command(
+          {.shard = *shard, .priority = kControlPriority},
+          protocol::ChangeReplicas{.added = std::move(added), .removed = std::move(removed)},
+          std::move(callback));
+    }
+  }
+
+  void update_replicas(const Topology& topology, Instant /*now*/) override {
+    context_.update_replicas(topology);
   }
 
   void mark_restored(SiteId site, Timestamp backup_timestamp,

@@ -15,7 +15,7 @@
 namespace firmdb::client {
 
 struct CoreOptions {
-  /// Only the numbers of sites, shards and replicas are used.
+  /// Only its sites, shards and replica indexes are used.
   Topology topology;
   SiteId home_site = 0;
   /// Must differ among all clients, including restarts of the same one.
@@ -81,6 +81,11 @@ class ClientCore : public Actor {
   virtual void transfer_leadership(SiteId site, ShardIndex shard_index,
                                    std::optional<ReplicaIndex> target,
                                    Callback<std::optional<Error>> callback, Instant now) = 0;
+  virtual void change_replicas(SiteId site, ShardIndex shard_index, std::vector<ReplicaIndex> added,
+                               std::vector<ReplicaIndex> removed,
+                               Callback<std::optional<Error>> callback, Instant now) = 0;
+  /// Adopts the replicas that `topology` lists for the shards of CoreOptions::topology.
+  virtual void update_replicas(const Topology& topology, Instant now) = 0;
   virtual void mark_restored(SiteId site, Timestamp backup_timestamp,
                              Callback<std::optional<Error>> callback, Instant now) = 0;
   virtual void restore_episodes(SiteId site, std::vector<Row> rows,

@@ -22,9 +22,8 @@ Context::Context(CoreOptions options, Network& network)
 ShardSession& Context::use_session(ShardId shard) {
   SessionEntry*& entry = active_sessions_[shard];
   if (entry == nullptr) {
-    ShardSession session(shard, options_.topology[shard].replica_locations.size(),
-                         options_.acting_role, options_.acting_role_id, options_.random_seed,
-                         network_);
+    ShardSession session(shard, current_topology_[shard].get_replicas(), options_.acting_role,
+                         options_.acting_role_id, options_.random_seed, network_);
     entry = &sessions_.try_emplace(shard, SessionEntry{std::move(session)}).first->second;
     entry->session.reset_reachability();
   }
@@ -48,10 +47,21 @@ ShardSession* Context::find_session(PeerId peer) {
   }
   const NodeId node = to_node_id(peer);
   const auto found = sessions_.find(node.get_shard());
-  if (found == sessions_.end() || node.replica >= found->second.session.get_replica_count()) {
+  if (found == sessions_.end() || !found->second.session.has_replica(node.replica)) {
     return nullptr;
   }
   return &found->second.session;
+}
+
+void Context::update_replicas(const Topology& topology) {
+  for (const ShardId shard : current_topology_.list_shards()) {
+    if (topology.contains(shard)) {
+      current_topology_[shard] = topology[shard];
+    }
+  }
+  for (auto& [shard, entry] : sessions_) {
+    entry.session.set_replicas(current_topology_[shard].get_replicas());
+  }
 }
 
 MonotonicTime Context::poll_sessions() {

@@ -34,6 +34,7 @@ class Context {
   ShardSession& use_home_session() { return use_session(select_shard(options_.home_site)); }
   /// Returns nullptr unless `peer` is a replica of a shard with a session.
   ShardSession* find_session(PeerId peer);
+  void update_replicas(const Topology& topology);
   MonotonicTime poll_sessions();
   /// Returns true if a session has become unreachable since the last call.
   bool take_outage_flag() { return std::exchange(has_new_outage_, false); }
@@ -92,6 +93,8 @@ class Context {
   std::optional<Error> copy_request(Bytes& request, std::size_t max_bytes) const;
 
   const CoreOptions options_;
+  /// The replicas that the cluster file now lists.
+  Topology current_topology_ = options_.topology;
   Network& network_;
   MonotonicTime now_;
   ByteWriter writer_;

@@ -18,8 +18,7 @@ Callback<Result<protocol::Acknowledgement>> RequestTable::adapt_command_callback
 
 void RequestTable::add_entry(protocol::RequestId id, Entry entry, std::optional<Error> error) {
   const RequestOptions& options = entry.options;
-  if (options.replica &&
-      *options.replica >= context_.use_session(options.shard).get_replica_count()) {
+  if (options.replica && !context_.use_session(options.shard).has_replica(*options.replica)) {
     error = Error{Reason::kInvalidRequest,
                   fmt::format("site {} has no replica {}", options.shard, *options.replica)};
   }

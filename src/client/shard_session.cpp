@@ -28,15 +28,27 @@ constexpr Duration kMinLookupSilence = 5ms;
 
 }  // namespace
 
-ShardSession::ShardSession(ShardId shard, std::size_t replica_count, std::string acting_role,
+ShardSession::ShardSession(ShardId shard, ReplicaSet replicas, std::string acting_role,
                            std::uint32_t acting_role_id, std::uint64_t client_id, Network& network)
     : shard_(shard),
       acting_role_(std::move(acting_role)),
       acting_role_id_(acting_role_id),
       client_id_(client_id),
       network_(network),
-      replicas_(replica_count),
+      listed_replicas_(replicas),
       schedule_(client_id + to_number(shard)) {}
+
+void ShardSession::set_replicas(ReplicaSet replicas) {
+  const ReplicaSet previous = std::exchange(listed_replicas_, replicas);
+  for (const ReplicaIndex replica : previous - replicas) {
+    handle_disconnect(replica);
+    replicas_[replica] = {};
+  }
+  if (!previous.includes(replicas)) {
+    // The session must be open before an added replica can be elected.
+    schedule_.request_active_round();
+  }
+}
 
 void ShardSession::record_reply(Route route, protocol::Term term, MonotonicTime now) {
   if (!route.is_forwarded) {
@@ -197,7 +209,7 @@ bool ShardSession::handle_leader_info(Route route, protocol::Term term,
 
 void ShardSession::update_rejection(const protocol::LeaderInfo& info) {
   const auto rejection_count = std::ranges::count_if(replicas_, &Replica::has_rejected_hello);
-  const bool has_majority = 2 * rejection_count > std::ssize(replicas_);
+  const bool has_majority = 2 * rejection_count > std::ssize(listed_replicas_);
   if (info.is_leader || (info.error && has_majority && !leader_) || rejection_count == 0) {
     rejection_ = info.error;
   }
@@ -274,7 +286,7 @@ bool ShardSession::can_forward(const Replica& replica, MonotonicTime now) const 
   const bool has_replied = schedule_.is_active()
                                ? now - replica.replied_at < kMaxSilentTime + (2 * round_trip_)
                                : replica.replied_at >= direct_round_at_;
-  return replicas_.size() > 1 && replica.has_accepted_hello && has_replied;
+  return listed_replicas_.size() > 1 && replica.has_accepted_hello && has_replied;
 }
 
 void ShardSession::send_round(MonotonicTime now, bool is_probe) {
@@ -290,11 +302,10 @@ void ShardSession::send_round(MonotonicTime now, bool is_probe) {
           ? std::max(kMaxDirectSearchTime, schedule_.get_idle_interval() / kDirectSearchDivisor)
           : kMaxDirectSearchTime;
   const bool is_search_long = !leader_ && now - *search_started_at_ >= max_direct_time;
-  for (std::size_t index = 0; index < replicas_.size(); ++index) {
-    const auto replica = static_cast<ReplicaIndex>(index);
+  for (const ReplicaIndex replica : listed_replicas_) {
     send_hello({replica}, now, is_best_effort);
     if (const Route route{replica, true};
-        route == leader_ || (is_search_long && can_forward(replicas_[index], now))) {
+        route == leader_ || (is_search_long && can_forward(replicas_[replica], now))) {
       send_hello(route, now, is_best_effort);
     }
   }
@@ -339,10 +350,10 @@ void ShardSession::send_lookup(ByteView request, const SendOptions& options, Mon
     return;
   }
   std::optional<ReplicaIndex> follower;
-  for (std::size_t index = 0; index < replicas_.size(); ++index) {
+  for (const ReplicaIndex index : listed_replicas_) {
     if (index != last_route_.replica && replicas_[index].has_accepted_hello &&
         (!follower || replicas_[index].replied_at > replicas_[*follower].replied_at)) {
-      follower = static_cast<ReplicaIndex>(index);
+      follower = index;
     }
   }
   if (follower) {

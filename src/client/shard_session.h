@@ -2,10 +2,11 @@
 // all of its replicas. While the leader does not answer directly, a follower forwards the messages.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
-#include <vector>
 
+#include "base/replica_set.h"
 #include "client/hello_schedule.h"
 
 namespace firmdb::client {
@@ -25,9 +26,10 @@ struct Route {
 
 class ShardSession {
  public:
-  ShardSession(ShardId shard, std::size_t replica_count, std::string acting_role,
+  ShardSession(ShardId shard, ReplicaSet replicas, std::string acting_role,
                std::uint32_t acting_role_id, std::uint64_t client_id, Network& network);
 
+  void set_replicas(ReplicaSet replicas);
   /// Records any reply. Call it before handle_leader_info().
   void record_reply(Route route, protocol::Term term, MonotonicTime now);
   /// Call it before handle_leader_info(). Returns true, once, if the site has lost a part of its
@@ -71,7 +73,9 @@ class ShardSession {
     return replicas_[replica].term;
   }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
-  [[nodiscard]] std::size_t get_replica_count() const { return replicas_.size(); }
+  [[nodiscard]] bool has_replica(ReplicaIndex replica) const {
+    return listed_replicas_.contains(replica);
+  }
   /// To the latest known leader; 0 if unknown.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   /// Without another reply, every replica has left a Hello unanswered by this time.
@@ -120,7 +124,8 @@ class ShardSession {
   std::uint64_t client_id_;
   Network& network_;
   ByteWriter writer_;
-  std::vector<Replica> replicas_;
+  ReplicaSet listed_replicas_;
+  std::array<Replica, kMaxReplicaCount> replicas_;
   std::optional<Route> leader_;
   /// The latest value of `leader_`.
   Route last_route_;

@@ -186,6 +186,13 @@ class ThreadedClient final : public Client, private IoSource {
                     std::move(callback));
   }
 
+  void change_replicas(SiteId site, ShardIndex shard_index, std::vector<std::uint8_t> added,
+                       std::vector<std::uint8_t> removed,
+                       Callback<std::optional<Error>> callback) override {
+    enqueue_command(&ClientCore::change_replicas, site, shard_index, std::move(added),
+                    std::move(removed), std::move(callback));
+  }
+
   void mark_restored(SiteId site, Timestamp backup_timestamp,
                      Callback<std::optional<Error>> callback) override {
     enqueue_command(&ClientCore::mark_restored, site, backup_timestamp, std::move(callback));
@@ -282,7 +289,7 @@ class ThreadedClient final : public Client, private IoSource {
 
   MonotonicTime run_iteration() override {
     run_commands();
-    address_watcher_.poll(endpoint_, core_->get_layout_report(), read_monotonic_clock());
+    address_watcher_.poll(endpoint_, *core_, read_monotonic_clock());
     return endpoint_.run_iteration(*core_);
   }
 

@@ -15,6 +15,30 @@ namespace {
 constexpr std::size_t kMaxFullMeshSiteCount = 16;
 constexpr std::size_t kDefaultNeighborCount = 12;
 
+std::optional<std::string> find_forbidden_replica_change(const ClusterConfig& current,
+                                                         const ClusterConfig& next, ShardId shard) {
+  const ReplicaSet replicas = current.get_replicas(shard);
+  const ReplicaSet next_replicas = next.get_replicas(shard);
+  if (replicas != next_replicas && std::min(replicas.size(), next_replicas.size()) == 1) {
+    return fmt::format(
+        "the replica count of site {} cannot change from {} to {}: a sole replica is permanent",
+        shard, replicas.size(), next_replicas.size());
+  }
+  for (const ReplicaIndex replica : replicas) {
+    const Address& address = current.get_replica(make_node_id(shard, replica)).address;
+    for (const ReplicaIndex other : next_replicas - make_replica_set({replica})) {
+      if (!next_replicas.includes(replicas) &&
+          next.get_replica(make_node_id(shard, other)).address == address) {
+        return fmt::format(
+            R"(the address {} cannot pass from node {} to {}: write "{}" in place of a removed replica)",
+            format_address(address), format_node(make_node_id(shard, replica)),
+            format_node(make_node_id(shard, other)), kRemovedReplica);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<ShardId> ClusterConfig::list_shards() const {
@@ -30,8 +54,8 @@ std::vector<ShardId> ClusterConfig::list_shards() const {
 std::vector<NodeId> ClusterConfig::list_nodes() const {
   std::vector<NodeId> nodes;
   for (const ShardId shard : list_shards()) {
-    for (std::size_t replica = 0; replica < get_replicas(shard).size(); ++replica) {
-      nodes.push_back(make_node_id(shard, static_cast<ReplicaIndex>(replica)));
+    for (const ReplicaIndex replica : get_replicas(shard)) {
+      nodes.push_back(make_node_id(shard, replica));
     }
   }
   return nodes;
@@ -44,12 +68,12 @@ std::vector<NodeId> ClusterConfig::list_host_nodes(std::string_view host) const 
 }
 
 bool ClusterConfig::has_node(NodeId node) const {
-  return node.replica < get_replicas(node.get_shard()).size();
+  return get_replicas(node.get_shard()).contains(node.replica);
 }
 
 const ReplicaConfig& ClusterConfig::get_replica(NodeId node) const {
   FIRMDB_ASSERT(has_node(node));
-  return get_replicas(node.get_shard())[node.replica];
+  return sites[node.site].shards[node.shard_index][node.replica];
 }
 
 ReplicaConfig& ClusterConfig::get_replica(NodeId node) {
@@ -57,12 +81,17 @@ ReplicaConfig& ClusterConfig::get_replica(NodeId node) {
   return sites[node.site].shards[node.shard_index][node.replica];
 }
 
-std::span<const ReplicaConfig> ClusterConfig::get_replicas(ShardId shard) const {
+ReplicaSet ClusterConfig::get_replicas(ShardId shard) const {
   const SiteId site = get_site(shard);
   if (site >= sites.size() || get_shard_index(shard) >= sites[site].shards.size()) {
     return {};
   }
-  return sites[site].shards[get_shard_index(shard)];
+  ReplicaSet replicas;
+  ReplicaIndex index = 0;
+  for (const ReplicaConfig& replica : sites[site].shards[get_shard_index(shard)]) {
+    replicas.assign(index++, !replica.is_removed);
+  }
+  return replicas;
 }
 
 std::filesystem::path ClusterConfig::get_node_directory(NodeId node) const {
@@ -144,9 +173,15 @@ Topology derive_topology(const ClusterConfig& config) {
   }
   connect_neighbor_graph(neighbors);
   Topology topology;
-  for (const NodeId node : config.list_nodes()) {
-    topology.extend_to(node.get_shard());
-    topology[node.get_shard()].replica_locations.push_back(config.get_replica(node).location);
+  for (const ShardId shard : config.list_shards()) {
+    topology.extend_to(shard);
+    std::vector<SiteId>& locations = topology[shard].replica_locations;
+    for (const ReplicaConfig& replica :
+         config.sites[get_site(shard)].shards[get_shard_index(shard)]) {
+      locations.push_back(replica.location);
+    }
+    topology[shard].removed_replicas =
+        make_replica_range(locations.size()) - config.get_replicas(shard);
   }
   add_neighbors(topology, neighbors);
   return topology;
@@ -170,11 +205,8 @@ std::optional<std::string> find_forbidden_change(const ClusterConfig& current,
     }
   }
   for (const ShardId shard : current.list_shards()) {
-    const std::size_t current_count = current.get_replicas(shard).size();
-    const std::size_t next_count = next.get_replicas(shard).size();
-    if (next_count != current_count) {
-      return fmt::format("the replica count of site {} cannot change from {} to {}", shard,
-                         current_count, next_count);
+    if (auto reason = find_forbidden_replica_change(current, next, shard)) {
+      return reason;
     }
   }
   return std::nullopt;

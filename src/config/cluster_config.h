@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -16,6 +15,8 @@
 namespace firmdb::config {
 
 inline constexpr std::string_view kLoopbackHost = "127.0.0.1";
+/// Stands for a ReplicaConfig with `is_removed` in the cluster file.
+inline constexpr std::string_view kRemovedReplica = "removed";
 
 struct Address {
   /// A host name, or an IP address without brackets.
@@ -29,9 +30,11 @@ struct ReplicaConfig {
   Address address;
   /// The site at which the process runs.
   SiteId location = 0;
+  /// The entry only keeps the indexes of the later ones.
+  bool is_removed = false;
 };
 
-/// 1, 3 or 5 replicas, indexed by ReplicaIndex.
+/// Indexed by ReplicaIndex.
 using ShardConfig = std::vector<ReplicaConfig>;
 
 struct SiteConfig {
@@ -75,7 +78,7 @@ struct ClusterConfig {
   [[nodiscard]] const ReplicaConfig& get_replica(NodeId node) const;
   ReplicaConfig& get_replica(NodeId node);
   /// Empty for an unknown shard.
-  [[nodiscard]] std::span<const ReplicaConfig> get_replicas(ShardId shard) const;
+  [[nodiscard]] ReplicaSet get_replicas(ShardId shard) const;
   [[nodiscard]] std::filesystem::path get_node_directory(NodeId node) const;
   /// The emulation control file, which the launcher creates. Empty unless `network` is set.
   [[nodiscard]] std::filesystem::path get_emulation_file() const;

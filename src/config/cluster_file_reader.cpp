@@ -1,5 +1,6 @@
 // Parses and validates the cluster file.
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -9,6 +10,7 @@
 #include "config/cluster_config.h"
 #include "config/toml_reader.h"
 #include "config/tunables.h"
+#include "replication/configuration.h"
 
 namespace firmdb::config {
 namespace {
@@ -52,12 +54,6 @@ Address read_address(const TomlValue& value) {
         host));
   }
   return {host, static_cast<std::uint16_t>(port)};
-}
-
-void check_replica_count(const TomlValue& value, std::size_t replica_count) {
-  if (replica_count % 2 == 0 || replica_count > kMaxReplicaCount) {
-    value.throw_error(fmt::format("must specify 1, 3 or 5 replicas, not {}", replica_count));
-  }
 }
 
 /// Reads the [[sites]] tables.
@@ -119,7 +115,9 @@ class SiteReader {
   ReplicaConfig read_replica(const TomlValue& value, SiteId home) {
     ReplicaConfig replica{.location = home};
     if (!value.is_table()) {
-      replica.address = read_unique_address(value);
+      replica.is_removed = absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(value.get_string()),
+                                                  std::string(kRemovedReplica));
+      replica.address = replica.is_removed ? Address() : read_unique_address(value);
       return replica;
     }
     value.read_table([&](TomlTable& table) {
@@ -136,7 +134,11 @@ class SiteReader {
     for (const TomlValue& replica : value.get_array()) {
       replicas.push_back(read_replica(replica, home));
     }
-    check_replica_count(value, replicas.size());
+    if (replicas.size() > kMaxReplicaCount ||
+        std::ranges::all_of(replicas, &ReplicaConfig::is_removed)) {
+      value.throw_error(
+          fmt::format("must have at least one address, and at most {} entries", kMaxReplicaCount));
+    }
     return replicas;
   }
 
@@ -180,8 +182,11 @@ LocalLayout read_local_layout(TomlTable& table) {
   LocalLayout layout;
   layout.site_count = table.get_value("sites").get_integer<SiteId>(1, kMaxSiteCount);
   if (const auto replicas = table.find_value("replicas")) {
-    layout.replica_count = replicas->get_integer<ReplicaIndex>(1, kMaxReplicaCount);
-    check_replica_count(*replicas, layout.replica_count);
+    layout.replica_count = replicas->get_integer<ReplicaIndex>(1, replication::kMaxVoterCount);
+    if (layout.replica_count % 2 == 0) {
+      replicas->throw_error(
+          fmt::format("must specify 1, 3 or 5 replicas, not {}", layout.replica_count));
+    }
   }
   if (const auto placement = table.find_value("placement")) {
     layout.placement = placement->get_enumerator<Placement>({"same_site", "nearest_sites"});

@@ -22,10 +22,12 @@ std::string format_replicas(const ShardConfig& replicas, std::size_t site_index,
                             std::string_view indentation) {
   std::string text = "[\n";
   for (const ReplicaConfig& replica : replicas) {
-    const std::string address = quote_string(format_address(replica.address));
-    text += replica.location == site_index ? fmt::format("{}  {},\n", indentation, address)
-                                           : fmt::format("{}  {{ address = {}, location = {} }},\n",
-                                                         indentation, address, replica.location);
+    const std::string address = quote_string(replica.is_removed ? std::string(kRemovedReplica)
+                                                                : format_address(replica.address));
+    text += replica.location == site_index || replica.is_removed
+                ? fmt::format("{}  {},\n", indentation, address)
+                : fmt::format("{}  {{ address = {}, location = {} }},\n", indentation, address,
+                              replica.location);
   }
   return fmt::format("{}{}]", text, indentation);
 }

@@ -109,6 +109,8 @@ constexpr auto kMetricHelp = std::to_array<MetricHelp>({
     {"firmdb_replication_log_truncations_total", "Conflicting log suffixes discarded"},
     {"firmdb_replication_checkpoints_written_total", "Checkpoints written"},
     {"firmdb_replication_checkpoints_received_total", "Checkpoints received from a leader"},
+    {"firmdb_replication_membership_changes_total",
+     "Changes of the voters completed as the leader"},
     {"firmdb_replication_log_copies_total", "Copies of another replica's log started"},
     {"firmdb_replication_proposed_bytes_total", "Bytes proposed to the replicated log"},
     {"firmdb_replication_messages_sent_total", "Messages sent to the site's other replicas"},

@@ -54,7 +54,8 @@ void describe_leaders(const std::vector<std::optional<NodeId>>& leaders, Json& s
 Monitor::Monitor(MonitorOptions options, ActionSampler& sampler)
     : options_(std::move(options)),
       sampler_(sampler),
-      config_(config::load_cluster_config(options_.client.cluster_file)),
+      watcher_(options_.client.cluster_file,
+               config::load_cluster_config(options_.client.cluster_file)),
       probe_(options_.client.cluster_file, options_.client.role,
              std::chrono::milliseconds(options_.poll_interval_ms)) {
   poll_cluster();
@@ -82,6 +83,7 @@ void Monitor::run_polling_loop(const std::stop_token& stop_token) {
 }
 
 void Monitor::poll_cluster() {
+  watcher_.reload_if_changed();
   // Responsive nodes read their counters now, even if another node delays the end of the query.
   const Clock::time_point previous_poll_at = std::exchange(polled_at_, Clock::now());
   const WallTime wall_time = net::read_wall_clock();

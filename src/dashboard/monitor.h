@@ -11,6 +11,7 @@
 #include "dashboard/action_sampler.h"
 #include "dashboard/activity.h"
 #include "dashboard/json.h"
+#include "launcher/replica_list_watcher.h"
 
 namespace firmdb::dashboard {
 
@@ -45,7 +46,8 @@ class Monitor {
   const Clock::time_point started_at_ = Clock::now();
 
   // Owned by the polling thread.
-  const config::ClusterConfig config_;
+  launcher::ReplicaListWatcher watcher_;
+  const config::ClusterConfig& config_ = watcher_.get_config();
   const launcher::StatusProbe probe_;
   ActivityTracker tracker_;
   std::deque<Json> history_;

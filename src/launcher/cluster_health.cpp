@@ -58,7 +58,11 @@ void diagnose_node(const std::string& name, const Result<NodeStatus>& result,
     return;
   }
   const auto& status = std::get<NodeStatus>(result);
-  if (status.role != "leader" && status.role != "follower") {
+  if (status.role == "nonmember") {
+    problems.push_back(fmt::format(
+        "{} is no member: add it with `firmdb replica add`, or take it out of the cluster file",
+        name));
+  } else if (status.role != "leader" && status.role != "follower") {
     problems.push_back(fmt::format("{} has the role {}", name, status.role));
   }
   if (!status.unreachable_sites.empty()) {
@@ -92,6 +96,26 @@ std::optional<ClockOffset> measure_clock_offset(const NodeReport& report) {
   return ClockOffset{node_time - report.received_at, node_time - report.sent_at};
 }
 
+std::string format_nodes(ShardId shard, const std::vector<ReplicaIndex>& replicas) {
+  std::vector<std::string> names;
+  std::ranges::transform(replicas, std::back_inserter(names), [&](ReplicaIndex replica) {
+    return config::format_node(make_node_id(shard, replica));
+  });
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+std::optional<std::string> describe_membership_change(ShardId shard,
+                                                      const NodeStatus::Membership& membership) {
+  if (membership.old_voters == membership.voters) {
+    return std::nullopt;
+  }
+  const std::string awaited = format_nodes(shard, membership.awaited_replicas);
+  return fmt::format("site {} is changing its voters from {} to {}, in the phase {}{}", shard,
+                     format_nodes(shard, membership.old_voters),
+                     format_nodes(shard, membership.voters), membership.phase,
+                     awaited.empty() ? "" : fmt::format(", and waits for {} to catch up", awaited));
+}
+
 Diagnosis diagnose_cluster(const config::ClusterConfig& config,
                            const std::vector<NodeReport>& reports) {
   Diagnosis diagnosis;
@@ -108,6 +132,12 @@ Diagnosis diagnose_cluster(const config::ClusterConfig& config,
   diagnose_clocks(config, reports, diagnosis.problems);
   for (const NodeReport& report : reports) {
     diagnose_node(describe_node(config, report.node), report.status, diagnosis.problems);
+    if (report.get_role() == "leader") {
+      if (auto change = describe_membership_change(
+              report.node.get_shard(), std::get<NodeStatus>(report.status).membership)) {
+        diagnosis.problems.push_back(std::move(*change));
+      }
+    }
   }
   if (diagnosis.health == Health::kHealthy && !diagnosis.problems.empty()) {
     diagnosis.health = Health::kDegraded;

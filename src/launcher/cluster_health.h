@@ -34,6 +34,12 @@ struct Diagnosis {
 std::string_view to_string(Health health);
 /// nullopt if the node did not answer.
 std::optional<ClockOffset> measure_clock_offset(const NodeReport& report);
+/// Says how far a change of voters is, given the status of the shard's leader. nullopt: it has
+/// none.
+std::optional<std::string> describe_membership_change(ShardId shard,
+                                                      const NodeStatus::Membership& membership);
+/// Such as "3.0, 3.1".
+std::string format_nodes(ShardId shard, const std::vector<ReplicaIndex>& replicas);
 /// `reports` has an element for every node of `config`.
 Diagnosis diagnose_cluster(const config::ClusterConfig& config,
                            const std::vector<NodeReport>& reports);

@@ -19,17 +19,18 @@ constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(20);
 /// All nodes share one disk, which is faster if the leaders rarely sync: journal/shared-disk.md.
 constexpr std::chrono::milliseconds kSharedDiskSyncInterval(20);
 
-/// Returns a node that is neither a leader nor a follower, or one whose shard has no leader.
+/// Returns a node that is still starting, or one whose shard has no leader.
 std::optional<NodeId> find_unready_node(const std::vector<NodeReport>& reports,
-                                        const std::vector<ShardId>& shards) {
+                                        const config::ClusterConfig& config) {
   for (const NodeReport& report : reports) {
-    if (report.get_role() != "leader" && report.get_role() != "follower") {
+    constexpr std::array kReadyRoles{"leader", "follower", "learner", "nonmember"};
+    if (std::ranges::count(kReadyRoles, report.get_role()) == 0) {
       return report.node;
     }
   }
-  for (const ShardId shard : shards) {
+  for (const ShardId shard : config.list_shards()) {
     if (!find_reported_leader(reports, shard)) {
-      return make_node_id(shard, 0);
+      return make_node_id(shard, *config.get_replicas(shard).begin());
     }
   }
   return std::nullopt;
@@ -99,7 +100,7 @@ void LocalCluster::wait_until_ready(Duration timeout) {
     if (const std::vector<NodeExit> exits = processes_->collect_exits(); !exits.empty()) {
       throw std::runtime_error(exits.front().description);
     }
-    const std::optional<NodeId> node = find_unready_node(reports, config_.list_shards());
+    const std::optional<NodeId> node = find_unready_node(reports, config_);
     if (!node) {
       return;
     }

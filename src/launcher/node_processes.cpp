@@ -57,6 +57,13 @@ void NodeProcesses::start_node(NodeId node) {
   }
   slot.is_paused = false;
   create_log_directory();
+  // An added replica takes the CPUs of another one, so that it stays off those of the other
+  // leaders.
+  if (const auto first = cpu_plan_.lower_bound(make_node_id(node.get_shard(), 0));
+      first != cpu_plan_.end() && first->first.get_shard() == node.get_shard()) {
+    const auto planned = cpu_plan_.find(make_node_id(node.get_shard(), node.replica % 3));
+    cpu_plan_.try_emplace(node, (planned != cpu_plan_.end() ? planned : first)->second);
+  }
   const NodeCpus& cpus = cpu_plan_[node];
   ChildOptions child{
       .executable = options_.executable,

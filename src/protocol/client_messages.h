@@ -400,7 +400,7 @@ inline constexpr std::string_view kWallClockMetric = "firmdb_wall_clock_seconds"
 
 struct StatusReply {
   RequestId request_id = 0;
-  /// "leader", "follower", "candidate", "lagging", "recovering" or "rolled_back".
+  /// See NodeStatus.
   std::string role;
   std::uint64_t applied_index = 0;
   program::CatalogVersion catalog_version = 0;
@@ -411,6 +411,8 @@ struct StatusReply {
   std::vector<Metric> metrics;
   std::vector<NodeStatus::Action> latest_actions;
   std::vector<std::string> rule_warnings;
+  NodeStatus::Membership membership;
+  std::uint64_t layout_digest = 0;
 };
 
 /// Administrators only. Acknowledged when the handover starts.
@@ -418,6 +420,13 @@ struct TransferLeadership {
   RequestId request_id = 0;
   /// nullopt: the most up-to-date follower.
   std::optional<ReplicaIndex> target;
+};
+
+/// Administrators only. Acknowledged at once, also by a leader that cannot start the change yet.
+struct ChangeReplicas {
+  RequestId request_id = 0;
+  std::vector<ReplicaIndex> added;
+  std::vector<ReplicaIndex> removed;
 };
 
 /// Administrators only. Acknowledged once a state::RestoreRecord is replicated.
@@ -447,8 +456,8 @@ struct RestoreEpisodes {
   program::CatalogVersion min_catalog_version = 0;
 };
 
-/// Answers TransferLeadership, UpdateCursor, MarkRestored, RestoreEpisodes, and a Subscribe that is
-/// rejected.
+/// Answers TransferLeadership, ChangeReplicas, UpdateCursor, MarkRestored, RestoreEpisodes, and a
+/// Subscribe that is rejected.
 struct Acknowledgement {
   RequestId request_id = 0;
   std::optional<Error> error;
@@ -456,7 +465,7 @@ struct Acknowledgement {
 
 using Request = std::variant<Hello, Publish, Execute, Define, GetCatalog, GetOutcome, Subscribe,
                              Unsubscribe, Scan, GetStatus, TransferLeadership, UpdateCursor,
-                             MarkRestored, DescribeSnapshot, RestoreEpisodes>;
+                             MarkRestored, DescribeSnapshot, RestoreEpisodes, ChangeReplicas>;
 using Reply =
     std::variant<LeaderInfo, PublishReply, StatementReply, Answer, DefineReply, CatalogReply,
                  OutcomeReply, StreamBatch, ScanReply, StatusReply, Acknowledgement, SnapshotReply>;

@@ -45,10 +45,7 @@ struct Configuration {
     return get_voter_sets()[0].has_majority_in(replicas) ||
            get_voter_sets()[1].has_majority_in(replicas);
   }
-  [[nodiscard]] bool is_known() const {
-    return !old_voters.empty() && !new_voters.empty() &&
-           make_replica_range(kMaxReplicaCount).includes(get_members());
-  }
+  [[nodiscard]] bool is_known() const { return !old_voters.empty() && !new_voters.empty(); }
 
   bool operator==(const Configuration&) const = default;
 };

@@ -127,6 +127,7 @@ class ReplicaCore {
   [[nodiscard]] bool may_campaign() const;
   [[nodiscard]] Readiness get_readiness() const;
   [[nodiscard]] std::string_view get_role_name() const;
+  [[nodiscard]] std::vector<std::string> list_recovery_warnings() const;
   [[nodiscard]] std::vector<std::string> list_warnings() const;
 
   Context context_;

@@ -42,10 +42,7 @@ std::string_view ReplicaCore::get_role_name() const {
   return applier_.has_long_backlog() ? "lagging" : "follower";
 }
 
-std::vector<std::string> ReplicaCore::list_warnings() const {
-  if (const auto* failed = std::get_if<Failed>(&role_)) {
-    return {"the replica has stopped: " + failed->cause};
-  }
+std::vector<std::string> ReplicaCore::list_recovery_warnings() const {
   std::vector<std::string> warnings;
   const BranchId branch = context_.log.get_file_state().branch;
   if (has_foreign_disk() && (branch & kRolledBackBranchBit) != 0 && branch != kLostBranch) {
@@ -79,6 +76,14 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
     warnings.push_back("waiting for more replicas to report their logs after a restart" +
                        (silent.empty() ? "" : ": no reply from " + format_replicas(silent)));
   }
+  return warnings;
+}
+
+std::vector<std::string> ReplicaCore::list_warnings() const {
+  if (const auto* failed = std::get_if<Failed>(&role_)) {
+    return {"the replica has stopped: " + failed->cause};
+  }
+  std::vector<std::string> warnings = list_recovery_warnings();
   if (const ReplicaSet unlisted = get_configuration().get_voters() - context_.listed_replicas;
       !unlisted.empty() && recovery_.is_caught_up() && !is_excluded()) {
     warnings.push_back(
@@ -114,6 +119,11 @@ std::vector<std::string> ReplicaCore::list_warnings() const {
                     context_.options.get_reserved_election_timeout().count()));
   }
   if (const auto* leader = std::get_if<Leader>(&role_)) {
+    if (get_configuration().get_voters().size() == 2) {
+      warnings.emplace_back(
+          "the site has two voters, and stops if either fails: add a third with `firmdb replica "
+          "add`");
+    }
     for (const FollowerStream& stream : leader->get_streams()) {
       if (!stream.is_responsive()) {
         warnings.push_back(fmt::format("replica {} does not respond", stream.get_peer()));

@@ -46,6 +46,10 @@ void ConfigWatcher::reload_config() {
   if (const auto change = find_forbidden_change(config_, next)) {
     throw ConfigError(fmt::format("{}: {}", cluster_file_.string(), *change));
   }
+  if (!next.has_node(node_)) {
+    throw ConfigError(fmt::format("{} no longer has node {}: stop it if it was removed",
+                                  cluster_file_.string(), config::format_node(node_)));
+  }
   config_ = std::move(next);
 }
 

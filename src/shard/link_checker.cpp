@@ -71,10 +71,9 @@ void LinkChecker::send_message(ReplicaIndex replica, const LinkCheck& message) c
 
 void LinkChecker::send_clock_reports() {
   next_report_at_ = node_.now.monotonic + kClockReportInterval;
-  const std::size_t replica_count = node_.get_own_topology().replica_locations.size();
-  for (std::size_t replica = 0; replica < replica_count && !node_.boot_id.empty(); ++replica) {
-    if (replica != node_.id.replica) {
-      send_message(static_cast<ReplicaIndex>(replica),
+  for (const ReplicaIndex replica : node_.get_own_topology().get_replicas()) {
+    if (replica != node_.id.replica && !node_.boot_id.empty()) {
+      send_message(replica,
                    {.clock = ClockReport{node_.boot_id, node_.now.monotonic.time_since_epoch()}});
     }
   }
@@ -144,7 +143,7 @@ std::optional<ReplicaIndex> LinkChecker::find_successor() {
   const std::vector<SiteId>& locations = node_.get_own_topology().replica_locations;
   for (std::size_t offset = 1; offset < locations.size(); ++offset) {
     const auto replica = static_cast<ReplicaIndex>((node_.id.replica + offset) % locations.size());
-    if (locations[replica] != locations[node_.id.replica]) {
+    if (locations[replica] != locations[node_.id.replica] || !node_.voters.contains(replica)) {
       continue;
     }
     if (const std::optional<Evidence>& evidence = evidence_[replica];

@@ -12,21 +12,9 @@ constexpr int kBufferedFailoverCount = 4;
 /// A leader that has had no event for this long may have been stalled.
 constexpr Duration kHealthCheckGap = std::chrono::milliseconds(2);
 
-/// A site's clients and sensors are at its own location.
-std::optional<ReplicaIndex> find_preferred_leader(NodeId node,
-                                                  const std::vector<SiteId>& locations) {
-  const auto home = std::ranges::find(locations, node.site);
-  if (home == locations.end() || locations[node.replica] == node.site) {
-    return std::nullopt;
-  }
-  return static_cast<ReplicaIndex>(home - locations.begin());
-}
-
-replication::ReplicaOptions make_replica_options(const ShardOptions& options,
-                                                 const std::vector<SiteId>& locations) {
+replication::ReplicaOptions make_replica_options(const ShardOptions& options) {
   replication::ReplicaOptions replica_options = options.replication;
   replica_options.max_clock_error = options.engine.max_clock_error;
-  replica_options.preferred_leader = find_preferred_leader(options.node, locations);
   return replica_options;
 }
 
@@ -48,8 +36,7 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
       state_(std::make_unique<state::ShardState>(node_.id.get_shard(), node_.options)),
       programs_(background, options.compiler, node_.now),
       clients_(options.hello_interval_per_client),
-      replica_(node_.id, make_replica_range(node_.get_own_topology().replica_locations.size()),
-               make_replica_options(options, node_.get_own_topology().replica_locations),
+      replica_(node_.id, node_.get_own_topology().get_replicas(), make_replica_options(options),
                options.random_seed, network, log_store, *this),
       random_seed_(options.random_seed),
       should_clear_rollback_(options.should_clear_rollback),
@@ -57,6 +44,17 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
       is_added_at_upgrade_(options.is_added_at_upgrade) {
   node_.boot_id = std::move(options.boot_id);
   attach_state();
+  adopt_voters();
+}
+
+// A site's clients and sensors are at its own location.
+void ReplicatedShard::adopt_voters() {
+  node_.voters = replica_.get_configuration().get_voters();
+  const ReplicaSet at_home =
+      node_.get_own_topology().list_replicas_at(node_.id.site) & node_.voters;
+  replica_.set_preferred_leader(at_home.empty() || at_home.contains(node_.id.replica)
+                                    ? std::nullopt
+                                    : std::optional(*at_home.begin()));
 }
 
 void ReplicatedShard::attach_state() {
@@ -72,8 +70,8 @@ void ReplicatedShard::update_topology(Topology topology) {
       node_.topology.begin() + std::min(std::ssize(topology), std::ssize(node_.topology)),
       node_.topology.end());
   node_.topology = std::move(topology);
-  replica_.set_preferred_leader(
-      find_preferred_leader(node_.id, node_.get_own_topology().replica_locations));
+  replica_.set_listed_replicas(node_.get_own_topology().get_replicas());
+  adopt_voters();
   router_.adopt_topology();
 }
 
@@ -260,6 +258,9 @@ MonotonicTime ReplicatedShard::poll_components(Instant now) {
   for (int count = 1; count < kMaxReplicaPolls && leader_ && replica_time <= now.monotonic;
        ++count) {
     replica_time = replica_.poll(now);
+  }
+  if (node_.voters != replica_.get_configuration().get_voters()) [[unlikely]] {
+    adopt_voters();
   }
   node_.replica_round_trip = replica_.get_shard_round_trip();
   // A wait for a CPU is no stall to tolerate, because shedding shortens it.

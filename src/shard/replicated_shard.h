@@ -87,6 +87,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   /// Logs what an accepted `envelope` says about the sites' identities. Requires `leader_`.
   void record_identities(ShardId sender, const site::Envelope& envelope);
   void attach_state();
+  void adopt_voters();
   /// Adds the sites that have run but that the cluster file lacks, which are then unreachable.
   void complete_topology();
 
@@ -138,6 +139,9 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   void handle_hello(PeerId peer, Login login, const protocol::Hello& hello);
   void handle_transfer(PeerId peer, const Login& login,
                        const protocol::TransferLeadership& request);
+  void handle_replica_change(PeerId peer, const Login& login,
+                             const protocol::ChangeReplicas& request);
+  [[nodiscard]] bool may_administer(const Login& login) const;
   [[nodiscard]] bool is_administrator(const std::string& role) const;
   [[nodiscard]] protocol::LeaderInfo make_leader_info(protocol::ClientRank rank) const;
   [[nodiscard]] ClientLink make_link() const { return {node_, replica_.get_term()}; }

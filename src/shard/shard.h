@@ -46,7 +46,7 @@ struct HeldLock {
 
 class Shard : public Actor {
  public:
-  /// Adopts a topology that has the same sites or additional ones.
+  /// Adopts a topology that has the same sites or additional ones, and any replicas with this one.
   virtual void update_topology(Topology topology) = 0;
   /// Starts a handover if this replica leads. nullopt selects the most up-to-date follower.
   virtual void transfer_leadership(std::optional<ReplicaIndex> target) = 0;

@@ -104,6 +104,8 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message, bool 
     // This leader is deposed, or it reports the loss after the next Hello.
   } else if (const auto* transfer = std::get_if<protocol::TransferLeadership>(&request)) {
     handle_transfer(peer, *login, *transfer);
+  } else if (const auto* change = std::get_if<protocol::ChangeReplicas>(&request)) {
+    handle_replica_change(peer, *login, *change);
   } else {
     leader_->handle_client_request(peer, *login, request, message.size());
   }
@@ -218,16 +220,39 @@ void ReplicatedShard::handle_hello(PeerId peer, Login login, const protocol::Hel
   make_link().send_hello_reply(peer, reply, hello.is_best_effort);
 }
 
+bool ReplicatedShard::may_administer(const Login& login) const {
+  const txn::CatalogCache& catalogs = programs_.get_catalogs();
+  return is_administrator(login.role) &&
+         (!catalogs.has_reached(0) || login.find_role(*catalogs.get_latest()) != nullptr);
+}
+
+void ReplicatedShard::handle_replica_change(PeerId peer, const Login& login,
+                                            const protocol::ChangeReplicas& request) {
+  const auto is_valid = [](ReplicaIndex replica) { return replica < kMaxReplicaCount; };
+  protocol::Acknowledgement reply{request.request_id};
+  if (!may_administer(login)) {
+    reply.error = {Reason::kPermissionDenied, "only an administrator may change replicas"};
+  } else if (!std::ranges::all_of(request.added, is_valid) ||
+             !std::ranges::all_of(request.removed, is_valid) ||
+             !(make_replica_set(request.added) & make_replica_set(request.removed)).empty()) {
+    reply.error = {Reason::kInvalidRequest,
+                   fmt::format("added and removed must be different replicas from 0 to {}",
+                               kMaxReplicaCount - 1)};
+  } else if (std::optional<std::string> reason = replica_.change_members(
+                 {make_replica_set(request.added), make_replica_set(request.removed)})) {
+    reply.error = {Reason::kInvalidRequest, std::move(*reason)};
+  }
+  make_link().send_reply(peer, reply);
+}
+
 void ReplicatedShard::handle_transfer(PeerId peer, const Login& login,
                                       const protocol::TransferLeadership& request) {
   protocol::Acknowledgement reply{request.request_id};
-  const txn::CatalogCache& catalogs = programs_.get_catalogs();
-  if (!is_administrator(login.role) ||
-      (catalogs.has_reached(0) && login.find_role(*catalogs.get_latest()) == nullptr)) {
+  if (!may_administer(login)) {
     reply.error = {Reason::kPermissionDenied, "only an administrator may transfer leadership"};
-  } else if (request.target >= node_.get_own_topology().replica_locations.size()) {
-    reply.error = {Reason::kInvalidRequest,
-                   fmt::format("site {} has no replica {}", node_.id.get_shard(), *request.target)};
+  } else if (request.target && !node_.voters.contains(*request.target)) {
+    reply.error = {Reason::kInvalidRequest, fmt::format("site {} has no replica {} that votes",
+                                                        node_.id.get_shard(), *request.target)};
   } else {
     replica_.transfer_leadership(request.target);
   }

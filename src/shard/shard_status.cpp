@@ -51,6 +51,14 @@ std::optional<std::string> describe_unauthorized_change(const state::ArmingStore
   return std::nullopt;
 }
 
+NodeStatus::Membership describe_membership(const replication::ReplicaStatus& replica) {
+  constexpr std::array kPhaseNames{"stable", "learning", "joint", "retiring"};
+  const auto& [old_voters, new_voters, phase] = replica.configuration;
+  return {old_voters.to_vector(), new_voters.to_vector(),
+          kPhaseNames.at(static_cast<std::size_t>(phase)), replica.is_configuration_committed,
+          replica.awaited_replicas.to_vector()};
+}
+
 }  // namespace
 
 protocol::StatusReply ReplicatedShard::get_status() const {
@@ -60,7 +68,9 @@ protocol::StatusReply ReplicatedShard::get_status() const {
   protocol::StatusReply status{.role = std::string(is_only_elected ? "candidate" : replica.role),
                                .applied_index = static_cast<std::uint64_t>(replica.applied_index),
                                .catalog_version = state_->catalog.get_version(),
-                               .warnings = std::move(replica.warnings)};
+                               .warnings = std::move(replica.warnings),
+                               .membership = describe_membership(replica),
+                               .layout_digest = configured_layout_.digest};
   if (const std::optional<state::RollbackRecord>& rollback = state_->history.rollback) {
     status.role = "rolled_back";
     status.warnings.push_back(fmt::format(

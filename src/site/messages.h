@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/replica_set.h"
 #include "sched/run_queue.h"
 #include "site/step_tracker.h"
 #include "state/arming_store.h"
@@ -67,6 +68,8 @@ struct Heartbeat {
   absl::InlinedVector<std::uint16_t, kMaxReplicaCount> replica_silences_ms;
   /// The sender's NodeContext::recurring_stall_time.
   Duration recurring_stall_time{};
+  /// The sender's NodeContext::voters.
+  ReplicaSet voters;
 };
 
 enum class LockMode : std::uint8_t { kNone, kShared, kExclusive, kMaxValue = kExclusive };

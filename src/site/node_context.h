@@ -48,6 +48,8 @@ struct NodeContext {
   absl::btree_map<std::uint32_t, RuleStatistics> rule_statistics;
   /// The keys of `rule_statistics` whose is_infeasible is set.
   absl::btree_set<std::uint32_t> infeasible_rules;
+  /// Of this shard, by this replica's log.
+  ReplicaSet voters;
   /// The longest measured round trip between two of this shard's replicas.
   Duration replica_round_trip{};
   /// See replication::HealthMonitor::get_recurring_stall_time().

@@ -23,12 +23,6 @@ constexpr Duration kUnmeasuredRoundTrip = 10ms;
 /// clocks.
 constexpr Duration kMaxClockOffset = 2s;
 
-bool survives_site_loss(const std::vector<SiteId>& locations) {
-  return std::ranges::all_of(locations, [&](SiteId location) {
-    return 2 * std::ranges::count(locations, location) < std::ssize(locations);
-  });
-}
-
 }  // namespace
 
 void SiteRouter::adopt_topology() {
@@ -73,10 +67,9 @@ void SiteRouter::transmit_envelope(ShardId shard, const SendOptions& options,
                                options);
     return;
   }
-  const std::size_t replica_count = node_.topology[shard].replica_locations.size();
-  for (std::size_t replica = 0; replica < replica_count; ++replica) {
-    node_.network.send_message(to_peer_id(make_node_id(shard, static_cast<ReplicaIndex>(replica))),
-                               envelope_.get_view(), options);
+  for (const ReplicaIndex replica : node_.topology[shard].get_replicas()) {
+    node_.network.send_message(to_peer_id(make_node_id(shard, replica)), envelope_.get_view(),
+                               options);
   }
 }
 
@@ -243,6 +236,7 @@ bool SiteRouter::observe_envelope(NodeId sender, const Envelope& envelope) {
     peer.partner_round_trip = heartbeat->partner_round_trip;
     if (heartbeat->kind == HeartbeatKind::kRegular) {
       peer.round_trips = heartbeat->round_trips;
+      peer.voters = heartbeat->voters;
     }
   }
   return is_leading && (heartbeat == nullptr || observe_heartbeat(sender.get_shard(), *heartbeat));
@@ -372,6 +366,7 @@ void SiteRouter::send_heartbeat(ShardId shard, Heartbeat& own) {
     own.partner_round_trip = {*partner, get_min_round_trip(*partner)};
   }
   own.recurring_stall_time = node_.recurring_stall_time;
+  own.voters = node_.voters;
   own.replica_round_trip = node_.replica_round_trip;
   own.silence = now - std::max(peer.last_heard_at, peer.last_standby_at);
   own.replica_silences_ms.clear();
@@ -411,7 +406,9 @@ std::optional<ShardId> SiteRouter::find_recovery_partner(ShardId shard) const {
 
 void SiteRouter::select_witnesses() {
   witnesses_.clear();
-  if (survives_site_loss(node_.get_own_topology().replica_locations)) {
+  // A majority survives the loss of any one location.
+  if (const ReplicaSet voters = get_voters(node_.id.get_shard());
+      2 * node_.get_own_topology().count_colocated(voters) < voters.size()) {
     return;
   }
   // A witness is announced to the neighbors, which contact it. If any contact could become one,
@@ -462,9 +459,16 @@ Duration SiteRouter::get_witness_round_trip(ShardId first, ShardId second) const
   return bound;
 }
 
+ReplicaSet SiteRouter::get_voters(ShardId shard) const {
+  const ReplicaSet voters = shard == node_.id.get_shard() ? node_.voters : peers_[shard].voters;
+  return voters.empty() ? node_.topology[shard].get_replicas() : voters;
+}
+
 Duration SiteRouter::get_replica_round_trip(ShardId shard) const {
-  const std::vector<SiteId>& locations = node_.topology[shard].replica_locations;
-  if (std::ranges::count(locations, locations.front()) == std::ssize(locations)) {
+  const ShardTopology& topology = node_.topology[shard];
+  const ReplicaSet voters = get_voters(shard) & topology.get_replicas();
+  if (voters.empty() ||
+      topology.list_replicas_at(topology.replica_locations[*voters.begin()]).includes(voters)) {
     return {};
   }
   return peers_[shard].replica_round_trip.value_or(node_.replica_round_trip);
@@ -474,8 +478,10 @@ Duration SiteRouter::get_replica_round_trip(ShardId shard) const {
 // first entry one each. Among three replicas, the vote answers the pre-vote request in half a round
 // trip, which is sent that much before the timeout. A second failed replica can be the successor.
 Duration SiteRouter::get_failover_time(ShardId shard) const {
-  const auto max_failed_count = std::ssize(node_.topology[shard].replica_locations) / 2;
-  const int round_trip_count = max_failed_count == 1 ? 2 : 3;
+  const auto voter_count = std::ssize(get_voters(shard));
+  // One of two voters can still hand over.
+  const auto max_failed_count = voter_count == 2 ? 1 : (voter_count - 1) / 2;
+  const int round_trip_count = voter_count <= 3 ? 2 : 3;
   return max_failed_count *
          (node_.local_failover_time + (round_trip_count * get_replica_round_trip(shard)));
 }

@@ -187,6 +187,9 @@ class SiteRouter {
     Bytes envelope;
   };
 
+  /// The listed replicas stand in for unknown ones.
+  [[nodiscard]] ReplicaSet get_voters(ShardId shard) const;
+
   struct Peer {
     state::Term term{};
     ReplicaIndex leader = 0;
@@ -197,6 +200,8 @@ class SiteRouter {
     Duration round_trip{};
     PathDelay path_delay;
     std::optional<Duration> replica_round_trip;
+    /// Empty until its leader has sent a heartbeat.
+    ReplicaSet voters;
     Duration relayed_round_trip{};
     /// These four are from its latest heartbeat.
     Duration recurring_stall_time{};

@@ -98,8 +98,8 @@ bool SiteRouter::needs_relay(ShardId shard, bool is_near_deadline) const {
 
 // A silent link can also mean a failed leader, whose successor needs the message just as soon.
 void SiteRouter::copy_to_followers(ShardId shard, const SendOptions& options) {
-  for (std::size_t index = 0; index < node_.topology[shard].replica_locations.size(); ++index) {
-    if (const auto replica = static_cast<ReplicaIndex>(index); replica != peers_[shard].leader) {
+  for (const ReplicaIndex replica : get_voters(shard)) {
+    if (replica != peers_[shard].leader) {
       node_.network.send_message(to_peer_id(make_node_id(shard, replica)), envelope_.get_view(),
                                  options);
     }
@@ -117,8 +117,7 @@ void SiteRouter::hedge_envelope(ShardId shard, const SendOptions& options, bool 
   bool is_copied = peer.term == state::Term{};
   if (!is_copied &&
       (is_speculative || (near_deadline_count_ <= budget && !peer.path_delay.is_congested(now))) &&
-      hedge_budget_.try_spend_tokens(node_.topology[shard].replica_locations.size() - 1,
-                                     base_suspicion)) {
+      hedge_budget_.try_spend_tokens(get_voters(shard).size() - 1, base_suspicion)) {
     is_copied = true;
     copy_to_followers(shard, options);
   }
@@ -151,8 +150,7 @@ void SiteRouter::schedule_relay_check(ShardId shard) {
 bool SiteRouter::try_pay_for_hedges(ShardId shard, bool was_sent_to_followers) {
   const double progress =
       1.0 * (get_link_silence(shard) - kMaxBusySilence) / (kFullSuspicionSilence - kMaxBusySilence);
-  const std::size_t copy_count =
-      was_sent_to_followers ? 0 : node_.topology[shard].replica_locations.size() - 1;
+  const std::size_t copy_count = was_sent_to_followers ? 0 : get_voters(shard).size() - 1;
   return hedge_budget_.try_spend_tokens(
       kRelayMessageCount + copy_count, std::lerp(kTopClassSuspicion, 1.0, std::min(progress, 1.0)));
 }
@@ -355,7 +353,7 @@ std::optional<Envelope> SiteRouter::handle_relayed(NodeId sender, const Relayed&
   const ShardId source = relayed.source.get_shard();
   const auto is_known_node = [&](NodeId node) {
     return peers_.contains(node.get_shard()) &&
-           node.replica < node_.topology[node.get_shard()].replica_locations.size();
+           node_.topology[node.get_shard()].get_replicas().contains(node.replica);
   };
   if (relayed.destination.get_shard() != node_.id.get_shard()) {
     if (sender == relayed.source && is_known_node(relayed.destination)) {

@@ -75,6 +75,22 @@ TEST_F(SupervisorTest, UpKeepsDataAcrossARestart) {
   EXPECT_THAT(run_command(create_table).output, HasSubstr("already exists"));
 }
 
+TEST_F(SupervisorTest, UpStartsAndStopsTheReplicasOfAMove) {
+  start_up_command({"--sites=1", "--first-port=0"});
+  launcher::PortAllocator ports;
+  config::ClusterConfig config = config::load_cluster_config(cluster_file_);
+  config.sites[0].shards[0].push_back({{.port = ports.allocate_port()}});
+  config::write_cluster_config(config, cluster_file_);
+  ASSERT_TRUE(wait_until(
+      [&] { return run_command({"status"}).output.find("is no member") != std::string::npos; }));
+  EXPECT_EQ(run_command({"replica", "move", "0.0", "0.3"}).exit_code, 0);
+  config.get_replica({0, 0}).is_removed = true;
+  config::write_cluster_config(config, cluster_file_);
+  const pid_t removed_pid = read_first_node_pid();
+  EXPECT_TRUE(wait_until([&] { return ::kill(removed_pid, 0) != 0; }));
+  EXPECT_TRUE(wait_until([&] { return run_command({"status"}).exit_code == 0; }));
+}
+
 TEST_F(SupervisorTest, UpRestartsAKilledNode) {
   start_up_command();
   ::kill(read_first_node_pid(), SIGKILL);

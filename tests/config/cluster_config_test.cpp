@@ -155,7 +155,9 @@ TEST(ClusterConfigTest, ErrorsNameTheLineAndTheCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", ":1: missing key sites"},
       {"[[sites]]\nshards = []", "sites[0].shards must have 1 to 16 shards, not 0"},
-      {"[[sites]]\nshards = [['a:1', 'a:2']]", "shards[0] must specify 1, 3 or 5 replicas"},
+      {"[[sites]]\nshards = [['removed']]", "shards[0] must have at least one address"},
+      {"[[sites]]\nreplicas = [':1', ':2', ':3', ':4', ':5', ':6', ':7', ':8', ':9']",
+       "at most 8 entries"},
       {"[[sites]]\nreplicas = ['a:1']\nshards = [['a:2']]", "cannot be combined with replicas"},
       {"[local]\nsites = 1\nshards = [2, 2]", "has more elements than the 1 sites"},
       {"[[sites]]\nreplicas = [':1', 'a:1', '[::1]:1']", "replicas[2] mixes IPv4 and IPv6"},

@@ -76,6 +76,10 @@ class EchoClient : public Client {
                                  Callback<std::optional<Error>> callback) override {
     callback(Error{});
   }
+  void change_replicas(SiteId, ShardIndex, std::vector<std::uint8_t>, std::vector<std::uint8_t>,
+                       Callback<std::optional<Error>> callback) override {
+    callback(Error{});
+  }
   StreamId follow_outcomes(const StreamOptions&, StreamHandler<Outcome>) override { return {}; }
   StreamId follow_changes(const StreamOptions&, StreamHandler<Change>) override { return {}; }
   void cancel_stream(StreamId) override {}

@@ -122,6 +122,7 @@ TEST_F(MembershipTest, EitherOfTwoVotersRestartsAfterADeadOneIsRemoved) {
   Machine& dead = get_follower();
   dead.crash_node();
   shard_.change_members({.removed = to_set(dead)});
+  EXPECT_THAT(get_leader().node->get_status().warnings, testing::Contains(HasSubstr("two voters")));
   restart_on_disk(get_leader(), {});
   shard_.wait_until_stable();
   expect_commits();

@@ -55,12 +55,35 @@ TEST_F(ConfigWatcherTest, ChangedTunableRequiresARestart) {
   EXPECT_TRUE(watcher_->is_restart_required());
 }
 
-TEST_F(ConfigWatcherTest, RejectsRemovedSitesAndChangedReplicaCounts) {
+TEST_F(ConfigWatcherTest, RejectsRemovedSitesAndASoleReplica) {
   EXPECT_THAT([&] { reload_config(config::make_local_config({1, 3})); },
               ThrowsMessage<config::ConfigError>(HasSubstr("cannot decrease from 2 to 1")));
-  EXPECT_THAT([&] { reload_config(config::make_local_config({2, 5})); },
-              ThrowsMessage<config::ConfigError>(HasSubstr("cannot change from 3 to 5")));
+  EXPECT_THAT([&] { reload_config(config::make_local_config({2, 1})); },
+              ThrowsMessage<config::ConfigError>(HasSubstr("cannot change from 3 to 1")));
   EXPECT_EQ(watcher_->get_config().list_nodes().size(), 6U);
+}
+
+TEST_F(ConfigWatcherTest, AdoptsAddedAndRemovedReplicas) {
+  config::ClusterConfig config = watcher_->get_config();
+  config.sites[0].shards[0].push_back({{.port = 9000}});
+  config.get_replica({0, 1}).is_removed = true;
+  reload_config(config);
+  EXPECT_THAT(derive_topology(watcher_->get_config())[ShardId{0}].get_replicas().to_vector(),
+              testing::ElementsAre(0, 2, 3));
+  EXPECT_EQ(watcher_->get_config().get_replica({0, 3}).address.port, 9000);
+  EXPECT_FALSE(watcher_->is_restart_required());
+}
+
+TEST_F(ConfigWatcherTest, RejectsRenumberedReplicasAndItsOwnRemoval) {
+  config::ClusterConfig config = watcher_->get_config();
+  config.sites[1].shards[0].erase(config.sites[1].shards[0].begin());
+  EXPECT_THAT(
+      [&] { reload_config(config); },
+      ThrowsMessage<config::ConfigError>(HasSubstr("from node 1.1 to 1.0: write \"removed\"")));
+  config = watcher_->get_config();
+  config.get_replica({0, 0}).is_removed = true;
+  EXPECT_THAT([&] { reload_config(config); },
+              ThrowsMessage<config::ConfigError>(HasSubstr("no longer has node 0.0")));
 }
 
 TEST_F(ConfigWatcherTest, ReportsADeletedFileOnce) {
