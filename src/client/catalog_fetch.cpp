@@ -45,7 +45,9 @@ struct CatalogFetch {
 
 void request_page(const std::shared_ptr<CatalogFetch>& fetch, const protocol::GetCatalog& request) {
   fetch->requests.submit_request<protocol::CatalogReply>(
-      {.shard = fetch->context.select_shard(fetch->context.get_options().home_site)}, request,
+      {.shard = fetch->context.select_shard(fetch->context.get_options().home_site),
+       .accepts_any_shard = true},
+      request,
       [fetch, is_schema = !request.first_rule_id](Result<protocol::CatalogReply> response) {
         if (auto* error = std::get_if<Error>(&response)) {
           invoke_if_set(fetch->callback, std::move(*error));

@@ -41,6 +41,11 @@ bool RequestTable::has_ended_term(const Entry& entry) {
 
 void RequestTable::send_request(protocol::RequestId id, Entry& entry) {
   const MonotonicTime now = context_.get_time();
+  if (ShardId& shard = entry.options.shard;
+      entry.options.accepts_any_shard && !context_.use_session(shard).has_leader()) {
+    const ShardId previous = std::exchange(shard, context_.select_shard(get_site(shard)));
+    entry.sent_epoch = shard == previous ? entry.sent_epoch : 0;
+  }
   ShardSession& session = context_.use_session(entry.options.shard);
   const SendOptions options{.priority = entry.options.priority,
                             .lifetime = std::min<Duration>(entry.expiry - now, kMaxTimeout),

@@ -22,6 +22,8 @@ struct RequestOptions {
   /// The request asks the leader to end its term. A later term counts as its Acknowledgement, and
   /// does not receive it.
   bool ends_term = false;
+  /// Every shard of the site can answer, so the request leaves one that has lost its leader.
+  bool accepts_any_shard = false;
 };
 
 class RequestTable {

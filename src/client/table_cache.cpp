@@ -21,7 +21,9 @@ void TableCache::request_tables(SiteId site) {
   // A site that lags behind home still has the tables of its own changes.
   const bool is_home = site == context_.get_options().home_site;
   requests_.submit_request<protocol::CatalogReply>(
-      {.shard = context_.select_shard(site), .priority = kCompletionPriority},
+      {.shard = context_.select_shard(site),
+       .priority = kCompletionPriority,
+       .accepts_any_shard = true},
       protocol::GetCatalog{.min_catalog_version =
                                is_home ? std::max(version_, context_.get_catalog_version())
                                        : version_},

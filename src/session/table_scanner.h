@@ -11,8 +11,9 @@ class TableScanner {
   /// have.
   TableScanner(Client& client, std::string table, std::uint32_t table_id = 0);
 
-  /// Returns the next rows in site order, then key order; nullopt at the end. A caller that pauses
-  /// for longer than protocol::kScanRetention may get an error, but never inconsistent rows.
+  /// Returns the next rows in site order, then key order within a shard; nullopt at the end. A
+  /// caller that pauses for longer than protocol::kScanRetention may get an error, but never
+  /// inconsistent rows.
   std::optional<std::vector<Row>> read_page();
 
  private:

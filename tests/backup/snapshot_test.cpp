@@ -69,6 +69,28 @@ TEST(SnapshotTest, HasATableThatIsCreatedAndWrittenBelowItsTimestamp) {
   EXPECT_NE(snapshot.get_tables().find_table("reserve"), nullptr);
 }
 
+/// One site whose second shard has started on empty disks.
+class ErasedShardClient final : public gateway::EchoClient {
+ public:
+  void fetch_catalog(Callback<Result<CatalogSnapshot>> callback) override {
+    callback(CatalogSnapshot{.next_id = program::kFirstDefinitionId});
+  }
+  void describe_snapshot(SnapshotRequest request,
+                         Callback<Result<SnapshotState>> callback) override {
+    callback(SnapshotState{.timestamp = Timestamp{100},
+                           .site_count = 1,
+                           .shard_incarnations = {{7, request.shard_index == 0 ? 8U : 9U}}});
+  }
+  [[nodiscard]] ShardIndex get_shard_count(SiteId /*site*/) const override { return 2; }
+};
+
+TEST(SnapshotTest, RefusesASiteWithAnErasedShard) {
+  ErasedShardClient client;
+  EXPECT_THAT([&] { return Snapshot(client, {0}); },
+              testing::ThrowsMessage<std::runtime_error>(
+                  testing::HasSubstr("different incarnations of site 0-1")));
+}
+
 TEST(SnapshotTest, RestoreRefusesAClusterInWhichOnlySiteZeroIsNew) {
   ScriptedClient client;
   const test_support::TemporaryDirectory directory;

@@ -62,6 +62,22 @@ TEST_F(ShardTest, ShardWithoutALeaderIsNoHome) {
   EXPECT_THAT(take_receivers<protocol::Execute>(), ElementsAre(2));
 }
 
+TEST_F(ShardTest, CatalogFetchLeavesASilentShard) {
+  std::vector<Result<CatalogSnapshot>> catalogs;
+  core_->fetch_schema(append_to(catalogs), now_);
+  EXPECT_THAT(take_receivers<protocol::GetCatalog>(), ElementsAre(0));
+  for (int count = 0; count < 10; ++count) {
+    advance_time(25ms);
+    announce_leader(get_leader(2), 1);
+  }
+  const auto requests = take_requests<protocol::GetCatalog>();
+  ASSERT_FALSE(requests.empty());
+  const auto& request = requests.back();
+  EXPECT_EQ(request.node, get_leader(2));
+  deliver_reply(request.node, 1, protocol::CatalogReply{request.message.request_id, {1, 17}});
+  EXPECT_THAT(catalogs, SizeIs(1));
+}
+
 TEST_F(ShardTest, CommitAtOneShardPrecedesTheNextTransactionAtAnother) {
   const TransactionId id = start_call({.home_shard = 0});
   deliver_reply(get_leader(0), 1,

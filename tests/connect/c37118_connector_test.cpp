@@ -2,6 +2,8 @@
 
 #include <csignal>
 
+#include <absl/strings/str_replace.h>
+
 #include "tests/connect/connector_fixture.h"
 
 namespace firmdb::connect {
@@ -60,6 +62,20 @@ TEST_F(C37118ConnectorTest, ReadsEveryTransportBesideFaultyDevices) {
   wait_for_output("connector", "no stream has the host 127.0.0.1 and the id");
   wait_for_output("connector", "table phasor: invalid_request error 1: ");
   EXPECT_TRUE(wait_for_samples(5));
+}
+
+TEST_F(C37118ConnectorTest, PublishesToEveryShardOfASite) {
+  start_sharded_cluster();
+  apply_definitions(absl::StrReplaceAll(
+      kTestSchema, {{"(site, unit))\n    WITH (",
+                     "(site, unit)) WITH (shard_column = unit, shard_range_size = 1, "}}));
+  const std::uint16_t port = ports_.allocate_port();
+  start_simulator("units", port, {"--streams=2"});
+  start_connector("connector", "c37118",
+                  make_mapping({fmt::format("id = 1\nport = {}", port),
+                                fmt::format("id = 2\nport = {}", port)}));
+  EXPECT_TRUE(wait_for_samples(2)) << read_output("connector");
+  EXPECT_GT(read_metric({.shard_index = 1}, "readings_accepted_total"), 0);
 }
 
 TEST_F(C37118ConnectorTest, ReconnectsAfterARestartAndAfterSilence) {

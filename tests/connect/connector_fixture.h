@@ -17,6 +17,13 @@ class ConnectorFixture : public test_support::ClusterFixture {
     apply_definitions(kTestSchema);
   }
 
+  /// Replaces the cluster by an empty one with two shards.
+  void start_sharded_cluster() {
+    config::ClusterConfig config = test_support::make_test_config(1, 1);
+    config.sites[0].shards.push_back(config.sites[0].shards[0]);
+    start_cluster(std::move(config));
+  }
+
   /// Kills an earlier program of this name, and deletes its output.
   void start_program(const std::string& name, const std::filesystem::path& executable,
                      std::vector<std::string> arguments) {

@@ -282,9 +282,7 @@ TEST_F(MqttConnectorTest, SendsABacklogBeyondItsQueueOnceAndInOrder) {
 }
 
 TEST_F(MqttConnectorTest, AtASiteWithShardsNumbersCommandsByTheFirstShardAlone) {
-  config::ClusterConfig config = test_support::make_test_config(1, 1);
-  config.sites[0].shards.push_back(config.sites[0].shards[0]);
-  start_cluster(std::move(config));
+  start_sharded_cluster();
   apply_definitions(fmt::format(
       "{} CREATE TABLE split (site integer, breaker integer, PRIMARY KEY (site, breaker)) "
       "WITH (site_column = site, shard_column = breaker, shard_range_size = 1)",

@@ -140,8 +140,10 @@ void ClusterFixture::wait_until_caught_up(NodeId node) {
 }
 
 double ClusterFixture::read_metric(NodeId node, std::string_view name_part) {
-  const NodeStatus status = session::get_or_throw(
-      BlockingClient(get_client(node.site)).get_node_status(node.site, node.replica));
+  Future<Result<NodeStatus>> result;
+  get_client(node.site).get_shard_status(node.site, node.shard_index, node.replica,
+                                         result.get_callback());
+  const NodeStatus status = session::get_or_throw(result.wait_for_result());
   for (const NodeStatus::Metric& metric : status.metrics) {
     if (metric.name.find(name_part) != std::string::npos) {
       return metric.value;
