@@ -1,21 +1,17 @@
-"""The state and the metrics of a site with two shards."""
+"""The page and the metrics of a site with two shards."""
 
-import json
-
-from dashboard_test_case import DashboardTestCase
+from browser_test_case import BrowserTestCase
 
 
-class ShardedSiteTest(DashboardTestCase):
+class ShardedSiteTest(BrowserTestCase):
     shard_counts = (1, 2, 1)
 
-    def describe_site(self) -> str:
-        site = json.loads(self.send_request("/api/state")[1])["sites"][1]
-        return f"{[node['name'] for node in site['nodes']]} has leader: {'leader' in site}"
-
-    def test_site_has_a_leader_only_while_each_shard_has_one(self) -> None:
-        self.wait_for_text("['1.0', '1-1.0'] has leader: True", self.describe_site)
+    def test_card_shows_each_shard_and_one_without_a_leader(self) -> None:
+        card = "#sites > :nth-child(2)"
+        self.wait_for_markup(f"{card} > .nodes + .nodes", "1-1.0")
+        self.wait_for_markup(card, "admitting all classes")
         with self.pause_sites("1-1"):
-            self.wait_for_text("has leader: False", self.describe_site)
+            self.wait_for_markup(card, "a shard has no leader")
 
     def test_only_its_samples_have_a_shard_label(self) -> None:
         for labels in ('"0",replica="0"', '"1",replica="0",shard="0"', '"1",replica="0",shard="1"'):
