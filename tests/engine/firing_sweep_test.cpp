@@ -157,9 +157,10 @@ TEST_P(FiringSweepTest, AnswersAndReleasesWithinTheGrace) {
   for (const Submission& call : calls) {
     ASSERT_NE(wait_for_answer(call).status, Status::kOutcomeUnknown);
   }
-  for (const auto& [sequence, received_at, outcome] : subscriptions[kHome].outcomes.entries) {
+  for (const auto& entry : subscriptions[kHome].outcomes.entries) {
+    const Outcome& outcome = entry.record;
     ASSERT_NE(outcome.decision.status, Status::kOutcomeUnknown) << format_value(outcome);
-    ASSERT_LE(received_at, outcome.info.deadline + kAnswerGrace) << format_value(outcome);
+    ASSERT_LE(entry.received_at, outcome.info.deadline + kAnswerGrace) << format_value(outcome);
   }
   EXPECT_LE(max_lock_delay.count(), kAnswerGrace.count());
   EXPECT_EQ(list_outcomes("check_far_end").size(), calls.size());
