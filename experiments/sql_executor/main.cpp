@@ -14,8 +14,8 @@ namespace firmdb::program {
 namespace {
 
 struct FixedSource : ReadSource {
-  const std::vector<StoredRow>* rows = nullptr;
-  const std::vector<StoredRow>* read_rows(const ReadRequest& /*request*/) override { return rows; }
+  std::optional<StoredRows> rows;
+  std::optional<StoredRows> read_rows(const ReadRequest& /*request*/) override { return rows; }
 };
 
 /// Prints the fastest and the slowest of five batches.
@@ -34,31 +34,32 @@ void report_time(std::string_view name, int iteration_count, Function function) 
 }
 
 void time_procedure(const Catalog& catalog, const std::string& name,
-                    const std::vector<StoredRow>* rows) {
+                    std::optional<StoredRows> rows) {
   FixedSource source;
   source.rows = rows;
   const Row arguments = {1234, 1, "12345:1800000000000000:0"};
   const ExecutionContext context{.catalog = &catalog, .site_count = 12};
   const Program& procedure = *catalog.find_procedure(name);
-  report_time(rows == nullptr ? name + ", requesting rows" : name, 100'000, [&](int) {
+  report_time(!rows ? name + ", requesting rows" : name, 100'000, [&](int) {
     Effects effects;
     FIRMDB_ASSERT(execute_program(procedure, arguments, context, source, effects).status ==
-                  (rows == nullptr ? ExecutionStatus::kNeedsRows : ExecutionStatus::kCompleted));
+                  (!rows ? ExecutionStatus::kNeedsRows : ExecutionStatus::kCompleted));
   });
 }
 
 void time_executor(const Catalog& catalog) {
-  std::vector<StoredRow> plan(4);
+  StoredRowBuffer plan;
   for (int step = 0; step < 4; ++step) {
-    plan[step].row = encode_bytes(Row{0, 1234, step, step, 1000 + step});
+    plan.add_row({encode_bytes(Row{0, 1234, step, step, 1000 + step})});
   }
   for (const std::string name : {"blind_set", "guarded_update", "transfer"}) {
-    time_procedure(catalog, name, &plan);
-    time_procedure(catalog, "planned_" + name, &plan);
+    time_procedure(catalog, name, plan.get_rows());
+    time_procedure(catalog, "planned_" + name, plan.get_rows());
   }
-  const std::vector<StoredRow> reading = {{encode_bytes(Row{0, 1234, 500, WallTime(), "payload"})}};
-  time_procedure(catalog, "check_sensors", nullptr);
-  time_procedure(catalog, "check_sensors", &reading);
+  StoredRowBuffer reading;
+  reading.add_row({encode_bytes(Row{0, 1234, 500, WallTime(), "payload"})});
+  time_procedure(catalog, "check_sensors", std::nullopt);
+  time_procedure(catalog, "check_sensors", reading.get_rows());
 }
 
 void time_rules(CatalogSource source, int rule_count) {
@@ -94,9 +95,8 @@ void time_insert(const Catalog& catalog, int row_count) {
   std::shared_ptr<const Program> insert;
   report_time(fmt::format("compile INSERT of {} rows", row_count), 1,
               [&](int) { insert = std::get<0>(sql::compile_statement(catalog, text)); });
-  const std::vector<StoredRow> no_rows;
   FixedSource source;
-  source.rows = &no_rows;
+  source.rows = StoredRows();
   report_time("execute it", 1, [&](int) {
     Effects effects;
     execute_program(*insert, {}, {.catalog = &catalog, .site_count = 12}, source, effects);

@@ -27,19 +27,19 @@ constexpr std::size_t kVariantCount = 1024;
 
 /// Answers every read of a table with the same rows, or leaves it pending if there are none.
 struct TableSource : ReadSource {
-  absl::flat_hash_map<TableId, std::vector<StoredRow>> tables;
+  absl::flat_hash_map<TableId, StoredRowBuffer> tables;
   /// Readings differ, as those of different sensors do.
   TableId reading_table = 0;
-  std::vector<std::vector<StoredRow>> readings;
+  std::vector<StoredRowBuffer> readings;
   std::size_t reading_count = 0;
 
-  const std::vector<StoredRow>* read_rows(const ReadRequest& request) override {
+  std::optional<StoredRows> read_rows(const ReadRequest& request) override {
     const TableId table = get_table_id(request.range.begin);
     if (table == reading_table) {
-      return &readings[reading_count++ % 16];
+      return readings[reading_count++ % 16].get_rows();
     }
     const auto entry = tables.find(table);
-    return entry == tables.end() ? nullptr : &entry->second;
+    return entry == tables.end() ? std::nullopt : std::optional(entry->second.get_rows());
   }
 };
 
@@ -49,7 +49,7 @@ class Benchmark {
       : catalog_(catalog), run_count_(run_count), batch_count_(batch_count) {
     for (std::int64_t index = 0; index < 16; ++index) {
       const Row reading = {index % kSiteCount, index, 1500, 0, 0, WallTime(Duration(index))};
-      source_.readings.push_back({{encode_bytes(reading), Timestamp(index)}});
+      source_.readings.emplace_back().add_row({encode_bytes(reading), Timestamp(index)});
     }
   }
 
@@ -112,7 +112,7 @@ class Benchmark {
   void add_row(std::string_view table_name, Row row) {
     const Table& table = *catalog_.find_table(table_name);
     FIRMDB_ASSERT(!validate_row(table, row));
-    source_.tables[table.id].push_back({encode_bytes(row)});
+    source_.tables[table.id].add_row({encode_bytes(row)});
   }
 
   /// Includes split_effects() and the destruction of the effects.

@@ -8,8 +8,22 @@
 namespace firmdb::sim {
 namespace {
 
+bool try_format_batch(const auto& /*other_body*/, std::string& /*text*/) { return false; }
+
+template <typename Body>
+bool try_format_batch(const site::ReadBatch<Body>& batch, std::string& text) {
+  text = "ReadBatch";
+  batch.visit_bodies([&](ByteView body) { text += " " + format_value(decode_bytes<Body>(body)); });
+  return true;
+}
+
 std::string format_site_message(ByteView message) {
   const std::optional<site::Envelope> envelope = decode_bytes<site::Envelope>(message);
+  if (std::string text;
+      envelope && std::visit([&](const auto& body) { return try_format_batch(body, text); },
+                             envelope->message)) {
+    return text;
+  }
   const auto* relayed = envelope ? std::get_if<site::Relayed>(&envelope->message) : nullptr;
   if (relayed == nullptr) {
     return format_value(envelope);

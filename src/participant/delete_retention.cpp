@@ -20,7 +20,7 @@ void DeleteRetention::record_delete(ByteView key, Timestamp timestamp) {
   eviction_queue_.push_back(deletes_.emplace(key, timestamp));
 }
 
-bool DeleteRetention::may_have_freed_delete(const program::KeyRange& range, Timestamp read_at,
+bool DeleteRetention::may_have_freed_delete(program::KeyRangeView range, Timestamp read_at,
                                             std::size_t& cost) const {
   const Timestamp newest_freed = rows_.get_freed_deletes().get_newest();
   if (newest_freed <= read_at) {

@@ -22,7 +22,7 @@ class DeleteRetention {
   void record_delete(ByteView key, Timestamp timestamp);
   /// Returns false only if no row of `range` was deleted after `read_at` and then freed. Adds the
   /// number of examined deletes to `cost`.
-  bool may_have_freed_delete(const program::KeyRange& range, Timestamp read_at,
+  bool may_have_freed_delete(program::KeyRangeView range, Timestamp read_at,
                              std::size_t& cost) const;
   /// Evicts some of the deletes that are older than every lock and every readable timestamp.
   void poll(const LockTable& locks, MonotonicTime now);

@@ -10,8 +10,9 @@ constexpr std::size_t kMaxBlockers = 64;
 constexpr std::size_t kMaxPageRows = 16'384;
 constexpr std::size_t kMaxPageBytes = std::size_t{1} << 20U;
 
-/// Returns `row` up to the last of `columns`, with NULL in the other columns.
-[[gnu::noinline]] Bytes project_row(ByteView row, program::ColumnMask columns, ByteWriter& writer) {
+/// Returns `row` up to the last of `columns`, with NULL in the other columns. It is in `writer`.
+[[gnu::noinline]] ByteView project_row(ByteView row, program::ColumnMask columns,
+                                       ByteWriter& writer) {
   const std::size_t stored_count = ByteReader(row).read_varint();
   absl::InlinedVector<program::Datum, 16> cells(
       program::count_leading_columns(columns, stored_count));
@@ -22,7 +23,7 @@ constexpr std::size_t kMaxPageBytes = std::size_t{1} << 20U;
     const bool is_needed = (columns & program::get_column_bit(index)) != 0;
     program::encode_datum(writer, is_needed ? cells[index] : program::Datum{});
   }
-  return Bytes(writer.get_view());
+  return writer.get_view();
 }
 
 bool has_stepped(const RangeRead& read) {
@@ -58,14 +59,19 @@ bool has_later_write(const state::RowEntry& entry, Timestamp timestamp) {
 }
 
 /// Applies the committed intents of `entry` to `result`, and lists the undecided ones as blockers.
-void apply_intents(RangeRead& read, const state::RowEntry& entry, program::StoredRow& result) {
+/// A changed row is in `scratch`.
+[[gnu::noinline]] void apply_intents(RangeRead& read, const state::RowEntry& entry,
+                                     program::StoredRow& result, ByteWriter& scratch) {
   const PendingWrites writes = list_pending_writes(entry, read.reader);
   for (const Intent* intent : writes.exact) {
     // A sample can follow a DELETE that is not applied yet.
     if (const Timestamp timestamp = intent->owner->get_earliest_position().first;
         timestamp >= result.version) {
-      ByteWriter scratch;
-      result = {Bytes(state::apply_operation(result.row, intent->operation, scratch)), timestamp};
+      const Bytes row(result.row);
+      ByteWriter writer;
+      scratch.clear();
+      scratch.write_raw(state::apply_operation(row, intent->operation, writer));
+      result = {scratch.get_view(), timestamp};
     }
   }
   for (const Intent* intent : writes.uncertain) {
@@ -76,19 +82,18 @@ void apply_intents(RangeRead& read, const state::RowEntry& entry, program::Store
 }
 
 /// Returns an empty row if there is none.
-program::StoredRow read_row(RangeRead& read, const state::RowEntry& entry) {
+program::StoredRow read_row(RangeRead& read, const state::RowEntry& entry, ByteWriter& scratch) {
   const state::Version version = read.store.find_version(entry, read.reader.position.first);
   const WallTime stored_expiry =
       version.expires_at != WallTime() ? convert_hold_off_time(read, version) : WallTime();
   if (read.page_columns != 0 && entry.overlay == nullptr && !version.row.empty()) [[unlikely]] {
     // The home allocates a cell for each omitted column too.
     read.byte_count += ByteReader(version.row).read_varint();
-    return {project_row(version.row, read.page_columns, *read.scratch), version.timestamp,
-            stored_expiry};
+    return {project_row(version.row, read.page_columns, scratch), version.timestamp, stored_expiry};
   }
-  program::StoredRow result{Bytes(version.row), version.timestamp, stored_expiry};
+  program::StoredRow result{version.row, version.timestamp, stored_expiry};
   if (entry.overlay != nullptr) {
-    apply_intents(read, entry, result);
+    apply_intents(read, entry, result, scratch);
   }
   return result;
 }
@@ -123,20 +128,23 @@ bool is_omitted(const RangeRead& read, ByteView key, const state::Version& versi
           !is_old_sample(read.store.sensors.find_version(key, version, read_at), *filter));
 }
 
-/// Returns an empty row if there is none. Only with `has_intents` may the key have any.
+/// Returns an empty row if there is none. `entry` has the key's intents, and may be nullptr.
 program::StoredRow read_sensor(RangeRead& read, ByteView key, const state::Version& latest,
-                               bool has_intents) {
+                               const state::RowEntry* entry, ByteWriter& scratch) {
   const state::SensorStore& sensors = read.store.sensors;
-  const state::Version version = sensors.find_version(key, latest, read.reader.position.first);
+  const Timestamp timestamp = read.reader.position.first;
+  const bool is_latest = latest.timestamp <= timestamp;
+  const state::Version version = is_latest ? latest : sensors.find_version(key, latest, timestamp);
   if (sensors.is_unlogged(version.timestamp)) {
     read.newest_unlogged_sample = std::max(read.newest_unlogged_sample, version.timestamp);
   }
-  if (is_omitted(read, key, version, version.timestamp == latest.timestamp)) {
+  if (!std::holds_alternative<std::monostate>(read.sample_filter) &&
+      is_omitted(read, key, version, is_latest)) {
     return {};
   }
-  program::StoredRow result{Bytes(version.row), version.timestamp, convert_expiry(read, version)};
-  if (const state::RowEntry* entry = has_intents ? read.store.find_row(key) : nullptr) {
-    apply_intents(read, *entry, result);
+  program::StoredRow result{version.row, version.timestamp, convert_expiry(read, version)};
+  if (entry != nullptr) {
+    apply_intents(read, *entry, result, scratch);
   }
   return result;
 }
@@ -144,26 +152,42 @@ program::StoredRow read_sensor(RangeRead& read, ByteView key, const state::Versi
 /// Calls `visit(key, read_row)`, where `read_row()` returns the program::StoredRow, for each sensor
 /// in `range` until it returns false.
 template <typename Visitor>
-void visit_sensors(RangeRead& read, const state::SensorTable& table, const program::KeyRange& range,
+void visit_sensors(RangeRead& read, program::KeyRangeView range, ByteWriter& scratch,
                    Visitor visit) {
   const state::SensorStore& sensors = read.store.sensors;
+  if (range.is_point()) {
+    const ByteView key = range.begin;
+    const std::uint32_t key_hash = state::hash_key(key);
+    const state::RowEntry* const entry = read.store.find_row(key, key_hash);
+    const state::Sensor* const sensor = sensors.find_sensor(key, key_hash);
+    const state::Version latest =
+        sensor != nullptr ? sensor->get_latest() : sensors.find_latest(key);
+    if (latest.timestamp != Timestamp{}) {
+      visit(key, [&] { return read_sensor(read, key, latest, entry, scratch); });
+    }
+    return;
+  }
   bool has_intents = false;
   read.store.visit_range(range, [&](const state::RowEntry&) { return !(has_intents = true); });
   // A validation needs a released sensor only if that reported after the read.
   const bool includes_released =
       !std::holds_alternative<program::UnexpiredSamples>(read.sample_filter) ||
       (read.earlier_read_at && sensors.get_newest_released_version() > *read.earlier_read_at);
-  sensors.visit_range(
-      table, range, includes_released, [&](ByteView key, const state::Version& latest) {
-        return visit(key, [&] { return read_sensor(read, key, latest, has_intents); });
-      });
+  sensors.visit_range(*read.sensor_table, range, includes_released,
+                      [&](ByteView key, const state::Version& latest) {
+                        return visit(key, [&] {
+                          return read_sensor(read, key, latest,
+                                             has_intents ? read.store.find_row(key) : nullptr,
+                                             scratch);
+                        });
+                      });
 }
 
 }  // namespace
 
-void RangeRead::count_row(const program::StoredRow& row) {
+void RangeRead::count_row(ByteView row) {
   ++row_count;
-  byte_count += row.row.size();
+  byte_count += row.size();
   check_size(row_count, byte_count);
 }
 
@@ -185,9 +209,14 @@ void RangeRead::reset_size_limits() {
   }
 }
 
-void RangeRead::read_range(const program::KeyRange& range, std::uint32_t row_limit,
-                           std::vector<program::StoredRow>* rows) {
-  if (store.is_table_dropped(range.begin)) {
+void RangeRead::read_range(program::KeyRangeView range, std::uint32_t row_limit,
+                           program::StoredRowBuffer* rows) {
+  if (const program::TableId table = program::get_table_id(range.begin);
+      checked_table != table && !store.is_table_dropped(range.begin)) {
+    checked_table = table;
+    sensor_table = store.sensors.find_table(range.begin);
+  }
+  if (checked_table != program::get_table_id(range.begin)) {
     failure = site::Cause::kTableDropped;
   } else if (reader.position.first < store.get_oldest_readable()) {
     failure = site::Cause::kConflict;
@@ -198,40 +227,39 @@ void RangeRead::read_range(const program::KeyRange& range, std::uint32_t row_lim
   newest_write = {};
   is_truncated = false;
   const std::size_t first_row_count = continuation ? continuation->first_row_count : row_count;
-  std::optional<program::KeyRange> remainder;
-  if (continuation) {
-    remainder = {std::move(continuation->next_key), range.end};
-    continuation.reset();
-  }
+  const std::optional<Continuation> resumed = std::exchange(continuation, std::nullopt);
+  const program::KeyRangeView unread{resumed ? resumed->next_key : range.begin, range.end};
+  ByteWriter scratch;
   const auto visit_key = [&](ByteView key, const auto& read_stored_row) {
     if (cost >= max_cost) {
       continuation = {program::Key(key), first_row_count};
       return false;
     }
-    program::StoredRow row = read_stored_row();
+    const program::StoredRow row = read_stored_row();
     newest_write = std::max(newest_write, row.version);
     cost += get_row_cost(row.row);
     if (row.row.empty()) {
       return true;
     }
-    count_row(row);
+    count_row(row.row);
     if (failure && can_truncate) [[unlikely]] {
       failure.reset();
       is_truncated = true;
       // A single row cannot be paged, so it is the last one of its reply.
-      rows->push_back(range.is_point()
-                          ? std::move(row)
-                          : program::StoredRow{Bytes(key), program::kTruncationVersion});
+      if (range.is_point()) {
+        rows->add_row(row);
+      } else {
+        rows->set_next_key(key);
+      }
       return false;
     }
     if (rows != nullptr) {
-      rows->push_back(std::move(row));
+      rows->add_row(row);
     }
     return !failure && row_count - first_row_count != row_limit;
   };
-  const program::KeyRange& unread = remainder ? *remainder : range;
-  if (const state::SensorTable* table = store.sensors.find_table(range.begin)) {
-    visit_sensors(*this, *table, unread, visit_key);
+  if (sensor_table != nullptr) {
+    visit_sensors(*this, unread, scratch, visit_key);
     return;
   }
   store.visit_range(unread, [&](const state::RowEntry& entry) {
@@ -239,7 +267,8 @@ void RangeRead::read_range(const program::KeyRange& range, std::uint32_t row_lim
       failure = site::Cause::kSnapshotBelowFence;
       return false;
     }
-    return visit_key(state::RowStore::Map::get_key(entry), [&] { return read_row(*this, entry); });
+    return visit_key(state::RowStore::Map::get_key(entry),
+                     [&] { return read_row(*this, entry, scratch); });
   });
 }
 

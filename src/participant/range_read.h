@@ -1,8 +1,6 @@
 // Reads rows as they are at one position of the serial order.
 #pragma once
 
-#include <vector>
-
 #include "participant/row_intents.h"
 #include "site/messages.h"
 
@@ -34,9 +32,8 @@ struct RangeRead {
   std::size_t max_bytes = program::kMaxReadBytes;
   /// A key range that exceeds these limits is truncated, instead of failing the read.
   bool can_truncate = false;
-  /// As in program::ReadRequest. It requires `scratch`.
+  /// As in program::ReadRequest.
   std::uint64_t page_columns = 0;
-  ByteWriter* scratch = nullptr;
   /// The site's step offset, for StoredRow::stored_expiry.
   Duration step_offset{};
   /// The sum of the site's forward steps, which do not age a hold-off.
@@ -61,21 +58,24 @@ struct RangeRead {
   std::size_t byte_count = 0;
   /// The newest write that the last read_range() found, deletes included.
   Timestamp newest_write{};
-  /// The last read_range() filled the reply. A range then ends its rows with the first key that
-  /// it did not read.
+  /// The last read_range() filled the reply. A range then has a StoredRows::next_key.
   bool is_truncated = false;
   /// Set if the last read_range() paused. The next one must be for the same range, and resumes it.
   std::optional<Continuation> continuation;
+  /// The table of the last range, which is not dropped. Reset it when the store may have changed.
+  std::optional<program::TableId> checked_table;
+  /// That table's, if it has had a sample.
+  const state::SensorTable* sensor_table = nullptr;
 
   /// Appends at most `row_limit` rows (0: all) to `rows`, if that is not nullptr.
-  void read_range(const program::KeyRange& range, std::uint32_t row_limit,
-                  std::vector<program::StoredRow>* rows);
+  void read_range(program::KeyRangeView range, std::uint32_t row_limit,
+                  program::StoredRowBuffer* rows);
   /// Sets `page_columns`, and the size limits that go with it.
   void set_page_columns(std::uint64_t columns);
   /// Applies the size limits to the next range alone. Does nothing within a paused range.
   void reset_size_limits();
   /// Counts `row` against the request's size limits.
-  void count_row(const program::StoredRow& row);
+  void count_row(ByteView row);
   /// Fails the read if these totals exceed the size limits.
   void check_size(std::size_t total_row_count, std::size_t total_bytes);
 

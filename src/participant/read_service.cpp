@@ -11,6 +11,8 @@ constexpr Duration kValidationRetention = std::chrono::seconds(1);
 /// The same for a reply that a narrow link may take long to carry.
 constexpr Duration kReplyRetention = std::chrono::seconds(2);
 constexpr std::size_t kMaxPromptReplyBytes = std::size_t{32} << 10U;
+/// A more critical transaction can wait for a step of a large request in each of its polls.
+constexpr std::size_t kMaxLaterStepCost = kMaxStepCost / 2;
 /// Taking a lock, in units of get_row_cost().
 constexpr std::size_t kLockCost = 4;
 /// A validation that has waited this long may be part of a deadlock.
@@ -53,33 +55,26 @@ std::vector<program::TableValidity> list_newer_validities(const program::Catalog
   return validities;
 }
 
-std::size_t count_row_bytes(const site::ReadReply& reply) {
-  std::size_t byte_count = 0;
-  for (const site::ReadResult& result : reply.results) {
-    byte_count += result.encoded_rows.size();
-    for (const program::StoredRow& row : result.rows) {
-      byte_count += row.row.size();
-    }
-  }
-  return byte_count;
+/// Appends the site::ReadResult of an item whose `rows` follow `earlier_rows`.
+void encode_result(ByteWriter& writer, std::uint32_t index, const program::StoredRows& earlier_rows,
+                   const program::StoredRows& rows) {
+  const std::size_t byte_count = earlier_rows.bytes.size() + rows.bytes.size();
+  char* output = writer.reserve_tail(byte_count + rows.next_key.size() + (4 * kMaxVarintBytes));
+  output = store_varint(store_varint(output, index), byte_count);
+  output = store_raw(store_raw(output, earlier_rows.bytes), rows.bytes);
+  output = store_varint(output, earlier_rows.row_count + rows.row_count);
+  writer.set_end(store_raw(store_varint(output, rows.next_key.size()), rows.next_key));
 }
 
-/// Equal for the replies to the copies of one request.
-std::uint64_t compute_deduplication_key(const site::ReadReply& reply, ByteWriter& scratch) {
-  std::uint64_t key = site::make_deduplication_key(scratch, reply.attempt);
-  for (const site::ReadResult& result : reply.results) {
-    key = site::extend_key(key, result.index);
+/// Equal for the replies to the copies of one request, whose `items` they answer.
+std::uint64_t compute_deduplication_key(const AttemptId& attempt,
+                                        std::span<const site::ReadItem> items,
+                                        ByteWriter& scratch) {
+  std::uint64_t key = site::make_deduplication_key(scratch, attempt);
+  for (const site::ReadItem& item : items) {
+    key = site::extend_key(key, item.index);
   }
   return key;
-}
-
-template <typename Action>
-void run_when_passed(site::LogWriter& log, const site::Barrier& barrier, Action&& action) {
-  if (log.is_passed(barrier)) {
-    action();
-  } else {
-    log.run_after(barrier, std::forward<Action>(action));
-  }
 }
 
 }  // namespace
@@ -95,7 +90,10 @@ site::Barrier make_read_barrier(site::LogWriter& log, const RangeRead& read, std
 // Invariant: a step without blockers is final, because no later intent precedes its reader.
 template <typename Request>
 struct ReadService::Progress {
+  /// The keys of `request` point into it.
+  Bytes encoded;
   Request request;
+  bool can_share_reply = false;
   /// The first range that is not complete.
   std::size_t next_index = 0;
   /// The state after the last step without blockers; nullptr before the first.
@@ -106,6 +104,8 @@ struct ReadService::Progress {
     next_index = index;
     paused_read = std::make_unique<RangeRead>(read);
     paused_read->cost = 0;
+    paused_read->max_cost = kMaxLaterStepCost;
+    paused_read->checked_table.reset();
   }
 };
 
@@ -116,29 +116,65 @@ struct ReadService::PendingValidation : Progress<site::Validate> {
 struct ReadService::PendingRead : Progress<site::Read> {
   /// The leading items whose locks are taken.
   std::size_t locked_count = 0;
-  /// The encoded rows that have not been sent.
-  std::vector<site::ReadResult> results;
+  /// The leading items whose results have been sent.
+  std::size_t sent_count = 0;
+  /// As in site::ReadReply, for the other items before `next_index`.
+  Bytes results;
+  /// The rows so far of the item at `next_index`.
+  program::StoredRowBuffer open_rows;
   std::size_t total_bytes = 0;
   std::shared_ptr<std::monostate> token;
   /// Of the item at `next_index`.
   std::unique_ptr<SystemScan> system_scan;
 
-  void append_results(const std::vector<site::ReadResult>& step_results, ByteWriter& scratch) {
-    for (const site::ReadResult& result : step_results) {
-      if (results.empty() || results.back().index != result.index) {
-        results.push_back({result.index});
-      }
-      scratch.clear();
-      for (const program::StoredRow& row : result.rows) {
-        encode_to(scratch, row);
-        total_bytes += row.row.size();
-      }
-      results.back().encoded_rows += scratch.get_view();
-    }
+  /// Discards all progress but the locks.
+  void restart() {
+    next_index = sent_count = total_bytes = 0;
+    paused_read.reset();
+    results = {};
+    open_rows = {};
+    token.reset();
+    system_scan.reset();
   }
 };
 
-void ReadService::handle_read(site::Read request) {
+template <typename Pending>
+std::shared_ptr<Pending> ReadService::decode_request(ByteView encoded, bool can_share_reply) {
+  auto pending = std::make_shared_for_overwrite<Pending>();
+  pending->encoded = encoded;
+  pending->can_share_reply = can_share_reply;
+  ByteReader reader(pending->encoded);
+  decode_from(reader, pending->request);
+  if (reader.has_failed() || !reader.is_at_end()) {
+    context_.node.metrics.increment(site::Counter::kMalformedMessages);
+    pending.reset();
+  }
+  return pending;
+}
+
+template <typename Reply>
+void ReadService::send_reply(const Reply& reply, const site::Barrier& barrier,
+                             const site::ReadBatcher::Route& route) {
+  const ByteView encoded = encode_temporary(reply, context_.scratch);
+  if (context_.log.is_passed(barrier)) {
+    context_.read_batches.send_body<Reply>(encoded, route);
+  } else {
+    context_.log.run_after(barrier, [this, body = Bytes(encoded), route] {
+      context_.read_batches.send_body<Reply>(body, route);
+    });
+  }
+}
+
+void ReadService::handle_reads(const site::ReadBatch<site::Read>& batch) {
+  batch.visit_bodies([&](ByteView body) {
+    if (auto pending = decode_request<PendingRead>(body, batch.is_shared)) {
+      handle_read(std::move(pending));
+    }
+  });
+}
+
+void ReadService::handle_read(std::shared_ptr<PendingRead> pending) {
+  site::Read& request = pending->request;
   sent_pages_.remove_sent_items(request, context_.node.now.monotonic);
   if (request.items.empty()) {
     return;
@@ -150,25 +186,38 @@ void ReadService::handle_read(site::Read request) {
     criticality = std::max(criticality, request.header.criticality);
     conflicts_.resume_waiter(active->waiter);
   } else {
-    schedule_read(std::move(request));
+    schedule_read(std::move(pending));
   }
 }
 
-void ReadService::schedule_read(site::Read request) {
+void ReadService::prefetch_items(const site::Read& request, PrefetchStage stage) const {
+  for (const site::ReadItem& item : request.items) {
+    const std::uint32_t key_hash = state::hash_key(item.range.begin);
+    context_.state.rows.prefetch_row(key_hash, stage);
+    context_.state.rows.sensors.prefetch_sensor(key_hash, stage);
+  }
+}
+
+void ReadService::schedule_read(std::shared_ptr<PendingRead> pending) {
+  const site::Read& request = pending->request;
   if (request.has_optional_reads) {
     conflicts_.report_waits(request.header);
   }
   // From now on no new intent can precede the snapshot, so the read waits for fewer of them.
   context_.log.observe_timestamp(request.snapshot);
   fences_.raise_fences(request.fences);
-  const auto pending = std::make_shared<PendingRead>();
-  pending->request = std::move(request);
+  prefetch_items(request, PrefetchStage::kBucket);
   // A triggered transaction's children may be due before it is, so its first step does not wait for
   // earlier deadlines of the same criticality.
-  const AttemptHeader& header = pending->request.header;
+  const WallTime due_at =
+      request.header.transaction.is_from_client() ? WallTime::max() : context_.node.now.wall;
   conflicts_.schedule_request(
-      header, [this, pending] { serve_read(pending); },
-      header.transaction.is_from_client() ? WallTime::max() : context_.node.now.wall);
+      request.header,
+      [this, pending = std::move(pending)] {
+        prefetch_items(pending->request, PrefetchStage::kNode);
+        serve_read(pending);
+      },
+      due_at);
 }
 
 bool ReadService::try_suspend(const std::shared_ptr<PendingRead>& pending) {
@@ -199,7 +248,7 @@ bool ReadService::acquire_locks(const std::shared_ptr<PendingRead>& pending) {
     if (!blockers.empty()) {
       break;
     }
-    conflicts_.add_lock(request.header, item.range, item.lock);
+    conflicts_.add_lock(request.header, program::KeyRange::copy_view(item.range), item.lock);
   }
   context_.node.charge_rows(cost, 0);
   if (index == request.items.size()) {
@@ -225,15 +274,15 @@ bool ReadService::acquire_locks(const std::shared_ptr<PendingRead>& pending) {
 }
 
 bool ReadService::scan_system_table(PendingRead& pending, const site::ReadItem& item,
-                                    RangeRead& read, std::vector<program::StoredRow>& rows) {
+                                    RangeRead& read, program::StoredRowBuffer& rows) {
   if (!pending.system_scan) {
-    SystemScan::Generator generator = make_system_generator_(item.range);
+    const auto range = program::KeyRange::copy_view(item.range);
+    SystemScan::Generator generator = make_system_generator_(range);
     if (!generator) {
       read.failure = Cause::kOverload;
       return false;
     }
-    pending.system_scan =
-        std::make_unique<SystemScan>(std::move(generator), item.range, item.row_limit);
+    pending.system_scan = std::make_unique<SystemScan>(std::move(generator), range, item.row_limit);
   }
   if (pending.system_scan->run_step(read, rows)) {
     pending.system_scan.reset();
@@ -241,15 +290,17 @@ bool ReadService::scan_system_table(PendingRead& pending, const site::ReadItem& 
   return !pending.system_scan;
 }
 
-std::size_t ReadService::read_items(PendingRead& pending, RangeRead& read,
-                                    std::vector<site::ReadResult>& results) {
-  const std::vector<site::ReadItem>& items = pending.request.items;
+std::size_t ReadService::read_items(PendingRead& pending, RangeRead& read) {
+  const std::span<const site::ReadItem> items = pending.request.items;
   const bool has_limits_per_range = is_local_snapshot(pending.request, context_.get_shard());
+  program::StoredRowBuffer& rows = context_.row_scratch;
+  rows.clear();
+  step_results_.clear();
+  read.steady_time = context_.node.get_steady_time();
   std::size_t index = pending.next_index;
-  results.reserve(items.size() - index);
-  while (index < items.size() && !read.failure && read.cost < read.max_cost) {
+  for (bool can_continue = true;
+       can_continue && index < items.size() && !read.failure && read.cost < read.max_cost;) {
     const site::ReadItem& item = items[index];
-    auto& rows = results.emplace_back(site::ReadResult{item.index}).rows;
     if (has_limits_per_range || item.page_columns != 0 || read.is_page_end()) {
       read.reset_size_limits();
       read.set_page_columns(item.page_columns);
@@ -257,19 +308,27 @@ std::size_t ReadService::read_items(PendingRead& pending, RangeRead& read,
     }
     if (is_system_key(item.range.begin)) {
       // A step with blockers is repeated, but a scan's step cannot be, so no step has both.
-      index += read.blockers.empty() && scan_system_table(pending, item, read, rows) ? 1 : 0;
-      break;
+      if (!read.blockers.empty() || !scan_system_table(pending, item, read, rows)) {
+        break;
+      }
+      can_continue = false;
+    } else {
+      const std::size_t earlier_cost = read.cost;
+      read.sample_filter = item.sample_filter;
+      read.read_range(item.range, item.row_limit, &rows);
+      // A range without rows takes time too.
+      read.cost = std::max(read.cost, earlier_cost + 1);
+      if (read.continuation) {
+        break;
+      }
+      can_continue = !read.is_page_end();
     }
-    const std::size_t earlier_cost = read.cost;
-    read.sample_filter = item.sample_filter;
-    read.steady_time = context_.node.get_steady_time();
-    read.read_range(item.range, item.row_limit, &rows);
-    // A range without rows takes time too.
-    read.cost = std::max(read.cost, earlier_cost + 1);
-    index += read.continuation ? 0 : 1;
-    if (read.is_page_end()) {
-      break;
-    }
+    encode_result(
+        step_results_, item.index,
+        index == pending.next_index ? pending.open_rows.get_rows() : program::StoredRows(),
+        rows.get_rows());
+    rows.clear();
+    ++index;
   }
   context_.node.charge_rows(read.cost, 0);
   return index;
@@ -290,15 +349,13 @@ void ReadService::serve_read(const std::shared_ptr<PendingRead>& pending) {
         .store = context_.state.rows,
         .reader = Reader::make_snapshot(header.transaction, read_at),
         .can_truncate = true,
-        .scratch = &context_.scratch,
         .step_offset = context_.node.steps.get_offset(),
         .forward_offset = context_.log.get_forward_offset(),
         .stable_since = context_.node.steps.get_stable_since(),
         .is_below_fence = !request.fences.empty() && read_at < fences_.get_raise_timestamp()};
   };
   RangeRead read = is_first_step ? begin_read() : RangeRead(*pending->paused_read);
-  std::vector<site::ReadResult> results;
-  const std::size_t next_index = read_items(*pending, read, results);
+  const std::size_t next_index = read_items(*pending, read);
   const bool is_last_step = next_index == request.items.size();
   if (read.failure || pending->total_bytes > kMaxAttemptReadBytes) {
     conflicts_.reject_attempt(header.id, read.failure.value_or(Cause::kReadTooLarge),
@@ -308,12 +365,17 @@ void ReadService::serve_read(const std::shared_ptr<PendingRead>& pending) {
   } else if (!read.blockers.empty()) {
     wait_for_blockers(pending, read);
   } else if (is_first_step && is_last_step) {
-    send_rows(request, read, std::move(results));
+    send_rows(*pending, read, step_results_.get_view(), next_index);
   } else if (is_last_step) {
-    pending->append_results(results, context_.scratch);
-    send_rows(request, read, std::move(pending->results));
+    pending->results += step_results_.get_view();
+    send_rows(*pending, read, pending->results, next_index);
   } else {
-    pending->append_results(results, context_.scratch);
+    if (next_index > pending->next_index) {
+      pending->open_rows.clear();
+    }
+    pending->open_rows.add_rows(context_.row_scratch.get_rows());
+    pending->results += step_results_.get_view();
+    pending->total_bytes += step_results_.size();
     pending->save_step(read, next_index);
     continue_read(pending);
   }
@@ -325,9 +387,9 @@ void ReadService::wait_for_blockers(const std::shared_ptr<PendingRead>& pending,
   if (takes_locks) {
     // A locking read returns the latest rows, so it starts again after the blockers' timestamps.
     // Rows without a lock could have new intents each time, so they keep the present timestamp.
-    *pending = {{std::move(pending->request)}, pending->locked_count};
+    pending->restart();
     if (std::ranges::count(pending->request.items, LockMode::kNone, &site::ReadItem::lock) > 0) {
-      split_read(std::move(pending->request), read.reader.position.first);
+      split_read(pending->request, read.reader.position.first);
       return;
     }
   }
@@ -342,15 +404,15 @@ void ReadService::wait_for_blockers(const std::shared_ptr<PendingRead>& pending,
                           [this, pending] { serve_read(pending); });
 }
 
-void ReadService::split_read(site::Read request, Timestamp snapshot) {
+void ReadService::split_read(const site::Read& request, Timestamp snapshot) {
   site::Read locking{request.header, request.snapshot, {}, true, request.catalog_version};
   site::Read unlocked{request.header, snapshot, {}, true, request.catalog_version};
   locking.fences = unlocked.fences = request.fences;
-  for (site::ReadItem& item : request.items) {
-    (item.lock == LockMode::kNone ? unlocked : locking).items.push_back(std::move(item));
+  for (const site::ReadItem& item : request.items) {
+    (item.lock == LockMode::kNone ? unlocked : locking).items.push_back(item);
   }
-  schedule_read(std::move(locking));
-  schedule_read(std::move(unlocked));
+  schedule_read(decode_request<PendingRead>(encode_bytes(locking), false));
+  schedule_read(decode_request<PendingRead>(encode_bytes(unlocked), false));
 }
 
 void ReadService::continue_read(const std::shared_ptr<PendingRead>& pending) {
@@ -365,20 +427,21 @@ void ReadService::continue_read(const std::shared_ptr<PendingRead>& pending) {
     return;
   }
   pending->token = paused_read_token_;
-  if (pending->paused_read->is_page_end()) {
-    send_rows(pending->request, *pending->paused_read, std::exchange(pending->results, {}));
-  } else if (pending->results.size() > 1 &&
-             is_local_snapshot(pending->request, context_.get_shard())) {
-    std::vector<site::ReadResult> complete_results = std::exchange(pending->results, {});
-    pending->results.push_back(std::move(complete_results.back()));
-    complete_results.pop_back();
-    send_rows(pending->request, *pending->paused_read, std::move(complete_results));
+  if (!pending->results.empty() && (pending->paused_read->is_page_end() ||
+                                    is_local_snapshot(pending->request, context_.get_shard()))) {
+    send_rows(*pending, *pending->paused_read, std::exchange(pending->results, {}),
+              pending->next_index);
   }
   conflicts_.schedule_request(header, [this, pending] { serve_read(pending); });
 }
 
-void ReadService::send_rows(const site::Read& request, const RangeRead& read,
-                            std::vector<site::ReadResult> results) {
+void ReadService::send_rows(PendingRead& pending, const RangeRead& read, ByteView results,
+                            std::size_t end_index) {
+  const site::Read& request = pending.request;
+  const std::span<const site::ReadItem> items =
+      std::span(request.items)
+          .first(end_index)
+          .subspan(std::exchange(pending.sent_count, end_index));
   // Invariant: no later leader writes at or below the logged ceiling, so a deposed leader returns
   // the same snapshot as its successor. Only a read at the site's own timestamp can be outdated.
   const std::uint64_t round = is_locking(request) ? context_.log.request_confirmation() : 0;
@@ -386,32 +449,42 @@ void ReadService::send_rows(const site::Read& request, const RangeRead& read,
   if (!request.fences.empty()) [[unlikely]] {
     barrier.entry_count = std::max(barrier.entry_count, fences_.get_entry_count());
   }
-  site::ReadReply reply{request.header.id,
-                        read.reader.position.first,
-                        std::move(results),
-                        context_.node.get_steady_time() - read.step_offset,
-                        list_newer_validities(get_catalog_(), request),
-                        context_.term};
+  const site::ReadReply reply{request.header.id,
+                              read.reader.position.first,
+                              results,
+                              context_.node.get_steady_time() - read.step_offset,
+                              list_newer_validities(get_catalog_(), request),
+                              context_.term};
   const AttemptHeader& header = request.header;
   if (read.is_page_end()) [[unlikely]] {
     const Instant now = context_.node.now;
     context_.log.retain_snapshot(request.snapshot,
                                  std::min(header.deadline - now.wall, kPageRetention));
-    sent_pages_.add_page(header.id, reply.results.back().index, now.monotonic);
+    sent_pages_.add_page(header.id, items.back().index, now.monotonic);
   } else if (!is_locking(request) && header.get_home() != context_.get_shard() &&
-             count_row_bytes(reply) > kMaxPromptReplyBytes) [[unlikely]] {
+             results.size() > kMaxPromptReplyBytes) [[unlikely]] {
     // Home repeats the request until the reply has arrived, and a rejection would restart it.
     context_.log.retain_snapshot(request.snapshot, kReplyRetention);
   }
-  auto send = [this, header, reply = std::move(reply)]() mutable {
-    const std::uint64_t key = compute_deduplication_key(reply, context_.scratch);
-    context_.send_payload(header.get_home(), std::move(reply), header.criticality, header.deadline,
-                          key);
-  };
-  run_when_passed(context_.log, barrier, std::move(send));
+  site::ReadBatcher::Route route{header.get_home(), header.criticality, header.deadline};
+  // Only a reply that cannot share a batch needs its own key.
+  if (!pending.can_share_reply || results.size() > site::ReadBatcher::kMaxBatchBytes / 2) {
+    route.can_share = false;
+    route.deduplication_key = compute_deduplication_key(header.id, items, context_.scratch);
+  }
+  send_reply(reply, barrier, route);
 }
 
-void ReadService::handle_validate(site::Validate request) {
+void ReadService::handle_validations(const site::ReadBatch<site::Validate>& batch) {
+  batch.visit_bodies([&](ByteView body) {
+    if (const auto pending = decode_request<PendingValidation>(body, batch.is_shared)) {
+      handle_validate(pending);
+    }
+  });
+}
+
+void ReadService::handle_validate(const std::shared_ptr<PendingValidation>& pending) {
+  const site::Validate& request = pending->request;
   // Invariant: every later vote proposes above the commit timestamp, so the attempt needs neither
   // its locks nor its promise any more.
   context_.log.observe_timestamp(request.timestamp);
@@ -435,7 +508,7 @@ void ReadService::handle_validate(site::Validate request) {
     criticality = std::max(criticality, request.header.criticality);
     conflicts_.resume_waiter(active->waiter);
   } else {
-    serve_validation(std::make_shared<PendingValidation>(PendingValidation{{std::move(request)}}));
+    serve_validation(pending);
   }
 }
 
@@ -510,10 +583,8 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
     pending->save_step(read, index);
     continue_validation(pending);
   } else if (bound_shares(pending, read.reader, reply)) {
-    run_when_passed(context_.log, make_read_barrier(context_.log, read, 0),
-                    [this, reply = std::move(reply), criticality = header.criticality] {
-                      context_.send_completion(reply.attempt.block.home, reply, criticality);
-                    });
+    send_reply(reply, make_read_barrier(context_.log, read, 0),
+               {header.get_home(), header.criticality, header.deadline, pending->can_share_reply});
   }
 }
 

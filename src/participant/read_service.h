@@ -48,8 +48,8 @@ class ReadService {
         std::bind_front(&DeleteRetention::record_delete, &delete_retention_));
   }
 
-  void handle_read(site::Read request);
-  void handle_validate(site::Validate request);
+  void handle_reads(const site::ReadBatch<site::Read>& batch);
+  void handle_validations(const site::ReadBatch<site::Validate>& batch);
   void poll() { delete_retention_.poll(conflicts_.get_locks(), context_.node.now.monotonic); }
 
  private:
@@ -58,27 +58,38 @@ class ReadService {
   struct PendingRead;
   struct PendingValidation;
 
-  void schedule_read(site::Read request);
+  /// Returns nullptr if `encoded` is malformed.
+  template <typename Pending>
+  std::shared_ptr<Pending> decode_request(ByteView encoded, bool can_share_reply);
+  void handle_read(std::shared_ptr<PendingRead> pending);
+  void schedule_read(std::shared_ptr<PendingRead> pending);
+  void prefetch_items(const site::Read& request, PrefetchStage stage) const;
+  void handle_validate(const std::shared_ptr<PendingValidation>& pending);
   /// Serves the items without a lock at `snapshot`, apart from the others.
-  void split_read(site::Read request, Timestamp snapshot);
+  void split_read(const site::Read& request, Timestamp snapshot);
   void serve_read(const std::shared_ptr<PendingRead>& pending);
   /// Returns false if `pending` needs another step first.
   bool acquire_locks(const std::shared_ptr<PendingRead>& pending);
   /// Call before `pending` waits or pauses. Returns false if it is a copy of a request that does.
   bool try_suspend(const std::shared_ptr<PendingRead>& pending);
   bool try_suspend(const std::shared_ptr<PendingValidation>& pending);
-  /// Returns the index of the first item that is not complete.
-  std::size_t read_items(PendingRead& pending, RangeRead& read,
-                         std::vector<site::ReadResult>& results);
+  /// Returns the index of the first item that is not complete. The results of those before it are
+  /// in `step_results_`, and its own new rows in LeaderContext::row_scratch.
+  std::size_t read_items(PendingRead& pending, RangeRead& read);
   /// Returns true if `item` is complete.
   bool scan_system_table(PendingRead& pending, const site::ReadItem& item, RangeRead& read,
-                         std::vector<program::StoredRow>& rows);
+                         program::StoredRowBuffer& rows);
   void wait_for_blockers(const std::shared_ptr<PendingRead>& pending, const RangeRead& read);
   void wait_for_blockers(const std::shared_ptr<PendingValidation>& pending,
                          const Blockers& blockers, Preemption preemption);
   void continue_read(const std::shared_ptr<PendingRead>& pending);
-  void send_rows(const site::Read& request, const RangeRead& read,
-                 std::vector<site::ReadResult> results);
+  /// `results` are those of the items before `end_index` that have not been sent.
+  void send_rows(PendingRead& pending, const RangeRead& read, ByteView results,
+                 std::size_t end_index);
+  /// Sends `reply` once `barrier` is passed.
+  template <typename Reply>
+  void send_reply(const Reply& reply, const site::Barrier& barrier,
+                  const site::ReadBatcher::Route& route);
   void continue_validation(const std::shared_ptr<PendingValidation>& pending);
   void serve_validation(const std::shared_ptr<PendingValidation>& pending);
   bool bound_shares(const std::shared_ptr<PendingValidation>& pending, const Reader& reader,
@@ -91,6 +102,7 @@ class ReadService {
   SystemGeneratorFactory make_system_generator_;
   CatalogGetter get_catalog_;
   GuardEvaluator guards_;
+  ByteWriter step_results_;
   SentPages sent_pages_;
   DeleteRetention delete_retention_{context_.state.rows, context_.log.get_clock()};
   /// By the index of the last item, which is in every resent copy.

@@ -25,9 +25,10 @@ class SentPages {
       pages_.erase(expiries_.front().second);
     }
     if (!pages_.empty()) [[unlikely]] {
-      std::erase_if(request.items, [&](const site::ReadItem& item) {
+      const auto sent = std::ranges::remove_if(request.items, [&](const site::ReadItem& item) {
         return !item.range.is_point() && pages_.contains({request.header.id, item.index});
       });
+      request.items.erase(sent.begin(), sent.end());
     }
   }
 

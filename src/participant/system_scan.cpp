@@ -36,25 +36,25 @@ bool SystemScan::emit_row(const program::Key& key, absl::FunctionRef<Row(std::ui
     return false;
   }
   RangeRead& read = *read_;
-  program::StoredRow row{
-      encode_bytes(make_row(read.page_columns == 0 ? UINT64_MAX : read.page_columns))};
-  pending_cost_ += kFormattingCost + (row.row.size() / kEmittedBytesPerCost);
+  const program::EncodedRow row =
+      encode_bytes(make_row(read.page_columns == 0 ? UINT64_MAX : read.page_columns));
+  pending_cost_ += kFormattingCost + (row.size() / kEmittedBytesPerCost);
   read.count_row(row);
   if (read.failure && !range_.is_point() && (emitted_count_ > 0 || read.page_columns == 0)) {
     read.failure.reset();
     read.is_truncated = true;
-    output_->push_back({key, program::kTruncationVersion});
+    output_->set_next_key(key);
     return false;
   }
   if (read.page_columns != 0) {
     // A page has at least one row, so that the scan advances.
     read.failure.reset();
   }
-  output_->push_back(std::move(row));
+  output_->add_row({row});
   return ++emitted_count_ != row_limit_;
 }
 
-bool SystemScan::run_step(RangeRead& read, std::vector<program::StoredRow>& rows) {
+bool SystemScan::run_step(RangeRead& read, program::StoredRowBuffer& rows) {
   read_ = &read;
   output_ = &rows;
   while (generator_ && !read.failure && read.cost < read.max_cost) {
@@ -69,10 +69,11 @@ bool SystemScan::run_step(RangeRead& read, std::vector<program::StoredRow>& rows
     read.continuation = generator_ ? std::optional(RangeRead::Continuation()) : std::nullopt;
   }
   while (!rows_.empty() && !read.failure && read.cost < read.max_cost) {
-    rows.push_back({std::move(rows_.begin()->second)});
+    const ByteView row = rows_.begin()->second;
+    rows.add_row({row});
+    read.count_row(row);
+    read.cost += get_row_cost(row);
     rows_.erase(rows_.begin());
-    read.count_row(rows.back());
-    read.cost += get_row_cost(rows.back().row);
   }
   return !generator_ && rows_.empty();
 }

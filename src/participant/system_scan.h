@@ -32,7 +32,7 @@ class SystemScan {
 
   /// Works until `read` has reached its `max_cost` or has failed. Returns true once it has appended
   /// the last row to `rows`.
-  bool run_step(RangeRead& read, std::vector<program::StoredRow>& rows);
+  bool run_step(RangeRead& read, program::StoredRowBuffer& rows);
 
  private:
   /// Empty once it has generated every row.
@@ -47,7 +47,7 @@ class SystemScan {
   std::uint32_t emitted_count_ = 0;
   /// The arguments of the running run_step().
   RangeRead* read_ = nullptr;
-  std::vector<program::StoredRow>* output_ = nullptr;
+  program::StoredRowBuffer* output_ = nullptr;
 };
 
 }  // namespace firmdb::participant

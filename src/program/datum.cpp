@@ -15,7 +15,7 @@ T read_field(ByteReader& reader) {
   return value;
 }
 
-[[gnu::flatten]] Datum read_datum(ByteReader& reader) {
+[[gnu::flatten, gnu::noinline]] Datum read_datum(ByteReader& reader) {
   const auto kind = static_cast<DatumKind>(reader.read_byte());
   switch (kind) {
     case DatumKind::kBoolean:
@@ -37,23 +37,33 @@ T read_field(ByteReader& reader) {
   }
 }
 
-/// The fast path of read_datum(): decodes an integer or interval of up to five bytes at `cursor`
-/// and advances it, or returns false.
-bool try_read_integer(const char*& cursor, const char* end, Datum& cell) {
-  const auto kind = cursor == end ? DatumKind::kNull : static_cast<DatumKind>(*cursor);
-  if (kind != DatumKind::kInteger && kind != DatumKind::kInterval) {
+/// The fast path of read_datum(): decodes a number or a time at `cursor` and advances it, or
+/// returns false.
+[[gnu::always_inline]] inline bool try_read_number(const char*& cursor, const char* end,
+                                                   Datum& cell) {
+  const std::ptrdiff_t byte_count = end - cursor;
+  if (byte_count < 2) {
     return false;
   }
-  std::uint64_t zigzag = 0;
-  const char* next = cursor + 1;
-  for (unsigned shift = 0; shift < 35 && next != end; shift += 7) {
-    const std::uint64_t byte = static_cast<std::uint8_t>(*next++);
-    zigzag |= (byte & 0x7FU) << shift;
-    if (byte < 0x80U) {
-      cell = make_datum(kind, static_cast<std::int64_t>((zigzag >> 1U) ^ -(zigzag & 1U)));
-      cursor = next;
-      return true;
+  const auto kind = static_cast<DatumKind>(*cursor);
+  if (kind == DatumKind::kInteger || kind == DatumKind::kInterval) {
+    std::uint64_t zigzag = 0;
+    const char* next = cursor + 1;
+    for (unsigned shift = 0; shift < 63 && next != end; shift += 7) {
+      const std::uint64_t byte = static_cast<std::uint8_t>(*next++);
+      zigzag |= (byte & 0x7FU) << shift;
+      if (byte < 0x80U) {
+        cell = make_datum(kind, decode_zigzag(zigzag));
+        cursor = next;
+        return true;
+      }
     }
+  } else if ((kind == DatumKind::kDouble || kind == DatumKind::kTimestamp) &&
+             std::cmp_greater(byte_count, sizeof cell.integer)) {
+    cell = {kind};
+    std::memcpy(&cell.integer, cursor + 1, sizeof cell.integer);
+    cursor += 1 + sizeof cell.integer;
+    return true;
   }
   return false;
 }
@@ -63,7 +73,7 @@ std::optional<ByteView> read_cells(ByteView values, std::span<Datum> cells) {
   const char* cursor = values.begin();
   bool has_failed = false;
   for (Datum& cell : cells) {
-    if (!try_read_integer(cursor, values.end(), cell)) {
+    if (!try_read_number(cursor, values.end(), cell)) {
       ByteReader reader({cursor, values.end()});
       cell = read_datum(reader);
       has_failed = has_failed || reader.has_failed();

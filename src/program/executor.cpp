@@ -64,7 +64,9 @@ ExecutionResult run_execution(const ExecutionContext& context, ReadSource& sourc
   execution.store = &store;
   charge_earlier_effects(execution);
   body(execution);
-  finalize_readings(execution);
+  if (!store.has_pending_reads()) {
+    finalize_readings(execution);
+  }
   // Invariant: a run completes only if it has run every statement on known values.
   if (!store.has_pending_reads() && (execution.is_suspended || execution.has_unknown_value)) {
     execution.set_error(Reason::kDataError,

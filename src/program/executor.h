@@ -13,6 +13,8 @@
 #include "program/operations.h"
 #include "program/rule_hold_off.h"
 #include "program/shard_map.h"
+#include "program/stored_rows.h"
+#include "program/used_readings.h"
 
 namespace firmdb::program {
 
@@ -24,8 +26,8 @@ class ReadSource {
   virtual ~ReadSource() = default;
 
   /// Returns the rows in key order, valid until the run ends, expired readings included. Returns
-  /// nullptr if they must be fetched; all such requests of one run are fetched in parallel.
-  virtual const std::vector<StoredRow>* read_rows(const ReadRequest& request) = 0;
+  /// nullopt if they must be fetched; all such requests of one run are fetched in parallel.
+  virtual std::optional<StoredRows> read_rows(const ReadRequest& request) = 0;
   /// The rows that this run got for `request` may be freed after it. They still count as read.
   virtual void release_rows(const ReadRequest& /*request*/) {}
 };
@@ -77,7 +79,7 @@ struct Effects {
   /// In program order.
   std::vector<GuardedError> guards;
   std::vector<Trigger> triggers;
-  std::vector<ReadingUse> readings;
+  UsedReadings readings;
   /// Deferred children that have not run yet.
   std::vector<Invocation> deferred;
   /// The largest criticality and smallest deadline that immediate and deferred children declared.

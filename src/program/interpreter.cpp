@@ -207,6 +207,12 @@ Datum* bind_arguments(Execution& execution, const Program& program, const Row& a
   }
   for (std::size_t index = 0; index < arguments.size() && !execution.error; ++index) {
     const Parameter& parameter = program.code->parameters[index];
+    if (const auto* const integer = std::get_if<std::int64_t>(&arguments[index]);
+        integer != nullptr && is_integer_type(parameter.type) && !parameter.rejects_other_types &&
+        is_in_range(parameter.type, *integer)) {
+      variables[kFirstParameterSlot + index] = make_integer(*integer);
+      continue;
+    }
     const Datum value = to_datum(arguments[index]);
     if (parameter.rejects_other_types && !value.is_null() && value.kind != DatumKind::kText) {
       execution.set_error(Reason::kInvalidRequest,
@@ -232,7 +238,7 @@ void run_code(Execution& execution, const Code& code, Datum* variables) {
                         kMaxCallDepth);
     return;
   }
-  const std::vector<ReadingUse>& readings = execution.effects->readings;
+  const UsedReadings& readings = execution.effects->readings;
   const std::size_t first_reading_index = readings.size();
   if (code.max_sample_spread) {
     // A subquery with a cached result would not record its readings again.

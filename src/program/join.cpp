@@ -11,12 +11,11 @@ namespace {
 constexpr std::size_t kCellsPerStep = 8;
 constexpr std::size_t kStepsPerPlan = 4;
 
-/// Appends a copy of `joined_cells`, with the columns of one table replaced by `table_cells`.
-bool append_joined_row(Execution& execution, std::span<const Datum> joined_cells,
-                       std::size_t first_cell, std::span<const Datum> table_cells, RowList& rows) {
-  Datum* const cells = execution.arena.copy_array(joined_cells.data(), joined_cells.size());
-  std::ranges::copy(table_cells, cells + first_cell);
-  rows.push_back({cells});
+/// Appends `joined_cells`, with the columns of one table replaced by `table_cells`.
+bool append_joined_row(Execution& execution, std::span<Datum> joined_cells, std::size_t first_cell,
+                       std::span<const Datum> table_cells, RowList& rows) {
+  std::ranges::copy(table_cells, joined_cells.begin() + first_cell);
+  rows.push_back({joined_cells.data()});
   return execution.charge_steps(1 + (joined_cells.size() / kCellsPerStep));
 }
 
@@ -27,6 +26,13 @@ class MatchFinder {
 
   /// Returns false if the matches are unknown.
   bool find_matches(RowList& matches) {
+    return is_by_key_ ? fetch_named_rows(execution_, join_.scan, matches) &&
+                            filter_rows(execution_, join_.scan, matches)
+                      : search_candidates(matches);
+  }
+
+ private:
+  bool search_candidates(RowList& matches) {
     if (candidates_ == nullptr || !join_.has_constant_patterns) {
       candidates_ = find_or_read_candidates();
     }
@@ -52,7 +58,6 @@ class MatchFinder {
     return execution_.charge_steps(matches.size()) && filter_rows(execution_, join_.scan, matches);
   }
 
- private:
   struct FetchedPlan {
     /// By their Join::table_keys.
     absl::flat_hash_map<Bytes, absl::InlinedVector<RowView, 1>> rows_by_key;
@@ -101,6 +106,10 @@ class MatchFinder {
 
   Execution& execution_;
   const Join& join_;
+  /// Each row names its few matches, so a cache of them would save nothing.
+  const bool is_by_key_ = join_.scan.names_rows && !join_.has_constant_patterns &&
+                          join_.table_keys.empty() && join_.table_filter == nullptr &&
+                          execution_.recorder == nullptr;
   absl::flat_hash_map<Bytes, Candidates> candidates_by_plan_;
   /// Those of the previous row.
   const Candidates* candidates_ = nullptr;
@@ -112,7 +121,9 @@ bool apply_join(Execution& execution, const Join& join, std::size_t cell_count, 
   const Datum* const enclosing_row = lookups.joined_row;
   MatchFinder finder(execution, join);
   bool is_known = true;
-  for (const RowView& row : std::exchange(rows, {})) {
+  const RowList outer_rows = std::exchange(rows, {});
+  rows.reserve(outer_rows.size());
+  for (const RowView& row : outer_rows) {
     lookups.joined_row = row.cells;
     RowList matches;
     is_known = !execution.error && finder.find_matches(matches) && is_known;
@@ -120,8 +131,12 @@ bool apply_join(Execution& execution, const Join& join, std::size_t cell_count, 
       rows.push_back(row);
     }
     for (const RowView& match : matches) {
+      // No other row shares the cells of `row`, so its last match needs no copy of them.
+      Datum* const cells = !is_known || &match == &matches.back()
+                               ? row.cells
+                               : execution.arena.copy_array(row.cells, cell_count);
       is_known =
-          is_known && append_joined_row(execution, {row.cells, cell_count}, join.first_cell,
+          is_known && append_joined_row(execution, {cells, cell_count}, join.first_cell,
                                         {match.cells, join.scan.table->columns.size()}, rows);
     }
   }
@@ -133,9 +148,12 @@ bool apply_join(Execution& execution, const Join& join, std::size_t cell_count, 
 }  // namespace
 
 bool join_rows(Execution& execution, const Query& query, RowList& rows) {
-  const std::vector<Datum> null_cells(query.cell_count);
-  for (const RowView& row : std::exchange(rows, {})) {
-    if (!append_joined_row(execution, null_cells, query.first_cell,
+  const RowList first_rows = std::exchange(rows, {});
+  rows.reserve(first_rows.size());
+  for (const RowView& row : first_rows) {
+    const std::span cells(execution.arena.allocate_array<Datum>(query.cell_count),
+                          query.cell_count);
+    if (!append_joined_row(execution, cells, query.first_cell,
                            {row.cells, query.scan.table->columns.size()}, rows)) {
       return false;
     }

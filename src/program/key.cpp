@@ -124,6 +124,19 @@ ColumnMask get_key_mask(const Table& table) {
   return mask;
 }
 
+[[gnu::flatten]] ByteView build_key(Arena& arena, TableId table, std::span<const Datum> values) {
+  std::size_t max_bytes = kMaxVarintBytes;
+  for (const Datum value : values) {
+    max_bytes += get_max_key_column_bytes(value);
+  }
+  char* const begin = arena.allocate_uninitialized<char>(max_bytes);
+  char* end = write_table_prefix(begin, table);
+  for (const Datum value : values) {
+    end = write_key_column(end, value);
+  }
+  return {begin, end};
+}
+
 Key encode_key(const Table& table, const Datum* cells) {
   Key key = make_table_prefix(table.id);
   for (const ColumnIndex column : table.key_columns) {

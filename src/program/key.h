@@ -1,6 +1,7 @@
 // Order-preserving primary key encoding: docs/formats/keys.md. Thread-safe.
 #pragma once
 
+#include "program/arena.h"
 #include "program/catalog.h"
 #include "program/datum.h"
 
@@ -27,6 +28,9 @@ char* write_key_column(char* output, Datum value);
 
 /// Returns the ColumnMask of `table.key_columns`.
 std::uint64_t get_key_mask(const Table& table);
+
+/// Returns the key, or the prefix of keys, with the key columns `values`. It is in `arena`.
+ByteView build_key(Arena& arena, TableId table, std::span<const Datum> values);
 
 /// Returns the key of the row whose columns are `cells`.
 Key encode_key(const Table& table, const Datum* cells);

@@ -88,29 +88,48 @@ KeyStatus append_bound(Execution& execution, const KeyBound& bound, Type column_
   return status;
 }
 
-KeyStatus evaluate_range(Execution& execution, const Table& table, const KeyPattern& pattern,
-                         KeyRange& range) {
-  append_table_prefix(range.begin, table.id);
+/// Extends `range`, which has the prefix of `pattern` as its start, by the bounds of `pattern`.
+[[gnu::noinline]] KeyStatus evaluate_bounds(Execution& execution, const Table& table,
+                                            const KeyPattern& pattern, KeyRangeView& range) {
+  Key begin(range.begin);
+  Key end(range.begin);
+  const Type type = get_key_type(table, pattern.prefix.size());
+  const KeyStatus status = std::max({append_bound(execution, pattern.lower, type, false, begin),
+                                     append_bound(execution, pattern.upper, type, true, end)});
+  range = {execution.arena.copy_text(begin), execution.arena.copy_text(end)};
+  return begin < end ? status : std::max(status, KeyStatus::kMatchesNothing);
+}
+
+/// The keys of `range` are in the arena.
+[[gnu::always_inline]] inline KeyStatus evaluate_range(Execution& execution, const Table& table,
+                                                       const KeyPattern& pattern,
+                                                       KeyRangeView& range) {
+  auto* const values = execution.arena.allocate_uninitialized<Datum>(pattern.prefix.size());
+  std::size_t value_count = 0;
   KeyStatus status = KeyStatus::kValid;
-  for (std::size_t index = 0; index < pattern.prefix.size(); ++index) {
-    Datum value = evaluate_exactly(execution, *pattern.prefix[index]);
-    if (const Type type = get_key_type(table, index); is_integer_type(type)) {
-      if (type == Type::kBigint && is_imprecise_integer(value)) [[unlikely]] {
-        range.end = make_prefix_end(range.begin);  // The scan's filter has the comparison too.
-        return status;
+  for (const Expression* expression : pattern.prefix) {
+    Datum value = evaluate_exactly(execution, *expression);
+    if (value.kind != DatumKind::kInteger) [[unlikely]] {
+      const Type type = get_key_type(table, value_count);
+      if (type == Type::kBigint && is_imprecise_integer(value)) {
+        break;
       }
-      value = to_integer_key(execution, value);
+      value = is_integer_type(type) ? to_integer_key(execution, value) : value;
+      execution.step_count += value.text_bytes / kBytesPerStep;
+      status = std::max(status, get_key_status(value));
     }
-    status = std::max(status, append_datum(execution, value, range.begin));
+    values[value_count++] = value;
   }
-  if (pattern.prefix.size() == table.key_columns.size()) {
+  range.begin = build_key(execution.arena, table.id, {values, value_count});
+  if (value_count == table.key_columns.size()) [[likely]] {
     return status;
   }
-  range.end = range.begin;
-  const Type type = get_key_type(table, pattern.prefix.size());
-  status = std::max({status, append_bound(execution, pattern.lower, type, false, range.begin),
-                     append_bound(execution, pattern.upper, type, true, range.end)});
-  return range.begin < range.end ? status : std::max(status, KeyStatus::kMatchesNothing);
+  if (value_count < pattern.prefix.size()) {
+    // The scan's filter has the comparison with the imprecise value too.
+    range.end = execution.arena.copy_text(make_prefix_end(Key(range.begin)));
+    return status;
+  }
+  return std::max(status, evaluate_bounds(execution, table, pattern, range));
 }
 
 /// Sets one `edge` of a half-open interval of sites from `bound`, if it has a value.
@@ -139,7 +158,7 @@ KeyStatus assign_site_range(Execution& execution, const KeyPattern& pattern, Rea
   }
   plan.back().request.site = begin;
   for (PlannedRead read = plan.back(); ++read.request.site < end;) {
-    const KeyRange& range = read.request.range;
+    const KeyRangeView& range = read.request.range;
     if (!execution.charge_bytes(sizeof read + range.begin.size() + range.end.size())) {
       return KeyStatus::kUnknown;
     }
@@ -148,20 +167,19 @@ KeyStatus assign_site_range(Execution& execution, const KeyPattern& pattern, Rea
   return KeyStatus::kValid;
 }
 
-/// Sets the site of the last read of `plan`.
-KeyStatus assign_site(Execution& execution, const Scan& scan, const KeyPattern& pattern,
-                      ReadPlan& plan) {
+/// `is_named`: `pattern` is a full key.
+[[gnu::always_inline]] inline KeyStatus evaluate_site(Execution& execution, const Scan& scan,
+                                                      const KeyPattern& pattern, bool is_named,
+                                                      SiteId& result) {
   const Datum site = to_integer_key(execution, evaluate_exactly(execution, *pattern.site));
   if (site.kind != DatumKind::kInteger) {
     return get_key_status(site);
   }
-  PlannedRead& read = plan.back();
-  read.is_named = read.request.range.is_point();
-  read.request.site = static_cast<SiteId>(site.integer);
+  result = static_cast<SiteId>(site.integer);
   if (site.integer >= 0 && site.integer < execution.context->site_count) {
     return KeyStatus::kValid;
   }
-  if (read.is_named && scan.requires_readings()) {
+  if (is_named && scan.requires_readings()) {
     execution.set_error(Reason::kStaleReading, "reading of {} is missing: site {} does not exist",
                         scan.table->name, site.integer);
   }
@@ -193,7 +211,7 @@ void merge_overlapping_reads(const Scan& scan, ReadPlan& plan) {
       plan[last_index].is_named =
           last.range.is_point() && (plan[last_index].is_named || plan[index].is_named);
     } else if (++last_index != index) {
-      plan[last_index] = std::move(plan[index]);
+      plan[last_index] = plan[index];
     }
   }
   plan.resize(last_index + 1);
@@ -210,7 +228,7 @@ void remove_skipped_sites(std::span<const SiteId> skipped_sites, ReadPlan& plan)
 /// Returns nullopt if the filter is unknown.
 std::optional<SampleFilter> evaluate_sample_filter(Execution& execution, const Scan& scan) {
   if (scan.skips_stale_readings) {
-    return UnexpiredSamples{scan.table->valid_for - scan.table->initial_valid_for};
+    return make_expiry_filter(*scan.table);
   }
   if (scan.max_sample_time == nullptr) [[likely]] {
     return SampleFilter();
@@ -235,6 +253,42 @@ bool has_converted_key(const Scan& scan) {
   });
 }
 
+bool names_rows(const Scan& scan) {
+  const auto is_full_key = [&](const KeyPattern& pattern) {
+    return pattern.site != nullptr && pattern.prefix.size() == scan.table->key_columns.size();
+  };
+  return scan.table != nullptr &&
+         (scan.table->kind == TableKind::kDurable || scan.table->kind == TableKind::kReading) &&
+         scan.precondition == nullptr && !scan.skips_unreachable_sites && !scan.retires_sensors &&
+         std::ranges::all_of(scan.patterns, is_full_key) && !has_converted_key(scan);
+}
+
+std::optional<std::span<const NamedRow>> list_named_rows(Execution& execution, const Scan& scan) {
+  auto* const rows = execution.arena.allocate_uninitialized<NamedRow>(scan.patterns.size());
+  NamedRow* end = rows;
+  bool is_sorted = true;
+  for (const KeyPattern& pattern : scan.patterns) {
+    KeyRangeView range;
+    KeyStatus status = evaluate_range(execution, *scan.table, pattern, range);
+    if (status == KeyStatus::kValid) {
+      status = evaluate_site(execution, scan, pattern, true, end->site);
+    }
+    if (status == KeyStatus::kUnknown || !execution.charge_steps(1)) {
+      return std::nullopt;
+    }
+    if (status == KeyStatus::kValid) {
+      end->key = range.begin;
+      is_sorted = is_sorted && (end == rows || end[-1] < *end);
+      ++end;
+    }
+  }
+  if (!is_sorted) {
+    std::sort(rows, end);
+    end = std::unique(rows, end);
+  }
+  return std::span(rows, end);
+}
+
 bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan) {
   if (execution.recorder != nullptr) {
     return execution.recorder->record_scan(scan, plan);
@@ -253,9 +307,11 @@ bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan) {
     request.is_optional = scan.skips_unreachable_sites;
     request.sample_filter = *sample_filter;
     KeyStatus status = evaluate_range(execution, *scan.table, pattern, request.range);
-    if (status == KeyStatus::kValid) {
-      status = pattern.site == nullptr ? assign_site_range(execution, pattern, plan)
-                                       : assign_site(execution, scan, pattern, plan);
+    if (status == KeyStatus::kValid && pattern.site == nullptr) {
+      status = assign_site_range(execution, pattern, plan);
+    } else if (status == KeyStatus::kValid) {
+      plan.back().is_named = request.range.is_point();
+      status = evaluate_site(execution, scan, pattern, plan.back().is_named, request.site);
     }
     if (status == KeyStatus::kUnknown || !execution.charge_steps(1)) {
       return false;

@@ -14,6 +14,25 @@ struct PlannedRead {
 };
 using ReadPlan = absl::InlinedVector<PlannedRead, 8>;
 
+struct NamedRow {
+  SiteId site = 0;
+  ByteView key;
+
+  auto operator<=>(const NamedRow&) const = default;
+};
+
+/// The filter of a scan with Scan::skips_stale_readings.
+inline UnexpiredSamples make_expiry_filter(const Table& table) {
+  return {table.valid_for - table.initial_valid_for};
+}
+
+/// Returns the value of Scan::names_rows.
+bool names_rows(const Scan& scan);
+
+/// plan_reads() for a scan with Scan::names_rows. The result is in the arena, and has the same
+/// order. Returns nullopt if a key is unknown.
+std::optional<std::span<const NamedRow>> list_named_rows(Execution& execution, const Scan& scan);
+
 /// Whether `scan` equates an integer key column with a numeric or a double.
 bool has_converted_key(const Scan& scan);
 

@@ -119,7 +119,7 @@ class Modification {
     const bool is_blind = query_.conflict_action == ConflictAction::kReplace &&
                           table_.rule_index == nullptr && !may_replace_zero_key(cells) &&
                           (write == nullptr || write->kind != WriteKind::kUpdate);
-    if (!is_blind && !execution_.store->read_rows(table_, {row.site, {Key(row.key), {}}, 0, true},
+    if (!is_blind && !execution_.store->read_rows(table_, {row.site, {row.key}, 0, true},
                                                   kAllColumns, existing)) {
       return false;
     }

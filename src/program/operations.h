@@ -5,7 +5,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
-#include <span>
 #include <variant>
 #include <vector>
 
@@ -30,14 +29,28 @@ inline TableId get_table_id(ByteView key) {
 }
 
 /// The keys in [begin, end) of one table, or the single key `begin` if `end` is empty.
-struct KeyRange {
-  Key begin;
-  Key end;
+struct KeyRangeView {
+  ByteView begin;
+  ByteView end;
 
   [[nodiscard]] bool is_point() const { return end.empty(); }
   [[nodiscard]] bool contains(ByteView key) const {
     return is_point() ? key == begin : key >= begin && key < end;
   }
+  bool operator==(const KeyRangeView&) const = default;
+};
+
+/// The same with its own keys.
+struct KeyRange {
+  Key begin;
+  Key end;
+
+  static KeyRange copy_view(KeyRangeView range) { return {Key(range.begin), Key(range.end)}; }
+
+  // NOLINTNEXTLINE(google-explicit-constructor): as from std::string to std::string_view.
+  operator KeyRangeView() const { return {begin, end}; }
+  [[nodiscard]] bool is_point() const { return end.empty(); }
+  [[nodiscard]] bool contains(ByteView key) const { return KeyRangeView(*this).contains(key); }
   bool operator==(const KeyRange&) const = default;
 };
 
@@ -67,7 +80,8 @@ using SampleFilter = std::variant<std::monostate, UnexpiredSamples, OldSamples>;
 
 struct ReadRequest {
   SiteId site = 0;
-  KeyRange range;
+  /// In a run, the keys stay valid until its end.
+  KeyRangeView range;
   /// Return only the first `row_limit` rows in key order. 0: all rows.
   std::uint32_t row_limit = 0;
   /// The transaction intends to write these rows.
@@ -87,11 +101,6 @@ struct ReadRequest {
   bool operator==(const ReadRequest&) const = default;
 };
 
-/// The expiry of a reading whose age is unknown since its site restarted. It counts as stale.
-inline constexpr WallTime kUnknownExpiry{Duration(-1)};
-/// That of a reading which its site has released. It stays stale if `valid_for` grows.
-inline constexpr WallTime kReleasedExpiry{Duration(-2)};
-
 /// The `valid_for` of a reading table.
 struct TableValidity {
   TableId table = 0;
@@ -99,30 +108,6 @@ struct TableValidity {
 
   bool operator==(const TableValidity&) const = default;
 };
-
-struct StoredRow {
-  EncodedRow row;
-  Timestamp version{};
-  /// Set for a reading of a site whose clocks have ever stepped back: Table::to_stored_expiry() of
-  /// its sample time in present site time, which can be earlier than the row's time column says.
-  /// It can also be kUnknownExpiry or kReleasedExpiry. For a hold-off near a step, it is the time
-  /// of its log entry.
-  WallTime stored_expiry;
-};
-
-/// The rows of a truncated range are followed by an element with this version, whose `row` is the
-/// first key that was not read.
-inline constexpr Timestamp kTruncationVersion{UINT64_MAX};
-
-/// Returns the first key that was not read, or an empty one if `rows` are complete.
-inline ByteView get_next_key(const std::vector<StoredRow>& rows) {
-  return !rows.empty() && rows.back().version == kTruncationVersion ? rows.back().row : ByteView();
-}
-
-/// Returns `rows` without the element that marks a truncation.
-inline std::span<const StoredRow> get_data_rows(const std::vector<StoredRow>& rows) {
-  return std::span(rows).first(rows.size() - (get_next_key(rows).empty() ? 0 : 1));
-}
 
 enum class AssignmentKind : std::uint8_t {
   kSet,

@@ -54,7 +54,7 @@ class PagedScan {
             std::size_t row_limit)
       : query_(query), row_limit_(row_limit), effects_{list_visible_writes(execution, query)} {
     for (const PlannedRead& read : plan) {
-      ranges_.push_back({read.request});
+      ranges_.push_back({read.request, KeyRange::copy_view(read.request.range)});
     }
     if (query.is_grouped) {
       grouping_.emplace(query, group_arena_);
@@ -105,8 +105,9 @@ class PagedScan {
 
  private:
   struct Range {
-    /// For the next page.
+    /// For the next page, with `keys` in place of its range.
     ReadRequest request;
+    KeyRange keys;
     bool is_complete = false;
     /// What a query without groups needs of the pages so far.
     RowList rows;
@@ -136,6 +137,7 @@ class PagedScan {
 
     RowList rows;
     ByteView next_key;
+    range.request.range = range.keys;
     const bool is_consumed =
         store.read_rows(*query_.scan.table, range.request, query_.scan.columns, rows, &next_key) &&
         match_rows(page, query_, rows, row_limit_) && add_rows(page, range, std::move(rows));
@@ -150,7 +152,7 @@ class PagedScan {
       lookups.reader.release_windows(source);
       store.release_rows(*query_.scan.table, range.request);
       range.is_complete = next_key.empty();
-      range.request.range.begin = next_key;
+      range.keys.begin = next_key;
       range.request.row_limit = 0;
       range.request.page_columns = get_page_columns();
     }

@@ -48,6 +48,9 @@ struct Scan {
   bool skips_unreachable_sites = false;
   /// It is that of a DELETE on a reading table, which uses only keys and sample times.
   bool retires_sensors = false;
+  /// Each pattern is a full key in the types of its columns, and no other field affects which rows
+  /// are read. Such a scan needs no ReadPlan: fetch_named_rows().
+  bool names_rows = false;
   /// With `retires_sensors`: `filter` implies that the time column is at most this value.
   const Expression* max_sample_time = nullptr;
 
@@ -128,6 +131,9 @@ struct Query {
   std::uint32_t first_cell = 0;
   /// `scan` has a key range, and all of `tables` are durable: paged_scan.h.
   bool is_pageable = false;
+
+  /// A SELECT of at most one named row, with only a filter and outputs.
+  bool is_point_select = false;
 
   /// The row of a group has the cells of its first member, then `aggregates`.
   bool is_grouped = false;

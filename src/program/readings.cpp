@@ -9,26 +9,7 @@
 namespace firmdb::program {
 namespace {
 
-constexpr std::size_t kInitialCapacity = 8;
-constexpr std::size_t kMaxPairwiseCount = 32;
 constexpr std::size_t kStepsPerReading = 4;
-/// The encoding of a ReadingUse without its table name and key values.
-constexpr std::size_t kFixedFieldBytes = 26;
-
-auto get_identity(const ReadingUse& use) {
-  return std::tie(use.version, use.sampled_at, use.key, use.table);
-}
-
-bool has_duplicates(const std::vector<ReadingUse>& readings) {
-  for (std::size_t index = 1; index < readings.size(); ++index) {
-    for (std::size_t other_index = 0; other_index < index; ++other_index) {
-      if (get_identity(readings[index]) == get_identity(readings[other_index])) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
 
 /// `newer_catalog` may be nullptr.
 Duration get_validity(const Table& table, const Catalog* newer_catalog) {
@@ -58,8 +39,10 @@ bool can_skip_reading(const ExecutionContext& context, Duration time_left, Durat
 }
 
 /// `sampled_at` is the reading's sample time in present site time.
-void await_reading(Execution& execution, const Table& table, const ReadingUse& use,
-                   WallTime sampled_at, std::string_view cause) {
+[[gnu::cold]] void await_reading(Execution& execution, const Table& table,
+                                 const UsedReading& reading, WallTime sampled_at,
+                                 std::string_view cause) {
+  const ReadingUse use = execution.effects->readings.decode(reading);
   Row row(table.columns.size());
   for (std::size_t index = 0; index < use.key.size(); ++index) {
     row[table.primary_key[index]] = use.key[index];
@@ -100,19 +83,9 @@ bool use_reading(Execution& execution, const Scan& scan, const RowView& row) {
   if (is_fresh && execution.store->has_pending_reads()) {
     return true;  // The effects of this run are discarded.
   }
-  std::vector<ReadingUse>& readings = execution.effects->readings;
-  readings.reserve(kInitialCapacity);
-  ReadingUse& use = readings.emplace_back();
-  use.table.append(table.name);
-  use.sampled_at = sampled_at;
-  use.expires_at = expires_at;
-  use.version = row.version;
-  Row& key = use.key;
-  key.reserve(table.primary_key.size());
-  for (const ColumnIndex column : table.primary_key) {
-    append_value(key, row.cells[column]);
-    execution.step_count += row.cells[column].text_bytes / kBytesPerStep;
-  }
+  const UsedReading& use = execution.effects->readings.add_reading(table, row.cells, sampled_at,
+                                                                   expires_at, row.version);
+  execution.step_count += use.name_bytes / kBytesPerStep;
   if (!is_fresh) {
     execution.is_snapshot_outdated =
         scan.skips_stale_readings && time_left > context.freshness_margin;
@@ -125,19 +98,19 @@ bool use_reading(Execution& execution, const Scan& scan, const RowView& row) {
 }
 
 void shorten_expiries(const Catalog& catalog, const Catalog& newer_catalog,
-                      std::span<ReadingUse> readings) {
-  for (ReadingUse& use : readings) {
+                      UsedReadings& readings) {
+  for (UsedReading& use : readings) {
     const Duration valid_for = get_validity(*catalog.find_table(use.table), &newer_catalog);
     use.expires_at = std::min(use.expires_at, use.sampled_at + valid_for);
   }
 }
 
-void check_sample_spread(Execution& execution, std::span<const ReadingUse> readings,
+void check_sample_spread(Execution& execution, std::span<const UsedReading> readings,
                          Duration max_spread) {
   if (readings.empty() || execution.error) {
     return;
   }
-  const auto [oldest, newest] = std::ranges::minmax_element(readings, {}, &ReadingUse::sampled_at);
+  const auto [oldest, newest] = std::ranges::minmax_element(readings, {}, &UsedReading::sampled_at);
   const Duration spread = newest->sampled_at - oldest->sampled_at;
   if (spread > max_spread) {
     await_reading(execution, *execution.context->catalog->find_table(oldest->table), *oldest,
@@ -148,19 +121,9 @@ void check_sample_spread(Execution& execution, std::span<const ReadingUse> readi
 }
 
 void finalize_readings(Execution& execution) {
-  std::vector<ReadingUse>& readings = execution.effects->readings;
-  if (readings.size() > kMaxPairwiseCount || has_duplicates(readings)) {
-    std::ranges::sort(readings, {}, get_identity);
-    readings.erase(std::ranges::unique(readings, {}, get_identity).begin(), readings.end());
-  }
-  for (const ReadingUse& use : readings) {
-    std::size_t byte_count = kFixedFieldBytes + use.table.size();
-    for (const Value& value : use.key) {
-      byte_count += get_max_encoded_bytes(
-          std::holds_alternative<std::string>(value) ? to_datum(value) : Datum{});
-    }
-    execution.charge_result_bytes(byte_count);
-  }
+  UsedReadings& readings = execution.effects->readings;
+  readings.remove_duplicates();
+  execution.charge_result_bytes(readings.count_encoded_bytes());
 }
 
 }  // namespace firmdb::program

@@ -9,7 +9,7 @@ namespace firmdb::program {
 bool use_reading(Execution& execution, const Scan& scan, const RowView& row);
 
 /// Fails the run if the sample times of `readings` differ by more than `max_spread`.
-void check_sample_spread(Execution& execution, std::span<const ReadingUse> readings,
+void check_sample_spread(Execution& execution, std::span<const UsedReading> readings,
                          Duration max_spread);
 
 /// Leaves one entry for each sample, in unspecified order, and charges them to the result size.
@@ -17,7 +17,6 @@ void finalize_readings(Execution& execution);
 
 /// Applies each shorter `valid_for` of `newer_catalog` to `readings`, which were read with
 /// `catalog`.
-void shorten_expiries(const Catalog& catalog, const Catalog& newer_catalog,
-                      std::span<ReadingUse> readings);
+void shorten_expiries(const Catalog& catalog, const Catalog& newer_catalog, UsedReadings& readings);
 
 }  // namespace firmdb::program

@@ -80,7 +80,7 @@ RowHandle* RowStore::find_handle(SiteId site, ByteView key) const {
   return entry == other_handles_.end() ? nullptr : entry->second;
 }
 
-RowHandle& RowStore::get_handle(const Table& table, SiteId site, ByteView key) {
+[[gnu::noinline]] RowHandle& RowStore::get_handle(const Table& table, SiteId site, ByteView key) {
   RowHandle* row = find_handle(site, key);
   if (row == nullptr) {
     row = execution_.arena.allocate_array<RowHandle>(1);
@@ -116,7 +116,7 @@ void RowStore::reset_subqueries() {
   lookups_->earlier_writes.reset();
 }
 
-const std::vector<StoredRow>* RowStore::fetch_rows(const Table& table, const ReadRequest& request) {
+std::optional<StoredRows> RowStore::fetch_rows(const Table& table, const ReadRequest& request) {
   if (lookups_ && (lookups_->outer_values != nullptr || lookups_->joined_row != nullptr))
       [[unlikely]] {
     return lookups_->reader.read_rows(table, request);
@@ -124,85 +124,85 @@ const std::vector<StoredRow>* RowStore::fetch_rows(const Table& table, const Rea
   return request_rows(request);
 }
 
-void RowStore::charge_request(const ReadRequest& request) {
-  // A collision only lets the run exceed the limits by one request.
-  const std::size_t hash =
-      absl::HashOf(request.get_shard(), request.range.begin, request.range.end, request.row_limit,
-                   request.is_for_update, request.page_columns, request.sample_filter.index());
-  if (absl::c_linear_search(first_request_hashes_, hash)) {
-    return;
-  }
-  if (first_request_hashes_.size() < kLinearHandleCount) {
-    first_request_hashes_.push_back(hash);
-  } else if (!other_request_hashes_.insert(hash).second) {
-    return;
-  }
-  request_bytes_ += kOverheadBytes + request.range.begin.size() + request.range.end.size();
-  if (request_bytes_ > kMaxReadRequestBytes) {
+[[gnu::cold, gnu::noinline]] void RowStore::report_request_limit() {
+  if (requests_.has_max_count()) {
+    execution_.set_error(Reason::kLimitExceeded, "statement reads more than {} keys and key ranges",
+                         kMaxReadRequests);
+  } else {
     execution_.set_error(Reason::kLimitExceeded, "read requests exceed {} bytes",
                          kMaxReadRequestBytes);
   }
-  if (first_request_hashes_.size() + other_request_hashes_.size() > kMaxReadRequests) {
-    execution_.set_error(Reason::kLimitExceeded, "statement reads more than {} keys and key ranges",
-                         kMaxReadRequests);
-  }
 }
 
-const std::vector<StoredRow>* RowStore::request_rows(const ReadRequest& request) {
+std::optional<StoredRows> RowStore::request_rows(const ReadRequest& request) {
   if (request.range.is_point() && std::holds_alternative<UnexpiredSamples>(request.sample_filter)) {
     // One read then serves the key with and without is_fresh().
     ReadRequest unfiltered = request;
     unfiltered.sample_filter = {};
     return request_rows(unfiltered);
   }
-  charge_request(request);
-  if (execution_.error) {
-    return nullptr;
+  if (!requests_.try_add_request(request)) [[unlikely]] {
+    report_request_limit();
   }
-  const std::vector<StoredRow>* const rows = source_.read_rows(request);
-  has_pending_reads_ = has_pending_reads_ || rows == nullptr;
+  if (execution_.error) {
+    return std::nullopt;
+  }
+  std::optional<StoredRows> rows = source_.read_rows(request);
+  has_pending_reads_ = has_pending_reads_ || !rows;
   return rows;
 }
 
-const std::vector<StoredRow>* RowStore::read_committed_row(const RowHandle& row) {
-  ReadRequest request{row.site, {Key(row.key), {}}, 0, row.is_for_update};
+std::optional<StoredRows> RowStore::read_committed_row(const RowHandle& row) {
+  ReadRequest request{row.site, {row.key}, 0, row.is_for_update};
   request.shard_index = find_key_shard(*row.table, row.key, get_shard_count(row.site));
   return fetch_rows(*row.table, request);
 }
 
 Datum* RowStore::decode_row(const Table& table, ByteView row, ColumnMask columns) {
   const std::size_t column_count = table.columns.size();
-  auto* const cells = execution_.arena.allocate_array<Datum>(column_count);
-  decode_table_cells(table, row, {cells, count_leading_columns(columns, column_count)});
+  const std::size_t decoded_count = count_leading_columns(columns, column_count);
+  auto* const cells = execution_.arena.allocate_uninitialized<Datum>(column_count);
+  decode_table_cells(table, row, {cells, decoded_count});
+  std::uninitialized_default_construct(cells + decoded_count, cells + column_count);
   return cells;
 }
 
-bool RowStore::append_rows(const Table& table, const std::vector<StoredRow>* stored_rows,
+bool RowStore::append_rows(const Table& table, const std::optional<StoredRows>& stored_rows,
                            ColumnMask columns, RowList& rows, ByteView& next_key) {
-  if (stored_rows == nullptr || is_unknown(table) ||
-      !execution_.charge_steps(stored_rows->size() * (1 + table.columns.size() / 8))) {
+  if (!stored_rows || is_unknown(table) ||
+      !execution_.charge_steps(stored_rows->row_count * (1 + table.columns.size() / 8))) {
     return false;
   }
-  next_key = get_next_key(*stored_rows);
-  for (const StoredRow& stored : get_data_rows(*stored_rows)) {
+  next_key = stored_rows->next_key;
+  for (const StoredRow& stored : *stored_rows) {
     rows.push_back({decode_row(table, stored.row, columns), stored.version,
                     is_missing_sample(table, stored.row), stored.stored_expiry});
   }
   return true;
 }
 
-bool RowStore::read_rows(const Table& table, const ReadRequest& request, ColumnMask columns,
-                         RowList& rows, ByteView* next_key) {
+RowHandle* RowStore::find_locking_handle(const Table& table, const ReadRequest& request) {
+  if (table.kind != TableKind::kDurable || !request.range.is_point() || request.is_optional) {
+    return nullptr;
+  }
+  if (request.is_for_update) {
+    return &get_handle(table, request.site, request.range.begin);
+  }
+  RowHandle* const row = find_handle(request.site, request.range.begin);
+  return row != nullptr && row->is_for_update ? row : nullptr;
+}
+
+[[gnu::flatten]] bool RowStore::read_rows(const Table& table, const ReadRequest& request,
+                                          ColumnMask columns, RowList& rows, ByteView* next_key) {
   const bool is_written = absl::c_linear_search(written_tables_, &table);
   columns = is_written ? kAllColumns : columns;
   const std::size_t first_index = rows.size();
   ByteView end_key;
   bool is_known = false;
-  if (table.kind == TableKind::kDurable && request.range.is_point() && !request.is_optional) {
+  if (RowHandle* const row = find_locking_handle(table, request)) {
     // Once a row is read for update, later reads repeat that request instead of adding one.
-    RowHandle& row = get_handle(table, request.site, request.range.begin);
-    row.is_for_update = row.is_for_update || request.is_for_update;
-    is_known = append_rows(table, read_committed_row(row), columns, rows, end_key);
+    row->is_for_update = true;
+    is_known = append_rows(table, read_committed_row(*row), columns, rows, end_key);
   } else if (get_shard_count(request.site) == 1) {
     is_known = append_rows(table, fetch_rows(table, request), columns, rows, end_key);
   } else {
@@ -217,7 +217,7 @@ bool RowStore::read_rows(const Table& table, const ReadRequest& request, ColumnM
   if (is_written && end_key.empty()) {
     overlay_writes(table, request, first_index, rows);
   } else if (is_written) {
-    overlay_writes(table, {request.site, {request.range.begin, Key(end_key)}}, first_index, rows);
+    overlay_writes(table, {request.site, {request.range.begin, end_key}}, first_index, rows);
   }
   return !execution_.error;
 }
@@ -226,8 +226,8 @@ Datum* RowStore::decode_put(const Table& table, const Write& write) {
   return decode_row(table, execution_.arena.copy_text(write.row), kAllColumns);
 }
 
-void RowStore::overlay_writes(const Table& table, const ReadRequest& request,
-                              std::size_t first_index, RowList& rows) {
+[[gnu::noinline]] void RowStore::overlay_writes(const Table& table, const ReadRequest& request,
+                                                std::size_t first_index, RowList& rows) {
   std::span<const Write> candidates = get_visible_writes();
   if (request.range.is_point()) {
     const RowHandle* const row = find_handle(request.site, request.range.begin);

@@ -1,9 +1,8 @@
 // The rows as one run sees them: committed rows from a ReadSource, under the transaction's writes.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include "program/execution.h"
+#include "program/request_counter.h"
 
 namespace firmdb::program {
 
@@ -37,8 +36,8 @@ class RowStore {
     return row.write_index ? &writes_[*row.write_index] : nullptr;
   }
 
-  /// Ignores the transaction's writes. Returns nullptr if the row has not arrived.
-  const std::vector<StoredRow>* read_committed_row(const RowHandle& row);
+  /// Ignores the transaction's writes. Returns nullopt if the row has not arrived.
+  std::optional<StoredRows> read_committed_row(const RowHandle& row);
 
   /// Appends the rows of `request` in key order, with at least `columns` decoded. Returns false if
   /// they are unknown. A key range needs `next_key`, which is set if the site truncated it.
@@ -49,7 +48,7 @@ class RowStore {
   void release_rows(const Table& table, const ReadRequest& request);
 
   /// ReadSource::read_rows() within the limits of a run.
-  const std::vector<StoredRow>* request_rows(const ReadRequest& request);
+  std::optional<StoredRows> request_rows(const ReadRequest& request);
   [[nodiscard]] ReadSource& get_source() const { return source_; }
 
   Lookups& get_lookups();
@@ -85,18 +84,19 @@ class RowStore {
 
  private:
   [[nodiscard]] RowHandle* find_handle(SiteId site, ByteView key) const;
-  const std::vector<StoredRow>* fetch_rows(const Table& table, const ReadRequest& request);
+  std::optional<StoredRows> fetch_rows(const Table& table, const ReadRequest& request);
   [[nodiscard]] unsigned get_shard_count(SiteId site) const {
     return execution_.context->get_shard_map().get_shard_count(site);
   }
   /// These append committed rows, and return false if those are unknown.
-  bool append_rows(const Table& table, const std::vector<StoredRow>* stored_rows,
+  bool append_rows(const Table& table, const std::optional<StoredRows>& stored_rows,
                    ColumnMask columns, RowList& rows, ByteView& next_key);
   bool merge_shard_rows(const Table& table, const ReadRequest& request, ColumnMask columns,
                         RowList& rows, ByteView& next_key);
   void reset_subqueries();
-  /// Counts `request` toward the limits, unless the run has made it before.
-  void charge_request(const ReadRequest& request);
+  void report_request_limit();
+  /// Returns nullptr unless `request` is for one row, which it or an earlier one reads for update.
+  RowHandle* find_locking_handle(const Table& table, const ReadRequest& request);
   Datum* decode_row(const Table& table, ByteView row, ColumnMask columns);
   /// Applies the transaction's writes to the committed rows `rows[first_index..]` of `request`.
   void overlay_writes(const Table& table, const ReadRequest& request, std::size_t first_index,
@@ -113,10 +113,7 @@ class RowStore {
   absl::InlinedVector<const Table*, 4> written_tables_;
   absl::InlinedVector<const Table*, 4> unknown_tables_;
   std::size_t written_bytes_ = 0;
-  /// Of the distinct requests, stored like the handles.
-  absl::InlinedVector<std::size_t, 8> first_request_hashes_;
-  absl::flat_hash_set<std::size_t> other_request_hashes_;
-  std::size_t request_bytes_ = 0;
+  RequestCounter requests_{kMaxReadRequests, kMaxReadRequestBytes};
   bool has_pending_reads_ = false;
   std::shared_ptr<Lookups> lookups_;
 };

@@ -52,9 +52,9 @@ bool check_hold_off(Execution& execution) {
   if (!check_site(execution, options.hold_off->site, execution.context->site_count)) {
     return false;
   }
-  const std::vector<StoredRow>* const rows = execution.store->read_committed_row(
+  const std::optional<StoredRows> rows = execution.store->read_committed_row(
       get_row_handle(execution, make_cells(*execution.context)));
-  if (rows == nullptr || rows->empty()) {
+  if (!rows || rows->empty()) {
     return true;
   }
   Cells stored;

@@ -4,6 +4,7 @@
 
 #include "firmdb/outcome.h"
 #include "program/catalog.h"
+#include "program/stored_rows.h"
 
 namespace firmdb::program {
 

@@ -22,7 +22,7 @@ namespace {
   std::vector<ReadRequest> missing;
   for (const PlannedRead& read : plan) {
     const ReadRequest& request = read.request;
-    if (!read.is_covered || keys.contains(std::pair(request.site, request.range.begin))) {
+    if (!read.is_covered || keys.contains(std::pair(request.site, Key(request.range.begin)))) {
       continue;
     }
     // A row limit may have ended the covering range before the key.
@@ -85,7 +85,9 @@ bool keep_matches(Execution& execution, RowList& rows, std::size_t row_limit, Fi
       rows[match_count++] = rows[index];
     }
   }
-  rows.erase(rows.begin() + match_count, rows.end());
+  if (match_count < rows.size()) {
+    rows.erase(rows.begin() + match_count, rows.end());
+  }
   return is_known && !execution.error;
 }
 
@@ -152,6 +154,29 @@ FetchStatus fetch_plan(Execution& execution, const Scan& scan, std::span<const P
     std::ranges::for_each(*missing, handle_missing_reading);
   }
   return is_known && !execution.error ? FetchStatus::kComplete : FetchStatus::kUnknown;
+}
+
+bool fetch_named_rows(Execution& execution, const Scan& scan, RowList& rows) {
+  const std::optional<std::span<const NamedRow>> named_rows = list_named_rows(execution, scan);
+  if (!named_rows) {
+    return false;
+  }
+  ReadRequest request{.is_for_update = scan.is_for_update};
+  if (scan.skips_stale_readings) {
+    request.sample_filter = make_expiry_filter(*scan.table);
+  }
+  bool is_known = true;
+  for (const NamedRow& named : *named_rows) {
+    request.site = named.site;
+    request.range.begin = named.key;
+    const std::size_t previous_count = rows.size();
+    if (!execution.store->read_rows(*scan.table, request, scan.columns, rows)) {
+      is_known = false;
+    } else if (rows.size() == previous_count && scan.requires_readings()) [[unlikely]] {
+      report_missing_reading(execution, scan, request);
+    }
+  }
+  return is_known && !execution.error;
 }
 
 bool filter_rows(Execution& execution, const Scan& scan, RowList& rows, std::size_t row_limit) {

@@ -18,6 +18,10 @@ FetchStatus fetch_plan(Execution& execution, const Scan& scan, std::span<const P
                        bool is_pageable, RowList& rows,
                        std::vector<ReadRequest>* missing_readings = nullptr);
 
+/// plan_reads() and fetch_plan() for a scan with Scan::names_rows. Returns false if the rows are
+/// unknown.
+bool fetch_named_rows(Execution& execution, const Scan& scan, RowList& rows);
+
 /// Fails the run, unless Scan::key_filter excludes the key of `request`.
 void report_missing_reading(Execution& execution, const Scan& scan, const ReadRequest& request);
 

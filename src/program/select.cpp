@@ -85,6 +85,11 @@ void limit_reads(Execution& execution, std::size_t row_limit, ReadPlan& plan) {
   }
 }
 
+/// A lazy query reads nothing, and the trace of a template records its plan.
+bool can_fetch_named_rows(const Execution& execution, const Query& query, bool is_lazy) {
+  return query.scan.names_rows && !is_lazy && execution.recorder == nullptr;
+}
+
 /// Fills `result.rows` with the input rows or the groups of `query`, of whose result `row_limit`
 /// suffice.
 bool collect_rows(Execution& execution, const Query& query, bool is_lazy, std::size_t row_limit,
@@ -93,6 +98,11 @@ bool collect_rows(Execution& execution, const Query& query, bool is_lazy, std::s
     const Datum passes = evaluate_filter(execution, query.scan.filter, nullptr);
     result.rows.resize(passes.is_boolean(true) ? 1 : 0);
     return passes.is_known() && group_rows(execution, query, result.rows);
+  }
+  if (can_fetch_named_rows(execution, query, is_lazy)) {
+    return fetch_named_rows(execution, query.scan, result.rows) &&
+           match_rows(execution, query, result.rows, row_limit) &&
+           group_rows(execution, query, result.rows);
   }
   ReadPlan plan;
   if (!plan_reads(execution, query.scan, plan)) {
@@ -121,9 +131,9 @@ bool is_row_prefix(const ExpressionList& outputs) {
   });
 }
 
-}  // namespace
-
-void run_select(Execution& execution, const Query& query, bool is_lazy, QueryResult& result) {
+/// Fills `result.rows` with the rows that `query.outputs` are evaluated for.
+[[gnu::noinline]] bool select_rows(Execution& execution, const Query& query, bool is_lazy,
+                                   QueryResult& result) {
   RowList& rows = result.rows;
   std::size_t offset = 0;
   std::size_t limit = kNoRowLimit;
@@ -138,6 +148,17 @@ void run_select(Execution& execution, const Query& query, bool is_lazy, QueryRes
     rows.erase(rows.begin(), rows.begin() + std::min(offset, rows.size()));
     rows.resize(std::min(limit, rows.size()));
   }
+  return is_known;
+}
+
+}  // namespace
+
+void run_select(Execution& execution, const Query& query, bool is_lazy, QueryResult& result) {
+  RowList& rows = result.rows;
+  const bool is_known = query.is_point_select && can_fetch_named_rows(execution, query, is_lazy)
+                            ? fetch_named_rows(execution, query.scan, rows) &&
+                                  filter_rows(execution, query.scan, rows)
+                            : select_rows(execution, query, is_lazy, result);
   if (!is_known || !execution.charge_steps(rows.size() * (1 + query.outputs.size() / 4))) {
     result.found = make_unknown();
     execution.has_unknown_value = true;

@@ -83,7 +83,7 @@ ShardIndex find_row_shard(const Table& table, const Row& row, unsigned shard_cou
   return execution.error || datum.is_null() ? 0 : find_value_shard(table, datum, shard_count);
 }
 
-ShardSet find_range_shards(const Table& table, const KeyRange& range, unsigned shard_count) {
+ShardSet find_range_shards(const Table& table, KeyRangeView range, unsigned shard_count) {
   if (!table.is_sharded() || shard_count == 1) {
     return list_all_shards(
         table.kind == TableKind::kSystem && is_generated_by_each_shard(table.id) ? shard_count : 1);

@@ -24,7 +24,7 @@ ShardIndex find_row_shard(const Table& table, const Row& row, unsigned shard_cou
 using ShardSet = std::bitset<kMaxShardCount>;
 
 /// Returns the shards that can have rows of `table` in `range`: at least one.
-ShardSet find_range_shards(const Table& table, const KeyRange& range, unsigned shard_count);
+ShardSet find_range_shards(const Table& table, KeyRangeView range, unsigned shard_count);
 
 /// The map of a whole cluster. It owns nothing.
 struct ShardMap {

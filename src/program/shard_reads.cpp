@@ -37,6 +37,11 @@ bool has_lower_key(const Table& table, const RowView& left, const RowView& right
 bool RowStore::merge_shard_rows(const Table& table, const ReadRequest& request, ColumnMask columns,
                                 RowList& rows, ByteView& next_key) {
   const std::size_t first_index = rows.size();
+  if (request.range.is_point() && table.kind != TableKind::kSystem) {
+    ReadRequest part = request;
+    part.shard_index = find_key_shard(table, request.range.begin, get_shard_count(request.site));
+    return append_rows(table, fetch_rows(table, part), columns, rows, next_key);
+  }
   bool is_known = true;
   columns |= get_key_mask(table);
   visit_shard_requests(table, request, get_shard_count(request.site), [&](const ReadRequest& part) {

@@ -73,8 +73,8 @@ Datum resolve_symbol(Execution& execution, const Symbol& symbol) {
   if (symbol.kind == SymbolKind::kOperator) {
     return apply_exactly(execution, symbol.operation, symbol.type, symbol.left, symbol.right);
   }
-  const std::vector<StoredRow>* const rows = execution.store->read_committed_row(*symbol.row);
-  if (rows == nullptr) {
+  const std::optional<StoredRows> rows = execution.store->read_committed_row(*symbol.row);
+  if (!rows) {
     return make_unknown();
   }
   if (symbol.kind == SymbolKind::kExists) {

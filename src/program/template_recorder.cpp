@@ -19,9 +19,9 @@ Datum TemplateRecorder::reject_path() {
   return execution_.set_error(Reason::kInvalidRequest, "the path needs the interpreter");
 }
 
-const std::vector<StoredRow>* TemplateRecorder::read_rows(const ReadRequest& /*request*/) {
+std::optional<StoredRows> TemplateRecorder::read_rows(const ReadRequest& /*request*/) {
   reject_path();
-  return nullptr;
+  return std::nullopt;
 }
 
 Register TemplateRecorder::require_register(Datum value) {
@@ -82,7 +82,8 @@ bool TemplateRecorder::record_scan(const Scan& scan, ReadPlan& plan) {
     if (is_ordered && !plan.empty()) {
       path_->ordered_rows.emplace_back(get_row_index(plan.back().request.range.begin), row_index);
     }
-    plan.push_back({{.range = {make_placeholder_key(row_index)}}, true});
+    const ByteView placeholder = execution_.arena.copy_text(make_placeholder_key(row_index));
+    plan.push_back({{.range = {placeholder}}, true});
   }
   return true;
 }

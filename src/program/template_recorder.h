@@ -21,7 +21,7 @@ class TemplateRecorder final : public ReadSource {
 
   /// Ends the trace: this path needs the interpreter. Returns an unknown datum.
   Datum reject_path();
-  const std::vector<StoredRow>* read_rows(const ReadRequest& request) override;
+  std::optional<StoredRows> read_rows(const ReadRequest& request) override;
 
   /// Replaces plan_reads().
   bool record_scan(const Scan& scan, ReadPlan& plan);

@@ -94,6 +94,13 @@ class ClientLink {
     node_.network.send_message(peer, encode_reply(reply), options);
   }
 
+  /// True if the `answer` of a write may precede all results.
+  [[nodiscard]] bool is_prompt_answer(PeerId peer, ByteView answer) const {
+    return answer.size() <= kMaxSmallResultBytes ||
+           answer.size() <= node_.network.get_spare_bytes(peer, kCompletionPriority,
+                                                          kMaxAnswerDelay, kMaxPromptAnswerBytes);
+  }
+
  private:
   static constexpr Duration kLifetime = std::chrono::seconds(2);
   static constexpr std::size_t kMaxSmallResultBytes = 4096;
@@ -102,13 +109,6 @@ class ClientLink {
   static constexpr std::uint32_t kAbridgedReadingCount = 16;
   /// Gives an abridged answer its own deduplication key.
   static constexpr std::uint32_t kAbridgedAnswerStep = std::numeric_limits<std::uint32_t>::max();
-
-  /// True if the `answer` of a write may precede all results.
-  [[nodiscard]] bool is_prompt_answer(PeerId peer, ByteView answer) const {
-    return answer.size() <= kMaxSmallResultBytes ||
-           answer.size() <= node_.network.get_spare_bytes(peer, kCompletionPriority,
-                                                          kMaxAnswerDelay, kMaxPromptAnswerBytes);
-  }
 
   [[nodiscard]] std::uint64_t make_result_key(const TransactionId& id,
                                               std::optional<std::uint32_t> step) const {

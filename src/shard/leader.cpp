@@ -108,13 +108,7 @@ void Leader::handle_queued_messages() {
 }
 
 void Leader::prefetch_site_message(const site::Message& message, PrefetchStage stage) const {
-  if (const auto* read = std::get_if<site::Read>(&message)) {
-    for (const site::ReadItem& item : read->items) {
-      const std::uint32_t key_hash = state::hash_key(item.range.begin);
-      context_.state.rows.prefetch_row(key_hash, stage);
-      context_.state.rows.sensors.prefetch_sensor(key_hash, stage);
-    }
-  } else if (const auto* resolve = std::get_if<site::Resolve>(&message)) {
+  if (const auto* resolve = std::get_if<site::Resolve>(&message)) {
     voter_.prefetch_resolve(*resolve, stage);
   }
 }
@@ -152,8 +146,8 @@ void Leader::handle_site_message(ShardId sender, site::Message& message) {
             }
           },
           [&](state::Watermark& body) { collector_.handle_watermark(sender, body); },
-          [&](site::Read& body) { reads_.handle_read(std::move(body)); },
-          [&](site::ReadReply& body) { execution.handle_read_reply(sender, body); },
+          [&](site::ReadBatch<site::Read>& body) { reads_.handle_reads(body); },
+          [&](site::ReadBatch<site::ReadReply>& body) { execution.handle_replies(sender, body); },
           [&](site::AwaitReading& body) { ingest_.handle_await(body); },
           [&](site::Prepare& body) {
             catalog_service_.require_role_version(body.role_version);
@@ -161,8 +155,8 @@ void Leader::handle_site_message(ShardId sender, site::Message& message) {
           },
           [&](site::YesVote& body) { decider.handle_vote(sender, body); },
           [&](site::Rejection& body) { handle_rejection(sender, body); },
-          [&](site::Validate& body) { reads_.handle_validate(std::move(body)); },
-          [&](site::Validated& body) { execution.handle_validated(sender, body); },
+          [&](site::ReadBatch<site::Validate>& body) { reads_.handle_validations(body); },
+          [&](site::ReadBatch<site::Validated>& body) { execution.handle_replies(sender, body); },
           [&](site::Resolve& body) { voter_.handle_resolve(body); },
           [&](site::Resolved& body) { decider.handle_resolved(sender, body); },
           [&](site::Returned& body) {
@@ -345,6 +339,7 @@ MonotonicTime Leader::poll() {
   events_.poll();
   reads_.poll();
   const MonotonicTime seal_at = context_.log.poll();
+  context_.read_batches.flush_batches();
   if (long_poll_started_at_ || has_local_messages ||
       !context_.router.get_local_messages().empty()) {
     return now.monotonic;

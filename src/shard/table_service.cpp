@@ -82,7 +82,7 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
                               .step_offset = context_.node.steps.get_offset(),
                               .forward_offset = context_.log.get_forward_offset(),
                               .stable_since = context_.node.steps.get_stable_since()};
-  std::vector<program::StoredRow> rows;
+  program::StoredRowBuffer rows;
   read.read_range(range, 0, &rows);
   context_.node.charge_rows(read.cost, 0);
   if (read.failure) {
@@ -91,10 +91,10 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
   } else if (!read.blockers.empty()) {
     return Handling::kDeferred;
   } else {
-    for (program::StoredRow& row : rows) {
+    for (const program::StoredRow& row : rows.get_rows()) {
       reply.rows.push_back(table->id == program::kHoldOffsTable
                                ? program::to_current_hold_off(row)
-                               : program::to_visible_row(*table, std::move(row.row)));
+                               : program::to_visible_row(*table, Bytes(row.row)));
     }
     reply.next_key = read.continuation ? read.continuation->next_key : program::Key();
   }

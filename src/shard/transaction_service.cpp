@@ -11,7 +11,8 @@ using protocol::ExecuteMode;
 
 /// A reply with more values is encoded and destroyed in the background.
 constexpr std::size_t kMaxInlineValueCount = 2048;
-constexpr std::size_t kValuesPerReading = 4;
+/// A reading's name is encoded already.
+constexpr std::size_t kReadingBytesPerValue = 64;
 
 std::size_t count_values(const ResultSet& result) {
   return result.rows.size() * result.columns.size();
@@ -24,16 +25,40 @@ void send_statement_reply(const ClientLink& link, const txn::Transaction& transa
                    info.criticality);
 }
 
-/// `encoded_reply`, if it is not nullptr, receives what was sent.
-template <typename Reply>
+/// Replaces the contents of `envelope` by `answer`, with `readings` in place of its own.
+ByteView encode_answer(ByteWriter& envelope, protocol::Term term, const protocol::Answer& answer,
+                       const program::UsedReadings& readings) {
+  envelope.clear();
+  encode_to(envelope, Channel::kClient);
+  encode_to(envelope, term);
+  envelope.write_varint(boost::mp11::mp_find<protocol::Reply, protocol::Answer>::value);
+  const auto encode_field = [&]<typename Field>(const Field& field) {
+    if constexpr (std::is_same_v<Field, std::vector<ReadingUse>>) {
+      readings.encode(envelope);
+    } else {
+      encode_to(envelope, field);
+    }
+  };
+  boost::pfr::for_each_field(answer, [&]<typename Field>(const Field& field) {
+    if constexpr (std::is_same_v<Field, Decision>) {
+      boost::pfr::for_each_field(field, encode_field);
+    } else {
+      encode_to(envelope, field);
+    }
+  });
+  return envelope.get_view();
+}
+
+/// `encode(envelope)` writes the reply. `encoded_reply`, if it is not nullptr, receives it.
+template <typename Encoder>
 void send_large_reply(site::LeaderContext& context, const txn::Transaction& transaction,
-                      Reply reply, std::optional<std::uint32_t> step,
+                      Encoder encode, std::optional<std::uint32_t> step,
                       std::shared_ptr<Bytes> encoded_reply) {
   compute_in_background(
       context.background,
-      [term = context.term, reply = std::move(reply)] {
+      [encode = std::move(encode)] {
         ByteWriter envelope;
-        protocol::encode_envelope<protocol::Reply>(envelope, term, reply);
+        encode(envelope);
         return Bytes(envelope.get_view());
       },
       // If the term has ended by now, this is like a delay in the network.
@@ -273,7 +298,10 @@ void TransactionService::on_statement_done(txn::Transaction& transaction) {
                                  std::exchange(transaction.attempt.run->result, {})};
   client.statement_reply = std::make_shared<Bytes>();
   if (count_values(reply.result) > kMaxInlineValueCount) {
-    send_large_reply(context_, transaction, std::move(reply), client.step, client.statement_reply);
+    auto encode = [term = context_.term, reply = std::move(reply)](ByteWriter& envelope) {
+      protocol::encode_envelope<protocol::Reply>(envelope, term, reply);
+    };
+    send_large_reply(context_, transaction, std::move(encode), client.step, client.statement_reply);
     return;
   }
   *client.statement_reply = link_.encode_reply(reply);
@@ -293,28 +321,38 @@ void TransactionService::on_decision(const txn::Transaction& transaction, Decisi
   if (!must_remember && !is_logged && !client.is_declared_read_only) {
     answered_reads_.insert(info.id.get_client_deadline(), info.id);
   }
-  if (!must_remember &&
-      count_values(decision.result) + (kValuesPerReading * decision.readings.size()) >
-          kMaxInlineValueCount &&
-      client.is_read_only) {
-    send_large_reply(context_, transaction, protocol::Answer{info.id, std::move(decision)},
-                     std::nullopt, nullptr);
-    return;
-  }
   protocol::Answer reply{info.id, std::move(decision)};
   if (is_logged && confirmer_.try_hold_answer(client.peer, reply)) {
     return;
   }
-  const ByteView answer = link_.encode_reply(reply);
+  static const program::UsedReadings kNoReadings;
+  const program::UsedReadings& readings =
+      is_logged ? kNoReadings : transaction.attempt.run->effects.readings;
+  if (!must_remember && !is_logged &&
+      count_values(reply.decision.result) +
+              (readings.count_encoded_bytes() / kReadingBytesPerValue) >
+          kMaxInlineValueCount) {
+    auto encode = [term = context_.term, reply = std::move(reply), readings](ByteWriter& envelope) {
+      encode_answer(envelope, term, reply, readings);
+    };
+    send_large_reply(context_, transaction, std::move(encode), std::nullopt, nullptr);
+    return;
+  }
+  const ByteView answer = is_logged
+                              ? link_.encode_reply(reply)
+                              : encode_answer(context_.scratch, context_.term, reply, readings);
   if (must_remember) {
     unlogged_answers_.add_answer(info.id, client.role->name, answer);
   }
   if (client.is_read_only) {
     link_.send_result(client.peer, answer, info.id, std::nullopt, info.criticality,
                       info.criticality);
-  } else {
-    link_.send_write_answer(client.peer, std::move(reply), answer, info.criticality);
+    return;
   }
+  if (!is_logged && !link_.is_prompt_answer(client.peer, answer)) {
+    reply.decision.readings = readings.decode_all();
+  }
+  link_.send_write_answer(client.peer, std::move(reply), answer, info.criticality);
 }
 
 }  // namespace firmdb::shard

@@ -4,6 +4,7 @@
 #include "sched/run_queue.h"
 #include "site/leader_port.h"
 #include "site/memory_limit.h"
+#include "site/read_batcher.h"
 #include "state/shard_state.h"
 
 namespace firmdb::site {
@@ -15,6 +16,9 @@ struct LeaderContext : LeaderPort {
   MemoryLimit memory_limit{node.options, node.id.site, state.rows};
   /// For encode_temporary().
   ByteWriter scratch;
+  /// For the rows of one step of a read.
+  program::StoredRowBuffer row_scratch;
+  ReadBatcher read_batches{*this};
 };
 
 }  // namespace firmdb::site

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/replica_set.h"
+#include "program/stored_rows.h"
 #include "sched/run_queue.h"
 #include "site/step_tracker.h"
 #include "state/arming_store.h"
@@ -77,7 +78,7 @@ enum class LockMode : std::uint8_t { kNone, kShared, kExclusive, kMaxValue = kEx
 struct ReadItem {
   /// Index among the attempt's reads.
   std::uint32_t index = 0;
-  program::KeyRange range;
+  program::KeyRangeView range;
   std::uint32_t row_limit = 0;
   LockMode lock = LockMode::kNone;
   /// As in program::ReadRequest.
@@ -89,7 +90,7 @@ struct ReadItem {
 struct Read {
   AttemptHeader header;
   Timestamp snapshot{};
-  std::vector<ReadItem> items;
+  absl::InlinedVector<ReadItem, 8> items;
   /// The attempt holds or requests a lock at some site, so others may be waiting for it.
   bool has_locks = false;
   /// The version that the attempt's program uses.
@@ -104,15 +105,14 @@ struct Read {
 
 struct ReadResult {
   std::uint32_t index = 0;
-  std::vector<program::StoredRow> rows;
-  /// Replaces `rows` in a large reply, so that the home's shard thread need not decode them.
-  Bytes encoded_rows;
+  program::StoredRows rows;
 };
 
 struct ReadReply {
   AttemptId attempt;
   Timestamp read_at{};
-  std::vector<ReadResult> results;
+  /// Consecutive encodings of ReadResult.
+  ByteView results;
   /// The sender's site time, which the expiries of its readings refer to.
   WallTime site_time;
   /// Of the reading tables that were read, if the sender has a later Read::catalog_version.
@@ -191,7 +191,7 @@ struct Rejection {
 };
 
 struct ValidatedRead {
-  program::KeyRange range;
+  program::KeyRangeView range;
   std::uint32_t row_limit = 0;
   Timestamp read_at{};
   /// The read found no row.
@@ -221,7 +221,7 @@ struct Validate {
   bool needs_bounds = false;
   /// Abort less critical attempts that keep a guard share uncertain.
   bool should_preempt = false;
-  std::vector<ValidatedRead> reads;
+  absl::InlinedVector<ValidatedRead, 4> reads;
   /// Index of the first of `reads` among the attempt's. Those that do not fit in one request follow
   /// after its reply, and only the last request has `needs_bounds`.
   std::uint32_t first_read = 0;
@@ -243,6 +243,28 @@ struct Validated {
   std::optional<LockCheck> lock_check;
   /// The sender's.
   state::Term term{};
+};
+
+/// Carries Read, ReadReply, Validate or Validated messages of one criticality, whose views point
+/// into it.
+template <typename Body>
+struct ReadBatch {
+  /// Each body's size and encoding.
+  Bytes bodies;
+  /// The replies may share a batch too.
+  bool is_shared = false;
+
+  void add_body(ByteView body) {
+    std::array<char, kMaxVarintBytes> size;
+    bodies.append(size.data(), store_varint(size.data(), body.size())).append(body);
+  }
+  /// Calls `visit(ByteView)` with the encoding of each body, which may be malformed.
+  template <typename Visitor>
+  void visit_bodies(Visitor visit) const {
+    for (ByteReader reader(bodies); !reader.is_at_end();) {
+      visit(reader.read_sized());
+    }
+  }
 };
 
 /// Tells a participant the outcome of slots, which it logs even if it has not voted.
@@ -350,10 +372,11 @@ struct ArmingReply {
 };
 
 using Message =
-    std::variant<Heartbeat, Read, ReadReply, AwaitReading, Prepare, YesVote, Rejection, Validate,
-                 Validated, Resolve, Resolved, Inquire, Unlock, BallotMessage, Recover, Handoff,
-                 HandoffLogged, CatalogRequest, state::CatalogChunk, Relayed, ArmingRequest,
-                 state::ArmingPage, HandoffRelease, ArmingReply, state::Watermark, Returned>;
+    std::variant<Heartbeat, ReadBatch<Read>, ReadBatch<ReadReply>, AwaitReading, Prepare, YesVote,
+                 Rejection, ReadBatch<Validate>, ReadBatch<Validated>, Resolve, Resolved, Inquire,
+                 Unlock, BallotMessage, Recover, Handoff, HandoffLogged, CatalogRequest,
+                 state::CatalogChunk, Relayed, ArmingRequest, state::ArmingPage, HandoffRelease,
+                 ArmingReply, state::Watermark, Returned>;
 
 struct Envelope {
   Channel channel = Channel::kSite;

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "program/key_ranges.h"
 #include "sql/compile_limits.h"
 #include "sql/intent_analysis.h"
 #include "sql/scan_planner.h"
@@ -276,6 +277,17 @@ bool is_pageable(const Query& query) {
   return absl::c_any_of(query.scan.patterns, is_range) && absl::c_all_of(query.tables, has_pages);
 }
 
+void mark_named_rows(Query& query) {
+  query.scan.names_rows = query.kind == QueryKind::kSelect && names_rows(query.scan);
+  for (program::Join& join : query.joins) {
+    join.scan.names_rows = names_rows(join.scan);
+  }
+  query.is_point_select = query.scan.names_rows && query.scan.patterns.size() == 1 &&
+                          query.joins.empty() && !query.is_grouped && query.having == nullptr &&
+                          query.sort_keys.empty() && query.distinct_keys.empty() &&
+                          query.limit == nullptr && query.offset == nullptr;
+}
+
 }  // namespace
 
 CompiledQuery compile_query(Scope& scope, const Node& statement,
@@ -293,6 +305,7 @@ CompiledQuery compile_query(Scope& scope, const Node& statement,
     query.tables.push_back(query.scan.table);
   }
   query.is_pageable = is_pageable(query);
+  mark_named_rows(query);
   return compiled;
 }
 

@@ -56,7 +56,7 @@ void FreedDeletes::drop_old_intervals() {
   cursor_ = entry != intervals_.end() ? entry->first : program::Key();
 }
 
-bool FreedDeletes::may_have_delete(const program::KeyRange& range, Timestamp after,
+bool FreedDeletes::may_have_delete(program::KeyRangeView range, Timestamp after,
                                    std::size_t& cost) const {
   if (newest_unknown_ > after) {
     return true;

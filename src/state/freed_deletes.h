@@ -22,7 +22,7 @@ class FreedDeletes {
   /// No delete above this timestamp has had its row freed.
   [[nodiscard]] Timestamp get_newest() const { return newest_; }
   /// Adds the number of examined intervals to `cost`.
-  bool may_have_delete(const program::KeyRange& range, Timestamp after, std::size_t& cost) const;
+  bool may_have_delete(program::KeyRangeView range, Timestamp after, std::size_t& cost) const;
 
  private:
   struct Interval {

@@ -61,14 +61,14 @@ class RowStore {
 
   /// Calls `visit(const RowEntry&)` in key order until it returns false.
   template <typename Visitor>
-  void visit_range(const program::KeyRange& range, Visitor visit) const {
+  void visit_range(program::KeyRangeView range, Visitor visit) const {
     if (range.is_point()) {
       if (const RowEntry* row = find_row(range.begin)) {
         visit(*row);
       }
       return;
     }
-    auto entry = ordered_rows_.lower_bound(ByteView(range.begin));
+    auto entry = ordered_rows_.lower_bound(range.begin);
     constexpr int kPrefetchedRowCount = 16;
     auto next = entry;
     for (int count = 0;

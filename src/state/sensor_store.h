@@ -58,7 +58,7 @@ class SensorStore {
 
   /// Calls `visit(key, latest)` for the sensors of `table` in key order, until it returns false.
   template <typename Visitor>
-  void visit_range(const SensorTable& table, const program::KeyRange& range, bool includes_released,
+  void visit_range(const SensorTable& table, program::KeyRangeView range, bool includes_released,
                    Visitor visit) const;
 
   /// Leader only: makes a sample visible when it is appended to the log. A result that depends on
@@ -169,11 +169,11 @@ class SensorStore {
 };
 
 template <typename Visitor>
-void SensorStore::visit_range(const SensorTable& table, const program::KeyRange& range,
+void SensorStore::visit_range(const SensorTable& table, program::KeyRangeView range,
                               bool includes_released, Visitor visit) const {
   if (range.is_point()) {
     if (const Version latest = find_latest(range.begin); latest.timestamp != Timestamp{}) {
-      visit(ByteView(range.begin), latest);
+      visit(range.begin, latest);
     }
     return;
   }
@@ -181,7 +181,7 @@ void SensorStore::visit_range(const SensorTable& table, const program::KeyRange&
   if (includes_released && table.released.size() > 0) {
     cursor.emplace(table.released, range.begin);
   }
-  auto active = ordered_sensors_.lower_bound(ByteView(range.begin));
+  auto active = ordered_sensors_.lower_bound(range.begin);
   auto prefetched = active;
   const auto prefetch_next = [&] {
     if (prefetched != ordered_sensors_.end()) {
@@ -195,7 +195,7 @@ void SensorStore::visit_range(const SensorTable& table, const program::KeyRange&
   for (;;) {
     const ByteView active_key = active != ordered_sensors_.end()
                                     ? std::min<ByteView>((*active)->get_key(), range.end)
-                                    : ByteView(range.end);
+                                    : range.end;
     if (const ReleasedSensor* released = cursor ? cursor->get_sensor() : nullptr;
         released != nullptr && released->key < active_key) {
       if (!visit(released->key, released->to_version())) {

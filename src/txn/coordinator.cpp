@@ -241,13 +241,11 @@ void Coordinator::finish_transaction(Transaction& transaction, Status status, Er
   if (status != Status::kCommitted) {
     run.result = {.skipped_sites = transaction.skipped_sites};
     if (transaction.client) {
-      run.effects.readings =
-          select_reported_readings(std::move(run.effects.readings), context_.scratch);
+      run.effects.readings = select_reported_readings(std::move(run.effects.readings));
     }
     if (!run.result.skipped_sites.empty()) {
       // The event log counts all readings of a firing.
-      run.encode_output(select_reported_readings(run.effects.readings, context_.scratch),
-                        context_.scratch);
+      run.encode_output(select_reported_readings(run.effects.readings), context_.scratch);
     }
   }
   if (transaction.parent_state == ParentState::kUndecided) {
@@ -260,8 +258,13 @@ void Coordinator::finish_transaction(Transaction& transaction, Status status, Er
   }
   // Nothing was written, so the answer need not wait for the log.
   listener_.on_decision(transaction,
-                        {status, verdict.error, verdict.timestamp, verdict.decided_at,
-                         verdict.timeline, std::move(run.effects.readings), std::move(run.result)},
+                        {status,
+                         verdict.error,
+                         verdict.timestamp,
+                         verdict.decided_at,
+                         verdict.timeline,
+                         {},
+                         std::move(run.result)},
                         false);
   // The record of a request that had no right to write would only evict those of other roles.
   if (status == Status::kAborted && !transaction.client->is_read_only &&

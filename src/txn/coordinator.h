@@ -16,6 +16,7 @@ class ClientListener {
 
   /// The result is `transaction.attempt.run->result`.
   virtual void on_statement_done(Transaction& transaction) = 0;
+  /// Unless `is_logged`, the readings are those of `transaction.attempt.run->effects`.
   virtual void on_decision(const Transaction& transaction, Decision decision, bool is_logged) = 0;
   /// Its commit is logged, but on_decision() waits for values that `decision` lacks.
   virtual void on_incomplete_commit(const Transaction& transaction, Decision decision) = 0;

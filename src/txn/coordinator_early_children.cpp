@@ -6,10 +6,10 @@ namespace firmdb::txn {
 namespace {
 
 bool has_read_written_row(const ReadSet& reads, const WrittenRows& rows) {
-  return std::ranges::any_of(reads.get_entries(), [&](const auto& entry) {
-    const program::ReadRequest& request = entry->request;
-    const auto row =
-        std::ranges::lower_bound(rows, std::pair(request.get_shard(), request.range.begin));
+  return std::ranges::any_of(reads.get_entries(), [&](const ReadSet::Entry& entry) {
+    const program::ReadRequest& request = entry.request;
+    const auto row = std::ranges::lower_bound(
+        rows, std::pair(request.get_shard(), program::Key(request.range.begin)));
     return row != rows.end() && row->first == request.get_shard() &&
            request.range.contains(row->second);
   });

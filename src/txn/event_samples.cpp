@@ -57,10 +57,10 @@ Bytes find_firing_sample(const state::RowStore& rows, const Transaction& transac
 /// need not keep them.
 class SampleCollector {
  public:
-  SampleCollector(const program::Catalog& catalog, const std::vector<ReadingUse>& readings,
+  SampleCollector(const program::Catalog& catalog, const program::UsedReadings& readings,
                   state::UsedSamples& samples)
-      : catalog_(catalog), samples_(samples) {
-    for (const ReadingUse& reading : readings | std::views::take(kMaxSampleCount)) {
+      : catalog_(catalog), readings_(readings), samples_(samples) {
+    for (const program::UsedReading& reading : readings | std::views::take(kMaxSampleCount)) {
       missing_readings_.emplace(reading.version, &reading);
     }
   }
@@ -75,13 +75,8 @@ class SampleCollector {
     if (table == nullptr || table->kind != program::TableKind::kReading) {
       return;
     }
-    for (auto row = entry.rows.begin(); row != entry.rows.end() && !is_done(); ++row) {
+    for (auto row = entry.rows.begin(); row != program::StoredRows::end() && !is_done(); ++row) {
       add_row(*table, *row);
-    }
-    for (ByteReader reader(entry.encoded_rows); !reader.is_at_end() && !is_done();) {
-      program::StoredRow row;
-      decode_from(reader, row);
-      add_row(*table, row);
     }
   }
 
@@ -93,24 +88,22 @@ class SampleCollector {
   void add_row(const program::Table& table, const program::StoredRow& stored) {
     ++examined_count_;
     const auto [first, last] = missing_readings_.equal_range(stored.version);
-    const std::optional<Row> row = first == last ? std::nullopt : decode_bytes<Row>(stored.row);
-    if (!row) {
+    if (first == last) {
       return;
     }
-    const auto get_cell = [&](program::ColumnIndex column) {
-      return column < row->size() ? (*row)[column] : Value();
-    };
+    absl::InlinedVector<program::Datum, 8> cells(std::ranges::max(table.primary_key) + 1);
+    program::decode_cells(stored.row, cells);
     // Two sites can assign the same version.
     const auto reading = std::find_if(first, last, [&](const auto& item) {
-      return item.second->table == table.name &&
-             std::ranges::equal(item.second->key, table.primary_key, {}, {}, get_cell);
+      return readings_.has_key(*item.second, table, cells.data(), scratch_);
     });
     if (reading == last || byte_count_ + stored.row.size() > kMaxSampleBytes) {
       return;
     }
     missing_readings_.erase(reading);
     if (state::TableSamples* samples = find_or_add_table(table)) {
-      byte_count_ += samples->rows.emplace_back(program::to_visible_row(table, stored.row)).size();
+      byte_count_ +=
+          samples->rows.emplace_back(program::to_visible_row(table, Bytes(stored.row))).size();
     }
   }
 
@@ -127,8 +120,10 @@ class SampleCollector {
   }
 
   const program::Catalog& catalog_;
+  const program::UsedReadings& readings_;
   state::UsedSamples& samples_;
-  absl::btree_multimap<Timestamp, const ReadingUse*> missing_readings_;
+  absl::btree_multimap<Timestamp, const program::UsedReading*> missing_readings_;
+  ByteWriter scratch_;
   std::size_t examined_count_ = 0;
   std::size_t byte_count_ = 0;
   std::size_t name_bytes_ = 0;
@@ -154,8 +149,8 @@ Bytes collect_event_samples(const site::LeaderContext& context, const Transactio
     samples.firing_sample = find_firing_sample(context.state.rows, transaction);
   }
   SampleCollector collector(*transaction.catalog, run.effects.readings, samples);
-  for (const auto& entry : run.reads.get_entries()) {
-    collector.add_entry(*entry);
+  for (const ReadSet::Entry& entry : run.reads.get_entries()) {
+    collector.add_entry(entry);
   }
   return encode_bytes(samples);
 }

@@ -44,7 +44,7 @@ bool is_reading_entry(const Transaction& transaction, const ReadSet::Entry& entr
 /// deadlock if that writer waited for a predicted child.
 bool awaits_only_readings(const Transaction& check) {
   return std::ranges::all_of(check.attempt.run->reads.get_entries(), [&](const auto& entry) {
-    return !entry->is_pending() || is_reading_entry(check, *entry);
+    return !entry.is_pending() || is_reading_entry(check, entry);
   });
 }
 
@@ -208,7 +208,7 @@ std::optional<program::ExecutionResult> Execution::execute_step(Transaction& tra
                            transaction.is_interactive() || transaction.locks_all_reads);
   source.track_snapshot_age(execution);
   // Only a finished run may change the effects of the earlier statements.
-  program::Effects effects = run.effects;
+  program::Effects effects = transaction.is_interactive() ? run.effects : program::Effects();
   program::ExecutionResult result =
       transaction.program != nullptr
           ? execute_program(*transaction.program, transaction.info.arguments, execution, source,
@@ -334,11 +334,11 @@ void Execution::run_interpreter(Transaction& transaction) {
 
 void Execution::end_statement(Transaction& transaction) {
   Run& run = *transaction.attempt.run;
-  for (const auto& entry : run.reads.get_entries()) {
-    if (!entry->requested_at && is_reading_entry(transaction, *entry)) {
+  for (ReadSet::Entry& entry : run.reads.get_entries()) {
+    if (!entry.requested_at && is_reading_entry(transaction, entry)) {
       // Later statements reuse the readings that this one has fetched, and samples ignore locks.
-      entry->requested_at = run.started_at;
-      entry->lock_term.reset();
+      entry.requested_at = run.started_at;
+      entry.lock_term.reset();
     }
   }
   run.started_at.reset();
@@ -384,7 +384,7 @@ bool Execution::should_predict_children(const Transaction& check) {
           : context_.node.policy.admission_level == 0 &&
                 predictor.is_urgent(check.info.criticality, context_.node.now.monotonic);
   return is_needed && predictor.is_accurate() && awaits_only_readings(check) &&
-         check.attempt.run->reads.list_locked_shards().empty();
+         !check.attempt.run->reads.has_locks();
 }
 
 void Execution::predict_children(Transaction& check) {
@@ -403,7 +403,7 @@ void Execution::predict_children(Transaction& check) {
   coordinator_.start_predicted_children(check, std::move(firings));
 }
 
-void Execution::handle_read_reply(ShardId sender, site::ReadReply& reply) {
+void Execution::handle_reply(ShardId sender, const site::ReadReply& reply) {
   Transaction* transaction = find_attempt(reply.attempt);
   if (transaction == nullptr || transaction->stage != Stage::kReading) {
     return;
@@ -428,7 +428,7 @@ void Execution::handle_read_reply(ShardId sender, site::ReadReply& reply) {
       attempt.run->expiry_lead,
       context_.node.measure_clock_lead(
           reply.site_time, context_.router.get_round_trip(sender) + context_.log.get_latency()));
-  if (attempt.run->reads.list_pending_shards().empty()) {
+  if (!attempt.run->reads.has_pending_entry()) {
     admission_.enqueue_transaction(*transaction);
   }
 }

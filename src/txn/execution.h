@@ -38,13 +38,22 @@ class Execution {
   void run_transaction(Transaction& transaction);
   /// Releases the attempt's locks. Replies to its reads are ignored from now on.
   void end_reads(Attempt& attempt);
-  void handle_read_reply(ShardId sender, site::ReadReply& reply);
+  /// `Reply` is site::ReadReply or site::Validated.
+  template <typename Reply>
+  void handle_replies(ShardId sender, const site::ReadBatch<Reply>& batch) {
+    batch.visit_bodies([&](ByteView body) {
+      if (const std::optional<Reply> reply = decode_bytes<Reply>(body)) {
+        handle_reply(sender, *reply);
+      } else {
+        context_.node.metrics.increment(site::Counter::kMalformedMessages);
+      }
+    });
+  }
   void handle_rejection(ShardId sender, const site::Rejection& rejection);
 
   // execution_validation.cpp
   /// Validates an executed attempt at `attempt.timestamp` if that is needed, and then concludes it.
   void validate_attempt(Transaction& transaction, bool are_guards_promised);
-  void handle_validated(ShardId sender, const site::Validated& reply);
 
   // execution_timers.cpp
   void set_initial_control_point(Transaction& transaction);
@@ -71,6 +80,7 @@ class Execution {
   std::optional<program::ExecutionResult> execute_step(Transaction& transaction);
   bool charge_reads(Transaction& transaction);
   void request_rows(Transaction& transaction, bool is_first_round);
+  void handle_reply(ShardId sender, const site::ReadReply& reply);
   bool should_predict_children(const Transaction& check);
   void predict_children(Transaction& check);
   void await_sample(Transaction& transaction, Error error, program::AwaitedReading reading);
@@ -107,6 +117,7 @@ class Execution {
   void begin_validation(Transaction& transaction);
   void send_validations(Transaction& transaction, std::optional<ShardId> only_shard,
                         bool is_resend);
+  void handle_reply(ShardId sender, const site::Validated& reply);
   void fail_guard(Transaction& transaction, std::uint32_t guard_index, Timestamp timestamp);
   void conclude_attempt(Transaction& transaction);
 

@@ -50,7 +50,7 @@ struct Execution::BackgroundRun final : program::ReadSource {
     execution.paged_scans = paged_scans.get();
   }
 
-  const std::vector<program::StoredRow>* read_rows(const program::ReadRequest& request) override {
+  std::optional<program::StoredRows> read_rows(const program::ReadRequest& request) override {
     const auto [entry, is_new] = reads.find_or_add(request, locks_all_reads);
     paged_scans->request_count += is_new ? 1 : 0;
     if (is_new && read_local_rows && request.get_shard() == get_home_shard(info.id) &&
@@ -58,20 +58,13 @@ struct Execution::BackgroundRun final : program::ReadSource {
       read_local_rows(*entry);
     }
     entry->raise_snapshot_age(execution, created_at);
-    if (entry->encoded_rows.empty()) {
-      return entry->read_at ? &entry->rows : nullptr;
-    }
-    std::vector<program::StoredRow>& rows = decoded_rows[entry];
-    if (rows.empty()) {
-      rows = entry->decode_rows();
-    }
-    return &rows;
+    return entry->get_rows();
   }
 
   void release_rows(const program::ReadRequest& request) override {
     if (!request.range.is_point()) {
-      released_entries[reads.find_or_add(request, locks_all_reads).first] =
-          get_next_key(*read_rows(request));
+      const ReadSet::Entry* const entry = reads.find_or_add(request, locks_all_reads).first;
+      released_indexes.push_back(entry - reads.get_entries().data());
     }
   }
 
@@ -86,10 +79,9 @@ struct Execution::BackgroundRun final : program::ReadSource {
                   fmt::format("statement reads more than {} keys, key ranges and pages",
                               program::kMaxReadRequests)}};
     }
-    for (const auto& [entry, next_key] : released_entries) {
-      reads.release_entry(*entry, next_key);
+    for (const std::size_t index : released_indexes) {
+      reads.release_entry(reads.get_entries()[index]);
     }
-    decoded_rows.clear();
     if (paged_scans->scan_count == 0 || result->status != program::ExecutionStatus::kNeedsRows) {
       paged_scans.reset();
     }
@@ -107,10 +99,8 @@ struct Execution::BackgroundRun final : program::ReadSource {
   MonotonicTime created_at;
   bool locks_all_reads;
   ReadSet reads;
-  /// Not stored in `reads`, which the shard's thread destroys.
-  std::unordered_map<const ReadSet::Entry*, std::vector<program::StoredRow>> decoded_rows;
-  /// With the first key that each did not read.
-  std::unordered_map<ReadSet::Entry*, program::Key> released_entries;
+  /// Of the entries whose rows are freed after the run.
+  std::vector<std::size_t> released_indexes;
   program::Effects effects;
   std::shared_ptr<program::PagedScans> paged_scans;
   std::unique_ptr<program::ExecutionResult> result;

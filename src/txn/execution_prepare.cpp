@@ -14,10 +14,11 @@ namespace {
 /// Each of these runs at least doubles Run::rerun_margin, unless an estimate has grown.
 constexpr std::uint8_t kMaxRerunCount = 16;
 
-WallTime find_earliest_expiry(const std::vector<ReadingUse>& readings) {
+WallTime find_earliest_expiry(const program::UsedReadings& readings) {
   return readings.empty()
              ? WallTime::max()
-             : std::ranges::min_element(readings, {}, &ReadingUse::expires_at)->expires_at;
+             : std::ranges::min_element(readings, {}, &program::UsedReading::expires_at)
+                   ->expires_at;
 }
 
 /// A parent runs at the criticality of its most critical child.
@@ -74,7 +75,7 @@ Duration estimate_child_freshness(const site::NodeContext& node, const Transacti
   // for one after the other.
   Duration time = statistics->second.child_time.get_minimum(node.now.monotonic) * 5 / 4;
   // A new sample must be able to satisfy the check.
-  for (const ReadingUse& reading : effects.readings) {
+  for (const program::UsedReading& reading : effects.readings) {
     time = std::min(time, (reading.expires_at - reading.sampled_at) / 2);
   }
   return node.now.wall + time < check.info.deadline ? time : Duration();

@@ -64,21 +64,23 @@ void Execution::send_requests(Transaction& transaction, std::optional<ShardId> o
   }
   if (transaction.stage == Stage::kReading) {
     const Run& run = *attempt.run;
-    const bool has_locks = !run.reads.list_locked_shards().empty();
     for (const ShardId shard : run.reads.list_pending_shards()) {
       if (only_shard.value_or(shard) == shard) {
         site::Read request{header,
                            run.snapshot,
-                           run.reads.list_pending_items(shard),
-                           has_locks,
+                           {},
+                           run.reads.has_locks(),
                            transaction.catalog->source.version,
                            run.reads.has_optional_entry(),
                            transaction.is_predicted};
+        run.reads.fill_read(shard, request);
         // Home has raised them before the attempt.
         if (transaction.episode && shard != context_.get_shard()) {
           request.fences = transaction.episode->extension.fences;
         }
-        context_.send_request(shard, std::move(request), header.criticality, header.deadline);
+        context_.read_batches.send_body<site::Read>(
+            encode_temporary(request, context_.scratch),
+            {shard, header.criticality, header.deadline, !is_resend});
       }
     }
   } else if (transaction.stage == Stage::kAwaitingSample) {

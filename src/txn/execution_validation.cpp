@@ -53,16 +53,15 @@ void Execution::validate_statement(Transaction& transaction) {
   Run& run = *transaction.attempt.run;
   absl::btree_map<ShardId, ShardLocks> shards;
   std::uint32_t read_count = 0;
-  for (const auto& entry : run.reads.get_entries()) {
-    if (entry->lock_term) {
+  for (const ReadSet::Entry& entry : run.reads.get_entries()) {
+    if (entry.lock_term) {
       ShardLocks& locks =
-          shards
-              .try_emplace(entry->request.get_shard(), ShardLocks{.first_term = *entry->lock_term})
+          shards.try_emplace(entry.request.get_shard(), ShardLocks{.first_term = *entry.lock_term})
               .first->second;
-      locks = {std::max(locks.last_read_at, *entry->read_at),
-               std::min(locks.first_term, *entry->lock_term),
-               std::max(locks.last_term, *entry->lock_term)};
-      run.statement_timestamp = std::max(run.statement_timestamp, *entry->read_at);
+      locks = {std::max(locks.last_read_at, *entry.read_at),
+               std::min(locks.first_term, *entry.lock_term),
+               std::max(locks.last_term, *entry.lock_term)};
+      run.statement_timestamp = std::max(run.statement_timestamp, *entry.read_at);
       ++read_count;
     }
   }
@@ -168,17 +167,18 @@ void Execution::send_validations(Transaction& transaction, std::optional<ShardId
           .lock_check = shard.lock_check};
       shard.next_read = attempt.run->reads.fill_validation(shard.shard, request);
       request.needs_bounds = shard.needs_bounds && !shard.next_read;
-      if (request.reads.size() > kMaxCompletionReadCount) {
-        context_.send_payload(shard.shard, std::move(request), attempt.header.criticality,
-                              attempt.header.deadline);
-      } else {
-        context_.send_completion(shard.shard, std::move(request), attempt.header.criticality);
-      }
+      context_.read_batches.send_body<site::Validate>(
+          encode_temporary(request, context_.scratch),
+          {.shard = shard.shard,
+           .criticality = attempt.header.criticality,
+           .deadline = attempt.header.deadline,
+           .can_share = !is_resend,
+           .is_payload = request.reads.size() > kMaxCompletionReadCount});
     }
   }
 }
 
-void Execution::handle_validated(ShardId sender, const site::Validated& reply) {
+void Execution::handle_reply(ShardId sender, const site::Validated& reply) {
   Transaction* transaction = find_attempt(reply.attempt);
   if (transaction == nullptr || transaction->stage != Stage::kValidating) {
     return;

@@ -53,18 +53,8 @@ void shorten_message(std::string& message) {
   message.replace(first, last, kEllipsis);
 }
 
-std::vector<ReadingUse> select_reported_readings(std::vector<ReadingUse> readings,
-                                                 ByteWriter& scratch) {
-  if (encode_temporary(readings, scratch).size() <= kMaxReportedReadingBytes) {
-    return readings;
-  }
-  std::ranges::sort(readings, {}, &ReadingUse::expires_at);
-  scratch.clear();
-  const auto first_omitted = std::ranges::find_if(readings, [&](const ReadingUse& reading) {
-    encode_to(scratch, reading);
-    return scratch.size() > kMaxReportedReadingBytes;
-  });
-  readings.erase(first_omitted, readings.end());
+program::UsedReadings select_reported_readings(program::UsedReadings readings) {
+  readings.keep_earliest(kMaxReportedReadingBytes);
   return readings;
 }
 

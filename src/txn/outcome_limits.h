@@ -1,6 +1,7 @@
 // Keeps every outcome within one log record and one message.
 #pragma once
 
+#include "program/used_readings.h"
 #include "state/records.h"
 
 namespace firmdb::txn {
@@ -13,7 +14,6 @@ std::optional<Error> check_completion_size(const state::Completion& completion,
 void shorten_message(std::string& message);
 
 /// The readings that an abort reports: all of `readings`, or those that fit and expire first.
-std::vector<ReadingUse> select_reported_readings(std::vector<ReadingUse> readings,
-                                                 ByteWriter& scratch);
+program::UsedReadings select_reported_readings(program::UsedReadings readings);
 
 }  // namespace firmdb::txn

@@ -73,7 +73,7 @@ std::optional<Error> check_attempt_catalog(const Transaction& transaction, const
   const Run& run = *transaction.attempt.run;
   // Otherwise it has read no write that follows the change.
   const bool may_follow_change =
-      !run.reads.empty() && (run.has_outdated_catalog || !run.reads.list_locked_shards().empty());
+      !run.reads.empty() && (run.has_outdated_catalog || run.reads.has_locks());
   return transaction.client && may_follow_change ? check_block_catalog(transaction, nullptr, latest)
                                                  : check_written_rules(transaction, latest);
 }

@@ -11,11 +11,7 @@ constexpr std::size_t kMaxUncountedBytes = std::size_t{32} << 10U;
 constexpr std::size_t kMinBudgetBytes = std::size_t{64} << 20U;
 
 std::size_t estimate_memory_bytes(const ReadSet& reads) {
-  std::size_t byte_count = reads.get_byte_count();
-  for (const auto& entry : reads.get_entries()) {
-    byte_count += sizeof(ReadSet::Entry) + (entry->rows.size() * sizeof(program::StoredRow));
-  }
-  return byte_count;
+  return reads.get_byte_count() + reads.get_entries().size_bytes();
 }
 
 }  // namespace
@@ -42,10 +38,9 @@ std::size_t estimate_block_bytes(const Transaction& block, ByteWriter& scratch) 
   for (const program::Invocation& deferred : run.effects.deferred) {
     byte_count += sizeof(deferred) + measure_row(deferred.arguments);
   }
-  for (const ReadingUse& reading : run.effects.readings) {
-    byte_count += sizeof(reading) + measure_row(reading.key);
-  }
-  return byte_count;
+  const program::UsedReadings& readings = run.effects.readings;
+  return byte_count + readings.count_encoded_bytes() +
+         (readings.size() * sizeof(program::UsedReading));
 }
 
 // Only other attempts count against an attempt, so one within ReadSet::kMaxBytes can always run
@@ -74,6 +69,9 @@ bool ReadBudget::try_charge_reader(std::uint64_t reader, const ReadSet& reads,
 }
 
 std::size_t ReadBudget::release_reader(std::uint64_t reader) {
+  if (charges_.empty()) [[likely]] {
+    return 0;
+  }
   const auto node = charges_.extract(reader);
   if (!node) {
     return 0;

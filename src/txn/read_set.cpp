@@ -1,29 +1,23 @@
 #include "txn/read_set.h"
 
 #include "participant/read_service.h"
+#include "program/request_counter.h"
 
 namespace firmdb::txn {
 namespace {
 
 using participant::kMaxStepCost;
 
+constexpr std::size_t kInitialCapacity = 8;
 constexpr std::size_t kMaxUnindexedEntries = 32;
+/// Larger rows get an allocation of their own.
+constexpr std::size_t kMaxSmallRowBytes = 512;
+/// The shard's thread runs no program on a key range of more bytes.
+constexpr std::size_t kMaxInlineRangeBytes = std::size_t{96} << 10U;
 /// It matches no request, because every page has column 0.
 constexpr std::uint64_t kReleasedPageColumns = 2;
 
-std::size_t hash_request(const program::ReadRequest& request) {
-  return absl::HashOf(request.get_shard(), request.range.begin);
-}
-
 }  // namespace
-
-std::vector<program::StoredRow> ReadSet::Entry::decode_rows() const {
-  std::vector<program::StoredRow> decoded;
-  for (ByteReader reader(encoded_rows); !reader.is_at_end() && !reader.has_failed();) {
-    decode_from(reader, decoded.emplace_back());
-  }
-  return decoded;
-}
 
 void ReadSet::Entry::raise_snapshot_age(program::ExecutionContext& execution,
                                         MonotonicTime now) const {
@@ -32,103 +26,152 @@ void ReadSet::Entry::raise_snapshot_age(program::ExecutionContext& execution,
   }
 }
 
-ReadSet::Entry* ReadSet::find_entry(const program::ReadRequest& request) {
-  if (entries_.size() <= kMaxUnindexedEntries) {
-    const auto found = std::ranges::find(entries_, request, &Entry::request);
-    return found == entries_.end() ? nullptr : found->get();
+ReadSet::Entry* ReadSet::find_entry(const program::ReadRequest& request, std::uint32_t hash) {
+  const auto is_match = [&](const Entry& entry) {
+    return entry.hash == hash && entry.request == request;
+  };
+  if (slots_.empty()) {
+    const auto found = std::ranges::find_if(entries_, is_match);
+    return found == entries_.end() ? nullptr : &*found;
   }
-  while (index_.size() < entries_.size()) {
-    Entry* entry = entries_[index_.size()].get();
-    index_.emplace(hash_request(entry->request), entry);
+  const std::size_t mask = slots_.size() - 1;
+  for (std::size_t slot = hash & mask; slots_[slot] != 0; slot = (slot + 1) & mask) {
+    if (Entry& entry = entries_[slots_[slot] - 1]; is_match(entry)) {
+      return &entry;
+    }
   }
-  const auto [first, last] = index_.equal_range(hash_request(request));
-  const auto found =
-      std::find_if(first, last, [&](const auto& item) { return item.second->request == request; });
-  return found == last ? nullptr : found->second;
+  return nullptr;
 }
 
-std::pair<ReadSet::Entry*, bool> ReadSet::find_or_add(const program::ReadRequest& request,
-                                                      bool locks_all_reads) {
-  if (Entry* entry = find_entry(request)) {
+void ReadSet::index_entry(std::uint32_t index) {
+  const std::size_t mask = slots_.size() - 1;
+  std::size_t slot = entries_[index].hash & mask;
+  while (slots_[slot] != 0) {
+    slot = (slot + 1) & mask;
+  }
+  slots_[slot] = index + 1;
+}
+
+ByteView ReadSet::copy_bytes(ByteView bytes) {
+  if (bytes.empty()) {
+    return {};
+  }
+  auto* const copy = static_cast<char*>(storage_->resource.allocate(bytes.size(), 1));
+  return {copy, store_raw(copy, bytes)};
+}
+
+ReadSet::Entry& ReadSet::add_entry(const program::ReadRequest& request, std::uint32_t hash,
+                                   site::LockMode lock) {
+  if (entries_.empty()) {
+    storage_ = std::make_unique_for_overwrite<Storage>();
+    entries_.reserve(kInitialCapacity);
+  } else if (entries_.size() == entries_.capacity()) {
+    entries_.reserve(4 * entries_.size());
+  }
+  Entry& entry = entries_.emplace_back();
+  entry.request = request;
+  entry.request.range = {copy_bytes(request.range.begin), copy_bytes(request.range.end)};
+  entry.hash = hash;
+  entry.lock = lock;
+  byte_count_ += request.range.begin.size() + request.range.end.size();
+  ++pending_count_;
+  has_locks_ |= lock != site::LockMode::kNone;
+  if (entries_.size() > kMaxUnindexedEntries) {
+    auto index = static_cast<std::uint32_t>(entries_.size() - 1);
+    if (2 * entries_.size() > slots_.size()) {
+      slots_.assign(std::bit_ceil(8 * entries_.size()), 0);
+      index = 0;
+    }
+    for (; index < entries_.size(); ++index) {
+      index_entry(index);
+    }
+  }
+  return entry;
+}
+
+[[gnu::flatten]] std::pair<ReadSet::Entry*, bool> ReadSet::find_or_add(
+    const program::ReadRequest& request, bool locks_all_reads) {
+  const auto hash = static_cast<std::uint32_t>(hash_request(request));
+  if (Entry* entry = find_entry(request, hash)) {
     return {entry, false};
   }
-  byte_count_ += request.range.begin.size() + request.range.end.size();
   has_optional_entry_ |= request.is_optional;
-  entries_.reserve(kMaxUnindexedEntries / 2);
-  Entry& entry = *entries_.emplace_back(std::make_unique<Entry>(Entry{request}));
+  site::LockMode lock = site::LockMode::kNone;
   if (can_lock_ && (request.is_for_update || locks_all_reads)) {
-    entry.lock = request.is_for_update ? site::LockMode::kExclusive : site::LockMode::kShared;
+    lock = request.is_for_update ? site::LockMode::kExclusive : site::LockMode::kShared;
   }
-  return {&entry, true};
+  return {&add_entry(request, hash, lock), true};
 }
 
 void ReadSet::prefetch_rows() const {
-  const auto entries = std::span(entries_).first(std::min(entries_.size(), kMaxUnindexedEntries));
-  for (const auto& entry : entries) {
-    prefetch_object(*entry);
-  }
-  for (const auto& entry : entries) {
-    prefetch_elements(entry->rows);
-  }
-  for (const auto& entry : entries) {
-    if (!entry->rows.empty()) {
-      prefetch_elements(entry->rows.front().row);
-    }
+  if (storage_) {
+    prefetch_elements(entries_);
+    prefetch_bytes(storage_->first_bytes.data(), std::min(byte_count_, sizeof(Storage)));
   }
 }
 
 ReadSet ReadSet::copy_without_rows() const {
   ReadSet copy;
   copy.can_lock_ = can_lock_;
-  for (const auto& entry : entries_) {
-    copy.entries_.push_back(std::make_unique<Entry>(Entry{entry->request, entry->lock}));
+  for (const Entry& entry : entries_) {
+    copy.add_entry(entry.request, entry.hash, entry.lock);
   }
   return copy;
 }
 
-void ReadSet::complete_entry(Entry& entry, Timestamp read_at) {
-  entry.read_at = read_at;
-  entry.is_empty = entry.rows.empty() && entry.encoded_rows.empty();
-  byte_count_ += entry.encoded_rows.size();
-  for (const program::StoredRow& row : entry.rows) {
-    byte_count_ += row.row.size();
+void ReadSet::complete_entry(Entry& entry, const program::StoredRows& rows, Timestamp read_at) {
+  ByteView bytes;
+  if (rows.bytes.size() > kMaxSmallRowBytes) {
+    entry.large_rows = std::make_unique_for_overwrite<char[]>(rows.bytes.size());
+    bytes = {entry.large_rows.get(), store_raw(entry.large_rows.get(), rows.bytes)};
+  } else {
+    bytes = copy_bytes(rows.bytes);
   }
+  entry.rows = {bytes, rows.row_count, copy_bytes(rows.next_key)};
+  entry.read_at = read_at;
+  entry.is_empty = bytes.empty() && rows.next_key.empty();
+  byte_count_ += bytes.size() + rows.next_key.size();
+  --pending_count_;
 }
 
-void ReadSet::release_entry(Entry& entry, ByteView next_key) {
-  if (!next_key.empty()) {
-    entry.request.range.end = next_key;
+void ReadSet::release_entry(Entry& entry) {
+  if (!entry.rows.next_key.empty()) {
+    entry.request.range.end = entry.rows.next_key;
   }
   entry.request.page_columns = kReleasedPageColumns;
-  byte_count_ -= std::exchange(entry.encoded_rows, {}).size();
-  for (const program::StoredRow& row : std::exchange(entry.rows, {})) {
-    byte_count_ -= row.row.size();
-  }
+  byte_count_ -= entry.large_rows ? entry.rows.bytes.size() : 0;
+  entry.rows = {};
+  entry.large_rows.reset();
 }
 
-void ReadSet::add_reply(ShardId shard, site::ReadReply& reply) {
-  for (site::ReadResult& result : reply.results) {
-    Entry* entry = result.index < entries_.size() ? entries_[result.index].get() : nullptr;
-    if (entry != nullptr && entry->request.get_shard() == shard && entry->is_pending()) {
-      entry->rows = std::move(result.rows);
-      entry->encoded_rows = std::move(result.encoded_rows);
-      complete_entry(*entry, reply.read_at);
-      if (entry->lock != site::LockMode::kNone &&
-          !participant::is_system_key(entry->request.range.begin)) {
-        entry->lock_term = reply.term;
+void ReadSet::add_reply(ShardId shard, const site::ReadReply& reply) {
+  for (ByteReader reader(reply.results); !reader.is_at_end();) {
+    site::ReadResult result;
+    decode_from(reader, result);
+    if (reader.has_failed() || result.index >= entries_.size()) {
+      continue;
+    }
+    if (Entry& entry = entries_[result.index];
+        entry.request.get_shard() == shard && entry.is_pending()) {
+      complete_entry(entry, result.rows, reply.read_at);
+      if (entry.lock != site::LockMode::kNone &&
+          !participant::is_system_key(entry.request.range.begin)) {
+        entry.lock_term = reply.term;
       }
     }
   }
 }
 
 bool ReadSet::try_cancel_site(SiteId site) {
-  if (std::ranges::any_of(entries_, [&](const auto& entry) {
-        return entry->request.site == site && (entry->read_at || !entry->request.is_optional);
+  if (std::ranges::any_of(entries_, [&](const Entry& entry) {
+        return entry.request.site == site && (entry.read_at || !entry.request.is_optional);
       })) {
     return false;
   }
-  for (const auto& entry : entries_) {
-    entry->is_cancelled |= entry->request.site == site;
+  for (Entry& entry : entries_) {
+    if (entry.request.site == site && !std::exchange(entry.is_cancelled, true)) {
+      --pending_count_;
+    }
   }
   return true;
 }
@@ -136,10 +179,10 @@ bool ReadSet::try_cancel_site(SiteId site) {
 template <typename Predicate>
 state::ShardList ReadSet::list_shards(Predicate is_included) const {
   state::ShardList shards;
-  for (const auto& entry : entries_) {
-    if (is_included(*entry) &&
-        std::ranges::find(shards, entry->request.get_shard()) == shards.end()) {
-      shards.push_back(entry->request.get_shard());
+  for (const Entry& entry : entries_) {
+    if (is_included(entry) &&
+        std::ranges::find(shards, entry.request.get_shard()) == shards.end()) {
+      shards.push_back(entry.request.get_shard());
     }
   }
   return shards;
@@ -162,20 +205,19 @@ state::ShardList ReadSet::list_shards_to_validate(Timestamp timestamp) const {
 }
 
 state::ShardList ReadSet::list_locked_shards() const {
-  return list_shards([](const Entry& entry) { return entry.lock != site::LockMode::kNone; });
+  return has_locks_
+             ? list_shards([](const Entry& entry) { return entry.lock != site::LockMode::kNone; })
+             : state::ShardList();
 }
 
-std::vector<site::ReadItem> ReadSet::list_pending_items(ShardId shard) const {
-  std::vector<site::ReadItem> items;
+void ReadSet::fill_read(ShardId shard, site::Read& request) const {
   for (std::uint32_t index = 0; index < entries_.size(); ++index) {
-    if (const Entry& entry = *entries_[index];
+    if (const Entry& entry = entries_[index];
         entry.request.get_shard() == shard && entry.is_pending()) {
-      items.reserve(4);
-      items.push_back({index, entry.request.range, entry.request.row_limit, entry.lock,
-                       entry.request.page_columns, entry.request.sample_filter});
+      request.items.push_back({index, entry.request.range, entry.request.row_limit, entry.lock,
+                               entry.request.page_columns, entry.request.sample_filter});
     }
   }
-  return items;
 }
 
 std::optional<std::uint32_t> ReadSet::fill_validation(ShardId shard,
@@ -185,7 +227,7 @@ std::optional<std::uint32_t> ReadSet::fill_validation(ShardId shard,
   constexpr std::size_t kMaxRequestBytes = kMaxMessageBytes / 4;
   std::size_t byte_count = 0;
   for (std::uint32_t index = request.first_read; index < entries_.size(); ++index) {
-    const Entry& entry = *entries_[index];
+    const Entry& entry = entries_[index];
     if (entry.request.get_shard() != shard || !entry.read_at) {
       continue;
     }
@@ -193,7 +235,7 @@ std::optional<std::uint32_t> ReadSet::fill_validation(ShardId shard,
         check && entry.lock_term.value_or(check->term) == check->term) {
       continue;
     }
-    const program::KeyRange& range = entry.request.range;
+    const program::KeyRangeView& range = entry.request.range;
     byte_count += kMaxFixedFieldBytes + range.begin.size() + range.end.size();
     if (byte_count > kMaxRequestBytes && !request.reads.empty()) {
       return index;
@@ -211,27 +253,33 @@ void AttemptReadSource::read_local_rows(ReadSet::Entry& entry) {
     return;
   }
   const bool is_bounded = !request.range.is_point();
-  participant::RangeRead read{
-      context_.state.rows, participant::Reader::make_snapshot(transaction_, snapshot_),
-      is_bounded ? kMaxStepCost - std::min(range_cost_, kMaxStepCost) : SIZE_MAX};
-  read.step_offset = context_.node.steps.get_offset();
-  read.forward_offset = context_.log.get_forward_offset();
-  read.stable_since = context_.node.steps.get_stable_since();
+  if (!local_read_) {
+    local_read_.emplace(participant::RangeRead{
+        .store = context_.state.rows,
+        .reader = participant::Reader::make_snapshot(transaction_, snapshot_),
+        .step_offset = context_.node.steps.get_offset(),
+        .forward_offset = context_.log.get_forward_offset(),
+        .stable_since = context_.node.steps.get_stable_since(),
+        .steady_time = context_.node.get_steady_time()});
+  }
+  participant::RangeRead& read = *local_read_;
+  read.cost = read.row_count = read.byte_count = 0;
+  read.max_cost = is_bounded ? kMaxStepCost - std::min(range_cost_, kMaxStepCost) : SIZE_MAX;
   read.sample_filter = request.sample_filter;
-  read.steady_time = context_.node.get_steady_time();
-  read.read_range(request.range, request.row_limit, &entry.rows);
+  context_.row_scratch.clear();
+  read.read_range(request.range, request.row_limit, &context_.row_scratch);
   context_.node.charge_rows(read.cost, 0);
   range_cost_ += is_bounded ? read.cost : 0;
   if (read.is_complete()) {
-    reads_.complete_entry(entry, snapshot_);
+    reads_.complete_entry(entry, context_.row_scratch.get_rows(), snapshot_);
     newest_unlogged_sample_ = std::max(newest_unlogged_sample_, read.newest_unlogged_sample);
   } else {
-    // The read service repeats the read, and these rows are not counted.
-    entry.rows = std::vector<program::StoredRow>();
+    // The read service repeats the read.
+    local_read_.reset();
   }
 }
 
-const std::vector<program::StoredRow>* AttemptReadSource::read_rows(
+std::optional<program::StoredRows> AttemptReadSource::read_rows(
     const program::ReadRequest& request) {
   const auto [entry, is_new] = reads_.find_or_add(request, locks_all_reads_);
   if (execution_ != nullptr) {
@@ -239,14 +287,12 @@ const std::vector<program::StoredRow>* AttemptReadSource::read_rows(
   }
   if (is_new) {
     read_local_rows(*entry);
-  } else if (!request.range.is_point() && entry->read_at) {
-    range_cost_ += entry->rows.size();
-    has_withheld_rows_ |= range_cost_ > kMaxStepCost || !entry->encoded_rows.empty();
-  } else if (!entry->encoded_rows.empty()) {
-    entry->rows = entry->decode_rows();
-    Bytes().swap(entry->encoded_rows);
+  } else if (!request.range.is_point()) {
+    range_cost_ += entry->rows.row_count;
+    has_withheld_rows_ |= entry->read_at && (range_cost_ > kMaxStepCost ||
+                                             entry->rows.bytes.size() > kMaxInlineRangeBytes);
   }
-  return entry->read_at && !has_withheld_rows_ ? &entry->rows : nullptr;
+  return has_withheld_rows_ ? std::nullopt : entry->get_rows();
 }
 
 }  // namespace firmdb::txn

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <memory>
-#include <unordered_map>
+#include <memory_resource>
 
 #include "participant/range_read.h"
 #include "program/executor.h"
@@ -14,40 +14,44 @@ class ReadSet {
  public:
   static constexpr std::size_t kMaxBytes = participant::kMaxAttemptReadBytes;
 
+  /// Its views are valid as long as the set, even if that moves.
   struct Entry {
     program::ReadRequest request;
+    std::uint32_t hash = 0;
     site::LockMode lock = site::LockMode::kNone;
     /// Its rows are no longer awaited.
     bool is_cancelled = false;
+    /// The completed read found no row.
+    bool is_empty = false;
     /// nullopt until the rows arrive.
     std::optional<Timestamp> read_at;
-    std::vector<program::StoredRow> rows;
-    /// See site::ReadResult.
-    Bytes encoded_rows;
+    program::StoredRows rows;
+    /// Holds `rows` if they are worth freeing before the set.
+    std::unique_ptr<char[]> large_rows;
     /// Set for readings that an earlier statement of the block fetched: when it started.
     std::optional<MonotonicTime> requested_at;
     /// The term of the leader that granted `lock`, if that keeps writers away from the rows.
     std::optional<state::Term> lock_term;
-    /// The completed read found no row.
-    bool is_empty = false;
 
     /// Raises `execution.snapshot_age` to the time from `requested_at` to `now`.
     void raise_snapshot_age(program::ExecutionContext& execution, MonotonicTime now) const;
     [[nodiscard]] bool is_pending() const { return !read_at && !is_cancelled; }
-    [[nodiscard]] std::vector<program::StoredRow> decode_rows() const;
+    /// As program::ReadSource::read_rows().
+    [[nodiscard]] std::optional<program::StoredRows> get_rows() const {
+      return read_at ? std::optional(rows) : std::nullopt;
+    }
   };
 
-  /// Returns the entry for `request` and whether it is new. Entries never move.
+  /// Returns the entry for `request` and whether it is new. The next new entry may move it.
   std::pair<Entry*, bool> find_or_add(const program::ReadRequest& request, bool locks_all_reads);
   /// No later entry takes a lock, so the attempt delays and restarts no other.
   void disable_locks() { can_lock_ = false; }
-  /// Records that `entry` now has its rows.
-  void complete_entry(Entry& entry, Timestamp read_at);
-  /// Frees the rows of `entry`, which end before `next_key` if that is not empty. The entry is
-  /// still validated, but answers no request any more.
-  void release_entry(Entry& entry, ByteView next_key);
+  /// Copies `rows` to the pending `entry`.
+  void complete_entry(Entry& entry, const program::StoredRows& rows, Timestamp read_at);
+  /// Frees the rows of `entry`. It is still validated, but answers no request any more.
+  void release_entry(Entry& entry);
   /// Stores the rows that `shard` returned for entries that lack them.
-  void add_reply(ShardId shard, site::ReadReply& reply);
+  void add_reply(ShardId shard, const site::ReadReply& reply);
   /// Cancels the entries of `site`. Returns false, without any effect, unless all of them are
   /// optional and lack their rows.
   bool try_cancel_site(SiteId site);
@@ -57,15 +61,19 @@ class ReadSet {
   [[nodiscard]] ReadSet copy_without_rows() const;
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
-  [[nodiscard]] const std::vector<std::unique_ptr<Entry>>& get_entries() const { return entries_; }
+  [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }
+  std::span<Entry> get_entries() { return entries_; }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   /// If true, no more rows may be read.
   [[nodiscard]] bool is_full() const { return byte_count_ > kMaxBytes; }
   [[nodiscard]] bool has_optional_entry() const { return has_optional_entry_; }
+  [[nodiscard]] bool has_pending_entry() const { return pending_count_ > 0; }
+  [[nodiscard]] bool has_locks() const { return has_locks_; }
   [[nodiscard]] state::ShardList list_optional_sites() const;
   /// The sites of the entries that lack their rows.
   [[nodiscard]] state::ShardList list_pending_shards() const;
-  [[nodiscard]] std::vector<site::ReadItem> list_pending_items(ShardId shard) const;
+  /// Fills `request.items` with the entries of `shard` that lack their rows.
+  void fill_read(ShardId shard, site::Read& request) const;
   /// The sites of the entries that were read at another timestamp than `timestamp`.
   [[nodiscard]] state::ShardList list_shards_to_validate(Timestamp timestamp) const;
   /// Fills `request.reads` with the completed reads of `shard` from `request.first_read` on.
@@ -75,16 +83,29 @@ class ReadSet {
   [[nodiscard]] state::ShardList list_locked_shards() const;
 
  private:
+  /// Holds the keys and the small rows. Those of a typical check fit `first_bytes`.
+  struct Storage {
+    std::array<char, 960> first_bytes;
+    std::pmr::monotonic_buffer_resource resource{first_bytes.data(), first_bytes.size(),
+                                                 std::pmr::new_delete_resource()};
+  };
+
   template <typename Predicate>
   state::ShardList list_shards(Predicate is_included) const;
-  Entry* find_entry(const program::ReadRequest& request);
+  Entry* find_entry(const program::ReadRequest& request, std::uint32_t hash);
+  Entry& add_entry(const program::ReadRequest& request, std::uint32_t hash, site::LockMode lock);
+  void index_entry(std::uint32_t index);
+  ByteView copy_bytes(ByteView bytes);
 
-  std::vector<std::unique_ptr<Entry>> entries_;
-  /// By hash of the request; built only for a large set.
-  std::unordered_multimap<std::size_t, Entry*> index_;
+  std::vector<Entry> entries_;
+  std::unique_ptr<Storage> storage_;
+  /// Only for a large set: a table with linear probing, of 0 or one more than an entry's index.
+  std::vector<std::uint32_t> slots_;
   /// Of the keys and rows.
   std::size_t byte_count_ = 0;
+  std::uint32_t pending_count_ = 0;
   bool can_lock_ = true;
+  bool has_locks_ = false;
   bool has_optional_entry_ = false;
 };
 
@@ -100,7 +121,7 @@ class AttemptReadSource final : public program::ReadSource {
         snapshot_(snapshot),
         locks_all_reads_(locks_all_reads) {}
 
-  const std::vector<program::StoredRow>* read_rows(const program::ReadRequest& request) override;
+  std::optional<program::StoredRows> read_rows(const program::ReadRequest& request) override;
   /// Completes a new `entry` if it is such a read, and no writer makes it wait.
   void read_local_rows(ReadSet::Entry& entry);
   /// read_rows() then calls Entry::raise_snapshot_age() for `execution`.
@@ -122,6 +143,8 @@ class AttemptReadSource final : public program::ReadSource {
   Timestamp snapshot_;
   bool locks_all_reads_;
   program::ExecutionContext* execution_ = nullptr;
+  /// Reused by the run's reads of the home site, until one of them is incomplete.
+  std::optional<participant::RangeRead> local_read_;
   std::size_t range_cost_ = 0;
   bool has_withheld_rows_ = false;
   Timestamp newest_unlogged_sample_{};

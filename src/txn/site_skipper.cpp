@@ -123,7 +123,7 @@ bool SiteSkipper::check_shards(Transaction& transaction) {
         {Reason::kSiteUnreachable, fmt::format("site {} did not answer", *used_shard)});
     return false;
   }
-  if (transaction.stage == Stage::kReading && run.reads.list_pending_shards().empty()) {
+  if (transaction.stage == Stage::kReading && !run.reads.has_pending_entry()) {
     coordinator_.get_admission().enqueue_transaction(transaction);
     return false;
   }

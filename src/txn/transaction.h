@@ -131,8 +131,9 @@ struct Run {
 
   /// Sets `completion.output`.
   void encode_output(ByteWriter& scratch) { encode_output(effects.readings, scratch); }
-  void encode_output(const std::vector<ReadingUse>& readings, ByteWriter& scratch) {
-    encode_temporary(readings, scratch);
+  void encode_output(const program::UsedReadings& readings, ByteWriter& scratch) {
+    scratch.clear();
+    readings.encode(scratch);
     encode_to(scratch, result);
     completion.output = scratch.get_view();
   }

@@ -92,7 +92,7 @@ TEST_F(LargeReadTest, KeyIsReadAfterARangeThatFillsTheReply) {
 TEST_F(LargeReadTest, AllStepsReadOneSnapshot) {
   slow_site();
   const Submission query = submit_sql(1, "SELECT sum(kwh) FROM meter", {2s, 0});
-  run_until_sent<site::Read>(1);
+  run_until_sent<site::ReadBatch<site::Read>>(1);
   run_for(kRoundTrip);
   call_critical("set_meters", {0, kLastId, 5});
   ASSERT_FALSE(query.answer->value);
@@ -101,7 +101,7 @@ TEST_F(LargeReadTest, AllStepsReadOneSnapshot) {
 
 TEST_F(LargeReadTest, ValidationFindsAChangeInItsLastStep) {
   const Submission call = submit_call(1, "store_total", {}, {2s, 0});
-  run_until_sent<site::ReadReply>(0);
+  run_until_sent<site::ReadBatch<site::ReadReply>>(0);
   call_critical("set_meters", {kLastId, kLastId, 5});
   const Decision decision = wait_for_answer(call);
   EXPECT_THAT(decision, is_committed());
@@ -170,7 +170,7 @@ class PagedReadTest : public LargeReadTest {
 
   void run_until_pages_are_sent(int page_count) {
     for (int index = 0; index < page_count; ++index) {
-      run_until_sent<site::ReadReply>(0);
+      run_until_sent<site::ReadBatch<site::ReadReply>>(0);
     }
   }
 };

@@ -109,7 +109,7 @@ TEST_F(SensorRetirementTest, DeleteByAgeSparesASensorThatReturnsBeforeItCommits)
   run_for(kReleaseTime);
   const Submission retirement =
       submit_sql(3, "DELETE FROM flow WHERE site = 0 AND sampled_at < now() - interval '1s'");
-  run_until_sent<site::ReadReply>(0);
+  run_until_sent<site::ReadBatch<site::ReadReply>>(0);
   publish_flow(0, 101, 200);
   EXPECT_EQ(wait_for_answer(retirement).result.affected_row_count, 1);
   EXPECT_EQ(query_rows(0, kSum), std::vector<Row>{{200.0}});

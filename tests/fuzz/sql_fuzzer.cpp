@@ -21,19 +21,19 @@ constexpr std::string_view kSchema = R"(
 struct SmallSource : ReadSource {
   const Catalog* catalog = nullptr;
   int delayed_site = 0;
-  std::vector<std::unique_ptr<std::vector<StoredRow>>> answers;
+  std::vector<std::unique_ptr<StoredRowBuffer>> answers;
 
-  const std::vector<StoredRow>* read_rows(const ReadRequest& request) override {
-    auto& rows = *answers.emplace_back(std::make_unique<std::vector<StoredRow>>());
+  std::optional<StoredRows> read_rows(const ReadRequest& request) override {
+    auto& rows = *answers.emplace_back(std::make_unique<StoredRowBuffer>());
     for (int id = 0; id < 3; ++id) {
       for (const auto& [name, row] : {std::pair("t", Row{request.site, id, id, "s"}),
                                       std::pair("r", Row{request.site, id, 1.5, WallTime()})}) {
         if (request.range.contains(make_row_key(*catalog->find_table(name), row))) {
-          rows.push_back({encode_bytes(row)});
+          rows.add_row({encode_bytes(row)});
         }
       }
     }
-    return request.site == delayed_site ? nullptr : &rows;
+    return request.site == delayed_site ? std::nullopt : std::optional(rows.get_rows());
   }
 };
 

@@ -89,9 +89,9 @@ TEST_F(RulesTest, ReadingFiresCheckThatTriggersAction) {
       database.run_transaction("CALL check_line($1, $2, $3)", check.invocation.arguments);
   EXPECT_EQ(checked.round_count, 1);
   ASSERT_EQ(checked.effects.readings.size(), 2);
-  EXPECT_EQ(checked.effects.readings[0].key, (Row{0, 7}));
-  EXPECT_EQ(checked.effects.readings[0].expires_at, kTestTime + 400ms);
-  EXPECT_EQ(checked.effects.readings[0].version, Timestamp{7});
+  EXPECT_EQ(checked.effects.readings.decode_all()[0].key, (Row{0, 7}));
+  EXPECT_EQ(checked.effects.readings.decode_all()[0].expires_at, kTestTime + 400ms);
+  EXPECT_EQ(checked.effects.readings.decode_all()[0].version, Timestamp{7});
   ASSERT_EQ(checked.effects.triggers.size(), 1);
   EXPECT_EQ(checked.effects.triggers[0].criticality, 8);
 

@@ -10,9 +10,9 @@ namespace firmdb::sql {
 
 class CountingSource : public program::ReadSource {
  public:
-  const std::vector<program::StoredRow>* read_rows(const program::ReadRequest&) override {
+  std::optional<program::StoredRows> read_rows(const program::ReadRequest&) override {
     ++read_count;
-    return nullptr;
+    return std::nullopt;
   }
 
   int read_count = 0;

@@ -14,28 +14,33 @@ namespace {
 using program::AssignmentKind;
 using program::ExecutionStatus;
 using program::ReadRequest;
-using program::StoredRow;
+using program::StoredRowBuffer;
+using program::StoredRows;
 using program::WriteKind;
 
 /// Answers a request only in the run after the one that first made it.
 class DelayedSource : public program::ReadSource {
  public:
-  DelayedSource(const TestDatabase& database, std::vector<ReadRequest>& requests)
-      : database_(database), requests_(requests) {}
+  DelayedSource(const TestDatabase& database, Transaction& transaction)
+      : database_(database), requests_(transaction.reads), keys_(transaction.read_keys) {}
 
-  const std::vector<StoredRow>* read_rows(const ReadRequest& request) override {
+  std::optional<StoredRows> read_rows(const ReadRequest& request) override {
     const auto [entry, is_new] = answers_.try_emplace(encode_bytes(request));
     if (is_new) {
-      requests_.push_back(request);
+      keys_.push_back(
+          std::make_shared<program::KeyRange>(program::KeyRange::copy_view(request.range)));
+      requests_.emplace_back(request).range = *keys_.back();
     }
-    return entry->second ? &*entry->second : nullptr;
+    return entry->second ? std::optional(entry->second->get_rows()) : std::nullopt;
   }
 
-  void release_rows(const ReadRequest& request) override { released_.push_back(request); }
+  void release_rows(const ReadRequest& request) override {
+    released_.push_back(encode_bytes(request));
+  }
 
   void answer_requests() {
-    for (const ReadRequest& request : std::exchange(released_, {})) {
-      answers_.erase(encode_bytes(request));
+    for (const Bytes& request : std::exchange(released_, {})) {
+      answers_.erase(request);
     }
     for (; answered_count_ < requests_.size(); ++answered_count_) {
       answers_[encode_bytes(requests_[answered_count_])] = find_rows(requests_[answered_count_]);
@@ -43,19 +48,19 @@ class DelayedSource : public program::ReadSource {
   }
 
  private:
-  [[nodiscard]] std::vector<StoredRow> find_rows(const ReadRequest& request) const {
-    std::vector<StoredRow> answer;
-    for (auto entry = database_.rows.lower_bound({request.site, request.range.begin});
+  [[nodiscard]] StoredRowBuffer find_rows(const ReadRequest& request) const {
+    StoredRowBuffer answer;
+    for (auto entry = database_.rows.lower_bound({request.site, program::Key(request.range.begin)});
          entry != database_.rows.end() && entry->first.first == request.site &&
          request.range.contains(entry->first.second) &&
-         (request.row_limit == 0 || answer.size() < request.row_limit);
+         (request.row_limit == 0 || answer.get_rows().row_count < request.row_limit);
          ++entry) {
       if (database_.context.get_shard_map().find_owner(request.site, entry->first.second) !=
           request.get_shard()) {
         continue;
       }
-      if (answer.size() == database_.max_range_rows) {
-        answer.push_back({entry->first.second, program::kTruncationVersion});
+      if (answer.get_rows().row_count == database_.max_range_rows) {
+        answer.set_next_key(entry->first.second);
         break;
       }
       Row row = entry->second;
@@ -64,16 +69,17 @@ class DelayedSource : public program::ReadSource {
           row[index] = Null{};
         }
       }
-      answer.push_back({encode_bytes(row), Timestamp{7}});
+      answer.add_row({encode_bytes(row), Timestamp{7}});
     }
     return answer;
   }
 
   const TestDatabase& database_;
   std::vector<ReadRequest>& requests_;
+  std::vector<std::shared_ptr<const program::KeyRange>>& keys_;
   std::size_t answered_count_ = 0;
-  std::vector<ReadRequest> released_;
-  std::map<Bytes, std::optional<std::vector<StoredRow>>> answers_;
+  std::vector<Bytes> released_;
+  std::map<Bytes, std::optional<StoredRowBuffer>> answers_;
 };
 
 /// Returns nullopt if a row is missing or a cell is NULL.
@@ -176,7 +182,7 @@ Transaction TestDatabase::run_statement(std::string_view statement, const Row& a
   program::PagedScans paged_scans;
   program::ExecutionContext paging_context = context;
   paging_context.paged_scans = &paged_scans;
-  for (DelayedSource source(*this, transaction.reads);; ++transaction.round_count) {
+  for (DelayedSource source(*this, transaction);; ++transaction.round_count) {
     transaction.effects = effects;
     transaction.outcome =
         execute_program(*programs_.back(), arguments, paging_context, source, transaction.effects);

@@ -20,6 +20,8 @@ struct Transaction {
   program::ExecutionResult outcome;
   program::Effects effects;
   std::vector<program::ReadRequest> reads;
+  /// `reads` point into them.
+  std::vector<std::shared_ptr<const program::KeyRange>> read_keys;
   /// Number of parallel rounds in which `reads` were requested.
   int round_count = 0;
   /// A site could not confirm an assumption, so the transaction ran again without intents.

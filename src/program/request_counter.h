@@ -1,0 +1,60 @@
+// Counts the distinct read requests of a run. It compares none of them until they could exceed a
+// limit, which those of most runs never do.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "program/operations.h"
+
+namespace firmdb::program {
+
+/// It differs between processes.
+std::size_t hash_request(const ReadRequest& request);
+
+/// A collision of hashes only makes it miss one request.
+class RequestCounter {
+ public:
+  /// The counts include repeated requests only while they are at most these.
+  RequestCounter(std::size_t max_count, std::size_t max_bytes)
+      : max_count_(max_count), max_bytes_(max_bytes) {}
+
+  /// Returns false if `request` is new and would exceed a limit. It then does not count.
+  bool try_add_request(const ReadRequest& request) {
+    const Item item{hash_request(request),
+                    kOverheadBytes + request.range.begin.size() + request.range.end.size()};
+    if (!is_exact_ && has_capacity(unchecked_items_.size(), item)) [[likely]] {
+      unchecked_items_.push_back(item);
+      byte_count_ += item.byte_count;
+      return true;
+    }
+    return try_add_distinct_item(item);
+  }
+  /// After a failure of try_add_request(): whether `max_count` was the cause.
+  [[nodiscard]] bool has_max_count() const { return hashes_.size() == max_count_; }
+  /// If false, the last request may have been a repeated one.
+  [[nodiscard]] bool is_exact() const { return is_exact_; }
+
+ private:
+  struct Item {
+    std::size_t hash = 0;
+    std::size_t byte_count = 0;
+  };
+
+  /// Upper bound on the encoding of a request without its keys.
+  static constexpr std::size_t kOverheadBytes = 16;
+
+  [[nodiscard]] bool has_capacity(std::size_t count, const Item& item) const {
+    return count < max_count_ && item.byte_count <= max_bytes_ - byte_count_;
+  }
+
+  bool try_add_distinct_item(const Item& item);
+
+  std::size_t max_count_;
+  std::size_t max_bytes_;
+  std::size_t byte_count_ = 0;
+  bool is_exact_ = false;
+  absl::InlinedVector<Item, 32> unchecked_items_;
+  absl::flat_hash_set<std::size_t> hashes_;
+};
+
+}  // namespace firmdb::program
