@@ -17,6 +17,7 @@ namespace firmdb::program {
 
 struct Code;
 struct RetryShape;
+struct ReadTemplate;
 struct RuleCode;
 class RuleIndex;
 class RuleSet;
@@ -38,6 +39,8 @@ struct Program {
   bool can_write = false;
   /// Null if every run needs the interpreter: write_template.h.
   std::shared_ptr<const WriteTemplate> write_template;
+  /// Null if a run must find its reads: read_template.h.
+  std::shared_ptr<const ReadTemplate> read_template;
   /// The approximate memory of a statement's code; 0 for a procedure.
   std::size_t compiled_bytes = 0;
 };

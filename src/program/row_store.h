@@ -44,6 +44,8 @@ class RowStore {
   bool read_rows(const Table& table, const ReadRequest& request, ColumnMask columns, RowList& rows,
                  ByteView* next_key = nullptr);
 
+  /// Makes the requests of read_rows(), and ignores their rows.
+  void request_shard_rows(const Table& table, const ReadRequest& request);
   /// ReadSource::release_rows() for a `request` of read_rows().
   void release_rows(const Table& table, const ReadRequest& request);
 

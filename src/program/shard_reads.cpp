@@ -77,6 +77,15 @@ bool RowStore::merge_shard_rows(const Table& table, const ReadRequest& request, 
   return true;
 }
 
+void RowStore::request_shard_rows(const Table& table, const ReadRequest& request) {
+  if (const unsigned shard_count = get_shard_count(request.site); shard_count == 1) {
+    request_rows(request);
+  } else {
+    visit_shard_requests(table, request, shard_count,
+                         [&](const ReadRequest& part) { request_rows(part); });
+  }
+}
+
 void RowStore::release_rows(const Table& table, const ReadRequest& request) {
   visit_shard_requests(table, request, get_shard_count(request.site),
                        [&](const ReadRequest& part) { source_.release_rows(part); });

@@ -2,11 +2,13 @@
 // it must not depend on the process, as absl::Hash does.
 #pragma once
 
+#include <xxhash.h>
+
 #include "base/codec.h"
 
 namespace firmdb::site {
 
-inline std::uint64_t hash_bytes(ByteView bytes) { return std::hash<ByteView>()(bytes); }
+inline std::uint64_t hash_bytes(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 /// Returns another key for each `value`.
 inline std::uint64_t extend_key(std::uint64_t key, std::uint64_t value) {

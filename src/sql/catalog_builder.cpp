@@ -1,5 +1,6 @@
 #include "sql/catalog_builder.h"
 
+#include "program/read_template.h"
 #include "program/rule_set.h"
 #include "program/table_ranks.h"
 #include "program/write_template.h"
@@ -177,6 +178,7 @@ class CatalogBuilder {
     propagate_effects();
     for (const auto& procedure : catalog_.procedures) {
       procedure->write_template = compile_write_template(*procedure);
+      procedure->read_template = compile_read_template(*procedure);
     }
     catalog_.procedure_tables = catalog_.tables;
   }

@@ -1,5 +1,6 @@
 #include "program/evaluator.h"
 #include "program/interpreter.h"
+#include "program/read_template.h"
 #include "program/write_template.h"
 #include "sql/call_compiler.h"
 #include "sql/compiler.h"
@@ -100,6 +101,7 @@ std::shared_ptr<const Program> build_program(const program::Catalog& catalog, st
     inherit_effects(*compiled, *callee);
   }
   compiled->write_template = compile_write_template(*compiled);
+  compiled->read_template = compile_read_template(*compiled);
   return compiled;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "program/read_template.h"
 #include "program/retry_shape.h"
 #include "program/write_template.h"
 #include "txn/coordinator.h"
@@ -193,6 +194,21 @@ program::ExecutionContext Execution::make_execution_context(const Transaction& t
   return execution;
 }
 
+bool Execution::try_request_by_template(const Transaction& transaction,
+                                        const program::ExecutionContext& execution,
+                                        AttemptReadSource& source) {
+  const program::Program& code = *transaction.program;
+  if (code.read_template == nullptr || is_local_program_[code.id % is_local_program_.size()]) {
+    return false;
+  }
+  std::size_t step_count = 0;
+  const bool has_pending_reads =
+      run_read_template(code, transaction.info.arguments, execution, source, step_count);
+  context_.node.charge_steps(step_count);
+  source.begin_run();
+  return has_pending_reads && step_count <= kMaxInlineSteps;
+}
+
 std::optional<program::ExecutionResult> Execution::execute_step(Transaction& transaction) {
   Run& run = *transaction.attempt.run;
   if (const auto finished = std::move(run.background_result)) {
@@ -209,12 +225,20 @@ std::optional<program::ExecutionResult> Execution::execute_step(Transaction& tra
   source.track_snapshot_age(execution);
   // Only a finished run may change the effects of the earlier statements.
   program::Effects effects = transaction.is_interactive() ? run.effects : program::Effects();
+  const bool is_first_call_run =
+      run.reads.empty() && transaction.program != nullptr && !transaction.is_interactive();
   program::ExecutionResult result =
-      transaction.program != nullptr
+      is_first_call_run && try_request_by_template(transaction, execution, source)
+          ? program::ExecutionResult{ExecutionStatus::kNeedsRows}
+      : transaction.program != nullptr
           ? execute_program(*transaction.program, transaction.info.arguments, execution, source,
                             effects)
           : execute_deferred(execution, source, effects);
   context_.node.charge_steps(result.step_count);
+  if (is_first_call_run) {
+    is_local_program_[transaction.program->id % is_local_program_.size()] =
+        result.status != ExecutionStatus::kNeedsRows;
+  }
   if (transaction.client) {
     source.protect_samples(run.barrier);
   }

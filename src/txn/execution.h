@@ -3,6 +3,7 @@
 // it.
 #pragma once
 
+#include <bitset>
 #include <set>
 
 #include "txn/admission.h"
@@ -78,6 +79,10 @@ class Execution {
   void run_interpreter(Transaction& transaction);
   /// Returns nullopt if the run is too long for this thread.
   std::optional<program::ExecutionResult> execute_step(Transaction& transaction);
+  /// Returns true if the attempt must wait for rows that its read template has requested.
+  bool try_request_by_template(const Transaction& transaction,
+                               const program::ExecutionContext& execution,
+                               AttemptReadSource& source);
   bool charge_reads(Transaction& transaction);
   void request_rows(Transaction& transaction, bool is_first_round);
   void handle_reply(ShardId sender, const site::ReadReply& reply);
@@ -146,6 +151,9 @@ class Execution {
   SiteSkipper skipper_;
   ReadBudget read_budget_;
   std::uint64_t reader_count_ = 0;
+  /// By Program::id, with collisions: its last call found all rows here. A read template would only
+  /// add to the one run of such a call.
+  std::bitset<1024> is_local_program_;
   program::WriteSet writes_;
   /// A transaction's memory may have been freed or reused when these two refer to it. Its
   /// `needs_timer` and `timer_at` tell.

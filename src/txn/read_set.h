@@ -124,6 +124,8 @@ class AttemptReadSource final : public program::ReadSource {
   std::optional<program::StoredRows> read_rows(const program::ReadRequest& request) override;
   /// Completes a new `entry` if it is such a read, and no writer makes it wait.
   void read_local_rows(ReadSet::Entry& entry);
+  /// Lets it serve another run.
+  void begin_run() { range_cost_ = 0; }
   /// read_rows() then calls Entry::raise_snapshot_age() for `execution`.
   void track_snapshot_age(program::ExecutionContext& execution) { execution_ = &execution; }
   /// Makes `barrier` wait until the samples that were read are logged.

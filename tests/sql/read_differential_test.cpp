@@ -1,4 +1,5 @@
-// Compares the paths for rows that a query names by their keys with the general scan and join.
+// Compares read templates, and the paths for rows that a query names by their keys, with the
+// interpreter's general scan and join.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -7,6 +8,7 @@
 
 #include "base/codec.h"
 #include "program/code.h"
+#include "program/read_template.h"
 #include "tests/sql/grammar.h"
 #include "tests/sql/test_database.h"
 
@@ -112,8 +114,15 @@ std::string describe_run(const Transaction& transaction) {
                      transaction.outcome.awaited_reading.has_value(), fmt::join(items, " "));
 }
 
-TEST(NamedRowsDifferentialTest, MatchesTheGeneralPath) {
-  static constexpr std::array<ShardIndex, 3> kShardCounts{1, 3, 2};
+constexpr std::array<ShardIndex, 3> kShardCounts{1, 3, 2};
+
+std::string make_procedure(std::string_view body) {
+  return fmt::format(
+      "CREATE PROCEDURE p(a int, b int, INOUT log text) AS $$ DECLARE v int := 1; BEGIN {} END $$",
+      body);
+}
+
+TEST(ReadDifferentialTest, NamedRowsMatchTheGeneralPath) {
   const TestDatabase empty_database(kSchema);
   std::mt19937 random(1);
   std::size_t scan_count = 0;
@@ -121,10 +130,7 @@ TEST(NamedRowsDifferentialTest, MatchesTheGeneralPath) {
   for (int round = 0; round < 600; ++round) {
     const std::string body = expand_text(kGrammar, "@t @t @t", random);
     SCOPED_TRACE(body);
-    const std::string script = fmt::format(
-        "CREATE PROCEDURE p(a int, b int, INOUT log text) AS $$ DECLARE v int := 1; BEGIN {} "
-        "END $$",
-        body);
+    const std::string script = make_procedure(body);
     TestDatabase named = empty_database;
     TestDatabase general = empty_database;
     ASSERT_EQ(named.apply_script(script).message, "");
@@ -147,6 +153,64 @@ TEST(NamedRowsDifferentialTest, MatchesTheGeneralPath) {
   EXPECT_GT(counts_by_reason[Reason::kNone], 500);
   EXPECT_GT(counts_by_reason[Reason::kStaleReading], 300);
   EXPECT_GT(counts_by_reason[Reason::kDataError], 30);
+}
+
+struct PendingSource : program::ReadSource {
+  std::optional<program::StoredRows> read_rows(const program::ReadRequest& request) override {
+    requests.insert(encode_bytes(request));
+    return std::nullopt;
+  }
+
+  std::set<Bytes> requests;
+};
+
+TEST(ReadDifferentialTest, TemplateRequestsAllRowsOfTheInterpreter) {
+  Grammar grammar = kGrammar;
+  grammar['s'] = {"0", "1", "2", "a % 3", "b % 3"};
+  grammar['k'] = {"0", "1", "2", "a", "b", "a + 1", "a", "b", "a", "b", "v", "NULL::int", "6 / a"};
+  grammar['c'] = {"a > 1", "b = 2", "a = b", "a < 3", "v > 10", "FOUND"};
+  grammar['q'] = {"SELECT mw INTO v FROM flow WHERE @w@f;",
+                  "SELECT sum(mw) INTO v FROM flow WHERE site = @s AND line BETWEEN @k AND 3@f;",
+                  "SELECT max(line) INTO v FROM plan WHERE site <= @s AND id IN (@k, @k);",
+                  "PERFORM 1 FROM label WHERE site = @s AND tag = 'a' AND is_reachable(site);"};
+  grammar['t'] = {"@q",
+                  "@q",
+                  "@q",
+                  "a := b + 1; @q",
+                  "b := v; @q",
+                  "SELECT 1 INTO a; @q",
+                  "IF @c THEN @q ELSIF @c THEN b := 0; @q ELSE @q END IF;",
+                  "IF @c THEN RAISE EXCEPTION 'no'; END IF; @q",
+                  "IF @c THEN RETURN; END IF;",
+                  "BEGIN @q END;",
+                  "FOR i IN 1..2 LOOP a := a + 1; END LOOP;"};
+  const TestDatabase empty_database(kSchema);
+  std::mt19937 random(1);
+  int compared_count = 0;
+  for (int round = 0; round < 800; ++round) {
+    const std::string body = expand_text(grammar, "@t @t @t", random);
+    SCOPED_TRACE(body);
+    TestDatabase database = empty_database;
+    ASSERT_EQ(database.apply_script(make_procedure(body)).message, "");
+    const program::Program& procedure = *database.catalog->find_procedure("p");
+    database.context.shard_counts = std::span(kShardCounts).first(round % 2 * kShardCounts.size());
+    for (int run = 0; run < 4 && procedure.read_template; ++run) {
+      fill_tables(database, random, false);
+      const Row arguments{std::int64_t(random() % 4), std::int64_t(random() % 4), ""};
+      const Transaction expected = database.run_statement("CALL p($1, $2, $3)", arguments);
+      PendingSource first_run;
+      program::Effects effects;
+      execute_program(procedure, arguments, database.context, first_run, effects);
+      PendingSource source;
+      std::size_t step_count = 0;
+      ASSERT_EQ(run_read_template(procedure, arguments, database.context, source, step_count),
+                !first_run.requests.empty());
+      ASSERT_EQ(source.requests, first_run.requests);
+      ASSERT_LE(expected.round_count, 1);
+      compared_count += source.requests.empty() ? 0 : 1;
+    }
+  }
+  EXPECT_GT(compared_count, 400);
 }
 
 }  // namespace
