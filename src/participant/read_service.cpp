@@ -501,6 +501,10 @@ void ReadService::handle_validate(const std::shared_ptr<PendingValidation>& pend
       conflicts_.release_attempt(*request.reader);
     }
   }
+  if (request.reads.empty() && !request.needs_bounds && !request.lock_check) {
+    // It only announces the timestamp, and home awaits no reply.
+    return;
+  }
   if (const auto active = active_validations_.find_request(
           {request.header.id, request.timestamp, request.first_read})) {
     active->request.should_preempt |= request.should_preempt;

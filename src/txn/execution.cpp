@@ -206,7 +206,7 @@ bool Execution::try_request_by_template(const Transaction& transaction,
       run_read_template(code, transaction.info.arguments, execution, source, step_count);
   context_.node.charge_steps(step_count);
   source.begin_run();
-  return has_pending_reads && step_count <= kMaxInlineSteps;
+  return has_pending_reads;
 }
 
 std::optional<program::ExecutionResult> Execution::execute_step(Transaction& transaction) {

@@ -10,12 +10,23 @@ using namespace std::chrono_literals;
 /// A validation that takes longer is sent again, and then preempts less critical attempts. Later
 /// intervals grow, and the second resend breaks a deadlock.
 constexpr Duration kValidationResendInterval = 20ms;
+/// A validation at home alone rarely takes longer. If it does, it may be waiting for an attempt
+/// that waits until the other participants learn its timestamp.
+constexpr Duration kAnnouncementDelay = 1ms;
 /// The queueing that a round of votes or validations may take before it is overdue.
 constexpr Duration kRoundMargin = 10ms;
 
 /// Requires an executed attempt. Returns when its votes or its validation were requested.
 WallTime get_round_start(const Timeline& timeline) {
   return timeline.started_at + std::max(timeline.executed, timeline.voted);
+}
+
+/// Whether the other shards in `run.validating_shards` would only learn the timestamp.
+bool awaits_only_shard(const Run& run, ShardId home) {
+  return run.validating_shards.size() > 1 && !run.reads.has_locks() &&
+         std::ranges::all_of(run.validating_shards, [&](const ValidatingShard& shard) {
+           return shard.shard == home || !shard.is_reply_pending;
+         });
 }
 
 }  // namespace
@@ -62,6 +73,7 @@ void Execution::send_requests(Transaction& transaction, std::optional<ShardId> o
   if (!is_resend) {
     coordinator_.discard_predicted_children(transaction);
   }
+  bool is_local_validation = false;
   if (transaction.stage == Stage::kReading) {
     const Run& run = *attempt.run;
     for (const ShardId shard : run.reads.list_pending_shards()) {
@@ -92,11 +104,15 @@ void Execution::send_requests(Transaction& transaction, std::optional<ShardId> o
                             header.criticality, header.deadline);
     }
   } else if (transaction.stage == Stage::kValidating) {
-    send_validations(transaction, only_shard, is_resend);
+    is_local_validation = !is_resend && awaits_only_shard(*attempt.run, context_.get_shard());
+    send_validations(transaction, is_local_validation ? context_.get_shard() : only_shard,
+                     is_resend);
   }
   if (!only_shard) {
     Duration interval = kResendInterval;
-    if (transaction.stage == Stage::kValidating) {
+    if (is_local_validation) {
+      interval = kAnnouncementDelay;
+    } else if (transaction.stage == Stage::kValidating) {
       const Duration elapsed =
           is_resend ? get_time() - get_round_start(transaction.timeline) : Duration();
       interval = std::clamp(2 * elapsed, kValidationResendInterval, kResendInterval);

@@ -199,7 +199,7 @@ state::ShardList ReadSet::list_pending_shards() const {
 
 state::ShardList ReadSet::list_shards_to_validate(Timestamp timestamp) const {
   return list_shards([&](const Entry& entry) {
-    return entry.read_at != timestamp && !entry.is_cancelled &&
+    return entry.read_at.value_or(timestamp) != timestamp &&
            !participant::is_system_key(entry.request.range.begin);
   });
 }

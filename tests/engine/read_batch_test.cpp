@@ -11,7 +11,26 @@ class ReadBatchTest : public EngineTest {
   ReadBatchTest() {
     define(R"(CREATE PROCEDURE sum_line(p integer, OUT total float8) LANGUAGE plpgsql AS $$ BEGIN
                 SELECT sum(mw) INTO total FROM flow WHERE site IN (0, 1) AND line = p;
+              END $$;
+              CREATE PROCEDURE copy_load(source integer, target integer) LANGUAGE plpgsql AS $$
+              DECLARE kw bigint; BEGIN
+                SELECT load_kw * 2 INTO kw FROM feeder WHERE site = source AND id = 0;
+                IF kw > 0 THEN
+                  UPDATE feeder SET load_kw = kw WHERE site = target AND id = 0;
+                END IF;
               END $$)");
+  }
+
+  /// Counts the messages between sites of the types `Bodies` from now on.
+  template <typename... Bodies>
+  void count_batches() {
+    cluster.get_world().send_observer = [this](const Host&, ByteView message) {
+      if (static_cast<Channel>(message.front()) == Channel::kSite) {
+        const std::size_t type = get_site_message_type(message);
+        batch_count +=
+            ((type == boost::mp11::mp_find<site::Message, site::ReadBatch<Bodies>>::value) + ...);
+      }
+    };
   }
 
   /// Line `i` has the flow `i` at site 0, and 1000 at site 1 unless it is `missing_line`.
@@ -24,21 +43,14 @@ class ReadBatchTest : public EngineTest {
     }
     run_for(3 * kRoundTrip);
   }
+
+  int batch_count = 0;
 };
 
 TEST_F(ReadBatchTest, ChecksOfOnePollShareMessagesAndTakeOneRoundTrip) {
   constexpr int kMissingLine = 17;
   publish_lines(kMissingLine);
-  int message_count = 0;
-  cluster.get_world().send_observer = [&](const Host&, ByteView message) {
-    using Reads = site::ReadBatch<site::Read>;
-    using Replies = site::ReadBatch<site::ReadReply>;
-    if (static_cast<Channel>(message.front()) == Channel::kSite) {
-      const std::size_t type = get_site_message_type(message);
-      message_count += type == boost::mp11::mp_find<site::Message, Reads>::value ||
-                       type == boost::mp11::mp_find<site::Message, Replies>::value;
-    }
-  };
+  count_batches<site::Read, site::ReadReply>();
   std::vector<Submission> calls;
   calls.reserve(kCheckCount);
   for (int line = 0; line < kCheckCount; ++line) {
@@ -56,8 +68,7 @@ TEST_F(ReadBatchTest, ChecksOfOnePollShareMessagesAndTakeOneRoundTrip) {
                                                 testing::Field(&ReadingUse::key, Row{1, line})));
     }
   }
-  cluster.get_world().send_observer = nullptr;
-  EXPECT_LE(message_count, kCheckCount / 2);
+  EXPECT_LE(batch_count, kCheckCount / 2);
 }
 
 TEST_F(ReadBatchTest, ReadThatWaitsDelaysNoOtherOfItsBatch) {
@@ -74,6 +85,24 @@ TEST_F(ReadBatchTest, ReadThatWaitsDelaysNoOtherOfItsBatch) {
   EXPECT_FALSE(blocked.answer->value);
   commit_transaction(holder);
   EXPECT_THAT(wait_for_answer(blocked), is_committed());
+}
+
+TEST_F(ReadBatchTest, ValidationOfRowsAtHomeSendsNoMessage) {
+  count_batches<site::Validate, site::Validated>();
+  EXPECT_THAT(wait_for_answer(submit_call(0, "copy_load", {0, 3})), is_committed());
+  EXPECT_EQ(batch_count, 0);
+  // Site 1 gets a request and replies, and site 3 only learns the timestamp.
+  EXPECT_THAT(wait_for_answer(submit_call(0, "copy_load", {1, 3})), is_committed());
+  EXPECT_EQ(batch_count, 3);
+}
+
+TEST_F(ReadBatchTest, ValidationsAtHomeThatWaitForEachOtherAnnounceTheirTimestamps) {
+  const Submission first = submit_call(0, "copy_load", {0, 3}, {1s, kMaxCriticality});
+  const Submission second = submit_call(3, "copy_load", {3, 0}, {1s, kMaxCriticality});
+  EXPECT_THAT(wait_for_answer(first), is_committed());
+  EXPECT_THAT(wait_for_answer(second), is_committed());
+  EXPECT_LT(std::min(first.get_latency(), second.get_latency()), 3 * kRoundTrip + 3ms);
+  EXPECT_EQ(get_load(0, 0) + get_load(3, 0), 6 * kInitialLoad);
 }
 
 }  // namespace
