@@ -93,7 +93,7 @@ ShardSet find_range_shards(const Table& table, KeyRangeView range, unsigned shar
   if (first.empty()) {
     return list_all_shards(shard_count);
   }
-  const ByteView prefix(range.begin.data(), first.data() + first.size());
+  const ByteView prefix(range.begin.begin(), first.end());
   if (range.is_point() || range.end <= make_prefix_end(Key(prefix))) {
     return ShardSet().set(find_key_shard(table, prefix, shard_count));
   }

@@ -38,6 +38,7 @@ const Grammar kGrammar = {
      {"", "", "", " AND mw > 20", " AND is_fresh(sampled_at)", " AND line % 2 = 0",
       " AND 10 / mw > 0"}},
     {'j', {"JOIN", "LEFT JOIN"}},
+    {'l', {"@j label l ON l.site = p.far AND l.tag IN (p.tag, 'a') AND l.id = p.id"}},
     {'o',
      {"f.site = p.far AND f.line = p.line", "f.site = p.far AND f.line IN (p.line, p.id)",
       "f.site = p.far AND f.line = p.line AND is_fresh(f.sampled_at)",
@@ -49,8 +50,7 @@ const Grammar kGrammar = {
       "SELECT far + 1 INTO v FROM plan WHERE site = @s AND id = @k FOR UPDATE;",
       "SELECT n INTO v FROM label WHERE site = @s AND tag IN ('b', 'a') AND id = @k;",
       "SELECT sum(f.mw * p.id) INTO v FROM plan p @j flow f ON @o WHERE p.site = @s;",
-      "SELECT count(f.line) + sum(l.n) INTO v FROM plan p @j flow f ON @o @j label l "
-      "ON l.site = p.far AND l.tag IN (p.tag, 'a') AND l.id = p.id WHERE p.site = @s;",
+      "SELECT count(f.line) + sum(l.n) INTO v FROM plan p @j flow f ON @o @l WHERE p.site = @s;",
       "SELECT sum((SELECT mw FROM flow WHERE site = p.far AND line = p.line)) INTO v "
       "FROM plan p WHERE site = @s;"}},
     {'t',
