@@ -51,3 +51,40 @@ The short run of `three_centers.toml` went from 52% to 99.79% of the eligible to
 
 Not built: a successor that serves from its election, because the vote can prove that its whole log is committed. It would have to hold every abort until its first entry is committed, since the old leader's
 last entry can still win a later term. That saves 8 ms in one case and 3.5 in the other, so 3.5 ms in all.
+
+## What misses on separate machines
+
+The stage times of two `storm.toml` runs with a machine for each node, and each action's deadline, showed where its misses end. The aborted top-class actions of those runs had a median of 31 and 28 ms
+left, and up to 76 ms, while a proposal takes 16 ms to become an answer. So the reserve was still too large, although the simulator's is 15 ms under the same stalls.
+
+The reserve has up to five log writes at their "base" time. That was the least *mean* latency, or twice the mean of the last four syncs. A mean includes the thread's backlog, and one sync of 8 ms moved
+the control point by 15 ms. The simulator's syncs never vary. The base is now the least latency of the last 80 ms plus the least sync. It stays at the mean up to 2.5 ms, so a quiet machine reserves what it did. In
+`RecoveryTest`, 50 ms of slow syncs refused a deadline of 50 ms before, and no longer do. In the simulated `contended_hosts.toml` it gains nothing: 99.40% before and 99.34% after, with deadlines of 45 to 120 ms.
+
+**Wrong guess:** the least sync can replace the mean in the failover's reserve as it is. The mean had included the wait for a running sync, and the script with 8 ms syncs failed. The threshold is therefore 2 ms instead of 4.
+
+## A successor asks the witnesses
+
+A fifth to a third of the simulated misses under stalls followed an election, with deadlines of up to 110 ms. The successor revoked each inherited attempt in 14 ms, and then repeated it in 28. Most of them had been proposed and accepted, but the acceptance is
+copied to followers only near the deadline.
+
+| Option | Verdict |
+|---|---|
+| The successor collects the votes again, and proposes | The old leader aborts unproposed attempts without its log, and may have proposed another timestamp. Both need new rules. |
+| Copy every top-class acceptance to the followers | 5,000 more datagrams a second, for a rare event. |
+| **The successor asks for the acceptances, and revokes a round trip later** | Chosen. The reply is a copy of an earlier message, so the model already covers it. An unproposed attempt loses that round trip. |
+
+With 10 ms round trips, such a commit now follows the election by under 15 ms. In two short runs under stalls, the aborts after elections fell from 31 to 17 of 27,000 actions. The total, 99.37% before and 99.39% after, is within the noise.
+
+## Recoveries at 30 ms
+
+A participant asks for recovery about when home logs the commit. Home now tells the first witness, which waits as long as it would for a proposal at the control point, and forwards the commit without a ballot.
+
+| 2 s at the peak | Witness ballots | Messages between sites |
+|---|---|---|
+| Before | 10,265 | 677,000 |
+| Home tells the first witness | 3,675 | 644,000 |
+| Also no hedges for a request while home is heard (not kept) | 3,524 | 634,000 |
+| `storm.toml`, for comparison | 0 | 460,000 |
+
+The rest of the difference is mostly hedges. Near deadlines they spend their whole budget, so the hedges that one message saves go to the next. The requests themselves cannot be later: a distant participant must ask before home's message can reach it.

@@ -27,7 +27,7 @@ mtype = {
   watermark_replaces_earlier, unseen_block_stays_open, tombstone_for_closed_block,
   closed_witness_ignores_recovery, drop_inherited_slot, drop_not_logged, restart_on_revocation,
   client_answered_before_abort_record, no_client_tombstone, no_fence, horizon_falls,
-  tombstone_expires_before_horizon, early_child_is_proposed,
+  tombstone_expires_before_horizon, early_child_is_proposed, witness_forwards_proposal,
   /* Cases. */
   deposed_leader_aborts, accepted_fenced_and_silent, prepare_follows_abort, retry_races_attempt,
   parent_lost_after_child_started, decision_collected_while_paused,
@@ -66,7 +66,7 @@ mtype = {
 #define ATTEMPT_STEPS(a) \
   STEP(accept_commit, a) STEP(forget_at_home, a) STEP(send_unlogged_ballot, a) \
   STEP(finish_promise, a) STEP(request_recovery, a) STEP(start_ballot, a, W1, W2, 0, MAX_BALLOT) \
-  STEP(learn_at_home, a, COMMIT) STEP(await_abort, a) \
+  STEP(learn_at_home, a, COMMIT) STEP(await_abort, a) STEP(forward_commit, a) \
   STEP(learn_at_witness, a, COMMIT) STEP(learn_at_witness, a, ABORT) \
   WITNESS_STEPS(a, W1) WITNESS_STEPS(a, W2) PARTICIPANT_STEPS(a, 0)
 

@@ -107,3 +107,12 @@ inline learn_at_witness(a, value) {
         IS_UNDECIDED(a) && attempt[a].decider[HOME].promised == 0 &&
         attempt[a].sent.reports[W1] == 0 && HAS(attempt[a].sent.reports[W2], ACCEPTANCE(0, COMMIT)))
 }
+
+/* W1 forwards the commit that home reports, without a record or a ballot. */
+#define can_forward_commit(a) \
+  (attempt[a].sent.recover && \
+   (MUTATED(witness_forwards_proposal) -> HAS(attempt[a].sent.proposals, 0) \
+                                        : HAS(attempt[a].sent.home_decisions, COMMIT)))
+inline forward_commit(a) {
+  ADD(attempt[a].sent.witness_decisions, COMMIT)
+}

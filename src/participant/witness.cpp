@@ -58,6 +58,14 @@ void Witness::handle_ballot(ShardId sender, const site::BallotMessage& message) 
     accept_proposal(sender, message);
     return;
   }
+  if (sender == message.request.block.home && message.request.step == BallotStep::kLearn) {
+    if (message.request.input.is_chosen) {
+      adopt_commit(message.request);
+    } else {
+      answer_query(message.request);
+    }
+    return;
+  }
   state::BallotRecord record{message.request, sender};
   if (record.request.step == BallotStep::kLearn) {
     record.request.slots = observe_reply(sender, record.request);
@@ -158,14 +166,15 @@ void Witness::handle_recover(ShardId sender, const site::Recover& request) {
   for (const auto& group : list_states({header.id, request.slots})) {
     state::SlotGroups<Recovery>& recoveries = recoveries_[header.id];
     if ((group.slots & ~recoveries.get_slots()) != 0) {
-      recoveries.add_slots(
-          group.slots, start_recovery(request, group.value.accepted || group.value.promised > 0));
+      recoveries.add_slots(group.slots, start_recovery(request, group.value));
     }
     update_recoveries({header.id, group.slots}, [&](const BlockSlots& slots, Recovery& recovery) {
       if (std::ranges::count(recovery.requesters, sender) == 0) {
         recovery.requesters.push_back(sender);
       }
-      if (finish_recovery(slots, recovery, group.value)) {
+      if (recovery.commit_timestamp) {
+        forward_commit(slots, recovery);
+      } else if (finish_recovery(slots, recovery, group.value)) {
         return true;
       }
       if (recovery.partner && port_.node.now.monotonic >= recovery.next_ballot_at) {
@@ -176,30 +185,85 @@ void Witness::handle_recover(ShardId sender, const site::Recover& request) {
   }
 }
 
-Witness::Recovery Witness::start_recovery(const site::Recover& request, bool has_state) {
+Witness::Recovery Witness::make_recovery(const state::BlockId& block, WallTime deadline) {
+  const MonotonicTime expires_at = port_.node.now.monotonic + kRecoveryLifetime;
+  timers_.add_timer(expires_at, block);
+  return {.deadline = deadline, .expires_at = expires_at};
+}
+
+Witness::Recovery Witness::start_recovery(const site::Recover& request,
+                                          const DeciderState& decider) {
   const state::BlockHeader& header = request.header;
   const Instant now = port_.node.now;
-  Recovery recovery{.deadline = request.deadline, .expires_at = now.monotonic + kRecoveryLifetime};
-  timers_.add_timer(recovery.expires_at, header.id);
+  Recovery recovery = make_recovery(header.id, request.deadline);
   if (header.witnesses.front() != port_.get_shard()) {
     return recovery;
   }
   recovery.partner = header.witnesses.back();
+  const ShardId home = header.id.home;
+  if (decider.promised != state::kCommitBallot || !port_.router.has_heard_recently(home) ||
+      !port_.node.is_plausible_deadline(request.recovery_time)) {
+    return recovery;
+  }
   // A ballot now would reject a proposal that home sends at its control point. If none arrives, the
-  // outcome is abort, which the second witness announces a round trip sooner than a commit.
-  if (!has_state && port_.router.has_heard_recently(header.id.home) &&
-      port_.node.is_plausible_deadline(request.recovery_time)) {
-    recovery.is_awaiting_proposal = true;
-    recovery.next_ballot_at = now.monotonic + (port_.router.get_round_trip(header.id.home) / 2) +
-                              port_.node.options.max_clock_error + port_.log.get_latency() -
-                              std::max(now.wall - request.recovery_time, Duration());
+  // outcome is abort, which the second witness announces a round trip sooner than a commit. An
+  // earlier proposal can wait as long as that one would, and home usually decides meanwhile.
+  const Duration proposal_time =
+      decider.accepted ? (port_.router.get_min_round_trip(home) / 2) + port_.log.get_base_latency()
+                       : (port_.router.get_round_trip(home) / 2) + port_.log.get_latency() +
+                             port_.node.options.max_clock_error;
+  if (!decider.accepted || !port_.router.needs_relay(home, true)) {
+    recovery.is_awaiting_home = true;
+    recovery.next_ballot_at =
+        now.monotonic + proposal_time - std::max(now.wall - request.recovery_time, Duration());
     timers_.add_timer(recovery.next_ballot_at, header.id);
   }
   return recovery;
 }
 
+// This repeats a reply that went to an earlier leader of home.
+void Witness::answer_query(const state::BallotRequest& query) {
+  for (const auto& [slots, decider] : list_states({query.block, query.slots})) {
+    if (decider.accepted && decider.accepted->commit) {
+      const site::BallotMessage reply{
+          {query.block, slots, query.deadline, kMaxCriticality, BallotStep::kLearn, decider}};
+      port_.send_completion(query.block.home, reply, kMaxCriticality);
+    }
+  }
+}
+
+// Invariant: home reports only a commit that it has logged as chosen, so no record is needed here.
+void Witness::adopt_commit(const state::BallotRequest& outcome) {
+  const DeciderState& proof = outcome.input;
+  if (!proof.accepted || !proof.accepted->commit || outcome.slots == 0) {
+    return;
+  }
+  state::SlotGroups<Recovery>& recoveries = recoveries_[outcome.block];
+  if ((outcome.slots & ~recoveries.get_slots()) != 0) {
+    recoveries.add_slots(outcome.slots, make_recovery(outcome.block, outcome.deadline));
+  }
+  update_recoveries({outcome.block, outcome.slots},
+                    [&](const BlockSlots& slots, Recovery& recovery) {
+                      recovery = {.deadline = recovery.deadline,
+                                  .requesters = std::move(recovery.requesters),
+                                  .expires_at = recovery.expires_at,
+                                  .commit_timestamp = proof.get_commit_timestamp()};
+                      forward_commit(slots, recovery);
+                      return false;
+                    });
+}
+
+// The requests have usually crossed home's own message, so this one is not hedged.
+void Witness::forward_commit(const BlockSlots& slots, Recovery& recovery) {
+  for (const ShardId requester : std::exchange(recovery.requesters, {})) {
+    port_.send_completion(
+        requester,
+        site::Resolve{{slots.block, slots.slots, recovery.commit_timestamp}, recovery.deadline});
+  }
+}
+
 void Witness::run_ballot(const BlockSlots& slots, Recovery& recovery) {
-  recovery.is_awaiting_proposal = false;
+  recovery.is_awaiting_home = false;
   const Duration ballot_time =
       port_.router.get_round_trip(*recovery.partner) + (3 * port_.log.get_latency()) + 2ms;
   recovery.ballot_count = std::min(recovery.ballot_count + 1, kMaxBackoffFactor);
@@ -264,7 +328,7 @@ void Witness::resend_to_shard(ShardId shard) {
   }
   for (auto& [id, recoveries] : recoveries_) {
     for (auto& [slots, recovery] : recoveries.groups) {
-      if (recovery.partner == shard && !recovery.is_awaiting_proposal) {
+      if (recovery.partner == shard && !recovery.is_awaiting_home) {
         run_ballot({id, slots}, recovery);
       }
     }
@@ -330,7 +394,7 @@ void Witness::on_ballot_logged(const state::BallotRecord& record, SlotMask slots
     if (finish_recovery(group, recovery, decider)) {
       return true;
     }
-    if (recovery.is_awaiting_proposal) {
+    if (recovery.is_awaiting_home) {
       run_ballot(group, recovery);
     } else if (recovery.partner) {
       const bool has_started = request.step == BallotStep::kStart;
@@ -348,7 +412,7 @@ MonotonicTime Witness::poll() {
   const MonotonicTime now = port_.node.now.monotonic;
   timers_.run_due_timers(now, [&](const state::BlockId& id) {
     update_recoveries({id, state::kAllSlots}, [&](const BlockSlots& slots, Recovery& recovery) {
-      if (recovery.is_awaiting_proposal && recovery.next_ballot_at <= now) {
+      if (recovery.is_awaiting_home && recovery.next_ballot_at <= now) {
         run_ballot(slots, recovery);
       }
       if (recovery.deferred_revocation && recovery.reply_due_at <= now) {

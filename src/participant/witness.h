@@ -45,11 +45,13 @@ class Witness {
     /// The input of home's revocation, which waits for that reply.
     std::optional<state::DeciderState> deferred_revocation;
     MonotonicTime expires_at;
+    /// Set once home has reported the commit, which makes a ballot needless.
+    std::optional<Timestamp> commit_timestamp;
     unsigned ballot_count = 0;
     /// The promise of a new ballot is appended, but not yet logged.
     bool is_starting = false;
-    /// The first ballot waits for home's proposal, at most until `next_ballot_at`.
-    bool is_awaiting_proposal = false;
+    /// The first ballot waits for home's proposal or outcome, at most until `next_ballot_at`.
+    bool is_awaiting_home = false;
   };
 
   /// Calls `update(const BlockSlots&, Recovery&)` for the recoveries of `slots`, and ends those for
@@ -65,7 +67,12 @@ class Witness {
   /// Returns the slots of `revocation` that wait for the partner's reply to a ballot in flight.
   state::SlotMask defer_revocation(const state::BallotRequest& revocation);
   void append_step(const state::BallotRecord& record);
-  Recovery start_recovery(const site::Recover& request, bool has_state);
+  Recovery make_recovery(const state::BlockId& block, WallTime deadline);
+  Recovery start_recovery(const site::Recover& request, const state::DeciderState& decider);
+  void answer_query(const state::BallotRequest& query);
+  void adopt_commit(const state::BallotRequest& outcome);
+  /// Requires Recovery::commit_timestamp.
+  void forward_commit(const state::BlockSlots& slots, Recovery& recovery);
   void run_ballot(const state::BlockSlots& slots, Recovery& recovery);
   void send_ballot(const state::BlockSlots& slots, Recovery& recovery,
                    const state::DeciderState& decider);

@@ -23,6 +23,8 @@ constexpr std::size_t kMaxSpareBuffers = 4;
 /// this counts only if the disk has been as slow.
 constexpr Duration kMaxInitialLatency = 3ms;
 constexpr Duration kLatencyWindow = 100ms;
+/// A log write of a busy leader on a machine without stalls, whose idle log can be much faster.
+constexpr Duration kMinBusyLatency = 2500us;
 constexpr Duration kMaxEntryInterval = 2200us;
 /// The part of a log write's latency that is not the followers' sync: wake-ups and loop pacing.
 constexpr Duration kWriteOverhead = 600us;
@@ -261,12 +263,18 @@ void LogWriter::on_entry_applied() {
   const Duration interval = now - std::exchange(last_applied_at_, now) + 1us;
   const auto sample_count = std::clamp<std::uint64_t>(kLatencyWindow / interval, 4, 64);
   latency_ += (sample - latency_) / static_cast<int>(std::min(applied_count_, sample_count));
-  latency_history_.add_sample(latency_, now);
+  min_latency_.add_sample(now - entry.sealed_at, now);
+  min_write_time_.add_sample(log_.get_write_time(), now);
 }
 
 // Under any load, an entry can wait for a running sync before its own.
 Duration LogWriter::get_base_latency() const {
-  return std::min(latency_, std::max(latency_history_.get_base_delay(), 2 * log_.get_write_time()));
+  const Duration idle_latency = std::min(latency_, min_latency_.get_minimum());
+  return std::min(latency_, std::max(idle_latency + get_disk_time(), kMinBusyLatency));
+}
+
+Duration LogWriter::get_disk_time() const {
+  return std::min({latency_, log_.get_write_time(), min_write_time_.get_minimum()});
 }
 
 void LogWriter::refresh_latency() {

@@ -182,10 +182,10 @@ class LogWriter {
 
   /// Typical time from appending a record to applying it.
   [[nodiscard]] Duration get_latency() const { return latency_; }
-  /// The same without the queueing and the stalls of the last second.
+  /// The same without stalls and a backlog of the thread.
   [[nodiscard]] Duration get_base_latency() const;
-  /// The part of get_latency() that the disks take.
-  [[nodiscard]] Duration get_disk_time() const { return std::min(latency_, log_.get_write_time()); }
+  /// The part of get_base_latency() that one sync takes.
+  [[nodiscard]] Duration get_disk_time() const;
   /// Requests an entry if get_latency() has had no sample lately.
   void refresh_latency();
   [[nodiscard]] std::size_t get_unapplied_bytes() const { return unapplied_bytes_; }
@@ -247,7 +247,8 @@ class LogWriter {
   std::size_t unapplied_bytes_ = 0;
   std::uint64_t applied_count_ = 0;
   Duration latency_;
-  PathDelay latency_history_;
+  RecentMinimum min_latency_;
+  RecentMinimum min_write_time_;
   MonotonicTime last_sealed_at_;
   MonotonicTime last_applied_at_;
   /// Two queues, so that a result that needs no disk never waits behind one that does.

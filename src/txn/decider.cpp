@@ -83,7 +83,10 @@ void Decider::inherit_block(const state::HomeBlock& logged) {
     drop_slots(block, slots & unproposed_slots);
     port_.node.metrics.increment(site::Counter::kInheritedAttempts,
                                  std::popcount(slots & ~unproposed_slots));
-    revoke_slots(block, slots & ~unproposed_slots);
+    const SlotMask queried_slots = decider.promised == state::kCommitBallot
+                                       ? query_witnesses(block, slots & ~unproposed_slots)
+                                       : 0;
+    revoke_slots(block, slots & ~unproposed_slots & ~queried_slots);
   }
 }
 

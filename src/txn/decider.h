@@ -109,6 +109,9 @@ class Decider {
   void accept_commit(OpenBlock& block, SlotMask slots);
 
   // decider_revocation.cpp: the ballots above 0.
+  /// Asks the witnesses whether they have accepted inherited slots, and revokes those that remain
+  /// a round trip later. Returns the members of `slots` that have the time for that.
+  SlotMask query_witnesses(OpenBlock& block, SlotMask slots);
   void revoke_slots(OpenBlock& block, SlotMask slots);
   void start_revocations();
   void send_first_revocations(OpenBlock& block, SlotMask group, Revocation& revocation);
@@ -139,6 +142,9 @@ class Decider {
   void learn_outcome(OpenBlock& block, SlotMask slots, state::DeciderState proof, ShardId witness);
   void send_resolve(const OpenBlock& block, const Participant& participant, SlotMask slots,
                     std::optional<Timestamp> commit_timestamp, std::optional<Criticality> urgency);
+  /// Tells the first witness of a commit, if a participant asks it to recover before it learns
+  /// that.
+  void cancel_recovery(const OpenBlock& block, SlotMask slots, const state::DeciderState& decider);
   void resend_outcomes(const OpenBlock& block, const Participant& participant);
   void waive_abort_acknowledgements(OpenBlock& block, Participant& participant);
   void forget_if_settled(OpenBlock& block);

@@ -131,11 +131,33 @@ void Decider::on_slots_chosen(const BlockId& id, SlotMask slots,
     notify_aborts(block, slots);
     return;
   }
+  if (!is_late && !block.header.witnesses.empty()) {
+    cancel_recovery(block, slots, decider);
+  }
   port_.log.observe_timestamp(*commit_timestamp);
   for (const Slot slot : state::SlotRange(slots)) {
     if (const Transaction* owner = std::exchange(block.slots[slot].owner, nullptr)) {
       listener_.prefetch_owner(*owner);
     }
+  }
+}
+
+void Decider::cancel_recovery(const OpenBlock& block, SlotMask slots,
+                              const state::DeciderState& decider) {
+  Duration round_trip{};
+  for (const Participant& participant : block.participants) {
+    round_trip = std::max(round_trip, port_.router.get_round_trip(participant.shard));
+  }
+  // The outcome and the request each travel for half of that.
+  slots = state::select_slots(slots, [&](Slot slot) {
+    return block.slots[slot].deadline - block.slots[slot].recovery_lead < get_time() + round_trip;
+  });
+  if (slots != 0) {
+    const site::BallotMessage outcome{{block.header.id, slots, block.get_earliest_deadline(slots),
+                                       block.header.criticality, state::BallotStep::kLearn,
+                                       decider}};
+    port_.router.send_message(block.header.witnesses.front(), outcome,
+                              {kCompletionPriority, site::kCompletionLifetime, true});
   }
 }
 

@@ -20,6 +20,30 @@ void Decider::append_step(const OpenBlock& block, SlotMask slots, BallotStep ste
   port_.log.expedite_entry(deadline);
 }
 
+// A revocation and a new attempt would take two more round trips.
+SlotMask Decider::query_witnesses(OpenBlock& block, SlotMask slots) {
+  if (block.header.witnesses.empty()) {
+    return 0;
+  }
+  const Duration query_time = port_.router.get_round_trip(block.header.witnesses.back()) + 2ms;
+  const WallTime min_deadline = get_time() + query_time + estimate_reply_time(block);
+  slots = state::select_slots(
+      slots, [&](Slot slot) { return block.slots[slot].deadline >= min_deadline; });
+  if (slots == 0) {
+    return 0;
+  }
+  const MonotonicTime revoke_at = port_.node.now.monotonic + query_time;
+  block.set_stage(slots, SlotStage::kUnrevoked);
+  block.revocations.add_slots(slots, {.retry_at = revoke_at});
+  arm_timer(block, revoke_at);
+  const site::BallotMessage query{{block.header.id, slots, block.get_earliest_deadline(slots),
+                                   kMaxCriticality, BallotStep::kLearn}};
+  for (const ShardId witness : block.header.witnesses) {
+    port_.send_completion(witness, query, kMaxCriticality);
+  }
+  return slots;
+}
+
 // Requires slots with the same logged state.
 void Decider::revoke_slots(OpenBlock& block, SlotMask slots) {
   if (slots == 0) {
@@ -234,6 +258,12 @@ void Decider::schedule_retry(OpenBlock& block, Revocation& revocation) {
 }
 
 void Decider::retry_revocation(OpenBlock& block, SlotMask group, Revocation& revocation) {
+  if (block.is_in_stage(group, SlotStage::kUnrevoked)) {
+    // No witness has answered query_witnesses() with an acceptance.
+    revocation.retry_at = MonotonicTime::max();
+    revoke_slots(block, group);
+    return;
+  }
   const state::ShardList& witnesses = block.header.witnesses;
   state::ShardList shards;
   std::ranges::copy_if(witnesses, std::back_inserter(shards),

@@ -3,9 +3,8 @@
 namespace firmdb::txn {
 namespace {
 
+/// SiteRouter::get_failover_time() covers syncs of up to this time.
 constexpr Duration kSyncTime = std::chrono::milliseconds(2);
-/// SiteRouter::get_failover_time() covers disk writes of up to this time.
-constexpr Duration kElectionWriteTime = std::chrono::milliseconds(4);
 
 Duration measure_successor_delay(const site::LeaderPort& port) {
   const Duration max_round_trip = port.router.get_replica_round_trip(port.get_shard());
@@ -38,8 +37,7 @@ void ShardDelays::add_shard(const site::LeaderPort& port, ShardId shard) {
   if (const Duration election_time = port.router.get_failover_time(shard);
       election_time > Duration()) {
     // An election writes the term and then the first entry, and each can wait for a running sync.
-    const Duration extra_time =
-        4 * std::max(port.log.get_disk_time() - kElectionWriteTime, Duration());
+    const Duration extra_time = 4 * std::max(port.log.get_disk_time() - kSyncTime, Duration());
     // `election_time` has half of `round_trip` for the last heartbeat.
     const Duration saved_time = successor_delay > Duration()
                                     ? std::max((round_trip / 2) - successor_delay, Duration())

@@ -103,6 +103,39 @@ TEST_F(RecoveryTest, NewLeaderReservesItsMeasuredLogWriteTime) {
               control_point / 1.0ms, 2.5);
 }
 
+TEST_F(RecoveryTest, SlowSyncsMoveTheControlPointOnlyIfTheyLast) {
+  const auto write_after_slow_syncs = [&](Duration slow_time) {
+    faults.slow_disks(cluster.list_nodes_at(0), 5ms, slow_time);
+    for (Duration elapsed{}; elapsed < slow_time; elapsed += 1ms) {
+      submit_call(0, "shed", {0, 1, -1});
+      run_for(1ms);
+    }
+    return wait_for_answer(submit_write(50ms));
+  };
+  EXPECT_THAT(write_after_slow_syncs(50ms), is_committed());
+  EXPECT_THAT(write_after_slow_syncs(250ms), ends_with(Status::kRefused, Reason::kDeadlineMissed));
+}
+
+// The deadline is too distant for the witnesses to copy their acceptances to home's followers.
+TEST_F(RecoveryTest, NewHomeLeaderCommitsWhatAWitnessHasAccepted) {
+  const Submission call = submit_write(200ms);
+  run_until_sent<site::BallotMessage>(0);
+  replace_leader(0);
+  const WallTime elected_at = cluster.get_time();
+  EXPECT_THAT(wait_for_answer(call), is_committed());
+  EXPECT_LT((call.answer->completed_at - elected_at).count(), 15'000);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
+}
+
+TEST_F(RecoveryTest, CommitAtHomeCancelsARequestedRecovery) {
+  const Timeline timeline = wait_for_answer(submit_write(50ms)).timeline;
+  const Submission call = submit_write(50ms - (timeline.control_point - timeline.proposed) + 13ms);
+  run_until_sent<site::Recover>(3);
+  EXPECT_THAT(wait_for_answer(call), is_committed());
+  run_for(50ms);
+  EXPECT_EQ(get_counter("witness_ballots"), 0);
+}
+
 TEST_F(RecoveryTest, SecondWitnessAnnouncesAbortWithoutTheFirst) {
   submit_write(50ms);
   run_until_sent<site::Prepare>(0);
