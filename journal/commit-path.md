@@ -88,3 +88,8 @@ A participant asks for recovery about when home logs the commit. Home now tells 
 | `storm.toml`, for comparison | 0 | 460,000 |
 
 The rest of the difference is mostly hedges. Near deadlines they spend their whole budget, so the hedges that one message saves go to the next. The requests themselves cannot be later: a distant participant must ask before home's message can reach it.
+
+## The wait for a log entry
+
+An entry waits for the previous one's sync, which was estimated as the mean latency less the round trip, up to 2.2 ms. Under stalls that is always 2.2 ms, although the sync takes 0.8, and an action waits four times.
+An entry with a top-class record now waits only for the least recent sync. With two seeds under stalls, the median fell from 31.5 and 31.1 ms to 30.7 and 30.4, and the share on time rose from 99.29 and 99.42% to 99.50 and 99.53%.

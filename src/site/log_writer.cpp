@@ -107,10 +107,13 @@ MonotonicTime LogWriter::poll() {
   }
   if (!is_expedited_ && applied_count_ >= kUnspacedEntryCount) {
     // Each entry costs several wake-ups on every replica, so a busy site spaces them.
+    const Duration sync_time =
+        unapplied_entries_.empty() ? Duration() : estimate_sync_time(node_, latency_);
+    // Stalls and a backlog lengthen `sync_time`, but not the sync that the top class waits for.
     const MonotonicTime due =
-        last_sealed_at_ +
-        std::max(unapplied_entries_.empty() ? Duration() : estimate_sync_time(node_, latency_),
-                 has_top_class_record_ ? Duration() : node_.policy.entry_interval);
+        last_sealed_at_ + (has_top_class_record_
+                               ? std::min(sync_time, get_disk_time())
+                               : std::max(sync_time, node_.policy.entry_interval));
     if (due > node_.now.monotonic) {
       return due;
     }

@@ -8,11 +8,12 @@ constexpr Duration kSyncTime = std::chrono::milliseconds(2);
 
 Duration measure_successor_delay(const site::LeaderPort& port) {
   const Duration max_round_trip = port.router.get_replica_round_trip(port.get_shard());
-  const std::size_t replica_count =
-      max_round_trip > Duration() ? port.node.get_own_topology().replica_locations.size() : 0;
+  if (max_round_trip == Duration()) {
+    return {};
+  }
   Duration round_trip{};
-  for (std::size_t index = 0; index < replica_count; ++index) {
-    if (const auto replica = static_cast<ReplicaIndex>(index); replica != port.node.id.replica) {
+  for (const ReplicaIndex replica : port.node.voters) {
+    if (replica != port.node.id.replica) {
       const PeerId follower = to_peer_id(make_node_id(port.get_shard(), replica));
       round_trip =
           std::max(round_trip, port.node.network.get_round_trip(follower).value_or(max_round_trip));
