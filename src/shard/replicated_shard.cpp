@@ -11,6 +11,8 @@ constexpr int kMaxReplicaPolls = 8;
 constexpr int kBufferedFailoverCount = 4;
 /// A leader that has had no event for this long may have been stalled.
 constexpr Duration kHealthCheckGap = std::chrono::milliseconds(2);
+/// The longest time between two steps of freeing a dropped table.
+constexpr Duration kDroppedRowsInterval = std::chrono::microseconds(400);
 
 replication::ReplicaOptions make_replica_options(const ShardOptions& options) {
   replication::ReplicaOptions replica_options = options.replication;
@@ -247,7 +249,9 @@ bool ReplicatedShard::has_pending_work() const {
 
 MonotonicTime ReplicatedShard::poll(Instant now) {
   const MonotonicTime next_time = poll_components(now);
-  return std::min(next_time, continue_announcement());
+  const bool has_dropped_rows = state_->rows.free_dropped_rows();
+  return std::min({next_time, continue_announcement(),
+                   has_dropped_rows ? now.monotonic + kDroppedRowsInterval : MonotonicTime::max()});
 }
 
 MonotonicTime ReplicatedShard::poll_components(Instant now) {

@@ -65,7 +65,8 @@ class HashIndex {
   void insert(Node* node) {
     node->key_hash = hash_key(KeyOf()(*node));
     link_node(node);
-    for (++size_; bucket_count_ < kBucketsPerNode * size_;) {
+    for (++size_;
+         bucket_count_ < std::min(kBucketsPerNode * size_, size_ + kMaxSpareBucketCount);) {
       split_bucket();
     }
   }
@@ -83,6 +84,8 @@ class HashIndex {
   }
 
  private:
+  /// In a larger index, empty buckets would be a tenth of a row's memory.
+  static constexpr std::size_t kMaxSpareBucketCount = std::size_t{1} << 21U;
   static constexpr std::size_t kSegmentSize = 2048;
   using Segment = std::array<HashLink*, kSegmentSize>;
 

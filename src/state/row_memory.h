@@ -2,30 +2,23 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
-
-#include <algorithm>
 
 #include "program/operations.h"
+#include "state/compact_bytes.h"
 
 namespace firmdb::state {
 
-inline constexpr std::size_t kInlineRowBytes = 96;
-using RowBuffer = absl::InlinedVector<char, kInlineRowBytes>;
-
-/// The capacity of a RowBuffer's smallest heap allocation is twice the inline one.
-constexpr std::size_t get_heap_bytes(std::size_t row_size) {
-  return row_size <= kInlineRowBytes ? 0 : std::max(row_size, 2 * kInlineRowBytes);
-}
+/// With these, a row's node takes two cache lines.
+using RowKey = CompactBytes<16>;
+using RowBuffer = CompactBytes<64>;
 
 /// Includes the RowEntry, both indexes and the allocator's rounding. An absent row has size 0.
 constexpr std::size_t estimate_row_bytes(std::size_t key_size, std::size_t row_size) {
-  constexpr std::size_t kFixedBytes = 448;
-  return row_size == 0 ? 0 : kFixedBytes + (((2 * key_size) + get_heap_bytes(row_size)) * 5 / 4);
+  constexpr std::size_t kFixedBytes = 192;
+  const std::size_t heap_bytes = (key_size > RowKey::kInlineCapacity ? key_size : 0) +
+                                 (row_size > RowBuffer::kInlineCapacity ? row_size : 0);
+  return row_size == 0 ? 0 : kFixedBytes + (heap_bytes * 5 / 4);
 }
-
-/// Copies `row`, and keeps the capacity of `buffer` within an eighth of get_heap_bytes().
-void assign_row(RowBuffer& buffer, ByteView row);
 
 /// Sums estimate_row_bytes() by table.
 class RowMemory {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "program/catalog.h"
+#include "program/key.h"
 
 namespace firmdb::state {
 namespace {
@@ -11,6 +12,8 @@ constexpr std::size_t kCollectedSlotsPerCall = 2;
 /// Applies while the deleted and dropped rows exceed an eighth of the others plus kMinGarbageRows.
 constexpr std::size_t kFastCollectedSlotsPerCall = 16;
 constexpr std::size_t kMinGarbageRows = 1024;
+/// They take up to about 100 us.
+constexpr int kDroppedRowsPerCall = 512;
 
 }  // namespace
 
@@ -24,17 +27,43 @@ void RowStore::set_latest(RowEntry& row, const Version& version) {
   row.timestamp = version.timestamp;
   row.expires_at = version.expires_at;
   row.previous = version.previous;
-  assign_row(row.row, version.row);
+  row.row = version.row;
 }
 
 RowEntry& RowStore::find_or_insert_row(ByteView key, std::uint32_t key_hash) {
-  if (RowEntry* row = rows_.find(key, key_hash)) {
-    return *row;
-  }
+  RowEntry* const row = rows_.find(key, key_hash);
+  return row != nullptr ? *row : insert_row(key);
+}
+
+RowEntry& RowStore::insert_row(ByteView key) {
   RowEntry& row = rows_.insert(key);
-  ordered_rows_.emplace(key, &row);
+  // Loads and restores insert in key order.
+  last_inserted_ =
+      ordered_rows_.insert(last_inserted_ ? std::next(*last_inserted_) : ordered_rows_.end(), &row);
   ++new_row_count_;
   return row;
+}
+
+RowStore::OrderedRows::iterator RowStore::erase_row(OrderedRows::iterator position) {
+  RowEntry& row = **position;
+  last_inserted_.reset();
+  position = ordered_rows_.erase(position);
+  rows_.erase(row);
+  return position;
+}
+
+std::optional<program::Key> RowStore::save_rows(ByteView cursor, std::size_t row_count,
+                                                std::size_t byte_count) {
+  auto entry = ordered_rows_.lower_bound(cursor);
+  prefetch_rows(entry, row_count);
+  for (std::size_t saved_bytes = 0; entry != ordered_rows_.end(); ++entry) {
+    if (row_count-- == 0 || saved_bytes >= byte_count) {
+      return program::Key(get_key(*entry));
+    }
+    saved_bytes += get_key(*entry).size() + (*entry)->row.size();
+    rows_.prepare_update(**entry);
+  }
+  return std::nullopt;
 }
 
 Version RowStore::find_version(const RowEntry& row, Timestamp timestamp) const {
@@ -75,6 +104,8 @@ void RowStore::collect_garbage(Timestamp oldest_readable) {
 
 void RowStore::finish_restore(Timestamp ceiling) {
   oldest_readable_ = ceiling;
+  new_row_count_ = 0;
+  dropped_cursor_.emplace();
   sensors.finish_restore(ceiling);
   freed_deletes_.add_unknown_deletes(ceiling);
 }
@@ -88,14 +119,33 @@ void RowStore::collect_row(RowEntry& row) {
     freed_deletes_.add_delete(key, row.timestamp);
   } else if (!is_table_dropped(key)) {
     // A row among deleted ones would keep its page of the heap from rows of other sizes.
-    if (std::exchange(has_collected_previous_row_, false) && row.row.size() > kInlineRowBytes) {
-      row.row = RowBuffer(row.row.begin(), row.row.end());
+    if (std::exchange(has_collected_previous_row_, false)) {
+      row.row.reallocate();
     }
     return;
   }
   has_collected_previous_row_ = true;
-  ordered_rows_.erase(key);
-  rows_.erase(row);
+  erase_row(ordered_rows_.find(key));
+}
+
+bool RowStore::free_next_dropped_rows() {
+  auto entry = ordered_rows_.lower_bound(ByteView(*dropped_cursor_));
+  for (int count = 0; count < kDroppedRowsPerCall && entry != ordered_rows_.end(); ++count) {
+    if (const program::TableId table = program::get_table_id(get_key(*entry));
+        !is_table_dropped(table)) {
+      entry = ordered_rows_.lower_bound(
+          ByteView(program::make_prefix_end(program::make_table_prefix(table))));
+    } else if ((*entry)->overlay != nullptr) {
+      ++entry;  // collect_garbage() frees it.
+    } else {
+      entry = erase_row(entry);
+    }
+  }
+  dropped_cursor_.reset();
+  if (entry != ordered_rows_.end()) {
+    dropped_cursor_.emplace(get_key(*entry));
+  }
+  return dropped_cursor_.has_value();
 }
 
 void RowStore::set_catalog(const CatalogHead& head) {
@@ -105,6 +155,7 @@ void RowStore::set_catalog(const CatalogHead& head) {
   memory_.remove_tables(is_dropped);
   episode_memory_.remove_tables(is_dropped);
   sensors.drop_tables(is_dropped);
+  dropped_cursor_.emplace();
 }
 
 void RowStore::resize_episodes(ByteView key, std::size_t old_size, std::size_t new_size) {

@@ -1,7 +1,7 @@
 // A site's multi-version durable rows, indexed for point and range access, and its readings.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "state/freed_deletes.h"
@@ -35,7 +35,7 @@ struct RowEntry {
   /// Not replicated: set while the leader has intents on the row, all of which follow its version.
   RowOverlay* overlay = nullptr;
 
-  [[nodiscard]] ByteView get_latest_row() const { return {row.data(), row.size()}; }
+  [[nodiscard]] ByteView get_latest_row() const { return row; }
   [[nodiscard]] Version get_latest() const {
     return {timestamp, expires_at, previous, get_latest_row()};
   }
@@ -43,7 +43,7 @@ struct RowEntry {
 
 class RowStore {
  public:
-  using Map = StableMap<program::Key, RowEntry, ByteView>;
+  using Map = StableMap<RowKey, RowEntry, ByteView>;
 
   [[nodiscard]] const RowEntry* find_row(ByteView key) const { return rows_.find(key); }
   [[nodiscard]] const RowEntry* find_row(ByteView key, std::uint32_t key_hash) const {
@@ -69,15 +69,10 @@ class RowStore {
       return;
     }
     auto entry = ordered_rows_.lower_bound(range.begin);
-    constexpr int kPrefetchedRowCount = 16;
-    auto next = entry;
-    for (int count = 0;
-         count < kPrefetchedRowCount && next != ordered_rows_.end() && next->first < range.end;
-         ++count, ++next) {
-      prefetch_object(*next->second);
-    }
-    while (entry != ordered_rows_.end() && entry->first < range.end && visit(*entry->second)) {
-      ++entry;
+    constexpr std::size_t kPrefetchedRowCount = 8;
+    auto next = prefetch_rows(entry, kPrefetchedRowCount);
+    for (; entry != ordered_rows_.end() && get_key(*entry) < range.end && visit(**entry); ++entry) {
+      next = prefetch_rows(next, 1);
     }
   }
 
@@ -89,6 +84,8 @@ class RowStore {
 
   /// Advances the oldest readable timestamp, and frees old versions and rows in a few slots.
   void collect_garbage(Timestamp oldest_readable);
+  /// Frees a bounded number of the rows of dropped tables. Returns true if more may remain.
+  bool free_dropped_rows() { return dropped_cursor_ && free_next_dropped_rows(); }
   [[nodiscard]] Timestamp get_oldest_readable() const { return oldest_readable_; }
   [[nodiscard]] const FreedDeletes& get_freed_deletes() const { return freed_deletes_; }
   /// A snapshot holds only each row's last version, so no history below `ceiling` is restored.
@@ -112,16 +109,47 @@ class RowStore {
   }
 
   Map& get_map() { return rows_; }
+  /// Passes the rows from `cursor` to Map::prepare_update(), until either count is reached. Returns
+  /// the key of the next row. A snapshot in key order is smaller, and restores without searches.
+  std::optional<program::Key> save_rows(ByteView cursor, std::size_t row_count,
+                                        std::size_t byte_count);
 
   SensorStore sensors;
 
  private:
+  static ByteView get_key(const RowEntry* row) { return Map::get_key(*row); }
+  static ByteView get_key(ByteView key) { return key; }
+
+  struct KeyOrder {
+    using is_transparent = void;
+    bool operator()(const auto& first, const auto& second) const {
+      return get_key(first) < get_key(second);
+    }
+  };
+  using OrderedRows = absl::btree_set<RowEntry*, KeyOrder>;
+
+  /// Returns the position after the last of them.
+  OrderedRows::const_iterator prefetch_rows(OrderedRows::const_iterator position,
+                                            std::size_t row_count) const {
+    for (; row_count > 0 && position != ordered_rows_.end(); --row_count, ++position) {
+      prefetch_bytes(&Map::get_key(**position), sizeof(RowKey) + sizeof(RowEntry));
+    }
+    return position;
+  }
+  RowEntry& insert_row(ByteView key);
+  /// Returns the next row's position.
+  OrderedRows::iterator erase_row(OrderedRows::iterator position);
+  bool free_next_dropped_rows();
   void set_latest(RowEntry& row, const Version& version);
   [[nodiscard]] bool is_table_dropped(program::TableId id) const;
   void collect_row(RowEntry& row);
 
   Map rows_;
-  absl::btree_map<program::Key, RowEntry*, std::less<>> ordered_rows_;
+  OrderedRows ordered_rows_;
+  /// Set while the last change of `ordered_rows_` is an insertion.
+  std::optional<OrderedRows::iterator> last_inserted_;
+  /// No key below it is of a dropped table, except those with an overlay. nullopt: no key at all.
+  std::optional<program::Key> dropped_cursor_;
   VersionLog old_versions_;
   RowMemory memory_;
   RowMemory episode_memory_;

@@ -30,6 +30,13 @@ struct ItemLoader {
   void operator()(CatalogChunk& item) const { state.apply_catalog_chunk(std::move(item)); }
   void operator()(const StreamOriginRecord& item) const { state.set_stream_origins(item); }
   void operator()(const RowItem& item) const { state.rows.restore_row(item.key, item.value); }
+  void operator()(const RowGroupItem& item) const {
+    if (!visit_row_group(item.group, [&](ByteView key, Timestamp timestamp, ByteView row) {
+          state.rows.restore_row(key, {.timestamp = timestamp, .row = row});
+        })) {
+      reader.set_failed();
+    }
+  }
   void operator()(const ReleasedSensorsItem& item) const {
     if (!state.rows.sensors.restore_released(item.block)) {
       reader.set_failed();
@@ -249,6 +256,39 @@ void SnapshotWriter::add_events(const EventStore& events) {
   add_shared<BatchItem>(true, events.committed_batches);
 }
 
+void SnapshotWriter::add_rows(RowStore& rows) {
+  constexpr std::size_t kGroupBytes = 2048;
+  constexpr std::size_t kRowsPerCall = 32;
+  const auto finish_group = [this] {
+    add_item(RowGroupItem{row_group_.get_group()});
+    row_group_.start_group();
+  };
+  rows.get_map().begin_snapshot([this, finish_group](ByteView key, const RowEntry& row) {
+    if (row.row.empty()) {
+      return;
+    }
+    if (row.expires_at != WallTime()) {
+      add_item(RowItem{program::Key(key), {row.timestamp, row.expires_at, row.row}});
+      return;
+    }
+    row_group_.add_row(key, row.timestamp, row.row);
+    if (row_group_.get_group().size() >= kGroupBytes) {
+      finish_group();
+    }
+  });
+  cleanups_.emplace_back([&rows] { rows.get_map().end_snapshot(); });
+  sources_.emplace_back(
+      [this, &rows, finish_group, cursor = std::optional(program::Key())]() mutable {
+        cursor = rows.save_rows(*cursor, kRowsPerCall, kGroupBytes);
+        step_count_ += kRowsPerCall - 1;
+        if (!cursor) {
+          rows.get_map().end_snapshot();
+          finish_group();
+        }
+        return cursor.has_value();
+      });
+}
+
 void SnapshotWriter::add_sensors(SensorStore& sensors) {
   auto blocks = sensors.begin_snapshot([this](ByteView key, const Version& version) {
     if (version.is_released) {
@@ -332,11 +372,7 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
     }
   });
   add_map(state.votes.get_map(), save_entry);
-  add_map(state.rows.get_map(), [save_entry](const program::Key& key, const RowEntry& row) {
-    if (!row.row.empty()) {
-      save_entry(key, StoredVersion{row.timestamp, row.expires_at, row.get_latest_row()});
-    }
-  });
+  add_rows(state.rows);
   add_sensors(state.rows.sensors);
   add_map(state.home_blocks, save_entry);
   add_map(state.witnessed_blocks, save_entry);
@@ -372,8 +408,9 @@ SnapshotWriter::~SnapshotWriter() {
 
 bool SnapshotWriter::write_chunk(ByteWriter& chunk) {
   chunk.write_varint(kPlainTag);
-  for (std::size_t count = 0;
-       count < kMaxStepsPerChunk && full_chunks_.empty() && !sources_.empty(); ++count) {
+  for (step_count_ = 0;
+       step_count_ < kMaxStepsPerChunk && full_chunks_.empty() && !sources_.empty();
+       ++step_count_) {
     if (!sources_.front()()) {
       sources_.pop_front();
     }

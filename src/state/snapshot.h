@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 
+#include "state/row_group.h"
 #include "state/shard_state.h"
 
 namespace firmdb::state {
@@ -32,6 +33,7 @@ class SnapshotWriter {
   /// Saves an `Item{tag, *element}` for each of `elements`.
   template <typename Item, typename Tag, typename Element>
   void add_shared(Tag tag, std::deque<std::shared_ptr<const Element>> elements);
+  void add_rows(RowStore& rows);
   void add_sensors(SensorStore& sensors);
   void add_client_state(const ShardState& state);
   template <typename Owner>
@@ -39,6 +41,9 @@ class SnapshotWriter {
   void add_cursors(const ShardState& state);
   void add_events(const EventStore& events);
 
+  RowGroupWriter row_group_;
+  /// The values that the current write_chunk() has visited.
+  std::size_t step_count_ = 0;
   ByteWriter open_chunk_;
   std::deque<Bytes> full_chunks_;
   /// Each call saves a bounded amount, and returns false when its source is exhausted.

@@ -50,6 +50,12 @@ struct ReleasedSensorsItem {
   ByteView block;
 };
 
+struct RowGroupItem {
+  /// See row_group.h.
+  ByteView group;
+};
+
+/// A hold-off or a sensor. Data format 4 also has one for each durable row.
 using RowItem = MapItem<program::Key, StoredVersion>;
 /// A new item takes a tag from the range of its role; see state/records.h.
 using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                                //
@@ -98,7 +104,8 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<101, HeldItem<GroupHead>>,                    //
                               Tagged<102, HeldItem<GroupBlock>>,                   //
                               Tagged<114, IncarnationTable>,                       //
-                              Tagged<115, SiteHistory>                             //
+                              Tagged<115, SiteHistory>,                            //
+                              Tagged<116, RowGroupItem>                            //
                               >;
 
 }  // namespace firmdb::state::snapshot_items

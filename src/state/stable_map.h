@@ -1,7 +1,8 @@
 // A hash map with stable addresses and copy-on-write snapshots. Not thread-safe.
 #pragma once
 
-#include <deque>
+#include <array>
+#include <bit>
 #include <functional>
 #include <memory>
 #include <span>
@@ -40,17 +41,14 @@ class StableMap {
 
   /// Adds a default value. Requires that `key` is absent.
   Mapped& insert(const KeyView& key) {
-    if (free_nodes_.empty()) {
-      free_nodes_.push_back(&nodes_.emplace_back());
+    Node* node = free_node_ != nullptr ? free_node_ : append_slot();
+    free_node_ = static_cast<Node*>(node->next_in_bucket);
+    if (free_node_ != nullptr) {
+      prefetch_object(*free_node_);
     }
-    Node* node = free_nodes_.back();
-    free_nodes_.pop_back();
-    if (!free_nodes_.empty()) {
-      prefetch_object(*free_nodes_.back());
-    }
+    ++size_;
     node->node_key = key;
     node->saved_epoch = epoch_;
-    node->is_used = true;
     index_.insert(node);
     return *node;
   }
@@ -65,7 +63,8 @@ class StableMap {
     Node* node = static_cast<Node*>(&value);
     index_.erase(node);
     std::destroy_at(node);
-    free_nodes_.push_back(std::construct_at(node));
+    std::construct_at(node)->next_in_bucket = std::exchange(free_node_, node);
+    --size_;
   }
 
   /// Requires that `value` is an element of a StableMap.
@@ -73,23 +72,23 @@ class StableMap {
     return static_cast<const Node&>(value).node_key;
   }
 
-  [[nodiscard]] std::size_t size() const { return nodes_.size() - free_nodes_.size(); }
+  [[nodiscard]] std::size_t size() const { return size_; }
 
   /// Visits the values in up to `slot_count` slots from `cursor` and returns the next cursor, which
   /// is 0 after the last slot. `visit` may insert and erase.
   template <typename Visitor>
   std::size_t visit_slots(std::size_t cursor, std::size_t slot_count, Visitor visit) {
-    for (; cursor < nodes_.size() && slot_count > 0; ++cursor, --slot_count) {
-      if (nodes_[cursor].is_used) {
-        visit(static_cast<Mapped&>(nodes_[cursor]));
+    for (; cursor < slot_count_ && slot_count > 0; ++cursor, --slot_count) {
+      if (Node& node = get_slot(cursor); node.saved_epoch != kFreeEpoch) {
+        visit(static_cast<Mapped&>(node));
       }
     }
-    return cursor < nodes_.size() ? cursor : 0;
+    return cursor < slot_count_ ? cursor : 0;
   }
 
   template <typename Visitor>
   void visit_all(Visitor visit) {
-    visit_slots(0, nodes_.size(), visit);
+    visit_slots(0, slot_count_, visit);
   }
 
   /// Until the snapshot ends, `save` receives each present value once, as it is now.
@@ -123,10 +122,12 @@ class StableMap {
   }
 
  private:
+  static constexpr std::uint32_t kFreeEpoch = 0;
+
+  /// The free nodes form a stack through `next_in_bucket`.
   struct NodeHeader : HashLink {
-    std::uint32_t saved_epoch = 0;
+    std::uint32_t saved_epoch = kFreeEpoch;
     Key node_key{};
-    bool is_used = false;
   };
   struct alignas(kCacheLineBytes) Node : NodeHeader, Mapped {};
 
@@ -134,12 +135,28 @@ class StableMap {
     KeyView operator()(const Node& node) const { return node.node_key; }
   };
 
+  static constexpr std::size_t kChunkSlotCount = std::bit_floor(std::size_t{32'768} / sizeof(Node));
+  using Chunk = std::array<Node, kChunkSlotCount>;
+
+  Node& get_slot(std::size_t index) {
+    return (*chunks_[index / kChunkSlotCount])[index % kChunkSlotCount];
+  }
+
+  Node* append_slot() {
+    if (slot_count_ % kChunkSlotCount == 0) {
+      chunks_.push_back(std::make_unique<Chunk>());
+    }
+    return &get_slot(slot_count_++);
+  }
+
   HashIndex<Node, KeyOf> index_;
-  std::deque<Node> nodes_;
-  std::vector<Node*> free_nodes_;
+  std::vector<std::unique_ptr<Chunk>> chunks_;
+  std::size_t slot_count_ = 0;
+  std::size_t size_ = 0;
+  Node* free_node_ = nullptr;
   std::function<void(const Key&, const Mapped&)> save_;
   std::size_t snapshot_cursor_ = 0;
-  std::uint32_t epoch_ = 0;
+  std::uint32_t epoch_ = kFreeEpoch + 1;
 };
 
 }  // namespace firmdb::state

@@ -4,6 +4,7 @@ namespace firmdb::storage {
 namespace {
 
 constexpr std::size_t kReadAheadBytes = std::size_t{512} << 10U;
+constexpr std::size_t kVerifiedBytesPerRead = std::size_t{4} << 20U;
 
 }  // namespace
 
@@ -47,18 +48,26 @@ std::optional<CheckpointFile> verify_checkpoint(const std::filesystem::path& pat
     return std::nullopt;
   }
   CheckpointFile checkpoint{path, *header};
-  std::uint64_t payload_size = peek_payload_size(get_view(file.read_at(kBlockBytes, kBlockBytes)));
+  AlignedBuffer blocks;
+  std::uint64_t blocks_offset = 0;
+  // Returns fewer than `size` bytes at the end of the file.
+  const auto read_blocks = [&](std::uint64_t offset, std::size_t size) {
+    if (offset + size > blocks_offset + blocks.size()) {
+      blocks = file.read_at(offset, std::max(size, kVerifiedBytesPerRead));
+      blocks_offset = offset;
+    }
+    return get_view(blocks).substr(offset - blocks_offset, size);
+  };
   while (checkpoint.chunk_offsets.size() <= header->info.chunk_count) {
     const std::uint64_t offset = checkpoint.chunk_offsets.back();
+    const std::uint64_t payload_size = peek_payload_size(read_blocks(offset, kBlockBytes));
     const std::size_t size =
         round_up_to_block(kFrameHeaderBytes + std::min(payload_size, file_size));
-    // The additional block has the next chunk's size.
-    const AlignedBuffer blocks = file.read_at(offset, size + kBlockBytes);
-    if (blocks.size() < size || !parse_frame(get_view(blocks), header->salt)) {
+    const ByteView frame = read_blocks(offset, size);
+    if (frame.size() < size || !parse_frame(frame, header->salt)) {
       return std::nullopt;
     }
     checkpoint.chunk_offsets.push_back(offset + size);
-    payload_size = peek_payload_size(get_view(blocks).substr(size));
   }
   return checkpoint;
 }

@@ -103,7 +103,7 @@ Description MigratedState::describe_state() const {
   }
   shard_->rows.get_map().visit_all([&](const state::RowEntry& row) {
     if (!row.get_latest_row().empty()) {
-      add_value(description, "row", state::RowStore::Map::get_key(row),
+      add_value(description, "row", ByteView(state::RowStore::Map::get_key(row)),
                 state::StoredVersion{row.timestamp, row.expires_at, row.get_latest_row()});
     }
   });
