@@ -1,5 +1,6 @@
 #include "sim/scenario.h"
 
+#include "sim/model/speculative_rules.h"
 #include "sim/workloads/meter_workload.h"
 
 namespace firmdb::sim {
@@ -147,6 +148,22 @@ void use_contended_guards(Random& random, Scenario& scenario) {
                      .max_duration = 100ms};
 }
 
+void use_speculative_guards(Random& random, Scenario& scenario) {
+  if (random.draw_boolean(0.5)) {
+    use_contended_guards(random, scenario);
+  }
+  scenario.cluster.engine.use_intents = true;
+  scenario.has_speculative_rules = true;
+  std::vector<const Operation*> operations;
+  for (const std::string_view name :
+       {"level_balances", "wrap_usage", "branch_on_item", "insert_item", "delete_item",
+        "move_usage", "tag_if_funded", "derive_tag", "sum_accounts"}) {
+    operations.push_back(&get_operation(name));
+  }
+  scenario.transactions.operations = draw_subset(random, operations);
+  scenario.transactions.operations.push_back(&get_operation("shift_balance"));
+}
+
 void use_meters(Scenario& scenario) {
   ClusterOptions& cluster = scenario.cluster;
   cluster.site_count = std::min<SiteId>(cluster.site_count, 3);
@@ -247,6 +264,8 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
     scenario.has_retries = true;
   } else if (variant == Variant::kSensorRetirement) {
     use_meters(scenario);
+  } else if (variant == Variant::kSpeculativeGuards) {
+    use_speculative_guards(random, scenario);
   } else if (variant == Variant::kPartitions) {
     use_partitions(random, scenario);
   } else if (variant == Variant::kOneFault || variant == Variant::kTwoFaults) {

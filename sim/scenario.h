@@ -34,6 +34,8 @@ struct Scenario {
   bool has_retries = false;
   /// Adds the table and workload of sim/workloads/meter_workload.h.
   bool has_meters = false;
+  /// Adds the rules and operations of sim/model/speculative_rules.h.
+  bool has_speculative_rules = false;
   /// The `shard_range_size` of each table that has `id` as its shard column.
   std::map<std::string_view, std::int64_t> shard_range_sizes;
 };
@@ -59,6 +61,8 @@ enum class Variant : std::uint8_t {
   kRetries,
   /// Sensors that fail, return and are deleted, for long enough that their readings are released.
   kSensorRetirement,
+  /// ON UPDATE rules and branches on values near their thresholds.
+  kSpeculativeGuards,
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of

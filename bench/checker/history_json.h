@@ -59,6 +59,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FiredRecord, answer, parent, event_time, stag
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubmittedRecord, answer, start, subject, retry_count, total)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyState, used, balance, writer, index, writer_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeRecord, transaction, timestamp, row)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CrossingRecord, parent, key, old_used, new_used)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyRead, transaction, site, row)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeRecord, answer, interval, first_key, last_key,
                                    is_conclusive)
@@ -87,6 +88,7 @@ void visit_record_lists(Site& site, Visitor visit) {
   visit("check", site.checks);
   visit("background", site.background);
   visit("background_read", site.background_reads);
+  visit("crossing", site.crossings);
   visit("probe", site.probes);
   visit("lock_audit", site.lock_audits);
   visit("unknown_notice", site.unknown_notices);

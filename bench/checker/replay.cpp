@@ -33,10 +33,17 @@ std::vector<TransactionId> check_guards(const Context& context, const std::deque
 absl::flat_hash_set<TransactionId> replay_history(const Context& context) {
   const std::size_t site_count = context.trace.sites.size();
   ReplayPlan plan = make_replay_plan(context);
+  std::vector<std::vector<bench::CrossingRecord>> site_crossings(site_count);
   bench::run_in_parallel(site_count, [&](std::size_t site) {
-    replay_site(context, static_cast<SiteId>(site),
-                plan.accesses.take_groups(site, context.trace.workload.keys.per_site));
+    site_crossings[site] =
+        replay_site(context, static_cast<SiteId>(site),
+                    plan.accesses.take_groups(site, context.trace.workload.keys.per_site));
   });
+  std::vector<bench::CrossingRecord> crossings;
+  for (const std::vector<bench::CrossingRecord>& records : site_crossings) {
+    crossings.insert(crossings.end(), records.begin(), records.end());
+  }
+  check_crossings(context, std::move(crossings));
   std::vector<std::vector<TransactionId>> by_origin(site_count);
   bench::run_in_parallel(site_count, [&](std::size_t origin) {
     by_origin[origin] = check_guards(context, plan.steps[origin]);

@@ -44,8 +44,13 @@ struct ReplayPlan {
 
 ReplayPlan make_replay_plan(const Context& context);
 
-/// Replays the rows of one site and compares them with its reads, changes and final rows.
-void replay_site(const Context& context, SiteId site, std::vector<std::vector<Access>> accesses);
+/// Replays the rows of one site and compares them with its reads, changes and final rows. Returns
+/// the committed writes that fire the threshold rule.
+std::vector<bench::CrossingRecord> replay_site(const Context& context, SiteId site,
+                                               std::vector<std::vector<Access>> accesses);
+
+/// Reports each firing of the threshold rule that is missing, repeated or has wrong arguments.
+void check_crossings(const Context& context, std::vector<bench::CrossingRecord> expected);
 
 /// Ignores `writer_time` of a row that was never written, which the workload does not define.
 bool are_equal(const bench::KeyState& left, const bench::KeyState& right);

@@ -24,12 +24,15 @@ bool is_ordered_before(const Access& left, const Access& right) {
 /// one fault is reported once.
 class RowReplay {
  public:
-  RowReplay(const Context& context, bench::KeyId key, std::span<ChangeRecord> changes)
+  RowReplay(const Context& context, bench::KeyId key, std::span<ChangeRecord> changes,
+            std::vector<bench::CrossingRecord>& crossings)
       : context_(context),
         key_(key),
         name_(fmt::format("key {} of site {}", key.index, key.site)),
         changes_(changes),
-        row_{.balance = context.trace.workload.keys.initial_balance,
+        crossings_(crossings),
+        row_{.used = context.trace.get_initial_used(key),
+             .balance = context.trace.workload.keys.initial_balance,
              .writer = bench::kInitialWriter} {
     if (!std::ranges::is_sorted(changes, {}, get_position)) {
       context_.violations.add_violation(ViolationKind::kSerializability,
@@ -85,6 +88,17 @@ class RowReplay {
     }
   }
 
+  void add_used(const Transaction& transaction, std::int64_t amount, KeyState& row) const {
+    const bench::Workload& workload = context_.trace.workload;
+    const std::int64_t threshold = workload.keys.get_threshold();
+    const std::int64_t old_used = row.used;
+    row.used += workload.actions.selects_used && old_used >= threshold ? 2 * amount : amount;
+    if (workload.keys.has_threshold_rule && transaction.is_committed && old_used < threshold &&
+        row.used >= threshold) {
+      crossings_.push_back({transaction.id, key_, old_used, row.used});
+    }
+  }
+
   void execute_step(Step& step, KeyState& row) const {
     if (step.read != nullptr) {
       compare_row(*step.transaction, "read", *step.read, row);
@@ -101,7 +115,7 @@ class RowReplay {
     const std::int64_t amount = step.action->amount;
     const std::atomic_ref margin(step.guard_margin);
     if (step.action->kind == bench::ActionKind::kGuardedUpdate) {
-      row.used += amount;
+      add_used(*step.transaction, amount, row);
       margin += std::min<std::int64_t>(0, context_.trace.workload.keys.limit - row.used);
     } else if (step.action->keys.front() == key_) {
       row.balance += amount * (std::ssize(step.action->keys) - 1);
@@ -148,6 +162,7 @@ class RowReplay {
   std::string name_;
   /// The changes that the replay has not reached.
   std::span<const ChangeRecord> changes_;
+  std::vector<bench::CrossingRecord>& crossings_;
   KeyState row_;
 };
 
@@ -163,7 +178,8 @@ std::string format_row(const KeyState& row) {
                      row.writer, row.writer_time.count());
 }
 
-void replay_site(const Context& context, SiteId site, std::vector<std::vector<Access>> accesses) {
+std::vector<bench::CrossingRecord> replay_site(const Context& context, SiteId site,
+                                               std::vector<std::vector<Access>> accesses) {
   const bench::SiteRecord& record = context.history.sites[site];
   std::vector<std::vector<ChangeRecord>> changes(accesses.size());
   for (const ChangeRecord& change : record.changes) {
@@ -173,11 +189,13 @@ void replay_site(const Context& context, SiteId site, std::vector<std::vector<Ac
   for (const KeyState& row : record.final_rows) {
     final_rows[row.index] = &row;
   }
+  std::vector<bench::CrossingRecord> crossings;
   for (std::uint32_t index = 0; index < accesses.size(); ++index) {
-    RowReplay replay(context, {site, index}, changes[index]);
+    RowReplay replay(context, {site, index}, changes[index], crossings);
     replay.replay_accesses(accesses[index]);
     replay.compare_final_row(final_rows[index]);
   }
+  return crossings;
 }
 
 }  // namespace firmdb::checker

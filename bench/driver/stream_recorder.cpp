@@ -19,12 +19,22 @@ void record_outcome(SiteContext& context, const Outcome& outcome) {
     context.streamed_outcomes.insert(info.id);
     return;
   }
+  const bool is_alarm = info.procedure == kAlarmProcedure;
   if (outcome.decision.status == Status::kOutcomeUnknown) {
-    context.record.unknown_notices.push_back(context.record_answer(info.id, outcome.decision));
+    if (!is_alarm) {
+      context.record.unknown_notices.push_back(context.record_answer(info.id, outcome.decision));
+    }
     context.unresolved_ids.insert(info.id);
     return;
   }
   context.unresolved_ids.erase(info.id);
+  if (is_alarm) {
+    context.record.crossings.push_back({info.parent.value_or(TransactionId{}),
+                                        decode_key(context.trace, info.arguments.at(1)),
+                                        std::get<std::int64_t>(info.arguments.at(2)),
+                                        std::get<std::int64_t>(info.arguments.at(3))});
+    return;
+  }
   const Timeline& timeline = outcome.decision.timeline;
   FiredRecord fired{.answer = context.record_answer(info.id, outcome.decision),
                     .parent = info.parent.value_or(TransactionId{}),

@@ -89,6 +89,14 @@ struct ChangeRecord {
   KeyState row;
 };
 
+/// A firing of the threshold rule, whatever its outcome.
+struct CrossingRecord {
+  TransactionId parent;
+  KeyId key;
+  std::int64_t old_used = 0;
+  std::int64_t new_used = 0;
+};
+
 /// A row that a background transaction read.
 struct KeyRead {
   TransactionId transaction;
@@ -229,6 +237,7 @@ struct SiteRecord {
   std::vector<SubmittedRecord> checks;
   std::vector<SubmittedRecord> background;
   std::vector<KeyRead> background_reads;
+  std::vector<CrossingRecord> crossings;
   std::vector<ProbeRecord> probes;
   std::vector<LockAudit> lock_audits;
   /// The outcome_unknown records of fired transactions on the outcome stream. Their real outcomes

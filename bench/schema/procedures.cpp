@@ -78,15 +78,19 @@ class ProcedureWriter {
                     workload_.actions.value_bytes));
   }
 
+  [[nodiscard]] std::string make_key_filter() const {
+    return fmt::format("WHERE site = {} AND id = k#",
+                       workload_.keys.is_text ? "h#" : fmt::format("k# % {}", site_count_));
+  }
+
   /// Updates the keys k`begin` to k`end - 1`.
   [[nodiscard]] std::string make_updates(std::string_view assignment, std::string_view suffix,
                                          std::size_t begin, std::size_t end) const {
     return repeat_pattern(
         fmt::format("    UPDATE item SET {}writer = p_id, writer_time = event_time(), payload = "
                     "repeat('x', {})\n"
-                    "    WHERE site = {} AND id = k#{};\n",
-                    assignment, workload_.actions.value_bytes,
-                    workload_.keys.is_text ? "h#" : fmt::format("k# % {}", site_count_), suffix),
+                    "    {}{};\n",
+                    assignment, workload_.actions.value_bytes, make_key_filter(), suffix),
         begin, end);
   }
 
@@ -101,6 +105,15 @@ class ProcedureWriter {
           make_updates("balance = balance - p_amount, ", " RETURNING balance INTO b#", 1, count) +
           fmt::format("    IF 0{} < 0 THEN RAISE EXCEPTION 'overdrawn'; END IF;\n",
                       repeat_pattern(" + b#", 1, count));
+    } else if (shape.kind == ActionKind::kGuardedUpdate && workload_.actions.selects_used) {
+      declarations = repeat_pattern("    u# bigint;\n", 0, count);
+      body =
+          repeat_pattern(fmt::format("    SELECT used INTO u# FROM item {};\n", make_key_filter()),
+                         0, count) +
+          make_updates(fmt::format("used = CASE WHEN u# >= {} THEN u# + 2 * p_amount "
+                                   "ELSE u# + p_amount END,\n        ",
+                                   workload_.keys.get_threshold()),
+                       "", 0, count);
     } else {
       body = make_updates(shape.kind == ActionKind::kBlindSet ? "" : "used = used + p_amount, ", "",
                           0, count);

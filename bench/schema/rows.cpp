@@ -104,13 +104,19 @@ ActionIndex decode_action(const Trace& trace, const Value& id) {
   return check_index(std::get<Integer>(id), trace.actions.size(), "action id");
 }
 
+KeyId decode_key(const Trace& trace, const Value& key) {
+  const Integer code = decode_key_code(key);
+  const SiteId site_count = trace.workload.cluster.site_count;
+  return {static_cast<SiteId>(code % site_count),
+          check_index(code / site_count, trace.workload.keys.per_site, "key index")};
+}
+
 KeyState decode_key_row(const Trace& trace, const Row& row, WallTime epoch) {
   const auto* const writer_time = std::get_if<WallTime>(&row.at(5));
   return {.used = std::get<Integer>(row[2]),
           .balance = std::get<Integer>(row[3]),
           .writer = static_cast<std::int32_t>(std::get<Integer>(row[4])),
-          .index = check_index(decode_key_code(row[1]) / trace.workload.cluster.site_count,
-                               trace.workload.keys.per_site, "key index"),
+          .index = decode_key(trace, row[1]).index,
           .writer_time = writer_time == nullptr ? Duration{} : *writer_time - epoch};
 }
 
@@ -156,9 +162,9 @@ std::vector<TableRows> make_initial_rows(const Trace& trace, SiteId site) {
   std::vector<Row>& children = tables[3].rows;
   std::vector<Row>& key_plans = tables[4].rows;
   for (std::uint32_t index = 0; index < workload.keys.per_site; ++index) {
-    keys.push_back({Integer{site}, encode_key(trace, {site, index}), Integer{0},
-                    workload.keys.initial_balance, Integer{kInitialWriter}, Null{},
-                    make_payload(workload)});
+    keys.push_back({Integer{site}, encode_key(trace, {site, index}),
+                    trace.get_initial_used({site, index}), workload.keys.initial_balance,
+                    Integer{kInitialWriter}, Null{}, make_payload(workload)});
   }
   for (const Rule& rule : trace.rules) {
     if (trace.sensors[rule.readings.front()].site == site) {

@@ -24,6 +24,7 @@ ShardIndex find_sensor_shard(const Trace& trace, SensorIndex sensor);
 /// The decoders throw std::exception for a value that the schema cannot produce.
 SensorIndex decode_sensor(const Trace& trace, const Value& code);
 ActionIndex decode_action(const Trace& trace, const Value& id);
+KeyId decode_key(const Trace& trace, const Value& key);
 /// `epoch` is the wall time of the end of warm-up.
 KeyState decode_key_row(const Trace& trace, const Row& row, WallTime epoch);
 

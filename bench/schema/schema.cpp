@@ -41,6 +41,22 @@ std::string format_split(const Workload& workload, std::string_view column,
                      range_size ? fmt::format(", shard_range_size = {}", *range_size) : "");
 }
 
+/// A rule that raises an alarm when `used` reaches the threshold.
+std::string make_threshold_rule(const Workload& workload) {
+  return format_table("alarm", fmt::format("id {}, used bigint", get_key_type(workload)), "id") +
+         fmt::format(R"(
+CREATE PROCEDURE {0}(p_site integer, p_id {1}, p_old bigint, p_new bigint) LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO alarm VALUES (p_site, p_id, p_new)
+    ON CONFLICT (site, id) DO UPDATE SET used = excluded.used;
+END $$;
+
+CREATE RULE threshold_rule AS ON UPDATE TO item WHERE NEW.used >= {2} AND OLD.used < {2}
+DO ALSO SELECT trigger_transaction({0}(NEW.site, NEW.id, OLD.used, NEW.used), extension => '200ms');
+)",
+                     kAlarmProcedure, get_key_type(workload), workload.keys.get_threshold());
+}
+
 std::string make_tables(const Workload& workload) {
   // The codes of a site's consecutive keys, or sensors, are one range apart: find_sensor_shard().
   const std::size_t key_step = workload.cluster.site_count;
@@ -139,13 +155,16 @@ std::string make_definitions(const Workload& workload, const SchemaOptions& opti
   if (workload.keys.has_update_rule) {
     script += kUpdateRuleScript;
   }
+  if (workload.keys.has_threshold_rule) {
+    script += make_threshold_rule(workload);
+  }
   return script;
 }
 
 bool is_schema_name(const std::string& name) {
   static const std::regex pattern(
-      "item|(rule|action|child|key)_plan|(check|item)_rule|probe_keys|fire_children|reject_"
-      "decrease|"
+      "item|(rule|action|child|key)_plan|(check|item|threshold)_rule|probe_keys|fire_children|"
+      "reject_decrease|(raise_)?alarm|"
       "(feed|rule|check|set|add|move)_[0-9]+(_parent)?");
   return std::regex_match(name, pattern);
 }
@@ -153,7 +172,7 @@ bool is_schema_name(const std::string& name) {
 std::string get_reading_table(std::size_t group) { return fmt::format("feed_{}", group); }
 
 std::string get_rule_table(const std::string& rule_name) {
-  return rule_name == "item_rule"
+  return rule_name == "item_rule" || rule_name == "threshold_rule"
              ? std::string(kKeyTable)
              : get_reading_table(std::stoul(rule_name.substr(rule_name.find('_') + 1)));
 }

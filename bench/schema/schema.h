@@ -21,6 +21,9 @@ inline constexpr std::string_view kFiringCheckProcedure = "check_rule";
 /// Reads the keys of a site between two values and rewrites their payload, which leaves each row as
 /// it was.
 inline constexpr std::string_view kProbeProcedure = "probe_keys";
+/// The action of the threshold rule. Its arguments are a key's site and id, and its old and new
+/// `used`.
+inline constexpr std::string_view kAlarmProcedure = "raise_alarm";
 
 /// Parameters: the site and the key. Returns the whole row.
 inline constexpr std::string_view kReadKeyStatement =

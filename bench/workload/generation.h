@@ -13,6 +13,8 @@ void generate_sites(Trace& trace);
 void generate_rules(Trace& trace);
 /// Fills `events`, `background` and the check times.
 void generate_schedule(Trace& trace);
+/// Fills `initial_used`.
+void generate_initial_values(Trace& trace);
 
 /// Returns `origin` followed by distinct sites among its `actions.neighbors` nearest.
 SiteList draw_sites(const Trace& trace, SiteId origin, Range<std::uint32_t> site_count,

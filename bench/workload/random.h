@@ -33,6 +33,7 @@ enum class Stream : std::uint8_t {
   kClockSkew,
   kProbes,
   kStalls,
+  kInitialValues,
 };
 
 /// SplitMix64. Construction is cheap, so any (seed, stream, index) can be regenerated on demand.

@@ -28,6 +28,7 @@ Trace generate_trace(const Workload& workload, std::uint64_t seed) {
   generate_sites(trace);
   generate_rules(trace);
   generate_schedule(trace);
+  generate_initial_values(trace);
   return trace;
 }
 

@@ -8,7 +8,9 @@
 #include <limits>
 #include <vector>
 
+#include <map>
 #include "bench/workload/random.h"
+
 #include "bench/workload/workload.h"
 
 namespace firmdb::bench {
@@ -133,6 +135,13 @@ struct Trace {
   std::vector<BackgroundTransaction> background;
   /// Number of action instances over all events.
   std::uint64_t instance_count = 0;
+  /// The keys whose `used` does not start at 0.
+  std::map<KeyId, std::int64_t> initial_used;
+
+  [[nodiscard]] std::int64_t get_initial_used(KeyId key) const {
+    const auto entry = initial_used.find(key);
+    return entry != initial_used.end() ? entry->second : 0;
+  }
 };
 
 /// Throws WorkloadError if the trace exceeds a size limit, a site has no sensor, or an event finds

@@ -32,15 +32,23 @@ void split_classes(Workload& workload) {
   }
 }
 
+void use_only_selecting_updates(Workload& workload) {
+  workload.actions.selects_used = true;
+  workload.actions.weights = {};
+  workload.actions.weights[static_cast<std::size_t>(ActionKind::kGuardedUpdate)] = 1;
+}
+
 struct Variant {
   std::string_view name;
   void (*modify_workload)(Workload&);
 };
 
-constexpr std::array<Variant, 5> kVariants{{
+constexpr std::array<Variant, 7> kVariants{{
     {"read-plan", [](Workload& workload) { workload.actions.reads_plan = true; }},
     {"text-keys", [](Workload& workload) { workload.keys.is_text = true; }},
     {"update-rule", [](Workload& workload) { workload.keys.has_update_rule = true; }},
+    {"threshold-rule", [](Workload& workload) { workload.keys.has_threshold_rule = true; }},
+    {"select-case", use_only_selecting_updates},
     {"16-criticalities", split_classes},
     {"fanout-1", [](Workload& workload) { workload.triggers.fanout = {1, 1}; }},
 }};

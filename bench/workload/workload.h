@@ -110,8 +110,10 @@ struct ActionSpec {
   Range<std::uint32_t> amount;
   /// Indexed by ActionKind.
   std::array<double, kActionKindNames.size()> weights{};
-  /// Only apply_variant() sets it.
+  /// Only apply_variant() sets these.
   bool reads_plan = false;
+  /// A guarded update selects `used`, and adds twice its amount at or above the threshold.
+  bool selects_used = false;
 };
 
 struct KeySpec {
@@ -123,6 +125,10 @@ struct KeySpec {
   /// Only apply_variant() sets these.
   bool is_text = false;
   bool has_update_rule = false;
+  bool has_threshold_rule = false;
+
+  /// The value of `used` at which the threshold rule fires, or a guarded update changes branch.
+  [[nodiscard]] std::int64_t get_threshold() const { return limit / 2; }
 };
 
 struct CascadeSpec {

@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "sim/model/retry_rules.h"
+#include "sim/model/speculative_rules.h"
 
 namespace firmdb::sim {
 
@@ -18,13 +19,14 @@ std::span<const Operation> list_operations() {
 }
 
 const Operation& get_operation(std::string_view name) {
-  std::span operations = list_operations();
-  if (std::ranges::count(operations, name, &Operation::name) == 0) {
-    operations = list_retry_operations();
+  for (const std::span operations :
+       {list_operations(), list_retry_operations(), list_speculative_operations()}) {
+    if (const auto operation = std::ranges::find(operations, name, &Operation::name);
+        operation != operations.end()) {
+      return *operation;
+    }
   }
-  const auto operation = std::ranges::find(operations, name, &Operation::name);
-  FIRMDB_ASSERT(operation != operations.end());
-  return *operation;
+  FIRMDB_ASSERT(false);
 }
 
 }  // namespace firmdb::sim

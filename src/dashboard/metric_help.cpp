@@ -32,6 +32,7 @@ constexpr auto kMetricHelp = std::to_array<MetricHelp>({
     {"firmdb_restarts_total", "Transactions restarted with a new attempt"},
     {"firmdb_restarts_denied_total", "Transactions aborted because they could not restart"},
     {"firmdb_exact_fallbacks_total", "Attempts in which an intent or guard needed an exact read"},
+    {"firmdb_mispredictions_total", "Attempts in which a speculative guard failed"},
     {"firmdb_read_waits_total", "Reads that waited for another attempt"},
     {"firmdb_prepare_waits_total", "Prepares that waited for another attempt"},
     {"firmdb_preemptions_total", "Attempts preempted in a conflict"},

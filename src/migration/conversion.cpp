@@ -21,9 +21,10 @@ program::SiteWork convert_work(const format2::SiteWork& work) {
     }
   }
   for (const format2::GuardShare& share : work.guards) {
-    result.guards.push_back({.constant = share.constant,
-                             .is_decisive = share.is_decisive,
-                             .guard_index = static_cast<std::uint32_t>(result.guards.size())});
+    result.guards.push_back(
+        {.constant = share.constant,
+         .kind = share.is_decisive ? program::ShareKind::kDecisive : program::ShareKind::kPartial,
+         .guard_index = static_cast<std::uint32_t>(result.guards.size())});
     for (const format2::ShareTerm& term : share.terms) {
       result.guards.back().terms.push_back(
           {term.row_index, static_cast<program::ColumnIndex>(term.column), term.coefficient});

@@ -21,10 +21,11 @@ namespace {
                            static_cast<std::int32_t>(coefficient)});
   }
   share.constant = decode_zigzag(reader.read_varint());
-  share.is_decisive = reader.read_byte() != 0;
+  share.kind = static_cast<program::ShareKind>(reader.read_byte());
   const std::uint64_t guard_index = reader.read_varint();
   share.guard_index = static_cast<std::uint32_t>(guard_index);
-  return !share.terms.empty() && share.guard_index == guard_index;
+  return !share.terms.empty() && share.kind <= program::ShareKind::kMaxValue &&
+         share.guard_index == guard_index;
 }
 
 /// Appends the operations and shares of an encoded SiteWork. Returns false if it is malformed.

@@ -1,5 +1,7 @@
 #include "participant/read_service.h"
 
+#include "participant/speculated_cells.h"
+
 namespace firmdb::participant {
 namespace {
 
@@ -608,6 +610,9 @@ bool ReadService::bound_shares(const std::shared_ptr<PendingValidation>& pending
     if (const auto bounds =
             narrow_interval(share.guard_index, guards_.evaluate_share(*attempt, share))) {
       reply.shares.push_back(*bounds);
+      if (share.is_speculative() && bounds->low < 0 && reply.cells.empty()) {
+        reply.cells = list_speculated_cells(*attempt);
+      }
     }
   }
   const bool is_bounded = reply.shares.size() == attempt->guards.size();

@@ -1,5 +1,7 @@
 #include "participant/vote_checker.h"
 
+#include "participant/speculated_cells.h"
+
 namespace firmdb::participant {
 namespace {
 
@@ -7,6 +9,27 @@ namespace {
 constexpr std::size_t kMaxIntentsPerRow = 2048;
 constexpr std::size_t kMaxExaminedIntents = 512;
 constexpr std::size_t kExtraIntentsPerCriticality = 32;
+/// An attempt that nothing delays is decided this long after its vote.
+constexpr Duration kUsualDecisionTime = std::chrono::milliseconds(30);
+
+/// Changes the wait of `attempt` for the promises of `holders` if these are speculative, so that it
+/// crosses their threshold. Lower-ranked writers of the row then queue behind it, and it waits only
+/// for the last holder and for overdue ones, instead of voting again after each of them.
+void limit_crossing_wait(const PreparedAttempt& attempt,
+                         std::span<const PreparedAttempt* const> holders, VoteCheck& check) {
+  if (!std::ranges::all_of(holders, [](const PreparedAttempt* holder) {
+        return std::ranges::any_of(holder->guards, &program::GuardShare::is_speculative);
+      })) {
+    return;
+  }
+  check = {.reservation = LockMode::kExclusive};
+  for (const PreparedAttempt* holder : holders) {
+    if (holder == holders.back() ||
+        attempt.vote->voted_at - holder->vote->voted_at > kUsualDecisionTime) {
+      check.blockers.push_back(&holder->header);
+    }
+  }
+}
 
 }  // namespace
 
@@ -120,7 +143,16 @@ void VoteChecker::check_guards(PreparedAttempt& attempt, VoteCheck& check) {
   for (const program::GuardShare& share : attempt.guards) {
     const std::optional<Interval> value = guards_.evaluate_share(attempt, share);
     attempt.is_promised = attempt.is_promised && value && value->low >= 0;
-    if (!value || !share.is_decisive || share.guard_index != held_count) {
+    const bool is_speculative_whole = share.kind == program::ShareKind::kSpeculativeDecisive;
+    if (value ? is_speculative_whole && value->low < 0 &&
+                    (value->high < 0 || !is_predicted_to_hold(attempt, share))
+              : share.is_speculative()) {
+      // A restart has no effect, so it needs no certainty, no earlier guard and no log write.
+      check = {Cause::kMispredicted};
+      return;
+    }
+    if (!value || (share.kind != program::ShareKind::kDecisive && !is_speculative_whole) ||
+        share.guard_index != held_count) {
       continue;
     }
     if (value->high < 0) {
@@ -135,16 +167,21 @@ void VoteChecker::check_write(const Intent& intent, VoteCheck& check) {
   const RowBounds& bounds = guards_.get_bounds(*intent.row);
   const bool may_overflow = bounds.may_overflow();
   const bool may_be_oversized = bounds.may_exceed_size_limit();
+  absl::InlinedVector<const PreparedAttempt*, 8> holders;
   for (const RowIntents::Entry& entry : list_intents(*intent.row)) {
     // Invariant (escrow): no intent is added that could make a promised share negative.
     const PreparedAttempt& other = *entry.intent->owner;
     if (&other != intent.owner && other.is_undecided() &&
         (may_overflow || may_be_oversized ||
          (other.is_promised && !guards_.are_shares_safe(other)))) {
+      holders.push_back(&other);
       check.blockers.push_back(&other.header);
       check.reservation =
           may_overflow || may_be_oversized ? LockMode::kExclusive : LockMode::kShared;
     }
+  }
+  if (check.reservation == LockMode::kShared) {
+    limit_crossing_wait(*intent.owner, holders, check);
   }
   const auto is_oversized = [&] {
     const ByteView row =

@@ -1,5 +1,7 @@
 #include "participant/voter.h"
 
+#include "participant/speculated_cells.h"
+
 namespace firmdb::participant {
 namespace {
 
@@ -185,6 +187,13 @@ bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_m
          criticality = header.criticality] {
           port_.send_completion(rejection.attempt.block.home, rejection, criticality);
         });
+  } else if (check.cause == Cause::kMispredicted) {
+    port_.send_completion(header.id.block.home,
+                          site::Rejection{.attempt = header.id,
+                                          .cause = Cause::kMispredicted,
+                                          .timestamp = snapshot,
+                                          .cells = list_speculated_cells(attempt)},
+                          header.criticality);
   } else if (check.cause || attempt.is_predicted) {
     conflicts_.reject_attempt(header.id, check.cause.value_or(Cause::kPredictionBlocked),
                               header.criticality);

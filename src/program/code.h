@@ -118,6 +118,8 @@ struct Statement {
   std::variant<Assign, Conditional, Block, WhileLoop, RangeLoop, QueryLoop, Jump, Raise, RunQuery,
                Call, TriggerCall, ArmingCall>
       node;
+  /// The start of its source, for EXPLAIN. It is in Code::pool.
+  std::string_view text;
 };
 
 /// Returns the RAISE EXCEPTION that starts the body of `branch`, or nullptr.
@@ -155,6 +157,8 @@ struct Code {
   std::optional<Duration> max_sample_spread;
   /// For a procedure: the tables in a FROM clause of any of its queries.
   std::vector<TableId> selected_tables;
+  /// Set for EXPLAIN, which has no `body`.
+  std::shared_ptr<const Program> explained;
 };
 
 struct CheckConstraint {

@@ -4,6 +4,7 @@
 #include "program/lookups.h"
 #include "program/operators.h"
 #include "program/record_fields.h"
+#include "program/speculation.h"
 #include "program/subquery.h"
 #include "program/template_recorder.h"
 #include "program/value_text.h"
@@ -56,7 +57,10 @@ Datum evaluate_logical(Execution& execution, const Expression& expression, const
 
 Datum evaluate_case(Execution& execution, const ExpressionList& operands, const Datum* row) {
   for (std::size_t index = 0; index + 1 < operands.size(); index += 2) {
-    const Datum condition = evaluate_exactly(execution, *operands[index], row);
+    Datum condition = evaluate_lazily(execution, *operands[index], row);
+    if (!condition.is_known()) {
+      condition = decide_condition(execution, condition, false);
+    }
     if (condition.is_unknown()) {
       return condition;
     }

@@ -75,6 +75,7 @@ struct Execution {
   std::size_t trigger_bytes = 0;
   std::size_t shadow_trigger_bytes = 0;
   std::size_t guard_bytes = 0;
+  std::size_t speculative_guard_count = 0;
   Arena arena;
 
   template <typename... Arguments>

@@ -1,11 +1,13 @@
 #include "program/executor.h"
 
 #include "base/codec.h"
+#include "program/explainer.h"
 #include "program/guards.h"
 #include "program/interpreter.h"
 #include "program/readings.h"
 #include "program/result.h"
 #include "program/row_store.h"
+#include "program/statement_trace.h"
 
 namespace firmdb::program {
 namespace {
@@ -33,6 +35,14 @@ bool has_assumptions(const Effects& effects) {
   return !effects.guards.empty() || std::ranges::any_of(effects.writes, [&](const Write& write) {
     return std::ranges::any_of(write.assignments, is_relative);
   });
+}
+
+/// An error may follow from a wrong prediction. A run that writes nothing is faster with a snapshot
+/// than with votes.
+bool needs_exact_branches(const ExecutionResult& outcome, const Effects& effects) {
+  return (outcome.status == ExecutionStatus::kFailed ||
+          (outcome.status == ExecutionStatus::kCompleted && effects.writes.empty())) &&
+         std::ranges::any_of(effects.guards, &GuardedError::is_speculative);
 }
 
 /// Counts the earlier statements of an interactive transaction toward its limits.
@@ -90,6 +100,9 @@ ExecutionResult run_execution(const ExecutionContext& context, ReadSource& sourc
 ExecutionResult run_program(const Program& program, const Row& arguments,
                             const ExecutionContext& context, ReadSource& source, Effects& effects) {
   return run_execution(context, source, effects, [&](Execution& execution) {
+    if (context.trace != nullptr) [[unlikely]] {
+      context.trace->begin_run(effects);
+    }
     execution.can_defer_selects = program.can_write;
     check_privileges(execution, *program.code);
     const bool has_hold_off = context.firing_options != nullptr && program.can_write;
@@ -116,11 +129,20 @@ ExecutionResult run_program(const Program& program, const Row& arguments,
 ExecutionResult execute_program(const Program& program, const Row& arguments,
                                 const ExecutionContext& context, ReadSource& source,
                                 Effects& effects) {
+  if (program.code->explained) [[unlikely]] {
+    return explain_program(*program.code->explained, arguments, context, source, effects);
+  }
   const bool can_assume = context.use_intents && program.can_write;
   // Empty, except in an interactive transaction.
   Effects initial_effects = can_assume ? effects : Effects{};
 
   ExecutionResult outcome = run_program(program, arguments, context, source, effects);
+  if (context.use_speculation && needs_exact_branches(outcome, effects)) {
+    ExecutionContext reading_context = context;
+    reading_context.use_speculation = false;
+    effects = initial_effects;
+    outcome = run_program(program, arguments, reading_context, source, effects);
+  }
   if (outcome.status == ExecutionStatus::kFailed && can_assume &&
       (outcome.is_error_speculative ||
        (has_assumptions(effects) && outcome.error.reason != Reason::kLimitExceeded))) {

@@ -18,6 +18,8 @@
 
 namespace firmdb::program {
 
+class CellPredictions;
+class StatementTrace;
 struct PagedScans;
 
 /// Supplies committed rows; the executor overlays the transaction's own writes.
@@ -65,11 +67,14 @@ struct Trigger {
 
 struct GuardedError {
   Guard guard;
-  /// The transaction's error if `guard` does not hold.
+  /// The transaction's error if `guard` does not hold. Reason::kNone: the guard is speculative, and
+  /// the transaction then runs again.
   Reason reason = Reason::kConstraintViolation;
   /// Owned by the Catalog, the Program or `formatted_message`.
   std::string_view message;
   std::shared_ptr<const std::string> formatted_message;
+
+  [[nodiscard]] bool is_speculative() const { return reason == Reason::kNone; }
 };
 
 /// What a transaction has done so far. An interactive transaction accumulates it over statements.
@@ -118,6 +123,12 @@ struct ExecutionContext {
   /// cannot confirm that, the transaction is run again with false, which reads every row that it
   /// depends on and emits no guard and no assignment other than kSet.
   bool use_intents = true;
+  /// With `use_intents`: branches and rule conditions become speculative guards where possible.
+  bool use_speculation = false;
+  /// Guides those guards, and learns from the rows that are read instead. May be nullptr.
+  CellPredictions* predictions = nullptr;
+  /// Set only under EXPLAIN.
+  StatementTrace* trace = nullptr;
   /// False for a statement of an interactive transaction: deferred children stay in Effects.
   bool is_final = true;
   /// A run whose ExecutionResult::step_count exceeds this was cut short.

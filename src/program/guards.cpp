@@ -4,6 +4,7 @@
 
 #include "program/double_guards.h"
 #include "program/evaluator.h"
+#include "program/linear_form.h"
 #include "program/row_store.h"
 #include "program/template_recorder.h"
 
@@ -40,46 +41,26 @@ bool add_cell_term(Guard& guard, const Symbol& cell, std::int32_t coefficient) {
   return coefficient != 0;
 }
 
-/// Adds `scale` * `factor` * `value` to `guard`. Fails if a coefficient or the constant overflows.
-bool add_linear_form(Execution& execution, Guard& guard, Datum value, std::int32_t scale,
-                     std::int64_t factor = 1) {
-  if (__builtin_mul_overflow(scale, factor, &scale)) {
-    return false;
-  }
-  if (execution.recorder != nullptr && (!value.is_symbolic() || is_register(value))) {
-    execution.recorder->record_addend(value, scale);
-    return true;
-  }
-  if (!value.is_symbolic()) {
+/// Adds a linear form to `guard`.
+struct GuardBuilder {
+  Execution& execution;
+  Guard& guard;
+
+  bool add_addend(Datum value, std::int32_t scale) {
+    if (execution.recorder != nullptr) {
+      execution.recorder->record_addend(value, scale);
+      return true;
+    }
     return add_product(guard.constant, value.integer, scale);
   }
-  const Symbol& symbol = *value.symbol;
-  if (symbol.kind == SymbolKind::kCell) {
-    return add_cell_term(guard, symbol, scale);
+  bool add_cell(const Symbol& cell, std::int32_t scale) {
+    return add_cell_term(guard, cell, scale);
   }
-  if (symbol.kind == SymbolKind::kIfExists) {
-    const bool is_linear = add_linear_form(execution, guard, symbol.left, scale);
-    add_existence_term(guard, *symbol.row);
-    return is_linear;
+  bool require_row(const RowHandle& row) {
+    add_existence_term(guard, row);
+    return true;
   }
-  switch (symbol.operation) {
-    case Operation::kCast:
-      return add_linear_form(execution, guard, symbol.left, scale);
-    case Operation::kLeast:
-    case Operation::kGreatest:
-      return false;
-    case Operation::kNegate:
-      return add_linear_form(execution, guard, symbol.left, scale, -1);
-    case Operation::kMultiply:
-      return symbol.left.is_symbolic()
-                 ? add_linear_form(execution, guard, symbol.left, scale, symbol.right.integer)
-                 : add_linear_form(execution, guard, symbol.right, scale, symbol.left.integer);
-    default:
-      return add_linear_form(execution, guard, symbol.left, scale) &&
-             add_linear_form(execution, guard, symbol.right, scale,
-                             symbol.operation == Operation::kSubtract ? -1 : 1);
-  }
-}
+};
 
 /// Appends the guard `smaller` <= `larger`, or < if `is_strict`.
 bool add_inequality(Execution& execution, Datum smaller, Datum larger, bool is_strict) {
@@ -87,10 +68,10 @@ bool add_inequality(Execution& execution, Datum smaller, Datum larger, bool is_s
   if (!convert_to_ranks(execution, inequality)) {
     return false;
   }
-  Guard& guard = execution.effects->guards.emplace_back().guard;
-  guard.constant = inequality.is_strict ? -1 : 0;
-  return add_linear_form(execution, guard, inequality.larger, 1) &&
-         add_linear_form(execution, guard, inequality.smaller, -1);
+  GuardBuilder builder{execution, execution.effects->guards.emplace_back().guard};
+  builder.guard.constant = inequality.is_strict ? -1 : 0;
+  return visit_linear_form(builder, inequality.larger, 1) &&
+         visit_linear_form(builder, inequality.smaller, -1);
 }
 
 bool add_condition(Execution& execution, const Symbol& symbol, bool expected) {
@@ -144,6 +125,9 @@ bool add_guards(Execution& execution, Datum condition, bool expected, Reason rea
   }
   if (!is_linear || byte_count > kMaxGuardBytes) {
     guards.resize(first_index);
+    if (execution.recorder != nullptr) {
+      execution.recorder->discard_guards(first_index);
+    }
     return false;
   }
   execution.guard_bytes = byte_count;
@@ -151,10 +135,9 @@ bool add_guards(Execution& execution, Datum condition, bool expected, Reason rea
 }
 
 std::size_t estimate_guard_bytes(const Guard& guard) {
-  constexpr std::size_t kFixedFieldBytes = 16;
-  std::size_t byte_count = kFixedFieldBytes;
+  std::size_t byte_count = kGuardFieldBytes;
   for (const GuardTerm& term : guard.terms) {
-    byte_count += kFixedFieldBytes + term.key.size();
+    byte_count += kGuardFieldBytes + term.key.size();
   }
   return byte_count;
 }

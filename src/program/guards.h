@@ -21,6 +21,9 @@ inline bool add_product(std::int64_t& constant, std::int64_t value, std::int32_t
          !__builtin_add_overflow(constant, product, &constant);
 }
 
+/// An upper bound on the encoding of a guard without its terms, and of a term without its key.
+inline constexpr std::size_t kGuardFieldBytes = 16;
+
 /// An upper bound on the encoding of `guard`.
 std::size_t estimate_guard_bytes(const Guard& guard);
 

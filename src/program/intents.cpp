@@ -6,6 +6,8 @@
 #include "program/evaluator.h"
 #include "program/guards.h"
 #include "program/operators.h"
+#include "program/rule_index.h"
+#include "program/speculation.h"
 #include "program/template_recorder.h"
 
 namespace firmdb::program {
@@ -42,6 +44,19 @@ Datum* get_lazy_cells(Execution& execution, RowHandle& row, ColumnMask columns) 
   return cells;
 }
 
+/// Returns a copy of `cells` on whose `columns` conditions may speculate.
+Datum* make_speculative_cells(Execution& execution, RowHandle& row, const Datum* cells,
+                              ColumnMask columns) {
+  const std::size_t column_count = row.table->columns.size();
+  auto* const copies = execution.arena.allocate_array<Datum>(column_count);
+  for (std::size_t column = 0; column < column_count; ++column) {
+    if ((columns & get_column_bit(column)) != 0) {
+      copies[column] = make_speculative(execution, row, cells[column]);
+    }
+  }
+  return copies;
+}
+
 /// Changes `next` so that it alone has the effect of `earlier` followed by `next`.
 bool compose_assignments(Execution& execution, const Assignment& earlier, Type type,
                          Assignment& next) {
@@ -67,23 +82,53 @@ bool compose_assignments(Execution& execution, const Assignment& earlier, Type t
   return true;
 }
 
-/// Evaluates the SET clause to `assignments`, and applies it to those `cells` that are in use.
-bool evaluate_assignments(Execution& execution, const Query& query, RowHandle& row, Datum* cells,
-                          std::vector<Assignment>& assignments) {
+/// The cells of a row that is being updated. Only `columns` are set.
+struct UpdatedCells {
+  ColumnMask columns = 0;
+  /// Before the SET clause is applied to them, and then after it.
+  Datum* cells = nullptr;
+  /// Speculative; nullptr if neither an operand nor a rule uses any.
+  const Datum* old_cells = nullptr;
+};
+
+/// Returns the operand of an assignment of `value`, and changes `kind` if that is an addition.
+Datum to_operand(Execution& execution, const RowHandle& row, ColumnIndex column, Datum value,
+                 AssignmentKind& kind) {
+  const Type type = row.table->columns[column].type;
+  if (kind == AssignmentKind::kSet && is_speculative(value) &&
+      (is_integer_type(type) || type == Type::kDouble) &&
+      find_assignment(execution.store->find_write(row), column) == nullptr) {
+    if (const std::optional<Datum> amount = extract_increment(execution, value, row, column)) {
+      kind = type == Type::kDouble ? AssignmentKind::kAddDouble : get_addition_kind(type);
+      value = *amount;
+    }
+  }
+  return execution.recorder == nullptr ? resolve_datum(execution, value)
+                                       : execution.recorder->record_operand(value);
+}
+
+/// Evaluates the SET clause to `assignments`, and applies it to `updated.cells`.
+bool evaluate_assignments(Execution& execution, const Query& query, RowHandle& row,
+                          const UpdatedCells& updated, std::vector<Assignment>& assignments) {
   const std::vector<Column>& columns = row.table->columns;
   assignments.reserve(query.updates.size());
   for (const ColumnUpdate& update : query.updates) {
-    const Datum operand = execution.recorder == nullptr
-                              ? evaluate_exactly(execution, *update.intent_operand)
-                              : execution.recorder->record_operand(*update.intent_operand);
+    const Datum value = evaluate_lazily(execution, *update.intent_operand, updated.old_cells);
+    AssignmentKind kind = update.intent_kind;
+    if (kind == AssignmentKind::kSet && is_speculative(value) && updated.old_cells != nullptr &&
+        is_speculative(updated.old_cells[update.column]) &&
+        value.symbol == updated.old_cells[update.column].symbol) {
+      continue;  // A CASE keeps the value.
+    }
+    const Datum operand = to_operand(execution, row, update.column, value, kind);
     const Column& column = columns[update.column];
-    const bool is_set = update.intent_kind == AssignmentKind::kSet;
+    const bool is_set = kind == AssignmentKind::kSet;
     // A large value needs the rest of the row to check kMaxRowBytes.
     if (operand.is_unknown() || (operand.is_null() && (column.is_not_null || !is_set)) ||
         operand.text_bytes * columns.size() > kMaxRowBytes) {
       return false;
     }
-    if (update.intent_kind == AssignmentKind::kAddDouble &&
+    if (kind == AssignmentKind::kAddDouble &&
         !is_safe_addend(execution, execution.recorder == nullptr
                                        ? operand
                                        : execution.recorder->get_operand(operand))) {
@@ -91,10 +136,10 @@ bool evaluate_assignments(Execution& execution, const Query& query, RowHandle& r
     }
     Assignment& assignment = assignments.emplace_back();
     assignment.column = update.column;
-    assignment.kind = update.intent_kind;
+    assignment.kind = kind;
     store_value(operand, assignment.operand);
-    if ((query.intent_columns & get_column_bit(update.column)) != 0) {
-      Datum& cell = cells[update.column];
+    if ((updated.columns & get_column_bit(update.column)) != 0) {
+      Datum& cell = updated.cells[update.column];
       cell = apply_assignment(execution, assignment, column.type, cell);
     }
     const Assignment* earlier = find_assignment(execution.store->find_write(row), update.column);
@@ -130,12 +175,38 @@ bool guard_selection(Execution& execution, const Query& query, const Datum* cell
 
 Datum* evaluate_returning(Execution& execution, const Query& query, RowHandle& row,
                           const Datum* cells) {
+  if (query.is_speculative) {
+    cells = make_speculative_cells(execution, row, cells, query.intent_columns);
+  }
   Datum* const outputs = evaluate_list(execution, query.outputs, cells);
   for (std::size_t index = 0; index < query.outputs.size(); ++index) {
     outputs[index] =
         make_null_unless_exists(execution, row, outputs[index], query.outputs[index]->type);
   }
   return outputs;
+}
+
+/// Completes NEW and OLD. A column that is not assigned has the same symbol in both.
+void set_rule_cells(Execution& execution, const std::vector<Assignment>& assignments,
+                    const UpdatedCells& updated, LazyUpdate& update) {
+  const std::size_t column_count = update.row->table->columns.size();
+  for (std::size_t column = 0; column < column_count; ++column) {
+    if ((update.columns & get_column_bit(column)) != 0 && update.cells[column].is_null()) {
+      update.cells[column_count + column] = updated.old_cells[column];
+      update.cells[column] = std::ranges::count(assignments, column, &Assignment::column) > 0
+                                 ? make_speculative(execution, *update.row, updated.cells[column])
+                                 : updated.old_cells[column];
+    }
+  }
+}
+
+/// Removes the guards from `first_index` on. A value that the run has cached may depend on a
+/// speculative one, which therefore stays.
+void discard_guards(Execution& execution, std::size_t first_index) {
+  std::vector<GuardedError>& guards = execution.effects->guards;
+  guards.erase(std::remove_if(guards.begin() + static_cast<std::ptrdiff_t>(first_index),
+                              guards.end(), std::not_fn(&GuardedError::is_speculative)),
+               guards.end());
 }
 
 }  // namespace
@@ -154,8 +225,14 @@ void select_lazily(Execution& execution, const Query& query, const ReadPlan& pla
       if (!query.is_grouped && !guard_selection(execution, query, nullptr, found)) {
         found = resolve_datum(execution, found);
       }
+      if (query.is_speculative && !query.is_grouped) {
+        found = make_speculative(execution, row, found);
+      }
       if (!found.is_boolean(false)) {
-        result.rows.push_back({get_lazy_cells(execution, row, query.scan.columns)});
+        Datum* const cells = get_lazy_cells(execution, row, query.scan.columns);
+        result.rows.push_back({query.is_speculative ? make_speculative_cells(execution, row, cells,
+                                                                             query.scan.columns)
+                                                    : cells});
       }
       result.found = query.is_grouped ? make_boolean(true) : found;
     }
@@ -163,25 +240,41 @@ void select_lazily(Execution& execution, const Query& query, const ReadPlan& pla
 }
 
 bool try_update_lazily(Execution& execution, const Query& query, RowHandle& row,
-                       QueryResult& result) {
+                       QueryResult& result, LazyUpdate& update) {
   Datum found = get_lazy_existence(execution, row);
   if (!found.is_symbolic() || !execution.charge_steps(query.updates.size())) {
     return false;
   }
   row.is_for_update = true;
   const std::size_t guard_count = execution.effects->guards.size();
-  Datum* const cells = get_lazy_cells(execution, row, query.intent_columns);
+  if (const RuleIndex* rules = row.table->rule_index;
+      rules != nullptr && rules->has_rules(RuleEvent::kUpdate)) {
+    update = find_update_rules(execution, row);
+  }
+  const ColumnMask old_columns = query.operand_columns | update.columns;
+  const ColumnMask columns = query.intent_columns | old_columns;
+  Datum* const cells = get_lazy_cells(execution, row, columns);
+  const UpdatedCells updated{
+      columns, cells,
+      old_columns != 0 ? make_speculative_cells(execution, row, cells, old_columns) : nullptr};
   std::vector<Assignment> assignments;
   const bool is_intent = guard_selection(execution, query, cells, found) &&
-                         evaluate_assignments(execution, query, row, cells, assignments) &&
+                         evaluate_assignments(execution, query, row, updated, assignments) &&
                          guard_constraints(execution, query, cells);
   const bool has_outputs = is_intent && !query.outputs.empty();
   Datum* const outputs = has_outputs ? evaluate_returning(execution, query, row, cells) : nullptr;
   if (!is_intent || execution.error) {
     // An error counts only if the row exists.
     execution.is_error_speculative = execution.error.has_value();
-    execution.effects->guards.resize(guard_count);
+    discard_guards(execution, guard_count);
     return false;
+  }
+  if (!update.rules.empty()) {
+    update.found = found;
+    set_rule_cells(execution, assignments, updated, update);
+  }
+  if (query.is_speculative) {
+    found = make_speculative(execution, row, found);
   }
   execution.store->assign_columns(row, std::move(assignments));
   if (has_outputs) {

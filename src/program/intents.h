@@ -4,7 +4,7 @@
 
 #include "program/key_ranges.h"
 #include "program/queries.h"
-#include "program/row_store.h"
+#include "program/update_rules.h"
 
 namespace firmdb::program {
 
@@ -16,8 +16,8 @@ void select_lazily(Execution& execution, const Query& query, const ReadPlan& pla
                    QueryResult& result);
 
 /// Updates `row` by an intent and guards. Returns false, having changed nothing, if the update
-/// needs the row's exact value.
+/// needs the row's exact value. Fills `update` if the table has ON UPDATE rules.
 bool try_update_lazily(Execution& execution, const Query& query, RowHandle& row,
-                       QueryResult& result);
+                       QueryResult& result, LazyUpdate& update);
 
 }  // namespace firmdb::program

@@ -10,6 +10,8 @@
 #include "program/record_fields.h"
 #include "program/row_store.h"
 #include "program/rule_arming.h"
+#include "program/speculation.h"
+#include "program/statement_trace.h"
 #include "program/triggers.h"
 
 namespace firmdb::program {
@@ -23,25 +25,44 @@ bool is_authorized_restore(const Execution& execution, const Code& code) {
          execution.context->role->is_administrator;
 }
 
-bool has_trigger(const StatementList& statements) {
-  const auto is_triggering = boost::hana::overload(
-      [](const TriggerCall&) { return true; },
-      [](const Call& call) { return call.procedure == nullptr || !call.procedure->is_read_only; },
-      [](const Block& block) { return has_trigger(block.body); },
-      [](const Conditional& conditional) {
-        return std::ranges::any_of(conditional.branches, has_trigger, &Branch::body) ||
-               has_trigger(conditional.otherwise);
+/// Whether `is_match` holds for the node of any statement that contains no others.
+template <typename Predicate>
+bool has_statement(const StatementList& statements, const Predicate& is_match) {
+  const auto has_match = boost::hana::overload(
+      [&](const Block& block) { return has_statement(block.body, is_match); },
+      [&](const Conditional& conditional) {
+        return std::ranges::any_of(
+                   conditional.branches,
+                   [&](const Branch& branch) { return has_statement(branch.body, is_match); }) ||
+               has_statement(conditional.otherwise, is_match);
       },
-      [](const auto& node) {
+      [&](const auto& node) {
         if constexpr (requires { node.block; }) {
-          return has_trigger(node.block.body);
+          return has_statement(node.block.body, is_match);
         } else {
-          return false;
+          return is_match(node);
         }
       });
   return std::ranges::any_of(statements, [&](const Statement& statement) {
-    return std::visit(is_triggering, statement.node);
+    return std::visit(has_match, statement.node);
   });
+}
+
+bool has_trigger(const StatementList& statements) {
+  return has_statement(statements, boost::hana::overload([](const TriggerCall&) { return true; },
+                                                         [](const Call& call) {
+                                                           return call.procedure == nullptr ||
+                                                                  !call.procedure->is_read_only;
+                                                         },
+                                                         [](const auto&) { return false; }));
+}
+
+bool has_write(const StatementList& statements) {
+  return has_statement(
+      statements, boost::hana::overload(
+                      [](const RunQuery& run) { return run.query->kind != QueryKind::kSelect; },
+                      [](const Call& call) { return call.procedure->can_write; },
+                      [](const auto&) { return false; }));
 }
 
 /// Runs one activation of a procedure.
@@ -54,6 +75,7 @@ class Interpreter {
       if (!can_continue()) {
         return;
       }
+      const TracedStep step(execution_, statement);
       std::visit([&](const auto& node) { run_node(node); }, statement.node);
     }
   }
@@ -107,7 +129,12 @@ class Interpreter {
       if (raise != nullptr && add_guards(execution_, condition, false, *raise)) {
         continue;
       }
-      condition = resolve_datum(execution_, condition);
+      if (!condition.is_known()) {
+        // A transaction is expected to write, and to skip any other optional work.
+        const bool is_likely = is_speculative(condition) && execution_.effects->writes.empty() &&
+                               has_write(branch.body) && !has_write(conditional.otherwise);
+        condition = decide_condition(execution_, condition, is_likely);
+      }
       if (condition.is_unknown() && execution_.is_predicting) {
         condition = make_boolean(has_trigger(branch.body));
       }

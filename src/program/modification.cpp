@@ -27,12 +27,21 @@ class Modification {
     }
     execution_.store->end_statement();
     // As with PostgreSQL's AFTER triggers, a child sees all writes of the statement.
-    for (const auto& [event, cells] : events_) {
-      fire_row_rules(execution_, table_, event, cells);
+    for (const auto& event : events_) {
+      if (const auto* const change = std::get_if<RowChange>(&event)) {
+        fire_row_rules(execution_, table_, change->event, change->cells);
+      } else {
+        fire_update_rules(execution_, std::get<LazyUpdate>(event));
+      }
     }
   }
 
  private:
+  struct RowChange {
+    RuleEvent event = RuleEvent::kInsert;
+    const Datum* cells = nullptr;
+  };
+
   /// Fails early if each of `row_count` rows is a write, and they are too many.
   void check_inserted_rows(std::size_t row_count) {
     if (query_.conflict_action != ConflictAction::kIgnore && query_.scan.filter == nullptr) {
@@ -157,8 +166,12 @@ class Modification {
     }
     bool is_known = true;
     for (const PlannedRead& read : plan) {
-      if (!is_lazy || !try_update_lazily(execution_, query_, get_handle(read.request), result_)) {
+      LazyUpdate update;
+      if (!is_lazy ||
+          !try_update_lazily(execution_, query_, get_handle(read.request), result_, update)) {
         is_known = modify_ranges({&read, 1}) && is_known;
+      } else if (!update.rules.empty()) {
+        events_.emplace_back(std::move(update));
       }
     }
     return is_known;
@@ -219,8 +232,8 @@ class Modification {
       result_.rows.push_back({evaluate_list(execution_, query_.outputs, cells)});
     }
     if (table_.rule_index != nullptr) {
-      events_.emplace_back(event,
-                           old_cells == nullptr ? cells : concatenate_rows(cells, old_cells));
+      events_.emplace_back(
+          RowChange{event, old_cells == nullptr ? cells : concatenate_rows(cells, old_cells)});
     }
   }
 
@@ -250,7 +263,7 @@ class Modification {
   const Query& query_;
   const Table& table_;
   QueryResult& result_;
-  std::vector<std::pair<RuleEvent, const Datum*>> events_;
+  std::vector<std::variant<RowChange, LazyUpdate>> events_;
 };
 
 }  // namespace

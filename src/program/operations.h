@@ -123,6 +123,13 @@ enum class AssignmentKind : std::uint8_t {
   kMaxValue = kAddDouble,
 };
 
+inline AssignmentKind get_addition_kind(Type type) {
+  if (type == Type::kSmallint) {
+    return AssignmentKind::kAdd16;
+  }
+  return type == Type::kInteger ? AssignmentKind::kAdd32 : AssignmentKind::kAdd64;
+}
+
 struct Assignment {
   ColumnIndex column = 0;
   AssignmentKind kind = AssignmentKind::kSet;

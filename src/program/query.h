@@ -97,7 +97,8 @@ struct SortKey {
 struct ColumnUpdate {
   ColumnIndex column = 0;
   const Expression* value = nullptr;
-  /// The same update as an intent, if Query::can_skip_reads.
+  /// The same update as an intent, if Query::can_skip_reads. An operand of kSet may depend on the
+  /// row, and then become an addition.
   AssignmentKind intent_kind = AssignmentKind::kSet;
   const Expression* intent_operand = nullptr;
 };
@@ -121,6 +122,8 @@ struct Query {
   ExpressionList outputs;
   /// The query names its rows by full key and can yield intents and symbolic outputs.
   bool can_skip_reads = false;
+  /// Branches may speculate on those outputs.
+  bool is_speculative = false;
   /// A row that is not read needs a guard that it exists: INTO STRICT, or a reported row count.
   bool requires_rows = false;
 
@@ -167,6 +170,8 @@ struct Query {
   ColumnMask updated_columns = 0;
   /// The columns that the filter, the outputs and the affected constraints of an UPDATE use.
   ColumnMask intent_columns = 0;
+  /// The columns that the intent operands use.
+  ColumnMask operand_columns = 0;
   /// Set if the next statement is IF NOT FOUND THEN RAISE EXCEPTION.
   std::optional<Raise> not_found_error;
 

@@ -152,7 +152,8 @@ std::optional<StoredRows> RowStore::request_rows(const ReadRequest& request) {
   return rows;
 }
 
-std::optional<StoredRows> RowStore::read_committed_row(const RowHandle& row) {
+std::optional<StoredRows> RowStore::read_committed_row(RowHandle& row) {
+  row.is_read = true;
   ReadRequest request{row.site, {row.key}, 0, row.is_for_update};
   request.shard_index = find_key_shard(*row.table, row.key, get_shard_count(row.site));
   return fetch_rows(*row.table, request);

@@ -15,6 +15,10 @@ struct RowHandle {
   SiteId site = 0;
   /// A statement has intended to write the row, so every read of it is for update.
   bool is_for_update = false;
+  /// The run has requested the row.
+  bool is_read = false;
+  /// The values that are read from it become predictions.
+  bool is_speculated = false;
   /// The last INSERT ... ON CONFLICT that wrote the row, identified by its starting step.
   std::size_t upsert_step = 0;
   /// Index in Effects::writes.
@@ -37,7 +41,7 @@ class RowStore {
   }
 
   /// Ignores the transaction's writes. Returns nullopt if the row has not arrived.
-  std::optional<StoredRows> read_committed_row(const RowHandle& row);
+  std::optional<StoredRows> read_committed_row(RowHandle& row);
 
   /// Appends the rows of `request` in key order, with at least `columns` decoded. Returns false if
   /// they are unknown. A key range needs `next_key`, which is set if the site truncated it.

@@ -146,6 +146,24 @@ std::vector<const Rule*> RuleIndex::list_rules(RuleEvent event) const {
   return rules;
 }
 
+std::vector<const Rule*> RuleIndex::list_unkeyed_rules(RuleEvent event) const {
+  std::vector<const Rule*> rules;
+  for (const Group& group : groups_) {
+    if (group.event == event) {
+      std::ranges::transform(group.unkeyed_candidates, std::back_inserter(rules), &Candidate::rule);
+    }
+  }
+  std::ranges::sort(rules, {}, &Rule::id);
+  return rules;
+}
+
+bool RuleIndex::has_keyed_rules(RuleEvent event, const Datum* cells) const {
+  return std::ranges::any_of(groups_, [&](const Group& group) {
+    return group.event == event && !group.columns.empty() &&
+           (cells == nullptr || group.find_list(cells) != nullptr);
+  });
+}
+
 QuietRange RuleIndex::find_quiet_range(RuleEvent event, const Datum* cells) const {
   QuietRange range{.column = QuietRange::kAnyColumn};
   for (const Group& group : groups_) {

@@ -28,6 +28,10 @@ class RuleIndex {
   /// set of fixed columns. `has_old_row`: the `cells` of a sample are followed by those of OLD.
   void find_candidates(RuleEvent event, const Datum* cells, std::vector<const Rule*>& rules,
                        bool has_old_row = false) const;
+  /// The rules whose conditions fix no key value, in id order.
+  [[nodiscard]] std::vector<const Rule*> list_unkeyed_rules(RuleEvent event) const;
+  /// Whether another rule fixes key values of `cells`; with null `cells`, whether one may exist.
+  [[nodiscard]] bool has_keyed_rules(RuleEvent event, const Datum* cells) const;
   /// In id order.
   [[nodiscard]] std::vector<const Rule*> list_rules(RuleEvent event) const;
   /// Returns a range in which no rule matches any row with the primary key of `cells`.

@@ -80,15 +80,37 @@ struct ShareTerm {
   std::int32_t coefficient = 0;
 };
 
+enum class ShareKind : std::uint8_t {
+  /// Home decides the guard, from the shares of all sites.
+  kPartial,
+  /// A negative value of this share alone aborts the transaction.
+  kDecisive,
+  /// The same two for a speculative guard, whose failure restarts the transaction.
+  kSpeculativePartial,
+  kSpeculativeDecisive,
+  kMaxValue = kSpeculativeDecisive,
+};
+
 /// One site's terms of a Guard, with a part of its constant. The guard holds if the shares sum to 0
 /// or more, so it certainly holds if every share is 0 or more.
 struct GuardShare {
   absl::InlinedVector<ShareTerm, 2> terms;
   std::int64_t constant = 0;
-  /// A negative value of this share alone aborts the transaction.
-  bool is_decisive = false;
+  ShareKind kind = ShareKind::kPartial;
   /// Among the attempt's guards, in program order.
   std::uint32_t guard_index = 0;
+
+  [[nodiscard]] bool is_speculative() const { return kind >= ShareKind::kSpeculativePartial; }
+};
+
+/// As a cell, it is NULL exactly if the row is missing.
+inline constexpr ColumnIndex kExistenceColumn = UINT16_MAX;
+
+/// A cell on which a speculative guard depends. The value of a double is its rank.
+struct CellValue {
+  Key key;
+  ColumnIndex column = 0;
+  std::optional<std::int64_t> value;
 };
 
 struct SiteWork {

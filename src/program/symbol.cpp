@@ -4,6 +4,8 @@
 #include "program/double_guards.h"
 #include "program/operators.h"
 #include "program/row_store.h"
+#include "program/site_work.h"
+#include "program/speculation.h"
 #include "program/template_recorder.h"
 
 namespace firmdb::program {
@@ -47,6 +49,37 @@ bool can_delay(Operation operation, Type type, Datum left, Datum right) {
   }
 }
 
+/// Whether both are the same cell, as NEW and OLD are for a column that is not assigned.
+bool is_same_cell(Datum left, Datum right) {
+  return is_speculative(left) && right.is_symbolic() && left.symbol == right.symbol &&
+         left.symbol->kind == SymbolKind::kCell;
+}
+
+/// The further operations on a speculative operand.
+bool can_speculate(Operation operation, Type type, Datum left, Datum right) {
+  const bool are_integers = is_integer_operand(left) && is_integer_operand(right);
+  if (operation == Operation::kCast || operation == Operation::kIsDistinct) {
+    return are_integers && (operation == Operation::kIsDistinct || is_integer_type(type));
+  }
+  return operation >= Operation::kEqual && operation <= Operation::kLessOrEqual &&
+         is_same_cell(left, right);
+}
+
+bool may_overflow(const Symbol& symbol) {
+  switch (symbol.operation) {
+    case Operation::kCast:
+      return symbol.type < symbol.left.symbol->type;
+    case Operation::kLeast:
+    case Operation::kGreatest:
+      return false;
+    case Operation::kAccumulate:
+      // At most kMaxSymbolNodes values are summed.
+      return !symbol.right.is_symbolic() || symbol.right.symbol->type >= symbol.type;
+    default:
+      return is_integer_type(symbol.type);
+  }
+}
+
 Datum apply_exactly(Execution& execution, Operation operation, Type type, Datum left, Datum right) {
   left = resolve_datum(execution, left);
   if (operation == Operation::kAnd || operation == Operation::kOr) {
@@ -77,17 +110,19 @@ Datum resolve_symbol(Execution& execution, const Symbol& symbol) {
   if (!rows) {
     return make_unknown();
   }
+  const bool exists = !rows->empty();
+  record_read_cell(execution, *symbol.row, kExistenceColumn, exists ? make_integer(1) : Datum{});
   if (symbol.kind == SymbolKind::kExists) {
-    return make_boolean(!rows->empty());
-  }
-  if (rows->empty()) {
-    return {};
+    return make_boolean(exists);
   }
   if (symbol.kind == SymbolKind::kIfExists) {
-    return resolve_datum(execution, symbol.left);
+    return exists ? resolve_datum(execution, symbol.left) : Datum{};
   }
   absl::InlinedVector<Datum, 16> cells(symbol.column + 1);
-  decode_table_cells(*symbol.row->table, rows->front().row, cells);
+  if (exists) {
+    decode_table_cells(*symbol.row->table, rows->front().row, cells);
+  }
+  record_read_cell(execution, *symbol.row, symbol.column, cells.back());
   return cells.back();
 }
 
@@ -103,17 +138,24 @@ bool resolve_cells(Execution& execution, std::span<Datum> cells) {
 Datum apply_symbolic_operator(Execution& execution, Operation operation, Type type, Datum left,
                               Datum right) {
   const unsigned node_count = 1 + count_nodes(left) + count_nodes(right);
-  if (node_count > kMaxSymbolNodes ||
-      (!can_delay(operation, type, left, right) &&
-       !can_delay_double_operator(execution, operation, left, right))) {
+  const Symbol symbol{.kind = SymbolKind::kOperator,
+                      .type = type,
+                      .operation = operation,
+                      .is_speculative = is_speculative(left) || is_speculative(right),
+                      .node_count = static_cast<std::uint16_t>(node_count),
+                      .left = left,
+                      .right = right};
+  if (operation == Operation::kIsDistinct && is_same_cell(left, right)) {
+    return make_boolean(false);
+  }
+  const bool is_linear = can_delay(operation, type, left, right) ||
+                         can_delay_double_operator(execution, operation, left, right) ||
+                         (symbol.is_speculative && can_speculate(operation, type, left, right));
+  if (node_count > kMaxSymbolNodes || !is_linear ||
+      (symbol.is_speculative && may_overflow(symbol) && !try_guard_range(execution, symbol))) {
     return apply_exactly(execution, operation, type, left, right);
   }
-  return make_symbolic(execution, {.kind = SymbolKind::kOperator,
-                                   .type = type,
-                                   .operation = operation,
-                                   .node_count = static_cast<std::uint16_t>(node_count),
-                                   .left = left,
-                                   .right = right});
+  return make_symbolic(execution, symbol);
 }
 
 Datum combine_conditions(Execution& execution, Operation operation, Datum left, Datum right) {
@@ -150,6 +192,7 @@ Datum make_null_unless_exists(Execution& execution, RowHandle& row, Datum value,
   }
   return make_symbolic(execution, {.kind = SymbolKind::kIfExists,
                                    .type = type,
+                                   .is_speculative = is_speculative(value),
                                    .node_count = static_cast<std::uint16_t>(1 + count_nodes(value)),
                                    .row = &row,
                                    .left = value});

@@ -26,6 +26,8 @@ struct Symbol {
   SymbolKind kind = SymbolKind::kCell;
   Type type = Type::kBoolean;
   Operation operation = Operation::kConstant;
+  /// Conditions may speculate on it, and guards verify that its arithmetic does not overflow.
+  bool is_speculative = false;
   ColumnIndex column = 0;
   std::uint16_t node_count = 1;
   RowHandle* row = nullptr;

@@ -47,6 +47,8 @@ struct TemplateRow {
   std::optional<std::uint32_t> write_index;
   /// It is written or guarded.
   bool is_used = false;
+  /// The path applies only if no ON UPDATE rule names the row by its key.
+  bool may_have_keyed_rule = false;
 };
 
 struct TemplateTerm {
@@ -66,6 +68,8 @@ struct TemplateGuard {
   /// Guard::constant is `constant` plus `addends`, summed in order.
   std::int64_t constant = 0;
   std::vector<TemplateAddend> addends;
+  /// The path applies only if no prediction contradicts the guard.
+  bool is_speculative = false;
 };
 
 /// One path through the branches of a program. It applies only if its rows are distinct.

@@ -34,7 +34,8 @@ const Query* find_top_level_query(const Code& code) {
 std::size_t trace_path(const Program& program, std::vector<bool>& assumptions,
                        std::size_t max_steps, WriteTemplate& compiled) {
   const Catalog empty_catalog;
-  const ExecutionContext context{.catalog = &empty_catalog, .can_return_late = true};
+  const ExecutionContext context{
+      .catalog = &empty_catalog, .use_speculation = true, .can_return_late = true};
   Effects effects;
   ResultSet result;
   Execution execution;

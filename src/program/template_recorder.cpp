@@ -2,6 +2,7 @@
 
 #include "program/constraints.h"
 #include "program/evaluator.h"
+#include "program/rule_index.h"
 
 namespace firmdb::program {
 namespace {
@@ -106,8 +107,7 @@ RowHandle* TemplateRecorder::record_insert(const Table& table, const Datum* cell
   return &execution_.store->get_handle(table, 0, make_placeholder_key(row_index));
 }
 
-Datum TemplateRecorder::record_operand(const Expression& operand) {
-  const Datum value = evaluate_lazily(execution_, operand);
+Datum TemplateRecorder::record_operand(Datum value) {
   if (value.is_null()) {
     return value;
   }
@@ -122,6 +122,21 @@ Datum TemplateRecorder::get_operand(Datum placeholder) const {
 void TemplateRecorder::record_addend(Datum value, std::int32_t scale) {
   path_->guards.resize(execution_.effects->guards.size());
   path_->guards.back().addends.push_back({require_register(value), scale});
+}
+
+void TemplateRecorder::discard_guards(std::size_t first_index) {
+  path_->guards.resize(std::min(path_->guards.size(), first_index));
+}
+
+std::vector<const Rule*> TemplateRecorder::record_update_rules(const RowHandle& row, Datum* cells) {
+  const Table& table = *row.table;
+  TemplateRow& recorded = path_->rows[get_row_index(row.key)];
+  recorded.may_have_keyed_rule = table.rule_index->has_keyed_rules(RuleEvent::kUpdate, nullptr);
+  cells[table.site_column] = values_.get_value(recorded.site);
+  for (std::size_t index = 0; index < recorded.key.size(); ++index) {
+    cells[table.key_columns[index]] = values_.get_value(recorded.key[index]);
+  }
+  return table.rule_index->list_unkeyed_rules(RuleEvent::kUpdate);
 }
 
 void TemplateRecorder::add_write(const Write& write) {
@@ -155,7 +170,8 @@ void TemplateRecorder::add_guard(const Guard& guard, TemplateGuard& recorded) {
 std::unique_ptr<const TemplatePath> TemplateRecorder::finish_path() {
   const Effects& effects = *execution_.effects;
   if (is_rejected_ || execution_.error || !effects.triggers.empty() || !effects.deferred.empty() ||
-      effects.inline_criticality || effects.inline_deadline) {
+      effects.inline_criticality || effects.inline_deadline ||
+      (effects.writes.empty() && execution_.speculative_guard_count > 0)) {
     return nullptr;
   }
   std::size_t padding_bytes = 0;
@@ -166,6 +182,7 @@ std::unique_ptr<const TemplatePath> TemplateRecorder::finish_path() {
   path_->guards.resize(effects.guards.size());
   for (std::size_t index = 0; index < effects.guards.size(); ++index) {
     add_guard(effects.guards[index].guard, path_->guards[index]);
+    path_->guards[index].is_speculative = effects.guards[index].is_speculative();
   }
   const std::size_t guard_value_count =
       path_->guards.size() + (path_->term_count * 2 * (1 + max_key_column_count_));

@@ -27,8 +27,8 @@ class TemplateRecorder final : public ReadSource {
   bool record_scan(const Scan& scan, ReadPlan& plan);
   /// Returns the row that an INSERT of `cells` writes, or nullptr after a failure.
   RowHandle* record_insert(const Table& table, const Datum* cells);
-  /// Returns NULL, or the placeholder for the value of `operand`.
-  Datum record_operand(const Expression& operand);
+  /// Returns NULL, or the placeholder for `value`.
+  Datum record_operand(Datum value);
   /// The inverse of record_operand().
   [[nodiscard]] Datum get_operand(Datum placeholder) const;
   /// Adds `scale` * `value` to the constant of the last guard of the effects.
@@ -37,6 +37,10 @@ class TemplateRecorder final : public ReadSource {
   void record_result_cell(const SymbolicCell& cell) {
     path_->result_registers.emplace_back(cell.index, require_register(cell.value));
   }
+  /// Forgets the addends of the guards from `first_index` on.
+  void discard_guards(std::size_t first_index);
+  /// Sets the key columns of `cells`. Returns the ON UPDATE rules that the path must evaluate.
+  std::vector<const Rule*> record_update_rules(const RowHandle& row, Datum* cells);
 
   /// Returns null if the path was rejected. Call it once, after the run.
   std::unique_ptr<const TemplatePath> finish_path();

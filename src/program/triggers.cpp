@@ -193,41 +193,6 @@ std::optional<Error> evaluate_action(Execution& execution, const Rule& rule, con
   return error;
 }
 
-/// An error in the condition or the arguments of `rule` aborts its child, and not the `writer`. A
-/// rule has no subquery, so it needs only `row`.
-void fire_separate_rule(Execution& writer, const Rule& rule, const Datum* row) {
-  if (writer.store->has_pending_reads() ||
-      (rule.is_shadow && !has_trigger_capacity(*writer.effects, true))) {
-    return;
-  }
-  Execution execution;
-  execution.context = writer.context;
-  const bool is_due =
-      evaluate_filter(execution, rule.code->condition, row).is_boolean(true) || execution.error;
-  // A failed condition is recorded once in a transaction, if there is room.
-  const auto has_failed = [&](const Trigger& other) {
-    return other.error && other.rule == rule.name;
-  };
-  if (execution.error && (!has_trigger_capacity(*writer.effects, rule.is_shadow) ||
-                          std::ranges::any_of(writer.effects->triggers, has_failed))) {
-    writer.charge_steps(execution.step_count);
-    return;
-  }
-  Trigger* const trigger = is_due ? add_trigger(writer, rule.is_shadow) : nullptr;
-  if (trigger != nullptr) {
-    trigger->error = evaluate_action(execution, rule, row, writer.context->site_count, *trigger);
-  }
-  if (!rule.is_shadow) {
-    charge_trigger_bytes(writer, execution.trigger_bytes);
-  } else if (trigger != nullptr &&
-             writer.shadow_trigger_bytes + execution.trigger_bytes > kMaxShadowTriggerBytes) {
-    writer.effects->triggers.pop_back();
-  } else {
-    writer.shadow_trigger_bytes += execution.trigger_bytes;
-  }
-  writer.charge_steps(execution.step_count);
-}
-
 void run_inline_child(Execution& execution, const TriggerCall& call, const Datum* row) {
   Effects& effects = *execution.effects;
   if (std::max(execution.inline_child_count++, effects.deferred.size()) >= kMaxInlineChildren) {
@@ -318,21 +283,61 @@ void run_trigger_call(Execution& execution, const TriggerCall& call, const Datum
   }
 }
 
-void fire_row_rules(Execution& execution, const Table& table, RuleEvent event, const Datum* row) {
-  if (execution.error) {
+// A rule has no subquery, so it needs only `row`.
+void fire_separate_rule(Execution& writer, const Rule& rule, const Expression* condition,
+                        const Datum* row) {
+  if (writer.store->has_pending_reads() ||
+      (rule.is_shadow && !has_trigger_capacity(*writer.effects, true))) {
     return;
   }
+  Execution execution;
+  execution.context = writer.context;
+  const bool is_due =
+      evaluate_filter(execution, condition, row).is_boolean(true) || execution.error;
+  // A failed condition is recorded once in a transaction, if there is room.
+  const auto has_failed = [&](const Trigger& other) {
+    return other.error && other.rule == rule.name;
+  };
+  if (execution.error && (!has_trigger_capacity(*writer.effects, rule.is_shadow) ||
+                          std::ranges::any_of(writer.effects->triggers, has_failed))) {
+    writer.charge_steps(execution.step_count);
+    return;
+  }
+  Trigger* const trigger = is_due ? add_trigger(writer, rule.is_shadow) : nullptr;
+  if (trigger != nullptr) {
+    trigger->error = evaluate_action(execution, rule, row, writer.context->site_count, *trigger);
+  }
+  if (!rule.is_shadow) {
+    charge_trigger_bytes(writer, execution.trigger_bytes);
+  } else if (trigger != nullptr &&
+             writer.shadow_trigger_bytes + execution.trigger_bytes > kMaxShadowTriggerBytes) {
+    writer.effects->triggers.pop_back();
+  } else {
+    writer.shadow_trigger_bytes += execution.trigger_bytes;
+  }
+  writer.charge_steps(execution.step_count);
+}
+
+std::vector<const Rule*> find_armed_rules(const Execution& execution, const Table& table,
+                                          RuleEvent event, const Datum* row) {
   std::vector<const Rule*> rules;
   table.rule_index->find_candidates(event, row, rules);
   if (const RuleIdSet* disarmed_rules = execution.context->disarmed_rules) [[unlikely]] {
     remove_rules(*disarmed_rules, rules);
   }
-  for (const Rule* rule : rules) {
+  return rules;
+}
+
+void fire_row_rules(Execution& execution, const Table& table, RuleEvent event, const Datum* row) {
+  if (execution.error) {
+    return;
+  }
+  for (const Rule* rule : find_armed_rules(execution, table, event, row)) {
     if (!execution.charge_steps(1)) {
       return;
     }
     if (!rule->code->action.is_inline()) {
-      fire_separate_rule(execution, *rule, row);
+      fire_separate_rule(execution, *rule, rule->code->condition, row);
     } else if (evaluate_filter(execution, rule->code->condition, row).is_boolean(true)) {
       run_inline_child(execution, rule->code->action, row);
     }

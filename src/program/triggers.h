@@ -8,6 +8,15 @@ namespace firmdb::program {
 /// Runs an immediate child, or adds any other to the effects.
 void run_trigger_call(Execution& execution, const TriggerCall& call, const Datum* row);
 
+/// Returns the rules of `table` that `row` may fire. Only its key columns must be known.
+std::vector<const Rule*> find_armed_rules(const Execution& execution, const Table& table,
+                                          RuleEvent event, const Datum* row);
+
+/// Adds the child of a `rule` that is not inline if `condition`, which may be null, holds. An error
+/// in that or in the arguments aborts the child, and not the `writer`.
+void fire_separate_rule(Execution& writer, const Rule& rule, const Expression* condition,
+                        const Datum* row);
+
 /// Fires the rules of `table` for one written row; RuleCode describes `row`.
 void fire_row_rules(Execution& execution, const Table& table, RuleEvent event, const Datum* row);
 

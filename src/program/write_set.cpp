@@ -52,7 +52,11 @@ std::uint32_t find_row_index(SortedRows rows, const SiteRow& row) {
                (first.term_index == 0 ? constant % first.term_count : 0);
   }
   writer.write_signed(constant);
-  writer.write_varint(is_unconditional && is_whole ? 1 : 0);
+  ShareKind kind = is_unconditional && is_whole ? ShareKind::kDecisive : ShareKind::kPartial;
+  if (first.is_speculative) {
+    kind = is_whole ? ShareKind::kSpeculativeDecisive : ShareKind::kSpeculativePartial;
+  }
+  writer.write_varint(static_cast<std::uint8_t>(kind));
   writer.write_varint(first.guard_index);
 }
 
@@ -154,7 +158,7 @@ void split_effects(const Effects& effects, const ShardMap& map, bool is_uncondit
       const GuardTerm& term = guard.terms[index];
       *next_row = {map.find_owner(term.site, term.key), {term.key}};
       terms.push_back({next_row++, guard_index, index, term_count, term.column, term.coefficient,
-                       guard.constant});
+                       guard.constant, effects.guards[guard_index].is_speculative()});
     }
   }
   absl::FixedArray<const SiteRow*, kInlineCount> sorted(row_count);

@@ -53,6 +53,7 @@ struct SiteTerm {
   ColumnIndex column = 0;
   std::int32_t coefficient = 0;
   std::int64_t guard_constant = 0;
+  bool is_speculative = false;
 };
 
 /// The last step of split_effects(). `rows` are distinct, ordered by precedes_row(), and include

@@ -1,10 +1,12 @@
 #include "program/write_template.h"
 
 #include "base/codec.h"
+#include "program/cell_predictions.h"
 #include "program/evaluator.h"
 #include "program/guards.h"
 #include "program/interpreter.h"
 #include "program/key.h"
+#include "program/rule_index.h"
 #include "program/template_code.h"
 
 namespace firmdb::program {
@@ -117,6 +119,16 @@ class PathRun {
     return {begin, end};
   }
 
+  [[gnu::noinline]] bool has_keyed_rule(const TemplateRow& row) {
+    const Table& table = *execution_.context->catalog->find_table(row.table);
+    auto* const cells = execution_.arena.allocate_array<Datum>(table.columns.size());
+    cells[table.site_column] = registers_[row.site];
+    for (std::size_t index = 0; index < row.key.size(); ++index) {
+      cells[table.key_columns[index]] = registers_[row.key[index]];
+    }
+    return table.rule_index->has_keyed_rules(RuleEvent::kUpdate, cells);
+  }
+
   bool locate_rows(std::span<const ByteView> payloads) {
     rows_ = allocate_span<SiteRow>(path_.rows.size());
     for (std::size_t index = 0; index < rows_.size(); ++index) {
@@ -124,6 +136,9 @@ class PathRun {
       const Datum site = registers_[row.site];
       if (site.kind != DatumKind::kInteger || site.integer < 0 ||
           site.integer >= execution_.context->site_count) {
+        return false;
+      }
+      if (row.may_have_keyed_rule && has_keyed_rule(row)) [[unlikely]] {
         return false;
       }
       const ByteView key = build_key(row);
@@ -164,6 +179,21 @@ class PathRun {
     return true;
   }
 
+  [[nodiscard]] bool can_speculate(const TemplateGuard& guard, std::int64_t constant) const {
+    const ExecutionContext& context = *execution_.context;
+    if (!context.use_speculation || context.predictions == nullptr ||
+        context.predictions->empty()) {
+      return context.use_speculation;
+    }
+    GuardPrediction prediction(*context.predictions);
+    for (const TemplateTerm& term : guard.terms) {
+      const TemplateRow& row = path_.rows[term.row_index];
+      prediction.add_term(static_cast<SiteId>(registers_[row.site].integer),
+                          rows_[term.row_index].operation.key, term.column, term.coefficient);
+    }
+    return prediction.may_hold(constant);
+  }
+
   bool compute_terms() {
     terms_ = allocate_span<SiteTerm>(path_.term_count);
     auto next_term = terms_.begin();
@@ -175,11 +205,20 @@ class PathRun {
           return false;
         }
       }
+      if (guard.is_speculative && !can_speculate(guard, constant)) {
+        return false;
+      }
       const auto term_count = static_cast<std::uint32_t>(guard.terms.size());
       for (std::uint32_t index = 0; index < term_count; ++index) {
         const TemplateTerm& term = guard.terms[index];
-        *next_term++ = {&rows_[term.row_index], guard_index, index, term_count, term.column,
-                        term.coefficient,       constant};
+        *next_term++ = {&rows_[term.row_index],
+                        guard_index,
+                        index,
+                        term_count,
+                        term.column,
+                        term.coefficient,
+                        constant,
+                        guard.is_speculative};
       }
     }
     return true;

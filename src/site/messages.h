@@ -178,7 +178,9 @@ enum class Cause : std::uint8_t {
   kSuperseded,
   /// An attempt that Read::fences cover may write a row of that read above its snapshot.
   kSnapshotBelowFence,
-  kMaxValue = kSnapshotBelowFence,
+  /// A speculative guard does not hold, or a cell of it may be NULL or missing.
+  kMispredicted,
+  kMaxValue = kMispredicted,
 };
 
 /// Asks home to end the attempt. It covers a no vote, which is not logged.
@@ -188,6 +190,8 @@ struct Rejection {
   /// The sender's clock.
   Timestamp timestamp{};
   std::uint32_t guard_index = 0;
+  /// For Cause::kMispredicted.
+  std::vector<program::CellValue> cells;
 };
 
 struct ValidatedRead {
@@ -243,6 +247,8 @@ struct Validated {
   std::optional<LockCheck> lock_check;
   /// The sender's.
   state::Term term{};
+  /// Set if a speculative share may be negative.
+  std::vector<program::CellValue> cells;
 };
 
 /// Carries Read, ReadReply, Validate or Validated messages of one criticality, whose views point

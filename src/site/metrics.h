@@ -33,6 +33,7 @@ enum class Counter : std::uint8_t {
   kRestarts,
   kRestartsDenied,
   kExactFallbacks,
+  kMispredictions,
   kForcedWaits,
   kSkippedSites,
   kReadWaits,

@@ -6,6 +6,7 @@
 #include "program/result.h"
 #include "program/rule_index.h"
 #include "sql/expression_builder.h"
+#include "sql/linear_uses.h"
 
 namespace firmdb::sql {
 namespace {
@@ -43,13 +44,6 @@ const Expression* extract_increment(Scope& scope, const Expression& value,
                          : make_operation(scope, value.operation, Type::kBigint, {rest, amount});
 }
 
-AssignmentKind get_addition_kind(Type type) {
-  if (type == Type::kSmallint) {
-    return AssignmentKind::kAdd16;
-  }
-  return type == Type::kInteger ? AssignmentKind::kAdd32 : AssignmentKind::kAdd64;
-}
-
 void derive_intent(Scope& scope, Type type, ColumnUpdate& update) {
   const Expression* value = update.value;
   if (value->columns == 0) {
@@ -67,7 +61,7 @@ void derive_intent(Scope& scope, Type type, ColumnUpdate& update) {
     return;
   }
   if (value->operation != Operation::kLeast && value->operation != Operation::kGreatest) {
-    update.intent_kind = get_addition_kind(type);
+    update.intent_kind = program::get_addition_kind(type);
     update.intent_operand = extract_increment(scope, *value, update.column);
     return;
   }
@@ -77,6 +71,37 @@ void derive_intent(Scope& scope, Type type, ColumnUpdate& update) {
       update.intent_kind =
           value->operation == Operation::kLeast ? AssignmentKind::kMin : AssignmentKind::kMax;
       update.intent_operand = coerce_expression(scope, operand, type, CastContext::kAssignment);
+    }
+  }
+}
+
+/// Lets `update` be an intent if, in each branch of a CASE, it is a constant or an addition.
+void derive_speculative_intent(ColumnUpdate& update) {
+  LinearUses uses;
+  uses.add_value(*update.value, true);
+  if (uses.other_columns == 0 &&
+      (uses.result_columns & ~program::get_column_bit(update.column)) == 0) {
+    update.intent_kind = AssignmentKind::kSet;
+    update.intent_operand = update.value;
+  }
+}
+
+/// The key of a row whose column is -0 has 0, so it cannot stand for NEW and OLD.
+bool can_decide_rules_lazily(const Table& table) {
+  return table.rule_index == nullptr || !table.rule_index->has_rules(program::RuleEvent::kUpdate) ||
+         absl::c_none_of(table.key_columns, [&](program::ColumnIndex column) {
+           return table.columns[column].type == Type::kDouble;
+         });
+}
+
+/// Removes one occurrence of each of `slots` from `used_slots[first_index..]`.
+void remove_slots(std::span<const Slot> slots, std::size_t first_index,
+                  std::vector<Slot>& used_slots) {
+  for (const Slot slot : slots) {
+    const auto use = std::find(used_slots.begin() + static_cast<std::ptrdiff_t>(first_index),
+                               used_slots.end(), slot);
+    if (use != used_slots.end()) {
+      used_slots.erase(use);
     }
   }
 }
@@ -107,13 +132,18 @@ bool can_update_lazily(const Query& query) {
     return update.intent_operand != nullptr;
   };
   const program::Scan& scan = query.scan;
-  const program::RuleIndex* const rules = scan.table->rule_index;
-  return absl::c_all_of(query.updates, has_intent) &&
-         (rules == nullptr || !rules->has_rules(program::RuleEvent::kUpdate)) &&
+  return absl::c_all_of(query.updates, has_intent) && can_decide_rules_lazily(*scan.table) &&
          // A key that needs a filter may turn out to be a range.
          (scan.filter == nullptr || (query.not_found_error && !has_converted_key(scan))) &&
          (scan.patterns.size() == 1 ||
           (scan.filter == nullptr && (query.outputs.empty() || query.requires_rows)));
+}
+
+/// Whether output `index` of `query` is `column`.
+bool is_stored_column(const Query& query, std::size_t index, const program::Column& column) {
+  const Expression& output = *query.outputs[index];
+  return !query.is_grouped && output.operation == Operation::kColumn &&
+         &query.scan.table->columns[output.index] == &column;
 }
 
 bool depends_on_result(const Expression* expression, const program::RunQuery& statement) {
@@ -139,6 +169,10 @@ void derive_intents(Scope& scope, Query& query) {
   const Table& table = *query.scan.table;
   for (ColumnUpdate& update : query.updates) {
     derive_intent(scope, table.columns[update.column].type, update);
+    if (update.intent_operand == nullptr) {
+      derive_speculative_intent(update);
+      query.operand_columns |= update.value->columns;
+    }
     query.updated_columns |= program::get_column_bit(update.column);
   }
   query.intent_columns = query.scan.filter == nullptr ? 0 : query.scan.filter->columns;
@@ -172,12 +206,66 @@ bool can_return_late(const Query& query) {
   });
 }
 
-void IntentAnalysis::add_assignment(Slot target, std::span<const Slot> sources) {
-  absl::c_copy(sources, std::back_inserter(sources_[target]));
+void IntentAnalysis::add_speculative_uses(std::span<const Slot> slots,
+                                          const program::Column* column, std::size_t first_index) {
+  remove_slots(slots, first_index, used_slots_);
+  for (const Slot slot : slots) {
+    speculative_uses_.emplace_back(slot, column);
+  }
 }
 
-void IntentAnalysis::add_query(const program::RunQuery& statement) {
-  queries_.emplace_back(statement.query.get(), statement.targets);
+void IntentAnalysis::add_condition(const Expression& condition, std::size_t first_index) {
+  LinearUses uses;
+  uses.add_condition(condition);
+  add_speculative_uses(uses.condition_slots, nullptr, first_index);
+}
+
+void IntentAnalysis::add_assignment(const program::Assign& assign, std::size_t first_index) {
+  LinearUses uses;
+  uses.add_value(*assign.value, true);
+  add_speculative_uses(uses.condition_slots, nullptr, first_index);
+  LinearUses operands;
+  operands.add_value(*assign.value, false);
+  for (const Slot slot : std::span(used_slots_).subspan(first_index)) {
+    sources_[assign.slot].push_back({slot, absl::c_linear_search(operands.condition_slots, slot)});
+  }
+  used_slots_.resize(first_index);
+}
+
+void IntentAnalysis::add_query(const program::RunQuery& statement, std::size_t first_index) {
+  Query& query = *statement.query;
+  queries_.emplace_back(&query, statement.targets);
+  if (query.kind != program::QueryKind::kUpdate || !can_skip_reads(query)) {
+    return;
+  }
+  for (const ColumnUpdate& update : query.updates) {
+    LinearUses uses;
+    uses.add_value(*update.value, true);
+    add_speculative_uses(uses.condition_slots, nullptr, first_index);
+    if (update.intent_kind == AssignmentKind::kSet) {
+      add_speculative_uses(uses.result_slots, &query.scan.table->columns[update.column],
+                           first_index);
+    }
+  }
+}
+
+absl::flat_hash_set<IntentAnalysis::SpeculativeUse> IntentAnalysis::propagate_speculative_uses() {
+  absl::flat_hash_set<SpeculativeUse> uses;
+  while (!speculative_uses_.empty()) {
+    const SpeculativeUse use = speculative_uses_.back();
+    speculative_uses_.pop_back();
+    if (!uses.insert(use).second) {
+      continue;
+    }
+    for (const Source& source : sources_[use.first]) {
+      if (source.is_linear) {
+        speculative_uses_.emplace_back(source.slot, use.second);
+      } else {
+        used_slots_.push_back(source.slot);
+      }
+    }
+  }
+  return uses;
 }
 
 absl::flat_hash_set<Slot> IntentAnalysis::collect_sources(std::vector<Slot> slots) {
@@ -186,21 +274,32 @@ absl::flat_hash_set<Slot> IntentAnalysis::collect_sources(std::vector<Slot> slot
     const Slot slot = slots.back();
     slots.pop_back();
     if (visited.insert(slot).second) {
-      absl::c_copy(sources_[slot], std::back_inserter(slots));
+      absl::c_transform(sources_[slot], std::back_inserter(slots),
+                        [](const Source& source) { return source.slot; });
     }
   }
   return visited;
 }
 
-void IntentAnalysis::mark_queries(std::vector<Slot> exact_slots, std::vector<Slot> output_slots) {
-  const absl::flat_hash_set<Slot> exact = collect_sources(std::move(exact_slots));
+void IntentAnalysis::mark_queries(std::vector<Slot> output_slots) {
+  absl::flat_hash_map<Slot, std::vector<const program::Column*>> speculative_columns;
+  for (const auto& [slot, column] : propagate_speculative_uses()) {
+    speculative_columns[slot].push_back(column);
+  }
+  const absl::flat_hash_set<Slot> exact = collect_sources(std::move(used_slots_));
   const absl::flat_hash_set<Slot> returned = collect_sources(std::move(output_slots));
   for (const auto& [query, targets] : queries_) {
-    const bool is_late = can_return_late(*query);
-    query->can_skip_reads =
-        can_skip_reads(*query) && absl::c_none_of(targets, [&](Slot target) {
-          return exact.contains(target) || (!is_late && returned.contains(target));
-        });
+    query->can_skip_reads = can_skip_reads(*query);
+    for (std::size_t index = 0; query->can_skip_reads && index < targets.size(); ++index) {
+      const std::vector<const program::Column*>& columns = speculative_columns[targets[index]];
+      query->is_speculative = query->is_speculative || !columns.empty();
+      query->can_skip_reads =
+          !exact.contains(targets[index]) &&
+          (can_return_late(*query) || !returned.contains(targets[index])) &&
+          absl::c_all_of(columns, [&](const program::Column* column) {
+            return column == nullptr || is_stored_column(*query, index, *column);
+          });
+    }
   }
 }
 

@@ -66,7 +66,7 @@ class PlpgsqlCompiler {
   /// Indexed by program::Label.
   std::vector<JumpTarget> jump_targets_ = std::vector<JumpTarget>(1);
   std::size_t block_depth_ = 0;
-  IntentAnalysis analysis_;
+  IntentAnalysis analysis_{scope_.used_slots};
   RecordLayouts records_;
 };
 

@@ -1,4 +1,5 @@
 #include "sql/compile_limits.h"
+#include "sql/explain_compiler.h"
 #include "sql/plpgsql.h"
 
 namespace firmdb::sql {
@@ -14,11 +15,12 @@ void PlpgsqlCompiler::compile_body() {
     cursor_.throw_syntax_error("DECLARE or BEGIN");
   }
   scope_.code->body.push_back(compile_statement());
+  scope_.code->body.back().text = "DECLARE";
   cursor_.accept_keyword(";");
   if (!cursor_.peek_token().text.empty()) {
     cursor_.throw_syntax_error("the end of the body");
   }
-  analysis_.mark_queries(std::move(scope_.used_slots), scope_.code->output_slots);
+  analysis_.mark_queries(scope_.code->output_slots);
   records_.add_field_checks(scope_);
 }
 
@@ -27,7 +29,9 @@ StatementList PlpgsqlCompiler::compile_statements() {
   StatementList statements;
   while (!cursor_.peek_token().is_any_keyword({"END", "ELSE", "ELSIF", "ELSEIF", "WHEN", ""})) {
     if (!cursor_.accept_keyword("NULL")) {
+      const Tokens tokens = cursor_.get_remaining_tokens();
       statements.push_back(compile_statement());
+      statements.back().text = store_statement_text(tokens, scope_.pool);
     }
     cursor_.expect_keyword(";");
   }
@@ -116,7 +120,9 @@ Conditional PlpgsqlCompiler::compile_if() {
     cursor_.expect_keyword("THEN");
     branch.body = compile_statements();
     if (find_leading_raise(branch) == nullptr) {  // A guard needs no exact values.
+      const std::size_t use_count = scope_.used_slots.size();
       std::ranges::copy(slots, std::back_inserter(scope_.used_slots));
+      analysis_.add_condition(*branch.condition, use_count);
     }
   } while (cursor_.accept_keyword("ELSIF") || cursor_.accept_keyword("ELSEIF"));
   if (cursor_.accept_keyword("ELSE")) {
@@ -128,6 +134,7 @@ Conditional PlpgsqlCompiler::compile_if() {
 }
 
 Conditional PlpgsqlCompiler::compile_case() {
+  const std::size_t use_count = scope_.used_slots.size();
   const Expression* const subject =
       cursor_.peek_token().is_keyword("WHEN") ? nullptr : compile_expression({"WHEN"});
   Conditional conditional;
@@ -140,8 +147,10 @@ Conditional PlpgsqlCompiler::compile_case() {
                                                        compile_expression({"THEN", ","})));
     } while (cursor_.accept_keyword(","));
     cursor_.expect_keyword("THEN");
-    conditional.branches.push_back(
-        {make_operation(scope_, Operation::kOr, Type::kBoolean, tests), compile_statements()});
+    const Expression* const condition =
+        make_operation(scope_, Operation::kOr, Type::kBoolean, tests);
+    analysis_.add_condition(*condition, use_count);
+    conditional.branches.push_back({condition, compile_statements()});
   }
   if (cursor_.accept_keyword("ELSE")) {
     conditional.otherwise = compile_statements();

@@ -103,8 +103,7 @@ program::Assign PlpgsqlCompiler::compile_assignment(const Field& target) {
   }
   const std::size_t use_count = scope_.used_slots.size();
   const program::Assign assign{target.slot, compile_expression({";"}, target.type)};
-  analysis_.add_assignment(target.slot, std::span(scope_.used_slots).subspan(use_count));
-  scope_.used_slots.resize(use_count);
+  analysis_.add_assignment(assign, use_count);
   return assign;
 }
 
@@ -182,6 +181,7 @@ program::Statement PlpgsqlCompiler::compile_sql_statement() {
   if (const Node call = find_trigger_call(tree.get_root()); call && is_perform) {
     return {compile_trigger_call(scope_, call, nullptr)};
   }
+  const std::size_t use_count = scope_.used_slots.size();
   CompiledQuery compiled = compile_query(scope_, tree.get_root());
   if (targets) {
     statement.targets = bind_targets(*targets, compiled);
@@ -191,7 +191,7 @@ program::Statement PlpgsqlCompiler::compile_sql_statement() {
   statement.query = std::move(compiled.query);
   statement.query->requires_rows = statement.is_strict;
   statement.query->uses_only_first_row = targets && !statement.is_strict;
-  analysis_.add_query(statement);
+  analysis_.add_query(statement, use_count);
   return {std::move(statement)};
 }
 

@@ -34,9 +34,15 @@ void describe_setting(const Node& node, Statement& statement) {
 }
 
 Statement classify_statement(Tokens tokens) {
+  Statement statement{kOther, std::string(get_source_text(tokens)), tokens.front().position - 1};
+  if (tokens.front().is_keyword("EXPLAIN")) {
+    statement.kind = kQuery;
+    statement.command_tag = "EXPLAIN";
+    statement.is_read_only = true;
+    return statement;
+  }
   const ParseTree tree(tokens);
   const Node node = tree.get_root();
-  Statement statement{kOther, std::string(get_source_text(tokens)), tokens.front().position - 1};
   if (const StatementClass* statement_class = find_statement_class(node)) {
     statement.kind = statement_class->kind;
     statement.command_tag = node["is_grant"] ? "GRANT" : statement_class->command_tag;

@@ -4,6 +4,7 @@
 #include "program/write_template.h"
 #include "sql/call_compiler.h"
 #include "sql/compiler.h"
+#include "sql/explain_compiler.h"
 #include "sql/intent_analysis.h"
 #include "sql/procedure_compiler.h"
 #include "sql/query_compiler.h"
@@ -93,6 +94,9 @@ std::shared_ptr<const Program> build_program(const program::Catalog& catalog, st
   } else {
     compile_top_level_query(scope, statement, *compiled);
   }
+  if (statement.get_type() != "DoStmt") {
+    code->body.back().text = store_statement_text(tree.get_tokens(), code->pool);
+  }
   compiled->code = code;
   compiled->compiled_bytes = scope.compiled_bytes + text.size();
   compiled->can_write = scope.can_write;
@@ -156,8 +160,13 @@ std::size_t count_published_columns(const Query& insert) {
 }  // namespace
 
 Compiled<Program> compile_statement(const program::Catalog& catalog, std::string_view statement) {
-  return catch_compile_error(
-      [&] { return widen_sum_parameters(catalog, statement, build_program(catalog, statement)); });
+  const auto compile_text = [&](std::string_view text) {
+    return widen_sum_parameters(catalog, text, build_program(catalog, text));
+  };
+  return catch_compile_error([&] {
+    const std::optional<std::string> explained = strip_explain(statement);
+    return explained ? make_explanation(compile_text(*explained)) : compile_text(statement);
+  });
 }
 
 std::variant<InsertRows, Error> evaluate_insert_rows(const program::Catalog& catalog,

@@ -16,6 +16,8 @@ class TokenCursor {
 
   [[nodiscard]] Tokens get_tokens() const { return tokens_; }
 
+  [[nodiscard]] Tokens get_remaining_tokens() const { return get_tokens().subspan(index_); }
+
   /// Consumes the next token if it is `keyword`.
   bool accept_keyword(std::string_view keyword);
   void expect_keyword(std::string_view keyword);

@@ -220,6 +220,7 @@ std::optional<program::ExecutionResult> Execution::execute_step(Transaction& tra
   run.reads.prefetch_rows();
   program::ExecutionContext execution = make_execution_context(transaction);
   execution.max_steps = kMaxInlineSteps;
+  speculator_.enable_speculation(transaction, execution);
   AttemptReadSource source(context_, run.reads, transaction.info.id, run.snapshot,
                            transaction.is_interactive() || transaction.locks_all_reads);
   source.track_snapshot_age(execution);
@@ -286,9 +287,12 @@ void Execution::run_transaction(Transaction& transaction) {
 bool Execution::try_run_template(Transaction& transaction) {
   if (transaction.program == nullptr || !transaction.program->can_write ||
       has_effective_options(transaction.lineage, context_.get_shard()) ||
-      transaction.skips_writes() || (transaction.client && transaction.client->is_read_only) ||
-      !program::run_write_template(*transaction.program, transaction.info.arguments,
-                                   make_execution_context(transaction),
+      transaction.skips_writes() || (transaction.client && transaction.client->is_read_only)) {
+    return false;
+  }
+  program::ExecutionContext execution = make_execution_context(transaction);
+  speculator_.enable_speculation(transaction, execution);
+  if (!program::run_write_template(*transaction.program, transaction.info.arguments, execution,
                                    !transaction.attempt.header.parent, writes_) ||
       writes_.parts.empty() || (transaction.is_episode_member() && !has_write(writes_))) {
     return false;
@@ -477,6 +481,7 @@ void Execution::await_sample(Transaction& transaction, Error error,
 
 void Execution::handle_rejection(ShardId sender, const site::Rejection& rejection) {
   const AttemptId& id = rejection.attempt;
+  speculator_.record_cells(sender, rejection.cells);
   Transaction* transaction = find_attempt(id);
   if (transaction == nullptr && id.has_slot() && rejection.cause == site::Cause::kConflict) {
     // The slot blocks other work there, and its abort may have been lost.
@@ -499,6 +504,9 @@ void Execution::handle_rejection(ShardId sender, const site::Rejection& rejectio
       coordinator_.restart_transaction(*transaction,
                                        {Reason::kOverload, "the restart budget is exhausted"},
                                        std::exchange(transaction->needs_exact_reads, true));
+      break;
+    case site::Cause::kMispredicted:
+      speculator_.restart_transaction(*transaction);
       break;
     case site::Cause::kReadingArrived:
       coordinator_.restart_transaction(*transaction,

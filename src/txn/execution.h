@@ -11,6 +11,7 @@
 #include "txn/firing_factory.h"
 #include "txn/read_budget.h"
 #include "txn/site_skipper.h"
+#include "txn/speculator.h"
 
 namespace firmdb::txn {
 
@@ -150,6 +151,7 @@ class Execution {
   SiteSkipper::Readers readers_;
   SiteSkipper skipper_;
   ReadBudget read_budget_;
+  Speculator speculator_{context_, coordinator_};
   std::uint64_t reader_count_ = 0;
   /// By Program::id, with collisions: its last call found all rows here. A read template would only
   /// add to the one run of such a call.

@@ -179,6 +179,7 @@ void Execution::send_validations(Transaction& transaction, std::optional<ShardId
 }
 
 void Execution::handle_reply(ShardId sender, const site::Validated& reply) {
+  speculator_.record_cells(sender, reply.cells);
   Transaction* transaction = find_attempt(reply.attempt);
   if (transaction == nullptr || transaction->stage != Stage::kValidating) {
     return;
@@ -235,6 +236,10 @@ void Execution::fail_guard(Transaction& transaction, std::uint32_t guard_index,
     const program::GuardedError& guard = run->effects.guards[guard_index];
     error = {guard.reason, std::string(guard.message)};
   } else {
+    return;
+  }
+  if (error.reason == Reason::kNone) {
+    speculator_.restart_transaction(transaction);
     return;
   }
   transaction.serialized_at = timestamp;

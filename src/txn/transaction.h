@@ -222,6 +222,7 @@ struct Transaction {
 
   // What earlier attempts showed to be necessary.
   bool needs_exact_reads = false;
+  std::uint8_t misprediction_count = 0;
   bool locks_all_reads = false;
   bool skips_recent_expiries = false;
   /// Sorted. See program::ExecutionContext.

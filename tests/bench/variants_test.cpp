@@ -15,6 +15,8 @@ TEST(VariantsTest, ChangeTheSchema) {
   for (const auto& [name, text] : {std::pair{"read-plan", "FROM key_plan"},
                                    {"text-keys", "k0 text, h0 integer"},
                                    {"update-rule", "ON UPDATE TO item"},
+                                   {"threshold-rule", "AND OLD.used < "},
+                                   {"select-case", "used = CASE WHEN u0 >= "},
                                    {"16-criticalities", "entry.d13"}}) {
     Workload workload = load_workload(kTestWorkloadFile);
     EXPECT_THAT(make_definitions(workload, {}), Not(HasSubstr(text)));

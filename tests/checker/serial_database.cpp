@@ -24,7 +24,8 @@ class SerialDatabase {
       history_.sites.push_back({.site = site});
       feeds_.emplace_back(trace, site);
       for (std::uint32_t key = 0; key < trace.workload.keys.per_site; ++key) {
-        history_.sites[site].final_rows.push_back({.balance = trace.workload.keys.initial_balance,
+        history_.sites[site].final_rows.push_back({.used = trace.get_initial_used({site, key}),
+                                                   .balance = trace.workload.keys.initial_balance,
                                                    .writer = bench::kInitialWriter,
                                                    .index = key});
       }
@@ -88,7 +89,14 @@ class SerialDatabase {
   void end_transaction(const AnswerRecord& answer, const Writes& writes) {
     for (const auto& [key, row] : writes) {
       if (answer.status == Status::kCommitted) {
-        history_.sites[key.site].final_rows[key.index] = row;
+        const std::int64_t old_used =
+            std::exchange(history_.sites[key.site].final_rows[key.index], row).used;
+        const bench::KeySpec& spec = trace_.workload.keys;
+        if (spec.has_threshold_rule && old_used < spec.get_threshold() &&
+            row.used >= spec.get_threshold()) {
+          history_.sites[answer.id.get_home()].crossings.push_back(
+              {answer.id, key, old_used, row.used});
+        }
         history_.sites[key.site].changes.push_back({answer.id, answer.timestamp, row});
       }
     }
@@ -119,7 +127,9 @@ class SerialDatabase {
       row.writer = static_cast<std::int32_t>(index);
       row.writer_time = t0;
       if (action.kind == bench::ActionKind::kGuardedUpdate) {
-        row.used += action.amount;
+        const std::int64_t threshold = trace_.workload.keys.get_threshold();
+        const bool is_doubled = trace_.workload.actions.selects_used && row.used >= threshold;
+        row.used += is_doubled ? 2 * action.amount : action.amount;
       } else if (action.kind == bench::ActionKind::kTransfer && key != action.keys[0]) {
         row.balance -= action.amount;
         get_row(writes, action.keys[0]).balance += action.amount;

@@ -50,6 +50,18 @@ class PsycopgTest(GatewayTestCase):
             self.connect().execute("INSERT INTO feeder VALUES (0, 1, 0); CALL add_load(0, 1, -1)")
         self.assertEqual(self.query_csv("SELECT * FROM feeder WHERE id = 1"), [])
 
+    def test_explain_call(self) -> None:
+        connection = self.connect()
+        connection.execute("INSERT INTO feeder VALUES (1, 70, 5)")
+        query = "EXPLAIN CALL add_load(1, %s, 3)"
+        cursor = connection.execute(query, [70])
+        self.assertEqual(cursor.statusmessage, "EXPLAIN")
+        self.assertEqual([row[1:3] for row in cursor], [("intent", 0), ("commit", 2)])
+        with connection.transaction():
+            rows = connection.execute(query, [70]).fetchall()
+        self.assertEqual([row[1:3] for row in rows], [("read", 1), ("commit", 3)])
+        self.assertEqual(self.query_csv("SELECT load_kw FROM feeder WHERE id = 70"), ["5"])
+
     def test_transaction_id_is_known_before_commit(self) -> None:
         connection = self.connect("dbname=site2")
         with connection.transaction():

@@ -33,6 +33,10 @@ class SqlCommandTest(ClusterTestCase):
         self.assertRegex(result.stderr, r"schema.sql:3: ERROR.*\nLINE 3: CREATE TABLE bad")
         self.assertNotIn("good", self.get_output(self.run_sql("-c", "\\d")))
 
+    def test_explain_names_the_cause_of_a_read(self) -> None:
+        rows = self.query_csv("EXPLAIN UPDATE feeder SET load_kw = 0 WHERE site = 1 AND id > 900")
+        self.assertIn(",read,1,at site 1: WHERE does not give the whole primary key", rows[0])
+
     def test_block_without_commit_is_an_error(self) -> None:
         result = self.run_sql("-c", "BEGIN; INSERT INTO feeder VALUES (0, 2, 1, NULL)")
         self.assertEqual(result.returncode, 1)

@@ -10,6 +10,10 @@ add_test(NAME sim.contended_guards
          COMMAND firmdb-sim --variant contended_guards --seeds 1..30 --jobs 2)
 set_tests_properties(sim.contended_guards PROPERTIES PROCESSORS 2 TIMEOUT 1200)
 
+add_test(NAME sim.speculative_guards
+         COMMAND firmdb-sim --variant speculative_guards --seeds 1..20 --jobs 2)
+set_tests_properties(sim.speculative_guards PROPERTIES PROCESSORS 2 TIMEOUT 1200)
+
 add_test(NAME sim.protection_schemes
          COMMAND firmdb-sim --variant protection_schemes --seeds 1..30 --jobs 2)
 set_tests_properties(sim.protection_schemes PROPERTIES PROCESSORS 2 TIMEOUT 1200)

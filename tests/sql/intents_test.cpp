@@ -114,6 +114,7 @@ TEST_F(IntentsTest, RowCountIsGuardedOnlyInAFinalStatement) {
 }
 
 TEST_F(IntentsTest, ValuesThatDecideBranchesAreReadInOneRound) {
+  database.context.use_speculation = false;
   const Transaction transaction =
       database.run_transaction(R"(DO $$ DECLARE a bigint; b bigint; BEGIN
       SELECT used INTO a FROM account WHERE site = 0 AND id = 1;

@@ -82,6 +82,11 @@ class DelayedSource : public program::ReadSource {
   std::map<Bytes, std::optional<StoredRowBuffer>> answers_;
 };
 
+std::int64_t to_guarded_number(const Value& cell) {
+  const auto* real = std::get_if<double>(&cell);
+  return real != nullptr ? program::to_rank(*real) : std::get<std::int64_t>(cell);
+}
+
 /// Returns nullopt if a row is missing or a cell is NULL.
 std::optional<bool> evaluate_guard(const TestDatabase::Rows& rows, const program::Guard& guard) {
   EXPECT_FALSE(guard.terms.empty());
@@ -93,10 +98,8 @@ std::optional<bool> evaluate_guard(const TestDatabase::Rows& rows, const program
     }
     if (term.coefficient != 0) {
       const Value& cell = row->second[term.column];
-      const auto* real = std::get_if<double>(&cell);
-      EXPECT_TRUE(real == nullptr || guard.terms.size() == 1);
-      sum += __int128_t{term.coefficient} *
-             (real != nullptr ? program::to_rank(*real) : std::get<std::int64_t>(cell));
+      EXPECT_TRUE(!std::holds_alternative<double>(cell) || guard.terms.size() == 1);
+      sum += __int128_t{term.coefficient} * to_guarded_number(cell);
     }
   }
   return sum >= 0;
@@ -155,7 +158,10 @@ std::string Transaction::to_string() const {
 
 TestDatabase::TestDatabase(std::string_view script)
     : catalog(std::get<0>(compile_catalog({}))),
-      context{.site_count = kTestSiteCount, .started_at = kTestTime, .fresh_after = kTestTime} {
+      context{.site_count = kTestSiteCount,
+              .started_at = kTestTime,
+              .fresh_after = kTestTime,
+              .use_speculation = true} {
   const Error error = apply_script(script);
   EXPECT_EQ(error.message, "") << "at position " << error.position;
 }
@@ -182,6 +188,7 @@ Transaction TestDatabase::run_statement(std::string_view statement, const Row& a
   program::PagedScans paged_scans;
   program::ExecutionContext paging_context = context;
   paging_context.paged_scans = &paged_scans;
+  paging_context.predictions = &predictions;
   for (DelayedSource source(*this, transaction);; ++transaction.round_count) {
     transaction.effects = effects;
     transaction.outcome =
@@ -194,20 +201,46 @@ Transaction TestDatabase::run_statement(std::string_view statement, const Row& a
 }
 
 Transaction TestDatabase::run_transaction(std::string_view statement, const Row& arguments) {
-  context.can_return_late = true;
-  Transaction transaction = run_statement(statement, arguments);
-  context.can_return_late = false;
-  if (transaction.outcome.status == ExecutionStatus::kCompleted && !try_commit(transaction)) {
-    EXPECT_TRUE(std::exchange(context.use_intents, false));
-    transaction = run_statement(statement, arguments);
-    transaction.was_rerun = true;
-    context.use_intents = true;
-    EXPECT_TRUE(transaction.outcome.status == ExecutionStatus::kFailed || try_commit(transaction));
+  const program::ExecutionContext initial_context = context;
+  for (int misprediction_count = 0;;) {
+    context.can_return_late = true;
+    Transaction transaction = run_statement(statement, arguments);
+    context.can_return_late = false;
+    const Verdict verdict = transaction.outcome.status == ExecutionStatus::kCompleted
+                                ? decide_transaction(transaction)
+                                : Verdict::kDecided;
+    if (verdict == Verdict::kMispredicted) {
+      EXPECT_TRUE(context.use_speculation);
+      context.use_speculation = ++misprediction_count < 2;
+    } else if (verdict == Verdict::kDecided || !std::exchange(context.use_intents, false)) {
+      EXPECT_EQ(verdict, Verdict::kDecided);
+      transaction.misprediction_count = misprediction_count;
+      transaction.was_rerun = context.use_intents != initial_context.use_intents;
+      context.use_intents = initial_context.use_intents;
+      context.use_speculation = initial_context.use_speculation;
+      return transaction;
+    }
   }
-  return transaction;
 }
 
-bool TestDatabase::try_commit(Transaction& transaction) {
+void TestDatabase::record_speculated_cells(const program::Effects& effects) {
+  for (const program::GuardedError& guarded : effects.guards) {
+    for (const program::GuardTerm& term : guarded.guard.terms) {
+      const auto row = rows.find({term.site, term.key});
+      std::optional<std::int64_t> value;
+      if (row != rows.end() && (term.coefficient == 0 || row->second[term.column] != Value())) {
+        value = term.coefficient == 0 ? 1 : to_guarded_number(row->second[term.column]);
+      }
+      if (guarded.is_speculative()) {
+        predictions.record_cell(term.site, term.key,
+                                term.coefficient == 0 ? program::kExistenceColumn : term.column,
+                                value);
+      }
+    }
+  }
+}
+
+TestDatabase::Verdict TestDatabase::decide_transaction(Transaction& transaction) {
   Rows next = rows;
   for (const program::Write& write : transaction.effects.writes) {
     const std::pair key(write.site, write.key);
@@ -218,22 +251,26 @@ bool TestDatabase::try_commit(Transaction& transaction) {
     }
     for (const program::Assignment& assignment : write.assignments) {
       if (next.contains(key) && !try_assign(assignment, next[key][assignment.column])) {
-        return false;
+        return Verdict::kNeedsExactRead;
       }
     }
   }
   // A guard's verdict presumes that no addition overflows, which the loop above has confirmed.
   for (const program::GuardedError& guarded : transaction.effects.guards) {
     const std::optional<bool> holds = evaluate_guard(rows, guarded.guard);
+    if (holds != true && guarded.is_speculative()) {
+      record_speculated_cells(transaction.effects);
+      return Verdict::kMispredicted;
+    }
     if (holds != true) {
       transaction.outcome = {ExecutionStatus::kFailed,
                              {guarded.reason, std::string(guarded.message)}};
-      return holds.has_value();
+      return holds ? Verdict::kDecided : Verdict::kNeedsExactRead;
     }
   }
   rows = std::move(next);
   fill_returned_cells(rows, transaction);
-  return true;
+  return Verdict::kDecided;
 }
 
 void TestDatabase::put_row(std::string_view table_name, Row row) {

@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 
+#include "program/cell_predictions.h"
 #include "program/executor.h"
 #include "program/rule_set.h"
 #include "sql/catalog_changes.h"
@@ -26,6 +27,8 @@ struct Transaction {
   int round_count = 0;
   /// A site could not confirm an assumption, so the transaction ran again without intents.
   bool was_rerun = false;
+  /// The earlier attempts, in which a speculative guard failed.
+  int misprediction_count = 0;
 
   /// Returns "ERROR: message", or the rows as "a|b; c|d".
   [[nodiscard]] std::string to_string() const;
@@ -52,12 +55,15 @@ class TestDatabase {
   std::shared_ptr<const program::Catalog> catalog;
   program::ExecutionContext context;
   Rows rows;
+  program::CellPredictions predictions;
   /// A site truncates a key range after this many rows.
   std::size_t max_range_rows = program::kMaxReadRows;
 
  private:
-  /// Returns false if an assumption of the intents does not hold.
-  bool try_commit(Transaction& transaction);
+  enum class Verdict : std::uint8_t { kDecided, kMispredicted, kNeedsExactRead };
+
+  Verdict decide_transaction(Transaction& transaction);
+  void record_speculated_cells(const program::Effects& effects);
 
   /// Keeps the messages of guards alive.
   std::list<std::shared_ptr<const program::Program>> programs_;
