@@ -41,3 +41,43 @@ back to a read. Such a guard has one term, so the site reports only the sign.
 | The bare commit is sent only after 50 ms, or at the control point | Sending it always doubles the answers. Never sending it would turn a commit into `outcome_unknown` if home then fails |
 | A column is named with its index in the result | Home needs no map from sites and rows to cells, and fills the encoded result in place of NULLs |
 | Write templates have results | Otherwise `RETURNING` would also pay for the interpreter |
+
+## Lock queues
+
+300 read-then-write actions a second on one row committed none. Every release resumed all waiters, the earliest deadline took the lock, and it was always
+the one about to pass. The figures are commits a second from `engine_test --gtest_filter='*OverloadedLock*'`: simulated time, round trips of 10 ms and timeouts of 200 ms.
+They are the same at 300 and at 3,000 offered, unless two are given.
+
+| Case | Commits/s | Needs |
+|---|---|---|
+| Three other sites | 25, which is one in four round trips | The waiter with the least time that can still commit is next. Home sends that time with the read |
+| Those and the row's own site | 97 / 183 | Up to eight local grants for each remote one. A local holder needs no round trip, but in deadline order it gets only its share of the grants |
+| Timeouts from 50 to 300 ms | 26 | A row with a queue is not taken for a slightly earlier deadline. With only "twice as much time left", it was 6 / 0: a new 50 ms call preempted each holder, and could not commit itself |
+| Two rows at two sites | 24 | Only a request without locks yields its rank, so waits form no cycle. After a partial grant, home repeats the other requests with their full rank |
+| `SELECT`, a test, then `UPDATE` | 25 | The locked row replaces the earlier read of it. Before, it was 10: the holder validated a row that it had read before its wait, and failed |
+
+| Not chosen | Why |
+|---|---|
+| Reject a waiter that is late | It needs the estimate to be exact. As the last choice, a late waiter still gets a free row |
+| Reject a waiter after half of its time | A burst that fits its deadline would lose half of its commits |
+| Last in, first out | It starves the early part of a burst that fits |
+| Reorder only the wake-ups | Each release still runs every waiter: 3,000/s with a timeout of 2 s would be 6,000 tasks for each commit |
+
+## The cost of a client's call
+
+`firmdb-bench increments` saturates the three leaders' threads first; a follower takes a quarter as much. Their profile is flat: LZ4 has 4.5%, and no function of the engine over 3%.
+The first version of `RETURNING` reached 198,000/s against 283,000/s on an idle machine.
+
+| Cost | Share of a leader, with half of the calls returning | Change |
+|---|---|---|
+| The interpreter, because the NULL arguments of `OUT` parameters excluded the template | 11% | A template accepts NULL for an output parameter that it does not use |
+| Decoding the logged outcome and encoding it again as the answer | 4% | The answer copies the bytes |
+| Freeing a transaction's run a round trip after its last use | 2% | It is freed at the prepare |
+| Growing the tables of ids from empty every 16 ms | 2% | A bucket starts at the size of the previous one |
+| Decoding the write set again to list its tables | 1% | It is read in place |
+
+With these, a call with `RETURNING` takes 20% more CPU time of all nodes than one without, and 14% more of the leaders. Before, it was 45% of all nodes. These were measured
+on a machine with twice as many busy threads as cores.
+
+What stands in the way of 500,000/s: each leader does a third of the homes' work and all of its site's votes and writes, and would have 2 us for each transaction. Receiving takes a fifth of its time, applying
+the log a fifth, running the calls 15% and voting 10%, so no single change halves it. Clients would have to send calls in batches that share one id, one outcome record and one answer.

@@ -5,8 +5,28 @@
 namespace firmdb::participant {
 namespace {
 
-bool should_preempt(const AttemptHeader& requester, const AttemptHeader& holder,
-                    Preemption preemption) {
+/// The holder of an overloaded row gets its lock with less time left than this.
+constexpr Duration kMinDeadlineGap = std::chrono::milliseconds(250);
+
+/// Returns one row on which the locks of `holder` conflict with a range, or else that range.
+program::KeyRange find_contested_rows(const LockTable::Holder& holder, ByteView begin,
+                                      ByteView end) {
+  program::KeyRange requested{program::Key(begin), program::Key(end)};
+  const auto lock = std::ranges::find_if(holder.locks, [&](const LockTable::Lock& held) {
+    return held.range.is_point() && requested.contains(held.range.begin);
+  });
+  return lock != holder.locks.end() ? lock->range : requested;
+}
+
+bool is_waiting(const ConflictManager::WaitHandle& handle) {
+  const std::shared_ptr<Waiter> waiter = handle.lock();
+  return waiter && waiter->retry;
+}
+
+}  // namespace
+
+bool ConflictManager::should_preempt(const AttemptHeader& requester, const AttemptHeader& holder,
+                                     Preemption preemption) const {
   // Invariant: a parent outranks its children, which cannot commit without it.
   if (holder.parent == requester.transaction || requester.parent == holder.transaction) {
     return holder.parent == requester.transaction;
@@ -15,10 +35,12 @@ bool should_preempt(const AttemptHeader& requester, const AttemptHeader& holder,
     return std::tie(requester.deadline, requester.transaction, holder.id) <
            std::tie(holder.deadline, holder.transaction, requester.id);
   }
+  if (preemption == Preemption::kLessUrgent && requester.criticality == holder.criticality) {
+    return holder.deadline - requester.deadline >
+           std::max(requester.deadline - port_.node.now.wall, kMinDeadlineGap);
+  }
   return preemption != Preemption::kNone && requester.criticality > holder.criticality;
 }
-
-}  // namespace
 
 void ConflictManager::schedule_request(const AttemptHeader& header, sched::RunQueue::Task task,
                                        WallTime due_at) {
@@ -39,41 +61,47 @@ bool ConflictManager::check_deadline(const AttemptHeader& header) {
 }
 
 bool ConflictManager::check_locks(const AttemptHeader& header) {
-  if (revoked_readers_.find(header.deadline, header.id) != nullptr) {
-    reject_attempt(header.id, Cause::kConflict, header.criticality);
+  if (const program::KeyRange* rows = revoked_readers_.find(header.deadline, header.id)) {
+    reject_attempt(header.id, Cause::kConflict, header.criticality, *rows);
     return false;
   }
   return true;
 }
 
-void ConflictManager::revoke_locks(const AttemptHeader& holder) {
-  revoked_readers_.insert(holder.deadline, holder.id);
+void ConflictManager::revoke_locks(const AttemptHeader& holder, program::KeyRange rows) {
+  revoked_readers_.insert(holder.deadline, holder.id, std::move(rows));
   release_attempt(holder.id);
 }
 
-void ConflictManager::reject_attempt(const AttemptId& attempt, Cause cause,
-                                     Criticality criticality) {
-  port_.send_completion(attempt.block.home, site::Rejection{attempt, cause, port_.log.get_clock()},
+void ConflictManager::reject_attempt(const AttemptId& attempt, Cause cause, Criticality criticality,
+                                     program::KeyRange rows) {
+  port_.send_completion(attempt.block.home,
+                        site::Rejection{.attempt = attempt,
+                                        .cause = cause,
+                                        .timestamp = port_.log.get_clock(),
+                                        .rows = std::move(rows)},
                         criticality);
 }
 
-void ConflictManager::preempt_attempt(const AttemptId& victim, Criticality criticality) {
+void ConflictManager::preempt_attempt(const AttemptId& victim, Criticality criticality,
+                                      program::KeyRange rows) {
   port_.node.metrics.increment(site::Counter::kPreemptions);
-  reject_attempt(victim, Cause::kConflict, criticality);
+  reject_attempt(victim, Cause::kConflict, criticality, std::move(rows));
 }
 
-void ConflictManager::preempt_blocker(const AttemptId& victim, Criticality criticality) {
+void ConflictManager::preempt_blocker(const AttemptId& victim, Criticality criticality,
+                                      ByteView key) {
   const MonotonicTime now = port_.node.now.monotonic;
   std::optional<MonotonicTime>& preempted_at = wait_lists_[victim].preempted_at;
   if (!preempted_at || now - *preempted_at >= kPreemptionInterval) {
     preempted_at = now;
-    preempt_attempt(victim, criticality);
+    preempt_attempt(victim, criticality, {program::Key(key)});
   }
 }
 
 std::size_t ConflictManager::clear_lock_conflicts(const AttemptHeader& requester, ByteView begin,
-                                                  ByteView end, LockMode mode, bool can_preempt,
-                                                  Blockers& blockers) {
+                                                  ByteView end, LockMode mode,
+                                                  Preemption preemption, Blockers& blockers) {
   if (locks_.empty()) {
     return 0;
   }
@@ -81,9 +109,11 @@ std::size_t ConflictManager::clear_lock_conflicts(const AttemptHeader& requester
   const std::size_t examined_count =
       locks_.find_conflicts(requester.transaction, begin, end, mode, conflicts);
   for (const AttemptHeader* holder : conflicts) {
-    if (can_preempt && should_preempt(requester, *holder, Preemption::kOutranked)) {
-      preempt_attempt(holder->id, 0);
-      revoke_locks(*holder);
+    if (preemption != Preemption::kNone && should_preempt(requester, *holder, preemption)) {
+      const program::KeyRange rows =
+          find_contested_rows(locks_.get_holders().at(holder->id), begin, end);
+      preempt_attempt(holder->id, 0, rows);
+      revoke_locks(*holder, rows);
     } else {
       blockers.push_back(holder);
     }
@@ -140,7 +170,10 @@ void ConflictManager::release_attempt(AttemptId attempt) {
 
 void ConflictManager::resume_waiter(const WaitHandle& handle) {
   if (const std::shared_ptr<Waiter> waiter = handle.lock(); waiter && waiter->retry) {
-    push_task(waiter->criticality, waiter->deadline, std::exchange(waiter->retry, nullptr));
+    // A proxy has no deadline, and precedes the new requests for its row.
+    push_task(waiter->criticality,
+              waiter->deadline == WallTime::max() ? port_.node.now.wall : waiter->deadline,
+              std::exchange(waiter->retry, nullptr));
   }
 }
 
@@ -165,15 +198,15 @@ void ConflictManager::release_locks_before_term(ShardId home, state::Term term) 
   }
 }
 
-ConflictManager::WaitHandle ConflictManager::wait_for(const AttemptHeader& waiter,
-                                                      const Blockers& blockers,
-                                                      Preemption preemption,
-                                                      sched::RunQueue::Task retry) {
-  if (reported_waiters_.contains(waiter.transaction)) [[unlikely]] {
-    reject_attempt(waiter.id, Cause::kWaiting, waiter.criticality);
+std::shared_ptr<Waiter> ConflictManager::make_waiter(const AttemptHeader& header,
+                                                     sched::RunQueue::Task retry) {
+  if (reported_waiters_.contains(header.transaction)) [[unlikely]] {
+    reject_attempt(header.id, Cause::kWaiting, header.criticality);
   }
-  const auto shared_waiter =
-      std::make_shared<Waiter>(Waiter{waiter.criticality, waiter.deadline, std::move(retry)});
+  return std::make_shared<Waiter>(Waiter{header.criticality, header.deadline, std::move(retry)});
+}
+
+void ConflictManager::add_waiter(const std::shared_ptr<Waiter>& waiter, const Blockers& blockers) {
   for (const AttemptHeader* blocker : blockers) {
     WaitList& list = wait_lists_[blocker->id];
     if (list.waiters.size() == list.waiters.capacity()) {
@@ -182,12 +215,75 @@ ConflictManager::WaitHandle ConflictManager::wait_for(const AttemptHeader& waite
       });
       list.waiters.reserve(2 * list.waiters.size());
     }
-    list.waiters.push_back(shared_waiter);
-    if (should_preempt(waiter, *blocker, preemption)) {
-      preempt_blocker(blocker->id, waiter.criticality);
+    list.waiters.push_back(waiter);
+  }
+}
+
+ConflictManager::WaitHandle ConflictManager::wait_for(const AttemptHeader& waiter,
+                                                      const Blockers& blockers,
+                                                      Preemption preemption,
+                                                      sched::RunQueue::Task retry,
+                                                      std::span<const ByteView> keys) {
+  const std::shared_ptr<Waiter> shared_waiter = make_waiter(waiter, std::move(retry));
+  add_waiter(shared_waiter, blockers);
+  for (std::size_t index = 0; index < blockers.size(); ++index) {
+    if (should_preempt(waiter, *blockers[index], preemption)) {
+      preempt_blocker(blockers[index]->id, waiter.criticality,
+                      keys.empty() ? ByteView() : keys[std::min(index, keys.size() - 1)]);
     }
   }
   return shared_waiter;
+}
+
+ConflictManager::WaitHandle ConflictManager::wait_for_lock(const AttemptHeader& waiter,
+                                                           ByteView key, WallTime lock_deadline,
+                                                           const Blockers& blockers,
+                                                           sched::RunQueue::Task retry) {
+  const std::shared_ptr<Waiter> shared_waiter = make_waiter(waiter, std::move(retry));
+  QueuedRow& row = queued_rows_[program::Key(key)];
+  const bool is_most_critical =
+      row.queue.empty() || waiter.criticality > row.queue.get_max_criticality();
+  row.queue.add_waiter(shared_waiter, lock_deadline,
+                       is_same_site(waiter.get_home(), port_.get_shard()), port_.node.now.wall);
+  if (is_most_critical || !is_waiting(row.proxy)) {
+    watch_holders(key, row, blockers);
+  }
+  return shared_waiter;
+}
+
+void ConflictManager::watch_holders(ByteView key, QueuedRow& row, const Blockers& holders) {
+  if (const std::shared_ptr<Waiter> earlier = row.proxy.lock()) {
+    earlier->retry = nullptr;
+  }
+  const auto proxy =
+      std::make_shared<Waiter>(Waiter{row.queue.get_max_criticality(), WallTime::max(),
+                                      [this, key = program::Key(key)] { serve_lock_queue(key); }});
+  add_waiter(proxy, holders);
+  row.proxy = proxy;
+}
+
+void ConflictManager::serve_lock_queue(const program::Key& key) {
+  // A waiter's task may add a queue, which moves the others.
+  for (auto entry = queued_rows_.find(key); entry != queued_rows_.end();
+       entry = queued_rows_.find(key)) {
+    QueuedRow& row = entry->second;
+    if (row.queue.empty()) {
+      queued_rows_.erase(entry);
+      return;
+    }
+    if (is_waiting(row.proxy)) {
+      return;
+    }
+    Blockers writers;
+    locks_.find_conflicts({}, key, {}, LockMode::kShared, writers);
+    if (!writers.empty() && writers.front()->criticality >= row.queue.get_max_criticality()) {
+      watch_holders(key, row, writers);
+      return;
+    }
+    if (const sched::RunQueue::Task retry = row.queue.take_next(port_.node.now.wall)) {
+      retry();
+    }
+  }
 }
 
 void ConflictManager::report_waits(const AttemptHeader& header) {

@@ -6,8 +6,8 @@
 
 #include <memory>
 
+#include "participant/lock_queue.h"
 #include "participant/lock_table.h"
-#include "sched/run_queue.h"
 #include "sched/timer_queue.h"
 #include "site/leader_port.h"
 #include "state/expiring_map.h"
@@ -21,6 +21,9 @@ enum class Preemption : std::uint8_t {
   kNone,
   /// For a waiter that no other attempt can be waiting for, so no deadlock is possible.
   kLessCritical,
+  /// The same, and equally critical ones with over twice as much time left, and 250 ms more. For a
+  /// contended row.
+  kLessUrgent,
   /// All that rank lower by (criticality, deadline, id), which is a total order.
   kOutranked,
 };
@@ -29,8 +32,6 @@ enum class Preemption : std::uint8_t {
 inline constexpr Duration kPreemptionInterval = std::chrono::milliseconds(50);
 
 class ConflictManager {
-  struct Waiter;
-
  public:
   using WaitHandle = std::weak_ptr<Waiter>;
 
@@ -55,13 +56,15 @@ class ConflictManager {
   }
   /// Returns false after rejecting a reader whose locks this leader has taken away.
   bool check_locks(const AttemptHeader& header);
-  void reject_attempt(const AttemptId& attempt, Cause cause, Criticality criticality);
+  /// `rows` is as in site::Rejection.
+  void reject_attempt(const AttemptId& attempt, Cause cause, Criticality criticality,
+                      program::KeyRange rows = {});
 
-  /// With `can_preempt`, aborts the lower-ranked holders of locks that conflict with the range (as
+  /// Aborts, as `preemption` allows, the holders of locks that conflict with the range (as
   /// in LockTable). Appends the others to `blockers`. Returns the result of
   /// LockTable::find_conflicts().
   std::size_t clear_lock_conflicts(const AttemptHeader& requester, ByteView begin, ByteView end,
-                                   LockMode mode, bool can_preempt, Blockers& blockers);
+                                   LockMode mode, Preemption preemption, Blockers& blockers);
   void add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode);
 
   /// Records on the row `key` that a vote waits for its intents, so that a stream of lower-ranked
@@ -82,13 +85,20 @@ class ConflictManager {
   void handle_unlock(const site::Unlock& message);
   void release_locks_before_term(ShardId home, state::Term term);
 
-  /// Schedules `retry` when release_attempt() is next called for any of `blockers`.
+  /// Schedules `retry` when release_attempt() is next called for any of `blockers`. `keys` has the
+  /// row of each of them, or one for all. It may be empty if `preemption` is kNone.
   WaitHandle wait_for(const AttemptHeader& waiter, const Blockers& blockers, Preemption preemption,
-                      sched::RunQueue::Task retry);
+                      sched::RunQueue::Task retry, std::span<const ByteView> keys = {});
+  /// For a waiter without locks: runs `retry` when the row `key` is free and its LockQueue selects
+  /// it.
+  WaitHandle wait_for_lock(const AttemptHeader& waiter, ByteView key, WallTime lock_deadline,
+                           const Blockers& blockers, sched::RunQueue::Task retry);
+  [[nodiscard]] bool has_lock_queue(ByteView key) const { return queued_rows_.contains(key); }
   /// Schedules the `retry` of wait_for() now, unless it has been scheduled.
   void resume_waiter(const WaitHandle& handle);
-  /// Asks the home of the prepared attempt `victim` to abort it, for work of `criticality`.
-  void preempt_blocker(const AttemptId& victim, Criticality criticality);
+  /// Asks the home of the prepared attempt `victim` to abort it, for work of `criticality` on the
+  /// row `key`.
+  void preempt_blocker(const AttemptId& victim, Criticality criticality, ByteView key);
 
   /// Until the deadline of `header`, wait_for() tells its home of each wait of its transaction.
   void report_waits(const AttemptHeader& header);
@@ -98,28 +108,38 @@ class ConflictManager {
   [[nodiscard]] const LockTable& get_locks() const { return locks_; }
 
  private:
-  struct Waiter {
-    Criticality criticality = 0;
-    WallTime deadline;
-    /// Empty once scheduled.
-    sched::RunQueue::Task retry;
+  struct QueuedRow {
+    LockQueue queue;
+    /// Waits for the row's holders on behalf of `queue`, so that a release resumes one request.
+    WaitHandle proxy;
   };
   struct WaitList {
     std::vector<std::shared_ptr<Waiter>> waiters;
     std::optional<MonotonicTime> preempted_at;
   };
 
-  void preempt_attempt(const AttemptId& victim, Criticality criticality);
-  void revoke_locks(const AttemptHeader& holder);
+  [[nodiscard]] bool should_preempt(const AttemptHeader& requester, const AttemptHeader& holder,
+                                    Preemption preemption) const;
+  void preempt_attempt(const AttemptId& victim, Criticality criticality, program::KeyRange rows);
+  /// `rows` are those that another attempt needs, if any.
+  void revoke_locks(const AttemptHeader& holder, program::KeyRange rows = {});
+  /// Tells home of the wait if it has asked for that.
+  std::shared_ptr<Waiter> make_waiter(const AttemptHeader& header, sched::RunQueue::Task retry);
+  void add_waiter(const std::shared_ptr<Waiter>& waiter, const Blockers& blockers);
+  void watch_holders(ByteView key, QueuedRow& row, const Blockers& holders);
+  /// Runs the waiters of `key` until one of them has the row to itself, or waits again.
+  void serve_lock_queue(const program::Key& key);
 
   site::LeaderPort& port_;
   sched::RunQueue& queue_;
   state::ExpiringMap<AttemptId> ended_readers_;
-  state::ExpiringMap<AttemptId> revoked_readers_;
+  /// With the rows for which each has lost its locks.
+  state::ExpiringMap<AttemptId, program::KeyRange> revoked_readers_;
   LockTable locks_;
   LockTable reservations_;
   sched::TimerQueue<AttemptId> lock_expiries_;
   absl::flat_hash_map<AttemptId, WaitList> wait_lists_;
+  absl::btree_map<program::Key, QueuedRow, std::less<>> queued_rows_;
   absl::flat_hash_set<TransactionId> reported_waiters_;
   sched::TimerQueue<TransactionId> report_expiries_;
 };

@@ -80,7 +80,8 @@ void DelayedWriteMonitor::check_row(RowIntents& row) {
     } else if (!entry.is_committed && committed != nullptr) {
       const MonotonicTime time = find_preemption_time(*entry.intent->owner, *committed);
       if (time <= now) {
-        conflicts_.preempt_blocker(entry.intent->owner->header.id, committed->criticality);
+        conflicts_.preempt_blocker(entry.intent->owner->header.id, committed->criticality,
+                                   entry.intent->operation.key);
       }
       check_at = std::min(check_at, time <= now ? now + kPreemptionInterval : time);
     }

@@ -77,6 +77,7 @@ bool has_later_write(const state::RowEntry& entry, Timestamp timestamp) {
   for (const Intent* intent : writes.uncertain) {
     if (intent->owner->is_undecided() && read.blockers.size() < kMaxBlockers) {
       read.blockers.push_back(&intent->owner->header);
+      read.blocker_keys.push_back(intent->operation.key);
     }
   }
 }
@@ -237,6 +238,9 @@ void RangeRead::read_range(program::KeyRangeView range, std::uint32_t row_limit,
     }
     const program::StoredRow row = read_stored_row();
     newest_write = std::max(newest_write, row.version);
+    if (earlier_read_at && row.version > *earlier_read_at) [[unlikely]] {
+      changed_key = key;
+    }
     cost += get_row_cost(row.row);
     if (row.row.empty()) {
       return true;

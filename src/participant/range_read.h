@@ -50,6 +50,10 @@ struct RangeRead {
 
   std::optional<site::Cause> failure;
   Blockers blockers;
+  /// The row of each of `blockers`.
+  absl::InlinedVector<ByteView, 2> blocker_keys;
+  /// In a validation: a key that has changed since `earlier_read_at`, or empty.
+  program::Key changed_key;
   /// The newest sample that was found and is not logged yet, or Timestamp{}.
   Timestamp newest_unlogged_sample{};
   /// The result depends on the other records that have been appended too.

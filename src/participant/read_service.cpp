@@ -118,6 +118,7 @@ struct ReadService::PendingValidation : Progress<site::Validate> {
 struct ReadService::PendingRead : Progress<site::Read> {
   /// The leading items whose locks are taken.
   std::size_t locked_count = 0;
+  bool has_queued_for_lock = false;
   /// The leading items whose results have been sent.
   std::size_t sent_count = 0;
   /// As in site::ReadReply, for the other items before `next_index`.
@@ -186,6 +187,9 @@ void ReadService::handle_read(std::shared_ptr<PendingRead> pending) {
     // The next step repeats a lost preemption, at the attempt's present criticality.
     Criticality& criticality = active->request.header.criticality;
     criticality = std::max(criticality, request.header.criticality);
+    if (!request.lock_deadline) {
+      active->request.lock_deadline.reset();
+    }
     conflicts_.resume_waiter(active->waiter);
   } else {
     schedule_read(std::move(pending));
@@ -233,6 +237,14 @@ bool ReadService::try_suspend(const std::shared_ptr<PendingValidation>& pending)
       {request.header.id, request.timestamp, request.first_read}, pending);
 }
 
+// Invariant: a request that does not preempt all lower-ranked holders has no lock, so no wait for
+// it can close a cycle. Its home reports a lock at another site with the next copy of the request.
+bool ReadService::can_queue_for_lock(const PendingRead& pending) const {
+  const site::Read& request = pending.request;
+  return request.lock_deadline && request.items[pending.locked_count].range.is_point() &&
+         !conflicts_.get_locks().get_holders().contains(request.header.id);
+}
+
 bool ReadService::acquire_locks(const std::shared_ptr<PendingRead>& pending) {
   const site::Read& request = pending->request;
   std::size_t& index = pending->locked_count;
@@ -244,9 +256,14 @@ bool ReadService::acquire_locks(const std::shared_ptr<PendingRead>& pending) {
     if (item.lock == LockMode::kNone || is_system_key(item.range.begin) || item.page_columns != 0) {
       continue;
     }
+    const bool is_contended =
+        can_queue_for_lock(*pending) &&
+        (pending->has_queued_for_lock || conflicts_.has_lock_queue(item.range.begin));
+    const Preemption preemption = is_contended ? Preemption::kLessUrgent : Preemption::kOutranked;
     cost += (kLockCost * get_row_cost(item.range.begin)) +
-            conflicts_.clear_lock_conflicts(request.header, item.range.begin, item.range.end,
-                                            item.lock, !request.is_predicted, blockers);
+            conflicts_.clear_lock_conflicts(
+                request.header, item.range.begin, item.range.end, item.lock,
+                request.is_predicted ? Preemption::kNone : preemption, blockers);
     if (!blockers.empty()) {
       break;
     }
@@ -267,11 +284,15 @@ bool ReadService::acquire_locks(const std::shared_ptr<PendingRead>& pending) {
   auto retry = [this, pending] { serve_read(pending); };
   if (blockers.empty()) {
     conflicts_.schedule_request(request.header, std::move(retry));
-  } else {
-    context_.node.metrics.increment(site::Counter::kReadWaits);
-    pending->waiter =
-        conflicts_.wait_for(request.header, blockers, Preemption::kNone, std::move(retry));
+    return false;
   }
+  context_.node.metrics.increment(site::Counter::kReadWaits);
+  pending->has_queued_for_lock = can_queue_for_lock(*pending);
+  pending->waiter =
+      pending->has_queued_for_lock
+          ? conflicts_.wait_for_lock(request.header, request.items[index].range.begin,
+                                     *request.lock_deadline, blockers, std::move(retry))
+          : conflicts_.wait_for(request.header, blockers, Preemption::kNone, std::move(retry));
   return false;
 }
 
@@ -386,6 +407,10 @@ void ReadService::serve_read(const std::shared_ptr<PendingRead>& pending) {
 void ReadService::wait_for_blockers(const std::shared_ptr<PendingRead>& pending,
                                     const RangeRead& read) {
   const bool takes_locks = is_locking(pending->request);
+  // The row's previous holder is about to commit. A later copy of the request preempts it.
+  const Preemption lock_preemption = std::exchange(pending->has_queued_for_lock, false)
+                                         ? Preemption::kLessUrgent
+                                         : Preemption::kOutranked;
   if (takes_locks) {
     // A locking read returns the latest rows, so it starts again after the blockers' timestamps.
     // Rows without a lock could have new intents each time, so they keep the present timestamp.
@@ -399,11 +424,10 @@ void ReadService::wait_for_blockers(const std::shared_ptr<PendingRead>& pending,
     return;
   }
   context_.node.metrics.increment(site::Counter::kReadWaits);
-  pending->waiter =
-      conflicts_.wait_for(pending->request.header, read.blockers,
-                          takes_locks || pending->request.has_locks ? Preemption::kOutranked
-                                                                    : Preemption::kLessCritical,
-                          [this, pending] { serve_read(pending); });
+  pending->waiter = conflicts_.wait_for(
+      pending->request.header, read.blockers,
+      takes_locks || pending->request.has_locks ? lock_preemption : Preemption::kLessCritical,
+      [this, pending] { serve_read(pending); }, read.blocker_keys);
 }
 
 void ReadService::split_read(const site::Read& request, Timestamp snapshot) {
@@ -519,7 +543,8 @@ void ReadService::handle_validate(const std::shared_ptr<PendingValidation>& pend
 }
 
 void ReadService::wait_for_blockers(const std::shared_ptr<PendingValidation>& pending,
-                                    const Blockers& blockers, Preemption preemption) {
+                                    const Blockers& blockers, std::span<const ByteView> keys,
+                                    Preemption preemption) {
   if (!try_suspend(pending)) {
     return;
   }
@@ -528,9 +553,9 @@ void ReadService::wait_for_blockers(const std::shared_ptr<PendingValidation>& pe
   pending->waiting_since = pending->waiting_since.value_or(now);
   const bool may_be_deadlocked = now - *pending->waiting_since >= kDeadlockTimeout;
   context_.node.metrics.increment(site::Counter::kValidationWaits);
-  pending->waiter = conflicts_.wait_for(pending->request.header, blockers,
-                                        may_be_deadlocked ? Preemption::kOutranked : preemption,
-                                        [this, pending] { serve_validation(pending); });
+  pending->waiter = conflicts_.wait_for(
+      pending->request.header, blockers, may_be_deadlocked ? Preemption::kOutranked : preemption,
+      [this, pending] { serve_validation(pending); }, keys);
 }
 
 void ReadService::continue_validation(const std::shared_ptr<PendingValidation>& pending) {
@@ -578,13 +603,16 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
   }
   context_.node.charge_rows(read.cost, 0);
   if (!is_valid) {
+    const auto& range = request.reads[index - (read.continuation ? 0 : 1)].range;
     conflicts_.reject_attempt(header.id, read.failure.value_or(Cause::kConflict),
-                              header.criticality);
+                              header.criticality,
+                              read.changed_key.empty() ? program::KeyRange::copy_view(range)
+                                                       : program::KeyRange{read.changed_key});
     return;
   }
   site::Validated reply{header.id, {}, request.first_read, request.lock_check, context_.term};
   if (!read.blockers.empty()) {
-    wait_for_blockers(pending, read.blockers, Preemption::kLessCritical);
+    wait_for_blockers(pending, read.blockers, read.blocker_keys, Preemption::kLessCritical);
   } else if (index < request.reads.size()) {
     pending->save_step(read, index);
     continue_validation(pending);
@@ -617,7 +645,7 @@ bool ReadService::bound_shares(const std::shared_ptr<PendingValidation>& pending
   }
   const bool is_bounded = reply.shares.size() == attempt->guards.size();
   if (!guards_.get_uncertain_attempts().empty()) {
-    wait_for_blockers(pending, guards_.get_uncertain_attempts(),
+    wait_for_blockers(pending, guards_.get_uncertain_attempts(), guards_.get_uncertain_keys(),
                       request.should_preempt ? Preemption::kLessCritical : Preemption::kNone);
   } else if (!is_bounded) {
     conflicts_.reject_attempt(request.header.id, Cause::kNeedsExactRead,

@@ -69,6 +69,8 @@ class ReadService {
   void split_read(const site::Read& request, Timestamp snapshot);
   void serve_read(const std::shared_ptr<PendingRead>& pending);
   /// Returns false if `pending` needs another step first.
+  /// Whether `pending` may wait for its next lock in the row's LockQueue.
+  [[nodiscard]] bool can_queue_for_lock(const PendingRead& pending) const;
   bool acquire_locks(const std::shared_ptr<PendingRead>& pending);
   /// Call before `pending` waits or pauses. Returns false if it is a copy of a request that does.
   bool try_suspend(const std::shared_ptr<PendingRead>& pending);
@@ -81,7 +83,8 @@ class ReadService {
                          program::StoredRowBuffer& rows);
   void wait_for_blockers(const std::shared_ptr<PendingRead>& pending, const RangeRead& read);
   void wait_for_blockers(const std::shared_ptr<PendingValidation>& pending,
-                         const Blockers& blockers, Preemption preemption);
+                         const Blockers& blockers, std::span<const ByteView> keys,
+                         Preemption preemption);
   void continue_read(const std::shared_ptr<PendingRead>& pending);
   /// `results` are those of the items before `end_index` that have not been sent.
   void send_rows(PendingRead& pending, const RangeRead& read, ByteView results,

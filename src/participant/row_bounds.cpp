@@ -179,6 +179,7 @@ std::optional<Interval> RowBounds::get_interval(program::ColumnIndex column,
 void GuardEvaluator::begin(const std::optional<Reader>& reader) {
   reader_ = reader;
   uncertain_attempts_.clear();
+  uncertain_keys_.clear();
   next_cache_index_ = 0;
   for (CachedBounds& cached : cache_) {
     cached.row = nullptr;
@@ -209,6 +210,7 @@ void GuardEvaluator::compute_bounds(const state::RowEntry& row, RowBounds& bound
     if (reader_ && intent->owner->is_undecided() &&
         uncertain_attempts_.size() < kMaxUncertainAttempts) {
       uncertain_attempts_.push_back(&intent->owner->header);
+      uncertain_keys_.push_back(intent->operation.key);
     }
   }
 }

@@ -90,6 +90,8 @@ class GuardEvaluator {
   }
 
   [[nodiscard]] const Blockers& get_uncertain_attempts() const { return uncertain_attempts_; }
+  /// The row of each of those.
+  [[nodiscard]] std::span<const ByteView> get_uncertain_keys() const { return uncertain_keys_; }
 
  private:
   struct CachedBounds {
@@ -105,6 +107,7 @@ class GuardEvaluator {
   std::array<CachedBounds, 4> cache_;
   std::size_t next_cache_index_ = 0;
   Blockers uncertain_attempts_;
+  std::vector<ByteView> uncertain_keys_;
   /// Used alternately, because each write reads the result of the previous one.
   std::array<ByteWriter, 2> scratch_;
 };

@@ -80,12 +80,14 @@ VoteCheck VoteChecker::check_attempt(PreparedAttempt& attempt) {
     if (check.cause || !check.blockers.empty()) {
       break;
     }
+    check.key = intent.operation.key;
     if (intent.operation.kind && !is_far_from_bounds) {
       check_write(intent, check);
     }
     if (intent.operation.kind && !check.cause) {
-      conflicts_.clear_lock_conflicts(attempt.header, intent.operation.key, {},
-                                      LockMode::kExclusive, !attempt.is_predicted, check.blockers);
+      conflicts_.clear_lock_conflicts(
+          attempt.header, intent.operation.key, {}, LockMode::kExclusive,
+          attempt.is_predicted ? Preemption::kNone : Preemption::kOutranked, check.blockers);
     }
   }
   return check;
@@ -124,10 +126,12 @@ void VoteChecker::check_full_row(const Intent& intent, std::size_t excess_count,
     }
     if (!entry.is_committed && entry.intent->owner->header.criticality < header.criticality) {
       const AttemptHeader& victim = entry.intent->owner->header;
-      conflicts_.preempt_blocker(victim.id, header.criticality);
+      conflicts_.preempt_blocker(victim.id, header.criticality, intent.operation.key);
       --excess_count;
       if (check.blockers.empty()) {
-        check = {.blockers = {&victim}, .reservation = LockMode::kExclusive};
+        check = {.blockers = {&victim},
+                 .reservation = LockMode::kExclusive,
+                 .key = intent.operation.key};
       }
     }
   }

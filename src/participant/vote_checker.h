@@ -15,6 +15,8 @@ struct VoteCheck {
   Blockers blockers;
   /// Set if `blockers` have intents on the attempt's rows: see ConflictManager::reserve_row().
   std::optional<LockMode> reservation;
+  /// The row of `blockers`, unless those only have reservations.
+  ByteView key;
 };
 
 class VoteChecker {

@@ -135,7 +135,8 @@ void Voter::delay_vote(const PreparedAttempt& attempt, const VoteCheck& check) {
                                      [slot, retry = make_retry_task(attempt, false)]() mutable {
                                        slot.reset();
                                        retry();
-                                     });
+                                     },
+                                     {&check.key, 1});
 }
 
 // Invariant: a fence precedes the vote of the attempt that has brought it, both in the log and on

@@ -77,6 +77,8 @@ struct TemplatePath {
   ExpressionPool pool;
   /// The initial value of each register.
   std::vector<Datum> registers;
+  /// The OUT and INOUT parameters that only `steps` use, if anything. Their arguments may be NULL.
+  std::vector<Register> nullable_arguments;
   std::vector<TemplateStep> steps;
   std::vector<TemplateRow> rows;
   /// Distinct: rows share them.

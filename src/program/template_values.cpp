@@ -35,6 +35,7 @@ Datum* TemplateValues::bind_parameters(const Code& code) {
   for (const Parameter& parameter : code.parameters) {
     add_register(parameter.type);
   }
+  path_.nullable_arguments = code.output_slots;
   Slot slot = kFirstParameterSlot;
   for (const Parameter& parameter : code.parameters) {
     const Register index =
@@ -126,8 +127,12 @@ std::optional<Datum> TemplateValues::record_expression(const Expression& express
 }
 
 std::optional<Register> TemplateValues::find_register(Datum value) {
+  if (is_register(value)) {
+    std::erase(path_.nullable_arguments, value.symbol->column);
+    return value.symbol->column;
+  }
   if (!value.is_known()) {
-    return is_register(value) ? std::optional<Register>(value.symbol->column) : std::nullopt;
+    return std::nullopt;
   }
   const Expression* const constant = intern_node({.constant = value});
   Result& result = results_[constant];

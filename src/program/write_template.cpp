@@ -23,12 +23,19 @@ class PathRun {
   PathRun(Execution& execution, const TemplatePath& path, std::span<const Datum> arguments)
       : execution_(execution),
         path_(path),
+        argument_count_(arguments.size()),
         registers_(execution.arena.copy_array(path.registers.data(), path.registers.size())) {
     std::ranges::copy(arguments, registers_ + kFirstParameterSlot);
     execution.variables = registers_;
   }
 
   bool run_steps() {
+    for (Register index = kFirstParameterSlot; index < kFirstParameterSlot + argument_count_;
+         ++index) {
+      if (registers_[index].is_null() && std::ranges::count(path_.nullable_arguments, index) == 0) {
+        return false;
+      }
+    }
     for (const TemplateStep& step : path_.steps) {
       const Datum value = evaluate_lazily(execution_, *step.value);
       if (value.kind != get_datum_kind(step.value->type) ||
@@ -226,6 +233,7 @@ class PathRun {
 
   Execution& execution_;
   const TemplatePath& path_;
+  std::size_t argument_count_;
   Datum* registers_;
   /// In the order of TemplatePath::rows.
   std::span<SiteRow> rows_;
@@ -246,7 +254,7 @@ bool run_write_template(const Program& program, const Row& arguments,
   check_privileges(execution, *program.code);
   const std::span values(bind_arguments(execution, program, arguments) + kFirstParameterSlot,
                          program.parameter_types.size());
-  if (execution.error || std::ranges::any_of(values, &Datum::is_null)) {
+  if (execution.error) {
     return false;
   }
   for (const auto& path : program.write_template->paths) {

@@ -59,6 +59,25 @@ class ClientLink {
     }
   }
 
+  /// Like send_write_answer(), from an encoded `decision`. Returns false, having sent nothing, if
+  /// that is large.
+  bool try_send_small_answer(PeerId peer, const TransactionId& id, ByteView decision,
+                             Criticality criticality) {
+    if (decision.size() > kMaxSmallResultBytes / 2) {
+      return false;
+    }
+    // An Envelope with an Answer that is not abridged.
+    envelope_.clear();
+    encode_to(envelope_, Channel::kClient);
+    encode_to(envelope_, term_);
+    envelope_.write_varint(boost::mp11::mp_find<protocol::Reply, protocol::Answer>::value);
+    encode_to(envelope_, id);
+    envelope_.write_raw(decision);
+    encode_to(envelope_, false);
+    send_result(peer, envelope_.get_view(), id, std::nullopt, criticality, kCompletionPriority);
+    return true;
+  }
+
   /// Sends what the client reports if the complete answer does not arrive in time.
   void send_abridged_answer(PeerId peer, protocol::Answer answer, Criticality criticality) {
     if (std::vector<ReadingUse>& readings = answer.decision.readings;

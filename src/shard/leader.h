@@ -114,8 +114,8 @@ class Leader final : public state::StateObserver {
     order_.prefetch_family(firing);
   }
   void on_outcome_logged(const TransactionId& id, const state::Verdict& verdict,
-                         ByteView outcome) override {
-    coordinator_.on_outcome_logged(id, verdict, outcome);
+                         ByteView decision) override {
+    coordinator_.on_outcome_logged(id, verdict, decision);
   }
 
  private:

@@ -131,11 +131,7 @@ bool TransactionService::repeat_answer(const Caller& caller, const TransactionId
   std::optional<Outcome> outcome = outcomes.find_outcome(id);
   if (std::optional<Decision> decision =
           outcome ? std::move(outcome->decision) : outcomes.find_evicted_answer(id)) {
-    protocol::Answer answer{id, std::move(*decision)};
-    if (!confirmer_.try_hold_answer(caller.peer, answer)) {
-      const ByteView encoded = link_.encode_reply(answer);
-      link_.send_write_answer(caller.peer, std::move(answer), encoded, criticality);
-    }
+    send_logged_answer(caller.peer, {id, std::move(*decision)}, criticality);
   }
   return true;
 }
@@ -308,8 +304,28 @@ void TransactionService::on_statement_done(txn::Transaction& transaction) {
   send_statement_reply(link_, transaction);
 }
 
-void TransactionService::on_decision(const txn::Transaction& transaction, Decision decision,
-                                     bool is_logged) {
+void TransactionService::on_logged_decision(const txn::Transaction& transaction, Status status,
+                                            ByteView decision) {
+  const TransactionInfo& info = transaction.info;
+  const PeerId peer = transaction.client->peer;
+  // Only the record of this term's commit is certain to have every field of a Decision.
+  if (status == Status::kCommitted && transaction.attempt.header.id.block.term == context_.term &&
+      context_.state.arming.find_changed_rules(info.id) == nullptr &&
+      link_.try_send_small_answer(peer, info.id, decision, info.criticality)) {
+    return;
+  }
+  send_logged_answer(peer, {info.id, *decode_bytes<Decision>(decision)}, info.criticality);
+}
+
+void TransactionService::send_logged_answer(PeerId peer, protocol::Answer answer,
+                                            Criticality criticality) {
+  if (!confirmer_.try_hold_answer(peer, answer)) {
+    const ByteView encoded = link_.encode_reply(answer);
+    link_.send_write_answer(peer, std::move(answer), encoded, criticality);
+  }
+}
+
+void TransactionService::on_decision(const txn::Transaction& transaction, Decision decision) {
   const TransactionInfo& info = transaction.info;
   const txn::ClientRequest& client = *transaction.client;
   if (decision.status == Status::kRefused) {
@@ -317,30 +333,22 @@ void TransactionService::on_decision(const txn::Transaction& transaction, Decisi
     context_.log.refresh_latency();
   }
   // Running a read-only transaction again is harmless.
-  const bool must_remember = !is_logged && (!client.is_read_only || client.is_interactive());
-  if (!must_remember && !is_logged && !client.is_declared_read_only) {
+  const bool must_remember = !client.is_read_only || client.is_interactive();
+  if (!must_remember && !client.is_declared_read_only) {
     answered_reads_.insert(info.id.get_client_deadline(), info.id);
   }
   protocol::Answer reply{info.id, std::move(decision)};
-  if (is_logged && confirmer_.try_hold_answer(client.peer, reply)) {
-    return;
-  }
-  static const program::UsedReadings kNoReadings;
-  const program::UsedReadings& readings =
-      is_logged ? kNoReadings : transaction.attempt.run->effects.readings;
-  if (!must_remember && !is_logged &&
-      count_values(reply.decision.result) +
-              (readings.count_encoded_bytes() / kReadingBytesPerValue) >
-          kMaxInlineValueCount) {
+  const program::UsedReadings& readings = transaction.attempt.run->effects.readings;
+  if (!must_remember && count_values(reply.decision.result) +
+                                (readings.count_encoded_bytes() / kReadingBytesPerValue) >
+                            kMaxInlineValueCount) {
     auto encode = [term = context_.term, reply = std::move(reply), readings](ByteWriter& envelope) {
       encode_answer(envelope, term, reply, readings);
     };
     send_large_reply(context_, transaction, std::move(encode), std::nullopt, nullptr);
     return;
   }
-  const ByteView answer = is_logged
-                              ? link_.encode_reply(reply)
-                              : encode_answer(context_.scratch, context_.term, reply, readings);
+  const ByteView answer = encode_answer(context_.scratch, context_.term, reply, readings);
   if (must_remember) {
     unlogged_answers_.add_answer(info.id, client.role->name, answer);
   }
@@ -349,7 +357,7 @@ void TransactionService::on_decision(const txn::Transaction& transaction, Decisi
                       info.criticality);
     return;
   }
-  if (!is_logged && !link_.is_prompt_answer(client.peer, answer)) {
+  if (!link_.is_prompt_answer(client.peer, answer)) {
     reply.decision.readings = readings.decode_all();
   }
   link_.send_write_answer(client.peer, std::move(reply), answer, info.criticality);

@@ -24,7 +24,9 @@ class TransactionService final : public txn::ClientListener {
   Handling handle_execute(const Caller& caller, protocol::Execute& request);
 
   void on_statement_done(txn::Transaction& transaction) override;
-  void on_decision(const txn::Transaction& transaction, Decision decision, bool is_logged) override;
+  void on_decision(const txn::Transaction& transaction, Decision decision) override;
+  void on_logged_decision(const txn::Transaction& transaction, Status status,
+                          ByteView decision) override;
   void on_incomplete_commit(const txn::Transaction& transaction, Decision decision) override {
     link_.send_abridged_answer(transaction.client->peer, {transaction.info.id, std::move(decision)},
                                transaction.info.criticality);
@@ -43,6 +45,7 @@ class TransactionService final : public txn::ClientListener {
                                      bool is_inherited) const;
   /// Returns true if the transaction has ended or may have. Only its own role gets the answer.
   bool repeat_answer(const Caller& caller, const TransactionId& id, Criticality criticality);
+  void send_logged_answer(PeerId peer, protocol::Answer answer, Criticality criticality);
   /// Returns nullopt while the statement is being compiled.
   std::optional<Step> resolve_step(const Caller& caller, const protocol::Execute& request);
   std::uint64_t get_schema_digest(const program::Catalog& catalog);

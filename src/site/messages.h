@@ -101,6 +101,9 @@ struct Read {
   bool is_predicted = false;
   /// The site raises and logs these before it replies.
   std::vector<state::Fence> fences;
+  /// Set if it requests a lock and has none yet: with a later grant, it may lack the time to
+  /// commit.
+  std::optional<WallTime> lock_deadline;
 };
 
 struct ReadResult {
@@ -192,6 +195,8 @@ struct Rejection {
   std::uint32_t guard_index = 0;
   /// For Cause::kMispredicted.
   std::vector<program::CellValue> cells;
+  /// For Cause::kConflict: the row or sensor, or else the range that has it. It may be empty.
+  program::KeyRange rows;
 };
 
 struct ValidatedRead {

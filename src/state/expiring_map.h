@@ -19,7 +19,12 @@ class ExpiringMap {
 
   // NOLINTNEXTLINE(performance-unnecessary-value-param): try_emplace() moves from `value`.
   void insert(WallTime deadline, const Key& key, Mapped value = {}) {
-    size_ += buckets_[get_bucket_end(deadline)].try_emplace(key, std::move(value)).second ? 1 : 0;
+    const auto [bucket, is_new] = buckets_.try_emplace(get_bucket_end(deadline));
+    if (is_new && bucket != buckets_.begin()) {
+      // Under a steady load this saves every rehash. The sum is at most twice the map's size.
+      bucket->second.reserve(std::prev(bucket)->second.size());
+    }
+    size_ += bucket->second.try_emplace(key, std::move(value)).second ? 1 : 0;
   }
 
   [[nodiscard]] const Mapped* find(WallTime deadline, const Key& key) const {

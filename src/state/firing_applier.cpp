@@ -129,7 +129,7 @@ void finish_transaction(ApplyContext& context, const TransactionId& id, Verdict&
     context.state.events.add_firing(*firing, outcome, verdict.decided_at, completion,
                                     result == FiringResult::kWritten);
   }
-  context.observer.on_outcome_logged(id, verdict, outcome);
+  context.observer.on_outcome_logged(id, verdict, outcome.substr(description.size()));
   add_children(context, firing, completion);
   if (firing != nullptr) {
     settle_firing(context, *firing, verdict, result, needs_contingency);

@@ -73,7 +73,7 @@ class StateObserver {
   /// Precedes the on_outcome_logged() calls of a group of siblings that commit together.
   virtual void prefetch_outcome(const Firing& /*firing*/) const {}
   virtual void on_outcome_logged(const TransactionId& /*id*/, const Verdict& /*verdict*/,
-                                 ByteView /*outcome*/) {}
+                                 ByteView /*encoded_decision*/) {}
 };
 
 struct ShardState;

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/assert.h"
+#include "txn/conflict_errors.h"
 #include "txn/event_samples.h"
 #include "txn/outcome_limits.h"
 #include "txn/outdated_block.h"
@@ -207,7 +208,7 @@ void Coordinator::on_attempt_aborted(Transaction& owner, WallTime voted_at, Wall
     restart_transaction(
         owner, {Reason::kSiteUnreachable, "a participant lost contact with the home site"});
   } else {
-    abort_transaction(owner, {Reason::kDeadlineMissed});
+    abort_transaction(owner, make_deadline_error(owner));
   }
 }
 
@@ -257,15 +258,13 @@ void Coordinator::finish_transaction(Transaction& transaction, Status status, Er
     return;
   }
   // Nothing was written, so the answer need not wait for the log.
-  listener_.on_decision(transaction,
-                        {status,
-                         verdict.error,
-                         verdict.timestamp,
-                         verdict.decided_at,
-                         verdict.timeline,
-                         {},
-                         std::move(run.result)},
-                        false);
+  listener_.on_decision(transaction, {status,
+                                      verdict.error,
+                                      verdict.timestamp,
+                                      verdict.decided_at,
+                                      verdict.timeline,
+                                      {},
+                                      std::move(run.result)});
   // The record of a request that had no right to write would only evict those of other roles.
   if (status == Status::kAborted && !transaction.client->is_read_only &&
       verdict.error.reason != Reason::kPermissionDenied && transaction.client->role->can_write()) {
@@ -311,13 +310,13 @@ void Coordinator::record_outcome(Transaction& transaction) {
 }
 
 void Coordinator::on_outcome_logged(const TransactionId& id, const state::Verdict& verdict,
-                                    ByteView outcome) {
+                                    ByteView decision) {
   Transaction* transaction = transactions_.find(id);
   if (transaction == nullptr) {
     return;
   }
   if (transaction->client) {
-    listener_.on_decision(*transaction, std::move(decode_bytes<Outcome>(outcome)->decision), true);
+    listener_.on_logged_decision(*transaction, verdict.status, decision);
   }
   execution_.end_reads(transaction->attempt);
   context_.node.metrics.count_outcome(transaction->info, verdict);
@@ -372,7 +371,8 @@ void Coordinator::on_catalog_compiled(const program::Catalog& latest) {
   transactions_.visit_all([&](Transaction& transaction) {
     if (transaction.stage == Stage::kAwaitingCatalog) {
       admission_.enqueue_transaction(transaction);
-    } else if (transaction.attempt.run && transaction.stage >= Stage::kValidating) {
+    } else if ((transaction.attempt.run || transaction.client) &&
+               transaction.stage >= Stage::kValidating) {
       if (auto error = check_attempt_catalog(transaction, latest)) {
         outdated_errors.emplace(transaction.info.id, std::move(*error));
       }

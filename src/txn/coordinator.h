@@ -16,9 +16,13 @@ class ClientListener {
 
   /// The result is `transaction.attempt.run->result`.
   virtual void on_statement_done(Transaction& transaction) = 0;
-  /// Unless `is_logged`, the readings are those of `transaction.attempt.run->effects`.
-  virtual void on_decision(const Transaction& transaction, Decision decision, bool is_logged) = 0;
-  /// Its commit is logged, but on_decision() waits for values that `decision` lacks.
+  /// For a transaction that has no effect, whose answer does not wait for the log. Its readings
+  /// are those of `transaction.attempt.run->effects`.
+  virtual void on_decision(const Transaction& transaction, Decision decision) = 0;
+  /// For any other. `decision` is encoded.
+  virtual void on_logged_decision(const Transaction& transaction, Status status,
+                                  ByteView decision) = 0;
+  /// Its commit is logged, but on_logged_decision() waits for values that `decision` lacks.
   virtual void on_incomplete_commit(const Transaction& transaction, Decision decision) = 0;
 };
 
@@ -83,7 +87,7 @@ class Coordinator final : private DeciderListener {
   void prefetch_transaction(const TransactionId& id) const {
     transactions_.prefetch(id, PrefetchStage::kBucket);
   }
-  void on_outcome_logged(const TransactionId& id, const state::Verdict& verdict, ByteView outcome);
+  void on_outcome_logged(const TransactionId& id, const state::Verdict& verdict, ByteView decision);
   void on_catalog_compiled(const program::Catalog& latest);
   /// Site time has stepped back by `shift`.
   void handle_backward_step(Duration shift);

@@ -5,6 +5,7 @@
 #include "program/read_template.h"
 #include "program/retry_shape.h"
 #include "program/write_template.h"
+#include "txn/conflict_errors.h"
 #include "txn/coordinator.h"
 
 namespace firmdb::txn {
@@ -458,6 +459,8 @@ void Execution::handle_reply(ShardId sender, const site::ReadReply& reply) {
           reply.site_time, context_.router.get_round_trip(sender) + context_.log.get_latency()));
   if (!attempt.run->reads.has_pending_entry()) {
     admission_.enqueue_transaction(*transaction);
+  } else {
+    report_partial_grant(*transaction);
   }
 }
 
@@ -492,13 +495,14 @@ void Execution::handle_rejection(ShardId sender, const site::Rejection& rejectio
   }
   context_.log.observe_timestamp(rejection.timestamp);
   switch (rejection.cause) {
-    case site::Cause::kConflict:
+    case site::Cause::kConflict: {
+      Error error = make_conflict_error(*transaction, sender, rejection.rows);
+      transaction->conflict_message = std::make_unique<std::string>(error.message);
       transaction->locks_all_reads =
           transaction->program != nullptr && transaction->program->can_write;
-      coordinator_.restart_transaction(
-          *transaction,
-          {Reason::kConflict, fmt::format("conflict with another transaction at site {}", sender)});
+      coordinator_.restart_transaction(*transaction, std::move(error));
       break;
+    }
     case site::Cause::kNeedsExactRead:
       context_.node.metrics.increment(Counter::kExactFallbacks);
       coordinator_.restart_transaction(*transaction,

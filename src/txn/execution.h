@@ -132,6 +132,11 @@ class Execution {
   /// Takes effect at the end of the poll, by when most transactions need no timer of their own.
   void arm_timer(Transaction& transaction);
   [[nodiscard]] Duration estimate_max_round_time(const state::ShardList& awaited_shards) const;
+  /// Returns site::Read::lock_deadline for the next requests of `transaction`.
+  [[nodiscard]] std::optional<WallTime> find_lock_deadline(const Transaction& transaction) const;
+  /// If it has a lock and waits for another site, it soon sends its requests again, which then
+  /// preempt.
+  void report_partial_grant(Transaction& transaction);
   /// `parent` has a slot, and starts a round of requests to `awaited_shards`.
   void watch_early_children(Transaction& parent, const state::ShardList& awaited_shards);
   void handle_overdue_attempt(const AttemptId& id);

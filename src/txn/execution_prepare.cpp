@@ -247,7 +247,7 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
     return;
   }
   if (transaction.client) {
-    record_written_tables(*attempt.run, writes_);
+    record_written_tables(attempt, writes_);
     if (auto error = check_attempt_catalog(transaction, *catalogs_.get_latest())) {
       coordinator_.abort_transaction(transaction, std::move(*error));
       return;
@@ -287,6 +287,9 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
   if (has_children && !is_blocked) {
     watch_early_children(transaction, decider_.list_participants(attempt.header.id));
     coordinator_.start_early_children(transaction);
+  } else if (run != nullptr && !run->reader) {
+    // The block has all that a template's run produced, so that is freed while it is in the cache.
+    attempt.run.reset();
   }
 }
 
@@ -412,8 +415,10 @@ bool Execution::build_completion(Transaction& transaction, WallTime data_deadlin
     return true;
   }
   if (transaction.client) {
-    completion.description =
-        encode_temporary(state::Description{transaction.info}, context_.scratch);
+    // A state::Description, without a copy of the arguments.
+    encode_temporary(transaction.info, context_.scratch);
+    encode_to(context_.scratch, std::optional<ReadingUse>());
+    completion.description = context_.scratch.get_view();
   }
   if (transaction.client || !run.effects.readings.empty() || !run.result.columns.empty() ||
       !run.result.skipped_sites.empty()) {

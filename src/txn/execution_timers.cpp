@@ -1,5 +1,6 @@
 // Control points and retransmission.
 #include "txn/commit_timing.h"
+#include "txn/conflict_errors.h"
 #include "txn/coordinator.h"
 
 namespace firmdb::txn {
@@ -27,6 +28,11 @@ bool awaits_only_shard(const Run& run, ShardId home) {
          std::ranges::all_of(run.validating_shards, [&](const ValidatingShard& shard) {
            return shard.shard == home || !shard.is_reply_pending;
          });
+}
+
+bool has_granted_lock(const ReadSet& reads) {
+  return std::ranges::any_of(reads.get_entries(),
+                             [](const auto& entry) { return entry.lock_term.has_value(); });
 }
 
 }  // namespace
@@ -86,6 +92,7 @@ void Execution::send_requests(Transaction& transaction, std::optional<ShardId> o
                            run.reads.has_optional_entry(),
                            transaction.is_predicted};
         run.reads.fill_read(shard, request);
+        request.lock_deadline = request.has_locks ? find_lock_deadline(transaction) : std::nullopt;
         // Home has raised them before the attempt.
         if (transaction.episode && shard != context_.get_shard()) {
           request.fences = transaction.episode->extension.fences;
@@ -131,6 +138,29 @@ Duration Execution::estimate_max_round_time(const state::ShardList& awaited_shar
   }
   return (2 * (round_trip + context_.log.get_latency())) + context_.node.policy.batch_interval +
          kRoundMargin;
+}
+
+std::optional<WallTime> Execution::find_lock_deadline(const Transaction& transaction) const {
+  const ReadSet& reads = transaction.attempt.run->reads;
+  if (has_granted_lock(reads)) {
+    return std::nullopt;
+  }
+  // The commit of the row's previous holder, and then its own reply, votes and validation. The
+  // control point does not allow for its witnesses yet.
+  return transaction.control_point -
+         (2 * estimate_max_round_time(context_.router.get_witnesses())) -
+         estimate_max_round_time(reads.list_pending_shards());
+}
+
+void Execution::report_partial_grant(Transaction& transaction) {
+  Run& run = *transaction.attempt.run;
+  if (has_granted_lock(run.reads) && !std::exchange(run.has_reported_grant, true)) {
+    const MonotonicTime requested_at = transaction.resend_at - kResendInterval;
+    transaction.resend_at =
+        std::min(transaction.resend_at,
+                 requested_at + estimate_max_round_time(run.reads.list_pending_shards()));
+    arm_timer(transaction);
+  }
 }
 
 void Execution::watch_early_children(Transaction& parent, const state::ShardList& awaited_shards) {
@@ -193,7 +223,7 @@ void Execution::handle_timer(Transaction& transaction) {
   } else if (transaction.stage == Stage::kAwaitingSample) {
     coordinator_.abort_transaction(transaction, *transaction.attempt.run->error);
   } else {
-    coordinator_.abort_transaction(transaction, {Reason::kDeadlineMissed});
+    coordinator_.abort_transaction(transaction, make_deadline_error(transaction));
   }
 }
 

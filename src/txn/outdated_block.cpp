@@ -43,7 +43,7 @@ bool calls_procedure(const program::Program* statement) {
 }
 
 std::optional<Error> check_written_rules(const Transaction& transaction, const Catalog& latest) {
-  for (const program::TableId table : transaction.attempt.run->rule_checked_tables) {
+  for (const program::TableId table : transaction.attempt.rule_checked_tables) {
     const Catalog& earlier = *transaction.catalog;
     if (earlier.rules->get_digest(table) != latest.rules->get_digest(table)) {
       return make_rule_error(*earlier.find_table(table));
@@ -54,13 +54,14 @@ std::optional<Error> check_written_rules(const Transaction& transaction, const C
 
 }  // namespace
 
-void record_written_tables(Run& run, const program::WriteSet& writes) {
+void record_written_tables(Attempt& attempt, const program::WriteSet& writes) {
   for (const program::WriteSet::Part& part : writes.parts) {
-    const auto work = decode_bytes<program::SiteWork>(writes.get_work(part));
-    for (const program::RowOperation& row : work->rows) {
+    ByteReader work(writes.get_work(part));
+    for (std::uint64_t count = work.read_varint(); count > 0; --count) {
+      const program::RowOperation row = program::read_row_operation(work);
       const program::TableId table = program::get_table_id(row.key);
-      if (row.kind && std::ranges::count(run.rule_checked_tables, table) == 0) {
-        run.rule_checked_tables.push_back(table);
+      if (row.kind && std::ranges::count(attempt.rule_checked_tables, table) == 0) {
+        attempt.rule_checked_tables.push_back(table);
       }
     }
   }
@@ -70,10 +71,10 @@ std::optional<Error> check_attempt_catalog(const Transaction& transaction, const
   if (transaction.catalog.get() == &latest) [[likely]] {
     return std::nullopt;
   }
-  const Run& run = *transaction.attempt.run;
+  const Run* run = transaction.attempt.run.get();
   // Otherwise it has read no write that follows the change.
-  const bool may_follow_change =
-      !run.reads.empty() && (run.has_outdated_catalog || run.reads.has_locks());
+  const bool may_follow_change = run != nullptr && !run->reads.empty() &&
+                                 (run->has_outdated_catalog || run->reads.has_locks());
   return transaction.client && may_follow_change ? check_block_catalog(transaction, nullptr, latest)
                                                  : check_written_rules(transaction, latest);
 }
@@ -97,10 +98,8 @@ std::optional<Error> check_block_catalog(const Transaction& block,
   const bool can_write_any_table = !effects.deferred.empty() || !effects.triggers.empty() ||
                                    (run != nullptr && run->completion.has_children());
   bool uses_procedure = can_write_any_table || calls_procedure(next_statement);
-  absl::flat_hash_set<program::TableId> written_tables;
-  if (run != nullptr) {
-    written_tables.insert(run->rule_checked_tables.begin(), run->rule_checked_tables.end());
-  }
+  absl::flat_hash_set<program::TableId> written_tables(block.attempt.rule_checked_tables.begin(),
+                                                       block.attempt.rule_checked_tables.end());
   for (const program::Write& write : effects.writes) {
     written_tables.insert(program::get_table_id(write.key));
   }

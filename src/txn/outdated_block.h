@@ -7,8 +7,8 @@
 
 namespace firmdb::txn {
 
-/// Sets Run::rule_checked_tables for an attempt that is about to be prepared.
-void record_written_tables(Run& run, const program::WriteSet& writes);
+/// Sets Attempt::rule_checked_tables for an attempt that is about to be prepared.
+void record_written_tables(Attempt& attempt, const program::WriteSet& writes);
 
 /// Returns the error of an attempt, from record_written_tables() until its proposal, that would
 /// bypass a change in `latest`.

@@ -93,6 +93,11 @@ ReadSet::Entry& ReadSet::add_entry(const program::ReadRequest& request, std::uin
     const program::ReadRequest& request, bool locks_all_reads) {
   const auto hash = static_cast<std::uint32_t>(hash_request(request));
   if (Entry* entry = find_entry(request, hash)) {
+    if (entry->is_replaced) [[unlikely]] {
+      program::ReadRequest locking = request;
+      locking.is_for_update = true;
+      entry = find_entry(locking, static_cast<std::uint32_t>(hash_request(locking)));
+    }
     return {entry, false};
   }
   has_optional_entry_ |= request.is_optional;
@@ -101,6 +106,17 @@ ReadSet::Entry& ReadSet::add_entry(const program::ReadRequest& request, std::uin
     lock = request.is_for_update ? site::LockMode::kExclusive : site::LockMode::kShared;
   }
   return {&add_entry(request, hash, lock), true};
+}
+
+void ReadSet::replace_snapshot_read(program::ReadRequest request) {
+  request.is_for_update = false;
+  Entry* entry = find_entry(request, static_cast<std::uint32_t>(hash_request(request)));
+  if (entry != nullptr && entry->lock == site::LockMode::kNone && request.range.is_point() &&
+      !request.is_optional) {
+    pending_count_ -= entry->is_pending() ? 1 : 0;
+    entry->read_at.reset();
+    entry->is_cancelled = entry->is_replaced = true;
+  }
 }
 
 void ReadSet::prefetch_rows() const {
@@ -285,7 +301,10 @@ std::optional<program::StoredRows> AttemptReadSource::read_rows(
   if (execution_ != nullptr) {
     entry->raise_snapshot_age(*execution_, context_.node.now.monotonic);
   }
-  if (is_new) {
+  if (is_new && entry->lock == site::LockMode::kExclusive) {
+    // This run now lacks a row, so its result is void.
+    reads_.replace_snapshot_read(request);
+  } else if (is_new) {
     read_local_rows(*entry);
   } else if (!request.range.is_point()) {
     range_cost_ += entry->rows.row_count;

@@ -21,6 +21,8 @@ class ReadSet {
     site::LockMode lock = site::LockMode::kNone;
     /// Its rows are no longer awaited.
     bool is_cancelled = false;
+    /// Also cancelled: the entry that reads the same row for update answers its request.
+    bool is_replaced = false;
     /// The completed read found no row.
     bool is_empty = false;
     /// nullopt until the rows arrive.
@@ -44,6 +46,10 @@ class ReadSet {
 
   /// Returns the entry for `request` and whether it is new. The next new entry may move it.
   std::pair<Entry*, bool> find_or_add(const program::ReadRequest& request, bool locks_all_reads);
+  /// Drops any read without a lock of the row that `request` reads for update. A contended row has
+  /// changed by the time of its lock, so that read could only fail the validation. Requires that
+  /// nothing which was computed from it outlasts the present run.
+  void replace_snapshot_read(program::ReadRequest request);
   /// No later entry takes a lock, so the attempt delays and restarts no other.
   void disable_locks() { can_lock_ = false; }
   /// Copies `rows` to the pending `entry`.

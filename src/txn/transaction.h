@@ -96,11 +96,11 @@ struct Run {
   std::vector<program::TableValidity> newer_validities;
   WallTime latest_event_time = WallTime::max();
   RequestRound round;
+  /// See Execution::report_partial_grant().
+  bool has_reported_grant = false;
   /// Covers the reads of the home site that bypassed its ReadService.
   site::Barrier barrier;
   program::Effects effects;
-  /// From its prepare on, if a change of these tables' rules must abort the attempt.
-  absl::InlinedVector<program::TableId, 4> rule_checked_tables;
   ResultSet result;
   /// The result of a background run, until the transaction's next task takes it.
   std::unique_ptr<program::ExecutionResult> background_result;
@@ -146,6 +146,8 @@ struct Attempt {
   /// The largest read timestamp so far, and in validation the commit timestamp.
   Timestamp timestamp{};
   std::unique_ptr<Run> run;
+  /// From its prepare on, if a change of these tables' rules must abort the attempt.
+  absl::InlinedVector<program::TableId, 4> rule_checked_tables;
 
   Run& get_run() { return run ? *run : *(run = std::make_unique<Run>()); }
   [[nodiscard]] Duration get_expiry_lead() const { return run ? run->expiry_lead : Duration(); }
@@ -225,6 +227,8 @@ struct Transaction {
   std::uint8_t misprediction_count = 0;
   bool locks_all_reads = false;
   bool skips_recent_expiries = false;
+  /// That of the latest conflict, if it has had one.
+  std::unique_ptr<std::string> conflict_message;
   /// Sorted. See program::ExecutionContext.
   std::vector<SiteId> skipped_sites;
   /// A reading must stay fresh this much longer to be of use.
