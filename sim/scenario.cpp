@@ -176,6 +176,11 @@ void use_meters(Scenario& scenario) {
   scenario.faults.mean_interval *= 3;
 }
 
+void use_spare_nodes(ClusterOptions& cluster) {
+  cluster.replica_count = 3;
+  cluster.spare_count = 3;
+}
+
 void use_partitions(Random& random, Scenario& scenario) {
   ClusterOptions& cluster = scenario.cluster;
   while (cluster.site_count < 4) {
@@ -266,6 +271,8 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
     use_meters(scenario);
   } else if (variant == Variant::kSpeculativeGuards) {
     use_speculative_guards(random, scenario);
+  } else if (variant == Variant::kMembership) {
+    use_spare_nodes(scenario.cluster);
   } else if (variant == Variant::kPartitions) {
     use_partitions(random, scenario);
   } else if (variant == Variant::kOneFault || variant == Variant::kTwoFaults) {

@@ -63,6 +63,8 @@ enum class Variant : std::uint8_t {
   kSensorRetirement,
   /// ON UPDATE rules and branches on values near their thresholds.
   kSpeculativeGuards,
+  /// Shards change between 3 and 5 voters about every 100 ms, among the seed's faults.
+  kMembership,
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of

@@ -136,6 +136,9 @@ void Simulation::start_workloads(WallTime end_time) {
   if (scenario_.max_batch_size > 0) {
     schedule_batch(end_time);
   }
+  if (scenario_.cluster.spare_count > 0) {
+    membership_operator_.start(end_time);
+  }
   fault_generator_.start(end_time);
   lock_monitor_.start();
 }

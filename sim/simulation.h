@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/checks/lock_monitor.h"
+#include "sim/faults/membership_operator.h"
 #include "sim/scenario.h"
 #include "sim/workloads/actuator.h"
 #include "sim/workloads/meter_workload.h"
@@ -55,6 +56,7 @@ class Simulation {
   std::vector<ClientProcess*> clients_;
   FaultInjector injector_;
   FaultGenerator fault_generator_;
+  MembershipOperator membership_operator_{cluster_, injector_, clients_};
   LockMonitor lock_monitor_;
   TransactionWorkload transactions_;
   std::deque<SensorWorkload> sensors_;

@@ -87,7 +87,9 @@ bool Simulation::drain_work() {
     return std::ranges::all_of(history_.definitions,
                                [](const auto& future) { return future->value.has_value(); });
   };
-  if (!expect_progress("progress.definitions", are_definitions_finished) ||
+  if (!expect_progress("progress.membership_change",
+                       [this] { return membership_operator_.is_idle(); }) ||
+      !expect_progress("progress.definitions", are_definitions_finished) ||
       (!history_.definitions.empty() && !apply_script(make_timer_rule_script(false))) ||
       !expect_progress("progress.locks_released", [this] { return has_idle_leaders(cluster_); })) {
     return false;

@@ -53,6 +53,10 @@ class FaultInjector {
   void degrade_link(SiteId first, SiteId second, double loss_ratio, Duration max_extra_delay,
                     Duration duration);
   void transfer_leadership(Node& node);
+  /// Logs that the leader `node` may hand over within `duration`, because it is being removed.
+  void expect_handover(Node& node, Duration duration) {
+    log_fault("leader_removal", {&node}, duration);
+  }
   void reset_sessions(Node& node);
 
   [[nodiscard]] const FaultLog& get_log() const { return log_; }

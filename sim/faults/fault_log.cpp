@@ -30,7 +30,7 @@ int FaultLog::count_faulty_replicas(ShardId shard, TimeWindow window) const {
     }
   });
   int faulty_count = 0;
-  for (ReplicaIndex replica = 0; replica < replica_count_; ++replica) {
+  for (ReplicaIndex replica = 0; replica < kMaxReplicaCount; ++replica) {
     faulty_count += is_node_faulty(make_node_id(shard, replica), window) ? 1 : 0;
   }
   return faulty_count;

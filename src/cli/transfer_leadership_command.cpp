@@ -64,7 +64,7 @@ void transfer_leadership(const TransferArguments& arguments) {
   if (nodes.empty()) {
     throw std::runtime_error(fmt::format("site {} has no shard {}", site, shard_index));
   }
-  if (arguments.target && *arguments.target >= nodes.size()) {
+  if (arguments.target && std::ranges::count(nodes, *arguments.target, &NodeId::replica) == 0) {
     throw std::runtime_error(fmt::format("site {} has no replica {}", shard, *arguments.target));
   }
   if (nodes.size() == 1) {

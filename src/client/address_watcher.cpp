@@ -11,11 +11,10 @@ constexpr Duration kMaxSilentTime = std::chrono::seconds(3);
 
 AddressWatcher::AddressWatcher(const std::filesystem::path& cluster_file)
     : cluster_file_(std::filesystem::absolute(cluster_file)),
-      modification_time_(read_modification_time()) {
-  const config::ClusterConfig initial = config::load_cluster_config(cluster_file);
-  cluster_name_ = initial.name;
-  checked_layout_ = initial_layout_ = compute_layout(config::derive_topology(initial));
-}
+      modification_time_(read_modification_time()),
+      initial_config_(
+          std::make_shared<config::ClusterConfig>(config::load_cluster_config(cluster_file))),
+      checked_layout_(compute_layout(config::derive_topology(*initial_config_))) {}
 
 std::filesystem::file_time_type AddressWatcher::read_modification_time() const {
   std::error_code ignored;
@@ -37,16 +36,14 @@ void AddressWatcher::poll(net::Endpoint& endpoint, ClientCore& core, MonotonicTi
       (was_silent || !is_cluster_silent_)) {
     return;
   }
-  const std::array layouts{report.layout, is_cluster_silent_ ? initial_layout_ : report.layout};
   const auto adopted = std::make_shared<std::optional<Topology>>();
-  const auto reload_addresses = [&endpoint, file = cluster_file_, name = cluster_name_, layouts,
-                                 adopted] {
+  const auto reload_addresses = [&endpoint, file = cluster_file_, initial = initial_config_,
+                                 layout = report.layout, is_silent = is_cluster_silent_, adopted] {
     try {
       const config::ClusterConfig next = config::load_cluster_config(file);
       const Topology topology = config::derive_topology(next);
-      if (next.name == name && std::ranges::any_of(layouts, [&](const ClusterLayout& layout) {
-            return extends_layout(topology, layout);
-          })) {
+      if ((next.name == initial->name && extends_layout(topology, layout)) ||
+          (is_silent && !find_forbidden_change(*initial, next))) {
         endpoint.set_directory(config::make_directory(next));
         *adopted = topology;
       }

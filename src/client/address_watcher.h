@@ -18,8 +18,8 @@ class AddressWatcher {
   /// Call it on the endpoint's thread. Checks the modification time at most once a second, and
   /// parses a changed file in the background. Like the nodes, it ignores a file that has another
   /// cluster name or does not extend their layout, until that layout changes. Once they are silent,
-  /// the cluster may have been replaced, so a file may also extend the layout that this client
-  /// started with.
+  /// the cluster may have been replaced, or all replicas moved, so a file may also be any permitted
+  /// change of this client's first one.
   void poll(net::Endpoint& endpoint, ClientCore& core, MonotonicTime now);
 
  private:
@@ -27,8 +27,7 @@ class AddressWatcher {
 
   std::filesystem::path cluster_file_;
   std::filesystem::file_time_type modification_time_;
-  std::string cluster_name_;
-  ClusterLayout initial_layout_;
+  std::shared_ptr<const config::ClusterConfig> initial_config_;
   ClusterLayout checked_layout_;
   bool is_cluster_silent_ = false;
   MonotonicTime next_check_time_;

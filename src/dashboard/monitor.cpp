@@ -32,8 +32,9 @@ Json describe_node(const config::ReplicaConfig& replica, const launcher::NodeRep
   return node;
 }
 
-/// `site` has its "nodes". It gets a "leader", the index of the first shard's, only if no element
-/// of `leaders`, by shard index, is missing. Its "admission_level" is the highest among them.
+/// `site` has its "nodes". It gets a "leader", the index in "nodes" of the first shard's, only if
+/// no element of `leaders`, by shard index, is missing. Its "admission_level" is the highest among
+/// them.
 void describe_leaders(const std::vector<std::optional<NodeId>>& leaders, Json& site) {
   double admission_level = 0;
   for (const Json& node : site["nodes"]) {
@@ -45,7 +46,11 @@ void describe_leaders(const std::vector<std::optional<NodeId>>& leaders, Json& s
   site["shard_count"] = leaders.size();
   site["admission_level"] = admission_level;
   if (std::ranges::all_of(leaders, &std::optional<NodeId>::has_value)) {
-    site["leader"] = leaders.front()->replica;
+    const auto is_leader = [name = config::format_node(*leaders.front())](const Json& node) {
+      return node["name"] == name;
+    };
+    site["leader"] =
+        std::find_if(site["nodes"].begin(), site["nodes"].end(), is_leader) - site["nodes"].begin();
   }
 }
 

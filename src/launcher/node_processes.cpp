@@ -18,6 +18,15 @@ void add_cumulative_usage(ResourceUsage& total, const ResourceUsage& addend) {
   total.written_bytes += addend.written_bytes;
 }
 
+/// A replica that `plan` lacks takes the CPUs of another, and so stays off those of other leaders.
+void plan_added_node(NodeId node, std::map<NodeId, NodeCpus>& plan) {
+  const auto first = plan.lower_bound(make_node_id(node.get_shard(), 0));
+  const auto end = plan.lower_bound(make_node_id(node.get_shard(), kMaxReplicaCount));
+  if (first != end) {
+    plan.try_emplace(node, std::next(first, node.replica % std::distance(first, end))->second);
+  }
+}
+
 }  // namespace
 
 NodeProcesses::NodeProcesses(NodeProcessOptions options, const config::ClusterConfig& config,
@@ -57,13 +66,7 @@ void NodeProcesses::start_node(NodeId node) {
   }
   slot.is_paused = false;
   create_log_directory();
-  // An added replica takes the CPUs of another one, so that it stays off those of the other
-  // leaders.
-  if (const auto first = cpu_plan_.lower_bound(make_node_id(node.get_shard(), 0));
-      first != cpu_plan_.end() && first->first.get_shard() == node.get_shard()) {
-    const auto planned = cpu_plan_.find(make_node_id(node.get_shard(), node.replica % 3));
-    cpu_plan_.try_emplace(node, (planned != cpu_plan_.end() ? planned : first)->second);
-  }
+  plan_added_node(node, cpu_plan_);
   const NodeCpus& cpus = cpu_plan_[node];
   ChildOptions child{
       .executable = options_.executable,

@@ -263,7 +263,9 @@ Election::Outcome Election::poll() {
 
 // A longer silence without a new term means that only this replica has lost the leader.
 bool Election::is_election_likely() {
-  return is_eligible_ && last_leader_term_ == context_.log.get_term() &&
+  // A removed replica that restarted with the next term would depose the leader.
+  return is_eligible_ && context_.get_configuration().get_voters().contains(context_.self) &&
+         last_leader_term_ == context_.log.get_term() &&
          context_.check_deadline(get_silence_deadline()) &&
          context_.get_time() < last_contact_ + (2 * context_.get_election_timeout()) +
                                    context_.get_shard_round_trip();

@@ -313,7 +313,9 @@ Readiness ReplicaCore::get_readiness() const {
   if (!recovery_.is_caught_up()) {
     return Readiness::kRecovering;
   }
-  if (applier_.has_backlog() || is_stopping_) {
+  // A backlog shows only after a heartbeat interval, and a learner may have applied nothing yet.
+  const bool is_learner = !get_configuration().get_voters().contains(context_.self);
+  if (applier_.has_backlog() || is_stopping_ || (is_learner && !is_current_follower())) {
     return Readiness::kLagging;
   }
   if (is_impaired() || context_.health.is_disk_slow()) {

@@ -161,6 +161,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   replication::Replica replica_;
   std::optional<Takeover> takeover_;
   std::unique_ptr<Leader> leader_;
+  /// By client id: its latest protocol::ChangeReplicas that this replica has handled.
+  absl::btree_map<std::uint64_t, protocol::RequestId> replica_change_ids_;
   /// The number of sites in the cluster file.
   std::size_t configured_site_count_ = node_.topology.size();
   ClusterLayout configured_layout_ = compute_layout(node_.topology);

@@ -6,6 +6,7 @@
 namespace firmdb::shard {
 namespace {
 
+constexpr std::size_t kMaxChangingClientCount = 1024;
 constexpr std::size_t kMaxEarlyRequestCount = 1024;
 constexpr std::size_t kMaxEarlyRequestBytes = std::size_t{1} << 20U;
 /// A follower tells only its clients of the highest ranks of a new term. The others, if the leader
@@ -228,6 +229,9 @@ bool ReplicatedShard::may_administer(const Login& login) const {
 
 void ReplicatedShard::handle_replica_change(PeerId peer, const Login& login,
                                             const protocol::ChangeReplicas& request) {
+  if (replica_change_ids_.size() > kMaxChangingClientCount) {
+    replica_change_ids_.erase(replica_change_ids_.begin());
+  }
   const auto is_valid = [](ReplicaIndex replica) { return replica < kMaxReplicaCount; };
   protocol::Acknowledgement reply{request.request_id};
   if (!may_administer(login)) {
@@ -238,6 +242,10 @@ void ReplicatedShard::handle_replica_change(PeerId peer, const Login& login,
     reply.error = {Reason::kInvalidRequest,
                    fmt::format("added and removed must be different replicas from 0 to {}",
                                kMaxReplicaCount - 1)};
+  } else if (protocol::RequestId& latest_id = replica_change_ids_[login.client_id];
+             std::exchange(latest_id, std::max(latest_id, request.request_id)) >=
+             request.request_id) {
+    // A late duplicate would undo a later change.
   } else if (std::optional<std::string> reason = replica_.change_members(
                  {make_replica_set(request.added), make_replica_set(request.removed)})) {
     reply.error = {Reason::kInvalidRequest, std::move(*reason)};

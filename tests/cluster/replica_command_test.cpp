@@ -50,12 +50,36 @@ TEST_F(ReplicaCommandTest, ReplacesEveryFirstReplicaUnderLoad) {
   EXPECT_THAT(run_replica_command({"move", "0.2", "0.5"}), HasSubstr("are 0.3, 0.4, 0.5."));
   unlist_replica(2);
   EXPECT_THAT(run_replica_command({"move", "0.2", "0.5"}), HasSubstr("are 0.3, 0.4, 0.5."));
+  const CommandResult transfer = run_cluster_command({"transfer-leadership", "--site=0", "--to=5"});
+  EXPECT_EQ(transfer.exit_code, 0) << transfer.output;
   wait_for_commits();
 
   get_processes().kill_nodes({{0, 3}, {0, 4}, {0, 5}});
   get_cluster().start_nodes();
   wait_for_commits();
   verify_transfers();
+}
+
+TEST_F(ReplicaCommandTest, ClientAdoptsAFileWithNoneOfTheReplicasThatItKnows) {
+  start_cluster(make_test_config(1, 3));
+  const std::filesystem::path client_file = get_directory() / "client.toml";
+  config::write_cluster_config(get_cluster().get_config(), client_file);
+  const auto client =
+      std::get<std::unique_ptr<Client>>(Client::connect({.cluster_file = client_file}));
+  for (int count = 0; count < 3; ++count) {
+    start_new_replica();
+  }
+  run_replica_command({"add", "0.3", "0.4"});
+  run_replica_command({"move", "0.0", "0.5"});
+  run_replica_command({"remove", "0.1", "0.2"});
+  get_processes().kill_nodes({{0, 0}, {0, 1}, {0, 2}});
+  for (const ReplicaIndex replica : {0, 1, 2}) {
+    unlist_replica(replica);
+  }
+  config::write_cluster_config(get_cluster().get_config(), client_file);
+  EXPECT_TRUE(wait_until([&] {
+    return BlockingClient(*client).execute_sql("SELECT 1").decision.status == Status::kCommitted;
+  }));
 }
 
 TEST_F(ReplicaCommandTest, InterruptedChangeIsShownAndFinishes) {

@@ -117,6 +117,25 @@ TEST_F(MembershipTest, OnlyAnAdministratorMayRequestAValidChange) {
   EXPECT_THAT(get_leader(0).get_shard().get_status().membership.voters, ElementsAre(0, 1, 2));
 }
 
+TEST_F(MembershipTest, LateDuplicateOfARequestUndoesNoLaterChange) {
+  change_replicas({3}, {});
+  std::vector<Bytes> requests;
+  cluster.get_world().send_observer = [&](const Host& sender, ByteView message) {
+    const auto envelope = decode_bytes<protocol::Envelope<protocol::Request>>(message);
+    if (!sender.node && envelope &&
+        std::holds_alternative<protocol::ChangeReplicas>(envelope->body)) {
+      requests.emplace_back(message);
+    }
+  };
+  change_replicas({}, {3});
+  cluster.get_world().send_observer = {};
+  change_replicas({3}, {});
+  clients[0]->get_endpoint().send_message(to_peer_id(get_leader(0).get_id()), requests.at(0),
+                                          {.lifetime = 1s});
+  run_for(100ms);
+  EXPECT_THAT(get_leader(0).get_shard().get_status().membership.voters, ElementsAre(0, 1, 2, 3));
+}
+
 class SpreadMembershipTest : public MembershipTest {
  public:
   SpreadMembershipTest() : MembershipTest(use_spare_nodes<Placement::kNearestSites>) {}

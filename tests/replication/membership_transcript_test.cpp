@@ -144,9 +144,21 @@ TEST_F(MembershipTranscriptTest, EmptyLogsWithOtherFirstVotersGiveNoFloor) {
   EXPECT_FALSE(has_floor());
 }
 
+TEST_F(MembershipTranscriptTest, LearnerIsLaggingUntilItHasAppliedAnEntryOfItsLeader) {
+  follow_configuration({make_replica_set({1, 2}), make_replica_range(3), ChangePhase::kLearning});
+  EXPECT_EQ(find_sent<Ack>(1).value().readiness, Readiness::kLagging);
+  for (const Token token : {1, 2}) {
+    receive_message(
+        1, 1, Append{.token = token, .commit_index = LogIndex{2}, .previous = make_position(1, 2)});
+  }
+  EXPECT_GT(find_sent<Ack>(1).value().readiness, Readiness::kLagging);
+}
+
 TEST_F(MembershipTranscriptTest, RemovedVoterCampaignsOnlyUntilItsRemovalIsCommitted) {
   follow_configuration({make_replica_range(3), make_replica_set({1, 2}), ChangePhase::kRetiring});
-  shard_.scheduler.run_for(50ms);
+  shard_.scheduler.run_for(12ms);
+  EXPECT_EQ(machine_.disk.get_image().term, Term{1});
+  shard_.scheduler.run_for(40ms);
   EXPECT_TRUE(find_sent<VoteRequest>(1));
   receive_message(1, 1,
                   Append{.commit_index = LogIndex{2},

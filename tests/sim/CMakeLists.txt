@@ -37,3 +37,5 @@ firmdb_add_python_test(sim.mutations_apply mutations PYTHONPATH=${PROJECT_SOURCE
 # A reader commits at a timestamp of a site whose clock was ahead, and its home then loses power.
 add_test(NAME sim.session_order_after_a_clock_step
          COMMAND firmdb-sim --seeds 43052852 --sharded-ratio 0)
+
+add_test(NAME sim.membership COMMAND firmdb-sim --variant membership --seeds 1..30 --jobs 2)
