@@ -8,3 +8,11 @@
   refuses an existing file, which may have the only copy of the lost site's rows.
 - **Tests:** `interfaces.backup` (`test_skips_a_lost_site`).
 - **Cost:** One option. The lost site still does not rejoin the running cluster.
+
+## One lost shard
+
+- **Found by:** erasing one shard's disk on a running cluster, and following the advice of the failed backup.
+- **How it showed:** `--skip-site` dropped the site's intact shards too, and with them its unsplit tables. In a cluster of one site it left nothing.
+- **Fix:** `--skip-shard SITE-INDEX`. A scan's start key already lists the unfinished shards, so no request changed. The index is required, because `3` alone also names the site.
+- **Tests:** `interfaces.lost_shard`.
+- **Left:** A write within one site has no witness. If the lost shard coordinated one that a sibling has not seen decided, the backup fails.

@@ -30,8 +30,8 @@ std::vector<ScanPage> scan_in_parallel(Client& client, const std::vector<ScanReq
 std::uint64_t copy_table(Client& client, const program::Table& table, Snapshot& snapshot,
                          BackupWriter& writer) {
   std::vector<ScanRequest> requests;
-  for (const SiteId site : snapshot.get_sites()) {
-    requests.push_back({site, table.name, snapshot.get_header().timestamp, {}, table.id});
+  for (const auto& [site, start_key] : snapshot.get_start_keys()) {
+    requests.push_back({site, table.name, snapshot.get_header().timestamp, start_key, table.id});
   }
   std::uint64_t row_count = 0;
   while (!requests.empty()) {
@@ -74,11 +74,10 @@ void check_erased_cluster(const BackupHeader& header, const std::filesystem::pat
 
 /// `history_loss_count` is the client's at the start of the backup.
 BackupSummary copy_snapshot(Client& client, const std::filesystem::path& path,
-                            const std::vector<SiteId>& sites, const std::set<SiteId>& skipped_sites,
+                            const std::set<ShardId>& skipped_shards,
                             std::uint64_t history_loss_count) {
-  Snapshot snapshot(client, sites);
-  BackupHeader header = snapshot.get_header();
-  header.skipped_sites = {skipped_sites.begin(), skipped_sites.end()};
+  Snapshot snapshot(client, skipped_shards);
+  const BackupHeader& header = snapshot.get_header();
   check_erased_cluster(header, path);
 
   BackupWriter writer(path, header);
@@ -102,22 +101,16 @@ BackupSummary copy_snapshot(Client& client, const std::filesystem::path& path,
 }  // namespace
 
 BackupSummary write_backup(Client& client, const std::filesystem::path& path,
-                           const std::set<SiteId>& skipped_sites) {
-  if (!skipped_sites.empty() && std::filesystem::exists(path)) {
-    throw std::runtime_error(fmt::format(
-        "{} exists and may have the only copy of the skipped sites' rows: name a new file",
-        path.string()));
-  }
-  std::vector<SiteId> sites;
-  for (SiteId site = 0; site < client.get_site_count(); ++site) {
-    if (!skipped_sites.contains(site)) {
-      sites.push_back(site);
-    }
+                           const std::set<ShardId>& skipped_shards) {
+  if (!skipped_shards.empty() && std::filesystem::exists(path)) {
+    throw std::runtime_error(
+        fmt::format("{} exists and may have the only copy of the skipped rows: name a new file",
+                    path.string()));
   }
   const std::uint64_t history_loss_count = client.get_history_loss_count();
   for (int attempt = 1;; ++attempt) {
     try {
-      return copy_snapshot(client, path, sites, skipped_sites, history_loss_count);
+      return copy_snapshot(client, path, skipped_shards, history_loss_count);
     } catch (const session::SqlError& error) {
       // A table was replaced, or a leader that restarted from a newer checkpoint lacks the
       // snapshot's row versions. A new snapshot is readable.

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <set>
 
+#include "base/shard_id.h"
 #include "firmdb/client.h"
 
 namespace firmdb::backup {
@@ -18,10 +19,10 @@ struct BackupSummary {
 };
 
 /// Writes the catalog, the arming, the hold-offs and the rows of all durable tables at one
-/// timestamp. It takes no locks. `skipped_sites` must not have the client's home. After a failure,
-/// `path` is unchanged.
+/// timestamp. It takes no locks. `skipped_shards` must exist, and not be all those of the client's
+/// home. After a failure, `path` is unchanged.
 BackupSummary write_backup(Client& client, const std::filesystem::path& path,
-                           const std::set<SiteId>& skipped_sites);
+                           const std::set<ShardId>& skipped_shards);
 
 /// Verifies the whole file, then loads it into a cluster that has no definitions and at least the
 /// backup's number of sites. It creates the rules after the rows, so the restored rows fire none.

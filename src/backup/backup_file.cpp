@@ -32,12 +32,19 @@ void sync_path(const std::filesystem::path& path) {
 
 std::vector<std::string> list_warnings(const BackupHeader& header) {
   std::vector<std::string> warnings;
-  warnings.reserve(header.skipped_sites.size());
+  warnings.reserve(header.skipped_sites.size() + header.skipped_shards.size());
   for (const SiteId site : header.skipped_sites) {
     warnings.push_back(
         fmt::format("the backup lacks the rows and hold-offs of site {}, also those of "
                     "transactions that wrote other sites",
                     site));
+  }
+  for (const ShardId shard : header.skipped_shards) {
+    warnings.push_back(fmt::format(
+        "the backup lacks the rows{} of shard {}-{}, also those of transactions that wrote other "
+        "shards",
+        get_shard_index(shard) == 0 ? " and hold-offs" : "", get_site(shard),
+        get_shard_index(shard)));
   }
   return warnings;
 }
@@ -87,7 +94,10 @@ BackupReader::BackupReader(std::istream& stream) : stream_(stream) {
   if (version == 1) {
     auto header = decode_record<HeaderOfVersion1>(read_frame());
     header_ = {header.site_count, header.timestamp, std::move(header.catalog)};
-  } else if (version == 2 || version == kVersion) {
+  } else if (version == 2) {
+    header_ =
+        decode_record<BackupHeader>(Bytes(read_frame()) + encode_bytes(header_.skipped_shards));
+  } else if (version == kVersion) {
     header_ = decode_record<BackupHeader>(read_frame());
   } else {
     throw std::runtime_error(

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/shard_id.h"
 #include "firmdb/client_types.h"
 
 namespace firmdb::backup {
@@ -22,6 +23,8 @@ struct BackupHeader {
   /// The greatest of each SnapshotState time at the snapshot. 0 if it is unknown.
   WallTime site_time;
   WallTime steady_time;
+  /// Those of sites that are saved in part. Version 2 lacks the list.
+  std::vector<ShardId> skipped_shards;
 };
 
 /// Returns what the backup lacks of its cluster.

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "client/definitions.h"
+#include "client/site_scan.h"
 #include "session/sql_error.h"
 #include "sql/compiler.h"
 
@@ -25,13 +26,24 @@ std::uint32_t get_incarnation(const SnapshotState& state, ShardId shard) {
 
 }  // namespace
 
-Snapshot::Snapshot(Client& client, std::vector<SiteId> sites)
-    : client_(client), sites_(std::move(sites)) {
-  for (const SiteId site : sites_) {
+Snapshot::Snapshot(Client& client, const std::set<ShardId>& skipped_shards) : client_(client) {
+  for (SiteId site = 0; site < client.get_site_count(); ++site) {
+    std::vector<ShardIndex> indexes;
     for (ShardIndex index = 0; index < client.get_shard_count(site); ++index) {
-      shards_.push_back(make_shard_id(site, index));
+      if (!skipped_shards.contains(make_shard_id(site, index))) {
+        shards_.push_back(make_shard_id(site, index));
+        indexes.push_back(index);
+      }
+    }
+    if (indexes.empty()) {
+      header_.skipped_sites.push_back(site);
+    } else {
+      const bool is_complete = indexes.size() == client.get_shard_count(site);
+      start_keys_[site] = is_complete ? "" : client::make_start_key(indexes);
     }
   }
+  std::ranges::copy_if(skipped_shards, std::back_inserter(header_.skipped_shards),
+                       [&](ShardId shard) { return start_keys_.contains(get_site(shard)); });
   arming_sequences_.resize(shards_.size());
   header_.site_count = client.get_site_count();
   fetch_catalog();
@@ -102,8 +114,12 @@ void Snapshot::check_membership(const std::vector<SnapshotState>& states) const 
       if (known != incarnation) {
         throw std::runtime_error(fmt::format(
             "sites {} and {} know different incarnations of site {}, which has started on empty "
-            "disks; `--skip-site {}` saves the other sites",
-            observer, shards_[index], shard, get_site(shard)));
+            "disks; {}",
+            observer, shards_[index], shard,
+            client_.get_shard_count(get_site(shard)) == 1
+                ? fmt::format("`--skip-site {}` saves the other sites", get_site(shard))
+                : fmt::format("stop its nodes, and `--skip-shard {}-{}` saves the other shards",
+                              get_site(shard), get_shard_index(shard))));
       }
     }
   }

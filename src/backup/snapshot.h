@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "backup/backup_file.h"
 #include "base/shard_id.h"
@@ -13,12 +14,13 @@ namespace firmdb::backup {
 
 class Snapshot {
  public:
-  /// The timestamp is after every commit that `sites` have acknowledged. `client` must outlive the
-  /// snapshot.
-  Snapshot(Client& client, std::vector<SiteId> sites);
+  /// The timestamp is after every commit that the saved shards have acknowledged. `client` must
+  /// outlive the snapshot.
+  explicit Snapshot(Client& client, const std::set<ShardId>& skipped_shards = {});
 
   [[nodiscard]] const BackupHeader& get_header() const { return header_; }
-  [[nodiscard]] const std::vector<SiteId>& get_sites() const { return sites_; }
+  /// The ScanRequest::start_key of each site that has a saved shard.
+  [[nodiscard]] const std::map<SiteId, std::string>& get_start_keys() const { return start_keys_; }
   /// The catalog's tables, without its other definitions.
   [[nodiscard]] const program::Catalog& get_tables() const { return *tables_; }
   /// Call it at least every protocol::kScanRetention / 2, so that every site retains the snapshot.
@@ -35,8 +37,8 @@ class Snapshot {
   std::string try_choose_timestamp();
 
   Client& client_;
-  std::vector<SiteId> sites_;
-  /// All those of `sites_`.
+  std::map<SiteId, std::string> start_keys_;
+  /// Those that are saved.
   std::vector<ShardId> shards_;
   BackupHeader header_;
   std::shared_ptr<const program::Catalog> tables_;

@@ -17,6 +17,7 @@ struct BackupArguments {
   ClientOptions client;
   std::filesystem::path file;
   std::set<SiteId> skipped_sites;
+  std::vector<std::string> skipped_shard_names;
 };
 
 std::shared_ptr<BackupArguments> add_common_options(CLI::App& command) {
@@ -34,21 +35,46 @@ void print_summary(std::string_view verb, const backup::BackupSummary& summary) 
              summary.row_count, static_cast<std::uint64_t>(summary.timestamp));
 }
 
+std::set<ShardId> list_skipped_shards(const BackupArguments& arguments,
+                                      const config::ClusterConfig& cluster) {
+  const std::vector<ShardId> shards = cluster.list_shards();
+  if (!arguments.skipped_sites.empty() &&
+      *arguments.skipped_sites.rbegin() >= cluster.sites.size()) {
+    throw std::runtime_error(
+        fmt::format("--skip-site: the sites are 0 to {}", cluster.sites.size() - 1));
+  }
+  std::set<ShardId> skipped_shards;
+  std::ranges::copy_if(
+      shards, std::inserter(skipped_shards, skipped_shards.end()),
+      [&](ShardId shard) { return arguments.skipped_sites.contains(get_site(shard)); });
+  for (const std::string& name : arguments.skipped_shard_names) {
+    // A number alone could mean the whole site.
+    const auto shard = std::ranges::find(shards, name, [](ShardId each) {
+      return fmt::format("{}-{}", get_site(each), get_shard_index(each));
+    });
+    if (shard == shards.end()) {
+      throw std::runtime_error(fmt::format(
+          "--skip-shard: the cluster has no shard {}; expected SITE-INDEX, such as 3-0", name));
+    }
+    skipped_shards.insert(*shard);
+  }
+  if (skipped_shards.size() == shards.size()) {
+    throw std::runtime_error("--skip-site and --skip-shard name every shard");
+  }
+  return skipped_shards;
+}
+
 void run_backup(BackupArguments& arguments) {
-  const std::set<SiteId>& skipped_sites = arguments.skipped_sites;
-  const std::size_t site_count =
-      config::load_cluster_config(arguments.client.cluster_file).sites.size();
-  if (!skipped_sites.empty() && *skipped_sites.rbegin() >= site_count) {
-    throw std::runtime_error(fmt::format("--skip-site: the sites are 0 to {}", site_count - 1));
-  }
-  if (skipped_sites.size() == site_count) {
-    throw std::runtime_error("--skip-site names every site");
-  }
-  while (skipped_sites.contains(arguments.client.home_site)) {
-    ++arguments.client.home_site;
-  }
+  const auto cluster = config::load_cluster_config(arguments.client.cluster_file);
+  const std::set<ShardId> skipped_shards = list_skipped_shards(arguments, cluster);
+  // The home supplies the catalog, so prefer a site without a skipped shard.
+  const auto get_rank = [&](ShardId shard) {
+    return std::pair(skipped_shards.contains(shard),
+                     std::ranges::count(skipped_shards, get_site(shard), get_site));
+  };
+  arguments.client.home_site = get_site(std::ranges::min(cluster.list_shards(), {}, get_rank));
   const auto client = session::get_or_throw(Client::connect(arguments.client));
-  print_summary("Saved", backup::write_backup(*client, arguments.file, skipped_sites));
+  print_summary("Saved", backup::write_backup(*client, arguments.file, skipped_shards));
 }
 
 }  // namespace
@@ -61,6 +87,10 @@ void add_backup_command(CLI::App& app) {
   command
       .add_option("--skip-site", arguments->skipped_sites,
                   "Omit a site that is lost for good. Repeatable; FILE must be new")
+      ->allow_extra_args(false);
+  command
+      .add_option("--skip-shard", arguments->skipped_shard_names,
+                  "The same for one shard, such as 3-0 or 3-2")
       ->allow_extra_args(false);
   command.callback([=] { run_backup(*arguments); });
 }

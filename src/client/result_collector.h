@@ -35,12 +35,22 @@ class ResultCollector {
   std::shared_ptr<State> state_;
 };
 
-/// Passes the error with the lowest index to `callback`, or nullopt.
+/// Passes the error with the lowest index to `callback`, or nullopt. kSiteUnreachable promises
+/// that nothing was sent, so it becomes kInProgress if another shard may have applied the command.
 inline ResultCollector<std::optional<Error>> collect_first_error(
     std::size_t count, Callback<std::optional<Error>> callback) {
   return {count, [callback = std::move(callback)](std::vector<std::optional<Error>>&& results) {
-            const auto failed = std::ranges::find(results, true, &std::optional<Error>::has_value);
-            invoke_if_set(callback, failed != results.end() ? std::move(*failed) : std::nullopt);
+            std::optional<Error> error;
+            bool may_have_effect = false;
+            for (const std::optional<Error>& result : results) {
+              may_have_effect |= !result || result->reason == Reason::kInProgress;
+              error = error ? error : result;
+            }
+            if (error && error->reason == Reason::kSiteUnreachable && may_have_effect) {
+              error = Error{Reason::kInProgress,
+                            error->message + "; the site's other shards may have applied it"};
+            }
+            invoke_if_set(callback, std::move(error));
           }};
 }
 

@@ -83,6 +83,14 @@ Result<ScanPage> merge_pages(const std::vector<ShardKey>& keys,
 
 }  // namespace
 
+std::string make_start_key(std::span<const ShardIndex> indexes) {
+  std::vector<ShardKey> keys;
+  for (const ShardIndex index : indexes) {
+    keys.push_back({index});
+  }
+  return encode_bytes(keys);
+}
+
 void scan_site(Context& context, RequestTable& requests, ScanRequest request,
                Callback<Result<ScanPage>> callback) {
   const ShardIndex shard_count = context.get_shard_count(request.site);

@@ -63,7 +63,7 @@ TEST(SnapshotTest, HasATableThatIsCreatedAndWrittenBelowItsTimestamp) {
   ScriptedClient client;
   client.add_table("account");
   client.before_clock_advance = [&] { client.add_table("reserve"); };
-  const Snapshot snapshot(client, {0, 1});
+  const Snapshot snapshot(client);
   EXPECT_EQ(snapshot.get_header().timestamp, Timestamp{200});
   EXPECT_EQ(snapshot.get_header().catalog.definitions.size(), 2);
   EXPECT_NE(snapshot.get_tables().find_table("reserve"), nullptr);
@@ -86,7 +86,7 @@ class ErasedShardClient final : public gateway::EchoClient {
 
 TEST(SnapshotTest, RefusesASiteWithAnErasedShard) {
   ErasedShardClient client;
-  EXPECT_THAT([&] { return Snapshot(client, {0}); },
+  EXPECT_THAT([&] { return Snapshot(client); },
               testing::ThrowsMessage<std::runtime_error>(
                   testing::HasSubstr("different incarnations of site 0-1")));
 }
@@ -94,8 +94,7 @@ TEST(SnapshotTest, RefusesASiteWithAnErasedShard) {
 TEST(SnapshotTest, RestoreRefusesAClusterInWhichOnlySiteZeroIsNew) {
   ScriptedClient client;
   const test_support::TemporaryDirectory directory;
-  BackupWriter(directory.get_path() / "grid.backup", Snapshot(client, {0, 1}).get_header())
-      .commit_file();
+  BackupWriter(directory.get_path() / "grid.backup", Snapshot(client).get_header()).commit_file();
   client.add_table("account");
   client.erase_site_zero();
   EXPECT_THAT([&] { restore_backup(client, directory.get_path() / "grid.backup"); },
@@ -107,7 +106,7 @@ TEST(SnapshotTest, SavesRulesWithoutCompilingThem) {
   ScriptedClient client;
   client.add_table("account");
   client.add_definition(Kind::kRule, "invalid", "CREATE RULE that no compiler accepts");
-  const Snapshot snapshot(client, {0, 1});
+  const Snapshot snapshot(client);
   EXPECT_EQ(snapshot.get_header().catalog.definitions.size(), 2);
   EXPECT_NE(snapshot.get_tables().find_table("account"), nullptr);
 }
